@@ -1,0 +1,39 @@
+package block
+
+import (
+	"iter"
+
+	"github.com/RoaringBitmap/roaring/v2"
+)
+
+// Set is a set of offsets. The zero value is empty.
+type Set struct{ roaring.Bitmap }
+
+// AddSpan inserts every offset of span.
+func (s *Set) AddSpan(span Span) { s.AddRange(uint64(span.First), uint64(span.End)) }
+
+// RemoveSpan deletes every offset of span.
+func (s *Set) RemoveSpan(span Span) { s.RemoveRange(uint64(span.First), uint64(span.End)) }
+
+// Count returns the number of offsets in the set.
+func (s *Set) Count() int { return int(s.GetCardinality()) }
+
+// CountInSpan returns the number of offsets that are in both the set and span.
+func (s *Set) CountInSpan(span Span) int {
+	return int(s.CardinalityInRange(uint64(span.First), uint64(span.End)))
+}
+
+// Copy returns an independent copy.
+func (s *Set) Copy() *Set { return &Set{*s.Clone()} }
+
+// Spans iterates over the maximal spans of the set in ascending order. The set
+// must not change during the iteration.
+func (s *Set) Spans() iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		for first, end := range s.Ranges() {
+			if !yield(NewSpan(first, Offset(end))) {
+				return
+			}
+		}
+	}
+}

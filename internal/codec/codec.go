@@ -1,0 +1,44 @@
+// Package codec is the CBOR encoding of peer messages and log entries. Structs
+// use `cbor:"N,keyasint,omitempty"` tags and decoders ignore unknown keys, so a
+// later release can add fields.
+package codec
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxElementCount limits the length of each decoded array and map.
+const MaxElementCount = 1 << 17
+
+var (
+	encoder = must(cbor.CoreDetEncOptions().EncMode())
+	decoder = must(cbor.DecOptions{
+		MaxNestedLevels:  16,
+		MaxArrayElements: MaxElementCount,
+		MaxMapPairs:      MaxElementCount,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+	}.DecMode())
+)
+
+// Encode returns the deterministic encoding of value. It panics if the type of
+// value cannot be encoded, which is a programming error.
+func Encode(value any) []byte { return must(encoder.Marshal(value)) }
+
+// Decode parses data into the value that target points to. The result does not
+// alias data. Pointers in the result may be nil.
+func Decode(data []byte, target any) error {
+	if err := decoder.Unmarshal(data, target); err != nil {
+		return fmt.Errorf("decode %T: %w", target, err)
+	}
+	return nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("codec: %v", err))
+	}
+	return value
+}

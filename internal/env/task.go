@@ -1,0 +1,42 @@
+package env
+
+import "time"
+
+// Task is a callback with at most one pending run.
+type Task struct {
+	loop     Loop
+	callback func()
+	timer    Timer
+	deadline time.Duration
+}
+
+// NewTask returns a task that is not scheduled.
+func NewTask(loop Loop, callback func()) *Task { return &Task{loop: loop, callback: callback} }
+
+// ScheduleWithin runs the task after delay, unless it is already due sooner.
+func (t *Task) ScheduleWithin(delay time.Duration) {
+	if t.timer == nil || t.loop.Now()+delay < t.deadline {
+		t.Reschedule(delay)
+	}
+}
+
+// Reschedule runs the task after delay, replacing any pending run.
+func (t *Task) Reschedule(delay time.Duration) {
+	t.Cancel()
+	t.deadline = t.loop.Now() + delay
+	t.timer = t.loop.AfterFunc(delay, func() {
+		t.timer = nil
+		t.callback()
+	})
+}
+
+// Cancel removes the pending run, if any.
+func (t *Task) Cancel() {
+	if t.timer != nil {
+		t.timer.Stop()
+		t.timer = nil
+	}
+}
+
+// IsScheduled reports whether a run is pending.
+func (t *Task) IsScheduled() bool { return t.timer != nil }

@@ -1,0 +1,49 @@
+package env
+
+import "time"
+
+// LinkID identifies one connection attempt. It is never zero and never reused
+// within a process.
+type LinkID uint64
+
+// Properties of every Transport.
+const (
+	// MaxFrameBytes limits one frame.
+	MaxFrameBytes = 4 << 20
+	// DialTimeout is when a dial fails if the network drops its packets. A dial
+	// to a machine without a running daemon fails after one round trip.
+	DialTimeout = time.Second
+	// HeartbeatInterval is how often the transport writes to an idle link.
+	HeartbeatInterval = 2 * time.Second
+	// AcknowledgementTimeout is when a link fails after a write, heartbeats
+	// included, that the peer's machine has not acknowledged.
+	AcknowledgementTimeout = 1500 * time.Millisecond
+	// IdleTimeout is when a link or a handshake fails if nothing arrives from
+	// the peer, as when its process is paused.
+	IdleTimeout = 7 * time.Second
+)
+
+// Transport carries frames over mutually authenticated links. A link delivers a
+// prefix of its frames, in order and exactly once. The transport detects dead
+// links itself, so the protocol needs no periodic traffic.
+type Transport interface {
+	// Dial starts a connection to endpoint (HOST:PORT). The LinkHandler later
+	// receives HandleLinkUp or HandleLinkDown for the result.
+	Dial(endpoint string) LinkID
+	// Send queues frame, which must not be modified afterwards. The frame leaves
+	// once the log is durable up to the sequence number barrier. A link whose
+	// queue overflows or whose barrier cannot be synced fails.
+	Send(link LinkID, frame []byte, barrier uint64)
+	// Close sends the queued frames and ends the link or the dial. The local
+	// LinkHandler receives no further event for it.
+	Close(link LinkID)
+}
+
+// LinkHandler receives a Transport's events on the event loop, never from
+// inside a Transport call.
+type LinkHandler interface {
+	HandleLinkUp(link LinkID, inbound bool)
+	// HandleFrame takes ownership of frame and must not modify it.
+	HandleFrame(link LinkID, frame []byte)
+	HandleLinkDown(link LinkID, cause error)
+}

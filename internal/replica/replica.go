@@ -1,0 +1,249 @@
+// Package replica holds the state that gossip spreads to every host: the
+// cluster's genesis, the ring, the newest epoch of each domain, and the cluster
+// flags. Every part only grows, so replicas converge whatever the order of updates.
+//
+// Each change is appended to the log without raising the barrier. A component
+// that authors a record, answers a poll or votes raises the barrier itself, which
+// makes the whole replica durable with it.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlet/internal/block"
+	"ringlet/internal/codec"
+	"ringlet/internal/env"
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/ring"
+)
+
+// MaxDomainCount limits the number of domains in a cluster.
+const MaxDomainCount = 1024
+
+// Local is the source of a change that did not arrive over a link.
+const Local env.LinkID = 0
+
+var (
+	// ErrNoGenesis means that an update arrived before the genesis.
+	ErrNoGenesis = errors.New("replica: the host belongs to no cluster yet")
+	// ErrMissingBase means that a delta skips epochs that the replica lacks.
+	ErrMissingBase = errors.New("replica: the delta's base epoch is missing")
+)
+
+// ClusterID is random and never zero.
+type ClusterID uint64
+
+// String returns the ID as 16 hexadecimal digits.
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Genesis is the immutable part of the first state that init decides.
+type Genesis struct {
+	Cluster ClusterID   `cbor:"1,keyasint"`
+	Block   block.Block `cbor:"2,keyasint"`
+	// NeedsImport restricts all hosts to claims until ImportComplete is set.
+	NeedsImport bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Flags is a set of cluster-wide conditions. A flag is never cleared.
+type Flags uint32
+
+// ImportComplete declares that all pre-existing allocations have been claimed.
+const ImportComplete Flags = 1
+
+// Change describes one update. Exactly one of Genesis, Epoch, Flags and
+// MergeResult is set, except that an Epoch comes with the MergeResult of its records.
+type Change struct {
+	// Source is the link that delivered the update, or Local.
+	Source  env.LinkID
+	Genesis *Genesis
+	// Epoch replaced Previous, which is nil for a new domain. Delta is set if
+	// their numbers are consecutive.
+	Epoch, Previous *epoch.Epoch
+	Delta           *epoch.Delta
+	Flags           Flags
+	ring.MergeResult
+}
+
+// Replica is one host's copy of the replicated state.
+type Replica struct {
+	block     block.Block
+	log       *env.Log
+	genesis   *Genesis
+	ring      *ring.Ring
+	epochs    []*epoch.Epoch
+	flags     Flags
+	observers []func(Change)
+}
+
+// New returns an empty replica for a host that is configured with addresses.
+func New(addresses block.Block, log *env.Log) *Replica {
+	return &Replica{block: addresses, log: log, ring: ring.New(addresses.Size())}
+}
+
+// Subscribe registers an observer, which runs inside the call that made the
+// change, in subscription order. An observer may update the replica, so later
+// observers can see changes out of order and must read the current state.
+func (r *Replica) Subscribe(observer func(Change)) { r.observers = append(r.observers, observer) }
+
+// Block returns the configured block, which equals that of the genesis.
+func (r *Replica) Block() block.Block { return r.block }
+
+// Genesis returns the genesis, or nil if the host belongs to no cluster.
+func (r *Replica) Genesis() *Genesis { return r.genesis }
+
+// Ring returns the ring. The caller must not merge into it.
+func (r *Replica) Ring() *ring.Ring { return r.ring }
+
+// Flags returns the cluster flags.
+func (r *Replica) Flags() Flags { return r.flags }
+
+// IsImporting reports whether the cluster still waits for ImportComplete.
+func (r *Replica) IsImporting() bool {
+	return r.genesis != nil && r.genesis.NeedsImport && r.flags&ImportComplete == 0
+}
+
+// Epochs returns the newest epoch of each domain, sorted by domain. The result
+// is immutable.
+func (r *Replica) Epochs() []*epoch.Epoch { return r.epochs }
+
+// Epoch returns the newest epoch of domain, or nil.
+func (r *Replica) Epoch(domain hostid.Domain) *epoch.Epoch {
+	if index, found := r.findDomain(domain); found {
+		return r.epochs[index]
+	}
+	return nil
+}
+
+func (r *Replica) findDomain(domain hostid.Domain) (int, bool) {
+	return slices.BinarySearchFunc(r.epochs, domain, func(candidate *epoch.Epoch, domain hostid.Domain) int {
+		return cmp.Compare(candidate.Domain, domain)
+	})
+}
+
+// CheckGenesis returns an error if the host cannot belong to the cluster of genesis.
+func (r *Replica) CheckGenesis(genesis *Genesis) error {
+	switch {
+	case genesis == nil || genesis.Cluster == 0:
+		return errors.New("the genesis has no cluster ID")
+	case r.genesis != nil && r.genesis.Cluster != genesis.Cluster:
+		return fmt.Errorf("this host belongs to cluster %s, not to cluster %s", r.genesis.Cluster, genesis.Cluster)
+	case !r.block.Equal(genesis.Block):
+		return fmt.Errorf("this host is configured with [%s], but cluster %s has [%s]; correct --cidr, --gateway and --exclude",
+			r.block, genesis.Cluster, genesis.Block)
+	}
+	return nil
+}
+
+// StoreGenesis makes the host a part of the cluster, durably.
+func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
+	if err := r.CheckGenesis(genesis); err != nil || r.genesis != nil {
+		return err
+	}
+	r.genesis = genesis
+	r.log.AppendDurable(entryGenesis, codec.Encode(genesis))
+	r.notifyObservers(Change{Source: source, Genesis: genesis})
+	return nil
+}
+
+// MergeRecords validates records and joins them into the ring.
+func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	if err := records.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	result := r.ring.Merge(records...)
+	for batch := range slices.Chunk(result.Changed, ring.BatchSize) {
+		r.log.Append(entryRecords, batch.Encode())
+	}
+	if len(result.Changed) > 0 || len(result.Conflicts) > 0 {
+		r.notifyObservers(Change{Source: source, MergeResult: result})
+	}
+	return nil
+}
+
+// StoreEpoch stores a decided epoch, unless the replica has one at least as new.
+// One log entry holds both the epoch and its records.
+func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	previous := r.Epoch(next.Domain)
+	if previous != nil && previous.Number >= next.Number {
+		return nil
+	}
+	if previous == nil && len(r.epochs) >= MaxDomainCount {
+		return fmt.Errorf("replica: domain %s exceeds the limit of %d domains", next.Domain, MaxDomainCount)
+	}
+	if err := next.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	change := Change{Source: source, Epoch: next, Previous: previous}
+	if previous != nil && previous.Number+1 == next.Number {
+		change.Delta = previous.ComputeDelta(next)
+	}
+	r.commitEpoch(change)
+	return nil
+}
+
+// StoreDelta is StoreEpoch for the epoch that delta produces.
+func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
+	previous := r.Epoch(delta.Domain)
+	if previous != nil && previous.Number >= delta.Number {
+		return nil
+	}
+	if previous == nil || previous.Number+1 != delta.Number {
+		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
+	}
+	next, err := previous.ApplyDelta(delta, r.block.Size())
+	if err != nil {
+		return err
+	}
+	r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
+	return nil
+}
+
+func (r *Replica) commitEpoch(change Change) {
+	if change.Delta != nil {
+		r.log.Append(entryDelta, codec.Encode(change.Delta))
+	} else {
+		r.log.Append(entryEpoch, codec.Encode(change.Epoch))
+	}
+	change.MergeResult = r.applyEpoch(change.Epoch)
+	r.notifyObservers(change)
+}
+
+func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
+	index, found := r.findDomain(next.Domain)
+	r.epochs = slices.Clone(r.epochs)
+	if found {
+		r.epochs[index] = next
+	} else {
+		r.epochs = slices.Insert(r.epochs, index, next)
+	}
+	return r.ring.Merge(next.Records...)
+}
+
+// SetFlags adds flags to the cluster flags.
+func (r *Replica) SetFlags(flags Flags, source env.LinkID) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	if flags&^r.flags != 0 {
+		r.flags |= flags
+		r.log.AppendDurable(entryFlags, codec.Encode(r.flags))
+		r.notifyObservers(Change{Source: source, Flags: r.flags})
+	}
+	return nil
+}
+
+func (r *Replica) notifyObservers(change Change) {
+	for _, observer := range r.observers {
+		observer(change)
+	}
+}
