@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Erase kills the daemon and removes its data and runtime directories.
+func (h *Host) Erase() error {
+	return errors.Join(h.Kill(), os.RemoveAll(h.DataDirectory), os.RemoveAll(h.RuntimeDirectory))
+}
+
+// WipeDisk empties the data directory. The daemon may be running.
+func (h *Host) WipeDisk() error { return emptyDirectory(h.DataDirectory) }
+
+// SnapshotDisk copies the data directory file by file, as a backup would.
+func (h *Host) SnapshotDisk() error { return ReplaceDirectory(h.snapshotDirectory, h.DataDirectory) }
+
+// RestoreDisk replaces the contents of the data directory with the last snapshot.
+func (h *Host) RestoreDisk() error { return ReplaceDirectory(h.DataDirectory, h.snapshotDirectory) }
+
+// ReplaceDirectory replaces the contents of destination with a copy of the
+// regular files under source. A daemon may be using either directory, so files
+// that vanish are skipped and files that appear are overwritten.
+func ReplaceDirectory(destination, source string) error {
+	if err := emptyDirectory(destination); err != nil {
+		return err
+	}
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			err = copyFile(filepath.Join(destination, path), filepath.Join(source, path))
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func copyFile(destination, source string) error {
+	content, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(destination), 0o700), os.WriteFile(destination, content, 0o600))
+}
+
+func emptyDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}

@@ -1,0 +1,180 @@
+// Package topology assigns hosts to machines and network endpoints, and
+// evaluates partitions. It is deterministic, so every machine of a
+// multi-machine run derives the same assignment from the same trace.
+package topology
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// seedsPerSite lets a joiner reach its own site even if some seeds are down.
+const seedsPerSite = 3
+
+// Machine is one computer of a multi-machine run.
+type Machine struct {
+	Address netip.Addr
+	Site    string
+}
+
+// Layout describes the available addresses.
+type Layout struct {
+	// Machines is empty in a single-machine run, where each host has its own
+	// address in 127.LoopbackOctet.0.0/16. Otherwise the hosts of a machine
+	// share its address and each uses two consecutive ports.
+	Machines      []Machine
+	LoopbackOctet byte
+	BasePort      uint16
+	// IsProxied makes hosts advertise the port after their daemon's.
+	IsProxied bool
+}
+
+// Host is the location of one daemon.
+type Host struct {
+	Name    string
+	Site    string
+	Index   int
+	Machine int
+	// Listen is the daemon's endpoint, and Advertise the one that peers dial.
+	Listen    netip.AddrPort
+	Advertise netip.AddrPort
+}
+
+// Topology is the set of all hosts on all machines. It is safe for concurrent use.
+type Topology struct {
+	layout Layout
+
+	mutex          sync.RWMutex
+	hosts          []Host
+	indexByName    map[string]int
+	indexByAddress map[netip.Addr]int
+	hasDeparted    map[string]bool
+	slotCounts     []int // hosts ever assigned, per machine
+}
+
+// New returns an empty Topology.
+func New(layout Layout) *Topology {
+	return &Topology{
+		layout:         layout,
+		indexByName:    map[string]int{},
+		indexByAddress: map[netip.Addr]int{},
+		hasDeparted:    map[string]bool{},
+		slotCounts:     make([]int, len(layout.Machines)),
+	}
+}
+
+// AddHost assigns a location to a host. A name that was used before keeps its
+// location, like a machine that is reinstalled.
+func (t *Topology) AddHost(name, site string) (Host, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.hasDeparted, name)
+	if index, exists := t.indexByName[name]; exists {
+		t.hosts[index].Site = site
+		return t.hosts[index], nil
+	}
+	host := Host{Name: name, Site: site, Index: len(t.hosts)}
+	address := netip.AddrFrom4([4]byte{127, t.layout.LoopbackOctet, byte(1 + host.Index/250), byte(1 + host.Index%250)})
+	port := int(t.layout.BasePort)
+	if len(t.layout.Machines) > 0 {
+		host.Machine = t.selectMachine(site)
+		address = t.layout.Machines[host.Machine].Address
+		port += 2 * t.slotCounts[host.Machine]
+		t.slotCounts[host.Machine]++
+	}
+	if port >= math.MaxUint16 {
+		return Host{}, fmt.Errorf("host %q needs port %d: lower the base port %d", name, port+1, t.layout.BasePort)
+	}
+	host.Listen = netip.AddrPortFrom(address, uint16(port))
+	host.Advertise = host.Listen
+	if t.layout.IsProxied {
+		host.Advertise = netip.AddrPortFrom(address, uint16(port+1))
+	}
+	t.hosts = append(t.hosts, host)
+	t.indexByName[name] = host.Index
+	if _, exists := t.indexByAddress[address]; !exists {
+		t.indexByAddress[address] = host.Index
+	}
+	return host, nil
+}
+
+// selectMachine returns the least loaded machine of site, or of all machines if
+// site has none.
+func (t *Topology) selectMachine(site string) int {
+	hasSite := slices.ContainsFunc(t.layout.Machines, func(machine Machine) bool { return machine.Site == site })
+	best := -1
+	for index, machine := range t.layout.Machines {
+		if (machine.Site == site || !hasSite) && (best < 0 || t.slotCounts[index] < t.slotCounts[best]) {
+			best = index
+		}
+	}
+	return best
+}
+
+// MarkDeparted excludes the named host from later seed lists.
+func (t *Topology) MarkDeparted(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasDeparted[name] = true
+}
+
+// Hosts returns every host ever added, in order of addition.
+func (t *Topology) Hosts() []Host {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Clone(t.hosts)
+}
+
+// FindByAddress returns the first host that was assigned address.
+func (t *Topology) FindByAddress(address netip.Addr) (Host, bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	index, exists := t.indexByAddress[address]
+	if !exists {
+		return Host{}, false
+	}
+	return t.hosts[index], true
+}
+
+// SelectSeeds returns the endpoints of the oldest remaining hosts of each site.
+func (t *Topology) SelectSeeds() []string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var seeds []string
+	countBySite := map[string]int{}
+	for _, host := range t.hosts {
+		if !t.hasDeparted[host.Name] && countBySite[host.Site] < seedsPerSite {
+			countBySite[host.Site]++
+			seeds = append(seeds, host.Advertise.String())
+		}
+	}
+	return seeds
+}
+
+// AlignGroups returns the groups that can be enforced. Hosts that share a
+// machine share a source address, so in a multi-machine run a partition that
+// names hosts moves each machine into the group of its first host.
+func (t *Topology) AlignGroups(groups [][]string) [][]string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	namesHost := slices.ContainsFunc(slices.Concat(groups...), func(name string) bool {
+		_, isHost := t.indexByName[name]
+		return isHost
+	})
+	if len(t.layout.Machines) == 0 || !namesHost {
+		return groups
+	}
+	partition := NewPartition(groups, false)
+	aligned := make([][]string, len(groups))
+	for machineIndex, machine := range t.layout.Machines {
+		if hostIndex, exists := t.indexByAddress[machine.Address]; exists {
+			if group, isListed := partition.FindGroup(t.hosts[hostIndex]); isListed {
+				aligned[group] = append(aligned[group], FormatMachineName(machineIndex))
+			}
+		}
+	}
+	return aligned
+}
