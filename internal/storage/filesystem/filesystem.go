@@ -1,0 +1,54 @@
+// Package filesystem is the interface through which the store performs all
+// file I/O, and its implementation on Linux.
+package filesystem
+
+import "io"
+
+// FileID identifies an inode. Renaming a file or changing its owner, mode or
+// contents preserves the FileID. A copy has a different one.
+type FileID struct {
+	Inode uint64
+	// Birth distinguishes files that reuse an inode number. It is the birth
+	// time in nanoseconds, or 0 if the filesystem does not record one.
+	Birth uint64
+}
+
+// File is an open regular file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Size returns the file's length in bytes.
+	Size() (int64, error)
+	// SyncData makes the contents and the length durable, like fdatasync.
+	SyncData() error
+	// DropCache evicts clean cached pages, so that reads reach the device.
+	DropCache() error
+}
+
+// FileSystem is the set of operations that the store needs. Implementations
+// are safe for concurrent use and report a missing path as fs.ErrNotExist.
+type FileSystem interface {
+	// CreateFile creates a file that only its owner can access. It fails if
+	// path exists.
+	CreateFile(path string) (File, error)
+	// OpenFile opens an existing file for reading and writing.
+	OpenFile(path string) (File, error)
+	// CreateDirectory durably creates path and its missing parents.
+	CreateDirectory(path string) error
+	// ListDirectory returns the names in a directory, sorted.
+	ListDirectory(path string) ([]string, error)
+	// SyncDirectory makes creations, renames and removals in path durable.
+	SyncDirectory(path string) error
+	// LockDirectory takes an exclusive lock that ends with Close or with the
+	// process. It fails with syscall.EWOULDBLOCK if the lock is held.
+	LockDirectory(path string) (io.Closer, error)
+	// ResolvePath returns the absolute path without symbolic links.
+	ResolvePath(path string) (string, error)
+	// ReadFileID returns the identity of a file or directory.
+	ReadFileID(path string) (FileID, error)
+	// Rename atomically moves a file, replacing newPath if it exists.
+	Rename(oldPath, newPath string) error
+	// Remove unlinks a file.
+	Remove(path string) error
+}

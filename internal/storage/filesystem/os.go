@@ -1,0 +1,146 @@
+package filesystem
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the FileSystem of the operating system.
+type OS struct{}
+
+// CreateFile implements FileSystem.
+func (OS) CreateFile(path string) (File, error) {
+	return openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+// OpenFile implements FileSystem.
+func (OS) OpenFile(path string) (File, error) {
+	return openFile(path, os.O_RDWR)
+}
+
+func openFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// CreateDirectory implements FileSystem.
+func (system OS) CreateDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := system.CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return system.SyncDirectory(parent)
+}
+
+// ListDirectory implements FileSystem.
+func (OS) ListDirectory(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDirectory implements FileSystem.
+func (OS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// LockDirectory implements FileSystem.
+func (OS) LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	err = runSyscall("flock", path, func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly, because a child process shares the descriptor,
+// and so the lock, between its fork and its exec.
+func (lock directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(lock.directory.Fd()), unix.LOCK_UN), lock.directory.Close())
+}
+
+// ResolvePath implements FileSystem.
+func (OS) ResolvePath(path string) (string, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolutePath)
+}
+
+// ReadFileID implements FileSystem.
+func (OS) ReadFileID(path string) (FileID, error) {
+	var status unix.Statx_t
+	err := runSyscall("statx", path, func() error {
+		return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	})
+	id := FileID{Inode: status.Ino}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		id.Birth = uint64(time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
+	}
+	return id, err
+}
+
+// Rename implements FileSystem.
+func (OS) Rename(oldPath, newPath string) error {
+	// os.Rename would add an lstat to every commit.
+	return runSyscall("rename", oldPath, func() error { return unix.Rename(oldPath, newPath) })
+}
+
+// Remove implements FileSystem.
+func (OS) Remove(path string) error { return os.Remove(path) }
+
+type osFile struct{ *os.File }
+
+func (file osFile) Size() (int64, error) { return file.Seek(0, io.SeekEnd) }
+
+func (file osFile) SyncData() error {
+	return runSyscall("fdatasync", file.Name(), func() error { return unix.Fdatasync(int(file.Fd())) })
+}
+
+func (file osFile) DropCache() error {
+	return runSyscall("fadvise", file.Name(), func() error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) })
+}
+
+// runSyscall repeats call while it fails with EINTR, and adds operation and
+// path to any other error.
+func runSyscall(operation, path string, call func() error) error {
+	for {
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: operation, Path: path, Err: err}
+		}
+	}
+}
