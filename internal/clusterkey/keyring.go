@@ -1,0 +1,124 @@
+// Package clusterkey reads and writes key files, and derives from them the TLS
+// configuration with which peers authenticate each other.
+//
+// A key file holds one key per line, as 64 hexadecimal digits. A host presents
+// the first key and accepts all of them, so a key is rotated without downtime in
+// three fleet-wide steps: append the new key, move it first, remove the old one.
+package clusterkey
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// Limits on a key file.
+const (
+	MaxKeyCount  = 8
+	maxFileBytes = 64 << 10
+)
+
+const fileHeader = "# Ringlet cluster keys. Keep this file secret. A host presents the first key and accepts all.\n"
+
+// Key is one shared secret.
+type Key [32]byte
+
+// GenerateKey returns a random key.
+func GenerateKey() Key {
+	var key Key
+	_, _ = rand.Read(key[:]) // crypto/rand.Read never returns an error.
+	return key
+}
+
+// Fingerprint identifies the key without revealing it.
+func (k Key) Fingerprint() string {
+	digest := sha256.Sum256(k[:])
+	return hex.EncodeToString(digest[:6])
+}
+
+// Keyring is a non-empty list of keys. The first is the one presented to peers.
+type Keyring []Key
+
+// ReadFile parses a key file. It ignores blank lines, comments that start with
+// "#", letter case, surrounding white space and a byte order mark.
+func ReadFile(path string) (Keyring, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w; copy the cluster's key file here, or create the first with `ringlet keygen`", err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	if len(content) > maxFileBytes {
+		return nil, fmt.Errorf("key file %s exceeds %d bytes", path, maxFileBytes)
+	}
+	var keys Keyring
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		secret, err := hex.DecodeString(line)
+		if err != nil || len(secret) != len(Key{}) {
+			return nil, fmt.Errorf("key file %s, line %d: expected 64 hexadecimal digits in ASCII or UTF-8, as written by `ringlet keygen`", path, index+1)
+		}
+		keys = append(keys, Key(secret))
+	}
+	return keys, keys.validateCount(path)
+}
+
+// CreateFile writes a key file that only its owner can read. It refuses to
+// replace an existing file.
+func (keys Keyring) CreateFile(path string) error {
+	err := keys.writeFile(path, os.Link)
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("key file %s: %w; replacing it would disconnect this host from its cluster", path, os.ErrExist)
+	}
+	return err
+}
+
+// ReplaceFile atomically replaces a key file.
+func (keys Keyring) ReplaceFile(path string) error { return keys.writeFile(path, os.Rename) }
+
+func (keys Keyring) writeFile(path string, publish func(temporaryPath, path string) error) error {
+	if err := keys.validateCount(path); err != nil {
+		return err
+	}
+	content := []byte(fileHeader)
+	for _, key := range keys {
+		content = append(hex.AppendEncode(content, key[:]), '\n')
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("write key file %s: %w", path, err)
+	}
+	defer directory.Close()
+	file, err := os.CreateTemp(directory.Name(), ".ringlet-key-*")
+	if err != nil {
+		return fmt.Errorf("write key file %s: %w", path, err)
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = errors.Join(publish(file.Name(), path), directory.Sync())
+	}
+	if err != nil {
+		return fmt.Errorf("write key file %s: %w", path, err)
+	}
+	return nil
+}
+
+func (keys Keyring) validateCount(path string) error {
+	if len(keys) == 0 || len(keys) > MaxKeyCount {
+		return fmt.Errorf("key file %s has %d keys; expected from 1 to %d", path, len(keys), MaxKeyCount)
+	}
+	return nil
+}

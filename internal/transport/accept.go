@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Limits on inbound connections. They bound the memory and CPU that hosts
+// without the cluster key can consume.
+const (
+	maxLinkCount        = 1024
+	maxHandshakeCount   = 256
+	maxAcceptsPerSecond = 1000
+	// minHandshakeTime is how long a handshake may hold its slot before a newer
+	// connection evicts it.
+	minHandshakeTime = time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+var (
+	errRejected = errors.New("inbound handshake failed")
+	errEvicted  = fmt.Errorf("evicted by the limit of %d concurrent handshakes", maxHandshakeCount)
+)
+
+type handshakeSlot struct {
+	abort     func(cause error)
+	startedAt time.Time
+	finished  chan struct{}
+}
+
+func (t *Transport) acceptConnections() {
+	limiter := rate.NewLimiter(maxAcceptsPerSecond, maxHandshakeCount/8)
+	slots := make([]handshakeSlot, maxHandshakeCount)
+	for index := 0; limiter.Wait(t.lifetime) == nil; index = (index + 1) % len(slots) {
+		socket, err := t.listener.Accept()
+		if err != nil {
+			// Either Shutdown has run, or the process is out of file descriptors.
+			select {
+			case <-t.lifetime.Done():
+			case <-time.After(acceptRetryDelay):
+			}
+			continue
+		}
+		slots[index].evictHandshake()
+		if t.CountLinks() >= maxLinkCount || t.lifetime.Err() != nil {
+			_ = socket.Close()
+			continue
+		}
+		finished := make(chan struct{})
+		accepted := t.startLink(func(inbound *link) error {
+			return inbound.serveSocket(socket, true, func(err error) {
+				close(finished)
+				if err != nil && t.config.ReportRejection != nil && t.lifetime.Err() == nil {
+					t.config.ReportRejection(socket.RemoteAddr(), explainFailure(err))
+				}
+			})
+		})
+		slots[index] = handshakeSlot{accepted.fail, time.Now(), finished}
+	}
+}
+
+// evictHandshake returns once the slot's handshake has finished or been aborted.
+func (s handshakeSlot) evictHandshake() {
+	if s.finished == nil {
+		return
+	}
+	select {
+	case <-s.finished:
+	case <-time.After(minHandshakeTime - time.Since(s.startedAt)):
+	}
+	select {
+	case <-s.finished:
+	default:
+		s.abort(errEvicted)
+	}
+}
