@@ -142,3 +142,12 @@ func (r *Record) Done() Microseconds { return r.Sent() + r.Duration }
 
 // SetTimes derives Lag and Duration from At, sent and done.
 func (r *Record) SetTimes(sent, done Microseconds) { r.Lag, r.Duration = sent-r.At, done-sent }
+
+// The driver observes, and the checker judges, with the same deadlines.
+const (
+	// ConvergenceDeadline is the promised time from healing to agreement.
+	ConvergenceDeadline = 30 * Second
+	// StableDisagreement is how long two hosts must keep the same differing
+	// views before the difference is no longer attributed to a change in transit.
+	StableDisagreement = 5 * Second
+)

@@ -1,0 +1,174 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"ringlet/internal/testbed/history"
+	"ringlet/internal/testbed/topology"
+	"ringlet/internal/testbed/trace"
+)
+
+// readAheadEventCount holds a whole 200 x 500 burst and its releases, so that
+// decoding never delays a request.
+const readAheadEventCount = 1 << 18
+
+// scheduledEvent is an event that concerns this machine. The last one has no Op
+// and marks the end of the whole trace.
+type scheduledEvent struct {
+	trace.Event
+	scheduled history.Microseconds
+	isLocal   bool
+}
+
+// eventStream is a cursor over the events that were read ahead.
+type eventStream struct {
+	events   <-chan scheduledEvent
+	hasEvent bool
+	current  scheduledEvent // the last event, once hasEvent is false
+}
+
+func (s *eventStream) advanceStream() {
+	var next scheduledEvent
+	if next, s.hasEvent = <-s.events; s.hasEvent {
+		s.current = next
+	}
+}
+
+// startReadAhead reads the trace in the background. It returns once its buffer
+// is full, so that an invalid event in it aborts the run before any daemon starts.
+func (d *Driver) startReadAhead() *eventStream {
+	events := make(chan scheduledEvent, readAheadEventCount)
+	filled := make(chan struct{})
+	markFilled := sync.OnceFunc(func() { close(filled) })
+	go func() {
+		defer markFilled()
+		defer close(events)
+		err := d.readEvents(func(event scheduledEvent) {
+			if len(events) == cap(events) {
+				markFilled()
+			}
+			select {
+			case events <- event:
+			case <-d.ctx.Done():
+			}
+		})
+		if err != nil {
+			d.abort(err)
+		}
+	}()
+	<-filled
+	stream := &eventStream{events: events}
+	stream.advanceStream()
+	return stream
+}
+
+// readEvents calls emit with every fault, and with the requests to local hosts.
+func (d *Driver) readEvents(emit func(scheduledEvent)) error {
+	// This topology runs ahead of the cluster's, and makes the same assignments.
+	future := topology.New(topology.Layout{Machines: d.config.Cluster.Machines})
+	isLocal := map[string]bool{}
+	addHost := func(name, site string) error {
+		host, err := future.AddHost(name, site)
+		isLocal[name] = host.Machine == d.config.Cluster.MachineIndex
+		return err
+	}
+	for _, host := range d.header.Hosts {
+		if err := addHost(host.Name, host.Site); err != nil {
+			return err
+		}
+	}
+	var scheduled history.Microseconds
+	for d.ctx.Err() == nil {
+		event, err := d.source.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			emit(scheduledEvent{scheduled: scheduled})
+			break
+		}
+		if err == nil && event.Op == trace.Join {
+			err = addHost(event.Host, event.Site)
+		}
+		if err != nil {
+			return err
+		}
+		scheduled = history.FromTraceTime(event.At)
+		if isLocal[event.Host] || !event.Op.IsRequest() {
+			emit(scheduledEvent{event, scheduled, isLocal[event.Host]})
+		}
+	}
+	return nil
+}
+
+func (e scheduledEvent) toRequest() history.Record {
+	return history.Record{Op: e.Op, Host: e.Host, Container: e.Container, Claimed: e.Address, At: e.scheduled}
+}
+
+// dispatchEvent starts event without waiting for it.
+func (d *Driver) dispatchEvent(event scheduledEvent) {
+	if event.Op.IsRequest() {
+		d.getOrAddHost(event.Host).submitRequest(event.toRequest())
+	} else {
+		d.dispatchFault(event)
+	}
+}
+
+func (d *Driver) dispatchFault(event scheduledEvent) {
+	d.control.addTask(func() {
+		if err := d.applyClusterChange(event); err != nil {
+			d.abort(err)
+		}
+	})
+	if event.isLocal {
+		host, barrier := d.getOrAddHost(event.Host), d.control.addBarrier()
+		host.faults.addTask(func() {
+			<-barrier
+			host.applyFault(event)
+		})
+	}
+}
+
+// applyClusterChange applies the part of event that every machine performs.
+func (d *Driver) applyClusterChange(event scheduledEvent) error {
+	switch {
+	case event.Op.IsNetworkFault():
+		return d.applyNetworkFault(event)
+	case event.Op == trace.Join && d.cluster.FindHost(event.Host) == nil:
+		return d.cluster.AddHost(event.Host, event.Site)
+	case event.Op == trace.Destroy && !event.isLocal:
+		return d.cluster.MarkDestroyed(event.Host)
+	case event.Op == trace.Destroy || event.Op == trace.Leave:
+		d.cluster.Topology().MarkDeparted(event.Host)
+	}
+	return nil
+}
+
+func (d *Driver) applyNetworkFault(event scheduledEvent) error {
+	d.stopDigestPolling()
+	d.isPartitioned = event.Op == trace.Partition
+	record := history.Record{Op: event.Op, At: event.scheduled, Detail: &history.Detail{}}
+	if d.isPartitioned {
+		record.Groups, record.OneWay = d.cluster.Topology().AlignGroups(event.Groups), event.OneWay
+	}
+	sent := d.clock.now()
+	if err := d.cluster.Partition(record.Groups, record.OneWay); err != nil {
+		return err
+	}
+	d.recordFault(record, sent)
+	if !d.isPartitioned {
+		ctx, cancel := context.WithCancel(d.ctx)
+		d.stopDigestPolling = cancel
+		d.observers.Go(func() { d.observeConvergence(ctx) })
+		for _, host := range d.listHosts() {
+			host.retryLeave()
+		}
+	}
+	return nil
+}
+
+func (d *Driver) recordFault(record history.Record, sent history.Microseconds) {
+	record.SetTimes(sent, d.clock.now())
+	d.writer.Append(record)
+	d.config.LogFault(record)
+}
