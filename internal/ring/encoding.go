@@ -30,7 +30,7 @@ const (
 
 	columnCount          = 7
 	hostFixedBytes       = 12
-	minCompressibleBytes = 2048
+	minCompressibleBytes = 16 << 10
 	maxDecodedBytes      = 16 << 20
 )
 
@@ -73,18 +73,31 @@ func (records Records) Encode() []byte {
 	plain := append(make([]byte, 0, 16+len(hosts)+12*len(rows)), formatPlain)
 	plain = append(binary.AppendUvarint(plain, uint64(len(indexes))), hosts...)
 	plain = binary.AppendUvarint(plain, uint64(len(rows)))
+	sectionEnds := append(make([]int, 0, columnCount+1), len(plain))
 	for column := range columnCount {
 		for index := range rows {
 			plain = binary.AppendUvarint(plain, uint64(rows[index][column]))
 		}
+		sectionEnds = append(sectionEnds, len(plain))
 	}
 	if len(plain) < minCompressibleBytes {
 		return plain
 	}
+	return compressSections(plain, sectionEnds)
+}
+
+// compressSections gives the host list and each column their own Huffman code.
+func compressSections(plain []byte, sectionEnds []int) []byte {
 	compressed := bytes.NewBuffer([]byte{formatDeflate})
-	if err := flate.StatelessDeflate(compressed, plain[1:], true, nil); err != nil {
-		panic(fmt.Sprintf("ring: compress into a bytes.Buffer: %v", err))
+	// The level is valid and a bytes.Buffer accepts every write, so no call fails.
+	writer, _ := flate.NewWriter(compressed, flate.HuffmanOnly)
+	start := 1
+	for _, end := range sectionEnds {
+		_, _ = writer.Write(plain[start:end])
+		_ = writer.Flush()
+		start = end
 	}
+	_ = writer.Close()
 	return compressed.Bytes()
 }
 
