@@ -1,0 +1,12 @@
+// Command ringlet-ipam is the CNI IPAM plugin. It asks the local daemon for addresses.
+package main
+
+import (
+	"os"
+
+	"ringlet/internal/cni/plugin"
+)
+
+func main() {
+	os.Exit(plugin.Run(os.Getenv, os.Stdin, os.Stdout))
+}

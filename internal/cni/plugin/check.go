@@ -1,0 +1,52 @@
+package plugin
+
+import (
+	"slices"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/cni/spool"
+)
+
+// checkAttachment answers CHECK.
+func (c *invocation) checkAttachment() error {
+	id, err := c.getAllocationID()
+	if err != nil {
+		return err
+	}
+	previousResult, err := getField(c.config, fastjson.TypeObject, "prevResult")
+	if err != nil {
+		return err
+	}
+	if spool.Locate(c.runtimeDirectory).Contains(id) {
+		return newError(codeCheckFailed, "%q has been deleted", id)
+	}
+	allocation, err := c.callDaemon("GET", formatAllocationPath(id), "")
+	if err != nil {
+		return err
+	}
+	prefix, err := decodePrefix(allocation)
+	if err != nil || previousResult == nil {
+		return err
+	}
+	isAllocated := func(entry *fastjson.Value) bool { return string(entry.GetStringBytes("address")) == prefix.String() }
+	if !slices.ContainsFunc(previousResult.GetArray("ips"), isAllocated) {
+		return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, prefix)
+	}
+	return nil
+}
+
+// checkStatus answers STATUS. Unreachable peers alone never fail it.
+func (c *invocation) checkStatus() error {
+	status, err := c.callDaemon("GET", "/v1/status", "")
+	if err != nil {
+		return newError(codeNotAvailable, "%v", err)
+	}
+	if state := string(status.GetStringBytes("state")); state != "serving" {
+		return newError(codeNotAvailable, "the ringlet daemon's state is %q, expected \"serving\"; run `ringlet status`", state)
+	}
+	if status.GetInt("free_count") == 0 {
+		return newError(codeNotAvailable, "this host has no free address; run `ringlet status`")
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package plugin
+
+import (
+	"net/netip"
+	"strings"
+)
+
+// getStaticAddress returns the address that the runtime requests, or the zero
+// address. runtimeConfig.ips overrides args.cni.ips, which overrides IP in CNI_ARGS.
+func (c *invocation) getStaticAddress() (netip.Addr, error) {
+	environmentValues, err := parseArguments(c.getenv("CNI_ARGS"))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	for _, path := range [][]string{{"runtimeConfig", "ips"}, {"args", "cni", "ips"}} {
+		values, err := getStrings(c.config, path...)
+		if err != nil {
+			return netip.Addr{}, err
+		}
+		if len(values) > 0 {
+			return parseStaticAddress(values, strings.Join(path, "."), codeInvalidConfig)
+		}
+	}
+	if len(environmentValues) > 0 {
+		return parseStaticAddress(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
+	}
+	return netip.Addr{}, nil
+}
+
+// parseStaticAddress ignores a prefix length: the result always has the block's.
+func parseStaticAddress(values []string, source string, errorCode int) (netip.Addr, error) {
+	text := strings.TrimSpace(values[0])
+	if !strings.Contains(text, "/") {
+		text += "/32"
+	}
+	prefix, err := netip.ParsePrefix(text)
+	if err != nil || !prefix.Addr().Is4() || len(values) > 1 {
+		return netip.Addr{}, newError(errorCode, "%s is %.200q, expected one IPv4 address", source, strings.Join(values, ","))
+	}
+	return prefix.Addr(), nil
+}
+
+// parseArguments validates CNI_ARGS and returns the values of its IP key.
+func parseArguments(arguments string) (addresses []string, err error) {
+	var unknownKeys []string
+	var ignoreUnknown bool
+	for pair := range strings.SplitSeq(arguments, ";") {
+		key, value, hasValue := strings.Cut(pair, "=")
+		key, value = strings.TrimSpace(key), strings.TrimSpace(value)
+		switch {
+		case key == "" && !hasValue:
+		case !hasValue:
+			return nil, newError(codeInvalidEnvironment, "CNI_ARGS contains %q, expected KEY=VALUE", pair)
+		case strings.EqualFold(key, "IgnoreUnknown"):
+			ignoreUnknown = value == "1" || strings.EqualFold(value, "true")
+		case !strings.EqualFold(key, "IP"):
+			unknownKeys = append(unknownKeys, key)
+		case value != "":
+			addresses = append(addresses, strings.Split(value, ",")...)
+		}
+	}
+	if len(unknownKeys) > 0 && !ignoreUnknown {
+		return nil, newError(codeInvalidEnvironment, "CNI_ARGS contains the unknown keys %q without IgnoreUnknown=1", unknownKeys)
+	}
+	return addresses, nil
+}
