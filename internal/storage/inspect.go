@@ -30,6 +30,7 @@ const (
 
 // inspection is the result of validating a directory without changing it.
 type inspection struct {
+	isFileMissing bool
 	// contents is the valid part of the state file.
 	contents logformat.Contents
 	markers  []marker
@@ -54,6 +55,7 @@ func (d *directories) inspectState(directory string) (result inspection, err err
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		result.isFileMissing = true
 		result.cause, result.reason = CauseMissing, "the state file is missing"
 		for _, found := range result.markers {
 			if found.sequence > 0 {

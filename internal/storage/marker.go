@@ -72,7 +72,7 @@ func (d *directories) advanceMarker(current *marker, sequence uint64) error {
 
 // ensureMarker returns the newest marker of stateID, and creates one if there
 // is none. Reuse keeps the old state file valid until a new one replaces it.
-func (d *directories) ensureMarker(stateID, sequence uint64) (marker, error) {
+func (d *directories) ensureMarker(stateID uint64) (marker, error) {
 	markers, err := d.listMarkers(d.dataDirectory)
 	if err != nil {
 		return marker{}, err
@@ -80,7 +80,7 @@ func (d *directories) ensureMarker(stateID, sequence uint64) (marker, error) {
 	if newest, found := findNewestMarker(markers, stateID); found {
 		return newest, nil
 	}
-	created := marker{stateID: stateID, sequence: sequence, path: d.formatMarkerPath(stateID, sequence)}
+	created := marker{stateID: stateID, path: d.formatMarkerPath(stateID, 0)}
 	file, err := d.fileSystem.CreateFile(created.path)
 	if err != nil {
 		return marker{}, err

@@ -29,20 +29,25 @@ func AdoptState(options Options) error {
 		if err != nil {
 			return err
 		}
-		if current.cause == "" || current.cause == CauseMissing {
-			path, archived, err := w.findMovedArchive()
-			if err != nil {
-				return err
-			}
-			if path != "" && archived.contents.Header.StateID != current.contents.Header.StateID {
-				return w.adoptArchive(path, archived, current, options)
-			}
-			if current.cause == "" {
-				return nil
-			}
+		archivePath, err := w.findMovedArchive()
+		if err != nil {
+			return err
+		}
+		if archivePath != "" && (current.cause == "" || current.isFileMissing) {
+			return w.adoptArchive(archivePath, current, options)
+		}
+		if current.cause == "" {
+			return nil
 		}
 		if err := w.checkAdoptable(current); err != nil {
 			return err
+		}
+		// A repeated call must not go on to adopt an older archive.
+		if archivePath != "" {
+			statePath := filepath.Join(archivePath, stateFileName)
+			if err := errors.Join(w.fileSystem.Rename(statePath, statePath+".superseded"), w.fileSystem.SyncDirectory(archivePath)); err != nil {
+				return err
+			}
 		}
 		return w.rebindState(current.contents)
 	})
@@ -61,30 +66,30 @@ func runOffline(options Options, operation func(*writer) error) error {
 	return nil
 }
 
-// findMovedArchive returns the path and the inspection of the last state that
-// was set aside, if its cause was CauseMoved. Otherwise the path is empty.
-func (w *writer) findMovedArchive() (string, inspection, error) {
+// findMovedArchive returns the archive of the last state that was set aside if
+// its cause was CauseMoved, and "" otherwise.
+func (w *writer) findMovedArchive() (string, error) {
 	archives, err := w.listArchives()
 	if err != nil {
-		return "", inspection{}, err
+		return "", err
 	}
 	for _, candidate := range slices.Backward(archives) {
 		names, err := w.fileSystem.ListDirectory(candidate.path)
 		if err != nil {
-			return "", inspection{}, err
+			return "", err
 		}
-		// An interrupted operation leaves an empty archive, or one that holds
-		// the state that the adoption displaces.
-		if len(names) == 0 || candidate.cause == causeDisplaced {
-			continue
+		hasState := slices.Contains(names, stateFileName)
+		switch {
+		case candidate.cause == CauseMoved && hasState:
+			return candidate.path, nil
+		case candidate.cause == CauseMoved && len(names) > 0:
+			return "", nil // It was already adopted or superseded.
+		case candidate.cause != causeDisplaced && hasState:
+			return "", nil
 		}
-		if candidate.cause != CauseMoved || !slices.Contains(names, stateFileName) {
-			break
-		}
-		archived, err := w.inspectState(candidate.path)
-		return candidate.path, archived, err
+		// Any other archive may be what an interrupted operation left.
 	}
-	return "", inspection{}, nil
+	return "", nil
 }
 
 // checkAdoptable refuses a state that is unreadable or known to be outdated.
@@ -101,7 +106,11 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 }
 
 // adoptArchive replaces current with the archived state in directory.
-func (w *writer) adoptArchive(directory string, archived, current inspection, options Options) error {
+func (w *writer) adoptArchive(directory string, current inspection, options Options) error {
+	archived, err := w.inspectState(directory)
+	if err != nil {
+		return err
+	}
 	if err := w.checkAdoptable(archived); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"ringlet/internal/storage/logformat"
@@ -52,7 +53,11 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 			}
 		}
 	}
-	if isIntact && w.advanceMarker(&w.marker, frame.Sequence) == nil && w.areFilesLinked() {
+	err := w.advanceMarker(&w.marker, frame.Sequence)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && isIntact && w.areFilesLinked() {
 		return nil
 	}
 	return w.repairDataDirectory()
@@ -100,7 +105,7 @@ func (w *writer) rewriteState(stateID uint64, state logformat.Frame) (err error)
 	if err := w.relockDataDirectory(); err != nil {
 		return err
 	}
-	current, err := w.ensureMarker(stateID, state.Sequence)
+	current, err := w.ensureMarker(stateID)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,8 @@ import "io"
 type FileID struct {
 	Inode uint64
 	// Birth distinguishes files that reuse an inode number. It is the birth
-	// time in nanoseconds, or 0 if the filesystem does not record one.
+	// time in nanoseconds, or the inode generation if the filesystem records no
+	// birth time.
 	Birth uint64
 }
 

@@ -106,8 +106,22 @@ func (OS) ReadFileID(path string) (FileID, error) {
 	id := FileID{Inode: status.Ino}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		id.Birth = uint64(time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
+	} else if err == nil {
+		id.Birth, err = readInodeGeneration(path)
 	}
 	return id, err
+}
+
+// readInodeGeneration returns 0 if the filesystem has no generation numbers.
+func readInodeGeneration(path string) (uint64, error) {
+	// FS_IOC_GETVERSION differs from FS_IOC_GETFLAGS only in the type byte.
+	const getVersionRequest = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	generation, _ := unix.IoctlGetUint32(int(file.Fd()), getVersionRequest)
+	return uint64(generation), file.Close()
 }
 
 // Rename implements FileSystem.

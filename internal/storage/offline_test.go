@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// moveToOtherMachine replaces the data directory with a copy on a new machine.
+func (h *testHost) moveToOtherMachine() {
+	h.rebootMachine()
+	h.runScript("mv data old; cp -a old data; rm -r old")
+	h.options.Machine.MachineID += "+"
+}
+
+func permitAbandon(func(func(uint8, []byte) error) error) error { return nil }
+
+func TestAdoptStateBeforeFirstStart(t *testing.T) {
+	host := startHost(t)
+	host.moveToOtherMachine()
+	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(IntactWithoutMirror)
+}
+
+func TestAdoptStateAfterSetAside(t *testing.T) {
+	host := startHost(t)
+	movedEntries := host.expected
+	host.moveToOtherMachine()
+	host.openStore(StateSetAside)
+	host.saveEntries(1)
+	killStore(host.store)
+
+	require.ErrorContains(t, AdoptState(host.options), "not empty")
+	host.options.CheckAbandon = func(replay func(func(uint8, []byte) error) error) error {
+		return replay(func(_ uint8, payload []byte) error { return errors.New("holds " + string(payload)) })
+	}
+	require.ErrorContains(t, AdoptState(host.options), "holds entry-0")
+	host.openStore(Intact)
+	killStore(host.store)
+
+	host.options.CheckAbandon = permitAbandon
+	require.NoError(t, AdoptState(host.options))
+	host.expected = movedEntries
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	killStore(host.store)
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(Intact)
+}
+
+func TestRepeatedAdoptStateIgnoresOlderArchive(t *testing.T) {
+	host := startHost(t)
+	host.options.CheckAbandon = permitAbandon
+	host.moveToOtherMachine()
+	host.openStore(StateSetAside)
+	host.saveEntries(1)
+	host.moveToOtherMachine()
+	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(IntactWithoutMirror)
+}
+
+func TestAdoptStateRefusesUnusableState(t *testing.T) {
+	for script, message := range map[string]string{
+		"rm -r run; cp -a backup/. data": "older copy",
+		"rm -r run; : > data/state.log":  "corrupt",
+		"rm -r run data":                 "missing",
+		"rm -r data; cp -a backup data":  "older than the mirror",
+	} {
+		host := startHost(t)
+		host.runScript("cp -a data backup")
+		host.saveEntries(1)
+		killStore(host.store)
+		host.runScript(script)
+		require.ErrorContains(t, AdoptState(host.options), message)
+	}
+}
+
+func TestSetAsideIsPermanent(t *testing.T) {
+	host := startHost(t)
+	require.NoError(t, host.store.SetAside("a peer holds a later record"))
+	require.ErrorIs(t, host.store.Sync(host.appendEntry()), ErrClosed)
+	reason, err := os.ReadFile(filepath.Join(host.options.DataDirectory, "set-aside-000001-stale", reasonFileName))
+	require.NoError(t, err)
+	require.Equal(t, "a peer holds a later record\n", string(reason))
+	require.Error(t, AdoptState(host.options))
+	host.openStore(Fresh)
+}
+
+func TestResetKeepsOldFiles(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	require.NoError(t, Reset(host.options))
+	require.NoError(t, Reset(host.options))
+	require.FileExists(t, filepath.Join(host.options.DataDirectory, "set-aside-000001-replaced", stateFileName))
+	host.openStore(Fresh)
+}
