@@ -23,8 +23,8 @@ var ErrNotVisible = errors.New("the network namespace is not visible")
 
 // Reference identifies a network namespace. The zero value refers to none.
 type Reference struct {
-	Path  string
-	Inode uint64
+	Path  string `json:"path"`
+	Inode uint64 `json:"inode"`
 }
 
 // Resolve returns a reference to the namespace at path, or ErrNotVisible.

@@ -2,6 +2,7 @@ package plugin
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 
@@ -30,13 +31,39 @@ func (c *invocation) deleteAttachment() error {
 		return err
 	}
 	defer lock.Close()
+	daemonErr := c.removeUnobservableAddress(&entry)
 	if err := c.spoolRelease(entry); err != nil {
 		return err
 	}
-	if c.notifyDaemon() != nil {
+	if daemonErr != nil || c.notifyDaemon() != nil {
 		return c.deferRelease(entry)
 	}
 	return nil
+}
+
+// removeUnobservableAddress takes the address off its interface if the daemon
+// cannot inspect the namespace, and then clears entry.Namespace. Otherwise the
+// address stays, because ptp reads it later to delete its masquerading rules.
+// An error means that the daemon did not reply.
+func (c *invocation) removeUnobservableAddress(entry *spool.Entry) error {
+	if entry.Namespace.Path == "" {
+		return nil
+	}
+	request := fmt.Sprintf(`{"path":%s,"inode":%d}`, c.encodeString(entry.Namespace.Path), entry.Namespace.Inode)
+	if reply, err := c.callDaemon("POST", spool.InspectionPath, request); err != nil || reply.GetBool("can_inspect") {
+		return err
+	}
+	allocation, err := c.callDaemon("GET", formatAllocationPath(entry.ID), "")
+	if getErrorCode(err) == codeCheckFailed {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	prefix, err := decodePrefix(allocation)
+	if err == nil && entry.Namespace.RemoveAddress(prefix.Addr()) == nil {
+		entry.Namespace = netns.Reference{}
+	}
+	return err
 }
 
 // spoolRelease writes entry, unless it would replace one that names a namespace
@@ -61,9 +88,14 @@ func (c *invocation) deferRelease(entry spool.Entry) error {
 			newError(codeTryAgainLater, "%q holds the limit of %d pending releases; start the ringlet daemon", pending, maxPendingReleases),
 			pending.Remove(entry.ID))
 	}
+	durable := spool.LocateDurable(c.runtimeDirectory)
 	// The link to the durable spool is missing if the daemon has not run since the boot.
-	if err := spool.LocateDurable(c.runtimeDirectory).WriteDurably(entry); !errors.Is(err, fs.ErrNotExist) {
+	if err := durable.WriteDurably(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if !pending.Contains(entry.ID) {
+		// The daemon has applied the entry in the meantime.
+		return durable.Remove(entry.ID)
 	}
 	return nil
 }

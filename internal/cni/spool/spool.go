@@ -23,7 +23,10 @@ import (
 const (
 	// NotificationPath is the API path at which a POST makes the daemon apply the spool.
 	NotificationPath = "/v1/cni/releases"
-	entrySuffix      = ".release"
+	// InspectionPath is the API path at which a POST of a netns.Reference asks
+	// whether the daemon can inspect that namespace.
+	InspectionPath = "/v1/cni/inspections"
+	entrySuffix    = ".release"
 	// entryFormat holds the format version, the ID, and the namespace's inode and path.
 	entryFormat = "v1 %q %d %q\n"
 )
