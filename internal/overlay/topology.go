@@ -1,0 +1,291 @@
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"ringlet/internal/env"
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+)
+
+// A host follows each walk up to the first member that it can reach, and keeps
+// redialing the members before that one. The reachable hosts of a site therefore
+// form a cycle on each side of any cut, every side has its own links to the other
+// sites, and some dial crosses the cut as soon as it heals.
+const (
+	// maintenanceInterval is the least time between two runs of maintainTopology.
+	maintenanceInterval = 25 * time.Millisecond
+	// redialInterval is the time from the start of a dial to the next one. It does not grow.
+	redialInterval = 800 * time.Millisecond
+	// refusalRedialInterval applies to a peer that is incompatible or full.
+	refusalRedialInterval = 3 * time.Second
+	// hedgeDelay is when a walk continues past a dial that is still in progress.
+	hedgeDelay = 250 * time.Millisecond
+	// priorityRankCount is the number of members at the start of a walk that are
+	// dialed whatever the scan rate.
+	priorityRankCount = 2
+	// The scan rate, in dials per second, grows with the number of unresponsive
+	// members in the host's own site. The smaller side of a cut thus does the
+	// searching, and a healthy site probes an unreachable one slowly.
+	minScanRate       = 32
+	scanRatePerMember = 8
+	maxScanRate       = 512
+	// scanBurst is the time for which an unused scan rate accumulates.
+	scanBurst = 250 * time.Millisecond
+	// surplusLinkDelay is how long a link outlives the need for it, so that its
+	// replacement is synchronized and replies on their reverse path get through.
+	surplusLinkDelay = 2 * time.Second
+)
+
+type topology struct {
+	// plan is nil after the epochs have changed.
+	plan *plan
+	// contacts has an entry for each member that the last maintenance visited.
+	contacts     map[hostid.Node]*contact
+	task         *env.Task
+	maintainedAt time.Duration
+	// scanCredit is the number of scan dials that may start now.
+	scanCredit float64
+}
+
+// contact is the dial state of one member.
+type contact struct {
+	member *epoch.Member
+	// rank is the member's least index in any walk.
+	rank int
+	// dial is the dial in progress, or nil.
+	dial    *link
+	retryAt time.Duration
+	// failure is why the last dial or link failed. It is nil while a link is open.
+	failure error
+}
+
+// survey is the working state of one maintenance.
+type survey struct {
+	now time.Duration
+	// elapsed is the time since the previous maintenance.
+	elapsed  time.Duration
+	contacts map[hostid.Node]*contact
+	// due holds the contacts to dial.
+	due []*contact
+	// required holds the links that must stay open.
+	required []*link
+}
+
+// walkResult describes how far a walk went.
+type walkResult struct {
+	isConnected       bool
+	unresponsiveCount int
+	// distance is the length of the arc, from the start, that has no responsive member.
+	distance uint64
+}
+
+func (o *Overlay) scheduleMaintenance() { o.scheduleMaintenanceAt(longAgo) }
+
+func (o *Overlay) scheduleMaintenanceAt(deadline time.Duration) {
+	if o.self.Node != 0 {
+		deadline = max(deadline, o.topology.maintainedAt+maintenanceInterval)
+		o.topology.task.ScheduleWithin(max(0, deadline-o.environment.Now()))
+	}
+}
+
+// maintainTopology opens the gossip links that the host needs and closes the
+// others. It schedules itself again only while a link is missing or surplus.
+func (o *Overlay) maintainTopology() {
+	t := &o.topology
+	if t.plan == nil {
+		t.plan = buildPlan(o.state.Epochs(), o.self)
+	}
+	now := o.environment.Now()
+	current := &survey{now: now, elapsed: now - t.maintainedAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
+	t.maintainedAt = now
+	unresponsiveCount := o.followWalks(current)
+	// Peers cannot dial a host whose row is missing or has an old endpoint.
+	isDialable := t.plan.member != nil && t.plan.member.Endpoint == o.self.Endpoint
+	if !isDialable || len(current.required) == 0 {
+		o.maintainSeedLinks(current)
+	}
+	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(unresponsiveCount)))
+	o.releaseSurplusLinks(current)
+	o.cancelSurplusDials(current)
+	t.contacts = current.contacts
+}
+
+// followWalks returns the number of unresponsive members on the local walks.
+func (o *Overlay) followWalks(current *survey) (unresponsiveCount int) {
+	walks := o.topology.plan
+	var results [cycleCount]walkResult
+	hasSuccessor := false
+	for index, local := range walks.local {
+		results[index] = o.followWalk(current, local)
+		unresponsiveCount += results[index].unresponsiveCount
+		hasSuccessor = hasSuccessor || results[index].isConnected
+	}
+	// An isolated host tries the other sites before it has scanned all of its own.
+	isIsolated := !hasSuccessor && (unresponsiveCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
+	for _, remote := range walks.remote {
+		index := remote.cycleIndex
+		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
+			o.followWalk(current, remote)
+		}
+	}
+	return unresponsiveCount
+}
+
+// followWalk visits members up to the first that has a link. Ahead of n
+// unresponsive members it tries n² others at once, so one failure costs one
+// dial, and a long gap is crossed in a few steps. Slow dials alone, as on an
+// overloaded machine, never widen the search beyond the priority ranks.
+func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
+	result := walkResult{distance: math.MaxUint64}
+	untriedCount, hasFailure := 0, false
+	for rank, next := range path.iterateSuccessors() {
+		visited := o.visitMember(current, next.Member, rank)
+		l := o.links.findGossipLink(next.ID.Node)
+		if l != nil {
+			visited.failure, result.isConnected = nil, true
+			current.required = append(current.required, l)
+		}
+		isLast := l != nil || errors.Is(visited.failure, errPeerFull)
+		switch {
+		case isLast:
+		case visited.failure != nil:
+			result.unresponsiveCount++
+			hasFailure = true
+		case visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay:
+			result.unresponsiveCount++
+			isLast = !hasFailure && rank >= priorityRankCount
+		default:
+			result.distance = min(result.distance, next.distance)
+			untriedCount++
+			isLast = !hasFailure || untriedCount >= result.unresponsiveCount*result.unresponsiveCount
+		}
+		if isLast {
+			result.distance = min(result.distance, next.distance)
+			break
+		}
+	}
+	return result
+}
+
+// visitMember returns the contact of member, and marks it as due if it needs a dial.
+func (o *Overlay) visitMember(current *survey, member *epoch.Member, rank int) *contact {
+	node := member.ID.Node
+	if visited := current.contacts[node]; visited != nil {
+		visited.rank = min(visited.rank, rank)
+		return visited
+	}
+	visited := o.topology.contacts[node]
+	if visited == nil || visited.member.Endpoint != member.Endpoint {
+		visited = &contact{retryAt: longAgo}
+	}
+	visited.member, visited.rank = member, rank
+	current.contacts[node] = visited
+	switch {
+	case o.links.findGossipLink(node) != nil:
+	case visited.dial != nil:
+		if hedgeAt := visited.dial.openedAt + hedgeDelay; current.now < hedgeAt {
+			o.scheduleMaintenanceAt(hedgeAt)
+		}
+	case current.now < visited.retryAt:
+		o.scheduleMaintenanceAt(visited.retryAt)
+	default:
+		current.due = append(current.due, visited)
+	}
+	return visited
+}
+
+// dialContacts dials the due contacts, longest overdue first, within scanRate.
+func (o *Overlay) dialContacts(current *survey, scanRate float64) {
+	t := &o.topology
+	t.scanCredit = min(t.scanCredit+scanRate*current.elapsed.Seconds(), scanRate*scanBurst.Seconds())
+	slices.SortStableFunc(current.due, func(a, b *contact) int {
+		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank))
+	})
+	for _, due := range current.due {
+		switch {
+		case due.rank < priorityRankCount:
+			o.dialContact(due)
+		case t.scanCredit >= 1:
+			t.scanCredit--
+			o.countEvent("overlay.scan_dials")
+			o.dialContact(due)
+		}
+	}
+	if len(current.due) > 0 {
+		o.scheduleMaintenanceAt(current.now + hedgeDelay)
+	}
+}
+
+func (o *Overlay) dialContact(target *contact) {
+	reason := purposeMember
+	if o.topology.plan.member == nil {
+		reason = purposeJoiner
+	}
+	node := target.member.ID.Node
+	target.retryAt = o.environment.Now() + o.environment.AddJitter(redialInterval)
+	target.dial = o.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+		target.dial, target.failure = nil, err
+		isFull := errors.Is(err, errPeerFull)
+		if isFull || isRefusal(err) || errors.Is(err, errOtherNode) {
+			target.retryAt = o.environment.Now() + o.environment.AddJitter(refusalRedialInterval)
+		}
+		o.scheduleMaintenance()
+		if err != nil && !isFull {
+			o.reportUnreachable(node)
+		}
+	})
+}
+
+// releaseSurplusLinks closes the outbound links that have not been required for
+// surplusLinkDelay. A peer that relied on such a link dials its own.
+func (o *Overlay) releaseSurplusLinks(current *survey) {
+	for _, l := range o.links.gossip {
+		if l.isInbound || slices.Contains(current.required, l) {
+			l.isSurplus = false
+			continue
+		}
+		if !l.isSurplus {
+			l.isSurplus, l.closeAt = true, current.now+surplusLinkDelay
+		}
+		if current.now < l.closeAt {
+			o.scheduleMaintenanceAt(l.closeAt)
+		} else {
+			o.countEvent("overlay.surplus_links_closed")
+			o.releaseLink(l)
+		}
+	}
+}
+
+// cancelSurplusDials ends the dials to members that no walk reaches any more.
+func (o *Overlay) cancelSurplusDials(current *survey) {
+	for _, l := range o.links.listAll() {
+		if previous := o.topology.contacts[l.peer.Node]; previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous {
+			o.releaseLink(l)
+		}
+	}
+}
+
+// handleNeighborLoss runs when a gossip link has ended. cause is nil if it ended on purpose.
+func (o *Overlay) handleNeighborLoss(node hostid.Node, cause error) {
+	if cause != nil {
+		o.countEvent("overlay.links_failed")
+		if lost := o.topology.contacts[node]; lost != nil {
+			lost.failure = cause
+		}
+	}
+	o.scheduleMaintenance()
+}
+
+func (o *Overlay) reportUnreachable(node hostid.Node) {
+	o.countEvent("overlay.dials_failed")
+	for _, observer := range o.observers {
+		if observer.Unreachable != nil {
+			observer.Unreachable(node)
+		}
+	}
+}
