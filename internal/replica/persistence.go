@@ -51,7 +51,7 @@ func (r *Replica) restoreRecords(payload []byte) error {
 	if err := records.Validate(r.block.Size()); err != nil {
 		return err
 	}
-	r.ring.Merge(records...)
+	r.ring.Load(records)
 	return nil
 }
 

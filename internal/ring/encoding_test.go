@@ -89,6 +89,7 @@ func BenchmarkFragmentedRing(b *testing.B) {
 			fragmented.Merge(record)
 		}},
 		{"MergeAll", func() { New(1 << 20).Merge(records...) }},
+		{"LoadAll", func() { New(1 << 20).Load(records) }},
 		{"EncodeAll", func() { records.Encode() }},
 		{"DecodeAll", func() { require.NoError(b, new(Records).UnmarshalBinary(encoded)) }},
 		{"CountRanges", func() { fragmented.CountRanges() }},

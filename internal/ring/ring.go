@@ -84,13 +84,21 @@ func (r *Ring) Clone() *Ring {
 // Merge joins records into the ring. They must have passed Records.Validate.
 func (r *Ring) Merge(records ...Record) MergeResult {
 	var result MergeResult
+	r.mergeRecords(records, &result)
+	return result
+}
+
+// Load is Merge without the cost of a result, for replaying a log.
+func (r *Ring) Load(records Records) { r.mergeRecords(records, nil) }
+
+// mergeRecords and mergeRecord describe their effect in result, unless it is nil.
+func (r *Ring) mergeRecords(records Records, result *MergeResult) {
 	for index := range records {
-		r.mergeRecord(&records[index], &result)
+		r.mergeRecord(&records[index], result)
 	}
 	if r.hosts.needsCompaction() {
 		r.compactHosts()
 	}
-	return result
 }
 
 func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
@@ -108,11 +116,15 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 			if order = record.Compare(existing); order > 0 {
 				conflict.Winner, conflict.Loser = conflict.Loser, conflict.Winner
 			}
-			result.Conflicts = append(result.Conflicts, conflict)
+			if result != nil {
+				result.Conflicts = append(result.Conflicts, conflict)
+			}
 		}
 		if order > 0 {
 			r.overwriteSpan(current, index, span, record.Register)
-			result.Changed = result.Changed.appendJoined(Record{span, record.Register})
+			if result != nil {
+				result.Changed = result.Changed.appendJoined(Record{span, record.Register})
+			}
 		}
 	}
 }

@@ -187,7 +187,7 @@ func TestMillionRanges(t *testing.T) {
 	for first := uint32(0); first < size; first += BatchSize {
 		var decoded Records
 		require.NoError(t, decoded.UnmarshalBinary(Records(slices.Collect(source.Ranges(block.NewSpan(first, first+BatchSize)))).Encode()))
-		copied.Merge(decoded...)
+		copied.Load(decoded)
 	}
 	require.Equal(t, size, copied.CountRanges())
 	require.Equal(t, source.Digest(), copied.Digest())
