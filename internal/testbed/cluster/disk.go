@@ -53,7 +53,16 @@ func emptyDirectory(directory string) error {
 		return nil
 	}
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		err = errors.Join(err, removeTree(filepath.Join(directory, entry.Name())))
 	}
 	return err
+}
+
+// removeTree retries while a running daemon adds files under path.
+func removeTree(path string) error {
+	for {
+		if err := os.RemoveAll(path); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
 }

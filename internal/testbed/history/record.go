@@ -82,6 +82,9 @@ type Run struct {
 	NetworkMode  string       `json:"network_mode"`
 	MachineIndex int          `json:"machine_index"`
 	MachineCount int          `json:"machine_count"`
+	// IsPollingContinuously is set if digests were polled throughout the measured
+	// phase, and not only after each heal.
+	IsPollingContinuously bool `json:"polls_continuously,omitempty"`
 	// Origin is offset 0 on the wall clock. BootOrigin is the same instant on the
 	// monotonic clock of the boot BootID, which survives a jump of the wall clock.
 	Origin     time.Time     `json:"origin"`

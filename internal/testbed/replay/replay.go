@@ -7,6 +7,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,8 @@ const (
 // Config describes a run.
 type Config struct {
 	// Cluster takes its CIDR and Founders from the trace.
-	Cluster     cluster.Config
+	Cluster cluster.Config
+	// HistoryPath defaults to a file in the work directory.
 	HistoryPath string
 	// SampleInterval is the time between two samples of one host's free count.
 	// Zero selects one that suits the number of hosts.
@@ -85,6 +87,7 @@ func NewDriver(config Config, source trace.Source) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.HistoryPath = cmp.Or(config.HistoryPath, filepath.Join(daemons.WorkDirectory(), "history.jsonl"))
 	d := &Driver{
 		config: config, header: header, source: source, cluster: daemons,
 		hostsByName: map[string]*hostDriver{}, stopDigestPolling: func() {},
@@ -97,6 +100,9 @@ func NewDriver(config Config, source trace.Source) (*Driver, error) {
 
 // Cluster returns the daemons of the run.
 func (d *Driver) Cluster() *cluster.Cluster { return d.cluster }
+
+// HistoryPath returns the file that Run writes.
+func (d *Driver) HistoryPath() string { return d.config.HistoryPath }
 
 // Close kills the daemons and removes their temporary files.
 func (d *Driver) Close() error { return d.cluster.Close() }
@@ -194,6 +200,8 @@ func (d *Driver) startCluster() error {
 		NetworkMode:  string(d.config.Cluster.NetworkMode),
 		MachineIndex: d.config.Cluster.MachineIndex,
 		MachineCount: max(1, len(d.config.Cluster.Machines)),
+
+		IsPollingContinuously: d.hasExternalPartitions(),
 	}
 	if err := d.clock.saveOrigin(run); err != nil {
 		return err
@@ -244,10 +252,14 @@ func (d *Driver) startObservers() {
 	}
 	if d.config.Cluster.IsMultiMachine() {
 		d.observers.Go(d.recordProgress)
-		if d.config.Cluster.NetworkMode == network.ModeDirect {
-			d.observers.Go(d.pollDigestsContinuously)
-		}
 	}
+	if d.hasExternalPartitions() {
+		d.observers.Go(d.pollDigestsContinuously)
+	}
+}
+
+func (d *Driver) hasExternalPartitions() bool {
+	return d.config.Cluster.IsMultiMachine() && d.config.Cluster.NetworkMode == network.ModeDirect
 }
 
 // stopDaemons kills the daemons, which also ends every request in flight, and
