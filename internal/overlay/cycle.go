@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -128,11 +127,9 @@ func (w *walk) extendRadius() {
 func findMember(epochs []*epoch.Epoch, node hostid.Node) *epoch.Member {
 	var result *epoch.Member
 	for _, newest := range epochs {
-		members := newest.Members
-		index := sort.Search(len(members), func(index int) bool { return members[index].ID.Node >= node })
-		for ; index < len(members) && members[index].ID.Node == node; index++ {
-			if result == nil || result.State == epoch.Fenced || members[index].State != epoch.Fenced {
-				result = members[index]
+		for _, member := range newest.ListNodeMembers(node) {
+			if result == nil || result.State == epoch.Fenced || member.State != epoch.Fenced {
+				result = member
 			}
 		}
 	}

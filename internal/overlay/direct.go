@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ func (o *Overlay) dialDirectLink(target hostid.Node) *link {
 	}
 	o.countEvent("overlay.direct_dials")
 	l := o.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
-		if err != nil && member != nil {
+		if err != nil && !errors.Is(err, errDialCanceled) && member != nil {
 			o.reportUnreachable(target)
 		}
 	})

@@ -22,7 +22,10 @@ const (
 	answerTimeout    = 15 * time.Second
 )
 
-var errTimeout = errors.New("the peer accepted the connection but did not answer")
+var (
+	errTimeout      = errors.New("the peer accepted the connection but did not answer")
+	errDialCanceled = errors.New("the dial was canceled; try again")
+)
 
 // link is one connection or dial.
 type link struct {
@@ -189,12 +192,24 @@ func decodeAndHandle[Body any](l *link, data []byte, handle func(*link, *Body) e
 
 func (o *Overlay) handleCloseNotice(l *link, notice *closeNotice) error {
 	var cause error
-	if notice.Error != "" || !l.isEstablished {
+	if notice.Error != "" {
 		cause = refusalError{fmt.Errorf("the peer closed the link and reported %.512q", notice.Error)}
 		o.recordProblem(l.endpoint, cause)
+	} else if !l.isEstablished {
+		cause = errDialCanceled
 	}
 	o.closeLink(l, cause)
 	return nil
+}
+
+// CloseLinks implements messaging.Network.
+func (o *Overlay) CloseLinks(keep func(messaging.Peer) bool) {
+	for _, l := range o.links.listAll() {
+		if !l.isEstablished || !keep(l.peer) {
+			o.releaseLink(l)
+			o.environment.Post(func() { l.reportDialResult(nil, errDialCanceled) })
+		}
+	}
 }
 
 // releaseLink closes a link that is no longer needed. Neither side sees a failure.

@@ -87,6 +87,14 @@ func (o *Overlay) CountLinks() (gossipCount, directCount int) {
 	return len(o.links.gossip), len(o.links.direct)
 }
 
+// LinkSite returns the site of a link's peer, or "" before the handshake.
+func (o *Overlay) LinkSite(id env.LinkID) string {
+	if l := o.links.byID[id]; l != nil {
+		return l.peer.Site
+	}
+	return ""
+}
+
 func (o *Overlay) handleChange(change replica.Change) {
 	o.pulls.recordDigest(o.state.Ring().Digest())
 	o.queueChange(change)

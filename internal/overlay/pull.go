@@ -183,7 +183,9 @@ func (o *Overlay) completePull(l *link) error {
 		}
 	}
 	for _, held := range o.router.takeMessages(&completed.held) {
-		o.routeMessage(l, held)
+		if !l.isClosed {
+			o.routeMessage(l, held)
+		}
 	}
 	return nil
 }

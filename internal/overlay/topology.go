@@ -229,6 +229,9 @@ func (o *Overlay) dialContact(target *contact) {
 	node := target.member.ID.Node
 	target.retryAt = o.environment.Now() + o.environment.AddJitter(redialInterval)
 	target.dial = o.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+		if errors.Is(err, errDialCanceled) {
+			err = nil
+		}
 		target.dial, target.failure = nil, err
 		isFull := errors.Is(err, errPeerFull)
 		if isFull || isRefusal(err) || errors.Is(err, errOtherNode) {
