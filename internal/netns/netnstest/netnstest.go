@@ -1,0 +1,90 @@
+// Package netnstest creates network namespaces for tests.
+package netnstest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// RequirePrograms skips the test unless every program is on PATH. In CI it fails instead.
+func RequirePrograms(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			SkipOutsideCI(t, "the program "+program)
+		}
+	}
+}
+
+// RequireRoot skips the test unless it can create namespaces. In CI it fails instead.
+func RequireRoot(t testing.TB) {
+	t.Helper()
+	RequirePrograms(t, "unshare", "nsenter", "ip")
+	if exec.Command("unshare", "--net", "--mount", "true").Run() != nil {
+		SkipOutsideCI(t, "root, to create namespaces")
+	}
+}
+
+// SkipOutsideCI ends a test that lacks requirement.
+func SkipOutsideCI(t testing.TB, requirement string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal("this test requires " + requirement)
+	}
+	t.Skip("this test requires " + requirement)
+}
+
+// Namespace is a network namespace that is mounted at Path.
+type Namespace struct {
+	Path string
+	t    testing.TB
+}
+
+// Create mounts a new namespace at directory/name until the test ends.
+func Create(t testing.TB, directory, name string) Namespace {
+	t.Helper()
+	RequireRoot(t)
+	namespace := Namespace{Path: filepath.Join(directory, name), t: t}
+	require.NoError(t, os.WriteFile(namespace.Path, nil, 0o600))
+	output, err := exec.Command("unshare", "--net="+namespace.Path, "true").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	t.Cleanup(namespace.Unmount)
+	return namespace
+}
+
+// Unmount removes the namespace's path, if it still exists.
+func (n Namespace) Unmount() {
+	_ = unix.Unmount(n.Path, unix.MNT_DETACH)
+	require.NoError(n.t, os.RemoveAll(n.Path))
+}
+
+// Command returns a command that runs inside the namespace.
+func (n Namespace) Command(arguments ...string) *exec.Cmd {
+	return exec.Command("nsenter", append([]string{"--net=" + n.Path}, arguments...)...)
+}
+
+// Run runs a command inside the namespace and returns its output.
+func (n Namespace) Run(arguments ...string) string {
+	n.t.Helper()
+	output, err := n.Command(arguments...).CombinedOutput()
+	require.NoError(n.t, err, "%q: %s", arguments, output)
+	return string(output)
+}
+
+// AddInterface creates eth0 with address.
+func (n Namespace) AddInterface(address string) {
+	n.t.Helper()
+	n.Run("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "peer0")
+	n.Run("ip", "address", "add", address, "dev", "eth0")
+}
+
+// DeleteInterface deletes eth0.
+func (n Namespace) DeleteInterface() {
+	n.t.Helper()
+	n.Run("ip", "link", "delete", "eth0")
+}
