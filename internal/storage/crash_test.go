@@ -161,11 +161,8 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 				dualWriteCount.Add(1)
 			}
 		}
-		index, seedCount := operationCount.Add(1), uint64(12)
-		if operation == crashfs.Write {
-			seedCount = 2
-		}
-		for seed := range seedCount {
+		index := operationCount.Add(1)
+		for seed := range uint64(12) {
 			assert.NoError(t, workload.checkCrash(index<<8|seed), "before operation %d: %s %s", index, operation, path)
 		}
 		return nil
@@ -194,7 +191,9 @@ func TestS12FailureOfEveryOperation(t *testing.T) {
 			for runWithFailure(t, failureIndex, isPersistent) {
 				failureIndex++
 			}
-			require.Greater(t, failureIndex, uint64(200))
+			// Every step writes and syncs the log, writes the mirror and renames.
+			require.Greater(t, int(failureIndex), 4*len(new(crashWorkload).listSteps()))
+			t.Logf("%d failure points", failureIndex-1)
 		})
 	}
 }

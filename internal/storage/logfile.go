@@ -9,7 +9,6 @@ import (
 // Frames overwrite zeros that are already durable, so fdatasync has no metadata
 // to commit. See journal/write-ahead-log.md.
 const (
-	pageSize = 4096
 	// initialPadding is the zero-filled space of a new state file.
 	initialPadding = 128 << 10
 	// lowPadding is the remaining space at which the file grows in the background.
@@ -20,7 +19,8 @@ const (
 	minimumCompactionSize = 512 << 10
 )
 
-var zeroPage [pageSize]byte
+// zeroChunk is the source of all padding. It is never written, so it is not resident.
+var zeroChunk [64 << 10]byte
 
 // logFile is a state file in the data directory.
 type logFile struct {
@@ -50,7 +50,7 @@ func (l *logFile) writePadding(size int) error {
 		return fmt.Errorf("a state file of %d bytes would exceed the limit of %d", size, logformat.MaxFileSize)
 	}
 	for l.size < size {
-		count, err := l.file.WriteAt(zeroPage[l.size%pageSize:], int64(l.size))
+		count, err := l.file.WriteAt(zeroChunk[:min(len(zeroChunk), size-l.size)], int64(l.size))
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/storage/crashfs"
+	"ringlet/internal/storage/logformat"
 )
 
 func TestDefaultOptions(t *testing.T) {
@@ -154,7 +155,7 @@ func TestUnsyncedEntriesAreFlushedAndCompacted(t *testing.T) {
 		require.NoError(t, store.BeginSnapshot().Commit())
 		require.False(t, store.NeedsSnapshot())
 		require.Empty(t, store.SnapshotRequests())
-		require.Equal(t, initialPadding+pageSize, store.writer.log.size)
+		require.Equal(t, logformat.HeaderSize+logformat.FrameOverhead+initialPadding, store.writer.log.size)
 	})
 }
 
