@@ -1,0 +1,100 @@
+// Package clock provides virtual time: a deterministic event scheduler, and one
+// env.Loop per simulated process.
+package clock
+
+import "time"
+
+// Event is a scheduled callback. It implements env.Timer.
+type Event struct {
+	callback func()
+	// loop is nil for an event that belongs to no process.
+	loop *Loop
+}
+
+// Stop guarantees that the callback does not run afterwards.
+func (e *Event) Stop() { e.callback = nil }
+
+type heapItem struct {
+	due      time.Duration
+	sequence uint64
+	event    *Event
+}
+
+func (i heapItem) isBefore(other heapItem) bool {
+	return i.due < other.due || i.due == other.due && i.sequence < other.sequence
+}
+
+// Scheduler runs events in order of due time, then of creation. The zero value
+// is ready for use.
+type Scheduler struct {
+	now          time.Duration
+	lastSequence uint64
+	stepCount    uint64
+	// items is a binary min-heap. container/heap would allocate for each item.
+	items []heapItem
+}
+
+// Now returns the virtual time since the start of the simulation.
+func (s *Scheduler) Now() time.Duration { return s.now }
+
+// StepCount returns the number of events that have run.
+func (s *Scheduler) StepCount() uint64 { return s.stepCount }
+
+// AfterFunc runs callback after delay, outside any process.
+func (s *Scheduler) AfterFunc(delay time.Duration, callback func()) *Event {
+	return s.pushEvent(delay, &Event{callback: callback})
+}
+
+// RunNext runs the next event that is due by deadline. If there is none, it
+// advances the time to deadline and returns false.
+func (s *Scheduler) RunNext(deadline time.Duration) bool {
+	for len(s.items) > 0 && s.items[0].due <= deadline {
+		item := s.popItem()
+		if item.event.callback == nil {
+			continue
+		}
+		s.now = item.due
+		s.stepCount++
+		if loop := item.event.loop; loop != nil {
+			loop.dispatchEvent(item.event)
+		} else {
+			item.event.callback()
+		}
+		return true
+	}
+	s.now = max(s.now, deadline)
+	return false
+}
+
+func (s *Scheduler) pushEvent(delay time.Duration, event *Event) *Event {
+	s.lastSequence++
+	item := heapItem{s.now + max(delay, 0), s.lastSequence, event}
+	index := len(s.items)
+	s.items = append(s.items, item)
+	for index > 0 && item.isBefore(s.items[(index-1)/2]) {
+		s.items[index] = s.items[(index-1)/2]
+		index = (index - 1) / 2
+	}
+	s.items[index] = item
+	return event
+}
+
+func (s *Scheduler) popItem() heapItem {
+	count := len(s.items) - 1
+	first, last := s.items[0], s.items[count]
+	index := 0
+	for child := 1; child < count; child = 2*index + 1 {
+		if child+1 < count && s.items[child+1].isBefore(s.items[child]) {
+			child++
+		}
+		if !s.items[child].isBefore(last) {
+			break
+		}
+		s.items[index] = s.items[child]
+		index = child
+	}
+	s.items[index] = last
+	s.items[count] = heapItem{}
+	s.items = s.items[:count]
+	return first
+}

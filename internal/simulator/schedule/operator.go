@@ -1,0 +1,72 @@
+package schedule
+
+import (
+	"slices"
+
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/node"
+	"ringlet/internal/paxos"
+	"ringlet/internal/simulator"
+)
+
+func listUnfencedMembers(host *simulator.Host) []hostid.ID {
+	var ids []hostid.ID
+	for _, newest := range host.Node.Replica.Epochs() {
+		for _, member := range newest.Members {
+			if member.State != epoch.Fenced {
+				ids = append(ids, member.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// listEvidence returns the members that host lists as unfenced and the inventory as destroyed.
+func (r *run) listEvidence(host *simulator.Host) []hostid.ID {
+	return slices.DeleteFunc(listUnfencedMembers(host), func(id hostid.ID) bool { return !r.HasEvidence(id) })
+}
+
+func (r *run) declareEvidence(host *simulator.Host) {
+	if !host.IsServing() {
+		return
+	}
+	if ids := r.listEvidence(host); len(ids) > 0 {
+		host.Reclaim(true, ids...)
+	}
+}
+
+// hasLostQuorum reports whether the hosts that are alive cannot poll some epoch of host.
+func (r *run) hasLostQuorum(host *simulator.Host) bool {
+	alive := make(paxos.NodeSet)
+	for _, other := range r.Hosts {
+		if other.IsAlive() && other.Node != nil {
+			alive[other.Node.Peer().Node] = true
+		}
+	}
+	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
+}
+
+// runOperatorCommands does what a healed cluster cannot do by itself. It never
+// runs recover unless hosts have vanished: orderly departures must keep every quorum.
+func (r *run) runOperatorCommands() {
+	if r.anchor.Node.State() == node.Waiting {
+		r.anchor.Init()
+	}
+	for _, host := range r.Hosts {
+		switch {
+		case !host.IsAlive() && !host.IsDestroyed():
+			host.Destroy()
+			r.hasLostHosts = true
+		case host.IsRunning() && host.Node.Membership.HasLeft():
+			host.Leave()
+		}
+	}
+	if serving := r.FilterHosts((*simulator.Host).IsServing); len(serving) > 0 {
+		if host := drawElement(r, serving); r.hasLostHosts && r.hasLostQuorum(host) {
+			host.Recover(r.listEvidence(host)...)
+		} else if !r.Options.HasFenceHook {
+			r.declareEvidence(host)
+		}
+	}
+}

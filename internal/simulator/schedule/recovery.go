@@ -1,0 +1,94 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/simulator"
+)
+
+const (
+	// convergenceTimeout is the product's promise.
+	convergenceTimeout = 30 * time.Second
+	// The operator looks at the cluster operatorVisitCount times, operatorInterval apart.
+	operatorInterval   = 10 * time.Second
+	operatorVisitCount = 12
+	quiescenceTimeout  = 30 * time.Minute
+)
+
+func (r *run) healFaults() {
+	r.Tracef("end of the faults")
+	r.isHealed, r.InterceptMessage, r.focus = true, nil, nil
+	r.Heal()
+	for _, host := range r.Hosts {
+		host.Machine.ExtraDelay = 0
+		host.RepairDisk()
+		if host.ClockRate < 0.9 || host.ClockRate > 1.1 {
+			host.ClockRate = 1
+			host.Crash()
+		}
+		host.Start()
+		host.Resume()
+	}
+}
+
+// requireRecovery is the liveness phase.
+func (r *run) requireRecovery() {
+	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
+	r.requireIdleCluster()
+	if r.rollBackDisk() {
+		r.requireIdleCluster()
+	}
+	for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {
+		releaseUnacknowledged(host)
+	}
+	r.RequireFullAllocation(r.drawHost())
+}
+
+func (r *run) requireIdleCluster() {
+	for visitCount := 0; ; visitCount++ {
+		if r.PollUntil(operatorInterval/10, r.hasAllSpace) {
+			r.RequireQuiescence(quiescenceTimeout)
+			if r.hasAllSpace() && !r.hasLostQuorum(r.anchor) {
+				return
+			}
+		}
+		if visitCount == operatorVisitCount {
+			r.ReportViolation(simulator.Liveness, "the healed cluster does not recover (lost quorum: %t): %s",
+				r.hasLostQuorum(r.anchor), r.ExplainStrandedSpace())
+		}
+		r.runOperatorCommands()
+		r.PollUntil(operatorInterval, r.hasAllSpace)
+	}
+}
+
+func (r *run) hasAllSpace() bool { return r.ExplainStrandedSpace() == "" }
+
+// rollBackDisk boots one host from an image taken during the faults, and asks it
+// for addresses at once. It runs on a healed cluster because a rolled-back
+// machine image is detectable only while an up-to-date peer is reachable.
+func (r *run) rollBackDisk() bool {
+	host := r.drawHost()
+	image, found := r.images[host]
+	if !found || host == r.anchor {
+		return false
+	}
+	host.RestoreDisk(image)
+	for range r.Block.Size() / 2 {
+		host.AllocateNext()
+	}
+	r.RunFor(3 * time.Second)
+	return true
+}
+
+// releaseUnacknowledged does the work of garbage collection: it releases the
+// allocations whose reply or whose release a fault has lost.
+func releaseUnacknowledged(host *simulator.Host) {
+	containers := host.ListContainers()
+	allocations, _ := host.Node.Allocator.ListAllocations()
+	for _, allocation := range allocations {
+		if _, isLive := slices.BinarySearch(containers, allocation.ID); !isLive {
+			host.Release(allocation.ID).Wait()
+		}
+	}
+}

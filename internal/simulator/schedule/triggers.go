@@ -1,0 +1,40 @@
+package schedule
+
+import "ringlet/internal/simulator"
+
+// triggerCounters are the protocol events at which faults are aimed.
+var triggerCounters = []string{
+	"overlay.direct_dials",
+}
+
+// waitForTrigger runs until a random protocol event happens on any host, which
+// becomes the focus. It stops at once, before the event's entries are durable,
+// or slightly later, when its frames have reached some peers but not all.
+func (r *run) waitForTrigger() {
+	names := [...]string{drawElement(r, triggerCounters), drawElement(r, triggerCounters), drawElement(r, triggerCounters)}
+	sumCounters := func(host *simulator.Host) (sum uint64) {
+		for _, name := range names {
+			sum += host.Counters[name]
+		}
+		return sum
+	}
+	baselines := make(map[*simulator.Host]uint64, len(r.Hosts))
+	for _, host := range r.Hosts {
+		baselines[host] = sumCounters(host)
+	}
+	r.AfterHostEvent = func(host *simulator.Host) {
+		if sumCounters(host) != baselines[host] {
+			r.focus = host
+		}
+	}
+	hasFired := r.RunUntil(r.maxGap, func() bool { return r.focus != nil })
+	r.AfterHostEvent = nil
+	if !hasFired {
+		return
+	}
+	r.focus.Tracef("trigger: one of %v", names)
+	r.focus.Counters.Increment("schedule.trigger")
+	if r.Random.IntN(2) == 0 {
+		r.RunFor(r.drawDuration(r.focus.Disk.SyncLatency, 4*r.focus.Disk.SyncLatency))
+	}
+}

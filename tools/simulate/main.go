@@ -1,0 +1,17 @@
+// Command simulate runs the deterministic simulator. docs/simulation.md
+// describes its subcommands.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{Use: "simulate", Short: "Run the protocol code on a virtual clock, network and disk", SilenceUsage: true}
+	root.AddCommand(newCampaignCommand(), newTraceCommand())
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
