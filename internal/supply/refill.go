@@ -1,0 +1,229 @@
+package supply
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringlet/internal/allocator"
+	"ringlet/internal/hostid"
+)
+
+const (
+	// maxParallelAttempts limits the requests in flight that are not overdue. A
+	// shortage that one donor can cover has one.
+	maxParallelAttempts = 24
+	// minHedgeDelay is about the round trip to a neighbor, with the donor's fsync.
+	minHedgeDelay = 3 * time.Millisecond
+	maxHedgeDelay = 125 * time.Millisecond
+	// exportHedgeDelay covers an inter-site handshake and a quorum write.
+	exportHedgeDelay = 350 * time.Millisecond
+	// attemptLifetime is how long a reply can be matched with its request.
+	attemptLifetime = 2 * time.Second
+	// After probingSilenceCount consecutive overdue requests the host only probes
+	// donors, so that a backlog of late replies does not carry needless grants.
+	probingSilenceCount = 3
+	maxParallelProbes   = 8
+	// After maxFailureCount consecutive refusals and timeouts, a host without
+	// waiters pauses for refillPause and then needs an event to try again.
+	maxFailureCount = 12
+	refillPause     = time.Second
+	// delayedFallbackWait is how long a waiter looks for other addresses before it
+	// accepts one in its reuse delay.
+	delayedFallbackWait = 200 * time.Millisecond
+)
+
+// attempt is one spaceRequest without a reply.
+type attempt struct {
+	id     uint32
+	donor  donor
+	sentAt time.Duration
+	// isOverdue means that the hedge delay has passed, so the host no longer relies on a reply.
+	isOverdue bool
+	isProbe   bool
+}
+
+type refillState struct {
+	attempts      []attempt
+	lastRequestID uint32
+	hasShortage   bool
+	// latency is a moving average of the time from a request to its grant.
+	latency time.Duration
+	// silenceCount counts overdue attempts since the last reply, and failureCount
+	// overdue and refused attempts since the last grant.
+	silenceCount, failureCount int
+	pausedUntil                time.Duration
+	acceptsDelayedUntil        time.Duration
+}
+
+// shortage describes what the host lacks at one instant.
+type shortage struct {
+	// missingCount is what the waiters and the low watermark need together.
+	missingCount int
+	waiterCount  int
+	// isPressing means that the free addresses may run out within a second.
+	isPressing     bool
+	acceptsDelayed bool
+}
+
+// requestSpace sends the requests that the current shortage needs, if any. It
+// returns the loop time at which it must run again.
+func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Duration {
+	now, waiterCount := s.environment.Now(), len(s.waiters.queue)
+	s.expireAttempts()
+	s.refill.hasShortage = counts.Free < lowWatermark+waiterCount
+	if !s.refill.hasShortage || !s.canMoveInBackground() {
+		return distantFuture
+	}
+	s.markOverdueAttempts(counts.Free)
+	if waiterCount == 0 && s.refill.failureCount >= maxFailureCount {
+		s.countEvent("supply.refills_paused")
+		s.refill.failureCount, s.refill.pausedUntil = 0, now+refillPause
+	}
+	if waiterCount == 0 && now < s.refill.pausedUntil {
+		return distantFuture
+	}
+	if s.measureLongestWait() >= delayedFallbackWait {
+		s.refill.acceptsDelayedUntil = now + offerLifetime
+	}
+	s.startAttempts(shortage{
+		missingCount:   lowWatermark + waiterCount - counts.Free,
+		waiterCount:    waiterCount,
+		isPressing:     waiterCount > 0 || s.demand.predictCount(time.Second) > counts.Free,
+		acceptsDelayed: waiterCount > 0 && now < s.refill.acceptsDelayedUntil,
+	})
+	nextAt := distantFuture
+	for _, sent := range s.refill.attempts {
+		if !sent.isOverdue {
+			nextAt = min(nextAt, sent.sentAt+s.computeHedgeDelay(sent, counts.Free))
+		}
+	}
+	if waiterCount > 0 {
+		nextAt = min(nextAt, s.sendWantIfDue(nextAt < distantFuture), now+delayedFallbackWait/2)
+	}
+	return nextAt
+}
+
+// startAttempts asks donors until the expected grants cover the shortage.
+func (s *Supply) startAttempts(need shortage) {
+	probeCount := 0
+	if need.waiterCount > 0 {
+		probeCount = min(s.refill.silenceCount-probingSilenceCount+1, maxParallelProbes)
+	}
+	for {
+		var attemptCount, expectedCount, expectedLocalCount int
+		for _, sent := range s.refill.attempts {
+			if !sent.isOverdue {
+				attemptCount++
+				expectedCount += sent.donor.expectedCount
+				if s.isOwnDomain(sent.donor.Domain) {
+					expectedLocalCount += sent.donor.expectedCount
+				}
+			}
+		}
+		// Waiters do not wait for an export while their own site has any address.
+		isCovered := expectedCount >= need.missingCount
+		if attemptCount >= maxParallelAttempts || isCovered && expectedLocalCount >= need.waiterCount {
+			return
+		}
+		selected, found := s.selectDonor(need, !isCovered, expectedCount < need.waiterCount)
+		isProbe := s.refill.silenceCount >= probingSilenceCount && !selected.isConfirmed
+		if !found || isProbe && attemptCount >= max(probeCount, 1) {
+			return
+		}
+		request := spaceRequest{WaiterCount: uint32(max(0, need.waiterCount-expectedLocalCount)), AcceptsDelayed: selected.ReadyCount == 0}
+		if isProbe {
+			s.countEvent("supply.probes_sent")
+			selected.expectedCount = 0
+		} else {
+			request.Count = uint32(s.computeRequestCount(need, selected.Domain))
+		}
+		s.sendSpaceRequest(selected, request)
+	}
+}
+
+func (s *Supply) computeRequestCount(need shortage, donorDomain hostid.Domain) int {
+	return need.missingCount + s.computeRefillSize(s.getTotals(donorDomain).computeMeanFree())
+}
+
+func (s *Supply) sendSpaceRequest(selected donor, request spaceRequest) {
+	s.countEvent("supply.requests_sent")
+	s.refill.lastRequestID++
+	request.ID = s.refill.lastRequestID
+	request.Recipient, _ = s.owner.DescribeSelf()
+	s.refill.attempts = append(s.refill.attempts, attempt{id: request.ID, donor: selected, sentAt: s.environment.Now(), isProbe: request.Count == 0})
+	s.network.Send(selected.Node, kindSpaceRequest, request)
+}
+
+// computeHedgeDelay returns how long the host relies on sent. It leaves time for
+// several more donors before the free addresses run out.
+func (s *Supply) computeHedgeDelay(sent attempt, freeCount int) time.Duration {
+	if !s.isOwnDomain(sent.donor.Domain) {
+		return exportHedgeDelay
+	}
+	exhaustionTime := time.Duration(float64(freeCount) / max(s.demand.burstRate, 1) * float64(time.Second))
+	return min(max(minHedgeDelay<<min(s.refill.silenceCount, 8), exhaustionTime/8), maxHedgeDelay)
+}
+
+func (s *Supply) expireAttempts() {
+	s.refill.attempts = slices.DeleteFunc(s.refill.attempts, func(sent attempt) bool { return s.environment.Now()-sent.sentAt > attemptLifetime })
+}
+
+func (s *Supply) markOverdueAttempts(freeCount int) {
+	for index := range s.refill.attempts {
+		if sent := &s.refill.attempts[index]; !sent.isOverdue && s.environment.Now() >= sent.sentAt+s.computeHedgeDelay(*sent, freeCount) {
+			s.countEvent("supply.requests_hedged")
+			s.markOverdue(sent)
+		}
+	}
+}
+
+func (s *Supply) markOverdue(sent *attempt) {
+	sent.isOverdue = true
+	s.refill.silenceCount++
+	s.refill.failureCount++
+	s.offers.markSilent(sent.donor.Node, s.environment.Now())
+}
+
+func (s *Supply) handleUnreachable(node hostid.Node) {
+	for index := range s.refill.attempts {
+		if sent := &s.refill.attempts[index]; !sent.isOverdue && sent.donor.Node == node {
+			s.countEvent("supply.donors_unreachable")
+			s.markOverdue(sent)
+			s.postUpdate()
+		}
+	}
+}
+
+func (s *Supply) isAwaitingReply(node hostid.Node) bool {
+	return slices.ContainsFunc(s.refill.attempts, func(sent attempt) bool { return !sent.isOverdue && sent.donor.Node == node })
+}
+
+func (s *Supply) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
+	if err := cmp.Or(checkSender(from, reply.Remaining.Node), checkLength("referrals", len(reply.Referrals), maxOfferListLength)); err != nil {
+		return err
+	}
+	if err := s.owner.ReceiveRecords(from, reply.Records); err != nil {
+		return err
+	}
+	now := s.environment.Now()
+	s.offers.store(reply.Remaining, fromDonor, now)
+	for _, referral := range reply.Referrals {
+		s.offers.store(referral, fromHints, now)
+	}
+	s.refill.silenceCount = 0
+	if index := slices.IndexFunc(s.refill.attempts, func(sent attempt) bool { return sent.id == reply.ID }); index >= 0 {
+		answered := s.refill.attempts[index]
+		s.refill.attempts = slices.Delete(s.refill.attempts, index, index+1)
+		if len(reply.Records) > 0 {
+			s.countEvent("supply.grants_received")
+			s.refill.failureCount = 0
+			s.refill.latency += (min(now-answered.sentAt, exportHedgeDelay) - s.refill.latency) / 4
+		} else if !answered.isProbe {
+			s.countEvent("supply.refusals_received")
+			s.refill.failureCount++
+		}
+	}
+	s.updateSupply()
+	return nil
+}
