@@ -161,8 +161,10 @@ func (h *host) wasServing(period Interval) bool {
 	return !h.wasDown(period) && !h.starting.overlaps(period)
 }
 
+func (h *host) hasDeparted() bool { return h.leave.Op != "" || h.getDestructionTime() != never }
+
 // isRemaining reports whether the host should be serving at the end of the run.
-func (h *host) isRemaining() bool { return h.getHorizon() == never && h.leave.Op == "" }
+func (h *host) isRemaining() bool { return !h.hasDeparted() && h.shard.endedAt != never }
 
 // findFinalListing returns the listing that was taken once the run had settled.
 func (h *host) findFinalListing() (history.Record, bool) {

@@ -64,7 +64,7 @@ func (r *run) checkReclaims(verdict *Verdict) {
 		if ranges == nil {
 			ranges = r.findFinalRanges(h)
 		}
-		if !h.isRemaining() {
+		if h.hasDeparted() {
 			departedCount++
 		}
 		if h.leave.Message != "" && h.getHorizon() == never {
@@ -75,7 +75,7 @@ func (r *run) checkReclaims(verdict *Verdict) {
 	for _, owned := range ranges {
 		owner := hostsByIdentity[owned.Owner]
 		switch {
-		case isChecked[owned.Owner] || (owner != nil && owner.isRemaining()):
+		case isChecked[owned.Owner] || (owner != nil && !owner.hasDeparted()):
 		case r.mayBlockReclaim(owner):
 			blockedCount++
 		case owner == nil:

@@ -92,7 +92,7 @@ func (c *Cluster) createKey() error {
 func (c *Cluster) createNetwork() (err error) {
 	layout := topology.Layout{Machines: c.config.Machines, BasePort: c.config.BasePort}
 	if !c.config.IsMultiMachine() {
-		loopbackLayout, reservation, err := reserveLoopbackLayout()
+		loopbackLayout, reservation, err := network.ReserveLoopbackLayout()
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,6 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -82,18 +80,4 @@ func createTemporaryDirectory(parents ...string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("none of the directories %q is writable", parents)
-}
-
-// reserveLoopbackLayout picks a loopback subnet and port that no other testbed
-// uses, and holds them through the returned listener. The ports are below the
-// ephemeral range, so outgoing connections never occupy them.
-func reserveLoopbackLayout() (layout topology.Layout, reservation net.Listener, err error) {
-	for range 100 {
-		layout = topology.Layout{LoopbackOctet: byte(1 + rand.IntN(254)), BasePort: uint16(20_000 + 2*rand.IntN(4000))}
-		reservation, err = net.Listen("tcp4", fmt.Sprintf("127.%d.0.1:%d", layout.LoopbackOctet, layout.BasePort))
-		if err == nil {
-			return layout, reservation, nil
-		}
-	}
-	return layout, nil, fmt.Errorf("reserve a loopback subnet: %w", err)
 }
