@@ -1,69 +1,164 @@
-// Package membership runs bootstrap, admission, quorum writes, rounds and recovery.
+// Package membership runs one host's part of the protocol that decides each
+// domain's epochs: bootstrap, admission, exports, rounds, evidence, leave and
+// recovery. Package epoch holds the rules that compute an epoch, and
+// docs/membership.md describes the protocol.
+//
+// Messages are delivered causally, so they carry epoch numbers instead of epochs
+// and rings, and a host stores both by raising the log's barrier before it replies.
+// A host with nothing to do sets no timer.
 package membership
 
 import (
+	"time"
+
 	"ringlet/internal/env"
+	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
 	"ringlet/internal/messaging"
 	"ringlet/internal/replica"
-	"ringlet/internal/ring"
 )
 
 // Membership is one host's part in the membership protocol.
-type Membership struct{}
+type Membership struct {
+	environment *env.Environment
+	network     messaging.Network
+	replica     *replica.Replica
+	self        messaging.Peer
+	observers   []func()
+	// isSynced means that the replica has included a peer's since the process started.
+	isSynced  bool
+	isLeaving bool
+	fenceHook FenceHook
+
+	identity  identity
+	promise   recoveryPromise
+	bootstrap bootstrap
+	admission admissionState
+	exports   exportState
+	resumer   resumer
+	domains   map[hostid.Domain]*domain
+	suspects  map[hostid.Node]*suspect
+	foundings map[string]bool
+	probes    map[uint64]*probeRun
+	waiters   []*waiter
+	// recentlyRetired lets a repeated operator command still resolve a name.
+	recentlyRetired []*epoch.Member
+	isRecovering    bool
+}
 
 // New returns a component that is idle until Start.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica) *Membership {
-	panic("not implemented")
+	m := &Membership{
+		environment: environment, network: network, replica: state,
+		domains:   make(map[hostid.Domain]*domain),
+		suspects:  make(map[hostid.Node]*suspect),
+		foundings: make(map[string]bool),
+		probes:    make(map[uint64]*probeRun),
+	}
+	m.resumer.task = m.newTask(m.broadcastResume)
+	m.bootstrap.task = m.newTask(m.handleInitTimeout)
+	m.admission.retry = m.newRetry(writeRetryDelay, m.requestAdmission)
+	m.exports.retry = m.newRetry(writeRetryDelay, m.resendExports)
+	m.registerHandlers()
+	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Unreachable: m.handleUnreachable})
+	state.Subscribe(m.handleChange)
+	return m
 }
 
-// Restore replays one log entry, before Start.
-func (m *Membership) Restore(kind env.EntryKind, payload []byte) error { return nil }
-
-// Snapshot emits the durable state.
-func (m *Membership) Snapshot(emit env.Emit) {}
-
 // Start begins to join, as self.
-func (m *Membership) Start(self messaging.Peer) {}
+func (m *Membership) Start(self messaging.Peer) {
+	m.self = self
+	if !m.isRunning() {
+		return
+	}
+	// A crash may have kept an update of the replica and lost the reaction to it.
+	m.completeBootstrap()
+	m.completeExports()
+	for _, newest := range m.replica.Epochs() {
+		m.handleEpoch(newest.Domain, false)
+	}
+}
 
 // Subscribe registers an observer that runs synchronously after Self,
 // EligibleEpoch, IsEligible, HasLeft or StaleReason may have changed.
-func (m *Membership) Subscribe(observer func()) {}
+func (m *Membership) Subscribe(observer func()) { m.observers = append(m.observers, observer) }
 
-// Self returns the identity under which the host may own space. It is zero until
-// the first admission completes, and again from when that identity is known to
-// be fenced, retired or left until a new one is admitted.
-func (m *Membership) Self() hostid.ID { return hostid.ID{} }
+func (m *Membership) notifyObservers() {
+	for _, observer := range m.observers {
+		observer()
+	}
+}
 
-// EligibleEpoch returns the highest epoch under which Self is eligible.
-func (m *Membership) EligibleEpoch() uint32 { return 0 }
+// isRunning is false before Start and for a stale host, which neither votes nor answers.
+func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
-// IsEligible reports whether Self is eligible under the replica's newest epoch of its domain.
-func (m *Membership) IsEligible() bool { return false }
+func (m *Membership) handleChange(change replica.Change) {
+	if change.Epoch != nil && change.Source == replica.Local {
+		// No voter holds a recovered epoch, so it must be durable before anything sends it.
+		m.environment.Log.RaiseBarrier()
+	}
+	if !m.isRunning() || m.detectStaleRecords(change) {
+		return
+	}
+	if change.Genesis != nil {
+		// The cluster's epochs arrive later in the same event.
+		m.environment.Post(m.completeBootstrap)
+	}
+	if len(change.Changed) > 0 {
+		m.completeExports()
+	}
+	if change.Epoch != nil {
+		m.recordRetired(change)
+		m.handleEpoch(change.Epoch.Domain, change.Delta != nil && change.Delta.ChangesNothing())
+	}
+	m.scheduleTakeovers(change.Changed)
+}
 
-// HasLeft reports whether Leave has passed the point after which it cannot be undone.
-func (m *Membership) HasLeft() bool { return false }
+// handleEpoch reacts to the newest epoch of a domain. isUnchanged means that it
+// differs from its predecessor only in its number.
+func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
+	changed := m.getDomain(id)
+	m.updateIdentity(changed.newest())
+	m.notifyObservers()
+	if !m.isRunning() {
+		return
+	}
+	changed.handleEpoch(isUnchanged)
+	if changed.newest().Site == m.self.Site || id == m.identity.ID.Domain {
+		m.scheduleAdmission()
+	}
+	if id == m.identity.ID.Domain {
+		m.restartExports()
+	}
+	// The epoch may have suspended a host that another domain has borrowed.
+	for _, newest := range m.replica.Epochs() {
+		m.getDomain(newest.Domain).scheduleRound()
+	}
+	m.pruneSuspects()
+	m.scheduleWaiters()
+}
 
-// StaleReason is non-empty once a peer has proved that a later state of this
-// data directory exists. The host then neither votes nor answers.
-func (m *Membership) StaleReason() string { return "" }
+func (m *Membership) handleConnected(peer messaging.Peer) {
+	delete(m.suspects, peer.Node)
+	if !m.isSynced {
+		m.isSynced = true
+		m.scheduleAdmission()
+	}
+	m.scheduleResume()
+}
 
-// ExplainNotReady says why Self is zero, and the next step.
-func (m *Membership) ExplainNotReady() string { return "" }
+// newTask returns a task that does nothing once the host is stale.
+func (m *Membership) newTask(callback func()) *env.Task {
+	return env.NewTask(m.environment.Loop, func() {
+		if m.isRunning() {
+			callback()
+		}
+	})
+}
 
-// AcceptsFrom reports whether the host may act on ring records that arrive in a
-// message from node. It is false for hosts that a recovery has excluded.
-func (m *Membership) AcceptsFrom(node hostid.Node) bool { return true }
+// drawDelay returns a uniformly random duration from 0 to limit.
+func (m *Membership) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(m.environment.Random.Int64N(int64(limit) + 1))
+}
 
-// Export durably logs export records whose spans the caller has relinquished,
-// and retries their quorum write, across restarts, until it completes or a
-// decided epoch includes them. It then merges them into the replica and calls
-// done, which may be nil.
-func (m *Membership) Export(records ring.Records, done func()) {}
-
-// PendingExports returns the logged exports that are not yet in the ring.
-func (m *Membership) PendingExports() ring.Records { return nil }
-
-// Leave waits for pending exports and for replacement as a voter, durably marks
-// the identity as left, publishes that, and calls done once.
-func (m *Membership) Leave(done func(error)) {}
+func (m *Membership) countEvent(name string) { m.environment.Counters.Increment("membership." + name) }

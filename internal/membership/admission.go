@@ -1,0 +1,148 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/messaging"
+)
+
+// suppressionInterval is how long a host postpones its own request after it has
+// seen two from its site within that time. Those cause a round, and a host that
+// answers its poll is admitted by the decided epoch without a flood of its own.
+const suppressionInterval = 400 * time.Millisecond
+
+// admissionState is the sender's state of a first admission or a re-admission.
+type admissionState struct {
+	retry   *retry
+	pending *pendingWrite
+	// suppressionExpiries holds, oldest first, when the last two requests of other hosts stop counting.
+	suppressionExpiries [2]time.Duration
+}
+
+func (m *Membership) needsAdmission() bool {
+	switch m.identity.Phase {
+	case phaseNone:
+		// With an incomplete replica, a founder could mistake itself for a joiner.
+		return m.isSynced && m.replica.Genesis() != nil
+	case phaseAdmitted:
+		return !m.IsEligible()
+	default:
+		return !m.HasLeft()
+	}
+}
+
+// findSiteDomain returns the newest epoch of the lowest domain of site, or nil.
+func (m *Membership) findSiteDomain(site string) *epoch.Epoch {
+	for _, newest := range m.replica.Epochs() {
+		if newest.Site == site {
+			return newest
+		}
+	}
+	return nil
+}
+
+// findOwnDomain returns the newest epoch of the domain that the host belongs to
+// or would join, or nil.
+func (m *Membership) findOwnDomain() *epoch.Epoch {
+	if m.hasIdentity() {
+		return m.replica.Epoch(m.identity.ID.Domain)
+	}
+	return m.findSiteDomain(m.self.Site)
+}
+
+func (m *Membership) scheduleAdmission() {
+	m.admission.pending = nil
+	if !m.needsAdmission() {
+		m.admission.retry.Cancel()
+		return
+	}
+	window := domainRequestJitter
+	if newest := m.findOwnDomain(); newest != nil {
+		window = computeJitterWindow(newest)
+	}
+	m.admission.retry.restartWithin(m.drawDelay(window))
+}
+
+func (m *Membership) requestAdmission() {
+	attempts := m.admission.retry
+	if !m.needsAdmission() {
+		return
+	}
+	if m.environment.Now() < m.admission.suppressionExpiries[0] {
+		m.countEvent("admission_postponed")
+		attempts.Reschedule(suppressionInterval/2 + m.drawDelay(suppressionInterval))
+		return
+	}
+	if m.identity.Phase == phasePending && attempts.isStalled() && m.findOwnDomain() != m.findSiteDomain(m.self.Site) {
+		m.abandonIdentity()
+		m.admission.pending = nil
+	}
+	if newest := m.findOwnDomain(); newest != nil {
+		m.sendAdmission(newest)
+	} else {
+		m.network.Broadcast(messaging.Fleet, kindDomainRequest, domainRequest{m.self.Site, attempts.isStalled()})
+	}
+	attempts.recordAttempt()
+}
+
+func (m *Membership) sendAdmission(newest *epoch.Epoch) {
+	if !m.hasIdentity() {
+		m.createIdentity(newest)
+	}
+	if m.identity.RequestedEpoch < newest.Number {
+		m.identity.RequestedEpoch = newest.Number
+		m.saveIdentity()
+	}
+	if m.admission.pending == nil {
+		write := quorumWrite{Token: m.environment.Random.Uint64(), Admission: describePeer(m.self, m.identity.ID)}
+		m.admission.pending = &pendingWrite{write: write}
+	}
+	m.sendWrites(newest, m.admission.retry, m.admission.pending.write)
+}
+
+func (m *Membership) recordAdmissionAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {
+	if m.admission.pending == nil || !m.hasIdentity() || !m.admission.pending.recordAcknowledgement(from, tokens, newest) {
+		return
+	}
+	if m.identity.Phase == phaseAdmitted {
+		m.countEvent("readmitted")
+	} else {
+		m.countEvent("admitted")
+	}
+	m.identity.AdmittedEpoch = newest.Number
+	m.setPhase(phaseAdmitted)
+	m.scheduleAdmission()
+	m.notifyObservers()
+}
+
+// recordPeerRequest notes another host's request for admission to site or for its domain.
+func (m *Membership) recordPeerRequest(from hostid.Node, site string) {
+	if from != m.self.Node && site == m.self.Site {
+		expiries := &m.admission.suppressionExpiries
+		expiries[0], expiries[1] = expiries[1], m.environment.Now()+suppressionInterval
+	}
+}
+
+// ExplainNotReady says why Self is zero, and the next step.
+func (m *Membership) ExplainNotReady() string {
+	newest := m.findOwnDomain()
+	switch {
+	case !m.Self().IsZero():
+		return ""
+	case m.HasLeft():
+		return "the host has left the cluster; run `ringlet reset` to join again under a new identity"
+	case m.replica.Genesis() == nil:
+		return "the host belongs to no cluster yet; check that a --join seed of the cluster is reachable, or run `ringlet init` once to found a new cluster"
+	case len(m.network.Neighbors()) == 0:
+		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
+	case newest == nil:
+		return fmt.Sprintf("site %q has no domain yet, and no member has answered the request to found one; check that a member is reachable", m.self.Site)
+	case len(newest.Members) >= epoch.MaxMemberCount:
+		return fmt.Sprintf("site %q has reached the limit of %d members; reclaim its destroyed hosts", m.self.Site, epoch.MaxMemberCount)
+	default:
+		return "the host is not admitted yet: " + m.explainMissingQuorum(newest)
+	}
+}

@@ -1,0 +1,169 @@
+package membership
+
+import (
+	"slices"
+
+	"ringlet/internal/codec"
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/replica"
+	"ringlet/internal/ring"
+)
+
+// maxWritesPerRequest limits the export batches in one message.
+const maxWritesPerRequest = 256
+
+// exportState holds the host's own exports that are not yet in the ring. They
+// are never cancelled while the identity lasts.
+type exportState struct {
+	retry   *retry
+	pending []*pendingExport
+	// unsent holds the exports of the current event, which share one flood.
+	unsent []quorumWrite
+}
+
+type pendingExport struct {
+	pendingWrite
+	done func()
+}
+
+// Export durably logs export records whose spans the caller has relinquished,
+// and retries their quorum write, across restarts, until it completes or a
+// decided epoch includes them. It then merges them into the replica and calls
+// done, which may be nil. done is not called if the identity is fenced first.
+func (m *Membership) Export(records ring.Records, done func()) {
+	write := quorumWrite{Token: m.environment.Random.Uint64(), Exports: slices.Clone(records)}
+	m.exports.pending = append(m.exports.pending, &pendingExport{pendingWrite{write: write}, done})
+	m.appendDurable(entryExport, storedWrite{Write: write})
+	if m.exports.unsent = append(m.exports.unsent, write); len(m.exports.unsent) == 1 {
+		m.environment.Post(m.sendNewExports)
+	}
+}
+
+// PendingExports returns the logged exports that are not yet in the ring.
+func (m *Membership) PendingExports() ring.Records {
+	var records ring.Records
+	for _, export := range m.exports.pending {
+		records = append(records, export.write.Exports...)
+	}
+	return records
+}
+
+func (m *Membership) isPendingExport(record ring.Record) bool {
+	return slices.ContainsFunc(m.exports.pending, func(export *pendingExport) bool {
+		return slices.ContainsFunc(export.write.Exports, func(pending ring.Record) bool {
+			return pending.Register == record.Register && pending.Contains(record.First)
+		})
+	})
+}
+
+func (m *Membership) sendNewExports() {
+	writes := m.exports.unsent
+	m.exports.unsent = nil
+	if !m.isRunning() || len(m.exports.pending) == 0 {
+		return
+	}
+	if m.exports.retry.IsScheduled() {
+		m.sendExports(writes)
+		return
+	}
+	m.exports.retry.attemptCount = 0
+	m.resendExports()
+}
+
+// restartExports repeats the pending writes under a new epoch.
+func (m *Membership) restartExports() {
+	if len(m.exports.pending) > 0 {
+		m.countEvent("export_restarted")
+		m.exports.retry.restartWithin(0)
+	}
+}
+
+func (m *Membership) resendExports() {
+	var writes []quorumWrite
+	for _, export := range m.exports.pending {
+		writes = append(writes, export.write)
+	}
+	m.sendExports(writes)
+	m.exports.retry.recordAttempt()
+}
+
+func (m *Membership) sendExports(writes []quorumWrite) {
+	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
+		m.sendWrites(m.replica.Epoch(m.identity.ID.Domain), m.exports.retry, batch...)
+	}
+}
+
+func (m *Membership) recordExportAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {
+	var completed ring.Records
+	for _, export := range m.exports.pending {
+		if export.recordAcknowledgement(from, tokens, newest) {
+			m.countEvent("export_acknowledged")
+			completed = append(completed, export.write.Exports...)
+		}
+	}
+	if len(completed) == 0 {
+		return
+	}
+	if err := m.replica.MergeRecords(completed, replica.Local); err != nil {
+		m.environment.Logger.Error("cannot merge a completed export", "error", err)
+	}
+	m.completeExports()
+	if len(m.exports.pending) > 0 {
+		m.exports.retry.restartWithin(writeRetryDelay)
+	}
+}
+
+// completeExports ends the exports that the ring includes, whether this host
+// merged them or a decided epoch did.
+func (m *Membership) completeExports() {
+	for _, export := range slices.Clone(m.exports.pending) {
+		if !includesRecords(m.replica.Ring(), export.write.Exports) {
+			continue
+		}
+		m.countEvent("export_completed")
+		m.endExport(export)
+		if export.done != nil {
+			m.environment.Post(export.done)
+		}
+	}
+}
+
+// dropExports ends the exports of a fenced identity, which no voter accepts. A
+// round either includes them or takes their ranges over.
+func (m *Membership) dropExports() {
+	for len(m.exports.pending) > 0 {
+		m.countEvent("export_dropped")
+		m.endExport(m.exports.pending[0])
+	}
+}
+
+func (m *Membership) endExport(export *pendingExport) {
+	m.environment.Log.Append(entryExportEnd, codec.Encode(export.write.Token))
+	m.removeExport(export.write.Token)
+	if len(m.exports.pending) == 0 {
+		m.exports.retry.Cancel()
+		m.scheduleWaiters()
+	}
+}
+
+func (m *Membership) removeExport(token uint64) {
+	m.exports.pending = slices.DeleteFunc(m.exports.pending, func(export *pendingExport) bool { return export.write.Token == token })
+}
+
+// includesRecords reports whether merging records would leave state unchanged.
+func includesRecords(state *ring.Ring, records ring.Records) bool {
+	for _, record := range records {
+		coveredCount := 0
+		for current := range state.Ranges(record.Span) {
+			if current.Compare(record.Register) < 0 {
+				return false
+			}
+			coveredCount += current.Count()
+		}
+		if coveredCount < record.Count() {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,96 @@
+package membership
+
+import (
+	"time"
+
+	"ringlet/internal/env"
+	"ringlet/internal/hostid"
+	"ringlet/internal/messaging"
+)
+
+const (
+	maxRetryDelay = 20 * time.Second
+	// stalledAttemptCount is the number of failed attempts after which a flood is marked stalled.
+	stalledAttemptCount = 2
+	// stallRetention exceeds the longest interval between two stalled floods of one sender.
+	stallRetention = 2 * maxRetryDelay
+	// resumeInterval is the least time between resume floods. The attempts that
+	// one causes are spread over half of it.
+	resumeInterval = time.Second
+)
+
+// computeBackoff returns initial, doubled failureCount times, up to limit.
+func computeBackoff(initial time.Duration, failureCount int, limit time.Duration) time.Duration {
+	return min(initial<<min(failureCount, 16), limit)
+}
+
+// retry repeats a flood with exponential back-off.
+type retry struct {
+	*env.Task
+	environment  *env.Environment
+	initialDelay time.Duration
+	attemptCount int
+}
+
+func (m *Membership) newRetry(initialDelay time.Duration, attempt func()) *retry {
+	created := &retry{Task: m.newTask(attempt), environment: m.environment, initialDelay: initialDelay}
+	m.resumer.retries = append(m.resumer.retries, created)
+	return created
+}
+
+// restartWithin forgets earlier failures and makes an attempt within delay.
+func (r *retry) restartWithin(delay time.Duration) {
+	r.attemptCount = 0
+	r.ScheduleWithin(delay)
+}
+
+// recordAttempt schedules the next attempt.
+func (r *retry) recordAttempt() {
+	r.Reschedule(r.environment.AddJitter(computeBackoff(r.initialDelay, r.attemptCount, maxRetryDelay)))
+	r.attemptCount++
+}
+
+func (r *retry) isStalled() bool { return r.attemptCount >= stalledAttemptCount }
+
+// resumer ends long back-offs when a partition heals. The host that is backing
+// off rarely gets one of the new links itself. So its floods are marked stalled,
+// and a host that has seen one floods a resume message when it gets a link.
+type resumer struct {
+	task    *env.Task
+	retries []*retry
+	// stallExpiry is when the last stalled flood stops counting.
+	stallExpiry time.Duration
+	// earliestResume is the earliest time for another resume flood.
+	earliestResume time.Duration
+}
+
+func (m *Membership) recordStall(isStalled bool) {
+	if isStalled {
+		m.resumer.stallExpiry = m.environment.Now() + stallRetention
+	}
+}
+
+func (m *Membership) scheduleResume() {
+	if now := m.environment.Now(); now < m.resumer.stallExpiry {
+		m.resumer.task.ScheduleWithin(max(0, m.resumer.earliestResume-now) + m.drawDelay(resumeInterval/2))
+	}
+}
+
+func (m *Membership) broadcastResume() {
+	m.countEvent("resume_sent")
+	m.network.Broadcast(messaging.Fleet, kindResume, resume{})
+}
+
+func (m *Membership) handleResume(hostid.Node, *resume) error {
+	m.resumer.task.Cancel()
+	m.resumer.earliestResume = m.environment.Now() + resumeInterval
+	for _, pending := range m.resumer.retries {
+		if pending.IsScheduled() && pending.isStalled() {
+			pending.ScheduleWithin(m.drawDelay(resumeInterval / 2))
+		}
+	}
+	for _, newest := range m.replica.Epochs() {
+		m.getDomain(newest.Domain).resumeRounds()
+	}
+	return nil
+}

@@ -1,0 +1,287 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringlet/internal/codec"
+	"ringlet/internal/env"
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/messaging"
+	"ringlet/internal/paxos"
+	"ringlet/internal/ring"
+)
+
+const (
+	// replyTimeout is how long a coordinator waits after the latest reply before it
+	// repeats its request through the whole fleet. It then waits twice as long.
+	replyTimeout = 400 * time.Millisecond
+	// maxTimeoutFactor limits how much failed rounds lengthen replyTimeout.
+	maxTimeoutFactor = 8
+	// maxInvitedDomainCount limits the domains from which one poll invites hosts to become voters.
+	maxInvitedDomainCount = 4
+)
+
+// round is one attempt of this host to decide the successor of polled.
+type round struct {
+	*domain
+	polled   *epoch.Epoch
+	proposer *paxos.Proposer
+	result   epoch.PollResult
+	// answered holds the hosts that have answered, and awaited those that probably will.
+	answered, awaited paxos.NodeSet
+	// proposal is nil during the poll.
+	proposal   *proposal
+	timeout    *env.Task
+	isRepeated bool
+}
+
+func (d *domain) startRound() {
+	polled, attemptCount := d.newest(), d.scheduler.pollCount
+	ballot := paxos.Max(d.scheduler.highestBallot, d.voter.vote.Acceptor.Promised).Next(d.environment.Random)
+	d.recordBallot(ballot)
+	r := &round{
+		domain: d, polled: polled, proposer: paxos.NewProposer(ballot, polled.Voters.IsMajority),
+		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{},
+		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
+	}
+	r.timeout = d.newTask(r.handleTimeout)
+	d.round = r
+	for _, member := range polled.Members {
+		held, hasEvidence := d.scheduler.evidence[member.ID]
+		if hasEvidence {
+			r.result.Evidence[member.ID] = true
+		}
+		if (hasEvidence || member.State == epoch.Active) && !held.isFromHost {
+			r.awaitNode(member.ID.Node)
+		}
+	}
+	for _, voter := range polled.Voters {
+		if voter.Domain != d.id {
+			r.awaitNode(voter.Node)
+		}
+	}
+	d.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount > 0})
+	r.timeout.Reschedule(r.computeTimeout())
+}
+
+func (d *domain) stopRound() {
+	if d.round != nil {
+		d.round.timeout.Cancel()
+		d.round = nil
+	}
+}
+
+// findRound returns the running round that a reply belongs to, or nil.
+func (m *Membership) findRound(message header, ballot paxos.Ballot) *round {
+	if d := m.findCurrentDomain(message); d != nil && d.round != nil && d.round.proposer.Ballot() == ballot {
+		return d.round
+	}
+	return nil
+}
+
+func (r *round) awaitNode(node hostid.Node) {
+	if !r.answered[node] {
+		r.awaited[node] = true
+	}
+}
+
+func (r *round) computeTimeout() time.Duration {
+	timeout := replyTimeout * time.Duration(min(r.scheduler.pollCount, maxTimeoutFactor))
+	if r.isRepeated {
+		timeout *= 2
+	}
+	return timeout + computeJitterWindow(r.polled)
+}
+
+func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
+	r := m.findRound(message.Header, message.Ballot)
+	if r == nil || r.proposal != nil || r.answered[from] {
+		return nil
+	}
+	if message.Vote != nil && !r.proposer.RecordPromise(from, *message.Vote) {
+		r.handleRejection(message.Vote.Promised)
+		return nil
+	}
+	r.recordAnswer(from, message)
+	r.timeout.Reschedule(r.computeTimeout())
+	switch {
+	case r.proposer.IsPrepared() && r.proposer.HasValue():
+		m.countEvent("accepted_value_proposed")
+		r.sendProposal()
+	case len(r.awaited) > 0 || !r.hasQuorum():
+	case r.isRepeated || !r.inviteVoters():
+		r.sendProposal()
+	default:
+		r.repeatPoll()
+	}
+	return nil
+}
+
+func (r *round) recordAnswer(from hostid.Node, message *answer) {
+	r.answered[from] = true
+	delete(r.awaited, from)
+	addToPollResult(&r.result, message.Host, message.Writes)
+	for _, stored := range message.Writes {
+		if stored.Write.Admission != nil {
+			r.awaitNode(stored.Write.Admission.ID.Node)
+		}
+	}
+}
+
+func addToPollResult(result *epoch.PollResult, host introduction, writes []storedWrite) {
+	if !host.ID.IsZero() {
+		result.Responders[host.ID] = host.Responder
+	}
+	for _, stored := range writes {
+		if stored.Write.Admission != nil {
+			result.Admissions = append(result.Admissions, stored.getAdmission())
+		}
+		result.Exports = append(result.Exports, stored.Write.Exports...)
+	}
+}
+
+func (r *round) hasQuorum() bool { return r.proposer.IsPrepared() && r.polled.IsPollQuorum(r.answered) }
+
+// inviteVoters awaits hosts of other domains if too few responders could be
+// voters, and reports whether it found any.
+func (r *round) inviteVoters() bool {
+	stayingCount := 0
+	for _, responder := range r.result.Responders {
+		if !responder.IsLeaving {
+			stayingCount++
+		}
+	}
+	if stayingCount >= epoch.MinVoterCount {
+		return false
+	}
+	for _, id := range r.listActiveNeighbors() {
+		if id.Domain != r.id {
+			r.awaitNode(id.Node)
+		}
+	}
+	epochs, random, domainCount := r.replica.Epochs(), r.environment.Random, 0
+	for _, epochIndex := range random.Perm(len(epochs)) {
+		active := listMembersInState(epochs[epochIndex], epoch.Active)
+		if epochs[epochIndex] == r.polled || len(active) == 0 || domainCount == maxInvitedDomainCount {
+			continue
+		}
+		domainCount++
+		for _, index := range random.Perm(len(active))[:min(len(active), epoch.MinVoterCount)] {
+			r.awaitNode(active[index].ID.Node)
+		}
+	}
+	return len(r.awaited) > 0
+}
+
+// repeatPoll polls the silent hosts again, over any path.
+func (r *round) repeatPoll() {
+	targets := maps.Clone(r.awaited)
+	for _, voter := range slices.Concat(r.polled.Voters, r.polled.PreviousVoters) {
+		if !r.answered[voter.Node] {
+			targets[voter.Node] = true
+		}
+	}
+	r.repeatRequest(slices.Sorted(maps.Keys(targets)), kindPoll,
+		poll{Header: createHeader(r.polled), Ballot: r.proposer.Ballot(), IsDirect: true})
+}
+
+func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body any) {
+	r.isRepeated = true
+	r.network.Multicast(messaging.Fleet, targets, kind, body)
+	r.timeout.Reschedule(r.computeTimeout())
+}
+
+func (r *round) handleTimeout() {
+	switch {
+	case r.proposal == nil && !r.isRepeated:
+		r.inviteVoters()
+		r.repeatPoll()
+	case r.proposal == nil && r.hasQuorum():
+		r.sendProposal()
+	case !r.isRepeated:
+		r.countEvent("proposal_repeated")
+		r.repeatRequest(listNodes(r.polled.Voters), kindProposal, r.proposal)
+	default:
+		r.countEvent("round_without_quorum")
+		r.stopRound()
+		r.scheduleRound()
+	}
+}
+
+func (r *round) sendProposal() {
+	value := r.proposer.SelectValue(func() []byte {
+		r.result.Checkpoint, r.result.Epochs = r.replica.Ring(), r.replica.Epochs()
+		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
+	})
+	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
+	for _, voter := range r.polled.Voters {
+		if r.answered[voter.Node] {
+			r.network.Send(voter.Node, kindProposal, r.proposal)
+		}
+	}
+	r.timeout.Reschedule(r.computeTimeout())
+}
+
+func (m *Membership) handleAcceptance(from hostid.Node, message *acceptance) error {
+	r := m.findRound(message.Header, message.Ballot)
+	switch {
+	case r == nil || r.proposal == nil:
+	case message.Promised != message.Ballot:
+		r.handleRejection(message.Promised)
+	case r.proposer.RecordAcceptance(from):
+		next, err := r.decodeValue(r.proposal.Value)
+		if err != nil {
+			return err
+		}
+		m.reportDecision(r.polled, next)
+		return m.storeDecidedEpoch(next)
+	}
+	return nil
+}
+
+func (r *round) handleRejection(promised paxos.Ballot) {
+	r.countEvent("ballot_rejected")
+	r.stopRound()
+	r.recordBallot(promised)
+	r.resumeRounds()
+}
+
+// reportDecision logs and counts what a round that this host coordinated has decided.
+func (m *Membership) reportDecision(polled, next *epoch.Epoch) {
+	m.countEvent("epoch_decided")
+	for _, previous := range polled.Members {
+		state := stateRetired
+		if member := next.FindMember(previous.ID); member != nil {
+			state = member.State.String()
+		}
+		if state != previous.State.String() {
+			m.countEvent("member_" + state)
+			m.environment.Logger.Info("a member changed state", "name", previous.Name, "identity", previous.ID, "state", state, "epoch", next.Number)
+		}
+	}
+	for _, id := range next.Refuted {
+		m.countEvent("evidence_refuted")
+		m.environment.Logger.Warn("a host that was declared destroyed has answered; the evidence is discarded", "identity", id)
+	}
+	for _, record := range next.Records {
+		if record.Kind() == ring.Export {
+			m.countEvent("export_decided")
+		} else {
+			m.countEvent("takeover_decided")
+		}
+	}
+	if len(next.PreviousVoters) > 0 {
+		m.countEvent("voters_changed")
+	}
+}
+
+func listNodes(ids []hostid.ID) []hostid.Node {
+	nodes := make([]hostid.Node, len(ids))
+	for index, id := range ids {
+		nodes[index] = id.Node
+	}
+	return nodes
+}

@@ -1,0 +1,79 @@
+package membership
+
+import (
+	"fmt"
+
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/replica"
+)
+
+// A host makes each identity, admission request, answer and record durable
+// before it leaves the host. One that comes back from a peer but is not in the
+// log proves that the data directory is an old copy. A crash cannot cause that.
+
+// StaleReason is non-empty once a peer has proved that a later state of this
+// data directory exists. The host then neither votes nor answers.
+func (m *Membership) StaleReason() string { return m.identity.StaleReason }
+
+func (m *Membership) markStale(reason string) {
+	m.countEvent("stale_state_proved")
+	m.identity.StaleReason = reason
+	m.saveIdentity()
+	m.notifyObservers()
+}
+
+// isLaterIdentity reports whether id belongs to this Node and follows its latest identity.
+func (m *Membership) isLaterIdentity(id hostid.ID) bool {
+	latest := m.identity.ID
+	return id.Node == m.self.Node && (latest.IsZero() || id.Domain == latest.Domain && id.Epoch > latest.Epoch)
+}
+
+// detectStaleRecords marks the host stale, and returns true, if change holds a
+// record by this host that the host did not have.
+func (m *Membership) detectStaleRecords(change replica.Change) bool {
+	if change.Source == replica.Local && change.Epoch == nil {
+		return false
+	}
+	for _, record := range change.Changed {
+		isOwn := record.Author == m.identity.ID && m.identity.Phase != phaseEnded
+		if isOwn && !m.isPendingExport(record) || m.isLaterIdentity(record.Author) {
+			m.markStale(fmt.Sprintf("a peer holds a record for %s by %s that the log lacks",
+				m.replica.Block().FormatSpan(record.Span), record.Author))
+			return true
+		}
+	}
+	return false
+}
+
+// detectStaleTable marks the host stale, and returns true, if newest shows an
+// action of this Node that the log lacks.
+func (m *Membership) detectStaleTable(newest *epoch.Epoch) bool {
+	for _, member := range newest.ListNodeMembers(m.self.Node) {
+		if action := m.findUnloggedAction(newest, member); action != "" {
+			m.markStale(fmt.Sprintf("epoch %d shows %s of %s that the log lacks", newest.Number, action, member.ID))
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Membership) findUnloggedAction(newest *epoch.Epoch, member *epoch.Member) string {
+	logged := m.identity
+	if member.ID != logged.ID {
+		if m.isLaterIdentity(member.ID) || member.State != epoch.Fenced && !m.isAbandoned(member.ID) {
+			return "the first admission"
+		}
+		return ""
+	}
+	interval := newest.GetInterval(member)
+	// A member that is added without an answer starts with the epoch of its identity.
+	if interval.LastAnswered > logged.AnsweredEpoch && (member.State == epoch.Active || interval.LastAnswered > member.ID.Epoch) {
+		return "an answer"
+	}
+	// An answer under e and a recovery after e also raise LastEligible, to e+1 and to e.
+	if interval.LastEligible > max(logged.RequestedEpoch, logged.AnsweredEpoch+1) && interval.LastEligible >= newest.Recovery.Number {
+		return "an admission"
+	}
+	return ""
+}
