@@ -73,7 +73,7 @@ func (m *Membership) finishProbe(run *probeRun) {
 }
 
 func (m *Membership) handleProbe(from hostid.Node, message *probe) error {
-	reply := probeAnswer{Token: message.Token, Incarnation: m.self.Incarnation}
+	reply := probeAnswer{Token: message.Token, Incarnation: m.incarnation}
 	if message.Freeze != nil {
 		m.answerFreezeRequest(message.Freeze, &reply)
 	} else if m.hasIdentity() {
