@@ -59,7 +59,7 @@ func (h *hostDriver) drainFreeSpace(burst trace.Burst) {
 		stepCount := 0
 		if h.getState() == running {
 			if status, err := h.daemon.Load().GetStatus(); err == nil {
-				stepCount = (status.FreeCount - burst.FreeLimit*9/10 + 3) / 4
+				stepCount = (status.FreeCount - burst.FreeLimit*97/100 + 3) / 4
 			}
 		}
 		if stepCount <= 0 {
