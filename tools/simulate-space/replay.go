@@ -1,0 +1,196 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"ringlet/internal/block"
+	"ringlet/internal/simulator"
+	"ringlet/internal/testbed/trace"
+	"ringlet/internal/testbed/workload"
+)
+
+// host is a simulated host and its container IDs. IDs are reused, because the
+// simulator remembers every released one.
+type host struct {
+	*simulator.Host
+	name      string
+	unusedIDs []string
+	idCount   int
+}
+
+type container struct {
+	host *host
+	id   string
+	call *simulator.Call[block.Offset]
+	// hasEnded means that the release follows the reply to call.
+	hasEnded bool
+}
+
+// replay is one run of a trace.
+type replay struct {
+	options
+	cluster *simulator.Cluster
+	// origin is the virtual time at which the trace starts.
+	origin     time.Duration
+	hosts      []*host
+	byName     map[string]*host
+	containers map[string]*container
+	measurement
+}
+
+func replayWorkload(selected options, output io.Writer) error {
+	generator, err := workload.NewGenerator(selected.parameters)
+	if err != nil {
+		return err
+	}
+	header := generator.Header()
+	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
+	r.cluster = simulator.New(simulator.Options{
+		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true,
+		SiteDelay: 500 * time.Microsecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
+	})
+	for _, founder := range header.Hosts {
+		r.addHost(founder.Name, founder.Site)
+	}
+	r.cluster.Bootstrap()
+	r.cluster.RunFor(10 * time.Second)
+	r.origin = r.cluster.Now()
+	r.scheduleMeasurement(header, output)
+	r.scheduleBursts(header)
+	for {
+		event, err := generator.ReadEvent()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		r.advanceTo(event.At.Duration())
+		if err := r.applyEvent(event); err != nil {
+			return err
+		}
+	}
+	r.advanceTo(header.End.Duration())
+	r.printReport(output)
+	return nil
+}
+
+func (r *replay) advanceTo(traceTime time.Duration) {
+	r.cluster.RunFor(max(0, r.origin+traceTime-r.cluster.Now()))
+}
+
+func (r *replay) addHost(name, site string) {
+	added := &host{Host: r.cluster.AddHost(site), name: name}
+	r.hosts, r.byName[name] = append(r.hosts, added), added
+}
+
+func (r *replay) removeHost(departing *host) {
+	r.hosts = slices.DeleteFunc(r.hosts, func(other *host) bool { return other == departing })
+	r.cluster.SetSeeds(r.hosts[0].Host, r.hosts[len(r.hosts)/2].Host)
+}
+
+func (r *replay) applyEvent(event trace.Event) error {
+	target := r.byName[event.Host]
+	switch event.Op {
+	case trace.Allocate:
+		if r.containers[event.Container] != nil {
+			break
+		}
+		if offset, isClaim := r.cluster.Block.ToOffset(event.Address); isClaim {
+			r.containers[event.Container] = r.trackContainer(&container{host: target, call: target.Claim(offset)}, false)
+		} else {
+			r.containers[event.Container] = r.startContainer(target, r.isMeasuring)
+		}
+	case trace.Release:
+		r.containers[event.Container].release()
+		delete(r.containers, event.Container)
+	case trace.Partition:
+		r.applyPartition(event)
+	case trace.Heal:
+		r.cluster.Heal()
+	case trace.Pause:
+		target.Pause()
+	case trace.Resume:
+		target.Resume()
+	case trace.Kill:
+		target.Crash()
+	case trace.Restart:
+		target.Start()
+	case trace.Reboot:
+		target.Reboot()
+	case trace.Join:
+		r.addHost(event.Host, event.Site)
+	case trace.Leave:
+		r.removeHost(target)
+		target.Leave().HandleReply = target.Destroy
+	case trace.Destroy:
+		r.removeHost(target)
+		target.Destroy()
+	default:
+		return fmt.Errorf("the workload has the unsupported op %q", event.Op)
+	}
+	return nil
+}
+
+func (r *replay) applyPartition(event trace.Event) {
+	findGroup := func(name string) int {
+		return slices.IndexFunc(event.Groups, func(group []string) bool { return slices.Contains(group, name) })
+	}
+	groups := make([][]*simulator.Host, len(event.Groups))
+	for _, member := range r.hosts {
+		index := findGroup(member.name)
+		if index < 0 {
+			index = findGroup(member.Config.Site)
+		}
+		if index >= 0 {
+			groups[index] = append(groups[index], member.Host)
+		}
+	}
+	r.cluster.ReplaceCuts(func() {
+		if !event.OneWay {
+			r.cluster.Partition(groups...)
+			return
+		}
+		for index, senders := range groups {
+			r.cluster.CutOneWay(senders, slices.Concat(groups[index+1:]...))
+		}
+	})
+}
+
+func (r *replay) startContainer(target *host, isMeasured bool) *container {
+	if len(target.unusedIDs) == 0 {
+		target.idCount++
+		target.unusedIDs = append(target.unusedIDs, strconv.Itoa(target.idCount))
+	}
+	last := len(target.unusedIDs) - 1
+	id := target.unusedIDs[last]
+	target.unusedIDs = target.unusedIDs[:last]
+	return r.trackContainer(&container{host: target, id: id, call: target.Allocate(id)}, isMeasured)
+}
+
+func (r *replay) trackContainer(started *container, isMeasured bool) *container {
+	started.call.HandleReply = func() {
+		if isMeasured {
+			r.recordStart(started.call)
+		}
+		if started.id == "" && started.call.Err == nil {
+			allocation, _ := started.host.Node.Allocator.LookupOffset(started.call.Result)
+			started.id = allocation.ID
+		}
+		if started.hasEnded {
+			started.release()
+		}
+	}
+	return started
+}
+
+func (c *container) release() {
+	c.hasEnded = true
+	if c.call.IsDone && c.id != "" && c.host.IsRunning() {
+		c.host.Release(c.id).HandleReply = func() { c.host.unusedIDs = append(c.host.unusedIDs, c.id) }
+	}
+}
