@@ -1,0 +1,95 @@
+// Package api defines the paths, limits and JSON bodies of the daemon's local
+// HTTP API. docs/api.md is its reference.
+package api
+
+import (
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// DefaultRuntimeDirectory is the default of --runtime-dir.
+const DefaultRuntimeDirectory = "/run/ringlet"
+
+// GetSocketPath returns the path of the daemon's socket.
+func GetSocketPath(runtimeDirectory string) string {
+	return filepath.Join(runtimeDirectory, "ringlet.sock")
+}
+
+// Request paths. AllocationPrefix is followed by a percent-encoded ID.
+const (
+	AllocationPrefix   = "/v1/allocations/"
+	AllocationsPath    = "/v1/allocations"
+	StatusPath         = "/v1/status"
+	OverviewPath       = "/v1/overview"
+	RingPath           = "/v1/ring"
+	MembersPath        = "/v1/members"
+	RoutesPath         = "/v1/routes"
+	InitPath           = "/v1/init"
+	LeavePath          = "/v1/leave"
+	ReclaimPath        = "/v1/reclaim"
+	RecoverPath        = "/v1/recover"
+	LookupPath         = "/v1/lookup"
+	CheckPath          = "/v1/check"
+	CheckProgressPath  = "/v1/check/progress"
+	UsagePath          = "/v1/usage"
+	ImportCompletePath = "/v1/import/complete"
+	ImportFinishPath   = "/v1/import/finish"
+	KeysReloadPath     = "/v1/keys/reload"
+	ProfilePath        = "/debug/profile"
+)
+
+// Limits on requests.
+const (
+	MaxIDBytes = 512
+	// MaxAllocationBodyBytes limits the body of a request under AllocationPrefix.
+	MaxAllocationBodyBytes = 4 << 10
+	// MaxBodyBytes limits every other body.
+	MaxBodyBytes = 8 << 20
+	// MaxHeaderBytes limits the request line and the headers together.
+	MaxHeaderBytes     = 4 << 10
+	MaxConnectionCount = 4096
+)
+
+// AllocationRequest is the optional body of a PUT under AllocationPrefix.
+type AllocationRequest struct {
+	// Address, if not nil, selects a specific address.
+	Address *netip.Addr `json:"address,omitempty"`
+}
+
+// Allocation is one address held by one ID.
+type Allocation struct {
+	ID           string     `json:"id"`
+	Address      netip.Addr `json:"address"`
+	PrefixLength int        `json:"prefix_length"`
+	Gateway      netip.Addr `json:"gateway"`
+	// Waited means that the request had to wait for admission or for a peer.
+	Waited bool `json:"waited,omitempty"`
+}
+
+// AllocationList is the reply of AllocationsPath, sorted by address.
+type AllocationList struct {
+	Allocations []Allocation `json:"allocations"`
+}
+
+// Empty is a request or a reply without fields.
+type Empty struct{}
+
+// ValidateID returns an InvalidRequest error unless id can name an allocation.
+func ValidateID(id string) error { return ValidateText("the allocation ID", id, MaxIDBytes) }
+
+// ValidateText returns an InvalidRequest error, which starts with description,
+// unless text is 1 to maxBytes bytes of printable UTF-8.
+func ValidateText(description, text string, maxBytes int) error {
+	switch {
+	case text == "":
+		return NewError(InvalidRequest, "%s is empty", description)
+	case len(text) > maxBytes:
+		return NewError(InvalidRequest, "%s has %d bytes; the limit is %d", description, len(text), maxBytes)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsPrint(character) }):
+		return NewError(InvalidRequest, "%s %+q is not printable UTF-8", description, text)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an Error.
+type Code string
+
+// The error codes.
+const (
+	InvalidRequest Code = "invalid_request"
+	NotFound       Code = "not_found"
+	AddressInUse   Code = "address_in_use"
+	NoSpace        Code = "no_space"
+	NotReady       Code = "not_ready"
+	StorageFailed  Code = "storage_failed"
+	// OperationFailed means that an operator's command was refused or did not complete.
+	OperationFailed Code = "operation_failed"
+)
+
+// Error is the body of every failed request.
+type Error struct {
+	Code Code `json:"code"`
+	// Message names the cause and the next step.
+	Message string `json:"message"`
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// ConvertError returns the message of err with the code of the Error that it
+// wraps, or with OperationFailed if it wraps none.
+func ConvertError(err error) *Error {
+	code := OperationFailed
+	if wrapped, found := errors.AsType[*Error](err); found {
+		code = wrapped.Code
+	}
+	return &Error{Code: code, Message: err.Error()}
+}
+
+func (e *Error) Error() string { return e.Message }

@@ -1,0 +1,64 @@
+package api
+
+// InitRequest is the body of InitPath.
+type InitRequest struct {
+	// NeedsImport restricts the new cluster to claims until ImportFinishPath.
+	NeedsImport bool `json:"import,omitempty"`
+}
+
+// InitResult is the reply of InitPath.
+type InitResult struct {
+	ClusterID   string `json:"cluster_id"`
+	IsNew       bool   `json:"created"`
+	IsImporting bool   `json:"importing"`
+	MemberCount int    `json:"member_count"`
+}
+
+// ReclaimRequest is the body of ReclaimPath.
+type ReclaimRequest struct {
+	// Hosts lists identities or unambiguous names.
+	Hosts []string `json:"hosts"`
+	// IsDestroyed records evidence that the hosts and their containers are gone.
+	IsDestroyed bool `json:"destroyed,omitempty"`
+}
+
+// HostReport describes the reclaim of one host's space.
+type HostReport struct {
+	Member
+	// Missing is "evidence", "quorum", "blockers" or empty.
+	Missing  string `json:"missing"`
+	Blockers []Host `json:"blockers,omitempty"`
+	// IsRefused means that no evidence was recorded for the host.
+	IsRefused   bool   `json:"refused,omitempty"`
+	Explanation string `json:"explanation"`
+}
+
+// ReclaimResult is the reply of ReclaimPath.
+type ReclaimResult struct {
+	Hosts []HostReport `json:"hosts"`
+}
+
+// RecoverRequest is the body of RecoverPath.
+type RecoverRequest struct {
+	// Destroyed lists every unfenced host of the fleet that is gone for good.
+	Destroyed []string `json:"destroyed"`
+	// HasNoUnknownDaemons confirms that no daemon unknown to the fleet is running.
+	HasNoUnknownDaemons bool `json:"no_unknown_daemons"`
+}
+
+// RecoverResult is the reply of RecoverPath.
+type RecoverResult struct {
+	// Sites lists the sites that received new voters.
+	Sites []string `json:"sites"`
+}
+
+// ImportFinishRequest is the body of ImportFinishPath.
+type ImportFinishRequest struct {
+	// IsForced skips the check that every host has imported.
+	IsForced bool `json:"force,omitempty"`
+}
+
+// KeyList is the reply of KeysReloadPath. The first key is presented to peers.
+type KeyList struct {
+	Fingerprints []string `json:"fingerprints"`
+}

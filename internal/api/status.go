@@ -1,0 +1,127 @@
+package api
+
+import "net/netip"
+
+// Status is the reply of StatusPath. Its cost does not grow with the fleet.
+type Status struct {
+	State string `json:"state"`
+	// Explanation says why State is not "serving", and the next step.
+	Explanation string `json:"explanation,omitempty"`
+	// StorageError is set while the host cannot save its state.
+	StorageError string `json:"storage_error,omitempty"`
+	// HostID is empty while the host has no admitted identity.
+	HostID          string            `json:"host_id"`
+	Name            string            `json:"name"`
+	Site            string            `json:"site"`
+	Endpoint        string            `json:"endpoint"`
+	ClusterID       string            `json:"cluster_id"`
+	CIDR            netip.Prefix      `json:"cidr"`
+	Version         string            `json:"version"`
+	RingDigest      string            `json:"ring_digest"`
+	RangeCount      int               `json:"range_count"`
+	OwnedCount      int               `json:"owned_count"`
+	FreeCount       int               `json:"free_count"`
+	AllocationCount int               `json:"allocation_count"`
+	MemberCount     int               `json:"member_count"`
+	NeighborCount   int               `json:"neighbor_count"`
+	BytesSent       uint64            `json:"bytes_sent"`
+	BytesReceived   uint64            `json:"bytes_received"`
+	BytesSentBySite map[string]uint64 `json:"bytes_sent_by_site"`
+	Counters        map[string]uint64 `json:"counters"`
+}
+
+// Overview is the reply of OverviewPath: the fleet as the local host knows it.
+type Overview struct {
+	Status
+	Sites            []Site        `json:"sites"`
+	UnreachableHosts []HostReport  `json:"unreachable_hosts"`
+	PeerProblems     []PeerProblem `json:"peer_problems"`
+	Conflicts        []Conflict    `json:"conflicts"`
+	// Notices describe past events that may need the operator's attention.
+	Notices []string `json:"notices"`
+}
+
+// Site summarizes the members of one site.
+type Site struct {
+	Name             string `json:"name"`
+	MemberCount      int    `json:"member_count"`
+	UnreachableCount int    `json:"unreachable_count"`
+	OwnedCount       int    `json:"owned_count"`
+	// FreeEstimate comes from gossiped hints. It is nil if there are none.
+	FreeEstimate *int `json:"free_estimate,omitempty"`
+	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
+	StrandedCount int `json:"stranded_count"`
+}
+
+// PeerProblem is a recent failure to connect with a peer.
+type PeerProblem struct {
+	Endpoint string `json:"endpoint"`
+	Message  string `json:"message"`
+	// IsRefusal means that the hosts differ in key, cluster or configuration.
+	IsRefusal bool `json:"refused"`
+}
+
+// Conflict is an alarm: an assumption was violated, and Addresses may be in use twice.
+type Conflict struct {
+	// Addresses is one address, or FIRST-LAST.
+	Addresses string `json:"addresses"`
+	// AllocationIDs lists the local holders.
+	AllocationIDs []string `json:"allocation_ids,omitempty"`
+	Message       string   `json:"message"`
+}
+
+// Host names one identity. Name is empty if no member table lists it.
+type Host struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Site string `json:"site"`
+}
+
+// String returns the name, or the identity if the name is unknown.
+func (h Host) String() string {
+	if h.Name == "" {
+		return h.ID
+	}
+	return h.Name
+}
+
+// Member is one row of a member table.
+type Member struct {
+	Host
+	Endpoint   string `json:"endpoint"`
+	State      string `json:"state"`
+	OwnedCount int    `json:"owned_count"`
+	IsVoter    bool   `json:"voter,omitempty"`
+}
+
+// MemberList is the reply of MembersPath, sorted by site and name.
+type MemberList struct {
+	Members []Member `json:"members"`
+}
+
+// Range is a run of addresses with one owner.
+type Range struct {
+	First netip.Addr `json:"first"`
+	Last  netip.Addr `json:"last"`
+	Owner string     `json:"owner"`
+}
+
+// Ring is the reply of RingPath, sorted by address.
+type Ring struct {
+	Ranges []Range `json:"ranges"`
+}
+
+// HostRoutes is the smallest list of prefixes that covers exactly a host's ranges.
+type HostRoutes struct {
+	Host
+	Endpoint string         `json:"endpoint"`
+	CIDRs    []netip.Prefix `json:"cidrs"`
+}
+
+// Routes is the reply of RoutesPath.
+type Routes struct {
+	Hosts []HostRoutes `json:"hosts"`
+	// Revision, passed as the query parameter "after", delays the reply until the
+	// routes may have changed.
+	Revision string `json:"revision"`
+}

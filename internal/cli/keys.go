@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/client"
+	"ringlet/internal/clusterkey"
+	"ringlet/internal/daemon"
+)
+
+func (app *application) newKeygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "keygen FILE", Short: "Write a new cluster key to FILE, which must not exist", Args: requireArguments(cobra.ExactArgs(1)),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			keys := clusterkey.Keyring{clusterkey.GenerateKey()}
+			if err := keys.CreateFile(arguments[0]); err != nil {
+				return err
+			}
+			return app.printResult(api.KeyList{Fingerprints: daemon.ListFingerprints(keys)}, func(text *printer) {
+				text.printLinef("Wrote key %s to %s. Copy this file to every host, and keep it secret.", keys[0].Fingerprint(), arguments[0])
+			})
+		},
+	}
+}
+
+func (app *application) newKeyCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use: "key", Short: "Rotate the cluster key without downtime",
+		Long: "Rotate the cluster key without downtime. Make one new key with `ringlet keygen`,\n" +
+			"then finish each step on every host before the next:\n\n" +
+			"  1. ringlet key add NEW_FILE\n  2. ringlet key use NEW_FINGERPRINT\n  3. ringlet key remove OLD_FINGERPRINT",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	addKeyFileFlag(command.PersistentFlags(), &path)
+	addEdit := func(usage, description string, edit func(clusterkey.Keyring, string) (clusterkey.Keyring, error)) {
+		command.AddCommand(&cobra.Command{
+			Use: usage, Short: description, Args: requireArguments(cobra.ExactArgs(1)),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				keys, err := clusterkey.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				if keys, err = edit(keys, arguments[0]); err != nil {
+					return err
+				}
+				return app.installKeys(command.Context(), path, keys)
+			},
+		})
+	}
+	addEdit("add FILE", "Also accept the keys in FILE", addKeys)
+	addEdit("use FINGERPRINT", "Present an accepted key to peers", promoteKey)
+	addEdit("remove FINGERPRINT", "Stop accepting a key", removeKey)
+	command.AddCommand(&cobra.Command{
+		Use: "list", Short: "List the fingerprints in the key file", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			keys, err := clusterkey.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			return app.printKeys(keys, "")
+		},
+	})
+	return command
+}
+
+func addKeys(keys clusterkey.Keyring, path string) (clusterkey.Keyring, error) {
+	added, err := clusterkey.ReadFile(path)
+	for _, key := range added {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) > clusterkey.MaxKeyCount {
+		return nil, fmt.Errorf("%d keys exceed the limit of %d; remove an old key first", len(keys), clusterkey.MaxKeyCount)
+	}
+	return keys, err
+}
+
+func promoteKey(keys clusterkey.Keyring, fingerprint string) (clusterkey.Keyring, error) {
+	index, err := findKey(keys, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	keys[0], keys[index] = keys[index], keys[0]
+	return keys, nil
+}
+
+func removeKey(keys clusterkey.Keyring, fingerprint string) (clusterkey.Keyring, error) {
+	index, err := findKey(keys, fingerprint)
+	if err != nil {
+		return nil, err
+	}
+	if index == 0 {
+		return nil, fmt.Errorf("this host presents key %s to its peers; run `ringlet key use` with another key first", keys[0].Fingerprint())
+	}
+	return slices.Delete(keys, index, index+1), nil
+}
+
+func findKey(keys clusterkey.Keyring, fingerprint string) (int, error) {
+	fingerprints := daemon.ListFingerprints(keys)
+	index := slices.Index(fingerprints, strings.ToLower(strings.TrimSpace(fingerprint)))
+	if index < 0 {
+		// The argument is not repeated, since it could be a secret key given by mistake.
+		return 0, fmt.Errorf("no key has that fingerprint; the key file has %s", strings.Join(fingerprints, ", "))
+	}
+	return index, nil
+}
+
+// installKeys replaces the key file and makes a running daemon reread it.
+func (app *application) installKeys(ctx context.Context, path string, keys clusterkey.Keyring) error {
+	if err := keys.ReplaceFile(path); err != nil {
+		return err
+	}
+	loaded, err := client.Post[api.KeyList](ctx, app.newClient(), api.KeysReloadPath, nil)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
+		return app.printKeys(keys, "No daemon runs in "+app.runtimeDirectory+"; the keys apply when it starts.")
+	case err != nil:
+		return fmt.Errorf("%s is updated, but the daemon has not reloaded it: %w", path, err)
+	case !slices.Equal(loaded.Fingerprints, daemon.ListFingerprints(keys)):
+		return fmt.Errorf("%s is updated, but the daemon reads another file; repeat the command with the daemon's --key-file", path)
+	}
+	return app.printKeys(keys, "The daemon has reloaded the keys.")
+}
+
+func (app *application) printKeys(keys clusterkey.Keyring, note string) error {
+	return app.printResult(api.KeyList{Fingerprints: daemon.ListFingerprints(keys)}, func(text *printer) {
+		text.printRow(keys[0].Fingerprint(), "presented and accepted")
+		for _, key := range keys[1:] {
+			text.printRow(key.Fingerprint(), "accepted")
+		}
+		if note != "" {
+			text.printRow(note)
+		}
+	})
+}

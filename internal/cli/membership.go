@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+)
+
+func (app *application) newInitCommand() *cobra.Command {
+	var request api.InitRequest
+	command := &cobra.Command{
+		Use: "init", Short: "Found the cluster: once, on any host, with every seed running; safe to repeat", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := postAndPrint(command.Context(), app, api.InitPath, request, printInitResult)
+			return err
+		},
+	}
+	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
+	return command
+}
+
+func printInitResult(text *printer, result api.InitResult) {
+	if result.IsNew {
+		text.printLinef("Founded cluster %s with %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
+	} else {
+		text.printLinef("This host already belongs to cluster %s, which has %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
+	}
+	if result.IsImporting {
+		text.printLinef("Next: run `ringlet import` on every host, then `ringlet import --finish` on one.")
+	}
+}
+
+func (app *application) newMembersCommand() *cobra.Command {
+	return newQueryCommand(app, "members", "List the hosts of all sites", api.MembersPath, func(text *printer, list api.MemberList) {
+		text.printRow("NAME", "SITE", "STATE", "OWNED", "ENDPOINT", "IDENTITY")
+		for _, member := range list.Members {
+			if member.IsVoter {
+				member.State += ",voter"
+			}
+			text.printRow(member.Name, member.Site, member.State, member.OwnedCount, member.Endpoint, member.ID)
+		}
+	})
+}
+
+func (app *application) newLeaveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "leave", Short: "Give this host's space to its peers and stop the daemon; refused while allocations remain", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := postAndPrint(command.Context(), app, api.LeavePath, nil, func(text *printer, _ api.Empty) {
+				text.printLinef("This host has left the cluster. If its daemon starts again, it joins as a new host.")
+			})
+			return err
+		},
+	}
+}
+
+func (app *application) newReclaimCommand() *cobra.Command {
+	var request api.ReclaimRequest
+	command := &cobra.Command{
+		Use: "reclaim HOST...", Short: "Report what the return of a dead host's space needs, or record that it is destroyed",
+		Long: "Report what the return of each HOST's space needs. HOST is an identity or an\nunambiguous name.\n\n" +
+			"--destroyed asserts that the identity will never run again and that its containers\n" +
+			"are gone. An unreachable host may still be running: a false assertion can give one\naddress to two containers.",
+		Args: requireArguments(cobra.MinimumNArgs(1)), ValidArgsFunction: app.completeHostNames,
+		RunE: func(command *cobra.Command, hosts []string) error {
+			request.Hosts = hosts
+			result, err := postAndPrint(command.Context(), app, api.ReclaimPath, request, func(text *printer, result api.ReclaimResult) {
+				for _, report := range result.Hosts {
+					printHostReport(text, "", report)
+				}
+			})
+			for _, report := range result.Hosts {
+				if report.IsRefused && request.IsDestroyed {
+					err = errors.Join(err, fmt.Errorf("no evidence was recorded for %q", report.String()))
+				}
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&request.IsDestroyed, "destroyed", false, "record that the hosts and their containers are gone for good")
+	return command
+}
+
+func printHostReport(text *printer, indent string, report api.HostReport) {
+	text.printLinef("%s%s (site %s, identity %s): %s, owns %s",
+		indent, report.String(), report.Site, report.ID, report.State, formatQuantity(report.OwnedCount, "address"))
+	text.printLinef("%s  %s", indent, report.Explanation)
+}
+
+func (app *application) newRecoverCommand() *cobra.Command {
+	var request api.RecoverRequest
+	command := &cobra.Command{
+		Use: "recover", Short: "Give new voters to a site that has lost a majority of them for good",
+		Long: "Give new voters to every site that has lost a majority of them for good.\n\n" +
+			"Every host of the fleet must either answer or be listed in --destroyed.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for index, host := range request.Destroyed {
+				request.Destroyed[index] = strings.TrimSpace(host)
+			}
+			_, err := postAndPrint(command.Context(), app, api.RecoverPath, request, func(text *printer, result api.RecoverResult) {
+				if len(result.Sites) == 0 {
+					text.printLinef("No site needed new voters.")
+				}
+				for _, site := range result.Sites {
+					text.printLinef("Site %s has new voters.", site)
+				}
+			})
+			return err
+		},
+	}
+	command.Flags().StringSliceVar(&request.Destroyed, "destroyed", nil, "every host that is gone for good with its containers, as `HOST,...`")
+	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that no daemon unknown to the fleet is running (required)")
+	return command
+}

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/daemon"
+	"ringlet/internal/storage"
+)
+
+func (app *application) newAdoptStateCommand() *cobra.Command {
+	return app.addOfflineAction(&cobra.Command{
+		Use: "adopt-state", Short: "Declare that the data directory was moved here deliberately",
+		Long: "Declare that the data directory was moved here deliberately, that it is the newest\n" +
+			"copy, and that no other copy will ever run. The host keeps its identity and its\nallocations. Stop the daemon first.",
+	}, daemon.AdoptState, "The state belongs to this machine. Start the daemon.")
+}
+
+func (app *application) newResetCommand() *cobra.Command {
+	return app.addOfflineAction(&cobra.Command{
+		Use: "reset", Short: "Set the saved state aside, so that the host joins under a new identity",
+		Long: "Set the saved state aside, so that the host joins under a new identity. Run it on a\n" +
+			"machine restored from a snapshot, before the daemon starts. Nothing is deleted.",
+	}, storage.Reset, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
+}
+
+// addOfflineAction makes command apply action to the directories of a stopped daemon.
+func (app *application) addOfflineAction(command *cobra.Command, action func(storage.Options) error, successMessage string) *cobra.Command {
+	var options storage.Options
+	addDataDirectoryFlag(command.Flags(), &options.DataDirectory)
+	command.Args = cobra.NoArgs
+	command.RunE = func(*cobra.Command, []string) error {
+		// The store would create a mistyped directory and report success.
+		if _, err := os.Stat(options.DataDirectory); err != nil {
+			return fmt.Errorf("%w; pass the daemon's --data-dir", err)
+		}
+		options.RuntimeDirectory = app.runtimeDirectory
+		if err := action(options); err != nil {
+			return err
+		}
+		return app.printResult(api.Empty{}, func(text *printer) { text.printRow(successMessage) })
+	}
+	return command
+}

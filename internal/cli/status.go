@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+)
+
+// lowSpacePercent is the free share of the block below which status warns.
+const lowSpacePercent = 5
+
+func (app *application) newStatusCommand() *cobra.Command {
+	return newQueryCommand(app, "status", "Show this host, the space of each site, problems and what to do next", api.OverviewPath, printOverview)
+}
+
+func printOverview(text *printer, overview api.Overview) {
+	text.printLinef("%s in site %s: %s", overview.Name, overview.Site, describeState(&overview))
+	text.printRow("  Identity", cmp.Or(overview.HostID, "none yet")+" at "+overview.Endpoint)
+	text.printRow("  Addresses", fmt.Sprintf("%s allocated, %s free", formatCount(overview.AllocationCount), formatCount(overview.FreeCount)))
+	if overview.ClusterID != "" {
+		text.printRow("  Cluster", fmt.Sprintf("%s, %s, %s", overview.ClusterID,
+			formatQuantity(overview.MemberCount, "host"), formatQuantity(overview.NeighborCount, "connected peer")))
+		text.printRow("  Ring", fmt.Sprintf("%s in %s, digest %s", overview.CIDR, formatQuantity(overview.RangeCount, "range"), overview.RingDigest))
+		printSites(text, overview.Sites)
+	}
+	printSection(text, "CONFLICTS", overview.Conflicts, func(conflict api.Conflict) {
+		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)
+	})
+	slices.SortStableFunc(overview.UnreachableHosts, func(left, right api.HostReport) int { return right.OwnedCount - left.OwnedCount })
+	printSection(text, "Unreachable hosts", overview.UnreachableHosts, func(report api.HostReport) { printHostReport(text, "  ", report) })
+	printSection(text, "Failed connections", overview.PeerProblems, func(problem api.PeerProblem) {
+		text.printLinef("  %s: %s", problem.Endpoint, problem.Message)
+	})
+	printSection(text, "Notices", overview.Notices, func(notice string) { text.printLinef("  %s", notice) })
+
+	steps := listNextSteps(&overview)
+	printSection(text, "Next steps", steps, func(step string) { text.printLinef("  - %s", step) })
+	if len(steps) == 0 && len(overview.Notices) == 0 {
+		text.printRow()
+		text.printLinef("Nothing needs attention.")
+	}
+}
+
+func describeState(overview *api.Overview) string {
+	switch {
+	case overview.StorageError != "":
+		return "STORAGE FAILED"
+	case len(overview.Conflicts) > 0:
+		return overview.State + ", WITH ADDRESS CONFLICTS"
+	default:
+		return overview.State
+	}
+}
+
+func printSites(text *printer, sites []api.Site) {
+	total := sumSites(sites)
+	if len(sites) > 1 {
+		sites = append(slices.Clone(sites), total)
+	}
+	text.printRow()
+	text.printRow("SITE", "HOSTS", "UNREACHABLE", "ADDRESSES", "SHARE", "FREE", "STRANDED")
+	for _, site := range sites {
+		free := "unknown"
+		if site.FreeEstimate != nil {
+			free = "~" + formatCount(*site.FreeEstimate)
+		}
+		text.printRow(site.Name, formatCount(site.MemberCount), formatCount(site.UnreachableCount),
+			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), free, formatCount(site.StrandedCount))
+	}
+}
+
+// sumSites returns the totals. Its FreeEstimate is nil if that of any site is.
+func sumSites(sites []api.Site) api.Site {
+	total := api.Site{Name: "(all)", FreeEstimate: new(int)}
+	for _, site := range sites {
+		total.MemberCount += site.MemberCount
+		total.UnreachableCount += site.UnreachableCount
+		total.OwnedCount += site.OwnedCount
+		total.StrandedCount += site.StrandedCount
+		if site.FreeEstimate == nil {
+			total.FreeEstimate = nil
+		} else if total.FreeEstimate != nil {
+			*total.FreeEstimate += *site.FreeEstimate
+		}
+	}
+	return total
+}
+
+// listNextSteps returns the operator's actions, the most urgent first.
+func listNextSteps(overview *api.Overview) []string {
+	var steps []string
+	addStepIf := func(applies bool, step string) {
+		if applies {
+			steps = append(steps, step)
+		}
+	}
+	isMissing := func(requirement string) bool {
+		return slices.ContainsFunc(overview.UnreachableHosts, func(report api.HostReport) bool { return report.Missing == requirement })
+	}
+	total := sumSites(overview.Sites)
+	addStepIf(len(overview.Conflicts) > 0, "resolve the conflicts; `ringlet check` names every container that shares an address")
+	addStepIf(overview.StorageError != "", overview.StorageError)
+	addStepIf(overview.Explanation != "", overview.Explanation)
+	addStepIf(slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal }),
+		"a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
+	addStepIf(overview.MemberCount > 1 && overview.NeighborCount == 0,
+		"this host reaches no peer and allocates only from its own space: check the network")
+	addStepIf(isMissing("evidence"), "repair each unreachable host; if its machine is gone for good, run `ringlet reclaim HOST --destroyed`")
+	addStepIf(isMissing("blockers"), "bring back or reclaim the hosts that are named as blockers")
+	addStepIf(isMissing("quorum"), "reconnect the site's voters; if most of them are gone for good, run `ringlet recover`")
+	addStepIf(total.FreeEstimate != nil && *total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
+		fmt.Sprintf("less than %d%% of the block is free: reclaim stranded space, and look for leaks with `ringlet gc`", lowSpacePercent))
+	return steps
+}

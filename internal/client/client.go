@@ -1,0 +1,128 @@
+// Package client calls the daemon's local API.
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api"
+)
+
+const (
+	// requestTimeout exceeds the time for which the daemon delays a watch.
+	requestTimeout = 30 * time.Second
+	// operationTimeout applies to POST requests, which may wait for the fleet.
+	operationTimeout = 6 * time.Minute
+)
+
+// Client opens one connection per request. It is safe for concurrent use.
+type Client struct {
+	socketPath string
+}
+
+// New returns a client of the daemon that uses runtimeDirectory.
+func New(runtimeDirectory string) *Client {
+	return &Client{socketPath: api.GetSocketPath(runtimeDirectory)}
+}
+
+// Allocate assigns requested to id, or any address if requested is zero.
+func (c *Client) Allocate(ctx context.Context, id string, requested netip.Addr) (api.Allocation, error) {
+	var body api.AllocationRequest
+	if requested.IsValid() {
+		body.Address = &requested
+	}
+	var allocation api.Allocation
+	err := c.Do(ctx, fasthttp.MethodPut, api.AllocationPrefix+url.PathEscape(id), body, &allocation)
+	return allocation, err
+}
+
+// Release frees the address of id, if it holds one.
+func (c *Client) Release(ctx context.Context, id string) error {
+	return c.Do(ctx, fasthttp.MethodDelete, api.AllocationPrefix+url.PathEscape(id), nil, nil)
+}
+
+// Get returns the reply to a GET request.
+func Get[Reply any](ctx context.Context, c *Client, path string) (Reply, error) {
+	var reply Reply
+	err := c.Do(ctx, fasthttp.MethodGet, path, nil, &reply)
+	return reply, err
+}
+
+// Post returns the reply to a POST request.
+func Post[Reply any](ctx context.Context, c *Client, path string, body any) (Reply, error) {
+	var reply Reply
+	err := c.Do(ctx, fasthttp.MethodPost, path, body, &reply)
+	return reply, err
+}
+
+// Do sends body as JSON and decodes the reply into reply. Either may be nil. An
+// error that the daemon reports is an *api.Error.
+func (c *Client) Do(ctx context.Context, method, path string, body, reply any) error {
+	var encoded []byte
+	if body != nil {
+		var err error
+		if encoded, err = json.Marshal(body); err != nil {
+			return err
+		}
+	}
+	timeout := requestTimeout
+	if method == fasthttp.MethodPost {
+		timeout = operationTimeout
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
+	defer cancel()
+	request := fmt.Appendf(nil, "%s %s HTTP/1.1\r\nHost: ringlet\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", method, path, len(encoded), encoded)
+	var response fasthttp.Response
+	if err := c.sendRequest(ctx, request, &response); err != nil {
+		return err
+	}
+	return decodeResponse(&response, reply)
+}
+
+func (c *Client) sendRequest(ctx context.Context, request []byte, response *fasthttp.Response) error {
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", c.socketPath)
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("cannot reach the daemon: %w; run the command as the daemon's user, normally root", err)
+	} else if err != nil {
+		return fmt.Errorf("cannot reach the daemon: %w; start `ringlet daemon`, or correct --runtime-dir", err)
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+
+	// The daemon may refuse a request, and close, before it has read all of it.
+	_, writeErr := connection.Write(request)
+	if err := response.Read(bufio.NewReader(connection)); err != nil {
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return fmt.Errorf("no reply from the daemon at %s, so the request may or may not have taken effect: %w", c.socketPath, errors.Join(writeErr, err))
+	}
+	return nil
+}
+
+func decodeResponse(response *fasthttp.Response, reply any) error {
+	if response.StatusCode() >= fasthttp.StatusBadRequest {
+		failure := new(api.Error)
+		if json.Unmarshal(response.Body(), failure) != nil || failure.Code == "" {
+			return fmt.Errorf("the daemon replied with status %d and body %.200q", response.StatusCode(), response.Body())
+		}
+		return failure
+	}
+	if reply == nil {
+		return nil
+	}
+	if err := json.Unmarshal(response.Body(), reply); err != nil {
+		return fmt.Errorf("decode the daemon's reply: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package daemon
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"ringlet/internal/api"
+	"ringlet/internal/hostid"
+	"ringlet/internal/view"
+)
+
+const abandonedFileName = "abandoned-allocations.json"
+
+// abandonedAllocation was held under a state that proved stale. Its container may still run.
+type abandonedAllocation struct {
+	Address netip.Addr  `json:"address"`
+	Node    hostid.Node `json:"node"`
+}
+
+// abandonedList holds abandoned allocations until their IDs are released. Its file
+// is in the runtime directory, so that, like the containers, it survives a
+// restart of the daemon but not a reboot. It is safe for concurrent use.
+type abandonedList struct {
+	path   string
+	logger *slog.Logger
+	mutex  sync.Mutex
+	byID   map[string]abandonedAllocation
+}
+
+func loadAbandonedList(runtimeDirectory string, logger *slog.Logger) *abandonedList {
+	list := &abandonedList{path: filepath.Join(runtimeDirectory, abandonedFileName), logger: logger}
+	encoded, err := os.ReadFile(list.path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &list.byID)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Error("cannot read the abandoned allocations; their conflicts will not be reported", "path", list.path, "error", err)
+	}
+	return list
+}
+
+func (l *abandonedList) addAllocations(added map[string]abandonedAllocation) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.byID == nil {
+		l.byID = make(map[string]abandonedAllocation)
+	}
+	maps.Copy(l.byID, added)
+	return l.saveFile()
+}
+
+func (l *abandonedList) removeAllocation(id string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, found := l.byID[id]; found {
+		delete(l.byID, id)
+		if err := l.saveFile(); err != nil {
+			l.logger.Warn("cannot update the abandoned allocations; a restart will list the ID again", "id", id, "error", err)
+		}
+	}
+}
+
+func (l *abandonedList) copyAllocations() map[string]abandonedAllocation {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.byID)
+}
+
+func (l *abandonedList) saveFile() error {
+	encoded, err := json.Marshal(l.byID)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(l.path+".tmp", encoded, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(l.path+".tmp", l.path)
+}
+
+// recordAbandonedAllocations saves the allocations of a stale instance for its successor.
+func (i *instance) recordAbandonedAllocations() error {
+	allocations, _ := i.node.Allocator.ListAllocations()
+	added := make(map[string]abandonedAllocation, len(allocations))
+	for _, allocation := range allocations {
+		added[allocation.ID] = abandonedAllocation{i.config.Block.ToAddress(allocation.Offset), i.node.Peer().Node}
+	}
+	return i.abandoned.addAllocations(added)
+}
+
+// checkAbandonedAllocations adds to overview a conflict for each abandoned
+// allocation whose address another identity owns. It runs on the event loop.
+func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
+	allocations, protectedCount := i.abandoned.copyAllocations(), 0
+	for _, id := range slices.Sorted(maps.Keys(allocations)) {
+		offset, isInside := i.config.Block.ToOffset(allocations[id].Address)
+		if _, isReplaced := i.node.Allocator.LookupID(id); isReplaced || !isInside {
+			continue
+		}
+		owner := i.node.Replica.Ring().Lookup(offset).Owner
+		if owner.IsZero() || owner.Node == allocations[id].Node {
+			protectedCount++
+			continue
+		}
+		overview.Conflicts = append(overview.Conflicts, api.Conflict{
+			Addresses: allocations[id].Address.String(), AllocationIDs: []string{id},
+			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; restart the container, or run `ringlet release` if it is gone",
+				id, view.DescribeHost(i.node.Replica, owner)),
+		})
+	}
+	if protectedCount > 0 {
+		overview.Notices = append(overview.Notices, fmt.Sprintf(
+			"this host abandoned a stale identity that held %d allocations, listed in %s; restart those containers, then reclaim the old identity unless a copy of it runs elsewhere",
+			protectedCount, i.abandoned.path))
+	}
+}

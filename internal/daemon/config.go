@@ -1,0 +1,121 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/block"
+	"ringlet/internal/fencehook"
+	"ringlet/internal/storage"
+)
+
+// Limits on the configuration.
+const (
+	maxNameBytes     = 253
+	maxSiteBytes     = 63
+	maxEndpointBytes = 255
+	maxSeedCount     = 256
+	// routeLookupTimeout limits the name resolution that the default of Advertise needs.
+	routeLookupTimeout = time.Second
+)
+
+// Config is the configuration of a daemon. docs/configuration.md describes each value.
+type Config struct {
+	Block      block.Block
+	Name, Site string
+	// MachineID defaults to /etc/machine-id, or else the DMI UUID.
+	MachineID         string
+	Listen, Advertise string
+	Seeds             []string
+	KeyFile           string
+	Storage           storage.Options
+	ReuseDelay        time.Duration
+	// FenceHook is disabled if its Path is empty.
+	FenceHook     fencehook.Hook
+	MetricsListen string
+	Version       string
+	Runtimes      RuntimesConfig
+}
+
+func (c *Config) validateValues() error {
+	problems := []error{
+		api.ValidateText("--name", c.Name, maxNameBytes),
+		api.ValidateText("--site", c.Site, maxSiteBytes),
+	}
+	if c.MachineID != "" {
+		problems = append(problems, api.ValidateText("--machine-id", c.MachineID, maxNameBytes))
+	}
+	if c.Advertise != "" {
+		problems = append(problems, validateEndpoint("--advertise", c.Advertise))
+	}
+	if len(c.Seeds) > maxSeedCount {
+		problems = append(problems, fmt.Errorf("--join lists %d seeds; the limit is %d, and a few per site are enough", len(c.Seeds), maxSeedCount))
+	}
+	for _, seed := range c.Seeds {
+		problems = append(problems, validateEndpoint("--join", seed))
+	}
+	if c.ReuseDelay < 0 {
+		problems = append(problems, fmt.Errorf("--reuse-delay %s is negative", c.ReuseDelay))
+	}
+	if c.FenceHook.Path != "" {
+		if _, err := exec.LookPath(c.FenceHook.Path); err != nil {
+			problems = append(problems, fmt.Errorf("--fence-hook must be an executable file: %w", err))
+		}
+		if c.FenceHook.Timeout <= 0 {
+			problems = append(problems, fmt.Errorf("--fence-hook-timeout %s is not positive", c.FenceHook.Timeout))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func validateEndpoint(flag, endpoint string) error {
+	host, portText, splitErr := net.SplitHostPort(endpoint)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || port == 0 || host == "" || strings.ContainsAny(host, " /") || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s %q is not an endpoint that a peer can dial; write HOST:PORT", flag, endpoint)
+	}
+	return api.ValidateText(flag, endpoint, maxEndpointBytes)
+}
+
+// selectEndpoint returns the HOST:PORT that peers dial to reach a listener bound to address.
+func (c *Config) selectEndpoint(address net.Addr) (string, error) {
+	if c.Advertise != "" {
+		return c.Advertise, nil
+	}
+	host, port, err := net.SplitHostPort(address.String())
+	if err == nil && net.ParseIP(host).IsUnspecified() {
+		if host = findSourceAddress(c.Seeds); host == "" {
+			host, err = os.Hostname()
+		}
+	}
+	return net.JoinHostPort(host, port), err
+}
+
+// findSourceAddress returns the local address of the route to a seed, which is a
+// loopback address only if no seed has another route. It is empty if there is no route.
+func findSourceAddress(seeds []string) string {
+	deadline, cancel := context.WithTimeout(context.Background(), routeLookupTimeout)
+	defer cancel()
+	source := ""
+	for _, seed := range seeds {
+		// Connecting a UDP socket selects a route and sends nothing.
+		socket, err := new(net.Dialer).DialContext(deadline, "udp", seed)
+		if err != nil {
+			continue
+		}
+		local, _ := socket.LocalAddr().(*net.UDPAddr)
+		_ = socket.Close()
+		if source = local.IP.String(); !local.IP.IsLoopback() {
+			break
+		}
+	}
+	return source
+}

@@ -1,0 +1,185 @@
+// Package daemon runs one host: it connects the protocol of package node to a
+// real clock, disk and network, and serves the local API.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"ringlet/internal/api"
+	"ringlet/internal/apiserver"
+	"ringlet/internal/clusterkey"
+	"ringlet/internal/storage"
+)
+
+// Daemon owns the sockets, which outlive a change of identity, and the current instance.
+type Daemon struct {
+	config  Config
+	logger  *slog.Logger
+	current atomic.Pointer[instance]
+	metrics *requestMetrics
+	// stopServers holds one function per listener.
+	stopServers []func()
+
+	// keyMutex guards keys, and orders their reload with a change of instance.
+	keyMutex sync.Mutex
+	keys     clusterkey.Keyring
+}
+
+// Start restores the host's state and returns once the local socket answers.
+// The caller must then call Wait.
+func Start(config Config, logger *slog.Logger) (*Daemon, error) {
+	err := config.validateValues()
+	if err != nil {
+		return nil, err
+	}
+	if config.Storage.Machine == (storage.MachineIdentity{}) {
+		if config.Storage.Machine, err = storage.ReadMachineIdentity(); err != nil {
+			return nil, err
+		}
+	}
+	config.Storage.Logger = logger
+	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
+	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
+	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
+		return nil, err
+	}
+	if err := d.replaceInstance(); err != nil {
+		return nil, err
+	}
+	if err := d.startServers(); err != nil {
+		return nil, errors.Join(err, d.shutDown(""))
+	}
+	logger.Info("started", "version", config.Version, "name", config.Name, "site", config.Site, "endpoint", d.Endpoint(), "cidr", config.Block.Prefix)
+	return d, nil
+}
+
+// Endpoint returns the HOST:PORT that peers dial.
+func (d *Daemon) Endpoint() string { return d.current.Load().endpoint }
+
+// Wait serves until ctx ends or the host has left the cluster, then releases
+// all resources. Both are a success.
+func (d *Daemon) Wait(ctx context.Context) error {
+	for {
+		current := d.current.Load()
+		select {
+		case <-ctx.Done():
+		case <-current.left:
+		case <-current.stale:
+		}
+		// The proof of staleness is only in memory, so it takes precedence over a signal.
+		switch {
+		case isClosed(current.stale):
+			if err := d.abandonInstance(current); err != nil {
+				return errors.Join(err, d.shutDown(""))
+			}
+		case isClosed(current.left):
+			d.logger.Info("left the cluster")
+			return d.shutDown("the host left the cluster")
+		default:
+			d.logger.Info("stopping")
+			return d.shutDown("")
+		}
+	}
+}
+
+// ReloadKeys rereads the key file. After an error the previous keys stay in use.
+func (d *Daemon) ReloadKeys() (clusterkey.Keyring, error) {
+	d.keyMutex.Lock()
+	defer d.keyMutex.Unlock()
+	keys, err := clusterkey.ReadFile(d.config.KeyFile)
+	if err == nil {
+		err = d.current.Load().setKeys(keys)
+	}
+	if err != nil {
+		d.logger.Error("cannot reload the keys; the previous keys stay in use", "error", err)
+		return nil, err
+	}
+	d.keys = keys
+	d.logger.Info("reloaded the keys", "fingerprints", ListFingerprints(keys))
+	return keys, nil
+}
+
+// ListFingerprints returns the fingerprint of each key, in order.
+func ListFingerprints(keys clusterkey.Keyring) []string {
+	fingerprints := make([]string, len(keys))
+	for index, key := range keys {
+		fingerprints[index] = key.Fingerprint()
+	}
+	return fingerprints
+}
+
+func (d *Daemon) replaceInstance() error {
+	d.keyMutex.Lock()
+	defer d.keyMutex.Unlock()
+	next, err := startInstance(&d.config, d.logger, d.keys)
+	if err == nil {
+		d.current.Store(next)
+	}
+	return err
+}
+
+// abandonInstance sets a stale state aside and starts an empty one.
+func (d *Daemon) abandonInstance(stale *instance) error {
+	d.logger.Error("the saved state is an old copy; rejoining under a new identity", "reason", stale.staleReason)
+	if err := stale.recordAbandonedAllocations(); err != nil {
+		d.logger.Error("cannot save the allocations of the old identity for the conflict check", "error", err)
+	}
+	if err := stale.shutDown(stale.staleReason); err != nil {
+		return fmt.Errorf("set the stale state aside: %w; run `ringlet reset` before the next start", err)
+	}
+	return d.replaceInstance()
+}
+
+func (d *Daemon) startServers() error {
+	// The open store has locked the runtime directory, so an existing socket is stale.
+	listener, err := apiserver.ListenUnix(api.GetSocketPath(d.config.Storage.RuntimeDirectory))
+	if err != nil {
+		return err
+	}
+	d.startServer(d.newLocalServer(), listener)
+	if d.config.MetricsListen != "" {
+		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", d.config.MetricsListen)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen %s: %w", d.config.MetricsListen, err)
+		}
+		d.startServer(d.newMonitoringServer(), listener)
+	}
+	return nil
+}
+
+func (d *Daemon) startServer(server *apiserver.Server, listener net.Listener) {
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	d.stopServers = append(d.stopServers, func() {
+		shutdownErr := server.Shutdown()
+		_ = listener.Close() // Shutdown does not know a listener that Serve has yet to register.
+		if err := errors.Join(shutdownErr, <-result); err != nil {
+			d.logger.Warn("the server did not stop cleanly", "address", listener.Addr().String(), "error", err)
+		}
+	})
+}
+
+// shutDown stops the servers and the instance. A non-empty setAsideReason makes
+// the next start join as a new host.
+func (d *Daemon) shutDown(setAsideReason string) error {
+	for _, stopServer := range d.stopServers {
+		stopServer()
+	}
+	return d.current.Load().shutDown(setAsideReason)
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,86 @@
+package daemon
+
+import (
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api"
+	"ringlet/internal/apiserver"
+	"ringlet/internal/ring"
+	"ringlet/internal/view"
+)
+
+func (d *Daemon) newLocalServer() *apiserver.Server {
+	server := apiserver.New(d.logger, api.MaxConnectionCount, api.MaxBodyBytes)
+	server.AddAllocationRoutes(d)
+	for path, handler := range map[string]apiserver.Handler{
+		api.StatusPath:   newQueryHandler(d, (*instance).buildStatus),
+		api.OverviewPath: newQueryHandler(d, (*instance).buildOverview),
+		api.MembersPath:  newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
+		api.RingPath:     d.serveRing,
+		api.RoutesPath:   d.serveRoutes,
+		api.ProfilePath:  serveProfile,
+	} {
+		server.AddRoute(fasthttp.MethodGet, path, handler)
+	}
+	for path, handler := range map[string]apiserver.Handler{
+		api.InitPath:       newOperationHandler(d, (*instance).initCluster),
+		api.LeavePath:      newOperationHandler(d, (*instance).leaveCluster),
+		api.ReclaimPath:    newOperationHandler(d, (*instance).reclaimHosts),
+		api.RecoverPath:    newOperationHandler(d, (*instance).recoverQuorum),
+		api.KeysReloadPath: d.serveKeyReload,
+	} {
+		server.AddRoute(fasthttp.MethodPost, path, handler)
+	}
+	d.addMonitoringRoutes(server)
+	d.addRuntimesRoutes(server)
+	return server
+}
+
+// newQueryHandler replies with the result of read, which runs on the event loop.
+func newQueryHandler[Reply any](d *Daemon, read func(*instance) Reply) apiserver.Handler {
+	return newOperationHandler(d, func(i *instance, _ api.Empty) (Reply, error) {
+		return queryLoop(i, func() Reply { return read(i) })
+	})
+}
+
+// newOperationHandler replies with the result of operation, which receives the
+// current instance and the decoded body on the connection's goroutine.
+func newOperationHandler[Body, Reply any](d *Daemon, operation func(*instance, Body) (Reply, error)) apiserver.Handler {
+	return func(request *fasthttp.RequestCtx) error {
+		var body Body
+		if err := apiserver.ReadJSON(request, &body); err != nil {
+			return err
+		}
+		reply, err := operation(d.current.Load(), body)
+		if err != nil {
+			return err
+		}
+		return apiserver.WriteJSON(request, reply)
+	}
+}
+
+func (d *Daemon) serveRing(request *fasthttp.RequestCtx) error {
+	i := d.current.Load()
+	snapshot, err := queryLoop(i, func() *ring.Ring { return i.node.Replica.Ring().Clone() })
+	if err == nil {
+		apiserver.StreamJSONList(request, "ranges", view.IterateRanges(d.config.Block, snapshot))
+	}
+	return err
+}
+
+func (d *Daemon) serveRoutes(request *fasthttp.RequestCtx) error {
+	query := request.QueryArgs()
+	routes, err := d.current.Load().getRoutes(query.GetBool("all"), string(query.Peek("after")), request.Done())
+	if err != nil {
+		return err
+	}
+	return apiserver.WriteJSON(request, routes)
+}
+
+func (d *Daemon) serveKeyReload(request *fasthttp.RequestCtx) error {
+	keys, err := d.ReloadKeys()
+	if err != nil {
+		return err
+	}
+	return apiserver.WriteJSON(request, api.KeyList{Fingerprints: ListFingerprints(keys)})
+}

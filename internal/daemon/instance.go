@@ -1,0 +1,185 @@
+package daemon
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ringlet/internal/api"
+	"ringlet/internal/clusterkey"
+	"ringlet/internal/env"
+	"ringlet/internal/eventloop"
+	"ringlet/internal/node"
+	"ringlet/internal/storage"
+	"ringlet/internal/transport"
+)
+
+const (
+	// repeatedLogInterval is the minimum time between logs of one recurring failure.
+	repeatedLogInterval      = 10 * time.Second
+	verificationPollInterval = 5 * time.Millisecond
+)
+
+// instance is one node with its event loop, store and transport. The daemon
+// replaces it as a whole when its state proves stale, so a request must use one
+// instance throughout.
+type instance struct {
+	config      *Config
+	logger      *slog.Logger
+	loop        *eventloop.Loop
+	environment *env.Environment
+	store       *storage.Store
+	recovery    storage.Recovery
+	transport   *transport.Transport
+	endpoint    string
+	node        *node.Node
+	abandoned   *abandonedList
+	routeWatch  routeWatch
+	runtimes    runtimes
+	// fenceHookErr is the result of the last run. Only the event loop uses it.
+	fenceHookErr error
+
+	fingerprints  atomic.Pointer[[]string]
+	lastRejection atomic.Pointer[rejection]
+	rejectionLog  rate.Sometimes
+
+	// verified is closed when the node is past node.Verifying, left when the host
+	// has left the cluster, and stale after staleReason is set.
+	verified, left, stale chan struct{}
+	staleReason           string
+
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// rejection is an inbound connection that failed authentication.
+type rejection struct {
+	api.PeerProblem
+	time time.Time
+}
+
+func startInstance(config *Config, logger *slog.Logger, keys clusterkey.Keyring) (*instance, error) {
+	store, recovery, err := storage.Open(config.Storage)
+	if err != nil {
+		return nil, err
+	}
+	logger.Info("opened the data directory", "path", config.Storage.DataDirectory, "outcome", recovery.Outcome)
+	i := &instance{
+		config: config, logger: logger, loop: eventloop.Start(), store: store, recovery: recovery,
+		abandoned:    loadAbandonedList(config.Storage.RuntimeDirectory, logger),
+		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
+		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
+	}
+	i.lifetime, i.cancel = context.WithCancel(context.Background())
+	i.environment = newEnvironment(i.loop, store, logger)
+	if err := i.startComponents(keys); err != nil {
+		return nil, errors.Join(err, i.shutDown(""))
+	}
+	return i, nil
+}
+
+func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.Environment {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	return &env.Environment{Loop: loop, Random: rand.New(rand.NewChaCha8(seed)), Log: env.NewLog(log), Logger: logger, Counters: env.Counters{}}
+}
+
+func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
+	i.fingerprints.Store(new(ListFingerprints(keys)))
+	i.transport, err = transport.Listen(transport.Config{
+		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,
+	})
+	if err != nil {
+		return err
+	}
+	if i.endpoint, err = i.config.selectEndpoint(i.transport.Address()); err != nil {
+		return err
+	}
+	started := make(chan error)
+	i.loop.Post(func() { started <- i.startNode() })
+	if err := <-started; err != nil {
+		return err
+	}
+	i.goroutines.Go(i.serveSnapshotRequests)
+	return i.startRuntimes()
+}
+
+func (i *instance) startNode() error {
+	i.node = node.New(node.Config{
+		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
+		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
+		HandleStale: func(reason string) {
+			i.staleReason = reason
+			close(i.stale)
+		},
+	}, i.environment, i.transport)
+	if err := i.store.Replay(i.node.Restore); err != nil {
+		return err
+	}
+	if i.config.FenceHook.Path != "" {
+		i.node.Membership.SetFenceHook(i.runFenceHook)
+	}
+	i.watchRoutes()
+	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
+	if err := i.node.Start(i.recovery.Outcome == storage.IntactWithoutMirror); err != nil {
+		// No link event may reach a node that has not started.
+		i.transport.Shutdown()
+		return err
+	}
+	i.pollVerification()
+	i.resumeLeave()
+	return nil
+}
+
+// pollVerification runs for at most the node's verification timeout after a reboot.
+func (i *instance) pollVerification() {
+	if i.node.State() == node.Verifying {
+		i.loop.AfterFunc(verificationPollInterval, i.pollVerification)
+		return
+	}
+	close(i.verified)
+}
+
+// shutDown releases all resources, and sets the state aside if setAsideReason is
+// not empty. Further calls do nothing.
+func (i *instance) shutDown(setAsideReason string) error {
+	if i.lifetime.Err() != nil {
+		return nil
+	}
+	i.cancel()
+	i.stopRuntimes()
+	i.loop.Stop()
+	if i.transport != nil {
+		i.transport.Shutdown()
+	}
+	i.goroutines.Wait()
+	if setAsideReason != "" {
+		return i.store.SetAside(setAsideReason)
+	}
+	return i.store.Close()
+}
+
+func (i *instance) setKeys(keys clusterkey.Keyring) error {
+	err := i.transport.SetKeys(keys)
+	if err == nil {
+		i.fingerprints.Store(new(ListFingerprints(keys)))
+	}
+	return err
+}
+
+// recordRejection ignores handshakes that merely timed out or were cancelled.
+func (i *instance) recordRejection(remote net.Addr, cause error) {
+	if errors.Is(cause, clusterkey.ErrUnknownKey) {
+		i.lastRejection.Store(&rejection{api.PeerProblem{Endpoint: remote.String(), Message: cause.Error(), IsRefusal: true}, time.Now()})
+		i.rejectionLog.Do(func() { i.logger.Warn("refused a peer", "address", remote.String(), "error", cause) })
+	}
+}

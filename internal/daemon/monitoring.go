@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api"
+	"ringlet/internal/apiserver"
+	"ringlet/internal/node"
+)
+
+// Limits of the --metrics-listen server, which is unauthenticated.
+const (
+	maxMonitoringConnectionCount = 64
+	maxMonitoringBodyBytes       = 1 << 10
+)
+
+func (d *Daemon) newMonitoringServer() *apiserver.Server {
+	server := apiserver.New(d.logger, maxMonitoringConnectionCount, maxMonitoringBodyBytes)
+	d.addMonitoringRoutes(server)
+	return server
+}
+
+func (d *Daemon) addMonitoringRoutes(server *apiserver.Server) {
+	server.AddRoute(fasthttp.MethodGet, "/metrics", d.serveMetrics)
+	server.AddRoute(fasthttp.MethodGet, "/healthz", newQueryHandler(d, func(*instance) api.Empty { return api.Empty{} }))
+	server.AddRoute(fasthttp.MethodGet, "/readyz", newOperationHandler(d, (*instance).checkReadiness))
+}
+
+// checkReadiness does not depend on peers or on free space, so that a split or a
+// full block never stalls a rolling upgrade.
+func (i *instance) checkReadiness(api.Empty) (api.Empty, error) {
+	status, err := queryLoop(i, i.buildStatus)
+	switch {
+	case err != nil:
+	case status.StorageError != "":
+		err = &api.Error{Code: api.StorageFailed, Message: status.StorageError}
+	case status.State != string(node.Serving):
+		err = &api.Error{Code: api.NotReady, Message: status.Explanation}
+	}
+	return api.Empty{}, err
+}
+
+func (d *Daemon) serveMetrics(request *fasthttp.RequestCtx) error {
+	i := d.current.Load()
+	overview, err := queryLoop(i, i.buildOverview)
+	if err == nil {
+		request.SetContentType("text/plain; version=0.0.4; charset=utf-8")
+		d.metrics.writeMetrics(request, &overview)
+	}
+	return err
+}

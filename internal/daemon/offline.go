@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"fmt"
+	"net/netip"
+
+	"ringlet/internal/allocator"
+	"ringlet/internal/block"
+	"ringlet/internal/env"
+	"ringlet/internal/eventloop"
+	"ringlet/internal/storage"
+)
+
+// AdoptState is storage.AdoptState. If the daemon has run since the move, it
+// refuses to discard a new identity that holds allocations.
+func AdoptState(options storage.Options) error {
+	options.CheckAbandon = requireNoAllocations
+	return storage.AdoptState(options)
+}
+
+func requireNoAllocations(replay func(visit func(kind uint8, payload []byte) error) error) error {
+	loop := eventloop.Start()
+	defer loop.Stop()
+	// The offsets of every block are valid in the largest one.
+	largest := block.Block{Prefix: netip.PrefixFrom(netip.IPv4Unspecified(), block.MinPrefixLength)}
+	restored := allocator.New(largest, 0, loop, nil)
+	err := replay(func(kind uint8, payload []byte) error {
+		if kind&env.ComponentMask != env.AllocatorEntries {
+			return nil
+		}
+		return restored.Restore(kind, payload)
+	})
+	if count := restored.Counts().Held; err == nil && count > 0 {
+		return fmt.Errorf("the identity that the host took after the move holds %d allocations; release them first", count)
+	}
+	return err
+}

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"golang.org/x/time/rate"
+
+	"ringlet/internal/storage"
+)
+
+// serveSnapshotRequests shortens the log, and recovers from a failed disk: the
+// store repeats its request, with a back-off, until a snapshot commits.
+func (i *instance) serveSnapshotRequests() {
+	failureLog := rate.Sometimes{Interval: repeatedLogInterval}
+	for {
+		select {
+		case <-i.lifetime.Done():
+			return
+		case <-i.store.SnapshotRequests():
+		}
+		previousFailure := i.store.Err()
+		switch err := i.saveSnapshot(); {
+		case i.lifetime.Err() != nil:
+		case err != nil:
+			failureLog.Do(func() { i.logger.Error("cannot save a snapshot; retrying", "error", err) })
+		case previousFailure != nil:
+			i.logger.Warn("recovered from a storage failure", "error", previousFailure)
+		}
+	}
+}
+
+// saveSnapshot copies the state on the event loop and writes it outside. It has
+// no timeout, because the store makes no new request while a snapshot is open.
+func (i *instance) saveSnapshot() error {
+	captured := make(chan *storage.Snapshot, 1)
+	i.loop.Post(func() {
+		var snapshot *storage.Snapshot
+		i.node.Snapshot(
+			func() { snapshot = i.store.BeginSnapshot() },
+			func(kind uint8, payload []byte) { snapshot.Add(kind, payload) })
+		i.environment.Counters.Increment("daemon.snapshots_captured")
+		captured <- snapshot
+	})
+	select {
+	case snapshot := <-captured:
+		return snapshot.Commit()
+	case <-i.loop.Stopped():
+		return errInstanceStopped
+	}
+}

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/storage"
+	"ringlet/internal/view"
+)
+
+// rejectionRetention is how long the overview lists a refused inbound connection.
+const rejectionRetention = time.Minute
+
+// buildStatus runs on the event loop.
+func (i *instance) buildStatus() api.Status {
+	status := view.BuildStatus(i.node)
+	traffic := i.transport.Traffic()
+	status.BytesSent, status.BytesReceived, status.BytesSentBySite = traffic.BytesSent, traffic.BytesReceived, traffic.BytesSentBySite
+	status.Version, status.Counters = i.config.Version, maps.Clone(i.environment.Counters)
+	if err := convertStorageError(i.store.Err()); err != nil {
+		status.StorageError = err.Error()
+	}
+	return status
+}
+
+// buildOverview runs on the event loop.
+func (i *instance) buildOverview() api.Overview {
+	overview := view.BuildOverview(i.node, i.buildStatus())
+	if last := i.lastRejection.Load(); last != nil && time.Since(last.time) < rejectionRetention {
+		overview.PeerProblems = append(overview.PeerProblems, last.PeerProblem)
+	}
+	if i.recovery.Outcome == storage.RestoredFromMirror {
+		overview.Notices = append(overview.Notices, fmt.Sprintf(
+			"the data directory was restored from the runtime mirror at start (%s); nothing was lost", i.recovery.Reason))
+	}
+	if i.recovery.Outcome == storage.StateSetAside {
+		overview.Notices = append(overview.Notices, fmt.Sprintf(
+			"the saved state was moved to %s (%s), and this host has a new identity; reclaim the old one once its containers are gone, "+
+				"or, after a deliberate move, stop the daemon and run `ringlet adopt-state`", i.recovery.Path, i.recovery.Reason))
+	}
+	if i.fenceHookErr != nil {
+		overview.Notices = append(overview.Notices, fmt.Sprintf("the last run of the fence hook %s failed: %v", i.config.FenceHook.Path, i.fenceHookErr))
+	}
+	i.checkAbandonedAllocations(&overview)
+	return overview
+}
