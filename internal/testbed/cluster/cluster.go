@@ -13,7 +13,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,7 +45,10 @@ type Cluster struct {
 // New prepares a cluster and its founders without starting any daemon.
 func New(config Config) (*Cluster, error) {
 	c := &Cluster{config: config, hosts: map[string]*Host{}}
-	for _, prepare := range []func() error{c.config.resolveExecutables, c.createDirectories, c.createKey, c.createNetwork, c.addFounders} {
+	for _, prepare := range []func() error{
+		c.config.resolveExecutables, c.createDirectories, c.lockWorkDirectory, c.createKey,
+		c.createRuntimeRoot, c.createNetwork, c.addFounders,
+	} {
 		if err := prepare(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -69,12 +74,37 @@ func (c *Cluster) createDirectories() (err error) {
 		return err
 	}
 	config.DataRoot = cmp.Or(config.DataRoot, filepath.Join(config.WorkDirectory, "data"))
+	return errors.Join(os.MkdirAll(config.DataRoot, 0o700), os.MkdirAll(c.LogDirectory(), 0o700))
+}
+
+// createRuntimeRoot links the runtime directories from the work directory, so
+// that a resumed run can remove those that its killed predecessor left.
+func (c *Cluster) createRuntimeRoot() (err error) {
+	link := filepath.Join(c.config.WorkDirectory, "runtime")
+	if previous, err := os.Readlink(link); err == nil && strings.HasPrefix(filepath.Base(previous), temporaryPrefix) {
+		if err := errors.Join(os.RemoveAll(previous), os.Remove(link)); err != nil {
+			return err
+		}
+	}
 	// Both parents are short, because a Unix socket path holds at most 107 bytes.
 	if c.runtimeRoot, err = createTemporaryDirectory("/dev/shm", "/tmp"); err != nil {
 		return err
 	}
 	c.cleanups = append(c.cleanups, func() error { return os.RemoveAll(c.runtimeRoot) })
-	return errors.Join(os.MkdirAll(config.DataRoot, 0o700), os.MkdirAll(c.LogDirectory(), 0o700))
+	return os.Symlink(c.runtimeRoot, link)
+}
+
+// lockWorkDirectory keeps a second testbed from using the same files.
+func (c *Cluster) lockWorkDirectory() error {
+	directory, err := os.Open(c.config.WorkDirectory)
+	if err != nil {
+		return err
+	}
+	c.cleanups = append(c.cleanups, directory.Close)
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another testbed is using the work directory %s: %w", c.config.WorkDirectory, err)
+	}
+	return nil
 }
 
 func (c *Cluster) createKey() error {

@@ -16,6 +16,8 @@ import (
 	"ringlet/internal/testbed/trace"
 )
 
+const temporaryPrefix = "ringlet-testbed-"
+
 // Config describes a cluster. CIDR, Founders and NetworkMode are required.
 type Config struct {
 	CIDR        netip.Prefix
@@ -76,7 +78,7 @@ func (c *Config) resolveExecutables() error {
 func createTemporaryDirectory(parents ...string) (string, error) {
 	for _, parent := range parents {
 		if unix.Access(parent, unix.W_OK) == nil {
-			return os.MkdirTemp(parent, "ringlet-testbed-")
+			return os.MkdirTemp(parent, temporaryPrefix)
 		}
 	}
 	return "", fmt.Errorf("none of the directories %q is writable", parents)

@@ -40,9 +40,6 @@ func newFirewall(hosts *topology.Topology) (Network, error) {
 	if !IsInNamespace() {
 		return nil, errors.New("network mode nftables only runs in a network namespace that the testbed created")
 	}
-	if err := enableLoopback(); err != nil {
-		return nil, fmt.Errorf("enable the loopback interface: %w", err)
-	}
 	return &firewall{hosts: hosts, table: fmt.Sprintf("ringlet_testbed_%d", tableCount.Add(1))}, nil
 }
 

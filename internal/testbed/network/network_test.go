@@ -22,11 +22,6 @@ const (
 
 func TestMain(m *testing.M) {
 	if IsInNamespace() || ProbeNftables() != nil {
-		if IsInNamespace() {
-			if err := enableLoopback(); err != nil {
-				log.Fatal(err)
-			}
-		}
 		os.Exit(m.Run())
 	}
 	exitCode, err := RunInNamespace(context.Background())
