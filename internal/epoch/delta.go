@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,11 +25,10 @@ type Delta struct {
 	// Added is sorted by ID. A row whose text fields change is removed and added.
 	Added   []*Member    `cbor:"7,keyasint,omitempty"`
 	Records ring.Records `cbor:"8,keyasint,omitzero"`
-	// Voters and Recovery are empty if they do not change.
+	// Voters is empty if they do not change.
 	Voters        Voters      `cbor:"9,keyasint,omitempty"`
-	Recovery      Recovery    `cbor:"10,keyasint,omitzero"`
-	NeedsFollowUp bool        `cbor:"11,keyasint,omitempty"`
-	Refuted       []hostid.ID `cbor:"12,keyasint,omitempty"`
+	NeedsFollowUp bool        `cbor:"10,keyasint,omitempty"`
+	Refuted       []hostid.ID `cbor:"11,keyasint,omitempty"`
 }
 
 // Transition changes the state or the interval of one row.
@@ -55,9 +53,6 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 	}
 	if !slices.Equal(e.Voters, next.Voters) {
 		delta.Voters = next.Voters
-	}
-	if e.Recovery != next.Recovery {
-		delta.Recovery = next.Recovery
 	}
 	rows := next.Members
 	for index, base := range e.Members {
@@ -86,7 +81,7 @@ func (e *Epoch) ApplyDelta(delta *Delta, blockSize uint32) (*Epoch, error) {
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: delta.Number, Generation: delta.Generation,
 		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted,
-		Voters: e.Voters, Recovery: cmp.Or(delta.Recovery, e.Recovery), tableHash: e.tableHash,
+		Voters: e.Voters, Recovery: e.Recovery, tableHash: e.tableHash,
 	}
 	if next.tableHash == 0 {
 		next.tableHash = hashTable(e.Members)

@@ -8,6 +8,11 @@ import (
 	"ringlet/internal/paxos"
 )
 
+// RecoveryGap is the number of epochs and generations that a recovery skips for
+// each ballot. The lost voters, or an earlier recovery, may have decided epochs
+// that no running host has. If a disk with those comes back, they lose the merge.
+const RecoveryGap = 1 << 16
+
 // ComputeNext returns the successor of e that a round proposes after poll.
 func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next := e.computeTable(poll)
@@ -22,11 +27,13 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 // retires nobody and takes nothing over, and its poll needs only its own voters.
 func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
 	next := e.computeTable(poll)
+	gap := RecoveryGap * uint32(ballot.Counter-e.Recovery.Ballot.Counter)
+	next.Number, next.Generation = next.Number+gap, next.Generation+gap
 	for index, member := range next.Members {
-		next.Members[index] = next.assumeAdmission(member, e.Number)
+		next.Members[index] = next.assumeAdmission(member, next.Number-1)
 	}
 	next.Recovery = Recovery{Number: next.Number, Ballot: ballot}
-	next.replaceVoters(next.selectVoters(poll))
+	next.Voters = next.selectVoters(poll)
 	next.NeedsFollowUp = true
 	return next
 }

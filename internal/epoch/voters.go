@@ -94,7 +94,7 @@ func (e *Epoch) IsPollQuorum(nodes paxos.NodeSet) bool {
 
 // replaceVoters changes the voters that e has inherited from its predecessor.
 func (e *Epoch) replaceVoters(voters Voters) {
-	if e.Recovery.Number != e.Number && !slices.Equal(e.Voters, voters) {
+	if !slices.Equal(e.Voters, voters) {
 		e.PreviousVoters = e.Voters
 	}
 	e.Voters = voters

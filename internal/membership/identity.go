@@ -88,6 +88,7 @@ func (m *Membership) createIdentity(newest *epoch.Epoch) {
 		RequestedEpoch: newest.Number, Abandoned: m.identity.Abandoned,
 	}
 	m.setPhase(phasePending)
+	m.countEvent("identity_created")
 }
 
 // abandonIdentity ends an identity whose first admission has not completed.

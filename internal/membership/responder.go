@@ -49,6 +49,7 @@ func (d *domain) sendAnswer(coordinator hostid.Node, message *poll) {
 		reply.Vote = new(d.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}
 	d.storePolledEpoch()
+	d.countEvent("poll_answered")
 	d.network.Send(coordinator, kindAnswer, reply)
 }
 

@@ -212,6 +212,7 @@ func (r *round) handleTimeout() {
 }
 
 func (r *round) sendProposal() {
+	r.countEvent("proposal_sent")
 	value := r.proposer.SelectValue(func() []byte {
 		r.result.Checkpoint, r.result.Epochs = r.replica.Ring(), r.replica.Epochs()
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))

@@ -132,7 +132,7 @@ func (d *domain) scheduleRound() {
 	delay := batchDelay + max(0, max(d.scheduler.roundExpiry, d.scheduler.backoffExpiry)-d.environment.Now())
 	delay += (coordinatorStagger + computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(d.self.Node))
 	if reason == d.scheduler.ineffectiveReason {
-		delay += computeBackoff(batchDelay, 2*d.scheduler.ineffectiveCount, maxIneffectiveDelay)
+		delay += computeBackoff(time.Second, d.scheduler.ineffectiveCount, maxIneffectiveDelay)
 	}
 	d.scheduler.task.ScheduleWithin(delay)
 }

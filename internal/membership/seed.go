@@ -41,7 +41,10 @@ func (m *Membership) handleInitProposal(from hostid.Node, message *proposal) err
 	return nil
 }
 
-func (m *Membership) saveInitVote() { m.appendDurable(entryInitVote, m.bootstrap.vote) }
+func (m *Membership) saveInitVote() {
+	m.countEvent("init_voted")
+	m.appendDurable(entryInitVote, m.bootstrap.vote)
+}
 
 // completeBootstrap runs once the host has a genesis. If that is the genesis of
 // the value that this host accepted, the value is decided, and storing it supplies

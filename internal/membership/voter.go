@@ -83,6 +83,7 @@ func (d *domain) storeWrite(stored storedWrite) bool {
 	}
 	d.voter.writes = append(d.voter.writes, stored)
 	d.appendDurable(entryStoredWrite, stored)
+	d.countEvent("write_stored")
 	if admitted != nil {
 		d.resumeRounds()
 	}
@@ -123,6 +124,7 @@ func (m *Membership) handleProposal(from hostid.Node, message *proposal) error {
 	if _, err := d.decodeValue(message.Value); err != nil {
 		return err
 	}
+	m.countEvent("proposal_received")
 	result := d.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
 	m.network.Send(from, kindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
 	d.recordBallot(message.Ballot)
