@@ -66,13 +66,15 @@ func (m *Membership) findUnloggedAction(newest *epoch.Epoch, member *epoch.Membe
 		}
 		return ""
 	}
-	interval := newest.GetInterval(member)
+	// A recovery sets intervals to the epoch number before its own, which no host has logged.
+	interval, recovered := newest.GetInterval(member), newest.Recovery.Number
 	// A member that is added without an answer starts with the epoch of its identity.
-	if interval.LastAnswered > logged.AnsweredEpoch && (member.State == epoch.Active || interval.LastAnswered > member.ID.Epoch) {
+	hasAnswered := member.State == epoch.Active || interval.LastAnswered > member.ID.Epoch
+	if hasAnswered && interval.LastAnswered > logged.AnsweredEpoch && interval.LastAnswered >= recovered {
 		return "an answer"
 	}
-	// An answer under e and a recovery after e also raise LastEligible, to e+1 and to e.
-	if interval.LastEligible > max(logged.RequestedEpoch, logged.AnsweredEpoch+1) && interval.LastEligible >= newest.Recovery.Number {
+	// An answer under epoch e also raises LastEligible, to e+1.
+	if interval.LastEligible > max(logged.RequestedEpoch, logged.AnsweredEpoch+1, recovered) {
 		return "an admission"
 	}
 	return ""
