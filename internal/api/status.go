@@ -47,8 +47,8 @@ type Site struct {
 	MemberCount      int    `json:"member_count"`
 	UnreachableCount int    `json:"unreachable_count"`
 	OwnedCount       int    `json:"owned_count"`
-	// FreeEstimate comes from gossiped hints. It is nil if there are none.
-	FreeEstimate *int `json:"free_estimate,omitempty"`
+	// FreeEstimate comes from gossiped hints, which are coarse and a few seconds old.
+	FreeEstimate int `json:"free_estimate"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`
 }

@@ -64,28 +64,19 @@ func printSites(text *printer, sites []api.Site) {
 	text.printRow()
 	text.printRow("SITE", "HOSTS", "UNREACHABLE", "ADDRESSES", "SHARE", "FREE", "STRANDED")
 	for _, site := range sites {
-		free := "unknown"
-		if site.FreeEstimate != nil {
-			free = "~" + formatCount(*site.FreeEstimate)
-		}
 		text.printRow(site.Name, formatCount(site.MemberCount), formatCount(site.UnreachableCount),
-			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), free, formatCount(site.StrandedCount))
+			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), "~"+formatCount(site.FreeEstimate), formatCount(site.StrandedCount))
 	}
 }
 
-// sumSites returns the totals. Its FreeEstimate is nil if that of any site is.
 func sumSites(sites []api.Site) api.Site {
-	total := api.Site{Name: "(all)", FreeEstimate: new(int)}
+	total := api.Site{Name: "(all)"}
 	for _, site := range sites {
 		total.MemberCount += site.MemberCount
 		total.UnreachableCount += site.UnreachableCount
 		total.OwnedCount += site.OwnedCount
 		total.StrandedCount += site.StrandedCount
-		if site.FreeEstimate == nil {
-			total.FreeEstimate = nil
-		} else if total.FreeEstimate != nil {
-			*total.FreeEstimate += *site.FreeEstimate
-		}
+		total.FreeEstimate += site.FreeEstimate
 	}
 	return total
 }
@@ -112,7 +103,7 @@ func listNextSteps(overview *api.Overview) []string {
 	addStepIf(isMissing("evidence"), "repair each unreachable host; if its machine is gone for good, run `ringlet reclaim HOST --destroyed`")
 	addStepIf(isMissing("blockers"), "bring back or reclaim the hosts that are named as blockers")
 	addStepIf(isMissing("quorum"), "reconnect the site's voters; if most of them are gone for good, run `ringlet recover`")
-	addStepIf(total.FreeEstimate != nil && *total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
+	addStepIf(total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
 		fmt.Sprintf("less than %d%% of the block is free: reclaim stranded space, and look for leaks with `ringlet gc`", lowSpacePercent))
 	return steps
 }

@@ -19,9 +19,10 @@ const deadlineMargin = 100 * time.Millisecond
 
 // allocate durably assigns requested to id, or any address if requested is zero.
 // With free space it runs entirely on the caller's goroutine.
-func (i *instance) allocate(id string, requested netip.Addr) (api.Allocation, error) {
-	request := supply.Request{ID: id, IsClaim: requested.IsValid(), Deadline: i.loop.Now() + supply.RequestTimeout}
-	var err error
+func (i *instance) allocate(id string, requested netip.Addr) (reply api.Allocation, err error) {
+	arrival := i.loop.Now()
+	defer func() { i.metrics.recordAllocation(i.loop.Now()-arrival, reply.Waited, err) }()
+	request := supply.Request{ID: id, IsClaim: requested.IsValid(), Deadline: arrival + supply.RequestTimeout}
 	if request.IsClaim {
 		if request.Offset, err = i.convertAddress(requested); err != nil {
 			return api.Allocation{}, err
@@ -48,7 +49,7 @@ func (i *instance) allocate(id string, requested netip.Addr) (api.Allocation, er
 		i.rollBackAllocation(allocation)
 		return api.Allocation{}, err
 	}
-	reply := i.describeAllocation(allocation)
+	reply = i.describeAllocation(allocation)
 	reply.Waited = hasWaited
 	return reply, nil
 }
@@ -119,7 +120,8 @@ func (i *instance) rollBackAllocation(allocation allocator.Allocation) {
 
 // release durably frees the address of id. If the sync fails, the release
 // remains in memory and is saved when the disk recovers, so nothing leaks.
-func (i *instance) release(id string) error {
+func (i *instance) release(id string) (err error) {
+	defer func() { i.metrics.recordRelease(err) }()
 	if isClosed(i.stale) {
 		return errInstanceStopped
 	}

@@ -118,7 +118,7 @@ func ListFingerprints(keys clusterkey.Keyring) []string {
 func (d *Daemon) replaceInstance() error {
 	d.keyMutex.Lock()
 	defer d.keyMutex.Unlock()
-	next, err := startInstance(&d.config, d.logger, d.keys)
+	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys)
 	if err == nil {
 		d.current.Store(next)
 	}

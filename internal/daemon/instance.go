@@ -34,6 +34,7 @@ const (
 type instance struct {
 	config      *Config
 	logger      *slog.Logger
+	metrics     *requestMetrics
 	loop        *eventloop.Loop
 	environment *env.Environment
 	store       *storage.Store
@@ -67,14 +68,14 @@ type rejection struct {
 	time time.Time
 }
 
-func startInstance(config *Config, logger *slog.Logger, keys clusterkey.Keyring) (*instance, error) {
+func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring) (*instance, error) {
 	store, recovery, err := storage.Open(config.Storage)
 	if err != nil {
 		return nil, err
 	}
 	logger.Info("opened the data directory", "path", config.Storage.DataDirectory, "outcome", recovery.Outcome)
 	i := &instance{
-		config: config, logger: logger, loop: eventloop.Start(), store: store, recovery: recovery,
+		config: config, logger: logger, metrics: metrics, loop: eventloop.Start(), store: store, recovery: recovery,
 		abandoned:    loadAbandonedList(config.Storage.RuntimeDirectory, logger),
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),

@@ -89,18 +89,16 @@ func (m *requestMetrics) writeMetrics(writer io.Writer, overview *api.Overview) 
 	}
 	writeGauge("ringlet_refused_peers", refusalCount)
 
-	writeSiteGauges := func(name string, getValue func(api.Site) *int) {
+	writeSiteGauges := func(name string, getValue func(api.Site) int) {
 		for _, site := range overview.Sites {
-			if value := getValue(site); value != nil {
-				writeGauge(formatSeries(name, "site", site.Name), *value)
-			}
+			writeGauge(formatSeries(name, "site", site.Name), getValue(site))
 		}
 	}
-	writeSiteGauges("ringlet_site_members", func(site api.Site) *int { return &site.MemberCount })
-	writeSiteGauges("ringlet_site_unreachable_members", func(site api.Site) *int { return &site.UnreachableCount })
-	writeSiteGauges("ringlet_site_owned_addresses", func(site api.Site) *int { return &site.OwnedCount })
-	writeSiteGauges("ringlet_site_free_addresses", func(site api.Site) *int { return site.FreeEstimate })
-	writeSiteGauges("ringlet_site_stranded_addresses", func(site api.Site) *int { return &site.StrandedCount })
+	writeSiteGauges("ringlet_site_members", func(site api.Site) int { return site.MemberCount })
+	writeSiteGauges("ringlet_site_unreachable_members", func(site api.Site) int { return site.UnreachableCount })
+	writeSiteGauges("ringlet_site_owned_addresses", func(site api.Site) int { return site.OwnedCount })
+	writeSiteGauges("ringlet_site_free_addresses", func(site api.Site) int { return site.FreeEstimate })
+	writeSiteGauges("ringlet_site_stranded_addresses", func(site api.Site) int { return site.StrandedCount })
 
 	metrics.WriteCounterUint64(writer, "ringlet_peer_sent_bytes_total", overview.BytesSent)
 	metrics.WriteCounterUint64(writer, "ringlet_peer_received_bytes_total", overview.BytesReceived)

@@ -2,24 +2,18 @@ package daemon
 
 import (
 	"net/netip"
-	"time"
 
 	"ringlet/internal/api"
 )
 
 // Allocate implements apiserver.AllocationService.
 func (d *Daemon) Allocate(id string, requested netip.Addr) (api.Allocation, error) {
-	startTime := time.Now()
-	allocation, err := d.current.Load().allocate(id, requested)
-	d.metrics.recordAllocation(time.Since(startTime), allocation.Waited, err)
-	return allocation, err
+	return d.current.Load().allocate(id, requested)
 }
 
 // Release implements apiserver.AllocationService.
 func (d *Daemon) Release(id string) error {
-	err := d.current.Load().release(id)
-	d.metrics.recordRelease(err)
-	return err
+	return d.current.Load().release(id)
 }
 
 // GetAllocation implements apiserver.AllocationService.

@@ -39,6 +39,11 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	for _, problem := range host.Overlay.ListProblems() {
 		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})
 	}
+	for _, conflict := range host.Ownership.ListConflicts() {
+		overview.Conflicts = append(overview.Conflicts, api.Conflict{
+			Addresses: host.Replica.Block().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
+		})
+	}
 	return overview
 }
 
@@ -66,6 +71,9 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 				site.StrandedCount += ownedCount
 			}
 		}
+	}
+	for _, space := range host.Supply.ListSiteSpace() {
+		getSite(space.Site).FreeEstimate = space.FreeCount
 	}
 	sites := make([]api.Site, 0, len(byName))
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
