@@ -1,17 +1,106 @@
 package daemon
 
-import "ringlet/internal/apiserver"
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/allocator"
+	"ringlet/internal/api"
+	"ringlet/internal/apiserver"
+	"ringlet/internal/block"
+	"ringlet/internal/cni"
+	"ringlet/internal/cni/spool"
+	"ringlet/internal/netns"
+	"ringlet/internal/reconcile"
+	"ringlet/internal/release"
+)
 
 // RuntimesConfig configures the integration with container runtimes.
-type RuntimesConfig struct{}
+type RuntimesConfig struct {
+	Docker DockerConfig
+	GC     GCConfig
+}
 
 // runtimes is the state of the runtime integration of one instance.
-type runtimes struct{}
+type runtimes struct {
+	releaser   *release.Releaser
+	gcStore    *reconcile.LocalStore
+	stopDocker func()
+}
 
 // startRuntimes runs after the state is restored and before the instance serves requests.
-func (i *instance) startRuntimes() error { return nil }
+func (i *instance) startRuntimes() (err error) {
+	host := runtimeHost{i}
+	i.runtimes.gcStore = reconcile.NewLocalStore(host, i.logger)
+	i.runtimes.releaser = release.Open(host, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.logger)
+	// A failing disk must not prevent the start: entries stay pending and are retried.
+	if err := i.runtimes.releaser.ApplyPending(); err != nil {
+		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
+	}
+	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
+	if err := i.startGC(); err != nil {
+		return err
+	}
+	if err := i.startDockerDriver(); err != nil {
+		return fmt.Errorf("--docker: %w", err)
+	}
+	return nil
+}
 
 // stopRuntimes runs once, even if startRuntimes failed or never ran.
-func (i *instance) stopRuntimes() {}
+func (i *instance) stopRuntimes() {
+	if i.runtimes.stopDocker != nil {
+		i.runtimes.stopDocker()
+	}
+}
 
-func (d *Daemon) addRuntimesRoutes(*apiserver.Server) {}
+func (d *Daemon) addRuntimesRoutes(server *apiserver.Server) {
+	server.SkipCancelledAllocations(cni.IDPrefix)
+	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, newOperationHandler(d, (*instance).applyPendingReleases))
+	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
+	server.AddRoute(fasthttp.MethodGet, reconcile.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
+	server.AddRoute(fasthttp.MethodPost, reconcile.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
+}
+
+func (i *instance) applyPendingReleases(api.Empty) (api.Empty, error) {
+	return api.Empty{}, i.runtimes.releaser.ApplyPending()
+}
+
+type inspection struct {
+	CanInspect bool `json:"can_inspect"`
+}
+
+func inspectNamespace(_ *instance, namespace netns.Reference) (inspection, error) {
+	_, err := namespace.ListAddresses()
+	return inspection{CanInspect: err == nil}, nil
+}
+
+// runtimeHost adapts an instance to release.Host and docker.Host.
+type runtimeHost struct{ *instance }
+
+func (h runtimeHost) Allocator() *allocator.Allocator { return h.node.Allocator }
+
+func (h runtimeHost) Block() block.Block { return h.config.Block }
+
+func (h runtimeHost) Now() time.Duration { return h.loop.Now() }
+
+func (h runtimeHost) RecordRelease(id string) {
+	h.abandoned.removeAllocation(id)
+	h.metrics.recordRelease(nil)
+}
+
+// Sync fails on a stale instance, so that its successor applies the spool again.
+func (h runtimeHost) Sync(sequence uint64) error {
+	if isClosed(h.stale) {
+		return errInstanceStopped
+	}
+	return h.syncLog(sequence)
+}
+
+func (h runtimeHost) AllocateAddress(id string, requested netip.Addr) (netip.Addr, error) {
+	allocation, err := h.allocate(id, requested)
+	return allocation.Address, err
+}

@@ -82,11 +82,11 @@ func (d *Driver) requestPool(call request) (response, error) {
 }
 
 // releasePool frees no address: every network shares the pool.
-func (d *Driver) releasePool() response {
+func (d *Driver) releasePool(request) (response, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unnamedPoolCount = max(d.unnamedPoolCount-1, 0)
-	return response{}
+	return response{}, nil
 }
 
 func (d *Driver) requestAddress(call request) (response, error) {

@@ -31,16 +31,14 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	host := releasetest.NewHost(t)
-	releaser, err := release.Open(host, t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
+	releaser := release.Open(host, t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler))
 	return fixture{Driver: NewDriver(host, releaser, t.TempDir()), t: t, host: host}
 }
 
 func (f fixture) sendCall(method, body string) (result reply) {
 	var ctx fasthttp.RequestCtx
-	ctx.Request.SetRequestURI("/IpamDriver." + method)
 	ctx.Request.SetBodyString(body)
-	f.HandleRequest(&ctx)
+	require.NoError(f.t, f.listMethods()["IpamDriver."+method].serveRequest(&ctx))
 	require.NoError(f.t, json.Unmarshal(ctx.Response.Body(), &result))
 	require.Equal(f.t, result.Err == "", ctx.Response.StatusCode() == fasthttp.StatusOK)
 	return result
@@ -79,7 +77,6 @@ func TestInvalidCallsChangeNothing(t *testing.T) {
 		{"RequestAddress", `{`, "malformed"},
 		{"RequestAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"10.1.0.1"}`, "not an address in"},
 		{"ReleaseAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"text"}`, "not an address in"},
-		{"Unknown", `{}`, "unknown plugin method"},
 	} {
 		require.Contains(t, f.sendCall(testCase.method, testCase.body).Err, testCase.expected)
 	}

@@ -3,13 +3,12 @@ package docker
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/valyala/fasthttp"
-)
 
-var errUnknownMethod = errors.New("unknown plugin method")
+	"ringlet/internal/apiserver"
+)
 
 // request has the fields of every method's request.
 type request struct {
@@ -21,46 +20,48 @@ type request struct {
 
 type response map[string]any
 
-// HandleRequest serves one call of Docker's plugin protocol.
-func (d *Driver) HandleRequest(ctx *fasthttp.RequestCtx) {
-	reply, err := d.callMethod(string(ctx.Path()), ctx.PostBody())
+// method handles one call of Docker's plugin protocol.
+type method func(call request) (response, error)
+
+// AddRoutes registers the methods of the plugin protocol.
+func (d *Driver) AddRoutes(server *apiserver.Server) {
+	for name, handle := range d.listMethods() {
+		server.AddRoute(fasthttp.MethodPost, "/"+name, handle.serveRequest)
+	}
+}
+
+func (d *Driver) listMethods() map[string]method {
+	return map[string]method{
+		"Plugin.Activate":                    newConstantMethod(response{"Implements": []string{"IpamDriver"}}),
+		"IpamDriver.GetCapabilities":         newConstantMethod(response{"RequiresMACAddress": true, "RequiresRequestReplay": true}),
+		"IpamDriver.GetDefaultAddressSpaces": newConstantMethod(response{"LocalDefaultAddressSpace": addressSpace, "GlobalDefaultAddressSpace": addressSpace}),
+		"IpamDriver.RequestPool":             d.requestPool,
+		"IpamDriver.ReleasePool":             d.releasePool,
+		"IpamDriver.RequestAddress":          d.requestAddress,
+		"IpamDriver.ReleaseAddress":          d.releaseAddress,
+	}
+}
+
+func newConstantMethod(reply response) method {
+	return func(request) (response, error) { return reply, nil }
+}
+
+func (m method) serveRequest(ctx *fasthttp.RequestCtx) error {
+	reply, err := m.decodeAndCall(ctx.PostBody())
 	if err != nil {
 		// Docker's plugin client reads Err, and its IPAM client reads Error.
 		reply = response{"Err": err.Error(), "Error": err.Error()}
 		ctx.SetStatusCode(fasthttp.StatusInternalServerError)
 	}
-	if errors.Is(err, errUnknownMethod) {
-		ctx.SetStatusCode(fasthttp.StatusNotFound)
-	}
-	ctx.SetContentType("application/vnd.docker.plugins.v1.2+json")
-	if err := json.NewEncoder(ctx).Encode(reply); err != nil {
-		ctx.Error(err.Error(), fasthttp.StatusInternalServerError)
-	}
+	return apiserver.WriteJSON(ctx, reply)
 }
 
-func (d *Driver) callMethod(method string, body []byte) (response, error) {
+func (m method) decodeAndCall(body []byte) (response, error) {
 	var call request
 	if len(bytes.TrimSpace(body)) > 0 {
 		if err := json.Unmarshal(body, &call); err != nil {
-			return nil, fmt.Errorf("malformed request for %q: %w", method, err)
+			return nil, fmt.Errorf("malformed request: %w", err)
 		}
 	}
-	switch method {
-	case "/Plugin.Activate":
-		return response{"Implements": []string{"IpamDriver"}}, nil
-	case "/IpamDriver.GetCapabilities":
-		return response{"RequiresMACAddress": true, "RequiresRequestReplay": true}, nil
-	case "/IpamDriver.GetDefaultAddressSpaces":
-		return response{"LocalDefaultAddressSpace": addressSpace, "GlobalDefaultAddressSpace": addressSpace}, nil
-	case "/IpamDriver.RequestPool":
-		return d.requestPool(call)
-	case "/IpamDriver.ReleasePool":
-		return d.releasePool(), nil
-	case "/IpamDriver.RequestAddress":
-		return d.requestAddress(call)
-	case "/IpamDriver.ReleaseAddress":
-		return d.releaseAddress(call)
-	default:
-		return nil, fmt.Errorf("%w %q", errUnknownMethod, method)
-	}
+	return m(call)
 }

@@ -33,10 +33,10 @@ type Batch struct {
 // Store is the allocations of one host.
 type Store interface {
 	// ListCandidates returns all allocations.
-	ListCandidates() (Batch, error)
+	ListCandidates(ctx context.Context) (Batch, error)
 	// ReleaseUnchanged durably releases the candidates that have not been
 	// requested again since they were listed, and returns them.
-	ReleaseUnchanged(batch Batch) (Batch, error)
+	ReleaseUnchanged(ctx context.Context, batch Batch) (Batch, error)
 }
 
 // Source is a runtime's view of its containers.
@@ -79,7 +79,7 @@ type Report struct {
 // It lists the allocations first, so one that is made or repeated while it runs
 // is never released.
 func CollectGarbage(ctx context.Context, store Store, source Source, options Options) (Report, error) {
-	batch, err := store.ListCandidates()
+	batch, err := store.ListCandidates(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -107,7 +107,7 @@ func CollectGarbage(ctx context.Context, store Store, source Source, options Opt
 	if len(report.Released) == 0 || options.DryRun {
 		return report, nil
 	}
-	released, err := store.ReleaseUnchanged(Batch{Instance: batch.Instance, Candidates: report.Released})
+	released, err := store.ReleaseUnchanged(ctx, Batch{Instance: batch.Instance, Candidates: report.Released})
 	if err != nil {
 		return Report{}, err
 	}

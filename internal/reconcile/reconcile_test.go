@@ -130,10 +130,10 @@ func TestAllocationNewerThanTheListSurvives(t *testing.T) {
 
 func TestBatchOfAnEarlierDaemonIsRefused(t *testing.T) {
 	_, earlier := newStore(t, "web")
-	batch, err := earlier.ListCandidates()
+	batch, err := earlier.ListCandidates(t.Context())
 	require.NoError(t, err)
 	host, later := newStore(t, "web")
-	_, err = later.ReleaseUnchanged(batch)
+	_, err = later.ReleaseUnchanged(t.Context(), batch)
 	require.ErrorIs(t, err, ErrStaleBatch)
 	require.Len(t, host.ListIDs(), 1)
 }

@@ -1,12 +1,11 @@
 package reconcile
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"sync"
 
-	"ringlet/internal/allocator"
 	"ringlet/internal/release"
 )
 
@@ -17,24 +16,21 @@ var ErrStaleBatch = errors.New("the daemon restarted during garbage collection; 
 type LocalStore struct {
 	host   release.Host
 	logger *slog.Logger
-
-	mutex     sync.Mutex
-	allocator *allocator.Allocator
-	instance  string
+	// instance is random, because revisions start again in each allocator.
+	instance string
 }
 
 // NewLocalStore returns a store that logs each release to logger.
 func NewLocalStore(host release.Host, logger *slog.Logger) *LocalStore {
-	return &LocalStore{host: host, logger: logger}
+	return &LocalStore{host: host, logger: logger, instance: rand.Text()}
 }
 
 // ListCandidates implements Store.
-func (s *LocalStore) ListCandidates() (Batch, error) {
-	current, instance := s.getInstance()
+func (s *LocalStore) ListCandidates(context.Context) (Batch, error) {
 	now := s.host.Now()
-	allocations, _ := current.ListAllocations()
+	allocations, _ := s.host.Allocator().ListAllocations()
 	addresses := s.host.Block()
-	batch := Batch{Instance: instance, Candidates: make([]Candidate, len(allocations))}
+	batch := Batch{Instance: s.instance, Candidates: make([]Candidate, len(allocations))}
 	for index, allocation := range allocations {
 		batch.Candidates[index] = Candidate{
 			ID:       allocation.ID,
@@ -47,30 +43,18 @@ func (s *LocalStore) ListCandidates() (Batch, error) {
 }
 
 // ReleaseUnchanged implements Store.
-func (s *LocalStore) ReleaseUnchanged(batch Batch) (Batch, error) {
-	current, instance := s.getInstance()
-	if batch.Instance != instance {
+func (s *LocalStore) ReleaseUnchanged(_ context.Context, batch Batch) (Batch, error) {
+	if batch.Instance != s.instance {
 		return Batch{}, ErrStaleBatch
 	}
-	released := Batch{Instance: instance, Candidates: []Candidate{}}
+	released := Batch{Instance: s.instance, Candidates: []Candidate{}}
 	var sequence uint64
 	for _, candidate := range batch.Candidates {
 		var isReleased bool
-		if sequence, isReleased = current.ReleaseIfUnchanged(candidate.ID, candidate.Revision); isReleased {
+		if sequence, isReleased = s.host.Allocator().ReleaseIfUnchanged(candidate.ID, candidate.Revision); isReleased {
 			s.logger.Info("released a leaked address", "id", candidate.ID, "address", candidate.Address)
 			released.Candidates = append(released.Candidates, candidate)
 		}
 	}
 	return released, s.host.Sync(sequence)
-}
-
-// getInstance returns the current allocator and a random name for it. Revisions
-// start again in each allocator.
-func (s *LocalStore) getInstance() (*allocator.Allocator, string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if current := s.host.Allocator(); current != s.allocator {
-		s.allocator, s.instance = current, rand.Text()
-	}
-	return s.allocator, s.instance
 }

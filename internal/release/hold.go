@@ -42,6 +42,7 @@ func parseHoldID(id string) (netns.Reference, bool) {
 // namespace in the absolute path directory has the address, but no earlier than
 // minAge after the allocation was requested.
 func (r *Releaser) ReleaseWhenUnused(allocation allocator.Allocation, directory string, minAge time.Duration) error {
+	r.host.RecordRelease(allocation.ID)
 	r.mutex.Lock()
 	sequence, err := r.beginHold(allocation, netns.Reference{Path: directory}, allocation.RequestedAt+minAge)
 	r.mutex.Unlock()
@@ -75,10 +76,8 @@ func (r *Releaser) beginHold(allocation allocator.Allocation, namespace netns.Re
 // indexHolds finds the holds among the allocations.
 func (r *Releaser) indexHolds() {
 	allocations, _ := r.host.Allocator().ListAllocations()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for _, allocation := range allocations {
-		if namespace, isHold := parseHoldID(allocation.ID); isHold && r.holds[allocation.ID] == nil {
+		if namespace, isHold := parseHoldID(allocation.ID); isHold {
 			r.holds[allocation.ID] = &hold{address: r.host.Block().ToAddress(allocation.Offset), namespace: namespace}
 		}
 	}

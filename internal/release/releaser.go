@@ -23,17 +23,16 @@ const (
 	// within these limits.
 	minPollInterval = 2 * time.Millisecond
 	maxPollInterval = 5 * time.Second
-	// indexInterval is the time between searches for holds that a new identity has inherited.
-	indexInterval = time.Minute
 )
 
 // Host is the daemon, as a Releaser uses it. Its methods are safe for concurrent use.
 type Host interface {
-	// Allocator returns the allocator of the current identity.
 	Allocator() *allocator.Allocator
 	Block() block.Block
 	// Now returns the time on the allocator's clock.
 	Now() time.Duration
+	// RecordRelease reports that a runtime has released id, which may hold no address.
+	RecordRelease(id string)
 	// Sync returns once the log is durable up to sequence.
 	Sync(sequence uint64) error
 }
@@ -51,7 +50,7 @@ type Releaser struct {
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
 // ApplyPending before it serves.
-func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger) (*Releaser, error) {
+func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger) *Releaser {
 	releaser := &Releaser{
 		host:      host,
 		logger:    logger,
@@ -60,7 +59,10 @@ func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger
 		holds:     make(map[string]*hold),
 	}
 	releaser.indexHolds()
-	return releaser, releaser.openDurableSpool(runtimeDirectory, dataDirectory)
+	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory); err != nil {
+		logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)
+	}
+	return releaser
 }
 
 // ApplyPending applies the spool and ends the holds whose address has left its
@@ -79,7 +81,7 @@ func (r *Releaser) ApplyPending() error {
 
 // Run calls ApplyPending repeatedly until ctx is done.
 func (r *Releaser) Run(ctx context.Context) {
-	latestHoldTime, latestIndexTime := time.Now(), time.Now()
+	latestHoldTime := time.Now()
 	for {
 		interval := maxPollInterval
 		if r.CountHolds() > 0 {
@@ -91,10 +93,6 @@ func (r *Releaser) Run(ctx context.Context) {
 		case <-r.holdAdded:
 			latestHoldTime = time.Now()
 		case <-time.After(interval):
-		}
-		if time.Since(latestIndexTime) > indexInterval {
-			latestIndexTime = time.Now()
-			r.indexHolds()
 		}
 		if err := r.ApplyPending(); err != nil {
 			r.logger.Error("cannot apply pending releases", "error", err)

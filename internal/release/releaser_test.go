@@ -34,9 +34,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) restartDaemon() {
-	var err error
-	f.Releaser, err = Open(f.host, f.runtimeDirectory, f.dataDirectory, slog.New(slog.DiscardHandler))
-	require.NoError(f.t, err)
+	f.Releaser = Open(f.host, f.runtimeDirectory, f.dataDirectory, slog.New(slog.DiscardHandler))
 	require.NoError(f.t, f.ApplyPending())
 }
 

@@ -37,6 +37,7 @@ func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string) erro
 // sequence number that must be durable before they are removed.
 func (r *Releaser) applySpool() (paths []string, sequence uint64, err error) {
 	paths, err = r.visitEntries(r.pending, func(entry spool.Entry) error {
+		r.host.RecordRelease(entry.ID)
 		if allocation, found := r.host.Allocator().LookupID(entry.ID); found && entry.Namespace.Path != "" {
 			holdSequence, err := r.beginHold(allocation, entry.Namespace, 0)
 			sequence = max(sequence, holdSequence)

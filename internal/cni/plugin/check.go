@@ -43,10 +43,21 @@ func (c *invocation) checkStatus() error {
 		return newError(codeNotAvailable, "%v", err)
 	}
 	if state := string(status.GetStringBytes("state")); state != "serving" {
-		return newError(codeNotAvailable, "the ringlet daemon's state is %q, expected \"serving\"; run `ringlet status`", state)
+		return newError(codeNotAvailable, "the ringlet daemon's state is %q: %s", state, status.GetStringBytes("explanation"))
 	}
-	if status.GetInt("free_count") == 0 {
-		return newError(codeNotAvailable, "this host has no free address; run `ringlet status`")
+	if message := status.GetStringBytes("storage_error"); len(message) > 0 {
+		return newError(codeNotAvailable, "%s", message)
+	}
+	if status.GetInt("free_count") == 0 && (status.GetInt("neighbor_count") == 0 || c.isBlockFull()) {
+		return newError(codeNotAvailable, "neither this host nor a reachable one has a free address; run `ringlet status`")
 	}
 	return nil
+}
+
+// isBlockFull reports whether every site is known to have no free address.
+func (c *invocation) isBlockFull() bool {
+	overview, err := c.callDaemon("GET", "/v1/overview", "")
+	return err == nil && !slices.ContainsFunc(overview.GetArray("sites"), func(site *fastjson.Value) bool {
+		return !site.Exists("free_estimate") || site.GetInt("free_estimate") > 0
+	})
 }

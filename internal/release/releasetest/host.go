@@ -52,6 +52,9 @@ func (h *Host) AdvanceClock(duration time.Duration) { h.now.Add(int64(duration))
 // Append counts a log entry.
 func (h *Host) Append(env.EntryKind, []byte) uint64 { return h.appended.Add(1) }
 
+// RecordRelease does nothing, since the host has no metrics.
+func (h *Host) RecordRelease(string) {}
+
 // Sync records that sequence is durable, unless SyncError is set.
 func (h *Host) Sync(sequence uint64) error {
 	if h.SyncError == nil {

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/daemon"
+	"ringlet/internal/reconcile"
+)
+
+type gcFlags struct {
+	daemon.GCConfig
+	listPath           string
+	isDryRun, allowAll bool
+}
+
+func (app *application) newGCCommand() *cobra.Command {
+	var values gcFlags
+	command := &cobra.Command{
+		Use: "gc", Short: "Release the addresses of containers that no longer exist", Args: cobra.NoArgs,
+		Example: "  ringlet gc --runtime cri --network pods --dry-run\n" +
+			"  ringlet gc --runtime docker\n" +
+			"  ringlet gc --list live.txt --network pods",
+		RunE: func(command *cobra.Command, _ []string) error { return app.runGC(command.Context(), &values) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	addGCFlags(flags, "", &values.GCConfig)
+	flags.StringVar(&values.listPath, "list", "", "`file` of live container IDs, or of live allocation IDs without --network; - is standard input")
+	flags.BoolVar(&values.allowAll, "allow-all", false, "accept a --list that names none of the allocations")
+	flags.BoolVar(&values.isDryRun, "dry-run", false, "print what would be released, and release nothing")
+	return command
+}
+
+func (app *application) runGC(ctx context.Context, values *gcFlags) error {
+	if values.MinAge < 0 {
+		return fmt.Errorf("--min-age %s is negative", values.MinAge)
+	}
+	source, err := values.openSource()
+	if err != nil {
+		return err
+	}
+	if list, isList := source.(reconcile.ListSource); isList && list.File != os.Stdin {
+		defer list.File.Close()
+	}
+	store := reconcile.RemoteStore{Client: app.newClient()}
+	report, err := reconcile.CollectGarbage(ctx, store, source, reconcile.Options{MinAge: values.MinAge, DryRun: values.isDryRun})
+	if err != nil {
+		return err
+	}
+	return app.printResult(report, func(text *printer) { printGCReport(text, report) })
+}
+
+func (f *gcFlags) openSource() (source reconcile.Source, err error) {
+	networks := splitList(f.Networks)
+	if (f.Runtime == "") == (f.listPath == "") {
+		return nil, errors.New("gc requires either --runtime or --list; see `ringlet gc --help`")
+	}
+	if f.Runtime != "" {
+		if source, err = reconcile.NewRuntimeSource(f.Runtime, f.SocketPath, networks); err != nil {
+			return nil, fmt.Errorf("--runtime and --network: %w", err)
+		}
+		return source, nil
+	}
+	list := reconcile.ListSource{File: os.Stdin, Networks: networks, AllowAll: f.allowAll}
+	if f.listPath != "-" {
+		list.File, err = os.Open(f.listPath)
+	}
+	return list, err
+}
+
+func printGCReport(text *printer, report reconcile.Report) {
+	for _, candidate := range report.Released {
+		text.printRow(candidate.Address, candidate.ID)
+	}
+	action := "Released"
+	if report.DryRun {
+		action = "Would release"
+	}
+	text.printLinef("%s %s. Kept %s live, %s too recent (see --min-age) and %s of other networks or origins.", action,
+		formatQuantity(len(report.Released), "address"), formatCount(report.LiveCount), formatCount(report.RecentCount), formatCount(report.OtherCount))
+}

@@ -1,0 +1,64 @@
+package daemon
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"ringlet/internal/api"
+	"ringlet/internal/apiserver"
+	"ringlet/internal/docker"
+)
+
+const maxDockerBodyBytes = 64 << 10
+
+// DockerConfig configures the Docker IPAM driver.
+type DockerConfig struct {
+	// IsEnabled is off by default, because the socket is outside the runtime
+	// directory. Turn it on where dockerd runs. See journal/release-while-configured.md.
+	IsEnabled          bool
+	SocketPath         string
+	NamespaceDirectory string
+}
+
+func (i *instance) startDockerDriver() error {
+	config := i.config.Runtimes.Docker
+	if !config.IsEnabled {
+		return nil
+	}
+	namespaceDirectory, err := filepath.Abs(config.NamespaceDirectory)
+	if err != nil {
+		return err
+	}
+	listener, err := listenForDocker(config.SocketPath)
+	if err != nil {
+		return err
+	}
+	server := apiserver.New(i.logger, api.MaxConnectionCount, maxDockerBodyBytes)
+	docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).AddRoutes(server)
+	i.goroutines.Go(func() {
+		if err := server.Serve(listener); err != nil {
+			i.logger.Error("the Docker driver stopped", "error", err)
+		}
+	})
+	i.runtimes.stopDocker = func() {
+		if err := server.Shutdown(); err != nil {
+			i.logger.Warn("the Docker driver did not stop cleanly", "error", err)
+		}
+		_ = listener.Close()
+	}
+	return nil
+}
+
+// listenForDocker refuses a socket that is in use, since the lock on the runtime directory does not cover it.
+func listenForDocker(path string) (net.Listener, error) {
+	if connection, err := net.Dial("unix", path); err == nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("another process serves %s; choose another --docker-plugin-socket", path)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return apiserver.ListenUnix(path)
+}
