@@ -98,6 +98,13 @@ func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env
 	}
 }
 
+// Mode returns the mode.
+func (a *Allocator) Mode() Mode {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.mode
+}
+
 // SetMode changes the mode.
 func (a *Allocator) SetMode(mode Mode) {
 	a.mutex.Lock()

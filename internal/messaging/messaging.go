@@ -49,6 +49,8 @@ type Peer struct {
 	Endpoint string      `cbor:"4,keyasint,omitempty"`
 	// MachineID identifies the machine to the fence hook.
 	MachineID string `cbor:"5,keyasint,omitempty"`
+	// Incarnation identifies one run of the daemon. It is random and never zero.
+	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // SeedResult is the outcome of contacting one configured seed.
@@ -97,6 +99,9 @@ type Network interface {
 	// Neighbors returns the peers with an established gossip link, sorted by
 	// Node. The caller must not modify the result.
 	Neighbors() []Peer
+	// CloseLinks closes every link whose peer is not yet known or fails keep, and
+	// discards the frames in flight on it. Later links are unaffected.
+	CloseLinks(keep func(Peer) bool)
 	// ProbeSeeds contacts every configured seed and calls done exactly once.
 	ProbeSeeds(done func([]SeedResult))
 }

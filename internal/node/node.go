@@ -40,6 +40,8 @@ type Config struct {
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
 	HandleStale func(reason string)
+	// WrapNetwork, if not nil, decorates the network that membership and supply use.
+	WrapNetwork func(messaging.Network) messaging.Network
 }
 
 // Node is one host. Only Allocator may be used outside the event loop.
@@ -54,21 +56,26 @@ type Node struct {
 	config      Config
 	environment *env.Environment
 	stored      storedNode
+	incarnation uint64
 	lifecycle
 }
 
 // New returns a node with empty state that is idle until Start.
 func New(config Config, environment *env.Environment, transport env.Transport) *Node {
-	n := &Node{config: config, environment: environment}
+	n := &Node{config: config, environment: environment, incarnation: environment.Random.Uint64() | 1}
 	// Construction order is subscription order: the overlay queues a change for
 	// gossip before any component can send a message that depends on it, and
 	// membership evaluates an epoch before ownership adopts under it.
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
-	n.Membership = membership.New(environment, n.Overlay, n.Replica)
+	var network messaging.Network = n.Overlay
+	if config.WrapNetwork != nil {
+		network = config.WrapNetwork(network)
+	}
+	n.Membership = membership.New(environment, network, n.Replica)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
-	n.Supply = supply.New(environment, n.Overlay, n.Replica, n.Membership, n.Ownership, n.Allocator)
+	n.Supply = supply.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
 	return n
 }
 
@@ -100,10 +107,11 @@ func (n *Node) Start(afterReboot bool) error {
 // Peer describes the local host.
 func (n *Node) Peer() messaging.Peer {
 	return messaging.Peer{
-		Node:      n.stored.Node,
-		Name:      n.config.Name,
-		Site:      n.config.Site,
-		Endpoint:  n.config.Endpoint,
-		MachineID: n.config.MachineID,
+		Node:        n.stored.Node,
+		Name:        n.config.Name,
+		Site:        n.config.Site,
+		Endpoint:    n.config.Endpoint,
+		MachineID:   n.config.MachineID,
+		Incarnation: n.incarnation,
 	}
 }

@@ -3,7 +3,7 @@
 // flags. Every part only grows, so replicas converge whatever the order of updates.
 //
 // Each change is appended to the log without raising the barrier. A component
-// that authors a record, answers a poll or votes raises the barrier itself, which
+// that answers a poll or votes raises the barrier itself, which
 // makes the whole replica durable with it.
 package replica
 
@@ -151,6 +151,16 @@ func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
 
 // MergeRecords validates records and joins them into the ring.
 func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
+	return r.mergeRecords(records, source, r.log.Append)
+}
+
+// WriteRecords is MergeRecords for records that this host authors. It raises the
+// barrier before any observer runs, so no frame reveals them before their fsync.
+func (r *Replica) WriteRecords(records ring.Records) error {
+	return r.mergeRecords(records, Local, r.log.AppendDurable)
+}
+
+func (r *Replica) mergeRecords(records ring.Records, source env.LinkID, appendEntry env.Emit) error {
 	if r.genesis == nil {
 		return ErrNoGenesis
 	}
@@ -159,7 +169,7 @@ func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
 	}
 	result := r.ring.Merge(records...)
 	for batch := range slices.Chunk(result.Changed, ring.BatchSize) {
-		r.log.Append(entryRecords, batch.Encode())
+		appendEntry(entryRecords, batch.Encode())
 	}
 	if len(result.Changed) > 0 || len(result.Conflicts) > 0 {
 		r.notifyObservers(Change{Source: source, MergeResult: result})
