@@ -62,3 +62,14 @@ type ImportFinishRequest struct {
 type KeyList struct {
 	Fingerprints []string `json:"fingerprints"`
 }
+
+// ImportState is the body of ImportStatePath.
+type ImportState struct {
+	// IsComplete declares that this host has claimed all its existing allocations.
+	IsComplete bool `json:"complete"`
+}
+
+// ClearConflictsResult is the reply of ClearConflictsPath.
+type ClearConflictsResult struct {
+	ClearedCount int `json:"cleared_count"`
+}

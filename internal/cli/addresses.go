@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net/netip"
 
 	"github.com/spf13/cobra"
@@ -51,4 +52,31 @@ func (app *application) newAllocationsCommand() *cobra.Command {
 			text.printRow(allocation.Address, allocation.ID)
 		}
 	})
+}
+
+func (app *application) newLookupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "lookup IP", Short: "Find the host and the container of an address, from any host",
+		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			address, err := parseAddress(arguments[0])
+			if err != nil {
+				return err
+			}
+			result, err := postAndPrint(command.Context(), app, api.LookupPath, api.LookupRequest{Address: address}, printLookupResult)
+			if result.State == api.AddressUnknown {
+				return fmt.Errorf("the owner of %s did not confirm its state; see `ringlet status`", address)
+			}
+			return err
+		},
+	}
+}
+
+func printLookupResult(text *printer, result api.LookupResult) {
+	text.printRow("Address", result.Address)
+	text.printRow("State", result.State)
+	if result.AllocationID != "" {
+		text.printRow("Held by", result.AllocationID)
+	}
+	text.printRow("Host", fmt.Sprintf("%s (site %s, identity %s)", result.Owner, result.Owner.Site, result.Owner.ID))
 }

@@ -74,11 +74,12 @@ func (app *application) newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Setup", daemonCommand, app.newKeygenCommand(), app.newKeyCommand(), app.newInitCommand())
-	addGroup("Addresses", app.newAllocateCommand(), app.newReleaseCommand(), app.newAllocationsCommand())
-	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand())
+	addGroup("Setup", daemonCommand, app.newKeygenCommand(), app.newKeyCommand(), app.newInitCommand(), app.newImportCommand())
+	addGroup("Addresses", app.newAllocateCommand(), app.newReleaseCommand(), app.newAllocationsCommand(), app.newLookupCommand())
+	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand(), app.newMapCommand(), app.newCheckCommand())
 	addGroup("Maintenance", append(app.newRuntimesCommands(),
-		app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newAdoptStateCommand(), app.newResetCommand())...)
+		app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newClearConflictsCommand(),
+		app.newAdoptStateCommand(), app.newResetCommand())...)
 	return root
 }
 

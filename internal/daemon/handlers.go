@@ -13,21 +13,28 @@ func (d *Daemon) newLocalServer() *apiserver.Server {
 	server := apiserver.New(d.logger, api.MaxConnectionCount, api.MaxBodyBytes)
 	server.AddAllocationRoutes(d)
 	for path, handler := range map[string]apiserver.Handler{
-		api.StatusPath:   newQueryHandler(d, (*instance).buildStatus),
-		api.OverviewPath: newQueryHandler(d, (*instance).buildOverview),
-		api.MembersPath:  newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
-		api.RingPath:     d.serveRing,
-		api.RoutesPath:   d.serveRoutes,
-		api.ProfilePath:  serveProfile,
+		api.StatusPath:        newQueryHandler(d, (*instance).buildStatus),
+		api.OverviewPath:      newQueryHandler(d, (*instance).buildOverview),
+		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
+		api.CheckProgressPath: newQueryHandler(d, func(i *instance) api.CheckProgress { return i.auditor.GetProgress() }),
+		api.RingPath:          d.serveRing,
+		api.RoutesPath:        d.serveRoutes,
+		api.ProfilePath:       serveProfile,
 	} {
 		server.AddRoute(fasthttp.MethodGet, path, handler)
 	}
 	for path, handler := range map[string]apiserver.Handler{
-		api.InitPath:       newOperationHandler(d, (*instance).initCluster),
-		api.LeavePath:      newOperationHandler(d, (*instance).leaveCluster),
-		api.ReclaimPath:    newOperationHandler(d, (*instance).reclaimHosts),
-		api.RecoverPath:    newOperationHandler(d, (*instance).recoverQuorum),
-		api.KeysReloadPath: d.serveKeyReload,
+		api.InitPath:           newOperationHandler(d, (*instance).initCluster),
+		api.LeavePath:          newOperationHandler(d, (*instance).leaveCluster),
+		api.ReclaimPath:        newOperationHandler(d, (*instance).reclaimHosts),
+		api.RecoverPath:        newOperationHandler(d, (*instance).recoverQuorum),
+		api.LookupPath:         newOperationHandler(d, (*instance).lookupAddress),
+		api.CheckPath:          newOperationHandler(d, (*instance).checkFleet),
+		api.UsagePath:          newOperationHandler(d, (*instance).measureUsage),
+		api.ClearConflictsPath: newOperationHandler(d, (*instance).clearConflicts),
+		api.ImportStatePath:    newOperationHandler(d, (*instance).setImportState),
+		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
+		api.KeysReloadPath:     d.serveKeyReload,
 	} {
 		server.AddRoute(fasthttp.MethodPost, path, handler)
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ringlet/internal/api"
+	"ringlet/internal/audit"
 	"ringlet/internal/clusterkey"
 	"ringlet/internal/env"
 	"ringlet/internal/eventloop"
@@ -42,12 +43,14 @@ type instance struct {
 	transport   *transport.Transport
 	endpoint    string
 	node        *node.Node
+	auditor     *audit.Auditor
 	abandoned   *abandonedList
 	routeWatch  routeWatch
 	runtimes    runtimes
 	// fenceHookErr is the result of the last run. Only the event loop uses it.
 	fenceHookErr error
 
+	hasImported   atomic.Bool
 	fingerprints  atomic.Pointer[[]string]
 	lastRejection atomic.Pointer[rejection]
 	rejectionLog  rate.Sometimes
@@ -129,6 +132,7 @@ func (i *instance) startNode() error {
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
+	i.auditor = audit.New(i.environment, i.node.Overlay, i.node.Replica, i.node.Allocator, i.describeSelf)
 	i.watchRoutes()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
 	if err := i.node.Start(i.recovery.Outcome == storage.IntactWithoutMirror); err != nil {
@@ -136,6 +140,7 @@ func (i *instance) startNode() error {
 		i.transport.Shutdown()
 		return err
 	}
+	i.loadImportState()
 	i.pollVerification()
 	i.resumeLeave()
 	return nil

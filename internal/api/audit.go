@@ -1,0 +1,80 @@
+package api
+
+import "net/netip"
+
+// LookupRequest is the body of LookupPath.
+type LookupRequest struct {
+	Address netip.Addr `json:"address"`
+}
+
+// The values of LookupResult.State.
+const (
+	AddressAllocated = "allocated"
+	AddressFree      = "free"
+	AddressReserved  = "reserved"
+	// AddressUnknown means that the owner did not answer.
+	AddressUnknown = "unknown"
+)
+
+// LookupResult is the reply of LookupPath.
+type LookupResult struct {
+	Address      netip.Addr `json:"address"`
+	State        string     `json:"state"`
+	Owner        Host       `json:"owner"`
+	AllocationID string     `json:"id,omitempty"`
+}
+
+// CheckResult is the reply of CheckPath.
+type CheckResult struct {
+	// HasPassed means that every host answered and all the lists are empty.
+	HasPassed       bool `json:"passed"`
+	AnsweredCount   int  `json:"answered_count"`
+	AllocationCount int  `json:"allocation_count"`
+	// Duplicates lists the addresses that several hosts hold or own.
+	Duplicates []Duplicate `json:"duplicates"`
+	// UnexaminedCount is the number of suspected duplicates beyond the limit of one check.
+	UnexaminedCount int `json:"unexamined_count"`
+	// Disagreeing lists the hosts whose ring persistently differs from the local one.
+	Disagreeing []Host `json:"disagreeing_hosts"`
+	// Alarmed lists the hosts whose status shows conflicts.
+	Alarmed   []Host `json:"alarmed_hosts"`
+	Unreached []Host `json:"unreached_hosts"`
+}
+
+// Duplicate is an address with more than one holder.
+type Duplicate struct {
+	Address netip.Addr `json:"address"`
+	Holders []Holder   `json:"holders"`
+}
+
+// Holder is a host that has allocated an address or, if AllocationID is empty, could allocate it.
+type Holder struct {
+	Host         Host   `json:"host"`
+	AllocationID string `json:"id,omitempty"`
+}
+
+// CheckProgress is the reply of CheckProgressPath. Pass is 0 while no check runs.
+type CheckProgress struct {
+	Pass          int `json:"pass"`
+	AnsweredCount int `json:"answered_count"`
+	HostCount     int `json:"host_count"`
+}
+
+// Usage is the reply of UsagePath.
+type Usage struct {
+	// Cells divides the block into equal parts of CellSize addresses.
+	Cells           []UsageCell    `json:"cells"`
+	CellSize        int            `json:"cell_size"`
+	AllocatedBySite map[string]int `json:"allocated_by_site"`
+	Unreached       []Host         `json:"unreached_hosts"`
+}
+
+// UsageCell describes one part of the block.
+type UsageCell struct {
+	First netip.Addr `json:"first"`
+	// Site owns the largest share of the cell.
+	Site           string `json:"site"`
+	AllocatedCount int    `json:"allocated_count"`
+	// UnknownCount is the number of addresses that no answering host owns.
+	UnknownCount int `json:"unknown_count"`
+}

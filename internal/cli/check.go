@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/client"
+)
+
+const progressInterval = 500 * time.Millisecond
+
+func (app *application) newCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "check", Short: "Audit the whole fleet for duplicate addresses and disagreement; fails unless every host passes", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var progress sync.WaitGroup
+			progressContext, stopProgress := context.WithCancel(command.Context())
+			if !app.usesJSON {
+				progress.Go(func() { app.printCheckProgress(progressContext, command.ErrOrStderr()) })
+			}
+			result, err := client.Post[api.CheckResult](command.Context(), app.newClient(), api.CheckPath, nil)
+			stopProgress()
+			progress.Wait()
+			if err == nil {
+				err = app.printResult(result, func(text *printer) { printCheckResult(text, result) })
+			}
+			if err == nil && !result.HasPassed {
+				return errors.New("the check did not pass")
+			}
+			return err
+		},
+	}
+}
+
+func (app *application) printCheckProgress(ctx context.Context, output io.Writer) {
+	var previous api.CheckProgress
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(progressInterval):
+		}
+		progress, err := client.Get[api.CheckProgress](ctx, app.newClient(), api.CheckProgressPath)
+		if err == nil && progress.Pass > 0 && progress != previous {
+			_, _ = fmt.Fprintf(output, "pass %d: %s of %s answered\n", progress.Pass, formatCount(progress.AnsweredCount), formatQuantity(progress.HostCount, "host"))
+			previous = progress
+		}
+	}
+}
+
+func printCheckResult(text *printer, result api.CheckResult) {
+	text.printLinef("Checked %s on %s of %s.", formatQuantity(result.AllocationCount, "allocation"),
+		formatCount(result.AnsweredCount), formatQuantity(result.AnsweredCount+len(result.Unreached), "host"))
+	if len(result.Duplicates)+result.UnexaminedCount+len(result.Disagreeing) == 0 {
+		text.printLinef("These hosts share no address and agree on the ring.")
+	}
+	printSection(text, "DUPLICATES: stop all containers but one for each address", result.Duplicates, func(duplicate api.Duplicate) {
+		holders := make([]string, len(duplicate.Holders))
+		for index, holder := range duplicate.Holders {
+			if holders[index] = "free on " + holder.Host.String(); holder.AllocationID != "" {
+				holders[index] = fmt.Sprintf("held by %q on %s", holder.AllocationID, holder.Host)
+			}
+		}
+		text.printRow("", duplicate.Address, strings.Join(holders, ", "))
+	})
+	if result.UnexaminedCount > 0 {
+		text.printLinef("  %s more suspected; repeat the check after resolving these", formatCount(result.UnexaminedCount))
+	}
+	printHost := func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) }
+	printSection(text, "Hosts whose ring persistently differs from this host's: run `ringlet status` on each", result.Disagreeing, printHost)
+	printSection(text, "Hosts with conflict alarms: run `ringlet status` on each", result.Alarmed, printHost)
+	printSection(text, "Hosts that did not answer, and are not checked", result.Unreached, printHost)
+}
+
+func (app *application) newClearConflictsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "clear-conflicts", Short: "Declare that no other host uses this host's quarantined addresses", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := postAndPrint(command.Context(), app, api.ClearConflictsPath, nil, func(text *printer, result api.ClearConflictsResult) {
+				text.printLinef("Cleared %s. An alarm about a container ends when its address is released.", formatQuantity(result.ClearedCount, "quarantined range"))
+			})
+			return err
+		},
+	}
+}

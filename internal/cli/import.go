@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/client"
+	"ringlet/internal/importer"
+)
+
+type importFlags struct {
+	hostLocal                   importer.HostLocalOptions
+	finish                      api.ImportFinishRequest
+	isDryRun, isEmpty, isFinish bool
+}
+
+func (app *application) newImportCommand() *cobra.Command {
+	var values importFlags
+	command := &cobra.Command{
+		Use: "import {PATH... | --empty | --finish}", Short: "Claim the addresses that this host's containers already have",
+		Long: "Claim the addresses that this host's containers already have. It is safe to repeat.\n\n" +
+			"PATH is host-local's directory for one network, or a list with one \"ADDRESS ID\" per\n" +
+			"line; \"-\" reads a list from standard input.",
+		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once, on any host",
+		RunE: func(command *cobra.Command, paths []string) error {
+			switch {
+			case values.isFinish && len(paths) > 0:
+				return errors.New("--finish takes no PATH; import on every host first, then run `ringlet import --finish` once")
+			case values.isFinish:
+				_, err := postAndPrint(command.Context(), app, api.ImportFinishPath, values.finish, func(text *printer, _ api.Empty) {
+					text.printLinef("The import is finished. Every host hands out addresses.")
+				})
+				return err
+			case values.finish.IsForced:
+				return errors.New("--force applies only to --finish")
+			}
+			return app.importPaths(command, paths, values)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&values.hostLocal.Network, "network", "", "`name` of the CNI network (default: the name of the host-local directory)")
+	flags.StringVar(&values.hostLocal.DefaultInterface, "interface", "eth0", "interface `name` for host-local files that record none")
+	flags.BoolVar(&values.isDryRun, "dry-run", false, "print what would be claimed, without contacting the daemon")
+	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
+	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
+	flags.BoolVar(&values.finish.IsForced, "force", false, "with --finish, do not check that every host has imported")
+	command.MarkFlagsMutuallyExclusive("finish", "dry-run")
+	command.MarkFlagsMutuallyExclusive("finish", "empty")
+	return command
+}
+
+func (app *application) importPaths(command *cobra.Command, paths []string, values importFlags) error {
+	input := &importer.Input{Entries: []importer.Entry{}}
+	for _, path := range paths {
+		if err := readImportPath(input, path, command.InOrStdin(), values.hostLocal); err != nil {
+			return err
+		}
+	}
+	if len(input.Entries)+len(input.Failures) == 0 && !values.isEmpty {
+		return errors.New("no allocations found; pass host-local's directory or a list, or --empty if this host has no containers")
+	}
+	var err error
+	if !values.isDryRun {
+		if err := app.beginImport(command.Context()); err != nil {
+			return err
+		}
+		input.ClaimEntries(command.Context(), app.newClient().Allocate)
+		err = app.setImportState(command.Context(), len(input.Failures) == 0)
+	}
+	if len(input.Failures) > 0 {
+		err = fmt.Errorf("this host's import is incomplete, with %s; correct the input or stop the conflicting containers, then repeat it",
+			formatQuantity(len(input.Failures), "failure"))
+	}
+	return errors.Join(app.printResult(input, func(text *printer) { printImportResult(text, input, values.isDryRun) }), err)
+}
+
+func readImportPath(input *importer.Input, path string, standardInput io.Reader, options importer.HostLocalOptions) error {
+	if path == "-" {
+		return input.ReadList("stdin", standardInput)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if metadata, err := file.Stat(); err == nil && metadata.IsDir() {
+		return input.ReadHostLocal(path, options)
+	}
+	return input.ReadList(path, file)
+}
+
+// beginImport fails once, and not per entry, if the host cannot claim. It also
+// withdraws an earlier completion, in case this import is interrupted.
+func (app *application) beginImport(ctx context.Context) error {
+	status, err := client.Get[api.Status](ctx, app.newClient(), api.StatusPath)
+	if err != nil {
+		return err
+	}
+	if status.HostID == "" {
+		return api.NewError(api.NotReady, "%s (for a migration, use `ringlet init --import`)", status.Explanation)
+	}
+	return app.setImportState(ctx, false)
+}
+
+func (app *application) setImportState(ctx context.Context, isComplete bool) error {
+	_, err := client.Post[api.Empty](ctx, app.newClient(), api.ImportStatePath, api.ImportState{IsComplete: isComplete})
+	return err
+}
+
+func printImportResult(text *printer, input *importer.Input, isDryRun bool) {
+	verb := "Imported"
+	if isDryRun {
+		verb = "Would import"
+		for _, entry := range input.Entries {
+			text.printRow(entry.Address, entry.ID)
+		}
+	}
+	for _, problem := range input.Skipped {
+		text.printLinef("%s: skipped: %s", problem.Location, problem.Message)
+	}
+	for _, problem := range input.Failures {
+		text.printLinef("%s: FAILED: %s", problem.Location, problem.Message)
+	}
+	text.printLinef("%s %s.", verb, formatQuantity(len(input.Entries), "allocation"))
+}
