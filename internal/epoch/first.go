@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"math/bits"
 	"slices"
 
 	"ringlet/internal/block"
@@ -26,7 +27,7 @@ func NewFirst(domain hostid.Domain, site string, founders []*Member, borrowable 
 }
 
 // DivideBlock sets the Records of the first epochs of a cluster, before they are
-// proposed. Each founder gets one range with an even share of the usable
+// proposed. Each founder gets one range with a nearly even share of the usable
 // addresses, and the ranges of a domain are contiguous.
 func DivideBlock(addresses block.Block, epochs []*Epoch) {
 	usableCount := uint64(addresses.Size())
@@ -41,12 +42,20 @@ func DivideBlock(addresses block.Block, epochs []*Epoch) {
 	for _, first := range epochs {
 		for _, founder := range first.Members {
 			assignedCount++
-			span = block.NewSpan(span.End, findUsableOffset(addresses, uint32(usableCount*assignedCount/founderCount)))
+			end := findUsableOffset(addresses, uint32(usableCount*assignedCount/founderCount))
+			span = block.NewSpan(span.End, alignBoundary(end, uint32(usableCount/founderCount)))
 			if !span.IsEmpty() {
 				first.Records = append(first.Records, first.createTakeover(span, founder.ID))
 			}
 		}
 	}
+}
+
+// alignBoundary rounds offset to a multiple of the largest power of two that is
+// at most an eighth of shareSize, so that a few prefixes route each share.
+func alignBoundary(offset block.Offset, shareSize uint32) block.Offset {
+	alignment := uint32(1) << bits.Len32(shareSize/16)
+	return (offset + alignment/2) / alignment * alignment
 }
 
 // findUsableOffset returns the offset of the usable address with the given

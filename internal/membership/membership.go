@@ -25,7 +25,6 @@ type Membership struct {
 	replica     *replica.Replica
 	self        messaging.Peer
 	observers   []func()
-	incarnation uint64
 	// isSynced means that the replica has included a peer's since the process started.
 	isSynced  bool
 	isLeaving bool
@@ -68,7 +67,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 
 // Start begins to join, as self.
 func (m *Membership) Start(self messaging.Peer) {
-	m.self, m.incarnation = self, m.environment.Random.Uint64()
+	m.self = self
 	if !m.isRunning() {
 		return
 	}

@@ -73,7 +73,7 @@ func (m *Membership) finishProbe(run *probeRun) {
 }
 
 func (m *Membership) handleProbe(from hostid.Node, message *probe) error {
-	reply := probeAnswer{Token: message.Token, Incarnation: m.incarnation}
+	reply := probeAnswer{Token: message.Token, Incarnation: m.self.Incarnation}
 	if message.Freeze != nil {
 		m.answerFreezeRequest(message.Freeze, &reply)
 	} else if m.hasIdentity() {

@@ -97,11 +97,7 @@ func (m *Membership) promiseRecovery(request *freezeRequest) {
 
 // closeOtherLinks discards the frames that processes which no longer run have left in flight.
 func (m *Membership) closeOtherLinks(incarnations []uint64) {
-	if network, ok := m.network.(interface {
-		CloseLinks(func(messaging.Peer) bool)
-	}); ok {
-		network.CloseLinks(func(peer messaging.Peer) bool { return slices.Contains(incarnations, uint64(peer.Node)) })
-	}
+	m.network.CloseLinks(func(peer messaging.Peer) bool { return slices.Contains(incarnations, peer.Incarnation) })
 }
 
 // applyPromise drops the earlier rounds and exports of the frozen domains. Their

@@ -105,7 +105,7 @@ func (r *recovery) handleCensus(answers probeAnswers) {
 	isFrozen := make(map[hostid.Domain]bool)
 	for _, node := range answers.listNodes() {
 		r.request.Ballot = paxos.Max(r.request.Ballot, answers[node].Promised)
-		r.request.Incarnations = append(r.request.Incarnations, uint64(node))
+		r.request.Incarnations = append(r.request.Incarnations, answers[node].Incarnation)
 		for _, id := range answers[node].Frozen {
 			isFrozen[id] = true
 		}
