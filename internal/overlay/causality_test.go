@@ -168,3 +168,15 @@ func TestOverlayIsDeterministic(t *testing.T) {
 	assert.Equal(t, first.scheduler.StepCount(), second.scheduler.StepCount())
 	assert.Equal(t, first.counters, second.counters)
 }
+
+func TestPushBeforeGenesisHoldsLaterMessages(t *testing.T) {
+	f := startCluster(t, 1, smallCIDR, 1)
+	sender, joiner := f.hosts[0], f.addHost("b")
+	f.handleMessage = func(*host, delivery) { assert.True(t, f.isConverged()) }
+	f.startHosts(joiner)
+	f.runUntil(time.Second, "the sender has accepted the link", func() bool { return len(sender.Neighbors()) == 1 })
+	f.writeRecords(sender, 1)
+	sender.Send(joiner.peer.Node, causalKind, 0)
+	assert.Equal(t, []int{1}, f.takeReceivers())
+	assert.EqualValues(t, 1, f.counters["overlay.pushes_before_genesis"])
+}

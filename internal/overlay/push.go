@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// recordPushInterval and urgentPushInterval are the least times from one push
-	// to the next, for records and for all other changes. A change after a longer
-	// pause leaves at once.
-	recordPushInterval = 400 * time.Millisecond
-	urgentPushInterval = 20 * time.Millisecond
+	// The mean of the least time from one push to the next: for records, for
+	// records on the few hosts that link two sites, and for all other changes. A
+	// change after a longer pause leaves at once.
+	recordPushInterval  = 400 * time.Millisecond
+	gatewayPushInterval = 100 * time.Millisecond
+	urgentPushInterval  = 20 * time.Millisecond
 	// A push reaches a host over several links, but a pull over one. Changes above
 	// these sizes are therefore announced by a summary.
 	maxPushRecordCount = 2048
@@ -33,6 +34,9 @@ type pushQueue struct {
 	version   uint64
 	task      *env.Task
 	flushedAt time.Duration
+	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
+	// all hosts would flush in phase, and every hop would cost a whole interval.
+	intervalScale float64
 }
 
 // queuedChange is an epoch delta or, if delta is nil, a record.
@@ -91,11 +95,18 @@ func (o *Overlay) queueChange(change replica.Change) {
 		}
 		o.clearPushQueue()
 	}
-	interval := urgentPushInterval
-	if isPushable && delta == nil {
-		interval = recordPushInterval
+	o.scheduleFlush(!isPushable || delta != nil)
+}
+
+func (o *Overlay) scheduleFlush(isUrgent bool) {
+	interval := recordPushInterval
+	if isUrgent {
+		interval = urgentPushInterval
+	} else if slices.ContainsFunc(o.links.gossip, func(l *link) bool { return l.peer.Site != o.self.Site }) {
+		interval = gatewayPushInterval
 	}
-	queue.task.ScheduleWithin(max(0, queue.flushedAt+interval-o.environment.Now()))
+	deadline := o.pushes.flushedAt + time.Duration(o.pushes.intervalScale*float64(interval))
+	o.pushes.task.ScheduleWithin(max(0, deadline-o.environment.Now()))
 }
 
 func (q *pushQueue) add(delta *epochUpdate, records ring.Records, holders linkSet) {
