@@ -17,21 +17,14 @@ import (
 type history struct {
 	// ring is the join of all records.
 	ring    *ring.Ring
-	records map[ring.Version][]*witnessed[ring.Record]
-	epochs  map[epochKey]*witnessed[[]byte]
-	// hasRecovery is true once an operator has run recover.
-	hasRecovery bool
+	records map[ring.Version]ring.Records
+	epochs  map[epochKey][]byte
+	members map[epoch.Member]*epoch.Member
 }
 
 type epochKey struct {
 	domain hostid.Domain
 	number uint32
-}
-
-// witnessed is a value with the hosts that stored it.
-type witnessed[Value any] struct {
-	value     Value
-	witnesses []*Host
 }
 
 // observation is a change that enters the history once sequence is durable.
@@ -44,15 +37,22 @@ type observation struct {
 func newHistory(blockSize uint32) history {
 	return history{
 		ring:    ring.New(blockSize),
-		records: make(map[ring.Version][]*witnessed[ring.Record]),
-		epochs:  make(map[epochKey]*witnessed[[]byte]),
+		records: make(map[ring.Version]ring.Records),
+		epochs:  make(map[epochKey][]byte),
+		members: make(map[epoch.Member]*epoch.Member),
 	}
 }
 
-// mayReplace reports whether a value that witnesses stored may have a second
-// value. recover replaces a lost quorum, so it cannot know what only destroyed hosts knew.
-func (h *history) mayReplace(witnesses []*Host) bool {
-	return h.hasRecovery && !slices.ContainsFunc(witnesses, func(witness *Host) bool { return !witness.IsDestroyed() })
+// internMembers makes all hosts share their equal, immutable rows. With 10,000
+// hosts, separate copies would take 15 GB.
+func (h *history) internMembers(decoded *epoch.Epoch) {
+	for index, member := range decoded.Members {
+		if shared := h.members[*member]; shared != nil {
+			decoded.Members[index] = shared
+		} else {
+			h.members[*member] = member
+		}
+	}
 }
 
 func (h *Host) observeChange(change replica.Change) {
@@ -62,6 +62,9 @@ func (h *Host) observeChange(change replica.Change) {
 		c.ReportViolation(Agreement, "%s merged equal versions that differ: %s", h, c.formatValue(change.Conflicts))
 	}
 	if c.Options.IsLarge {
+		if change.Epoch != nil && change.Delta == nil {
+			c.history.internMembers(change.Epoch)
+		}
 		return
 	}
 	observed := observation{epoch: change.Epoch, records: change.Changed}
@@ -89,34 +92,23 @@ func (h *Host) commitObservations() {
 func (h *Host) commitEpoch(stored *epoch.Epoch) {
 	c := h.cluster
 	key, encoded := epochKey{stored.Domain, stored.Number}, codec.Encode(stored)
-	switch known := c.history.epochs[key]; {
-	case known != nil && bytes.Equal(known.value, encoded):
-		known.witnesses = append(known.witnesses, h)
-	case known == nil || c.history.mayReplace(known.witnesses):
-		c.history.epochs[key] = &witnessed[[]byte]{encoded, []*Host{h}}
-	default:
-		c.ReportViolation(Agreement, "epoch %d of site %s has one value on %v and another on %s", stored.Number, stored.Site, known.witnesses, h)
+	if known := c.history.epochs[key]; known != nil && !bytes.Equal(known, encoded) {
+		c.ReportViolation(Agreement, "%s stored a second value for epoch %d of site %s", h, stored.Number, stored.Site)
 	}
+	c.history.epochs[key] = encoded
 }
 
 func (h *Host) commitRecord(record ring.Record) {
 	c := h.cluster
-	var same *witnessed[ring.Record]
 	for _, known := range c.history.records[record.Version] {
-		switch {
-		case known.value.Intersect(record.Span).IsEmpty():
-		case known.value == record:
-			same = known
-		case known.value.Register != record.Register && !c.history.mayReplace(known.witnesses):
-			c.ReportViolation(Agreement, "equal versions differ: %s on %v, %s on %s",
-				c.formatValue(known.value), known.witnesses, c.formatValue(record), h)
+		if known == record {
+			return
+		}
+		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register {
+			c.ReportViolation(Agreement, "%s stored %s, which has the version of %s", h, c.formatValue(record), c.formatValue(known))
 		}
 	}
-	if same != nil {
-		same.witnesses = append(same.witnesses, h)
-		return
-	}
-	c.history.records[record.Version] = append(c.history.records[record.Version], &witnessed[ring.Record]{record, []*Host{h}})
+	c.history.records[record.Version] = append(c.history.records[record.Version], record)
 	for _, changed := range c.history.ring.Merge(record).Changed {
 		c.checkNotSuperseded(changed)
 	}

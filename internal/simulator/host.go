@@ -47,6 +47,7 @@ type Host struct {
 	hasRebooted bool
 	// isRolledBack is true from a rollback of the disk until the host serves.
 	isRolledBack bool
+	isExcluded   bool
 	destroyedAt  time.Duration
 
 	// containers holds the acknowledged allocations that no release has been requested for.
@@ -143,6 +144,9 @@ func (h *Host) completeConfig() node.Config {
 	config := h.Config
 	if config.Seeds == nil {
 		config.Seeds = h.cluster.Seeds
+	}
+	if !h.cluster.Options.IsLarge {
+		config.WrapNetwork = h.wrapNetwork
 	}
 	config.HandleStale = func(reason string) {
 		h.Tracef("stale: %s", reason)

@@ -34,7 +34,17 @@ func (h *Host) checkAllocator() {
 	h.updateLedger(space.Owned, space.Held)
 }
 
+// ExcludeFromLedger ends the uniqueness check for a host that a script takes
+// outside the fault model, as false evidence does.
+func (h *Host) ExcludeFromLedger() {
+	h.updateLedger(new(block.Set), new(block.Set))
+	h.isExcluded = true
+}
+
 func (h *Host) updateLedger(adopted, held *block.Set) {
+	if h.isExcluded {
+		return
+	}
 	c := h.cluster
 	// A revoked address stays in use while its container runs.
 	adopted.Or(&held.Bitmap)

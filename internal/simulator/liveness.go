@@ -98,16 +98,21 @@ func (c *Cluster) isRunningAs(id hostid.ID) bool {
 	return host != nil && host.IsRunning() && host.ID() == id
 }
 
-// RequireQuiescence runs until no host sends a frame or dials for a minute.
-func (c *Cluster) RequireQuiescence(timeout time.Duration) {
+// WaitForQuiescence reports whether a minute without frames and dials begins
+// within timeout. A host that is alone may dial: it must keep looking for its seeds.
+func (c *Cluster) WaitForQuiescence(timeout time.Duration) bool {
 	const silenceDuration = time.Minute
+	isAlone := len(c.FilterHosts((*Host).IsRunning)) == 1
 	for deadline := c.Now() + timeout; c.Now() <= deadline; {
 		before := c.Network.Sent
-		if !c.RunUntil(silenceDuration, func() bool { return c.Network.Sent != before }) {
-			return
+		hasSent := func() bool {
+			return c.Network.Sent.Frames != before.Frames || !isAlone && c.Network.Sent.Dials != before.Dials
+		}
+		if !c.RunUntil(silenceDuration, hasSent) {
+			return true
 		}
 	}
-	c.ReportViolation(Liveness, "an idle cluster still sends frames after %v", timeout)
+	return false
 }
 
 // CountUnusedAddresses returns the number of usable addresses that no container has.

@@ -50,7 +50,6 @@ func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membershi
 
 // Recover runs `ringlet recover` with evidence for destroyedIDs.
 func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[membership.RecoverResult] {
-	h.cluster.history.hasRecovery = true
 	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[membership.RecoverResult]) {
 		h.Node.Membership.Recover(membership.RecoverOptions{Destroyed: formatIDs(destroyedIDs)}, call.sendDurableReply)
 	})
@@ -59,7 +58,8 @@ func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[membership.RecoverResult
 // HasEvidence reports whether the inventory lists the host of id as destroyed.
 func (c *Cluster) HasEvidence(id hostid.ID) bool {
 	host := c.byNode[id.Node]
-	return host != nil && host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
+	// A rollback to before the first start ends a node without destroying its host.
+	return host.Node.Peer().Node != id.Node || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
 }
 
 func (h *Host) runFenceHook(members []*epoch.Member, done func([]hostid.ID)) {

@@ -34,6 +34,8 @@ type waiter struct {
 type Disk struct {
 	// SyncLatency is the duration of one sync.
 	SyncLatency time.Duration
+	// DiscardsEntries saves memory for a process that never restarts.
+	DiscardsEntries bool
 	// AppendCounts counts the entries ever appended, by the high four bits of their kind.
 	AppendCounts [16]uint64
 
@@ -65,7 +67,9 @@ func (d *Disk) Crash(survivorCount int) {
 
 // Append buffers a copy of the entry and returns its sequence number.
 func (d *Disk) Append(kind env.EntryKind, payload []byte) uint64 {
-	d.image.appendEntry(kind, payload)
+	if !d.DiscardsEntries {
+		d.image.appendEntry(kind, payload)
+	}
 	d.AppendCounts[kind>>4]++
 	d.last++
 	return d.last
@@ -174,7 +178,7 @@ func (i *Image) appendEntry(kind env.EntryKind, payload []byte) {
 }
 
 func (i *Image) dropSuffix(entryCount int) {
-	for range entryCount {
+	for range min(entryCount, len(i.headers)) {
 		last := len(i.headers) - 1
 		i.payloads = i.payloads[:len(i.payloads)-int(i.headers[last].byteCount)]
 		i.headers = i.headers[:last]

@@ -162,3 +162,16 @@ func (n *Network) countTraffic(from, to *Machine, added Traffic) {
 		total.Dials += added.Dials
 	}
 }
+
+// ResetTraffic sets all traffic counts to zero.
+func (n *Network) ResetTraffic() {
+	n.Sent = Traffic{}
+	for _, machine := range n.machines {
+		machine.Sent = Traffic{}
+	}
+	for _, paths := range n.paths {
+		for _, path := range paths {
+			path.Sent = Traffic{}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,23 +47,25 @@ func (r *run) requireRecovery() {
 }
 
 func (r *run) requireIdleCluster() {
-	for visitCount := 0; ; visitCount++ {
-		if r.PollUntil(operatorInterval/10, r.hasAllSpace) {
-			r.RequireQuiescence(quiescenceTimeout)
-			if r.hasAllSpace() && !r.hasLostQuorum(r.anchor) {
+	visitCount := 0
+	for deadline := r.Now() + quiescenceTimeout; r.Now() < deadline; {
+		switch {
+		case r.isHealthy():
+			if r.WaitForQuiescence(operatorInterval) && r.isHealthy() {
 				return
 			}
+		case visitCount == operatorVisitCount:
+			r.ReportViolation(simulator.Liveness, "the healed cluster does not recover: %s", cmp.Or(r.ExplainStrandedSpace(), "a domain has no quorum"))
+		default:
+			visitCount++
+			r.runOperatorCommands()
+			r.PollUntil(operatorInterval, r.isHealthy)
 		}
-		if visitCount == operatorVisitCount {
-			r.ReportViolation(simulator.Liveness, "the healed cluster does not recover (lost quorum: %t): %s",
-				r.hasLostQuorum(r.anchor), r.ExplainStrandedSpace())
-		}
-		r.runOperatorCommands()
-		r.PollUntil(operatorInterval, r.hasAllSpace)
 	}
+	r.ReportViolation(simulator.Liveness, "an idle cluster still sends frames after %v", quiescenceTimeout)
 }
 
-func (r *run) hasAllSpace() bool { return r.ExplainStrandedSpace() == "" }
+func (r *run) isHealthy() bool { return r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.anchor) }
 
 // rollBackDisk boots one host from an image taken during the faults, and asks it
 // for addresses at once. It runs on a healed cluster because a rolled-back
@@ -74,6 +77,7 @@ func (r *run) rollBackDisk() bool {
 		return false
 	}
 	host.RestoreDisk(image)
+	r.hasLostHosts = true
 	for range r.Block.Size() / 2 {
 		host.AllocateNext()
 	}

@@ -4,7 +4,11 @@ import "ringlet/internal/simulator"
 
 // triggerCounters are the protocol events at which faults are aimed.
 var triggerCounters = []string{
-	"overlay.direct_dials",
+	"ownership.grants_written", "ownership.grants_written", "ownership.exports_written", "ownership.exports_written",
+	"ownership.ranges_adopted", "ownership.coalesces_written", "ownership.grants_pooled",
+	"membership.poll_answered", "membership.proposal_sent", "membership.proposal_received", "membership.epoch_decided",
+	"membership.write_stored", "membership.export_acknowledged", "membership.identity_created", "membership.admitted",
+	"membership.init_voted", "membership.left", "membership.recovery_promised", "overlay.messages_held",
 }
 
 // waitForTrigger runs until a random protocol event happens on any host, which

@@ -1,0 +1,18 @@
+.PHONY: campaign mutations simulate-week simulate-scale
+
+FIRST_SEED ?= 1
+SEED_COUNT ?= 1000000
+
+# Runs random fault schedules on all cores. Give each machine its own FIRST_SEED to shard it.
+campaign:
+	go run ./tools/simulate campaign --counters --first-seed $(FIRST_SEED) --count $(SEED_COUNT)
+
+# Removes each safety rule in turn, and fails unless the simulator reports a violation.
+mutations:
+	go run ./tools/simulate mutate
+
+simulate-week:
+	go run ./tools/simulate week
+
+simulate-scale:
+	go run ./tools/simulate scale

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"ringlet/internal/simulator/mutation"
+)
+
+func newMutateCommand() *cobra.Command {
+	var scheduleCount int
+	command := &cobra.Command{
+		Use: "mutate [NAME]...", Short: "Remove each safety rule and demand a violation; run it in the repository's root",
+		Args: cobra.OnlyValidArgs,
+		RunE: func(command *cobra.Command, names []string) error {
+			return runMutations(command.Context(), names, scheduleCount)
+		},
+	}
+	for _, known := range mutation.Mutations {
+		command.ValidArgs = append(command.ValidArgs, known.Name)
+	}
+	command.Flags().IntVar(&scheduleCount, "count", 2000, "maximum number of random schedules for each mutation")
+	return command
+}
+
+func runMutations(ctx context.Context, names []string, scheduleCount int) error {
+	moduleDirectory, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	control, err := mutation.Mutation{Name: "none", AffectsLiveness: true}.Detect(ctx, moduleDirectory, scheduleCount)
+	if err != nil {
+		return err
+	}
+	if control.IsDetected() {
+		return fmt.Errorf("the unmodified code fails: %s", cmp.Or(control.Scripted, control.Random))
+	}
+	var group errgroup.Group
+	group.SetLimit(1 + runtime.GOMAXPROCS(0)/3)
+	for _, selected := range mutation.Mutations {
+		if len(names) > 0 && !slices.Contains(names, selected.Name) {
+			continue
+		}
+		group.Go(func() error {
+			detection, err := selected.Detect(ctx, moduleDirectory, scheduleCount)
+			if err == nil && !detection.IsDetected() {
+				err = errors.New("mutation " + selected.Name + " was not detected")
+			}
+			if err != nil {
+				fmt.Println("FAIL", err)
+				return err
+			}
+			fmt.Printf("ok   %-36s random: %-34s scripted: %s\n", selected.Name, cmp.Or(detection.Random, "-"), cmp.Or(detection.Scripted, "-"))
+			return nil
+		})
+	}
+	return group.Wait()
+}
