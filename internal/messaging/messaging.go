@@ -73,6 +73,10 @@ type Observer struct {
 	// Connected reports that a link to peer is established and that the local
 	// replica includes all that the peer's held when the link opened.
 	Connected func(peer Peer)
+	// Synchronized reports, once per link of any purpose, that the local replica
+	// includes a state of the peer's that has a genesis. On a link that opened
+	// before init it therefore follows Connected.
+	Synchronized func(peer Peer)
 	// Unreachable reports that a dial to a member has failed. It repeats while
 	// dials fail. The overlay redials failed links, and every unfenced member is
 	// dialed by a few hosts, so those hosts report a member that goes away.

@@ -35,9 +35,10 @@ type pullQueue struct {
 
 // pull is a state of the peer's replica that the local replica has to include.
 type pull struct {
-	flags  replica.Flags
-	epochs epochNumbers
-	digest uint64
+	hasGenesis bool
+	flags      replica.Flags
+	epochs     epochNumbers
+	digest     uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
 	isDigestUnknown bool
 	// session is nil until the genesis and the epochs are complete.
@@ -50,8 +51,8 @@ type pull struct {
 // nil, it includes everything that the peer has described on the link.
 type pullState struct {
 	hasPeerSummary bool
-	// isSynchronized is true once the link's first pull is complete.
-	isSynchronized bool
+	// hasReportedConnected and hasReportedSynchronized record the messaging.Observer calls.
+	hasReportedConnected, hasReportedSynchronized bool
 	// activePull has an unanswered query, sent at queriedAt. nextPull follows it.
 	activePull, nextPull *pull
 	queriedAt            time.Duration
@@ -101,7 +102,7 @@ func (o *Overlay) handleSummary(l *link, body *summary) error {
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
 	next := o.requestPull(l)
-	next.flags, next.digest, next.isDigestUnknown = body.Flags, body.Digest, false
+	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	return next.requireEpochs(body.Epochs)
 }
 
@@ -174,20 +175,26 @@ func (o *Overlay) completePull(l *link) error {
 	if len(o.pulls.waiting) > 0 {
 		o.pulls.task.ScheduleWithin(0)
 	}
-	if !l.isSynchronized && l.purpose.isGossip() {
-		l.isSynchronized = true
-		for _, observer := range o.observers {
-			if observer.Connected != nil {
-				observer.Connected(l.peer)
-			}
-		}
-	}
+	o.reportCompletedPull(l, completed)
 	for _, held := range o.router.takeMessages(&completed.held) {
 		if !l.isClosed {
 			o.routeMessage(l, held)
 		}
 	}
 	return nil
+}
+
+func (o *Overlay) reportCompletedPull(l *link, completed *pull) {
+	isConnected, isSynchronized := l.purpose.isGossip() && !l.hasReportedConnected, completed.hasGenesis && !l.hasReportedSynchronized
+	l.hasReportedConnected, l.hasReportedSynchronized = true, l.hasReportedSynchronized || isSynchronized
+	for _, observer := range o.observers {
+		if isConnected && observer.Connected != nil {
+			observer.Connected(l.peer)
+		}
+		if isSynchronized && observer.Synchronized != nil {
+			observer.Synchronized(l.peer)
+		}
+	}
 }
 
 func (o *Overlay) handleQuery(l *link, body *query) (err error) {

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"ringlet/internal/env"
@@ -134,7 +135,7 @@ func (o *Overlay) flushAllLinks() {
 		o.flushLink(l)
 	}
 	o.clearPushQueue()
-	o.pushes.flushedAt = o.environment.Now()
+	o.pushes.flushedAt, o.pushes.intervalScale = o.environment.Now(), 0.5+o.environment.Random.Float64()
 }
 
 // flushLink ensures that the frames sent on l describe the whole local replica.

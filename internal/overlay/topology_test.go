@@ -250,11 +250,19 @@ func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
 	f := newFleet(t, 1, smallCIDR, 150, 100, 50)
 	f.startHosts(f.hosts...)
 	f.runFor(settleTime)
+	synchronized := map[*host]bool{}
+	for _, current := range f.hosts {
+		current.Subscribe(messaging.Observer{Synchronized: func(messaging.Peer) {
+			synchronized[current] = true
+			assert.Len(t, current.state.Epochs(), 3)
+		}})
+	}
 	f.foundCluster(1, f.hosts, f.hosts[200])
 	f.writeRecords(f.hosts[200], 100)
 	f.runUntil(3*time.Second, "all founders have the first state", f.isConverged)
 	f.runFor(settleTime)
 	assert.LessOrEqual(t, f.findMaxDegree(), 2*cycleCount+2)
+	assert.Len(t, synchronized, len(f.hosts))
 	assert.Zero(t, f.counters["overlay.dials_failed"]+f.counters["overlay.frames_rejected"])
 }
 
