@@ -5,7 +5,6 @@ import (
 
 	"ringlet/internal/block"
 	"ringlet/internal/hostid"
-	"ringlet/internal/replica"
 	"ringlet/internal/ring"
 )
 
@@ -137,8 +136,7 @@ func (o *Ownership) writeRecords(records ring.Records) {
 	if len(records) == 0 {
 		return
 	}
-	if err := o.state.MergeRecords(records, replica.Local); err != nil {
+	if err := o.state.WriteRecords(records); err != nil {
 		panic(fmt.Sprintf("ownership: the replica rejected authored records: %v", err))
 	}
-	o.environment.Log.RaiseBarrier()
 }

@@ -49,7 +49,7 @@ func (s *Supply) scheduleCoalesce() {
 }
 
 func (s *Supply) coalesceRanges() {
-	s.compaction.isCoalesceBlocked = s.state.IsImporting() || !s.owner.Coalesce()
+	s.compaction.isCoalesceBlocked = s.local.Mode() != allocator.Open || !s.owner.Coalesce()
 	s.scheduleNextReturn()
 }
 

@@ -35,7 +35,8 @@ func (o offer) computeShare(source stock, requestCount, waiterCount int) int {
 
 // canDonateTo reports whether the host may start a transfer to a host of domain.
 func (s *Supply) canDonateTo(domain hostid.Domain) bool {
-	if _, isEligible := s.owner.DescribeSelf(); !isEligible {
+	// The allocator is Closed while a rebooted host checks whether its state is stale.
+	if _, isEligible := s.owner.DescribeSelf(); !isEligible || s.local.Mode() == allocator.Closed && !s.drain.isActive {
 		return false
 	}
 	return s.isOwnDomain(domain) || len(s.member.PendingExports()) == 0 || s.environment.Now()-s.exportProgressAt < exportStallTimeout

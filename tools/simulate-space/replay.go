@@ -14,18 +14,17 @@ import (
 	"ringlet/internal/testbed/workload"
 )
 
-// host is a simulated host and its container IDs. IDs are reused, because the
-// simulator remembers every released one.
+// host is a simulated host with its name in the trace.
 type host struct {
 	*simulator.Host
-	name      string
-	unusedIDs []string
-	idCount   int
+	name    string
+	idCount int
 }
 
 type container struct {
 	host *host
 	id   string
+	// call is nil if the host's own space served the start.
 	call *simulator.Call[block.Offset]
 	// hasEnded means that the release follows the reply to call.
 	hasEnded bool
@@ -106,7 +105,7 @@ func (r *replay) applyEvent(event trace.Event) error {
 			r.containers[event.Container] = r.startContainer(target, r.isMeasuring)
 		}
 	case trace.Release:
-		r.containers[event.Container].release()
+		r.containers[event.Container].releaseAddress()
 		delete(r.containers, event.Container)
 	case trace.Partition:
 		r.applyPartition(event)
@@ -162,13 +161,18 @@ func (r *replay) applyPartition(event trace.Event) {
 }
 
 func (r *replay) startContainer(target *host, isMeasured bool) *container {
-	if len(target.unusedIDs) == 0 {
-		target.idCount++
-		target.unusedIDs = append(target.unusedIDs, strconv.Itoa(target.idCount))
+	target.idCount++
+	id := strconv.Itoa(target.idCount)
+	// Like the daemon's request handlers, this bypasses the event loop while the
+	// host has space. It omits the fsync, which makes a week affordable.
+	if target.isResponsive() {
+		if _, err := target.Node.Allocator.Allocate(id); err == nil {
+			if isMeasured {
+				r.startCount++
+			}
+			return &container{host: target, id: id}
+		}
 	}
-	last := len(target.unusedIDs) - 1
-	id := target.unusedIDs[last]
-	target.unusedIDs = target.unusedIDs[:last]
 	return r.trackContainer(&container{host: target, id: id, call: target.Allocate(id)}, isMeasured)
 }
 
@@ -182,15 +186,20 @@ func (r *replay) trackContainer(started *container, isMeasured bool) *container 
 			started.id = allocation.ID
 		}
 		if started.hasEnded {
-			started.release()
+			started.releaseAddress()
 		}
 	}
 	return started
 }
 
-func (c *container) release() {
+func (h *host) isResponsive() bool { return h.IsRunning() && !h.IsPaused() }
+
+func (c *container) releaseAddress() {
 	c.hasEnded = true
-	if c.call.IsDone && c.id != "" && c.host.IsRunning() {
-		c.host.Release(c.id).HandleReply = func() { c.host.unusedIDs = append(c.host.unusedIDs, c.id) }
+	switch {
+	case c.call == nil && c.host.isResponsive():
+		c.host.Node.Allocator.Release(c.id)
+	case c.call == nil || c.call.IsDone:
+		c.host.Release(c.id)
 	}
 }
