@@ -38,6 +38,8 @@ func (i *instance) startGC() error {
 	if err != nil {
 		return fmt.Errorf("--gc-runtime and --gc-network: %w", err)
 	}
+	// Prometheus sees the first failure only if the counter starts at zero.
+	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
 	i.goroutines.Go(func() {
 		for {
 			select {

@@ -1,17 +1,20 @@
 package daemon
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
-	"ringlet/internal/api"
 	"ringlet/internal/apiserver"
 	"ringlet/internal/docker"
 )
 
-const maxDockerBodyBytes = 64 << 10
+const dockerRequestTimeout = 10 * time.Second
 
 // DockerConfig configures the Docker IPAM driver.
 type DockerConfig struct {
@@ -35,18 +38,23 @@ func (i *instance) startDockerDriver() error {
 	if err != nil {
 		return err
 	}
-	server := apiserver.New(i.logger, api.MaxConnectionCount, maxDockerBodyBytes)
-	docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).AddRoutes(server)
+	server := &http.Server{
+		Handler:     docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).NewHandler(),
+		ReadTimeout: dockerRequestTimeout,
+	}
+	// Requests are not idempotent, so none may race with the close of an idle connection.
+	server.SetKeepAlivesEnabled(false)
 	i.goroutines.Go(func() {
-		if err := server.Serve(listener); err != nil {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			i.logger.Error("the Docker driver stopped", "error", err)
 		}
 	})
 	i.runtimes.stopDocker = func() {
-		if err := server.Shutdown(); err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), dockerRequestTimeout)
+		defer cancel()
+		if err := server.Shutdown(ctx); err != nil {
 			i.logger.Warn("the Docker driver did not stop cleanly", "error", err)
 		}
-		_ = listener.Close()
 	}
 	return nil
 }

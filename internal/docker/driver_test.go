@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/netns/netnstest"
 	"ringlet/internal/release"
@@ -36,11 +38,10 @@ func newFixture(t *testing.T) fixture {
 }
 
 func (f fixture) sendCall(method, body string) (result reply) {
-	var ctx fasthttp.RequestCtx
-	ctx.Request.SetBodyString(body)
-	require.NoError(f.t, f.listMethods()["IpamDriver."+method].serveRequest(&ctx))
-	require.NoError(f.t, json.Unmarshal(ctx.Response.Body(), &result))
-	require.Equal(f.t, result.Err == "", ctx.Response.StatusCode() == fasthttp.StatusOK)
+	recorder := httptest.NewRecorder()
+	f.NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/IpamDriver."+method, strings.NewReader(body)))
+	require.NoError(f.t, json.Unmarshal(recorder.Body.Bytes(), &result))
+	require.Equal(f.t, result.Err == "", recorder.Code == http.StatusOK)
 	return result
 }
 

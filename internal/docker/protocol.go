@@ -1,14 +1,14 @@
 package docker
 
 import (
-	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-
-	"github.com/valyala/fasthttp"
-
-	"ringlet/internal/apiserver"
+	"io"
+	"net/http"
 )
+
+const maxRequestBytes = 64 << 10
 
 // request has the fields of every method's request.
 type request struct {
@@ -23,11 +23,14 @@ type response map[string]any
 // method handles one call of Docker's plugin protocol.
 type method func(call request) (response, error)
 
-// AddRoutes registers the methods of the plugin protocol.
-func (d *Driver) AddRoutes(server *apiserver.Server) {
-	for name, handle := range d.listMethods() {
-		server.AddRoute(fasthttp.MethodPost, "/"+name, handle.serveRequest)
+// NewHandler returns the handler of the plugin protocol. It uses net/http,
+// because fasthttp refuses the empty Host header that Docker 20.10 sends.
+func (d *Driver) NewHandler() http.Handler {
+	router := http.NewServeMux()
+	for name, handler := range d.listMethods() {
+		router.Handle("POST /"+name, handler)
 	}
+	return http.MaxBytesHandler(router, maxRequestBytes)
 }
 
 func (d *Driver) listMethods() map[string]method {
@@ -46,22 +49,21 @@ func newConstantMethod(reply response) method {
 	return func(request) (response, error) { return reply, nil }
 }
 
-func (m method) serveRequest(ctx *fasthttp.RequestCtx) error {
-	reply, err := m.decodeAndCall(ctx.PostBody())
+func (m method) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	writer.Header().Set("Content-Type", "application/vnd.docker.plugins.v1.2+json")
+	reply, err := m.decodeAndCall(httpRequest.Body)
 	if err != nil {
 		// Docker's plugin client reads Err, and its IPAM client reads Error.
 		reply = response{"Err": err.Error(), "Error": err.Error()}
-		ctx.SetStatusCode(fasthttp.StatusInternalServerError)
+		writer.WriteHeader(http.StatusInternalServerError)
 	}
-	return apiserver.WriteJSON(ctx, reply)
+	_ = json.NewEncoder(writer).Encode(reply) // It fails only if Docker has disconnected.
 }
 
-func (m method) decodeAndCall(body []byte) (response, error) {
+func (m method) decodeAndCall(body io.Reader) (response, error) {
 	var call request
-	if len(bytes.TrimSpace(body)) > 0 {
-		if err := json.Unmarshal(body, &call); err != nil {
-			return nil, fmt.Errorf("malformed request: %w", err)
-		}
+	if err := json.NewDecoder(body).Decode(&call); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("malformed request: %w", err)
 	}
 	return m(call)
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"ringlet/internal/cni/spool"
 )
@@ -30,7 +31,7 @@ func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string) erro
 			return err
 		}
 	}
-	return errors.Join(os.MkdirAll(directory, 0o700), r.pruneDurableSpool())
+	return errors.Join(os.MkdirAll(directory, 0o700), r.pruneDurableSpool(nil))
 }
 
 // applySpool returns the paths of the entries that it has applied, and the
@@ -68,26 +69,35 @@ func (r *Releaser) visitEntries(directory spool.Spool, visit func(spool.Entry) e
 	return visited, err
 }
 
+// removeEntries removes the durable copies first. Once a pending entry is gone,
+// the plugin may allocate its ID again, and a reboot must not release that.
 func (r *Releaser) removeEntries(paths []string) error {
 	if len(paths) == 0 {
 		return nil
+	}
+	if err := r.pruneDurableSpool(paths); err != nil {
+		return err
 	}
 	for _, path := range paths {
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
 	}
-	return r.pruneDurableSpool()
+	// A plugin that has just timed out may have written another copy.
+	return r.pruneDurableSpool(nil)
 }
 
-// pruneDurableSpool removes the durable entries that are no longer pending.
-func (r *Releaser) pruneDurableSpool() error {
+// pruneDurableSpool removes each durable entry whose pending entry is gone or is
+// in appliedPaths, which is sorted.
+func (r *Releaser) pruneDurableSpool(appliedPaths []string) error {
 	paths, err := r.durable.ListPaths()
 	if err != nil || len(paths) == 0 {
 		return err
 	}
 	for _, path := range paths {
-		if _, err := os.Lstat(filepath.Join(string(r.pending), filepath.Base(path))); errors.Is(err, fs.ErrNotExist) {
+		pendingPath := filepath.Join(string(r.pending), filepath.Base(path))
+		_, isApplied := slices.BinarySearch(appliedPaths, pendingPath)
+		if _, err := os.Lstat(pendingPath); isApplied || errors.Is(err, fs.ErrNotExist) {
 			if err := os.RemoveAll(path); err != nil {
 				return err
 			}

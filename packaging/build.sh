@@ -1,0 +1,62 @@
+#!/bin/sh
+# Usage: build.sh OUTPUT_DIRECTORY
+# Builds the .deb and the tarball, which hold the same files.
+set -eu
+umask 022
+
+output_directory=$(realpath -m "${1:?usage: build.sh OUTPUT_DIRECTORY}")
+cd "$(dirname "$0")/.."
+
+# The version is the latest tag of the form v1.2.3, followed by the commit's
+# number and hash if the commit is not that tag's.
+get_version() {
+	if [ ! -e .git ]; then
+		echo 0.0.0
+	elif ! git describe --tags --match 'v[0-9]*' --exact-match 2>/dev/null; then
+		tag=$(git describe --tags --match 'v[0-9]*' --abbrev=0 2>/dev/null || echo 0.0.0)
+		echo "$tag+git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
+	fi
+}
+
+version=${VERSION:-$(get_version)}
+version=${version#v}
+architecture=$(go env GOARCH)
+root=$(mktemp -d)
+trap 'rm -rf "$root"' EXIT
+chmod 755 "$root"
+
+export CGO_ENABLED=0
+go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/usr/bin/ringlet" ./cmd/ringlet
+go build -trimpath -ldflags -s -o "$root/opt/cni/bin/ringlet-ipam" ./cmd/ringlet-ipam
+# Debian's containerd looks for plugins in /usr/lib/cni.
+mkdir -p "$root/usr/lib/cni"
+ln -s ../../../opt/cni/bin/ringlet-ipam "$root/usr/lib/cni/ringlet-ipam"
+
+write_completion() {
+	mkdir -p "$(dirname "$root/usr/share/$2")"
+	GOARCH=$(go env GOHOSTARCH) go run -trimpath ./cmd/ringlet completion "$1" >"$root/usr/share/$2"
+}
+write_completion bash bash-completion/completions/ringlet
+write_completion zsh zsh/vendor-completions/_ringlet
+write_completion fish fish/vendor_completions.d/ringlet.fish
+
+install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/ringlet.service
+install -D -m 644 -t "$root/usr/share/ringlet" packaging/ringlet.toml packaging/10-pods.conflist packaging/prometheus/alerts.yml
+install -m 755 -t "$root/usr/share/ringlet" packaging/fence-hook.sh
+install -D -m 644 -t "$root/usr/share/doc/ringlet" docs/*.md
+
+name=ringlet_${version}_$architecture
+mkdir -p "$output_directory"
+# The tarball has no directory entries, so extracting it changes no existing directory.
+find "$root" ! -type d -printf '%P\n' | sort |
+	tar -czf "$output_directory/$name.tar.gz" --owner 0 --group 0 -C "$root" --files-from -
+
+install -D -m 755 -t "$root/DEBIAN" packaging/debian/postinst packaging/debian/prerm
+{
+	cat packaging/debian/control
+	echo "Version: $version"
+	echo "Architecture: $architecture"
+	echo "Installed-Size: $(du -sk "$root" | cut -f 1)"
+} >"$root/DEBIAN/control"
+dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$name.deb" >/dev/null
+ls "$output_directory/$name".*

@@ -1,0 +1,69 @@
+# Alert rules for the daemons' --metrics-listen endpoints, scraped as the job "ringlet".
+groups:
+  - name: ringlet
+    rules:
+      - alert: RingletConflict
+        expr: ringlet_conflicts > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An address may be in use twice. `ringlet status` on {{ $labels.instance }} names the containers."
+      - alert: RingletStorageFailed
+        expr: ringlet_storage_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save its state. Free space on its disk, or repair it."
+      - alert: RingletOutOfSpace
+        expr: increase(ringlet_allocation_failures_total{code="no_space"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses allocations, because no reachable host has free space."
+      - alert: RingletDown
+        expr: up{job="ringlet"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon at {{ $labels.instance }} does not answer."
+      - alert: RingletNotServing
+        expr: ringlet_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not allocate. `ringlet status` says why."
+      - alert: RingletIsolated
+        expr: ringlet_neighbors == 0 and ringlet_members > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no peer, and can allocate only from its own space."
+      - alert: RingletPeerRefused
+        expr: ringlet_refused_peers > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} and a peer differ in key, cluster or block. `ringlet status` names the peer."
+      - alert: RingletLateStarts
+        expr: sum(rate(ringlet_allocations_late_total[5m])) / sum(rate(ringlet_allocation_duration_seconds_count[5m])) > 0.001
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of allocations fail or take more than 10 ms."
+      # Every host reports every site. The median ignores the view of a few isolated hosts.
+      - alert: RingletSiteLowOnSpace
+        expr: quantile by (site) (0.5, ringlet_site_free_addresses / ringlet_site_owned_addresses) < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the space of site {{ $labels.site }} is free."
+      - alert: RingletStrandedSpace
+        expr: quantile by (site) (0.5, ringlet_site_stranded_addresses / ringlet_site_owned_addresses) > 0.05
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Unreachable hosts own {{ $value | humanizePercentage }} of the space of site {{ $labels.site }}. Reclaim those that are destroyed."
+      - alert: RingletGarbageCollectionFailing
+        expr: increase(ringlet_events_total{event="gc.failed"}[10m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot list its runtime's containers, so leaked addresses stay allocated."

@@ -1,0 +1,103 @@
+package containers
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+var containerdPrograms = []string{"containerd", "ctr", "runc"}
+
+func startContainerd(t *testing.T) {
+	createImage(t)
+	writeFile(t, "/etc/containerd/config.toml", `version = 2
+		[plugins."io.containerd.grpc.v1.cri"]
+		sandbox_image = "`+imageName+`"
+		restrict_oom_score_adj = true
+		disable_apparmor = true
+		[plugins."io.containerd.grpc.v1.cri".containerd]
+		snapshotter = "native"
+		[plugins."io.containerd.grpc.v1.cri".cni]
+		bin_dir = "`+pluginDirectory+`"`)
+	startProcess(t, "containerd")
+	waitForSuccess(t, "ctr", "version")
+}
+
+func TestContainerd(t *testing.T) {
+	runIsolated(t, containerdPrograms, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.writeBridgeNetwork()
+		startContainerd(t)
+		output := runCommand(t, "ctr", "run", "--rm", "--cni", "--env", "PATH=/bin", "--cgroup", "/"+rand.Text(), "--rootfs", rootFilesystem, "web", "sh", "-c", probeScript)
+		require.Equal(t, "10.32.0.2", parseProbe(t, output))
+		host.waitForAllocationCount(0)
+	})
+}
+
+func TestContainerdCRI(t *testing.T) {
+	runIsolated(t, containerdPrograms, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.writeBridgeNetwork()
+		startContainerd(t)
+		runCommand(t, "ctr", "--namespace", "k8s.io", "images", "import", "--snapshotter", "native", imageArchive)
+		waitUntil(t, "CRI lists the image", func() bool {
+			images, _ := callCRI(t, "ImageService/ListImages", "")
+			return strings.Contains(string(images), imageName)
+		})
+		id := runSandbox(t, "web")
+		address := parseProbe(t, runCommand(t, "ctr", "--namespace", "k8s.io", "tasks", "exec", "--exec-id", "probe", id, "sh", "-c", probeScript))
+		expected := map[string]string{"cni/pods/" + id + "/eth0": address}
+		require.Equal(t, expected, host.listAllocations())
+
+		host.addContainer(leakedContainer)
+		host.arguments = append(host.arguments, "--gc-runtime", "cri", "--gc-network", "pods", "--gc-interval", "1s", "--gc-min-age", "0s")
+		host.restart()
+		host.waitForAllocationCount(1)
+		require.Equal(t, expected, host.listAllocations())
+
+		// S13: the sandbox is deleted while the daemon is down.
+		host.stop(os.Kill)
+		for _, method := range []string{"StopPodSandbox", "RemovePodSandbox"} {
+			_, errorMessage := callCRI(t, "RuntimeService/"+method, encodeField(1, id))
+			require.Empty(t, errorMessage)
+		}
+		host.arguments = append(host.arguments, "--gc-min-age", "1h")
+		host.restart()
+		require.Empty(t, host.listAllocations())
+	})
+}
+
+// runSandbox starts a pod sandbox and returns its ID.
+func runSandbox(t *testing.T, name string) string {
+	metadata := encodeField(1, name) + encodeField(2, "uid") + encodeField(3, "default")
+	linuxConfig := encodeField(1, "/")
+	response, errorMessage := callCRI(t, "RuntimeService/RunPodSandbox", encodeField(1, encodeField(1, metadata)+encodeField(8, linuxConfig)))
+	require.Empty(t, errorMessage)
+	id, _ := protowire.ConsumeString(response[1:])
+	return id
+}
+
+func encodeField(number protowire.Number, value string) string {
+	return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), value))
+}
+
+// callCRI makes one unary gRPC call, as the kubelet would.
+func callCRI(t *testing.T, method, request string) (message []byte, errorMessage string) {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	header := string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))))
+	client := newSocketClient("/run/containerd/containerd.sock", &protocols)
+	response, err := client.Post("http://localhost/runtime.v1."+method, "application/grpc", strings.NewReader(header+request))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	frame, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return frame[min(len(header), len(frame)):], response.Header.Get("Grpc-Message") + response.Trailer.Get("Grpc-Message")
+}

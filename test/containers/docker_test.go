@@ -1,0 +1,59 @@
+package containers
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func startDockerd(t *testing.T) process {
+	dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--iptables=false", "--live-restore", "--containerd", "/run/containerd/containerd.sock")
+	waitForSuccess(t, "docker", "version")
+	return dockerd
+}
+
+func TestDocker(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startSingleHost(t, fleetBlock, "--docker")
+		startContainerd(t)
+		dockerd := startDockerd(t)
+		runCommand(t, "docker", "load", "--input", imageArchive)
+
+		runCommand(t, "ip", "route", "add", "10.33.0.0/24", "dev", "lo")
+		output, err := newCommand("docker", "network", "create", "--ipam-driver", "ringlet", "pods").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "pass --subnet "+fleetBlock)
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
+
+		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName)
+		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
+		expected := host.listAllocations()
+		require.ElementsMatch(t, []string{address, "10.40.0.1"}, slices.Collect(maps.Values(expected)))
+		output, err = newCommand("docker", "run", "--rm", "--network", "pods", "--ip", address, imageName, "sleep", "0").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "in use")
+		for range 2 {
+			static := runCommand(t, "docker", "run", "--rm", "--network", "pods", "--ip", "10.40.0.9", imageName, "sh", "-c", probeScript)
+			require.Equal(t, "10.40.0.9", parseProbe(t, static))
+		}
+		host.waitForAllocationCount(len(expected))
+
+		// Docker replays its requests when it restarts.
+		dockerd.stop(os.Interrupt)
+		host.restart()
+		dockerd = startDockerd(t)
+		require.Equal(t, expected, host.listAllocations())
+		require.NotEqual(t, address, parseProbe(t, runCommand(t, "docker", "run", "--rm", "--network", "pods", imageName, "sh", "-c", probeScript)))
+
+		host.runRinglet("allocate", "docker/leaked", "--address", "10.40.0.10")
+		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))
+
+		runCommand(t, "docker", "rm", "--force", id)
+		runCommand(t, "docker", "network", "rm", "pods")
+		host.waitForAllocationCount(0)
+		dockerd.stop(os.Interrupt)
+	})
+}

@@ -1,0 +1,49 @@
+package containers
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var podmanPrograms = []string{"podman", "runc"}
+
+func configurePodman(t *testing.T) {
+	createImage(t)
+	writeFile(t, "/etc/containers/storage.conf", `[storage]
+		driver = "vfs"
+		runroot = "/run/containers/storage"
+		graphroot = "/var/lib/containers/storage"`)
+	writeFile(t, "/etc/containers/containers.conf", `[containers]
+		default_ulimits = []
+		default_capabilities = ["NET_RAW"]
+		log_driver = "k8s-file"
+		[engine]
+		runtime = "runc"
+		cgroup_manager = "cgroupfs"
+		events_logger = "none"
+		[network]
+		network_backend = "cni"
+		cni_plugin_dirs = ["`+pluginDirectory+`"]`)
+}
+
+func TestPodman(t *testing.T) {
+	runIsolated(t, podmanPrograms, func() {
+		configurePodman(t)
+		host := startSingleHost(t, fleetBlock)
+		host.writeBridgeNetwork()
+		id := runCommand(t, "podman", "run", "--detach", "--network", "pods", "--rootfs", rootFilesystem, "sleep", "600")
+		address := parseProbe(t, runCommand(t, "podman", "exec", id, "sh", "-c", probeScript))
+		static := runCommand(t, "podman", "run", "--rm", "--network", "pods", "--ip", "10.40.0.9", "--rootfs", rootFilesystem, "sh", "-c", probeScript)
+		require.Equal(t, "10.40.0.9", parseProbe(t, static))
+		require.Equal(t, map[string]string{"cni/pods/" + id + "/eth0": address}, host.listAllocations())
+
+		startProcess(t, "podman", "system", "service", "--time", "0")
+		waitForSuccess(t, "podman", "--remote", "version")
+		leaked := host.addContainer(leakedContainer)
+		require.Equal(t, []string{leaked}, host.collectGarbage("", "--runtime", "podman", "--network", "pods"))
+
+		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
+		host.waitForAllocationCount(0)
+	})
+}
