@@ -15,7 +15,7 @@ import (
 )
 
 func TestAlertRulesUseExportedSeries(t *testing.T) {
-	metrics := scrapeMetrics(t, startCluster(t, buildDaemon(t)))
+	metrics := scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12"))
 	selectors := regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")), -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
