@@ -59,7 +59,7 @@ func (s *Supply) balanceSites() {
 		ratio = balanceStopRatio
 	}
 	s.balance.isActive = false
-	if !s.isReporter() || !s.canMoveInBackground() || float64(own.freeCount) >= ratio*target || s.sumTotals().computeMeanFree() < minBalanceCount {
+	if !s.isReporter() || !s.canMoveSpace() || float64(own.freeCount) >= ratio*target || s.sumTotals().computeMeanFree() < minBalanceCount {
 		return
 	}
 	s.balance.fruitlessRoundCount++
@@ -118,7 +118,7 @@ func (s *Supply) handleBalanceOrder(_ hostid.Node, order *balanceOrder) error {
 
 func (s *Supply) executeBalanceOrder(order balanceOrder) {
 	s.expireAttempts()
-	isAllowed := s.canMoveInBackground() && len(s.refill.attempts) < maxParallelAttempts/2
+	isAllowed := s.canMoveSpace() && len(s.refill.attempts) < maxParallelAttempts/2
 	tier := donorTier{isAllowed: isAllowed, donors: s.iterateDomainDonors(order.Domain), stock: spareStock}
 	if selected, found := s.drawDonor(tier, shortage{missingCount: int(order.Count)}, silenceLifetime); found {
 		// The host's own refill must not rely on this request.

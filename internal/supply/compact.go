@@ -113,7 +113,7 @@ func (s *Supply) returnFragments(recipient ownership.Recipient) {
 // a further one waits only for its reuse delay. The host keeps enough free
 // addresses that it needs no refill soon.
 func (s *Supply) selectFragments() (fragments []fragment, hasDelayedFragment bool) {
-	if !s.canMoveInBackground() {
+	if !s.canMoveSpace() {
 		return nil, false
 	}
 	s.observeDemand()

@@ -72,7 +72,7 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 	now, waiterCount := s.environment.Now(), len(s.waiters.queue)
 	s.expireAttempts()
 	s.refill.hasShortage = counts.Free < lowWatermark+waiterCount
-	if !s.refill.hasShortage || !s.canMoveInBackground() {
+	if !s.refill.hasShortage || !s.canMoveSpace() {
 		return distantFuture
 	}
 	s.markOverdueAttempts(counts.Free)

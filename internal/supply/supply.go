@@ -225,10 +225,11 @@ func (s *Supply) handleConnected(peer messaging.Peer) {
 	s.handleEstimateChange()
 }
 
-// canMoveInBackground reports whether the host may start a transfer that no request waits for.
-func (s *Supply) canMoveInBackground() bool {
+// canMoveSpace reports whether the host may refill, balance and return fragments.
+// During an import only claims move space.
+func (s *Supply) canMoveSpace() bool {
 	_, isEligible := s.owner.DescribeSelf()
-	return isEligible && !s.drain.isActive && !s.state.IsImporting()
+	return isEligible && !s.drain.isActive && s.local.Mode() == allocator.Open
 }
 
 func (s *Supply) countEvent(name string) { s.environment.Counters.Increment(name) }

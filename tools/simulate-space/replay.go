@@ -125,7 +125,8 @@ func (r *replay) applyEvent(event trace.Event) error {
 		r.addHost(event.Host, event.Site)
 	case trace.Leave:
 		r.removeHost(target)
-		target.Leave().HandleReply = target.Destroy
+		// The machine goes away even if the leave fails.
+		target.Leave().HandleReply = func() { r.cluster.AfterFunc(0, target.Destroy) }
 	case trace.Destroy:
 		r.removeHost(target)
 		target.Destroy()

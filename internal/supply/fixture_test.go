@@ -1,0 +1,78 @@
+package supply_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/block"
+	"ringlet/internal/simulator"
+)
+
+// settleTime lets hints and totals reach every host.
+const settleTime = 10 * time.Second
+
+// startCluster bootstraps one site for each of siteSizes, named a, b, c.
+func startCluster(t *testing.T, cidr string, siteSizes ...int) *simulator.Cluster {
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: cidr})
+	for index, size := range siteSizes {
+		cluster.AddHosts(string(rune('a'+index)), size)
+	}
+	cluster.Bootstrap()
+	cluster.RunFor(settleTime)
+	return cluster
+}
+
+func countFree(host *simulator.Host) int { return host.Node.Allocator.Counts().Free }
+
+func findLowestFree(host *simulator.Host) block.Offset {
+	return host.Node.Allocator.CopySpace().Ready.Minimum()
+}
+
+// fillSlowly allocates on host until it has freeCount free addresses.
+func fillSlowly(t *testing.T, cluster *simulator.Cluster, host *simulator.Host, freeCount int) {
+	for range countFree(host) - freeCount {
+		require.NoError(t, host.AllocateNext().Wait().Err)
+		cluster.RunFor(time.Millisecond)
+	}
+	cluster.RunFor(settleTime)
+	require.Equal(t, freeCount, countFree(host))
+}
+
+// startBurst makes 500 open-loop requests to each of hosts within one second, and
+// returns the highest virtual latency.
+func startBurst(t *testing.T, cluster *simulator.Cluster, hosts ...*simulator.Host) (maxLatency time.Duration) {
+	var calls []*simulator.Call[block.Offset]
+	for range 500 {
+		for _, host := range hosts {
+			calls = append(calls, host.AllocateNext())
+		}
+		cluster.RunFor(2 * time.Millisecond)
+	}
+	for _, call := range calls {
+		require.NoError(t, call.Wait().Err)
+		maxLatency = max(maxLatency, call.Latency)
+	}
+	return maxLatency
+}
+
+func dropMessages(cluster *simulator.Cluster, isDropped func(*simulator.Message) bool) {
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if !isDropped(message) {
+			message.Deliver()
+		}
+	}
+}
+
+// requireQuiescence runs until no host sends a frame for a minute.
+func requireQuiescence(t *testing.T, cluster *simulator.Cluster) {
+	t.Helper()
+	for range 10 {
+		frameCount := cluster.Network.Sent.Frames
+		if cluster.RunFor(time.Minute); cluster.Network.Sent.Frames == frameCount {
+			return
+		}
+	}
+	require.Fail(t, "an idle cluster still sends frames after 10 minutes")
+}

@@ -1,0 +1,106 @@
+package supply_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/block"
+	"ringlet/internal/simulator"
+	"ringlet/internal/supply"
+)
+
+func TestIdleFleetSendsNoSupplyMessage(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/20", 5, 3, 1)
+	requireQuiescence(t, cluster)
+	for name := range cluster.SumCounters() {
+		require.NotContains(t, name, "supply.")
+	}
+}
+
+func TestSiteWithMostDemandReceivesFreeSpace(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/19", 9, 3)
+	for _, host := range cluster.Hosts[9:] {
+		require.Equal(t, 600, host.AllocateMany(600))
+	}
+	requireQuiescence(t, cluster)
+	actualCounts := map[string]int{}
+	for _, host := range cluster.Hosts {
+		actualCounts[host.Config.Site] += countFree(host)
+	}
+	require.Greater(t, actualCounts["b"], 2800, "site b has a quarter of the hosts and all of the demand")
+	require.Greater(t, actualCounts["a"], 1900)
+	for _, host := range cluster.Hosts {
+		sites := host.Node.Supply.ListSiteSpace()
+		require.Len(t, sites, 2)
+		for _, site := range sites {
+			require.InEpsilon(t, actualCounts[site.Site], site.FreeCount, 0.17)
+		}
+	}
+}
+
+func TestRestartedHostContinuesItsHintVersions(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/22", 3)
+	host := cluster.Hosts[1]
+	for range 3 {
+		require.Equal(t, 60, host.AllocateMany(60))
+		cluster.RunFor(settleTime)
+	}
+	require.InDelta(t, 1021-180, cluster.Hosts[0].Node.Supply.ListSiteSpace()[0].FreeCount, 5)
+	host.Reboot()
+	host.ReleaseAll()
+	cluster.RunFor(settleTime)
+	require.InDelta(t, 1021, cluster.Hosts[0].Node.Supply.ListSiteSpace()[0].FreeCount, 5)
+}
+
+func TestRingShrinksOnlyAfterContainersEnd(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/20", 4, 3, 1)
+	for offset := block.Offset(5); offset < 4090; offset += 10 {
+		cluster.Hosts[cluster.Random.IntN(8)].Claim(offset)
+	}
+	requireQuiescence(t, cluster)
+	state := cluster.Hosts[0].Node.Replica.Ring()
+	require.Greater(t, state.CountRanges(), 650)
+	for _, host := range cluster.Hosts {
+		host.ReleaseAll()
+	}
+	requireQuiescence(t, cluster)
+	require.LessOrEqual(t, state.CountRanges(), 3*len(cluster.Hosts))
+	require.Empty(t, cluster.ExplainStrandedSpace())
+}
+
+// S20: adjacent hosts leave at once, and their space is usable without a takeover.
+func TestS20ConcurrentDrainsLoseNoSpace(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/24", 4, 1)
+	remaining, drainedCount := cluster.Hosts[4], 0
+	for _, host := range cluster.Hosts[:4] {
+		host.Node.Supply.Drain(func(err error) {
+			require.NoError(t, err)
+			drainedCount++
+		})
+	}
+	cluster.RunFor(settleTime)
+	require.Equal(t, 4, drainedCount)
+	require.Equal(t, 256, remaining.Node.Allocator.Counts().Owned)
+
+	cluster.Hosts[0].Node.Supply.CancelDrain()
+	cluster.RunFor(settleTime)
+	require.Positive(t, countFree(cluster.Hosts[0]))
+}
+
+// S20: a host that is cut off cannot leave, and keeps serving.
+func TestS20IsolatedHostKeepsItsSpace(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/24", 4)
+	host := cluster.Hosts[3]
+	freeCount := countFree(host)
+	cluster.Isolate(host)
+	require.ErrorIs(t, host.Leave().Wait().Err, supply.ErrNoRecipient)
+	require.Equal(t, freeCount, host.AllocateMany(freeCount))
+	host.ReleaseAll()
+	cluster.Heal()
+	cluster.RunFor(settleTime)
+	require.NoError(t, host.Leave().Wait().Err)
+	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
+	require.Len(t, cluster.FilterHosts((*simulator.Host).IsRunning), 3)
+}
