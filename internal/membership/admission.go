@@ -26,7 +26,7 @@ func (m *Membership) needsAdmission() bool {
 	switch m.identity.Phase {
 	case phaseNone:
 		// With an incomplete replica, a founder could mistake itself for a joiner.
-		return m.isSynced && m.replica.Genesis() != nil
+		return m.isSynchronized
 	case phaseAdmitted:
 		return !m.IsEligible()
 	default:

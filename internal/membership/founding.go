@@ -40,7 +40,7 @@ func (m *Membership) computeFoundingDelay() time.Duration {
 			return foundingStagger * time.Duration(index)
 		}
 	}
-	window := foundingStagger * time.Duration(min(m.countMembers(), 100))
+	window := foundingStagger * time.Duration(min(m.replica.CountMembers(), 100))
 	return foundingStagger*time.Duration(len(epochs)+1) + m.drawDelay(window)
 }
 
@@ -67,12 +67,4 @@ func (m *Membership) storeDecidedEpoch(next *epoch.Epoch) error {
 		m.environment.Logger.Error("cannot store a decided epoch", "error", err)
 	}
 	return err
-}
-
-func (m *Membership) countMembers() int {
-	count := 0
-	for _, newest := range m.replica.Epochs() {
-		count += len(newest.Members)
-	}
-	return count
 }

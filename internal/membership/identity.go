@@ -102,6 +102,10 @@ func (m *Membership) abandonIdentity() {
 func (m *Membership) updateIdentity(newest *epoch.Epoch) {
 	founder := hostid.ID{Domain: newest.Domain, Epoch: epoch.FounderEpoch, Node: m.self.Node}
 	if m.identity.Phase == phaseNone && newest.FindMember(founder) != nil {
+		// A copy of the data directory from before init would adopt a share that it has granted since.
+		if !m.isSynchronized {
+			return
+		}
 		m.identity.ID = founder
 		m.setPhase(phaseAdmitted)
 	}

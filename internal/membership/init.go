@@ -206,7 +206,11 @@ func (m *Membership) handleInitAcceptance(from hostid.Node, message *acceptance)
 	case run.proposer.RecordAcceptance(from):
 		m.countEvent("cluster_founded")
 		run.isDecided = true
-		m.finishInit(m.storeFirstState(run.value))
+		err := m.storeFirstState(run.value)
+		if err == nil {
+			m.markSynchronized()
+		}
+		m.finishInit(err)
 	}
 	return nil
 }
@@ -227,7 +231,7 @@ func (m *Membership) finishInit(err error) {
 		case call.options.NeedsImport && !genesis.NeedsImport:
 			call.done(InitResult{}, fmt.Errorf("cluster %s was founded without an import, and its hosts may already allocate", genesis.Cluster))
 		default:
-			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, MemberCount: m.countMembers()}, nil)
+			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, MemberCount: m.replica.CountMembers()}, nil)
 		}
 	}
 }

@@ -20,17 +20,27 @@ var ErrLastHost = errors.New("this is the last active host of the cluster, so no
 // Leave waits for pending exports and for replacement as a voter, durably marks
 // the identity as left, publishes that, and calls done once.
 func (m *Membership) Leave(done func(error)) {
-	switch err := m.checkCommand(); {
+	switch err := m.CheckLeave(); {
 	case err != nil:
 		done(err)
 	case m.HasLeft():
 		m.publishLeave(done)
-	case m.Self().IsZero():
-		done(fmt.Errorf("the host owns nothing, so it is enough to stop the daemon (%s)", m.ExplainNotReady()))
-	case m.isLastHost():
-		done(ErrLastHost)
 	default:
 		m.probeBeforeLeave(done)
+	}
+}
+
+// CheckLeave returns the error with which Leave would fail at once, if any.
+func (m *Membership) CheckLeave() error {
+	switch err := m.checkCommand(); {
+	case err != nil || m.HasLeft():
+		return err
+	case m.Self().IsZero():
+		return fmt.Errorf("the host owns nothing, so it is enough to stop the daemon (%s)", m.ExplainNotReady())
+	case m.isLastHost():
+		return ErrLastHost
+	default:
+		return nil
 	}
 }
 

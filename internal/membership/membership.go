@@ -25,10 +25,11 @@ type Membership struct {
 	replica     *replica.Replica
 	self        messaging.Peer
 	observers   []func()
-	// isSynced means that the replica has included a peer's since the process started.
-	isSynced  bool
-	isLeaving bool
-	fenceHook FenceHook
+	// isSynchronized means that, since the process started, the replica has
+	// included that of a peer in the cluster.
+	isSynchronized bool
+	isLeaving      bool
+	fenceHook      FenceHook
 
 	identity  identity
 	promise   recoveryPromise
@@ -60,7 +61,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.admission.retry = m.newRetry(writeRetryDelay, m.requestAdmission)
 	m.exports.retry = m.newRetry(writeRetryDelay, m.resendExports)
 	m.registerHandlers()
-	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Unreachable: m.handleUnreachable})
+	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: func(messaging.Peer) { m.markSynchronized() }, Unreachable: m.handleUnreachable})
 	state.Subscribe(m.handleChange)
 	return m
 }
@@ -74,9 +75,15 @@ func (m *Membership) Start(self messaging.Peer) {
 	// A crash may have kept an update of the replica and lost the reaction to it.
 	m.completeBootstrap()
 	m.completeExports()
-	for _, newest := range m.replica.Epochs() {
-		m.handleEpoch(newest.Domain, false)
+	m.handleEveryEpoch()
+	if m.isOnlyMember() {
+		m.markSynchronized()
 	}
+}
+
+func (m *Membership) isOnlyMember() bool {
+	epochs := m.replica.Epochs()
+	return len(epochs) == 1 && len(epochs[0].Members) == 1 && epochs[0].Members[0].ID.Node == m.self.Node
 }
 
 // Subscribe registers an observer that runs synchronously after Self,
@@ -140,11 +147,25 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	delete(m.suspects, peer.Node)
-	if !m.isSynced {
-		m.isSynced = true
+	m.scheduleResume()
+}
+
+// markSynchronized lets a host that has never had an identity take one.
+func (m *Membership) markSynchronized() {
+	wasSynchronized := m.isSynchronized
+	m.isSynchronized = true
+	if !wasSynchronized && m.identity.Phase == phaseNone {
+		m.handleEveryEpoch()
 		m.scheduleAdmission()
 	}
-	m.scheduleResume()
+}
+
+func (m *Membership) handleEveryEpoch() {
+	for _, newest := range m.replica.Epochs() {
+		if m.isRunning() {
+			m.handleEpoch(newest.Domain, false)
+		}
+	}
 }
 
 // newTask returns a task that does nothing once the host is stale.

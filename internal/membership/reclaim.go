@@ -94,8 +94,10 @@ func (r *reclaimRun) isSettled() bool {
 	blockers := r.findAllBlockers()
 	for id, number := range r.declaredUnder {
 		newest := r.replica.Epoch(id.Domain)
-		if newest.Number > number && slices.Contains(newest.Refuted, id) {
+		// Epoch number+2 was built from a poll that followed the declaration.
+		if newest.Number > number && slices.Contains(newest.Refuted, id) || newest.Number >= number+2 && newest.HasState(id, epoch.Active) {
 			r.isAlive[id] = true
+			delete(r.getDomain(id.Domain).notices.declarations, id)
 		}
 		// A blocker that is also a target is about to be fenced itself.
 		isBlocked := slices.ContainsFunc(blockers[newest.FindMember(id)], func(blocker *epoch.Member) bool {

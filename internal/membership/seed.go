@@ -58,5 +58,4 @@ func (m *Membership) completeBootstrap() {
 	}
 	m.bootstrap.vote = paxos.Acceptor{}
 	m.finishInit(nil)
-	m.scheduleAdmission()
 }

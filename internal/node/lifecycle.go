@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/allocator"
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
 	"ringlet/internal/messaging"
 	"ringlet/internal/replica"
 )
@@ -13,6 +16,10 @@ import (
 // verificationTimeout is how long a rebooted host waits for a peer that could
 // prove its state stale. A host that is cut off serves after it.
 const verificationTimeout = time.Second
+
+// verifierCount is the number of members whose replicas end the verification
+// early. The first one may have been down or cut off itself.
+const verifierCount = 2
 
 // State is the host's stage in its life cycle.
 type State string
@@ -40,6 +47,7 @@ var ErrHasAllocations = errors.New("the host still has allocations")
 
 type lifecycle struct {
 	isVerifying, isLeaving, isStale bool
+	verifiers                       []hostid.Node
 	// deferred holds the requests that wait for the host to become ready.
 	deferred []*deferredRequest
 }
@@ -48,7 +56,7 @@ func (n *Node) startLifecycle(afterReboot bool) {
 	if afterReboot && !n.Membership.Self().IsZero() && n.CountMembers() > 1 {
 		n.isVerifying = true
 		n.environment.AfterFunc(verificationTimeout, n.endVerification)
-		n.Overlay.Subscribe(messaging.Observer{Connected: func(messaging.Peer) { n.endVerification() }})
+		n.Overlay.Subscribe(messaging.Observer{Synchronized: n.recordVerifier})
 	}
 	n.Membership.Subscribe(n.applyState)
 	n.Replica.Subscribe(func(change replica.Change) {
@@ -59,6 +67,18 @@ func (n *Node) startLifecycle(afterReboot bool) {
 	n.applyState()
 }
 
+// recordVerifier ends the verification once enough members have shown their
+// replicas. A host that is still joining may not have the whole ring yet.
+func (n *Node) recordVerifier(peer messaging.Peer) {
+	isMemberOf := func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(peer.Node)) > 0 }
+	if !n.isVerifying || slices.Contains(n.verifiers, peer.Node) || !slices.ContainsFunc(n.Replica.Epochs(), isMemberOf) {
+		return
+	}
+	if n.verifiers = append(n.verifiers, peer.Node); len(n.verifiers) >= min(verifierCount, n.CountMembers()-1) {
+		n.endVerification()
+	}
+}
+
 func (n *Node) endVerification() {
 	if n.isVerifying {
 		n.isVerifying = false
@@ -67,13 +87,7 @@ func (n *Node) endVerification() {
 }
 
 // CountMembers returns the number of members in the newest epochs of all domains.
-func (n *Node) CountMembers() int {
-	count := 0
-	for _, newest := range n.Replica.Epochs() {
-		count += len(newest.Members)
-	}
-	return count
-}
+func (n *Node) CountMembers() int { return n.Replica.CountMembers() }
 
 // State returns the current state.
 func (n *Node) State() State {
@@ -104,6 +118,9 @@ func (n *Node) ExplainState() string {
 	case Leaving:
 		return "the host is leaving the cluster; start the container on another host"
 	case Waiting, Joining:
+		if problems := n.Overlay.ExplainProblems(); problems != "" {
+			return n.Membership.ExplainNotReady() + "; " + problems
+		}
 		return n.Membership.ExplainNotReady()
 	case Verifying:
 		return "the host has rebooted and is comparing its state with its peers; retry in one second"
@@ -148,6 +165,11 @@ func (n *Node) Leave(done func(error)) {
 	}
 	if count := n.Allocator.CloseIfEmpty(); count > 0 {
 		done(fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count))
+		return
+	}
+	if err := n.Membership.CheckLeave(); err != nil {
+		n.applyState()
+		done(err)
 		return
 	}
 	n.isLeaving = true

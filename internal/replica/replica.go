@@ -110,6 +110,15 @@ func (r *Replica) IsImporting() bool {
 // is immutable.
 func (r *Replica) Epochs() []*epoch.Epoch { return r.epochs }
 
+// CountMembers returns the number of members in the newest epochs of all domains.
+func (r *Replica) CountMembers() int {
+	count := 0
+	for _, newest := range r.epochs {
+		count += len(newest.Members)
+	}
+	return count
+}
+
 // Epoch returns the newest epoch of domain, or nil.
 func (r *Replica) Epoch(domain hostid.Domain) *epoch.Epoch {
 	if index, found := r.findDomain(domain); found {
