@@ -52,8 +52,10 @@ type lifecycle struct {
 	deferred []*deferredRequest
 }
 
-func (n *Node) startLifecycle(afterReboot bool) {
-	if afterReboot && !n.Membership.Self().IsZero() && n.CountMembers() > 1 {
+// startLifecycle verifies state that may be an old copy, unless the host is the
+// only member. That includes state from before init: the host may be a founder.
+func (n *Node) startLifecycle(mayBeStale bool) {
+	if mayBeStale && n.CountMembers() != 1 {
 		n.isVerifying = true
 		n.environment.AfterFunc(verificationTimeout, n.endVerification)
 		n.Overlay.Subscribe(messaging.Observer{Synchronized: n.recordVerifier})

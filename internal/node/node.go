@@ -88,6 +88,7 @@ func (n *Node) Start(afterReboot bool) error {
 		return fmt.Errorf("the data directory belongs to site %q, but --site is %q; to move the host, run `ringlet leave` in its old site first",
 			n.stored.Site, n.config.Site)
 	}
+	mayBeStale := afterReboot && n.stored.Node != 0
 	if n.stored.Node == 0 || n.stored.Site != n.config.Site {
 		for n.stored.Node == 0 {
 			n.stored.Node = hostid.Node(n.environment.Random.Uint64())
@@ -100,7 +101,7 @@ func (n *Node) Start(afterReboot bool) error {
 	n.Membership.Start(self)
 	n.Ownership.Start()
 	n.Supply.Start(self)
-	n.startLifecycle(afterReboot)
+	n.startLifecycle(mayBeStale)
 	return nil
 }
 
