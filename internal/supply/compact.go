@@ -19,7 +19,7 @@ const (
 	// second, because each is gossiped to every host.
 	fleetReturnRate = 80
 	// The time between a host's returns grows with the fleet, which keeps them batched.
-	returnIntervalPerHost = 50 * time.Millisecond
+	returnIntervalPerHost = 200 * time.Millisecond
 	minReturnInterval     = 5 * time.Second
 	// returnsPerRelease ties returns to releases, so an idle fleet moves nothing.
 	returnsPerRelease = 4
@@ -80,12 +80,12 @@ func (s *Supply) computeReturnLimits() (interval time.Duration, batchSize int) {
 // proposeReturns asks the recipients of the current fragments for their consent.
 func (s *Supply) proposeReturns() {
 	fragments, hasDelayedFragment := s.selectFragments()
-	var askedNodes []hostid.Node
+	var nodes []hostid.Node
 	for _, selected := range fragments {
-		if node := selected.recipient.Node; !slices.Contains(askedNodes, node) {
-			askedNodes = append(askedNodes, node)
-			s.network.Send(node, kindHandoverProposal, handoverProposal{})
-		}
+		nodes = append(nodes, selected.recipient.Node)
+	}
+	if len(nodes) > 0 {
+		s.startHandover(nodes, s.returnFragments)
 	}
 	if hasDelayedFragment {
 		s.scheduleNextReturn()
@@ -93,18 +93,16 @@ func (s *Supply) proposeReturns() {
 	s.postUpdate()
 }
 
-// returnFragments transfers the fragments that belong next to the ranges of recipient.
-func (s *Supply) returnFragments(recipient ownership.Recipient) {
+// returnFragments transfers the fragments that belong next to the ranges of recipients.
+func (s *Supply) returnFragments(recipients []ownership.Recipient) {
 	fragments, _ := s.selectFragments()
-	var spans []block.Span
+	shares := make(map[hostid.ID][]block.Span)
 	for _, selected := range fragments {
-		if selected.recipient == recipient.ID {
-			spans = append(spans, selected.span)
-		}
+		shares[selected.recipient] = append(shares[selected.recipient], selected.span)
 	}
-	if s.deliverSpans(spans, recipient) > 0 {
-		s.environment.Counters["supply.fragments_returned"] += uint64(len(spans))
-		s.compaction.returnCredit -= len(spans)
+	if returnedCount := s.deliverShares(recipients, shares); returnedCount > 0 {
+		s.environment.Counters["supply.fragments_returned"] += uint64(returnedCount)
+		s.compaction.returnCredit -= returnedCount
 		s.scheduleNextReturn()
 	}
 }

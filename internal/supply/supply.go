@@ -61,6 +61,7 @@ type Supply struct {
 	claimBack  claimBackState
 	balance    balanceState
 	compaction compactionState
+	handover   handover
 	drain      drainState
 }
 
@@ -94,7 +95,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	s.balance = balanceState{pausedUntil: distantPast, task: env.NewTask(environment, s.balanceSites)}
 	s.compaction.coalesceTask = env.NewTask(environment, s.coalesceRanges)
 	s.compaction.returnTask = env.NewTask(environment, s.proposeReturns)
-	s.drain.task = env.NewTask(environment, s.continueDrain)
+	s.handover.task = env.NewTask(environment, s.finishHandover)
 	return s
 }
 
