@@ -88,7 +88,12 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	assert.Less(t, int(steady.Bytes)/hostCount/loadSeconds, 10_000)
 	assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes+f.network.Path("b", "a").Sent.Bytes-before)/loadSeconds, 20_000)
 
-	burst := f.measureTraffic(func() { f.runGrants(2000, 2*time.Second) })
-	assert.Less(t, int(burst.Frames)/hostCount/2, 20, "the frame rate must not follow the grant rate")
+	const burstDuration = 2 * time.Second
+	maxFrameCount := 0
+	for _, current := range f.hosts {
+		maxFrameCount += len(current.Neighbors()) * int(1+burstDuration/current.selectRecordPushInterval())
+	}
+	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
+	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")
 	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)
 }

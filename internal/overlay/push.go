@@ -96,16 +96,21 @@ func (o *Overlay) queueChange(change replica.Change) {
 		}
 		o.clearPushQueue()
 	}
-	o.scheduleFlush(!isPushable || delta != nil)
+	if isPushable && delta == nil {
+		o.scheduleFlush(o.selectRecordPushInterval())
+	} else {
+		o.scheduleFlush(urgentPushInterval)
+	}
 }
 
-func (o *Overlay) scheduleFlush(isUrgent bool) {
-	interval := recordPushInterval
-	if isUrgent {
-		interval = urgentPushInterval
-	} else if slices.ContainsFunc(o.links.gossip, func(l *link) bool { return l.peer.Site != o.self.Site }) {
-		interval = gatewayPushInterval
+func (o *Overlay) selectRecordPushInterval() time.Duration {
+	if slices.ContainsFunc(o.links.gossip, func(l *link) bool { return l.peer.Site != o.self.Site }) {
+		return gatewayPushInterval
 	}
+	return recordPushInterval
+}
+
+func (o *Overlay) scheduleFlush(interval time.Duration) {
 	deadline := o.pushes.flushedAt + time.Duration(o.pushes.intervalScale*float64(interval))
 	o.pushes.task.ScheduleWithin(max(0, deadline-o.environment.Now()))
 }

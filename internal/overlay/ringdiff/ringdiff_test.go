@@ -1,6 +1,7 @@
 package ringdiff
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -154,4 +155,30 @@ func TestInvalidFingerprintsAreRefused(t *testing.T) {
 		assert.ErrorContains(t, err, expectedError)
 		assert.ErrorContains(t, NewSession(local).AddUnresolved(fingerprints), expectedError)
 	}
+}
+
+// runPullBenchmark measures pull between rings of 100,000 ranges that differ by some grants.
+func runPullBenchmark(b *testing.B, pull func(requester, responder *ring.Ring) cost) {
+	g := newGenerator(1)
+	base := g.buildRing(fleetBlockSize, 100_000)
+	for _, grantCount := range []int{1, 10, 100, 1000, 10_000, 100_000} {
+		responder := base.Clone()
+		g.writeGrants(responder, grantCount)
+		b.Run(fmt.Sprintf("grants=%d", grantCount), func(b *testing.B) {
+			var total cost
+			for b.Loop() {
+				b.StopTimer()
+				requester := base.Clone()
+				b.StartTimer()
+				total = pull(requester, responder)
+				require.Equal(b, responder.Digest(), requester.Digest())
+			}
+			b.ReportMetric(float64(total.byteCount), "bytes")
+			b.ReportMetric(float64(total.roundTripCount), "round-trips")
+		})
+	}
+}
+
+func BenchmarkPull(b *testing.B) {
+	runPullBenchmark(b, func(requester, responder *ring.Ring) cost { return pullRing(b, requester, responder, func() {}) })
 }
