@@ -43,8 +43,7 @@ func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, err
 	return parseReply(reply)
 }
 
-// exchangeMessages writes request and reads until the server closes the
-// connection, which ends an HTTP/1.0 reply.
+// exchangeMessages writes request and returns the reply, which HTTP/1.0 never chunks.
 func exchangeMessages(socketPath, request string) ([]byte, error) {
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -64,7 +63,32 @@ func exchangeMessages(socketPath, request string) ([]byte, error) {
 	if _, err := socket.WriteString(request); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(socket, maxReplyBytes))
+	return readReply(io.LimitReader(socket, maxReplyBytes))
+}
+
+// readReply returns as soon as the body has its Content-Length, which is sooner
+// than the daemon closes the connection.
+func readReply(reader io.Reader) ([]byte, error) {
+	var reply []byte
+	for !isReplyComplete(reply) {
+		reply = slices.Grow(reply, bytes.MinRead)
+		count, err := reader.Read(reply[len(reply):cap(reply)])
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		reply = reply[:len(reply)+count]
+	}
+	return reply, nil
+}
+
+func isReplyComplete(reply []byte) bool {
+	header, content, hasHeader := bytes.Cut(reply, []byte("\r\n\r\n"))
+	_, lengthText, _ := bytes.Cut(header, []byte("\r\nContent-Length: "))
+	lengthText, _, _ = bytes.Cut(lengthText, []byte("\r\n"))
+	length, err := strconv.Atoi(string(lengthText))
+	return hasHeader && err == nil && len(content) >= length
 }
 
 func parseReply(reply []byte) (*fastjson.Value, error) {

@@ -26,10 +26,13 @@ func (c *invocation) lockAttachment(id string) (io.Closer, error) {
 	if err := os.MkdirAll(c.runtimeDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(c.runtimeDirectory, lockFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	// os.OpenFile would also start the runtime's poller.
+	path := filepath.Join(c.runtimeDirectory, lockFileName)
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
+	file := os.NewFile(uintptr(descriptor), path)
 	hash := fnv.New64a()
 	hash.Write([]byte(id))
 	if err = lockByte(file, int64(hash.Sum64()>>2)); err != nil {
