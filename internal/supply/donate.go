@@ -20,15 +20,15 @@ const (
 
 // computeShare returns how many addresses the host of o gives from source, for a
 // request of requestCount. It keeps half of its free addresses, unless the request
-// is many times larger or waiters need more.
-func (o offer) computeShare(source stock, requestCount, waiterCount int) int {
+// is many times larger or urgentCount is higher.
+func (o offer) computeShare(source stock, requestCount, urgentCount int) int {
 	share := min(int(o.SpareCount), max(int(o.FreeCount)/2, requestCount/4))
 	if source != spareStock {
 		availableCount := int(o.ReadyCount)
 		if source == delayedStock {
 			availableCount = int(o.FreeCount)
 		}
-		share = min(availableCount, max(share, waiterCount, (availableCount+1)/2, requestCount/8))
+		share = min(availableCount, max(share, urgentCount, (availableCount+1)/2, requestCount/8))
 	}
 	return min(share, requestCount)
 }
@@ -72,6 +72,10 @@ func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) err
 		grantedCount := s.transferSpans(s.selectDonation(space, available, request), recipient, func(records ring.Records) {
 			s.sendSpaceReply(request, records, s.buildOffer(s.local.CopySpace()))
 		})
+		if grantedCount > int(available.SpareCount) {
+			s.countEvent("supply.reserves_given_up")
+			s.refill.pausedUntil = s.environment.Now() + s.environment.AddJitter(reserveRefillDelay)
+		}
 		if grantedCount > 0 {
 			return nil
 		}
@@ -86,15 +90,15 @@ func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) err
 
 func (s *Supply) selectDonation(space allocator.Space, available offer, request *spaceRequest) []block.Span {
 	source, candidates := spareStock, space.Ready
-	if request.WaiterCount > 0 {
+	if request.UrgentCount > 0 {
 		source = reserveStock
 	}
 	if request.AcceptsDelayed && available.ReadyCount == 0 && available.FreeCount > 0 {
 		s.countEvent("supply.delayed_addresses_requested")
 		source, candidates = delayedStock, space.Delayed
 	}
-	share := available.computeShare(source, int(request.Count), int(request.WaiterCount))
-	return s.selectSpans(candidates, request.Recipient.ID, share, min(share, int(request.WaiterCount)))
+	share := available.computeShare(source, int(request.Count), int(request.UrgentCount))
+	return s.selectSpans(candidates, request.Recipient.ID, share, min(share, int(request.UrgentCount)))
 }
 
 func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, remaining offer) {

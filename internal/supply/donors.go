@@ -39,8 +39,8 @@ type donorTier struct {
 }
 
 // selectDonor draws a donor from the first tier that has one.
-func (s *Supply) selectDonor(need shortage, allowsExport, hasUncoveredWaiter bool) (donor, bool) {
-	hasWaiters := need.waiterCount > 0
+func (s *Supply) selectDonor(need shortage, allowsExport, lacksUrgentSupply bool) (donor, bool) {
+	isUrgent := need.urgentCount > 0
 	// Repeated silence suggests a cut through the site, which hints do not show.
 	distrustsHints := s.refill.silenceCount >= probingSilenceCount
 	prefersExport := distrustsHints && allowsExport && s.environment.Random.IntN(3) == 0
@@ -51,26 +51,26 @@ func (s *Supply) selectDonor(need shortage, allowsExport, hasUncoveredWaiter boo
 	confirmed := s.iterateOffers(fromRelay)
 	tiers := []donorTier{
 		{distrustsHints && allowsExport, confirmed, spareStock, 0},
-		{distrustsHints && hasUncoveredWaiter, confirmed, reserveStock, 0},
-		{distrustsHints && hasUncoveredWaiter && need.acceptsDelayed, confirmed, delayedStock, 0},
+		{distrustsHints && lacksUrgentSupply, confirmed, reserveStock, 0},
+		{distrustsHints && lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedStock, 0},
 		{prefersExport, s.iterateForeignDonors, spareStock, 0},
 		{!need.isPressing, s.iterateAdjacentDonors, spareStock, minNearbyCount},
 		{need.isPressing, s.iterateNeighborDonors, spareStock, minNearbyCount},
 		{true, site, spareStock, 0},
-		{hasWaiters && !allowsExport, site, reserveStock, 0},
+		{isUrgent && !allowsExport, site, reserveStock, 0},
 		{allowsExport, referred, spareStock, 0},
-		{hasUncoveredWaiter && s.refill.silenceCount > 0, confirmed, reserveStock, 0},
+		{lacksUrgentSupply && s.refill.silenceCount > 0, confirmed, reserveStock, 0},
 		{allowsExport, s.iterateForeignDonors, spareStock, 0},
-		{hasWaiters, site, reserveStock, 0},
-		{hasWaiters && allowsExport, referred, reserveStock, 0},
-		{hasWaiters && allowsExport && need.acceptsDelayed, confirmed, delayedStock, 0},
+		{isUrgent, site, reserveStock, 0},
+		{isUrgent && allowsExport, referred, reserveStock, 0},
+		{isUrgent && allowsExport && need.acceptsDelayed, confirmed, delayedStock, 0},
 	}
 	for _, tier := range tiers {
 		if selected, found := s.drawDonor(tier, need, silenceLifetime); found {
 			return selected, true
 		}
 	}
-	return s.drawDonor(donorTier{hasUncoveredWaiter, site, reserveStock, 0}, need, silentRetryDelay)
+	return s.drawDonor(donorTier{lacksUrgentSupply, site, reserveStock, 0}, need, silentRetryDelay)
 }
 
 // drawDonor draws from tier with a probability proportional to the square of the
@@ -88,7 +88,7 @@ func (s *Supply) drawDonor(tier donorTier, need shortage, silencePeriod time.Dur
 		if candidate.Domain != requestDomain {
 			requestDomain, requestCount = candidate.Domain, s.computeRequestCount(need, candidate.Domain)
 		}
-		candidate.expectedCount = candidate.computeShare(tier.stock, requestCount, need.waiterCount)
+		candidate.expectedCount = candidate.computeShare(tier.stock, requestCount, need.urgentCount)
 		if candidate.expectedCount < max(tier.minCount, 1) || candidate.Node == s.self.Node ||
 			s.offers.isSilent(candidate.Node, now, silencePeriod) || s.isAwaitingReply(candidate.Node) {
 			continue

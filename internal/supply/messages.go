@@ -32,8 +32,8 @@ type spaceRequest struct {
 	Recipient ownership.Recipient `cbor:"2,keyasint"`
 	// Count is the most addresses to grant. 0 asks only for the donor's offer.
 	Count uint32 `cbor:"3,keyasint,omitempty"`
-	// WaiterCount is the number of queued allocations. For them a donor gives up its reserve.
-	WaiterCount uint32 `cbor:"4,keyasint,omitempty"`
+	// UrgentCount is what queued and imminent allocations need. For them a donor gives up its reserve.
+	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
 	// AcceptsDelayed means that the sender has found no address past its reuse delay.
 	AcceptsDelayed bool `cbor:"5,keyasint,omitempty"`
 }

@@ -24,10 +24,15 @@ const (
 	// donors, so that a backlog of late replies does not carry needless grants.
 	probingSilenceCount = 3
 	maxParallelProbes   = 8
-	// After maxFailureCount consecutive refusals and timeouts, a host without
-	// waiters pauses for refillPause and then needs an event to try again.
+	// After maxFailureCount consecutive refusals and timeouts, a host whose shortage
+	// is not pressing pauses for refillPause and then needs an event to try again.
 	maxFailureCount = 12
 	refillPause     = time.Second
+	// reserveRefillDelay is how long a host that has given up its reserve waits for
+	// hints to show whether any space is left to replace it.
+	reserveRefillDelay = 10 * time.Second
+	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
+	urgentLeadTime = 50 * time.Millisecond
 	// delayedFallbackWait is how long a waiter looks for other addresses before it
 	// accepts one in its reuse delay.
 	delayedFallbackWait = 200 * time.Millisecond
@@ -60,7 +65,8 @@ type refillState struct {
 type shortage struct {
 	// missingCount is what the waiters and the low watermark need together.
 	missingCount int
-	waiterCount  int
+	// urgentCount is what the waiters and the next urgentLeadTime need.
+	urgentCount int
 	// isPressing means that the free addresses may run out within a second.
 	isPressing     bool
 	acceptsDelayed bool
@@ -76,11 +82,12 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 		return distantFuture
 	}
 	s.markOverdueAttempts(counts.Free)
-	if waiterCount == 0 && s.refill.failureCount >= maxFailureCount {
+	isPressing := waiterCount > 0 || s.demand.predictCount(time.Second) > counts.Free
+	if !isPressing && s.refill.failureCount >= maxFailureCount {
 		s.countEvent("supply.refills_paused")
 		s.refill.failureCount, s.refill.pausedUntil = 0, now+refillPause
 	}
-	if waiterCount == 0 && now < s.refill.pausedUntil {
+	if !isPressing && now < s.refill.pausedUntil {
 		return distantFuture
 	}
 	if s.measureLongestWait() >= delayedFallbackWait {
@@ -88,8 +95,8 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 	}
 	s.startAttempts(shortage{
 		missingCount:   lowWatermark + waiterCount - counts.Free,
-		waiterCount:    waiterCount,
-		isPressing:     waiterCount > 0 || s.demand.predictCount(time.Second) > counts.Free,
+		urgentCount:    waiterCount + max(0, min(s.demand.predictCount(urgentLeadTime), lowWatermark/2)-counts.Free),
+		isPressing:     isPressing,
 		acceptsDelayed: waiterCount > 0 && now < s.refill.acceptsDelayedUntil,
 	})
 	nextAt := distantFuture
@@ -107,7 +114,7 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 // startAttempts asks donors until the expected grants cover the shortage.
 func (s *Supply) startAttempts(need shortage) {
 	probeCount := 0
-	if need.waiterCount > 0 {
+	if need.urgentCount > 0 {
 		probeCount = min(s.refill.silenceCount-probingSilenceCount+1, maxParallelProbes)
 	}
 	for {
@@ -121,17 +128,17 @@ func (s *Supply) startAttempts(need shortage) {
 				}
 			}
 		}
-		// Waiters do not wait for an export while their own site has any address.
+		// Urgent demand does not wait for an export while the own site has any address.
 		isCovered := expectedCount >= need.missingCount
-		if attemptCount >= maxParallelAttempts || isCovered && expectedLocalCount >= need.waiterCount {
+		if attemptCount >= maxParallelAttempts || isCovered && expectedLocalCount >= need.urgentCount {
 			return
 		}
-		selected, found := s.selectDonor(need, !isCovered, expectedCount < need.waiterCount)
+		selected, found := s.selectDonor(need, !isCovered, expectedCount < need.urgentCount)
 		isProbe := s.refill.silenceCount >= probingSilenceCount && !selected.isConfirmed
 		if !found || isProbe && attemptCount >= max(probeCount, 1) {
 			return
 		}
-		request := spaceRequest{WaiterCount: uint32(max(0, need.waiterCount-expectedLocalCount)), AcceptsDelayed: selected.ReadyCount == 0}
+		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedLocalCount)), AcceptsDelayed: selected.ReadyCount == 0}
 		if isProbe {
 			s.countEvent("supply.probes_sent")
 			selected.expectedCount = 0
