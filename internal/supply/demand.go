@@ -62,7 +62,8 @@ func computeRetainedCount(meanFreeCount int) int { return computeReserve(meanFre
 
 // computeLowWatermark returns the free count below which the host asks for space.
 func (s *Supply) computeLowWatermark() int {
-	reserve := computeReserve(s.getOwnTotals().computeMeanFree())
+	// With under two free addresses per host, even a reserve of one only moves them around.
+	reserve := min(computeReserve(s.getOwnTotals().computeMeanFree()), s.sumTotals().computeMeanFree()/2)
 	return max(
 		reserve,
 		min(s.demand.predictCount(burstLeadTime), maxBurstWatermark, 4*reserve),

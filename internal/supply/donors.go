@@ -49,7 +49,13 @@ func (s *Supply) selectDonor(need shortage, allowsExport, lacksUrgentSupply bool
 	minNearbyCount := min(s.computeRequestCount(need, ownDomain), s.getOwnTotals().computeMeanFree()/4)
 	site, referred := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints)
 	confirmed := s.iterateOffers(fromRelay)
-	tiers := []donorTier{
+	if s.isFleetExhausted() {
+		return s.drawFromTiers(need, []donorTier{
+			{isUrgent && allowsExport, confirmed, reserveStock, 0},
+			{lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedStock, 0},
+		})
+	}
+	selected, found := s.drawFromTiers(need, []donorTier{
 		{distrustsHints && allowsExport, confirmed, spareStock, 0},
 		{distrustsHints && lacksUrgentSupply, confirmed, reserveStock, 0},
 		{distrustsHints && lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedStock, 0},
@@ -64,13 +70,20 @@ func (s *Supply) selectDonor(need shortage, allowsExport, lacksUrgentSupply bool
 		{isUrgent, site, reserveStock, 0},
 		{isUrgent && allowsExport, referred, reserveStock, 0},
 		{isUrgent && allowsExport && need.acceptsDelayed, confirmed, delayedStock, 0},
+	})
+	if found {
+		return selected, true
 	}
+	return s.drawDonor(donorTier{lacksUrgentSupply, site, reserveStock, 0}, need, silentRetryDelay)
+}
+
+func (s *Supply) drawFromTiers(need shortage, tiers []donorTier) (donor, bool) {
 	for _, tier := range tiers {
 		if selected, found := s.drawDonor(tier, need, silenceLifetime); found {
 			return selected, true
 		}
 	}
-	return s.drawDonor(donorTier{lacksUrgentSupply, site, reserveStock, 0}, need, silentRetryDelay)
+	return donor{}, false
 }
 
 // drawDonor draws from tier with a probability proportional to the square of the

@@ -90,7 +90,7 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 	if !isPressing && now < s.refill.pausedUntil {
 		return distantFuture
 	}
-	if s.measureLongestWait() >= delayedFallbackWait {
+	if s.measureLongestWait() >= delayedFallbackWait || s.isFleetExhausted() {
 		s.refill.acceptsDelayedUntil = now + offerLifetime
 	}
 	s.startAttempts(shortage{

@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/env"
@@ -27,6 +28,9 @@ const (
 
 type wantState struct {
 	nextAt, sentAt, offeredAt time.Duration
+	// listedAt and readyListedAt are the times of the last offerList, and of the last
+	// with an address past its reuse delay.
+	listedAt, readyListedAt time.Duration
 	// isUnanswered means that the last own want has yielded no address past its reuse delay.
 	isUnanswered bool
 	// unpublished is a uniform sample of the unpublishedCount offers since the last offerList.
@@ -92,13 +96,29 @@ func (s *Supply) handleOffer(from hostid.Node, received *offer) error {
 func (s *Supply) publishOffers() {
 	s.countEvent("supply.offer_lists_sent")
 	s.network.Broadcast(messaging.Fleet, kindOfferList, offerList{s.wants.unpublished})
+	s.recordOfferList(s.wants.unpublished)
 	s.wants.unpublished, s.wants.unpublishedCount = nil, 0
+}
+
+func (s *Supply) recordOfferList(offers []offer) {
+	s.wants.listedAt = s.environment.Now()
+	if slices.ContainsFunc(offers, func(listed offer) bool { return listed.ReadyCount > 0 }) {
+		s.wants.readyListedAt = s.wants.listedAt
+	}
+}
+
+// isFleetExhausted reports whether the recent wants have found only addresses in
+// their reuse delay. Hints count those as free, so they are then misleading.
+func (s *Supply) isFleetExhausted() bool {
+	since := s.environment.Now() - 3*wantInterval
+	return s.wants.listedAt > since && s.wants.readyListedAt <= since
 }
 
 func (s *Supply) handleOfferList(_ hostid.Node, list *offerList) error {
 	if err := checkLength("offers", len(list.Offers), maxOfferListLength); err != nil {
 		return err
 	}
+	s.recordOfferList(list.Offers)
 	for _, received := range list.Offers {
 		s.offers.store(received, fromRelay, s.environment.Now())
 	}
