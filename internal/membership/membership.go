@@ -31,17 +31,18 @@ type Membership struct {
 	isLeaving      bool
 	fenceHook      FenceHook
 
-	identity  identity
-	promise   recoveryPromise
-	bootstrap bootstrap
-	admission admissionState
-	exports   exportState
-	resumer   resumer
-	domains   map[hostid.Domain]*domain
-	suspects  map[hostid.Node]*suspect
-	foundings map[string]bool
-	probes    map[uint64]*probeRun
-	waiters   []*waiter
+	identity   identity
+	rangeWatch rangeWatch
+	promise    recoveryPromise
+	bootstrap  bootstrap
+	admission  admissionState
+	exports    exportState
+	resumer    resumer
+	domains    map[hostid.Domain]*domain
+	suspects   map[hostid.Node]*suspect
+	foundings  map[string]bool
+	probes     map[uint64]*probeRun
+	waiters    []*waiter
 	// recentlyRetired lets a repeated operator command still resolve a name.
 	recentlyRetired []*epoch.Member
 	isRecovering    bool
@@ -61,7 +62,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.admission.retry = m.newRetry(writeRetryDelay, m.requestAdmission)
 	m.exports.retry = m.newRetry(writeRetryDelay, m.resendExports)
 	m.registerHandlers()
-	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: func(messaging.Peer) { m.markSynchronized() }, Unreachable: m.handleUnreachable})
+	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, Unreachable: m.handleUnreachable})
 	state.Subscribe(m.handleChange)
 	return m
 }
@@ -104,7 +105,7 @@ func (m *Membership) handleChange(change replica.Change) {
 		// No voter holds a recovered epoch, so it must be durable before anything sends it.
 		m.environment.Log.RaiseBarrier()
 	}
-	if !m.isRunning() || m.detectStaleRecords(change) {
+	if !m.isRunning() || m.detectStaleRecords(change) || m.detectLostRanges(change) {
 		return
 	}
 	if change.Genesis != nil {
@@ -148,6 +149,11 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	delete(m.suspects, peer.Node)
 	m.scheduleResume()
+}
+
+func (m *Membership) handleSynchronized(messaging.Peer) {
+	m.confirmLostRanges()
+	m.markSynchronized()
 }
 
 // markSynchronized lets a host that has never had an identity take one.

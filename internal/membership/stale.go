@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 
+	"ringlet/internal/block"
 	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
 	"ringlet/internal/replica"
@@ -44,6 +45,50 @@ func (m *Membership) detectStaleRecords(change replica.Change) bool {
 		}
 	}
 	return false
+}
+
+// rangeWatch finds grants that the log lacks and that their recipients have
+// rewritten since, so that no record by this host remains.
+type rangeWatch struct {
+	countAdopted func(block.Span) int
+	// unconfirmed is a loss of identity unconfirmedID that may instead follow a
+	// takeover whose epoch has not arrived yet.
+	unconfirmed   string
+	unconfirmedID hostid.ID
+}
+
+// WatchAdoptedRanges makes the loss of an adopted address a proof of stale state.
+// countAdopted returns the number of adopted addresses in a span.
+func (m *Membership) WatchAdoptedRanges(countAdopted func(block.Span) int) {
+	m.rangeWatch.countAdopted = countAdopted
+}
+
+// detectLostRanges marks the host stale, and returns true, if change gives an
+// adopted address to another host. Only the owner or a takeover can do that.
+func (m *Membership) detectLostRanges(change replica.Change) bool {
+	self, watch := m.Self(), &m.rangeWatch
+	if watch.countAdopted == nil || self.IsZero() || len(change.Conflicts) > 0 || m.hasEnded(self) {
+		return false
+	}
+	for _, record := range change.Changed {
+		if record.Owner == self || record.Author == self || watch.countAdopted(record.Span) == 0 {
+			continue
+		}
+		reason := fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, m.replica.Block().FormatSpan(record.Span))
+		if record.Version.Generation <= m.replica.Epoch(self.Domain).Generation {
+			m.markStale(reason)
+			return true
+		}
+		watch.unconfirmed, watch.unconfirmedID = reason, self
+	}
+	return false
+}
+
+// confirmLostRanges runs when the epochs are complete, and would show a takeover.
+func (m *Membership) confirmLostRanges() {
+	if watch := m.rangeWatch; watch.unconfirmed != "" && watch.unconfirmedID == m.Self() && m.isRunning() {
+		m.markStale(watch.unconfirmed)
+	}
 }
 
 // detectStaleTable marks the host stale, and returns true, if newest shows an

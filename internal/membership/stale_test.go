@@ -34,3 +34,19 @@ func TestAnswerThatLogLacksProvesStateStale(t *testing.T) {
 	cluster.RunFor(time.Second)
 	require.Contains(t, restored.StaleReason(), "an answer")
 }
+
+func TestCoalescedGrantThatLogLacksProvesStateStale(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 3)
+	// The first voter owns the first share, next to that of the second.
+	voters := listVoters(cluster, sites[0][0])
+	recipient, donor := voters[0], voters[1]
+	require.NoError(t, donor.Allocate("web").Wait().Err)
+	image := donor.Disk.CopyImage()
+	donor.Release("web").Wait()
+	cluster.RequireFullAllocation(recipient)
+	cluster.RunFor(time.Minute)
+	donor.RestoreDisk(image)
+	restored := donor.Node.Membership
+	cluster.RunFor(time.Second)
+	require.Contains(t, restored.StaleReason(), "through a grant")
+}
