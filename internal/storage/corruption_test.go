@@ -77,3 +77,23 @@ func FuzzParseMirror(f *testing.F) {
 		}
 	})
 }
+
+// S12: the rewrite after a failure reports success but stores wrong bytes.
+func TestS12CorruptRewriteKeepsStoreFailed(t *testing.T) {
+	workload := startMemoryWorkload(t)
+	workload.failOperations(false, crashfs.SyncData)
+	require.Error(t, workload.saveEntry(80, false))
+	workload.fileSystem.SetInterceptor(func(operation crashfs.Operation, path string) error {
+		if operation != crashfs.SyncData {
+			return nil
+		}
+		workload.fileSystem.SetInterceptor(nil)
+		file, err := workload.fileSystem.OpenFile(path)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), logformat.HeaderSize+logformat.FrameHeaderSize)
+		return err
+	})
+	require.ErrorIs(t, workload.commitSnapshot(), logformat.ErrCorrupt)
+	require.Error(t, workload.store.Err())
+	require.NoError(t, workload.checkCrash(1))
+}

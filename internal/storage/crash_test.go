@@ -16,8 +16,13 @@ import (
 	"ringlet/internal/storage/crashfs"
 )
 
+const memoryPaddingSize = 4096
+
 func createMemoryOptions(fileSystem *crashfs.FileSystem) Options {
-	return Options{DataDirectory: "/data", RuntimeDirectory: crashfs.VolatileDirectory, FileSystem: fileSystem, Machine: testMachine}
+	return Options{
+		DataDirectory: "/data", RuntimeDirectory: crashfs.VolatileDirectory,
+		FileSystem: fileSystem, Machine: testMachine, paddingSize: memoryPaddingSize,
+	}
 }
 
 // crashWorkload takes a store through every kind of write, and records what the
@@ -72,10 +77,12 @@ func (w *crashWorkload) listSteps() []func() error {
 	createStep := func(size int, isPromise bool) func() error {
 		return func() error { return w.saveEntry(size, isPromise) }
 	}
+	extendPadding := func() error { w.store.runMaintenance(); return w.store.Err() }
 	return []func() error{
 		createStep(80, false), createStep(80, true), createStep(1500, false), createStep(80, false),
-		w.commitSnapshot, createStep(700, true), createStep(initialPadding, false), createStep(80, false),
-		createStep(initialPadding-lowPadding/2, false), w.commitSnapshot, createStep(80, true),
+		w.commitSnapshot, createStep(700, true), createStep(3*memoryPaddingSize, false), createStep(80, false),
+		createStep(memoryPaddingSize*7/8, false), extendPadding, createStep(memoryPaddingSize, false),
+		w.commitSnapshot, createStep(80, true),
 	}
 }
 
@@ -92,12 +99,8 @@ func (w *crashWorkload) checkCrash(seed uint64) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	afterPowerLoss := w.fileSystem.CloneAfterPowerLoss(seed)
-	markers, err := (&directories{fileSystem: afterPowerLoss}).listMarkers("/data")
-	if err != nil {
-		return err
-	}
-	if w.promisedSequence > 0 && (len(markers) != 1 || markers[0].sequence < w.promisedSequence) {
-		return fmt.Errorf("markers are %v after a promise of sequence %d", markers, w.promisedSequence)
+	if err := checkMarker(afterPowerLoss, w.promisedSequence); err != nil {
+		return fmt.Errorf("power loss: %w", err)
 	}
 	if _, err := w.checkRecovery(afterPowerLoss, w.acknowledgedSequence); err != nil {
 		return fmt.Errorf("power loss: %w", err)
@@ -110,7 +113,20 @@ func (w *crashWorkload) checkCrash(seed uint64) error {
 	if _, err := w.checkRecovery(afterKill.CloneAfterPowerLoss(seed), recoveredSequence); err != nil {
 		return fmt.Errorf("kill, restart and power loss: %w", err)
 	}
+	// Open also treats every replayed entry as promised.
+	if err := checkMarker(afterKill.CloneAfterPowerLoss(seed), recoveredSequence); err != nil {
+		return fmt.Errorf("kill, restart and power loss: %w", err)
+	}
 	return w.checkMirror()
+}
+
+// checkMarker verifies that the marker holds at least promisedSequence.
+func checkMarker(fileSystem *crashfs.FileSystem, promisedSequence uint64) error {
+	markers, err := (&directories{fileSystem: fileSystem}).listMarkers("/data")
+	if promisedSequence > 0 && (len(markers) != 1 || markers[0].sequence < promisedSequence) {
+		return fmt.Errorf("markers are %v after a promise of sequence %d", markers, promisedSequence)
+	}
+	return err
 }
 
 // checkMirror verifies that a valid mirror holds every acknowledged entry.
@@ -162,7 +178,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 			}
 		}
 		index := operationCount.Add(1)
-		for seed := range uint64(12) {
+		for seed := range uint64(16) {
 			assert.NoError(t, workload.checkCrash(index<<8|seed), "before operation %d: %s %s", index, operation, path)
 		}
 		return nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ type directories struct {
 	fileSystem      filesystem.FileSystem
 	machine         MachineIdentity
 	logger          *slog.Logger
+	paddingSize     int
 	dataDirectory   string
 	mirrorDirectory string
 	statePath       string
@@ -41,6 +43,7 @@ func lockDirectories(options Options) (*directories, error) {
 		fileSystem:      options.FileSystem,
 		machine:         options.Machine,
 		logger:          options.Logger,
+		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
 		mirrorDirectory: filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),
 	}
 	if d.dataLock, err = d.lockDirectory(options.DataDirectory); err != nil {

@@ -9,12 +9,8 @@ import (
 // Frames overwrite zeros that are already durable, so fdatasync has no metadata
 // to commit. See journal/write-ahead-log.md.
 const (
-	// initialPadding is the zero-filled space of a new state file.
-	initialPadding = 128 << 10
-	// lowPadding is the remaining space at which the file grows in the background.
-	lowPadding = 32 << 10
-	// paddingIncrement is the space that one extension adds.
-	paddingIncrement = 256 << 10
+	// defaultPaddingSize is the zero-filled space of a new state file.
+	defaultPaddingSize = 128 << 10
 	// minimumCompactionSize is the log length below which no snapshot is requested.
 	minimumCompactionSize = 512 << 10
 )
@@ -27,7 +23,8 @@ type logFile struct {
 	*frameFile
 	snapshotEnd int
 	// size is the file's length, including the zero padding.
-	size int
+	size        int
+	paddingSize int
 }
 
 // createLogFile writes and syncs a temporary state file that holds snapshot.
@@ -36,8 +33,8 @@ func (d *directories) createLogFile(header logformat.Header, snapshot logformat.
 	if err != nil {
 		return nil, err
 	}
-	log := &logFile{frameFile: file, snapshotEnd: file.end, size: file.end}
-	if err := log.extendTo(log.end + initialPadding); err != nil {
+	log := &logFile{frameFile: file, snapshotEnd: file.end, size: file.end, paddingSize: d.paddingSize}
+	if err := log.extendTo(log.end + log.paddingSize); err != nil {
 		d.discardFile(file)
 		return nil, err
 	}
@@ -71,7 +68,7 @@ func (l *logFile) extendTo(size int) error {
 // frame does not fit in the padding.
 func (l *logFile) appendFrame(frame logformat.Frame) error {
 	if end := l.end + logformat.FrameOverhead + len(frame.Entries); end+logformat.MinimumPadding > l.size {
-		if err := l.extendTo(end + initialPadding); err != nil {
+		if err := l.extendTo(end + l.paddingSize); err != nil {
 			return err
 		}
 	}
@@ -112,7 +109,7 @@ func (l *logFile) verifyContents() error {
 	return err
 }
 
-func (l *logFile) needsPadding() bool { return l.size-l.end < lowPadding }
+func (l *logFile) needsPadding() bool { return l.size-l.end < l.paddingSize/4 }
 
 // needsCompaction reports whether the log has outgrown the snapshot before it.
 func (l *logFile) needsCompaction() bool {

@@ -28,6 +28,10 @@ type Options struct {
 	// error if that state is still needed. If CheckAbandon is nil, only a state
 	// without entries is replaced.
 	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+
+	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
+	// they copy the files thousands of times.
+	paddingSize int
 }
 
 // MachineIdentity identifies a machine and its current boot.

@@ -155,7 +155,7 @@ func TestUnsyncedEntriesAreFlushedAndCompacted(t *testing.T) {
 		require.NoError(t, store.BeginSnapshot().Commit())
 		require.False(t, store.NeedsSnapshot())
 		require.Empty(t, store.SnapshotRequests())
-		require.Equal(t, logformat.HeaderSize+logformat.FrameOverhead+initialPadding, store.writer.log.size)
+		require.Equal(t, logformat.HeaderSize+logformat.FrameOverhead+memoryPaddingSize, store.writer.log.size)
 	})
 }
 

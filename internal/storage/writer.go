@@ -155,7 +155,7 @@ func (w *writer) reopenState(contents logformat.Contents, current marker) error 
 	}
 	size, err := file.Size()
 	w.marker = current
-	w.log = &logFile{snapshotEnd: contents.SnapshotEnd, size: int(size), frameFile: &frameFile{
+	w.log = &logFile{snapshotEnd: contents.SnapshotEnd, size: int(size), paddingSize: w.paddingSize, frameFile: &frameFile{
 		file: file, fileID: fileID, header: contents.Header, end: contents.End,
 		lastFrameOffset: contents.LastFrameOffset, lastFrameHeader: contents.LastFrameHeader,
 	}}
@@ -214,7 +214,7 @@ func (w *writer) extendLog() error {
 		return nil
 	}
 	// A full disk is not a failure while padding remains.
-	if err := w.log.writePadding(w.log.size + paddingIncrement); err != nil {
+	if err := w.log.writePadding(w.log.size + 2*w.paddingSize); err != nil {
 		w.logger.Debug("cannot extend the state file", "error", err)
 	}
 	return w.log.file.SyncData()
