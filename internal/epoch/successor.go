@@ -33,6 +33,11 @@ func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
 		next.Members[index] = next.assumeAdmission(member, next.Number-1)
 	}
 	next.Recovery = Recovery{Number: next.Number, Ballot: ballot}
+	// Every running host has answered, so a silent voter will not return.
+	next.Voters = slices.DeleteFunc(slices.Clone(e.Voters), func(id hostid.ID) bool {
+		_, hasAnswered := poll.Responders[id]
+		return !hasAnswered
+	})
 	next.Voters = next.selectVoters(poll)
 	next.NeedsFollowUp = true
 	return next

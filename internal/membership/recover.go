@@ -190,7 +190,12 @@ func (r *recovery) handlePromises(answers probeAnswers) {
 		for _, node := range answers.listNodes() {
 			addToPollResult(&result, answers[node].Host, answers[node].Writes)
 		}
-		recovered = append(recovered, base.ComputeRecovered(&result, r.request.Ballot))
+		next := base.ComputeRecovered(&result, r.request.Ballot)
+		if len(next.Voters) == 0 {
+			r.finishRecovery(nil, fmt.Errorf("no running host can vote for site %q; start a new host and run `ringlet recover` again", base.Site))
+			return
+		}
+		recovered = append(recovered, next)
 	}
 	r.collectPromises(listRecentVoters(recovered...), func(probeAnswers) { r.commitEpochs(recovered) })
 }
