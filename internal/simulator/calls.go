@@ -177,3 +177,11 @@ func (h *Host) callAllocator(request supply.Request) (allocator.Allocation, erro
 	}
 	return h.Node.Allocator.Allocate(request.ID)
 }
+
+// RunOnLoop calls callback in an event of the daemon, and runs the simulation until it has.
+func (h *Host) RunOnLoop(name string, callback func()) {
+	startCall(h, name, func(call *Call[struct{}]) {
+		callback()
+		call.sendReply(struct{}{}, nil)
+	}).Wait()
+}

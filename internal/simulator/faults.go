@@ -77,6 +77,12 @@ func (h *Host) Destroy() {
 	}
 }
 
+// Discard is Destroy that also frees the host's memory. Node becomes nil.
+func (h *Host) Discard() {
+	h.Destroy()
+	*h = Host{Config: h.Config, Machine: h.Machine, cluster: h.cluster, state: destroyed, destroyedAt: h.destroyedAt}
+}
+
 // WipeDisk reboots the machine with an empty data directory and returns the
 // Successor. The old containers keep their addresses until h.Destroy.
 func (h *Host) WipeDisk() *Host {

@@ -52,6 +52,8 @@ type Host struct {
 
 	// containers holds the acknowledged allocations that no release has been requested for.
 	containers map[string]block.Offset
+	// lastHolders maps an offset to the last container that got it.
+	lastHolders map[block.Offset]string
 	// released holds the IDs whose last request was an acknowledged release.
 	released map[string]bool
 	// lastRequests maps an ID to the number of its newest unfinished request.
@@ -69,7 +71,7 @@ func (c *Cluster) addHostOnMachine(machine *network.Machine, config node.Config)
 		Config: config, ClockRate: 1, Machine: machine, Counters: make(env.Counters), cluster: c,
 		Disk:       &disk.Disk{SyncLatency: c.Options.SyncLatency},
 		containers: make(map[string]block.Offset), released: make(map[string]bool), lastRequests: make(map[string]int),
-		adopted: new(block.Set), held: new(block.Set),
+		lastHolders: make(map[block.Offset]string), adopted: new(block.Set), held: new(block.Set),
 	}
 	c.Hosts = append(c.Hosts, h)
 	c.AfterFunc(0, h.Start)

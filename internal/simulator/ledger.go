@@ -29,7 +29,11 @@ func (h *Host) checkAllocator() {
 		h.cluster.ReportViolation(Uniqueness, "%d containers of %s share %d addresses", idCount, h, space.Held.Count())
 	}
 	if h.held.AndCardinality(&space.Held.Bitmap) != h.held.GetCardinality() {
-		h.checkContainers()
+		for offset := range roaring.Values(roaring.AndNot(&h.held.Bitmap, &space.Held.Bitmap)) {
+			if expected, isRunning := h.containers[h.lastHolders[offset]]; isRunning {
+				h.checkContainer(h.lastHolders[offset], expected)
+			}
+		}
 	}
 	h.updateLedger(space.Owned, space.Held)
 }
@@ -76,7 +80,7 @@ func (h *Host) recordContainer(id string, offset block.Offset) {
 	if previous, found := h.containers[id]; found && previous != offset {
 		h.cluster.ReportViolation(Durability, "%s moved container %q from offset %d to offset %d", h, id, previous, offset)
 	}
-	h.containers[id] = offset
+	h.containers[id], h.lastHolders[offset] = offset, id
 	h.checkContainer(id, offset)
 }
 

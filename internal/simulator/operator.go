@@ -59,7 +59,8 @@ func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[membership.RecoverResult
 func (c *Cluster) HasEvidence(id hostid.ID) bool {
 	host := c.byNode[id.Node]
 	// A rollback to before the first start ends a node without destroying its host.
-	return host.Node.Peer().Node != id.Node || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
+	isReplaced := host.Node != nil && host.Node.Peer().Node != id.Node
+	return isReplaced || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
 }
 
 func (h *Host) runFenceHook(members []*epoch.Member, done func([]hostid.ID)) {

@@ -46,7 +46,7 @@ func (m Mutation) Detect(ctx context.Context, moduleDirectory string, scheduleCo
 			return detection, fmt.Errorf("mutation %s does not compile: %w\n%s", m.Name, err, output)
 		}
 	}
-	if detection.Scripted, err = m.findViolation(ctx, scenarios, "-test.v", "-test.parallel=1"); err != nil {
+	if detection.Scripted, err = m.findViolation(ctx, scenarios, "-test.v", "-test.short", "-test.parallel=1"); err != nil {
 		return detection, err
 	}
 	count := strconv.Itoa(scheduleCount)

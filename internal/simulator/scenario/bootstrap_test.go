@@ -137,6 +137,9 @@ func TestS18OtherClusterIsRefused(t *testing.T) {
 // S19: 300 hosts join at once, with slow disks and slow links in place of little CPU.
 func TestS19MassJoinIsBounded(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("-short omits simulations of hundreds of hosts")
+	}
 	const joinerCount, maxLinkCount, maxSentBytes = 300, 260, 16 << 20
 	s := newScript(t, simulator.Options{CIDR: "10.32.0.0/16", IsLarge: true, SiteDelay: 20 * time.Millisecond, SyncLatency: 20 * time.Millisecond})
 	s.AddHosts("a", 3)

@@ -56,9 +56,9 @@ func (s *script) waitForState(observer *host, id hostid.ID, state epoch.State) {
 
 // waitForTakeover waits until observer knows that id is retired and owns nothing.
 func (s *script) waitForTakeover(observer *host, id hostid.ID) {
-	s.waitUntil(s.FindHost(id.Node).String()+" is reclaimed", func() bool {
-		return getEpoch(observer, id).IsRetired(id) && countOwned(observer, id) == 0
-	})
+	if !s.RunUntil(promisedTimeout, func() bool { return getEpoch(observer, id).IsRetired(id) && countOwned(observer, id) == 0 }) {
+		s.ReportViolation(simulator.Liveness, "%s is not reclaimed after %v", s.FindHost(id.Node), promisedTimeout)
+	}
 }
 
 // declareDestroyed records evidence through operator, and requires that it is accepted.

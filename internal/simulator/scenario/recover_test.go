@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/simulator"
+)
+
+func destroyHosts(hosts ...*host) {
+	for _, victim := range hosts {
+		victim.Destroy()
+	}
+}
+
+// M13: a whole site is destroyed, and the message with its last export is
+// handled only after a recovery, by a recipient that is then cut off.
+func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
+	runDirected(t, 3, 4, func(d *director) {
+		donor, recipient, offset := d.a[2], d.b[3], selectSpan(d.a[2], 1).First
+		var delayed *simulator.Message
+		d.InterceptMessage = func(message *simulator.Message) {
+			switch message.Type {
+			case "claimRequest":
+				// Gossip sends this grant at once, and therefore delays the export.
+				d.AfterFunc(0, func() { d.transferSpan(donor, d.a[0], selectSpan(donor, 0)) })
+				d.AfterFunc(time.Millisecond, message.Deliver)
+			case "recordList":
+				delayed = message
+			default:
+				d.filterMessage(message)
+			}
+		}
+		recipient.Claim(offset)
+		d.waitUntil("the export is sent", func() bool { return delayed != nil })
+		destroyHosts(d.a...)
+		d.RunFor(settleTime)
+		d.Equal(donor.ID(), recipient.Node.Replica.Ring().Lookup(offset).Owner)
+		d.NoError(d.b[0].Recover(listIDs(d.a...)...).Wait().Err)
+		d.Isolate(recipient)
+		delayed.Deliver()
+		d.waitForTakeover(d.b[0], donor.ID())
+		d.RunFor(time.Second)
+		d.Equal(donor.ID(), recipient.Node.Replica.Ring().Lookup(offset).Owner)
+	})
+}
+
+// M13: the recipient of a lost site's export passes it on to a third site, and
+// is destroyed before that second export has reached any ring but its own.
+func TestM13OnwardExportSurvivesRecovery(t *testing.T) {
+	runDirected(t, 3, 4, func(d *director) {
+		donor, relay, recipient, span := d.a[2], d.b[3], d.AddHosts("c", 3)[0], selectSpan(d.a[2], 0)
+		d.RunFor(settleTime)
+		d.True(d.transferSpan(donor, relay, span))
+		d.waitForExports(donor)
+		d.Isolate(donor, relay)
+		destroyHosts(d.a[:2]...)
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(relay, span) })
+		donor.Destroy()
+		d.True(d.transferSpan(relay, recipient, span))
+		d.Heal()
+		d.waitForExports(relay)
+		relay.Destroy()
+		d.RunFor(settleTime)
+		d.NoError(d.b[0].Recover(append(listIDs(d.a...), relay.ID())...).Wait().Err)
+		d.waitForTakeover(recipient, donor.ID())
+		d.waitForTakeover(recipient, relay.ID())
+		d.True(hasAdopted(recipient, span))
+	})
+}
+
+// Every survivor of a lost quorum runs recover at the same time.
+func TestConcurrentRecoveriesAgree(t *testing.T) {
+	runDirected(t, 5, 3, func(d *director) {
+		destroyHosts(d.a[2:]...)
+		d.RunFor(settleTime)
+		for _, survivor := range d.FilterHosts((*host).IsRunning) {
+			survivor.Recover(listIDs(d.a[2:]...)...)
+		}
+		d.waitForTakeover(d.a[0], d.a[2].ID())
+	})
+}

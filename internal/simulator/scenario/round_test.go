@@ -1,0 +1,151 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
+	"ringlet/internal/replica"
+	"ringlet/internal/ring"
+	"ringlet/internal/simulator"
+)
+
+// S4: the coordinator is paused or destroyed after each of its events in the
+// rounds of a reclaim. A paused one resumes after the others have finished.
+func TestS4InterruptedCoordinatorCausesOneTakeover(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*host){"pause": (*host).Pause, "destroy": (*host).Destroy} {
+		t.Run(name, func(t *testing.T) {
+			eventCount := 0
+			defer func() { t.Logf("the last interruption followed %d events", eventCount) }()
+			for !interruptCoordinator(newScript(t, simulator.Options{CIDR: "10.32.0.0/27"}), interrupt, eventCount) {
+				eventCount++
+			}
+		})
+	}
+}
+
+// interruptCoordinator reports whether the takeover was complete before the interruption.
+func interruptCoordinator(s *script, interrupt func(*host), eventCount int) (isComplete bool) {
+	a := s.AddHosts("a", 5)
+	s.Bootstrap()
+	id, offset := a[4].ID(), selectSpan(a[4], 0).First
+	a[4].Destroy()
+	s.RunFor(settleTime)
+	coordinator := s.FindHost(getEpoch(a[0], id).Voters[0].Node)
+	operator := excludeHosts(a, coordinator)[0]
+	takeovers := make(map[ring.Register]bool)
+	for _, observer := range a {
+		observer.Node.Replica.Subscribe(func(change replica.Change) {
+			for _, record := range change.Changed {
+				if record.Kind() == ring.Takeover && record.Contains(offset) {
+					takeovers[record.Register] = true
+				}
+			}
+		})
+	}
+	operator.Reclaim(true, id)
+	s.waitUntil("the round starts", func() bool { return coordinator.Counters["membership.round_for_evidence"] > 0 })
+	s.AfterHostEvent = func(current *host) {
+		if current == coordinator {
+			eventCount--
+		}
+	}
+	s.waitUntil("the interruption is due", func() bool { return eventCount <= 0 || countOwned(operator, id) == 0 })
+	isComplete = countOwned(operator, id) == 0
+	interrupt(coordinator)
+	s.waitForTakeover(operator, id)
+	coordinator.Resume()
+	s.RunFor(settleTime)
+	s.Len(takeovers, 1)
+	if coordinator.IsDestroyed() {
+		s.declareDestroyed(operator, coordinator.ID())
+	}
+	s.requireRecovery()
+	return isComplete
+}
+
+// M1: 50 hosts are destroyed an hour, and the evidence for each comes ten minutes late.
+func TestM1LaterDeathsDoNotBlockEarlierOnes(t *testing.T) {
+	t.Parallel()
+	const interval, awaitingCount = time.Hour / 50, 8
+	s := newScript(t, simulator.Options{HasFenceHook: true, EvidenceDelay: 10 * time.Minute})
+	a := s.AddHosts("a", 4)
+	s.Bootstrap()
+	var ids []hostid.ID
+	for index := range 2 * awaitingCount {
+		victim := s.Hosts[len(s.Hosts)-1]
+		ids = append(ids, victim.ID())
+		victim.Destroy()
+		s.AddHost("a")
+		s.RunFor(interval)
+		if index >= awaitingCount {
+			s.waitForTakeover(a[0], ids[index-awaitingCount])
+		}
+	}
+}
+
+// M9: the one host that reports a grant reaches only the coordinator. The
+// coordinator is destroyed, and rebooted voters finish its round.
+func TestM9AcceptedValueKeepsItsCheckpoint(t *testing.T) {
+	runDirected(t, 7, 0, func(d *director) {
+		donor, recipient, span := d.a[5], d.a[6], selectSpan(d.a[5], 0)
+		d.True(d.grantAndDestroy(donor, recipient))
+		coordinator := d.FindHost(getEpoch(d.a[0], donor.ID()).Voters[0].Node)
+		voters := excludeHosts(d.a[:5], coordinator)
+		d.ReplaceCuts(func() { d.Partition(voters, []*host{recipient}) })
+		d.stallRoundAfter(getEpochNumber(coordinator))
+		d.Isolate(recipient)
+		coordinator.Destroy()
+		for _, voter := range voters {
+			voter.CrashKeeping(0)
+			voter.Start()
+		}
+		d.resumeRounds()
+		d.waitForTakeover(voters[0], donor.ID())
+		d.reclaimHost(voters[0], coordinator)
+		d.Positive(d.SumCounters()["membership.accepted_value_proposed"])
+		d.Equal(recipient.ID(), voters[0].Node.Replica.Ring().Lookup(span.First).Owner)
+	})
+}
+
+// M10: a host answers a poll and is destroyed. The evidence arrives before that round is decided.
+func TestM10EarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
+	runDirected(t, 5, 0, func(d *director) {
+		victim := d.a[4]
+		d.AddHost("a")
+		d.stallRoundAfter(1)
+		victim.Destroy()
+		d.a[0].Reclaim(true, victim.ID())
+		d.RunFor(3 * time.Second)
+		d.resumeRounds()
+		d.waitUntil("the round is decided", func() bool { return getEpochNumber(d.a[0]) > 1 })
+		d.True(getEpoch(d.a[0], victim.ID()).HasState(victim.ID(), epoch.Active))
+		d.waitForTakeover(d.a[0], victim.ID())
+	})
+}
+
+// M11: an export arrives after its recipient was retired, and no membership event follows.
+func TestM11LateExportToARetiredHostIsReclaimed(t *testing.T) {
+	runDirected(t, 4, 3, func(d *director) {
+		d.separateGroups(d.b)
+		d.True(d.transferSpan(d.b[0], d.a[3], selectSpan(d.b[0], 0)))
+		d.reclaimHost(d.a[0], d.a[3])
+		d.Zero(countOwned(d.a[0], d.a[3].ID()))
+	})
+}
+
+// M12: the voters of a site leave one after another, down to the last.
+func TestM12LeavingVotersKeepTheQuorum(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a := s.AddHosts("a", 4)
+		s.Bootstrap()
+		for _, leaving := range a[1:] {
+			id := leaving.ID()
+			s.NoError(leaving.Leave().Wait().Err)
+			s.waitForTakeover(a[0], id)
+		}
+		s.requireRecovery()
+	})
+}

@@ -1,0 +1,58 @@
+package schedule
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// rarePaths are the counters that the fixed seeds must reach, besides those of
+// every action and every trigger.
+var rarePaths = []string{
+	"membership.accepted_value_proposed", "membership.admitted_by_epoch", "membership.ballot_rejected", "membership.domain_founded",
+	"membership.export_decided", "membership.export_restarted", "membership.fence_hook_evidence", "membership.identity_abandoned",
+	"membership.init_preempted", "membership.leave_refused", "membership.readmitted", "membership.reclaim_refused",
+	"membership.recovery_committed", "membership.round_for_takeover", "membership.round_for_voters", "membership.round_without_quorum",
+	"membership.stale_state_proved", "membership.takeover_decided",
+	"overlay.deltas_without_base", "overlay.endpoints_reassigned", "overlay.links_timed_out", "overlay.pulls_stalled",
+	"overlay.pushes_before_genesis", "overlay.redirects",
+	"ownership.writes_split_by_generation_cap",
+	"supply.balance_orders_sent", "supply.claims_redirected", "supply.delayed_addresses_requested", "supply.drains_failed",
+	"supply.fragments_returned", "supply.requests_hedged", "supply.requests_refused", "supply.wants_sent",
+	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
+}
+
+func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
+	summary := Campaign{FirstSeed: 1, SeedCount: 1500, MaxFailureCount: 5}.Run()
+	require.Empty(t, summary.Failures, "replay a seed with: go run ./tools/simulate trace SEED")
+	expectedNames := slices.Concat(rarePaths, triggerCounters)
+	for _, known := range allActions {
+		expectedNames = append(expectedNames, known.name)
+	}
+	for _, name := range expectedNames {
+		assert.NotZero(t, summary.ScheduleCounts[name], "no schedule reached %s", name)
+	}
+}
+
+func TestSeedReproducesTheRun(t *testing.T) {
+	var previousTrace string
+	for seed := range uint64(60) {
+		var first, second strings.Builder
+		traced := Run(seed, &first)
+		Run(seed, &second)
+		require.True(t, first.String() == second.String(), "seed %d has two different traces", seed)
+		require.Equal(t, traced, Run(seed, nil), "tracing changes seed %d", seed)
+		require.NotEqual(t, previousTrace, first.String())
+		previousTrace = first.String()
+	}
+}
+
+func BenchmarkSchedule(b *testing.B) {
+	b.ReportAllocs()
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(seed, nil)
+	}
+}
