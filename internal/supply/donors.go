@@ -122,7 +122,7 @@ func (s *Supply) estimateDonor(id hostid.ID, totals domainTotals, now time.Durat
 	}
 	var freeCount int
 	if totals.site == s.self.Site {
-		freeCount = s.hints.values[hintSubject{node: id.Node}].estimateAvailable(s.state.Ring().CountOwned(id))
+		freeCount = s.estimateFreeCount(id)
 	} else {
 		freeCount = s.state.Ring().CountOwned(id) * totals.freeCount / max(totals.ownedCount, 1)
 	}

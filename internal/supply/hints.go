@@ -36,34 +36,17 @@ func (h hintSubject) compare(other hintSubject) int {
 }
 
 // hint states how many of its subject's addresses are not free. The ring says how
-// many it owns, so a donor needs no new hint after a grant, and a host without
-// containers needs none at all. The greater hintValue wins.
+// many it owns, so a grant changes every host's estimates without any new hint,
+// and a host without containers needs none. The greater hintValue wins.
 type hint struct {
-	_      struct{} `cbor:",toarray"`
-	Domain hostid.Domain
-	Node   hostid.Node
-	Value  hintValue
-}
-
-type hintValue struct {
 	_         struct{} `cbor:",toarray"`
+	Domain    hostid.Domain
+	Node      hostid.Node
 	Version   uint32
 	UsedCount uint32
-	// FreeCount limits what a host is expected to donate. Space that it has
-	// received since is probably in use already.
-	FreeCount uint32
 }
 
-// estimateFree returns the free count of a subject that owns ownedCount addresses.
-func (v hintValue) estimateFree(ownedCount int) int { return max(0, ownedCount-int(v.UsedCount)) }
-
-// estimateAvailable is estimateFree without the space received since the hint.
-func (v hintValue) estimateAvailable(ownedCount int) int {
-	if v.Version == 0 {
-		return ownedCount
-	}
-	return min(v.estimateFree(ownedCount), int(v.FreeCount))
-}
+type hintValue struct{ version, usedCount uint32 }
 
 // hintTable holds the hints of the own site's hosts and of all domains.
 type hintTable struct {
@@ -81,16 +64,16 @@ func newHintTable(flushTask *env.Task) hintTable {
 
 // merge stores a hint that sender has, and reports whether it is new.
 func (t *hintTable) merge(received hint, sender hostid.Node) bool {
-	subject, value := hintSubject{received.Domain, received.Node}, received.Value
+	subject := hintSubject{received.Domain, received.Node}
 	known, found := t.values[subject]
-	order := cmp.Or(cmp.Compare(value.Version, known.Version), cmp.Compare(value.UsedCount, known.UsedCount), cmp.Compare(value.FreeCount, known.FreeCount))
+	order := cmp.Or(cmp.Compare(received.Version, known.version), cmp.Compare(received.UsedCount, known.usedCount))
 	if holders, isUnsent := t.unsent[subject]; order == 0 && isUnsent && !slices.Contains(holders, sender) {
 		t.unsent[subject] = append(holders, sender)
 	}
 	if order <= 0 || !found && len(t.values) >= maxHintCount {
 		return false
 	}
-	t.values[subject] = value
+	t.values[subject] = hintValue{received.Version, received.UsedCount}
 	t.unsent[subject] = []hostid.Node{sender}
 	return true
 }
@@ -98,19 +81,16 @@ func (t *hintTable) merge(received hint, sender hostid.Node) bool {
 // buildReplacement returns the next hint for subject, and whether the current one is too inaccurate.
 func (t *hintTable) buildReplacement(subject hintSubject, ownedCount, freeCount, errorDivisor int) (hint, bool) {
 	known := t.values[subject]
+	estimate := max(0, ownedCount-int(known.usedCount))
 	freeCount = min(freeCount, ownedCount)
-	isInaccurate := func(estimate int) bool {
-		lower, upper := min(estimate, freeCount), max(estimate, freeCount)
-		return upper-lower > max(minHintError, lower/errorDivisor) || lower == 0 && upper > 0
-	}
-	value := hintValue{Version: known.Version + 1, UsedCount: uint32(ownedCount - freeCount), FreeCount: uint32(freeCount)}
-	return hint{Domain: subject.domain, Node: subject.node, Value: value},
-		isInaccurate(known.estimateFree(ownedCount)) || subject.node != 0 && isInaccurate(known.estimateAvailable(ownedCount))
+	lower, upper := min(estimate, freeCount), max(estimate, freeCount)
+	isDue := upper-lower > max(minHintError, lower/errorDivisor) || lower == 0 && upper > 0
+	return hint{Domain: subject.domain, Node: subject.node, Version: known.version + 1, UsedCount: uint32(ownedCount - freeCount)}, isDue
 }
 
 // estimateFreeCount returns about how many free addresses a host of the own site has.
 func (s *Supply) estimateFreeCount(id hostid.ID) int {
-	return s.hints.values[hintSubject{node: id.Node}].estimateFree(s.state.Ring().CountOwned(id))
+	return max(0, s.state.Ring().CountOwned(id)-int(s.hints.values[hintSubject{node: id.Node}].usedCount))
 }
 
 func (s *Supply) buildHostHint(freeCount int) (hint, bool) {
@@ -165,7 +145,8 @@ func (s *Supply) flushHints() {
 		var list hintList
 		for _, subject := range subjects {
 			if (subject.node == 0 || peer.Site == s.self.Site) && !slices.Contains(s.hints.unsent[subject], peer.Node) {
-				list.Hints = append(list.Hints, hint{Domain: subject.domain, Node: subject.node, Value: s.hints.values[subject]})
+				value := s.hints.values[subject]
+				list.Hints = append(list.Hints, hint{Domain: subject.domain, Node: subject.node, Version: value.version, UsedCount: value.usedCount})
 			}
 		}
 		if len(list.Hints) > 0 {

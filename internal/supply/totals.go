@@ -75,7 +75,7 @@ func (s *Supply) computeTotals(newest *epoch.Epoch) domainTotals {
 		}
 	}
 	if newest.Site != s.self.Site {
-		totals.freeCount = s.hints.values[hintSubject{domain: newest.Domain}].estimateFree(totals.ownedCount)
+		totals.freeCount = max(0, totals.ownedCount-int(s.hints.values[hintSubject{domain: newest.Domain}].usedCount))
 	}
 	return totals
 }
