@@ -2,6 +2,7 @@ package supply
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,8 @@ const (
 	// balanceInterval lets gossip deliver one round's exports before the next round.
 	balanceInterval = 3 * time.Second
 	// maxBalanceOrderCount limits the exports of one round.
-	maxBalanceOrderCount = 48
+	maxBalanceOrderCount = 24
+	balanceOrderInterval = 80 * time.Millisecond
 	// minBalanceCount is the smallest export for balancing. A fleet with fewer free
 	// addresses per host moves them only on demand.
 	minBalanceCount = 8
@@ -45,6 +47,14 @@ func (s *Supply) computeTargetFree(totals domainTotals) float64 {
 		return float64(part.ownedCount-part.freeCount) + float64(part.hostCount)*float64(fleet.ownedCount)/float64(4*max(fleet.hostCount, 1))
 	}
 	return float64(fleet.freeCount) * computeWeight(totals) / max(computeWeight(fleet), 1)
+}
+
+// countExportable returns what the own domain can give away without starting to
+// pull space itself. Domains estimate each other's totals differently, so only the
+// donor's estimate prevents space from moving back and forth.
+func (s *Supply) countExportable() int {
+	own := s.getOwnTotals()
+	return max(0, own.freeCount-int(math.Ceil(balanceStopRatio*s.computeTargetFree(own))))
 }
 
 func (s *Supply) scheduleBalancing() {
@@ -97,17 +107,22 @@ func (s *Supply) sendBalanceOrders(deficit float64) {
 		if addressCount < minBalanceCount {
 			continue
 		}
-		orderSize := min(addressCount, max(source.computeMeanFree(), minBalanceCount))
+		orderSize := min(addressCount, max(2*source.computeMeanFree(), minBalanceCount))
 		for range min(addressCount/orderSize, max(1, int(maxBalanceOrderCount*fraction))) {
-			s.countEvent("supply.balance_orders_sent")
-			order := balanceOrder{Domain: source.domain, Count: uint32(orderSize)}
-			if node := recipients[sentCount%len(recipients)].Node; node != s.self.Node {
-				s.network.Send(node, kindBalanceOrder, order)
-			} else {
-				s.executeBalanceOrder(order)
-			}
+			// Each export floods the donor's site, so the orders are paced.
+			node, order := recipients[sentCount%len(recipients)].Node, balanceOrder{Domain: source.domain, Count: uint32(orderSize)}
+			s.environment.AfterFunc(time.Duration(sentCount)*balanceOrderInterval, func() { s.sendBalanceOrder(node, order) })
 			sentCount++
 		}
+	}
+}
+
+func (s *Supply) sendBalanceOrder(node hostid.Node, order balanceOrder) {
+	s.countEvent("supply.balance_orders_sent")
+	if node == s.self.Node {
+		s.executeBalanceOrder(order)
+	} else {
+		s.network.Send(node, kindBalanceOrder, order)
 	}
 }
 
@@ -123,6 +138,6 @@ func (s *Supply) executeBalanceOrder(order balanceOrder) {
 	if selected, found := s.drawDonor(tier, shortage{missingCount: int(order.Count)}, silenceLifetime); found {
 		// The host's own refill must not rely on this request.
 		selected.expectedCount = 0
-		s.sendSpaceRequest(selected, spaceRequest{Count: order.Count})
+		s.sendSpaceRequest(selected, spaceRequest{Count: order.Count, IsBalancing: true})
 	}
 }

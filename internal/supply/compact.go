@@ -115,7 +115,7 @@ func (s *Supply) selectFragments() (fragments []fragment, hasDelayedFragment boo
 		return nil, false
 	}
 	s.observeDemand()
-	space, own := s.local.CopySpace(), s.getOwnTotals()
+	space := s.local.CopySpace()
 	var unused []block.Span
 	for span := range space.Owned.Spans() {
 		switch {
@@ -128,7 +128,7 @@ func (s *Supply) selectFragments() (fragments []fragment, hasDelayedFragment boo
 	}
 	slices.SortStableFunc(unused, func(left, right block.Span) int { return cmp.Compare(left.Count(), right.Count()) })
 	spareCount := space.Ready.Count() + space.Delayed.Count() - 3*s.computeOwnRetainedCount()/2
-	exportableCount := own.freeCount - int(balanceStopRatio*s.computeTargetFree(own))
+	exportableCount := s.countExportable()
 	_, batchSize := s.computeReturnLimits()
 	for _, span := range unused {
 		if span.Count() > spareCount || len(fragments) >= min(batchSize, s.compaction.returnCredit) {

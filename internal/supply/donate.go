@@ -98,6 +98,9 @@ func (s *Supply) selectDonation(space allocator.Space, available offer, request 
 		source, candidates = delayedStock, space.Delayed
 	}
 	share := available.computeShare(source, int(request.Count), int(request.UrgentCount))
+	if request.IsBalancing {
+		share = min(share, s.countExportable())
+	}
 	return s.selectSpans(candidates, request.Recipient.ID, share, min(share, int(request.UrgentCount)))
 }
 

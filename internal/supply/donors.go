@@ -8,8 +8,12 @@ import (
 	"ringlet/internal/hostid"
 )
 
-// silentRetryDelay is how soon a waiter asks a silent donor again, if no other is left.
-const silentRetryDelay = 200 * time.Millisecond
+const (
+	// silentRetryDelay is how soon urgent demand asks a silent donor again, if no other is left.
+	silentRetryDelay = 200 * time.Millisecond
+	// ownDomainWeight favors a grant over an export, which costs a quorum write.
+	ownDomainWeight = 64
+)
 
 // donor is a host with an estimate of what it could give.
 type donor struct {
@@ -107,6 +111,9 @@ func (s *Supply) drawDonor(tier donorTier, need shortage, silencePeriod time.Dur
 			continue
 		}
 		weight := float64(candidate.expectedCount) * float64(candidate.expectedCount)
+		if s.isOwnDomain(candidate.Domain) {
+			weight *= ownDomainWeight
+		}
 		totalWeight += weight
 		if s.environment.Random.Float64()*totalWeight < weight {
 			selected, found = candidate, true

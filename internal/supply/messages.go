@@ -36,6 +36,8 @@ type spaceRequest struct {
 	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
 	// AcceptsDelayed means that the sender has found no address past its reuse delay.
 	AcceptsDelayed bool `cbor:"5,keyasint,omitempty"`
+	// IsBalancing limits the grant to what the donor's domain can spare.
+	IsBalancing bool `cbor:"6,keyasint,omitempty"`
 }
 
 // spaceReply answers a spaceRequest. Without Records it is a refusal.
