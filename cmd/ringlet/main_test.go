@@ -16,6 +16,8 @@ import (
 // childVariable makes the test executable behave as the ringlet executable.
 const childVariable = "RINGLET_TEST_CHILD"
 
+const socketPath = "run/ringlet.sock"
+
 func TestMain(m *testing.M) {
 	if os.Getenv(childVariable) != "" {
 		main()
@@ -23,7 +25,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+func newCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), executable, arguments...)
@@ -31,16 +33,18 @@ func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	return command
 }
 
-func runCommand(t *testing.T, arguments ...string) string {
+func runCommand(t testing.TB, arguments ...string) string {
 	output, err := newCommand(t, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return string(output)
 }
 
-func TestDaemonProcessHandlesSignalsAndNotifiesSystemd(t *testing.T) {
+// prepareHost configures a host in a new working directory. The result starts its
+// daemon, waits for the notification to systemd, and returns the process and its log.
+func prepareHost(t testing.TB) (startDaemon func() (*exec.Cmd, *bufio.Scanner)) {
 	t.Chdir(t.TempDir())
 	const config = `
-cidr = "10.32.0.0/24"
+cidr = "10.32.0.0/20"
 listen = "127.0.0.1:0"
 key-file = "key"
 data-dir = "data"
@@ -51,9 +55,9 @@ log-format = "json"
 	runCommand(t, "keygen", "key")
 	systemd, err := net.ListenPacket("unixgram", "notify.sock")
 	require.NoError(t, err)
-	defer systemd.Close()
+	t.Cleanup(func() { _ = systemd.Close() })
 	require.NoError(t, systemd.SetDeadline(time.Now().Add(time.Minute)))
-	startDaemon := func() (*exec.Cmd, *bufio.Scanner) {
+	return func() (*exec.Cmd, *bufio.Scanner) {
 		daemon := newCommand(t, "daemon")
 		log, err := daemon.StderrPipe()
 		require.NoError(t, err)
@@ -64,7 +68,10 @@ log-format = "json"
 		require.Equal(t, "READY=1", string(notification[:length]))
 		return daemon, bufio.NewScanner(log)
 	}
+}
 
+func TestDaemonProcessHandlesSignalsAndNotifiesSystemd(t *testing.T) {
+	startDaemon := prepareHost(t)
 	killed, _ := startDaemon()
 	runCommand(t, "init")
 	require.Equal(t, "10.32.0.9\n", runCommand(t, "allocate", "web-1", "--address", "10.32.0.9"))
@@ -79,5 +86,5 @@ log-format = "json"
 	require.Equal(t, "10.32.0.9\n", runCommand(t, "allocate", "web-1"))
 	require.NoError(t, daemon.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, daemon.Wait())
-	require.NoFileExists(t, "run/ringlet.sock")
+	require.NoFileExists(t, socketPath)
 }

@@ -37,6 +37,7 @@ func TestListSpellingsReadAlike(t *testing.T) {
 		"10.32.0.9\u00a0web-1\r10.32.0.10\tWeb-2\r",
 		"Exported allocations\nNAME    IP\nweb-1   10.32.0.9\nWeb-2   10.32.0.10\nWeb-2   10.32.0.10\n",
 		"address,id,\n\"10.32.0.9\", \"web-1\",\n,,\n10.32.0.10/12,Web-2,\n",
+		"Name,Address,ID\nfront end,10.32.0.9,web-1\n,10.32.0.10,Web-2\n",
 		"sep=;\nweb-1;10.32.0.9\nWeb-2;::ffff:10.32.0.10\nWeb-2;fd00::2\n",
 	} {
 		var input Input
