@@ -282,7 +282,7 @@ func (w *crashWorkload) failOperations(isVolatile bool, operations ...crashfs.Op
 func TestCrashDuringRestartAfterFailedSync(t *testing.T) {
 	workload := startMemoryWorkload(t)
 	workload.failOperations(false, crashfs.SyncData)
-	require.ErrorIs(t, workload.saveEntry(5000, false), syscall.ENOSPC)
+	require.ErrorIs(t, workload.saveEntry(memoryPaddingSize/2, false), syscall.ENOSPC)
 	killStore(workload.store)
 	seed := uint64(0)
 	workload.fileSystem.SetInterceptor(func(crashfs.Operation, string) error {

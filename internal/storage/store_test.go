@@ -124,7 +124,8 @@ func TestWaitingCallersShareOneSync(t *testing.T) {
 		})
 		var callers errgroup.Group
 		for range 64 {
-			callers.Go(func() error { return workload.saveEntry(80, false) })
+			// The entries are small, so that no sync for more padding is counted.
+			callers.Go(func() error { return workload.saveEntry(8, false) })
 			synctest.Wait()
 		}
 		require.EqualValues(t, 1, workload.acknowledgedSequence)
