@@ -42,6 +42,7 @@ func startProcess(arguments, environment []string, logPath string) (*process, er
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", arguments[0], err)
 	}
+	restorePriority(pid)
 	return &process{pid: pid}, nil
 }
 

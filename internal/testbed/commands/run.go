@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringlet/internal/testbed/cluster"
 	"ringlet/internal/testbed/history"
 	"ringlet/internal/testbed/network"
 	"ringlet/internal/testbed/replay"
@@ -38,15 +39,15 @@ type runOptions struct {
 // attachToCommand adds the flags, and makes command select the network mode
 // before it runs.
 func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network.Mode) {
-	flags, cluster := command.Flags(), &o.config.Cluster
+	flags, daemons := command.Flags(), &o.config.Cluster
 	flags.StringVar(&o.config.HistoryPath, "history", "", "write the history to `FILE`, compressed if it ends in .zst (default: in the work directory)")
-	flags.StringVar(&cluster.RingletPath, "ringlet", "", "`PATH` of the ringlet executable (default: beside this one, then on PATH)")
-	flags.StringVar((*string)(&cluster.NetworkMode), "network", string(defaultMode), "how partitions are applied: auto, nftables, proxy or direct")
-	flags.DurationVar(&cluster.SiteDelay, "site-delay", 0, "one-way delay between sites; selects the proxy")
-	flags.StringVar(&cluster.WorkDirectory, "work-dir", "", "`DIRECTORY` for logs and the fence hook (default: temporary, removed after a clean run)")
-	flags.StringVar(&cluster.DataRoot, "data-root", "", "`DIRECTORY` for the daemons' data directories (default: in the work directory)")
-	flags.StringArrayVar(&cluster.DaemonArguments, "daemon-arg", nil, "extra `ARGUMENT` for every daemon; repeatable")
-	flags.StringArrayVar(&cluster.DaemonEnvironment, "daemon-env", nil, "`NAME=VALUE` for every daemon's environment; repeatable")
+	flags.StringVar(&daemons.RingletPath, "ringlet", "", "`PATH` of the ringlet executable (default: beside this one, then on PATH)")
+	flags.StringVar((*string)(&daemons.NetworkMode), "network", string(defaultMode), "how partitions are applied: auto, nftables, proxy or direct")
+	flags.DurationVar(&daemons.SiteDelay, "site-delay", 0, "one-way delay between sites; selects the proxy")
+	flags.StringVar(&daemons.WorkDirectory, "work-dir", "", "`DIRECTORY` for logs and the fence hook (default: temporary, removed after a clean run)")
+	flags.StringVar(&daemons.DataRoot, "data-root", "", "`DIRECTORY` for the daemons' data directories (default: in the work directory)")
+	flags.StringArrayVar(&daemons.DaemonArguments, "daemon-arg", nil, "extra `ARGUMENT` for every daemon; repeatable")
+	flags.StringArrayVar(&daemons.DaemonEnvironment, "daemon-env", nil, "`NAME=VALUE` for every daemon's environment; repeatable")
 	flags.DurationVar(&o.config.SampleInterval, "sample-interval", 0, "time between status samples of one host (default: 5 ms per host, at least 250 ms)")
 	flags.DurationVar(&o.config.SettleTimeout, "settle-timeout", time.Minute, "wait after the trace for destroyed hosts' space; a multi-machine run always waits this long")
 	flags.BoolVar(&o.shouldKeepFiles, "keep", false, "keep the temporary work directory")
@@ -64,23 +65,23 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 // selectNetworkMode resolves the automatic mode. For nftables it runs the whole
 // command again in a private network namespace, and returns its exitStatus.
 func (o *runOptions) selectNetworkMode(command *cobra.Command) error {
-	cluster := &o.config.Cluster
-	if cluster.NetworkMode == automaticMode {
+	daemons := &o.config.Cluster
+	if daemons.NetworkMode == automaticMode {
 		switch {
-		case cluster.SiteDelay != 0:
-			cluster.NetworkMode = network.ModeProxy
-		case cluster.IsMultiMachine():
-			cluster.NetworkMode = network.ModeDirect
+		case daemons.SiteDelay != 0:
+			daemons.NetworkMode = network.ModeProxy
+		case daemons.IsMultiMachine():
+			daemons.NetworkMode = network.ModeDirect
 		case network.IsInNamespace() || network.ProbeNftables() == nil:
-			cluster.NetworkMode = network.ModeNftables
+			daemons.NetworkMode = network.ModeNftables
 		default:
-			cluster.NetworkMode = network.ModeProxy
+			daemons.NetworkMode = network.ModeProxy
 		}
 	}
-	if cluster.NetworkMode != network.ModeNftables || network.IsInNamespace() {
+	if daemons.NetworkMode != network.ModeNftables || network.IsInNamespace() {
 		return nil
 	}
-	if cluster.IsMultiMachine() {
+	if daemons.IsMultiMachine() {
 		return errors.New("--network nftables isolates this machine: use direct or proxy with --machines")
 	}
 	exitCode, err := network.RunInNamespace(command.Context())
@@ -108,6 +109,7 @@ func (o *runOptions) rejectOverwrite(traceFile *os.File) error {
 func (o *runOptions) runTrace(command *cobra.Command, source trace.Source) error {
 	runtime.GOMAXPROCS(max(minProcessorCount, runtime.GOMAXPROCS(0)))
 	defaultGCPercent := debug.SetGCPercent(driverGCPercent)
+	_ = cluster.RaisePriority() // without root, the report shows the resulting driver lag
 	logger := log.New(command.ErrOrStderr(), "", 0)
 	o.config.Logf = logger.Printf
 	o.config.LogFault = func(fault history.Record) {
