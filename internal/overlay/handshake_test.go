@@ -62,6 +62,24 @@ func TestS18OtherClusterIsRefusedOnBothSides(t *testing.T) {
 	}
 }
 
+// S18: the hosts of a complete cluster restart with the seeds of another, which are down at first.
+func TestS18MemberReportsSeedsOfOtherCluster(t *testing.T) {
+	f := startCluster(t, 1, smallCIDR, 2)
+	member, foreign := f.hosts[0], f.addHost("a")
+	f.killHosts(member)
+	member.seedList, foreign.seedList = []string{member.peer.Endpoint, foreign.peer.Endpoint}, nil
+	f.startHosts(member)
+	assert.Less(t, f.measureTraffic(func() { f.runFor(time.Hour) }).Dials, uint64(100))
+	assert.Empty(t, member.ListProblems())
+
+	f.startHosts(foreign)
+	f.foundCluster(2, []*host{foreign}, foreign)
+	f.runFor(time.Hour)
+	for _, current := range []*host{member, foreign} {
+		assert.Contains(t, current.ExplainProblems(), "correct --join")
+	}
+}
+
 func TestWaitingHostDoesNotBridgeTwoClusters(t *testing.T) {
 	f := newFleet(t, 1, smallCIDR, 3)
 	first, second, waiting := f.hosts[0], f.hosts[1], f.hosts[2]

@@ -2,10 +2,31 @@ package overlay
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"ringlet/internal/hostid"
 	"ringlet/internal/messaging"
 )
+
+// maxVerificationDelay limits the back-off of verifySeeds while no seed answers.
+const maxVerificationDelay = 5 * time.Minute
+
+// verifySeeds probes the seeds after delay, until one answers and none refuses. A
+// host that has joined needs no seed, so nothing else would reveal that --join
+// now names another cluster, which may be allocating from the same block.
+func (o *Overlay) verifySeeds(delay time.Duration) {
+	o.environment.AfterFunc(o.environment.AddJitter(delay), func() {
+		o.ProbeSeeds(func(results []messaging.SeedResult) {
+			results = slices.DeleteFunc(results, func(result messaging.SeedResult) bool { return result.Peer.Node == o.self.Node })
+			if slices.ContainsFunc(results, func(result messaging.SeedResult) bool { return isRefusal(result.Err) }) {
+				o.verifySeeds(problemLifetime / 2)
+			} else if len(results) > 0 && !slices.ContainsFunc(results, func(result messaging.SeedResult) bool { return result.Err == nil }) {
+				o.verifySeeds(min(2*delay, maxVerificationDelay))
+			}
+		})
+	})
+}
 
 // ProbeSeeds implements messaging.Network. The results are in the order of the
 // configuration. Afterwards Send reaches every seed that answered.

@@ -14,6 +14,8 @@ const (
 	// seedLinkCount is the number of seeds to which a host keeps a path while the
 	// member tables do not connect it.
 	seedLinkCount = 3
+	// seedRecheckInterval is how often a host that cannot reach a site revisits the seeds that it can reach.
+	seedRecheckInterval = 10 * time.Second
 	// maxRedirectCount is far above the depth of a tree of 10,000 hosts.
 	maxRedirectCount = 16
 )
@@ -36,6 +38,7 @@ func (o *Overlay) startSeeds() {
 	retryAt := o.environment.Now()
 	if o.state.Genesis() != nil {
 		retryAt += hedgeDelay
+		o.verifySeeds(hedgeDelay)
 	}
 	for rank, index := range o.environment.Random.Perm(len(o.seeds)) {
 		o.seeds[index].retryAt = retryAt - time.Duration(rank)
@@ -43,29 +46,39 @@ func (o *Overlay) startSeeds() {
 }
 
 func (o *Overlay) maintainSeedLinks(current *survey) {
-	var idle []*seed
 	missingCount := seedLinkCount
 	for _, candidate := range o.seeds {
-		switch l := o.links.findGossipLink(candidate.parent); {
-		case candidate.isSelf:
-		case l != nil:
-			if missingCount--; missingCount >= 0 {
-				current.required = append(current.required, l)
-			}
-		case !candidate.isDialing:
+		if l := o.links.findGossipLink(candidate.parent); l != nil && missingCount > 0 {
+			missingCount--
+			current.required = append(current.required, l)
+		}
+	}
+	o.dialSeeds(current, missingCount, 0)
+}
+
+// dialSeeds keeps dialCount dials in progress, taking turns among the seeds to
+// which the host has no path. A seed whose last dial succeeded is skipped for
+// recheckInterval.
+func (o *Overlay) dialSeeds(current *survey, dialCount int, recheckInterval time.Duration) {
+	var idle []*seed
+	for _, candidate := range o.seeds {
+		if hedgeAt := candidate.dialedAt + env.DialTimeout; candidate.isDialing && current.now < hedgeAt {
+			dialCount--
+			o.scheduleMaintenanceAt(hedgeAt)
+		} else if !candidate.isDialing && !candidate.isSelf && o.links.findGossipLink(candidate.parent) == nil {
 			idle = append(idle, candidate)
 		}
 	}
-	for _, candidate := range o.seeds {
-		if hedgeAt := candidate.dialedAt + env.DialTimeout; candidate.isDialing && current.now < hedgeAt {
-			missingCount--
-			o.scheduleMaintenanceAt(hedgeAt)
+	getDueTime := func(candidate *seed) time.Duration {
+		if candidate.parent != 0 {
+			return candidate.retryAt + recheckInterval
 		}
+		return candidate.retryAt
 	}
-	slices.SortStableFunc(idle, func(a, b *seed) int { return cmp.Compare(a.retryAt, b.retryAt) })
-	for _, candidate := range idle[:max(0, min(missingCount, len(idle)))] {
-		if current.now < candidate.retryAt {
-			o.scheduleMaintenanceAt(candidate.retryAt)
+	slices.SortStableFunc(idle, func(a, b *seed) int { return cmp.Compare(getDueTime(a), getDueTime(b)) })
+	for _, candidate := range idle[:max(0, min(dialCount, len(idle)))] {
+		if current.now < getDueTime(candidate) {
+			o.scheduleMaintenanceAt(getDueTime(candidate))
 			continue
 		}
 		candidate.parent, candidate.isDialing, candidate.dialedAt = 0, true, current.now

@@ -74,6 +74,8 @@ type survey struct {
 	due []*contact
 	// required holds the links that must stay open.
 	required []*link
+	// hasUnreachableSite means that a walk has met failures and found no link.
+	hasUnreachableSite bool
 }
 
 // walkResult describes how far a walk went.
@@ -108,6 +110,11 @@ func (o *Overlay) maintainTopology() {
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == o.self.Endpoint
 	if !isDialable || len(current.required) == 0 {
 		o.maintainSeedLinks(current)
+	}
+	// During a split, a site may have replaced every member that this host knows.
+	// A link to one of its seeds lasts long enough to learn the new ones.
+	if current.hasUnreachableSite {
+		o.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 	}
 	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(unresponsiveCount)))
 	o.releaseSurplusLinks(current)
@@ -169,6 +176,8 @@ func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
 			break
 		}
 	}
+	current.hasUnreachableSite = current.hasUnreachableSite || hasFailure && !result.isConnected &&
+		(result.unresponsiveCount > priorityRankCount || result.distance == math.MaxUint64)
 	return result
 }
 

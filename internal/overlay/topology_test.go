@@ -205,6 +205,30 @@ func TestMembersRestartWithoutSeeds(t *testing.T) {
 	f.runUntil(time.Second, "the members are connected", func() bool { return isConnected(f.hosts[3:]) })
 }
 
+// S8: during a split, each site replaces every host that the other knows.
+func TestS8SitesWithOutdatedTablesReconnectThroughSeeds(t *testing.T) {
+	f := startCluster(t, 1, smallCIDR, 1, 1)
+	f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site })
+	for _, site := range []string{"a", "a", "a", "a", "b", "b", "b", "b"} {
+		f.addHost(site)
+	}
+	for _, current := range f.hosts[2:] {
+		current.seedList = nil
+		for _, listed := range f.hosts {
+			current.seedList = append(current.seedList, listed.peer.Endpoint)
+		}
+		f.startHosts(current)
+	}
+	f.runFor(settleTime)
+	f.admitHosts(f.hosts[0], f.hosts[2:6]...)
+	f.admitHosts(f.hosts[1], f.hosts[6:]...)
+	f.runFor(settleTime)
+	f.killHosts(f.hosts[:2]...)
+	f.runFor(time.Minute)
+	f.healNetwork()
+	f.runUntil(3*time.Second, "convergence after healing", f.isConverged)
+}
+
 func TestAllHostsChangeEndpoints(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 60, 40)
 	f.killHosts(f.hosts...)
