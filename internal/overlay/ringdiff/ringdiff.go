@@ -24,13 +24,8 @@ const (
 	maxQueryHashCount = 4096
 	// maxAnswerHashCount is reached when the responder splits every part of a query.
 	maxAnswerHashCount = fanout * maxQueryHashCount
-	// sparseLeafSize is the number of records that cost about as much as one more split.
-	sparseLeafSize = 8
-	// denseLeafSize replaces sparseLeafSize when at least denseDifferenceCount
-	// parts of a span differ: records are then cheaper, since a large batch
-	// shares its host table, and more of them are needed.
-	denseLeafSize        = 64
-	denseDifferenceCount = 12
+	// leafSize is the number of ranges up to which a span is transferred, not split.
+	leafSize = 64
 )
 
 // Fingerprint holds the hashes of the equal parts of a span. In a query, a
@@ -72,7 +67,7 @@ func (s *Session) BuildQuery() []Fingerprint {
 		span := s.unresolved[last]
 		s.unresolved = s.unresolved[:last]
 		partCount := fanout
-		if countRanges(s.local, span, sparseLeafSize) <= sparseLeafSize {
+		if countRanges(s.local, span, leafSize) <= leafSize {
 			partCount = 1
 		}
 		query = append(query, computeFingerprint(s.local, span, partCount))
@@ -106,33 +101,24 @@ func AnswerQuery(local *ring.Ring, query []Fingerprint) (Answer, error) {
 		return answer, err
 	}
 	for _, fingerprint := range query {
-		var differing []block.Span
-		var isMissing []bool
 		for part, remoteHash := range fingerprint.iterateParts() {
-			if hash := local.Hash(part); hash != 0 && hash != remoteHash {
-				differing = append(differing, part)
-				isMissing = append(isMissing, remoteHash == 0 || len(fingerprint.Hashes) == 1)
-			}
-		}
-		for index, part := range differing {
-			switch {
-			case isMissing[index]:
+			switch hash := local.Hash(part); {
+			case hash == 0 || hash == remoteHash:
+			case remoteHash == 0 || len(fingerprint.Hashes) == 1:
 				answer.addSpan(local, part, ring.BatchSize)
-			case len(differing) >= denseDifferenceCount:
-				answer.addSpan(local, part, denseLeafSize)
 			default:
-				answer.addSpan(local, part, sparseLeafSize)
+				answer.addSpan(local, part, leafSize)
 			}
 		}
 	}
 	return answer, nil
 }
 
-// addSpan adds the records of span, or splits it if it has more than leafSize.
+// addSpan adds the records of span, or splits it if it has more than maxCount.
 // A span that does not fit into the answer is left for a later query.
-func (a *Answer) addSpan(local *ring.Ring, span block.Span, leafSize int) {
-	switch count := countRanges(local, span, leafSize); {
-	case count > leafSize:
+func (a *Answer) addSpan(local *ring.Ring, span block.Span, maxCount int) {
+	switch count := countRanges(local, span, maxCount); {
+	case count > maxCount:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, fanout))
 	case len(a.Records)+count > ring.BatchSize:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, 1))

@@ -125,8 +125,8 @@ func TestCostFollowsDifference(t *testing.T) {
 		g.writeGrants(responder, grantCount)
 		total := pullRing(t, requester, responder, func() {})
 		assert.Equal(t, responder.Digest(), requester.Digest())
-		assert.Less(t, total.byteCount, 200+800*grantCount)
-		assert.LessOrEqual(t, total.roundTripCount, 3)
+		assert.Less(t, total.byteCount, 200+1300*grantCount)
+		assert.LessOrEqual(t, total.roundTripCount, 2)
 	}
 }
 
