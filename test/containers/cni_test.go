@@ -26,9 +26,10 @@ type pluginCall struct {
 }
 
 type pluginResult struct {
-	Code int
-	Msg  string
-	IPs  []struct{ Address, Gateway string }
+	Code              int
+	Msg               string
+	IPs               []struct{ Address, Gateway string }
+	SupportedVersions []string
 }
 
 func (h *host) formatIPAMField() string {

@@ -70,7 +70,7 @@ func (h *host) waitUntilServing() {
 }
 
 func (h *host) formatCommand(arguments ...string) []string {
-	return slices.Concat([]string{filepath.Join(binaryDirectory, "ringlet")}, arguments, []string{"--runtime-dir", h.runtimeDirectory})
+	return slices.Concat([]string{filepath.Join(binaryDirectory, "ringlet")}, arguments, []string{"--config", os.DevNull, "--runtime-dir", h.runtimeDirectory})
 }
 
 func (h *host) runRinglet(arguments ...string) string {

@@ -32,7 +32,7 @@ func createImage(t *testing.T) {
 	runCommand(t, "tar", "-cf", "/run/image/layer.tar", "-C", rootFilesystem, "bin")
 	layer, err := os.ReadFile("/run/image/layer.tar")
 	require.NoError(t, err)
-	writeFile(t, "/run/image/config.json", fmt.Sprintf(`{"architecture": %q, "os": "linux",
+	writeFile(t, "/run/image/config.json", fmt.Sprintf(`{"architecture": %q, "os": "linux", "history": [{"created": "2020-01-01T00:00:00Z"}],
 		"config": {"Cmd": ["sleep", "600"], "Env": ["PATH=/bin"]},
 		"rootfs": {"type": "layers", "diff_ids": ["sha256:%x"]}}`, runtime.GOARCH, sha256.Sum256(layer)))
 	runCommand(t, "tar", "-cf", imageArchive, "-C", "/run/image", "manifest.json", "config.json", "layer.tar")

@@ -44,8 +44,13 @@ func createBinaryDirectory() (err error) {
 	if binaryDirectory, err = os.MkdirTemp("", "ringlet-bin"); err != nil {
 		return err
 	}
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "ringlet/cmd/ringlet", "ringlet/cmd/ringlet-ipam").CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w: %s", err, output)
+	// The plugin must be static even if cgo is enabled.
+	for name, variables := range map[string][]string{"ringlet": {"CGO_ENABLED=0"}, "ringlet-ipam": {"CGO_ENABLED=1"}} {
+		command := exec.Command("go", "build", "-trimpath", "-o", binaryDirectory, "ringlet/cmd/"+name)
+		command.Env = append(os.Environ(), variables...)
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("build %s: %w: %s", name, err, output)
+		}
 	}
 	return exec.Command(filepath.Join(binaryDirectory, "ringlet"), "keygen", getKeyPath()).Run()
 }

@@ -10,6 +10,7 @@ var podmanPrograms = []string{"podman", "runc"}
 
 func configurePodman(t *testing.T) {
 	createImage(t)
+	writeFile(t, "/etc/containers/policy.json", `{"default": [{"type": "insecureAcceptAnything"}]}`)
 	writeFile(t, "/etc/containers/storage.conf", `[storage]
 		driver = "vfs"
 		runroot = "/run/containers/storage"
@@ -45,5 +46,15 @@ func TestPodman(t *testing.T) {
 
 		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
 		host.waitForAllocationCount(0)
+	})
+}
+
+func TestContainerImageRunsRinglet(t *testing.T) {
+	runIsolated(t, podmanPrograms, func() {
+		configurePodman(t)
+		runCommand(t, "podman", "load", "--input", imageArchive)
+		runCommand(t, "podman", "build", "--pull-never", "--build-arg", "BASE_IMAGE="+imageName,
+			"--file", "../../packaging/kubernetes/Containerfile", "--tag", "localhost/ringlet", binaryDirectory)
+		require.Contains(t, runCommand(t, "podman", "run", "--rm", "--network", "none", "localhost/ringlet", "--version"), "ringlet version")
 	})
 }

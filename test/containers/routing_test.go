@@ -22,12 +22,13 @@ func TestContainersOnTwoHostsReachEachOther(t *testing.T) {
 	runIsolated(t, podmanPrograms, func() {
 		configurePodman(t)
 		runCommand(t, "ip", "link", "add", "switch", "up", "type", "bridge")
-		hosts := []*routedHost{startRoutedHost(t, 1), startRoutedHost(t, 2)}
+		hosts := []*routedHost{startRoutedHost(t, 1, `"type": "ptp"`), startRoutedHost(t, 2, `"type": "bridge", "isGateway": true`)}
 		hosts[0].runRinglet("init")
 		for _, local := range hosts {
 			local.waitUntilServing()
 			local.startContainer()
 		}
+		hosts[1].namespace.Run("busybox", "sysctl", "-w", "net.ipv4.conf.cni0.proxy_arp=1")
 		require.Error(t, newCommand("podman", "exec", hosts[0].containerID, "ping", "-c", "1", "-W", "1", hosts[1].containerAddress).Run())
 
 		for index, local := range hosts {
@@ -52,7 +53,7 @@ func TestContainersOnTwoHostsReachEachOther(t *testing.T) {
 	})
 }
 
-func startRoutedHost(t *testing.T, number int) *routedHost {
+func startRoutedHost(t *testing.T, number int, networkFields string) *routedHost {
 	name := fmt.Sprint("host", number)
 	started := &routedHost{namespace: netnstest.Create(t, "/run", name), address: fmt.Sprint("192.168.77.", number)}
 	started.namespace.Run("ip", "link", "add", "uplink", "up", "type", "veth", "peer", "name", name, "netns", "1")
@@ -61,7 +62,7 @@ func startRoutedHost(t *testing.T, number int) *routedHost {
 	started.namespace.Run("ip", "address", "add", started.address+"/24", "dev", "uplink")
 	started.host = startHost(t, started.namespace.Command().Args,
 		"--cidr", fleetBlock, "--name", name, "--listen", started.address+":6790", "--join", "192.168.77.1:6790,192.168.77.2:6790")
-	started.writeNetwork(started.address, `"type": "ptp"`)
+	started.writeNetwork(started.address, networkFields)
 	return started
 }
 

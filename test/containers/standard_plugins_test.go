@@ -2,6 +2,7 @@ package containers
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,12 +30,13 @@ func TestMacvlanPlugin(t *testing.T) {
 func checkMainPlugin(t *testing.T, mainPlugin, fields string) {
 	host := startSingleHost(t, fleetBlock)
 	first, second := netnstest.Create(t, "/run", "first"), netnstest.Create(t, "/run", "second")
-	for _, version := range []string{"0.3.1", "0.4.0", "1.0.0"} {
+	versions := host.callPlugin(pluginCall{mainPlugin: mainPlugin, command: "VERSION"}).SupportedVersions
+	for _, version := range versions[slices.Index(versions, "0.3.1"):] {
 		dynamic := pluginCall{mainPlugin: mainPlugin, fields: fields, version: version, containerID: "first", namespacePath: first.Path}
 		static := dynamic
 		static.containerID, static.namespacePath, static.arguments = "second", second.Path, "IP=10.40.0.9;IgnoreUnknown=1"
 		address := host.addContainer(dynamic)
-		require.Equal(t, "10.40.0.9", host.addContainer(static))
+		addAndCheckContainer(t, host, static)
 		require.Contains(t, first.Run("ip", "-4", "address"), address+"/12")
 		require.Contains(t, first.Run("ip", "route"), "default via "+gateway)
 		first.Run("busybox", "ping", "-c", "1", "10.40.0.9")
@@ -44,6 +46,19 @@ func checkMainPlugin(t *testing.T, mainPlugin, fields string) {
 	}
 	host.waitForAllocationCount(0)
 	require.NotContains(t, runCommand(t, "iptables", "-t", "nat", "-S"), "CNI-")
+}
+
+// addAndCheckContainer runs ADD, then CHECK and STATUS if the call's version has them.
+func addAndCheckContainer(t *testing.T, host *host, call pluginCall) {
+	call.command = "ADD"
+	result, err := host.newPluginCommand(call).Output()
+	require.NoError(t, err, "%s", result)
+	call.fields += `"prevResult": ` + string(result) + ","
+	for command, minVersion := range map[string]string{"CHECK": "0.4.0", "STATUS": "1.1.0"} {
+		if call.command = command; call.version >= minVersion {
+			require.Zero(t, host.callPlugin(call), command)
+		}
+	}
 }
 
 // S17: DEL arrives before the interface is removed, and no other address is free.

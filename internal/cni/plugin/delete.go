@@ -31,6 +31,9 @@ func (c *invocation) deleteAttachment() error {
 		return err
 	}
 	defer lock.Close()
+	if err := c.checkSpoolCapacity(id); err != nil {
+		return err
+	}
 	daemonErr := c.removeUnobservableAddress(&entry)
 	if err := c.spoolRelease(entry); err != nil {
 		return err
@@ -39,6 +42,16 @@ func (c *invocation) deleteAttachment() error {
 		return c.deferRelease(entry)
 	}
 	return nil
+}
+
+// checkSpoolCapacity runs before the write, because the daemon may apply an entry at any time after it.
+func (c *invocation) checkSpoolCapacity(id string) error {
+	pending := spool.Locate(c.runtimeDirectory)
+	paths, err := pending.ListPaths()
+	if len(paths) >= maxPendingReleases && !pending.Contains(id) && c.notifyDaemon() != nil {
+		return newError(codeTryAgainLater, "%q holds the limit of %d pending releases; start the ringlet daemon", pending, maxPendingReleases)
+	}
+	return err
 }
 
 // removeUnobservableAddress takes the address off its interface if the daemon
@@ -79,15 +92,6 @@ func (c *invocation) spoolRelease(entry spool.Entry) error {
 // deferRelease leaves entry for the daemon to apply later, also after a reboot.
 func (c *invocation) deferRelease(entry spool.Entry) error {
 	pending := spool.Locate(c.runtimeDirectory)
-	paths, err := pending.ListPaths()
-	if err != nil {
-		return err
-	}
-	if len(paths) > maxPendingReleases {
-		return errors.Join(
-			newError(codeTryAgainLater, "%q holds the limit of %d pending releases; start the ringlet daemon", pending, maxPendingReleases),
-			pending.Remove(entry.ID))
-	}
 	durable := spool.LocateDurable(c.runtimeDirectory)
 	// The link to the durable spool is missing if the daemon has not run since the boot.
 	if err := durable.WriteDurably(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/cni/spool"
 )
 
 const allocationReply = `{"address": "10.32.0.9", "prefix_length": 12, "gateway": "10.32.0.1"}`
@@ -182,6 +184,17 @@ func TestDaemonErrorsGetCNICodes(t *testing.T) {
 func TestDeleteSucceedsAfterAFailedAdd(t *testing.T) {
 	config := mockDaemon{directory: filepath.Join(t.TempDir(), "absent")}.formatConfig("", `, "subnet": 1, "routes": 2`)
 	require.Empty(t, requireResult(t, config, environment{"CNI_COMMAND": "DEL", "CNI_NETNS": "", "CNI_ARGS": "malformed"}))
+}
+
+func TestDeleteFailsWhenTheSpoolIsFull(t *testing.T) {
+	daemon := mockDaemon{directory: t.TempDir()}
+	for index := range maxPendingReleases - 1 {
+		require.NoError(t, spool.Locate(daemon.directory).Write(spool.Entry{ID: fmt.Sprint(index)}))
+	}
+	for range 2 {
+		requireResult(t, daemon.formatConfig("", ""), environment{"CNI_COMMAND": "DEL"})
+	}
+	requireError(t, daemon.formatConfig("", ""), environment{"CNI_COMMAND": "DEL", "CNI_CONTAINERID": "other"}, 11)
 }
 
 func TestErrorsAvoidPhrasesThatContainerdIgnores(t *testing.T) {
