@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,7 +16,11 @@ import (
 const (
 	// maxClaimBatchSize limits the addresses of one claimRequest.
 	maxClaimBatchSize  = 1024
-	claimRetryInterval = 400 * time.Millisecond
+	claimRetryInterval = 600 * time.Millisecond
+	// A host asks at most maxClaimOwnerCount owners per claimPacingInterval, because
+	// each needs a connection and the overlay keeps only a few dozen.
+	maxClaimOwnerCount  = 28
+	claimPacingInterval = 100 * time.Millisecond
 )
 
 // claim is a request that waits for a specific address.
@@ -36,6 +39,9 @@ type claimState struct {
 	queue    []*claim
 	task     *env.Task
 	isPosted bool
+	// askedOwnerCount counts the owners asked in the pacing interval that ends at pacingEnd.
+	askedOwnerCount int
+	pacingEnd       time.Duration
 }
 
 // claimBatches holds the addresses to ask each owner for.
@@ -86,6 +92,9 @@ func (s *Supply) processClaims() {
 	now, nextAt := s.environment.Now(), distantFuture
 	_, isEligible := s.owner.DescribeSelf()
 	batches, hasFailure := claimBatches{}, false
+	if now >= s.claims.pacingEnd {
+		s.claims.askedOwnerCount, s.claims.pacingEnd = 0, now+claimPacingInterval
+	}
 	for _, pending := range s.claims.queue {
 		owner := pending.redirect.Owner
 		if register := s.state.Ring().Lookup(pending.Offset); register.Version.Compare(pending.redirect.Version) >= 0 {
@@ -98,12 +107,14 @@ func (s *Supply) processClaims() {
 			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, s.state.Block().ToAddress(pending.Offset), cause), true
 			continue
 		}
-		if isEligible && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
+		isWithinPace := batches[owner.Node] != nil || s.claims.askedOwnerCount+len(batches) < maxClaimOwnerCount
+		if isEligible && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 		}
-		nextAt = min(nextAt, timeoutAt, now+claimRetryInterval/4)
+		nextAt = min(nextAt, timeoutAt, s.claims.pacingEnd)
 	}
+	s.claims.askedOwnerCount += len(batches)
 	s.sendClaimBatches(batches)
 	if nextAt < distantFuture {
 		s.claims.task.ScheduleWithin(nextAt - now)
@@ -125,38 +136,6 @@ func (s *Supply) sendClaimBatches(batches claimBatches) {
 			s.network.Send(node, kindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
 		}
 	}
-}
-
-func (s *Supply) handleClaimRequest(from hostid.Node, request *claimRequest) error {
-	if err := cmp.Or(checkSender(from, request.Recipient.ID.Node), checkLength("claims", len(request.Addresses), maxClaimBatchSize)); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= s.state.Block().Size() }) {
-		return fmt.Errorf("supply: a claimed offset is outside %s", s.state.Block().Prefix)
-	}
-	var reply claimReply
-	var free block.Set
-	for _, address := range request.Addresses {
-		register := s.state.Ring().Lookup(address.Offset)
-		if holder, isHeld := s.local.LookupOffset(address.Offset); isHeld {
-			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder.ID})
-			if address.ContainerID != "" {
-				s.owner.RecordRemoteHolder(address.Offset, s.findHostName(from), address.ContainerID)
-			}
-		} else if register.Owner != s.member.Self() {
-			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
-		} else {
-			free.Add(address.Offset)
-		}
-	}
-	free.And(&s.local.CopySpace().Owned.Bitmap)
-	if s.deliverSpans(slices.Collect(free.Spans()), request.Recipient) > 0 {
-		s.countEvent("supply.claims_granted")
-	}
-	if len(reply.Held)+len(reply.Moved) > 0 {
-		s.network.Send(from, kindClaimReply, reply)
-	}
-	return nil
 }
 
 func (s *Supply) handleClaimReply(from hostid.Node, reply *claimReply) error {

@@ -26,6 +26,21 @@ func TestClaimsAreBatchedPerOwner(t *testing.T) {
 	require.EqualValues(t, 3, cluster.SumCounters()["supply.claim_requests_sent"])
 }
 
+func TestImportMovesOnlyTheClaimedAddresses(t *testing.T) {
+	cluster := startImportingCluster(t, "10.32.0.0/22", 4, 3)
+	joiner := cluster.AddHost("a")
+	cluster.RunFor(settleTime)
+	require.Zero(t, claimScattered(t, cluster))
+	requireQuiescence(t, cluster)
+	require.Zero(t, cluster.SumCounters()["supply.requests_sent"])
+	require.Zero(t, countFree(joiner))
+
+	require.NoError(t, cluster.Hosts[0].Node.FinishImport())
+	cluster.RunFor(settleTime)
+	require.Positive(t, countFree(joiner))
+	cluster.RequireFullAllocation(joiner)
+}
+
 func TestConcurrentClaimsHaveOneWinnerThatTheErrorsName(t *testing.T) {
 	cluster := startCluster(t, "10.32.0.0/24", 3, 3)
 	offset := findLowestFree(cluster.Hosts[0]) + 5

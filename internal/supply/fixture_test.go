@@ -13,12 +13,18 @@ import (
 // settleTime lets hints and totals reach every host.
 const settleTime = 10 * time.Second
 
-// startCluster bootstraps one site for each of siteSizes, named a, b, c.
-func startCluster(t *testing.T, cidr string, siteSizes ...int) *simulator.Cluster {
-	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: cidr})
+// newCluster adds one site for each of siteSizes, named a, b, c.
+func newCluster(t testing.TB, cidr string, siteSizes ...int) *simulator.Cluster {
+	_, isBenchmark := t.(*testing.B)
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: cidr, IsLarge: isBenchmark})
 	for index, size := range siteSizes {
 		cluster.AddHosts(string(rune('a'+index)), size)
 	}
+	return cluster
+}
+
+func startCluster(t testing.TB, cidr string, siteSizes ...int) *simulator.Cluster {
+	cluster := newCluster(t, cidr, siteSizes...)
 	cluster.Bootstrap()
 	cluster.RunFor(settleTime)
 	return cluster
@@ -55,6 +61,13 @@ func startBurst(t *testing.T, cluster *simulator.Cluster, hosts ...*simulator.Ho
 		maxLatency = max(maxLatency, call.Latency)
 	}
 	return maxLatency
+}
+
+// allocateRemainder allocates every unused address on host, concurrency at a time.
+func allocateRemainder(t testing.TB, cluster *simulator.Cluster, host *simulator.Host, concurrency int) {
+	for remainingCount := cluster.CountUnusedAddresses(); remainingCount > 0; remainingCount -= concurrency {
+		require.Equal(t, min(concurrency, remainingCount), host.AllocateMany(min(concurrency, remainingCount)))
+	}
 }
 
 func dropMessages(cluster *simulator.Cluster, isDropped func(*simulator.Message) bool) {

@@ -44,11 +44,8 @@ func TestOneHostAllocatesTheWholeBlock(t *testing.T) {
 	for name, concurrency := range map[string]int{"sequential": 1, "concurrent": 64} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, "10.32.0.0/19", 6, 4, 2)
-			host, startedAt := cluster.Hosts[7], cluster.Now()
-			for remainingCount := cluster.CountUnusedAddresses(); remainingCount > 0; remainingCount -= concurrency {
-				require.Equal(t, min(concurrency, remainingCount), host.AllocateMany(min(concurrency, remainingCount)))
-			}
-			t.Log(cluster.Now()-startedAt, cluster.SumCounters()["supply.grants_sent"])
+			host := cluster.Hosts[7]
+			allocateRemainder(t, cluster, host, concurrency)
 			refused := host.AllocateNext().Wait()
 			require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
 			require.LessOrEqual(t, refused.Latency, supply.RequestTimeout)

@@ -50,19 +50,20 @@ type Supply struct {
 	// exportProgressAt is when an export last completed, or began with none pending.
 	exportProgressAt time.Duration
 
-	demand     demand
-	waiters    waiterQueue
-	refill     refillState
-	offers     offerTable
-	wants      wantState
-	hints      hintTable
-	totals     totalsCache
-	claims     claimState
-	claimBack  claimBackState
-	balance    balanceState
-	compaction compactionState
-	handover   handover
-	drain      drainState
+	demand       demand
+	waiters      waiterQueue
+	refill       refillState
+	offers       offerTable
+	wants        wantState
+	hints        hintTable
+	totals       totalsCache
+	claims       claimState
+	claimExports claimExportState
+	claimBack    claimBackState
+	balance      balanceState
+	compaction   compactionState
+	handover     handover
+	drain        drainState
 }
 
 // Request is an allocation that the allocator refused with ErrNoSpace or ErrNotOwned.
@@ -90,7 +91,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	s.refill = refillState{pausedUntil: distantPast, acceptsDelayedUntil: distantPast}
 	s.wants = wantState{nextAt: distantPast, sentAt: distantPast, offeredAt: distantPast, publishTask: env.NewTask(environment, s.publishOffers)}
 	s.hints = newHintTable(env.NewTask(environment, s.flushHints))
-	s.claims.task = env.NewTask(environment, s.processClaims)
+	s.claims = claimState{pacingEnd: distantPast, task: env.NewTask(environment, s.processClaims)}
+	s.claimExports = claimExportState{nextAt: distantPast, task: env.NewTask(environment, s.exportClaims)}
 	s.claimBack.task = env.NewTask(environment, s.sendClaimBacks)
 	s.balance = balanceState{pausedUntil: distantPast, task: env.NewTask(environment, s.balanceSites)}
 	s.compaction.coalesceTask = env.NewTask(environment, s.coalesceRanges)
