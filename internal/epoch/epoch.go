@@ -14,8 +14,11 @@ import (
 	"ringlet/internal/ring"
 )
 
-// MaxMemberCount is the table size at which a domain refuses first admissions.
-const MaxMemberCount = 16384
+// A domain refuses first admissions at either limit, so that an epoch fits in one frame.
+const (
+	MaxMemberCount = 16384
+	MaxTableBytes  = 2 << 20
+)
 
 // Epoch is one decided member table of a domain. It is immutable.
 type Epoch struct {
@@ -71,6 +74,15 @@ func (e *Epoch) ListNodeMembers(node hostid.Node) []*Member {
 
 func searchMembers(members []*Member, id hostid.ID) (int, bool) {
 	return slices.BinarySearchFunc(members, id, func(member *Member, id hostid.ID) int { return member.ID.Compare(id) })
+}
+
+// IsFull reports whether the table has reached MaxMemberCount or MaxTableBytes.
+func (e *Epoch) IsFull() bool {
+	byteCount := 0
+	for _, member := range e.Members {
+		byteCount += rowFixedBytes + len(member.Name) + len(member.Endpoint) + len(member.MachineID)
+	}
+	return len(e.Members) >= MaxMemberCount || byteCount >= MaxTableBytes
 }
 
 // HasState reports whether id is a member in the given state.

@@ -10,6 +10,9 @@ import (
 // MaxFieldBytes limits a site and each text field of a Member.
 const MaxFieldBytes = 1024
 
+// rowFixedBytes bounds the encoding of a Member without its text.
+const rowFixedBytes = 48
+
 // State is a member's state in one epoch.
 type State uint8
 

@@ -140,8 +140,9 @@ func (m *Membership) ExplainNotReady() string {
 		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
 	case newest == nil:
 		return fmt.Sprintf("site %q has no domain yet, and no member has answered the request to found one; check that a member is reachable", m.self.Site)
-	case len(newest.Members) >= epoch.MaxMemberCount:
-		return fmt.Sprintf("site %q has reached the limit of %d members; reclaim its destroyed hosts", m.self.Site, epoch.MaxMemberCount)
+	case newest.IsFull():
+		return fmt.Sprintf("the member table of site %q has reached its limit of %d rows or %d bytes; reclaim its destroyed hosts, or use another --site",
+			m.self.Site, epoch.MaxMemberCount, epoch.MaxTableBytes)
 	default:
 		return "the host is not admitted yet: " + m.explainMissingQuorum(newest)
 	}

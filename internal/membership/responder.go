@@ -60,7 +60,7 @@ func (m *Membership) storePolledEpoch() { m.environment.Log.RaiseBarrier() }
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
 func (m *Membership) introduceSelf(polled *epoch.Epoch) introduction {
 	result := introduction{ID: m.Self(), Responder: epoch.Responder{IsLeaving: m.isLeaving}}
-	isRefused := m.identity.Phase == phasePending && len(polled.Members) >= epoch.MaxMemberCount
+	isRefused := m.identity.Phase == phasePending && polled.IsFull()
 	if !m.hasIdentity() || m.identity.ID.Domain != polled.Domain || isRefused {
 		return result
 	}

@@ -72,7 +72,7 @@ func (d *domain) storeWrite(stored storedWrite) bool {
 		recordCount += len(held.Write.Exports)
 	}
 	admitted := stored.Write.Admission
-	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && len(d.newest().Members) >= epoch.MaxMemberCount {
+	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && d.newest().IsFull() {
 		d.countEvent("table_full")
 		return false
 	}
