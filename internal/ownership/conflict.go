@@ -26,11 +26,11 @@ type Conflict struct {
 }
 
 // quarantine stops allocation from the addresses of Span while the ring has them
-// at Version, because a different record of that version names Rival.
+// at Version, because a different record of that version names OtherOwner.
 type quarantine struct {
-	Span    block.Span   `cbor:"1,keyasint"`
-	Version ring.Version `cbor:"2,keyasint"`
-	Rival   hostid.ID    `cbor:"3,keyasint"`
+	Span       block.Span   `cbor:"1,keyasint"`
+	Version    ring.Version `cbor:"2,keyasint"`
+	OtherOwner hostid.ID    `cbor:"3,keyasint"`
 }
 
 // remoteHolder is a container on another host with the address of a local one.
@@ -46,9 +46,9 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 		added := quarantine{Span: conflict.Span, Version: conflict.Winner.Version}
 		switch o.member.Self() {
 		case conflict.Winner.Owner:
-			added.Rival = conflict.Loser.Owner
+			added.OtherOwner = conflict.Loser.Owner
 		case conflict.Loser.Owner:
-			added.Rival = conflict.Winner.Owner
+			added.OtherOwner = conflict.Winner.Owner
 		default:
 			continue
 		}
@@ -57,7 +57,7 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 		}
 		o.environment.Counters.Increment("ownership.ranges_quarantined")
 		o.environment.Logger.Error("two different ring records have the same version; the addresses are quarantined",
-			"addresses", o.state.Block().FormatSpan(added.Span), "other_owner", added.Rival)
+			"addresses", o.state.Block().FormatSpan(added.Span), "other_owner", added.OtherOwner)
 		o.environment.Log.AppendDurable(entryQuarantine, codec.Encode(added))
 		o.quarantines = append(o.quarantines, added)
 	}
@@ -71,10 +71,10 @@ func (o *Ownership) removeQuarantined(candidates *block.Set, version ring.Versio
 	}
 }
 
-// hasEnded reports whether the rival is retired, which implies that its
+// hasEnded reports whether the other owner is retired, which implies that its
 // containers are gone, or later records have superseded the whole conflict.
 func (o *Ownership) hasEnded(current quarantine) bool {
-	if newest := o.state.Epoch(current.Rival.Domain); newest != nil && !current.Rival.IsPool() && newest.IsRetired(current.Rival) {
+	if newest := o.state.Epoch(current.OtherOwner.Domain); newest != nil && !current.OtherOwner.IsPool() && newest.IsRetired(current.OtherOwner) {
 		return true
 	}
 	for record := range o.state.Ring().Ranges(current.Span) {
@@ -159,7 +159,7 @@ func (o *Ownership) listQuarantineConflicts() []Conflict {
 		}
 		conflict.Message = fmt.Sprintf("records of equal version give %s both to this host and to host %s, so this host does not allocate from them "+
 			"(local containers: %q); run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
-			o.state.Block().FormatSpan(current.Span), current.Rival, conflict.Containers)
+			o.state.Block().FormatSpan(current.Span), current.OtherOwner, conflict.Containers)
 		conflicts = append(conflicts, conflict)
 	}
 	return conflicts

@@ -23,19 +23,19 @@ const (
 	// minBalanceCount is the smallest export for balancing. A fleet with fewer free
 	// addresses per host moves them only on demand.
 	minBalanceCount = 8
-	// After maxFruitlessRoundCount rounds without an export, as in a split,
+	// After maxStalledRoundCount rounds without an export, as in a split,
 	// balancing pauses for balancePause and then needs an event to start again.
-	maxFruitlessRoundCount = 2
-	balancePause           = 20 * time.Second
+	maxStalledRoundCount = 2
+	balancePause         = 20 * time.Second
 )
 
 type balanceState struct {
 	task     *env.Task
 	isActive bool
 	// ownedCount is what the domain owned in the previous round.
-	ownedCount          int
-	fruitlessRoundCount int
-	pausedUntil         time.Duration
+	ownedCount        int
+	stalledRoundCount int
+	pausedUntil       time.Duration
 }
 
 // computeTargetFree returns a domain's fair share of the fleet's free addresses.
@@ -72,11 +72,11 @@ func (s *Supply) balanceSites() {
 	if !s.isReporter() || !s.canMoveSpace() || float64(own.freeCount) >= ratio*target || s.sumTotals().computeMeanFree() < minBalanceCount {
 		return
 	}
-	s.balance.fruitlessRoundCount++
+	s.balance.stalledRoundCount++
 	if !wasActive || own.ownedCount > s.balance.ownedCount {
-		s.balance.fruitlessRoundCount = 0
+		s.balance.stalledRoundCount = 0
 	}
-	if s.balance.fruitlessRoundCount >= maxFruitlessRoundCount {
+	if s.balance.stalledRoundCount >= maxStalledRoundCount {
 		s.countEvent("supply.balancing_paused")
 		s.balance.pausedUntil = s.environment.Now() + balancePause
 		return
@@ -133,9 +133,11 @@ func (s *Supply) handleBalanceOrder(_ hostid.Node, order *balanceOrder) error {
 
 func (s *Supply) executeBalanceOrder(order balanceOrder) {
 	s.expireAttempts()
-	isAllowed := s.canMoveSpace() && len(s.refill.attempts) < maxParallelAttempts/2
-	tier := donorTier{isAllowed: isAllowed, donors: s.iterateDomainDonors(order.Domain), stock: spareStock}
-	if selected, found := s.drawDonor(tier, shortage{missingCount: int(order.Count)}, silenceLifetime); found {
+	if !s.canMoveSpace() || len(s.refill.attempts) >= maxParallelAttempts/2 {
+		return
+	}
+	tier := donorTier{donors: s.iterateDomainDonors(order.Domain), class: spareAddresses}
+	if selected, found := s.drawDonor(tier, shortage{missingCount: int(order.Count)}); found {
 		// The host's own refill must not rely on this request.
 		selected.expectedCount = 0
 		s.sendSpaceRequest(selected, spaceRequest{Count: order.Count, IsBalancing: true})

@@ -21,11 +21,11 @@ const (
 // computeShare returns how many addresses the host of o gives from source, for a
 // request of requestCount. It keeps half of its free addresses, unless the request
 // is many times larger or urgentCount is higher.
-func (o offer) computeShare(source stock, requestCount, urgentCount int) int {
+func (o offer) computeShare(source addressClass, requestCount, urgentCount int) int {
 	share := min(int(o.SpareCount), max(int(o.FreeCount)/2, requestCount/4))
-	if source != spareStock {
+	if source != spareAddresses {
 		availableCount := int(o.ReadyCount)
-		if source == delayedStock {
+		if source == delayedAddresses {
 			availableCount = int(o.FreeCount)
 		}
 		share = min(availableCount, max(share, urgentCount, (availableCount+1)/2, requestCount/8))
@@ -89,13 +89,13 @@ func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) err
 }
 
 func (s *Supply) selectDonation(space allocator.Space, available offer, request *spaceRequest) []block.Span {
-	source, candidates := spareStock, space.Ready
+	source, candidates := spareAddresses, space.Ready
 	if request.UrgentCount > 0 {
-		source = reserveStock
+		source = reserveAddresses
 	}
 	if request.AcceptsDelayed && available.ReadyCount == 0 && available.FreeCount > 0 {
 		s.countEvent("supply.delayed_addresses_requested")
-		source, candidates = delayedStock, space.Delayed
+		source, candidates = delayedAddresses, space.Delayed
 	}
 	share := available.computeShare(source, int(request.Count), int(request.UrgentCount))
 	if request.IsBalancing {
@@ -108,9 +108,9 @@ func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, rem
 	reply := spaceReply{ID: request.ID, Records: records, Remaining: remaining}
 	// A host of another site has no hints about the hosts of this one.
 	if len(records) == 0 || !s.isOwnDomain(request.Recipient.ID.Domain) {
-		tier := donorTier{isAllowed: true, donors: s.iterateDomainDonors(s.member.Self().Domain), stock: reserveStock}
+		tier := donorTier{donors: s.iterateDomainDonors(s.member.Self().Domain), class: reserveAddresses}
 		for range referralCount {
-			if referral, found := s.drawDonor(tier, shortage{missingCount: int(request.Count)}, silenceLifetime); found {
+			if referral, found := s.drawDonor(tier, shortage{missingCount: int(request.Count)}); found {
 				reply.Referrals = append(reply.Referrals, referral.offer)
 			}
 		}

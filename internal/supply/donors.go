@@ -13,6 +13,8 @@ const (
 	silentRetryDelay = 200 * time.Millisecond
 	// ownDomainWeight favors a grant over an export, which costs a quorum write.
 	ownDomainWeight = 64
+	// One in foreignProbePeriod probes goes to another domain.
+	foreignProbePeriod = 3
 )
 
 // donor is a host with an estimate of what it could give.
@@ -24,80 +26,87 @@ type donor struct {
 	expectedCount int
 }
 
-// stock names the addresses that a request draws on, in order of preference.
-type stock uint8
+// addressClass names the addresses that a request draws on, in order of preference.
+type addressClass uint8
 
 const (
-	spareStock stock = iota
-	reserveStock
-	delayedStock
+	spareAddresses addressClass = iota
+	reserveAddresses
+	delayedAddresses
 )
 
 // donorTier is one class of donors.
 type donorTier struct {
-	isAllowed bool
-	donors    iter.Seq[donor]
-	stock     stock
+	donors iter.Seq[donor]
+	class  addressClass
 	// minCount excludes the donors whose expected grant is smaller.
 	minCount int
+	// retriesSilent includes the donors that have failed to answer before.
+	retriesSilent bool
 }
 
 // selectDonor draws a donor from the first tier that has one.
-func (s *Supply) selectDonor(need shortage, allowsExport, lacksUrgentSupply bool) (donor, bool) {
-	isUrgent := need.urgentCount > 0
-	// Repeated silence suggests a cut through the site, which hints do not show.
-	distrustsHints := s.refill.silenceCount >= probingSilenceCount
-	prefersExport := distrustsHints && allowsExport && s.environment.Random.IntN(3) == 0
-	ownDomain := s.member.Self().Domain
-	// A nearby donor is worth choosing for a quarter of the mean free count.
-	minNearbyCount := min(s.computeRequestCount(need, ownDomain), s.getOwnTotals().computeMeanFree()/4)
-	site, referred := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints)
-	confirmed := s.iterateOffers(fromRelay)
-	if s.isFleetExhausted() {
-		return s.drawFromTiers(need, []donorTier{
-			{isUrgent && allowsExport, confirmed, reserveStock, 0},
-			{lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedStock, 0},
-		})
-	}
-	selected, found := s.drawFromTiers(need, []donorTier{
-		{distrustsHints && allowsExport, confirmed, spareStock, 0},
-		{distrustsHints && lacksUrgentSupply, confirmed, reserveStock, 0},
-		{distrustsHints && lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedStock, 0},
-		{prefersExport, s.iterateForeignDonors, spareStock, 0},
-		{!need.isPressing, s.iterateAdjacentDonors, spareStock, minNearbyCount},
-		{need.isPressing, s.iterateNeighborDonors, spareStock, minNearbyCount},
-		{true, site, spareStock, 0},
-		{isUrgent && !allowsExport, site, reserveStock, 0},
-		{allowsExport, referred, spareStock, 0},
-		{lacksUrgentSupply && s.refill.silenceCount > 0, confirmed, reserveStock, 0},
-		{allowsExport, s.iterateForeignDonors, spareStock, 0},
-		{isUrgent, site, reserveStock, 0},
-		{isUrgent && allowsExport, referred, reserveStock, 0},
-		{isUrgent && allowsExport && need.acceptsDelayed, confirmed, delayedStock, 0},
-	})
-	if found {
-		return selected, true
-	}
-	return s.drawDonor(donorTier{lacksUrgentSupply, site, reserveStock, 0}, need, silentRetryDelay)
-}
-
-func (s *Supply) drawFromTiers(need shortage, tiers []donorTier) (donor, bool) {
-	for _, tier := range tiers {
-		if selected, found := s.drawDonor(tier, need, silenceLifetime); found {
+func (s *Supply) selectDonor(need shortage, expectedCount int) (donor, bool) {
+	for _, tier := range s.listDonorTiers(need, expectedCount) {
+		if selected, found := s.drawDonor(tier, need); found {
 			return selected, true
 		}
 	}
 	return donor{}, false
 }
 
+// listDonorTiers returns the tiers for need in order of preference, given that the
+// requests in flight should yield expectedCount addresses.
+func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donorTier) {
+	addTierIf := func(condition bool, donors iter.Seq[donor], source addressClass) {
+		if condition {
+			tiers = append(tiers, donorTier{donors: donors, class: source})
+		}
+	}
+	isUrgent, lacksUrgentSupply, allowsExport := need.urgentCount > 0, expectedCount < need.urgentCount, expectedCount < need.missingCount
+	ownDomain := s.member.Self().Domain
+	domestic, referred, confirmed := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints), s.iterateOffers(fromRelay)
+
+	// Hints show neither reuse delays nor a cut through the site.
+	if s.isFleetExhausted() || s.suspectsCut() {
+		addTierIf(allowsExport, confirmed, spareAddresses)
+		addTierIf(lacksUrgentSupply, confirmed, reserveAddresses)
+		addTierIf(lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedAddresses)
+		if s.isFleetExhausted() {
+			return tiers
+		}
+		addTierIf(allowsExport && s.environment.Random.IntN(foreignProbePeriod) == 0, s.iterateForeignDonors, spareAddresses)
+	}
+
+	// An overlay neighbor answers soonest, and an adjacent owner adds the fewest ranges.
+	nearby := donorTier{donors: s.iterateAdjacentDonors, minCount: min(s.computeRequestCount(need, ownDomain), s.getOwnTotals().computeMeanFree()/4)}
+	if need.isImminent {
+		nearby.donors = s.iterateNeighborDonors
+	}
+	tiers = append(tiers, nearby, donorTier{donors: domestic})
+	addTierIf(allowsExport, referred, spareAddresses)
+	addTierIf(lacksUrgentSupply && s.refill.silenceCount > 0, confirmed, reserveAddresses)
+	addTierIf(allowsExport, s.iterateForeignDonors, spareAddresses)
+	addTierIf(isUrgent, domestic, reserveAddresses)
+	addTierIf(isUrgent && allowsExport, referred, reserveAddresses)
+
+	// Just after a partition heals, a donor can be reachable before a want can reach it.
+	if lacksUrgentSupply {
+		tiers = append(tiers,
+			donorTier{donors: domestic, class: reserveAddresses, retriesSilent: true},
+			donorTier{donors: s.iterateForeignDonors, class: reserveAddresses, retriesSilent: true})
+	}
+	return tiers
+}
+
 // drawDonor draws from tier with a probability proportional to the square of the
 // expected grant. The request bounds that grant, so the richest host does not
 // attract every request.
-func (s *Supply) drawDonor(tier donorTier, need shortage, silencePeriod time.Duration) (selected donor, found bool) {
-	if !tier.isAllowed {
-		return donor{}, false
+func (s *Supply) drawDonor(tier donorTier, need shortage) (selected donor, found bool) {
+	now, silencePeriod := s.environment.Now(), silenceLifetime
+	if tier.retriesSilent {
+		silencePeriod = silentRetryDelay
 	}
-	now := s.environment.Now()
 	var totalWeight float64
 	var requestDomain hostid.Domain
 	var requestCount int
@@ -105,7 +114,7 @@ func (s *Supply) drawDonor(tier donorTier, need shortage, silencePeriod time.Dur
 		if candidate.Domain != requestDomain {
 			requestDomain, requestCount = candidate.Domain, s.computeRequestCount(need, candidate.Domain)
 		}
-		candidate.expectedCount = candidate.computeShare(tier.stock, requestCount, need.urgentCount)
+		candidate.expectedCount = candidate.computeShare(tier.class, requestCount, need.urgentCount)
 		if candidate.expectedCount < max(tier.minCount, 1) || candidate.Node == s.self.Node ||
 			s.offers.isSilent(candidate.Node, now, silencePeriod) || s.isAwaitingReply(candidate.Node) {
 			continue

@@ -25,7 +25,7 @@ const (
 	probingSilenceCount = 3
 	maxParallelProbes   = 8
 	// After maxFailureCount consecutive refusals and timeouts, a host whose shortage
-	// is not pressing pauses for refillPause and then needs an event to try again.
+	// is not imminent pauses for refillPause and then needs an event to try again.
 	maxFailureCount = 12
 	refillPause     = time.Second
 	// reserveRefillDelay is how long a host that has given up its reserve waits for
@@ -67,8 +67,8 @@ type shortage struct {
 	missingCount int
 	// urgentCount is what the waiters and the next urgentLeadTime need.
 	urgentCount int
-	// isPressing means that the free addresses may run out within a second.
-	isPressing     bool
+	// isImminent means that the free addresses may run out within a second.
+	isImminent     bool
 	acceptsDelayed bool
 }
 
@@ -82,12 +82,12 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 		return distantFuture
 	}
 	s.markOverdueAttempts(counts.Free)
-	isPressing := waiterCount > 0 || s.demand.predictCount(time.Second) > counts.Free
-	if !isPressing && s.refill.failureCount >= maxFailureCount {
+	isImminent := waiterCount > 0 || s.demand.predictCount(time.Second) > counts.Free
+	if !isImminent && s.refill.failureCount >= maxFailureCount {
 		s.countEvent("supply.refills_paused")
 		s.refill.failureCount, s.refill.pausedUntil = 0, now+refillPause
 	}
-	if !isPressing && now < s.refill.pausedUntil {
+	if !isImminent && now < s.refill.pausedUntil {
 		return distantFuture
 	}
 	if s.measureLongestWait() >= delayedFallbackWait || s.isFleetExhausted() {
@@ -96,7 +96,7 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 	s.startAttempts(shortage{
 		missingCount:   lowWatermark + waiterCount - counts.Free,
 		urgentCount:    waiterCount + max(0, min(s.demand.predictCount(urgentLeadTime), lowWatermark/2)-counts.Free),
-		isPressing:     isPressing,
+		isImminent:     isImminent,
 		acceptsDelayed: waiterCount > 0 && now < s.refill.acceptsDelayedUntil,
 	})
 	nextAt := distantFuture
@@ -129,12 +129,11 @@ func (s *Supply) startAttempts(need shortage) {
 			}
 		}
 		// Urgent demand does not wait for an export while the own site has any address.
-		isCovered := expectedCount >= need.missingCount
-		if attemptCount >= maxParallelAttempts || isCovered && expectedLocalCount >= need.urgentCount {
+		if attemptCount >= maxParallelAttempts || expectedCount >= need.missingCount && expectedLocalCount >= need.urgentCount {
 			return
 		}
-		selected, found := s.selectDonor(need, !isCovered, expectedCount < need.urgentCount)
-		isProbe := s.refill.silenceCount >= probingSilenceCount && !selected.isConfirmed
+		selected, found := s.selectDonor(need, expectedCount)
+		isProbe := s.suspectsCut() && !selected.isConfirmed
 		if !found || isProbe && attemptCount >= max(probeCount, 1) {
 			return
 		}
@@ -148,6 +147,8 @@ func (s *Supply) startAttempts(need shortage) {
 		s.sendSpaceRequest(selected, request)
 	}
 }
+
+func (s *Supply) suspectsCut() bool { return s.refill.silenceCount >= probingSilenceCount }
 
 func (s *Supply) computeRequestCount(need shortage, donorDomain hostid.Domain) int {
 	return need.missingCount + s.computeRefillSize(s.getTotals(donorDomain).computeMeanFree())
@@ -225,7 +226,9 @@ func (s *Supply) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
 		if len(reply.Records) > 0 {
 			s.countEvent("supply.grants_received")
 			s.refill.failureCount = 0
-			s.refill.latency += (min(now-answered.sentAt, exportHedgeDelay) - s.refill.latency) / 4
+			if answered.donor.expectedCount > 0 {
+				s.refill.latency += (min(now-answered.sentAt, exportHedgeDelay) - s.refill.latency) / 4
+			}
 		} else if !answered.isProbe {
 			s.countEvent("supply.refusals_received")
 			s.refill.failureCount++

@@ -19,6 +19,8 @@ type host struct {
 	*simulator.Host
 	name    string
 	idCount int
+	// unavailableAt is when the host was last seen stopped or without a free address.
+	unavailableAt time.Duration
 }
 
 type container struct {
@@ -102,7 +104,7 @@ func (r *replay) applyEvent(event trace.Event) error {
 		if offset, isClaim := r.cluster.Block.ToOffset(event.Address); isClaim {
 			r.containers[event.Container] = r.trackContainer(&container{host: target, call: target.Claim(offset)}, false)
 		} else {
-			r.containers[event.Container] = r.startContainer(target, r.isMeasuring)
+			r.containers[event.Container] = r.startContainer(target, r.isMeasuring && target.isResponsive())
 		}
 	case trace.Release:
 		r.containers[event.Container].releaseAddress()

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"time"
 
+	"ringlet/internal/allocator"
 	"ringlet/internal/block"
 	"ringlet/internal/env"
 	"ringlet/internal/simulator"
@@ -15,7 +17,11 @@ import (
 )
 
 const (
-	lateLatency = 10 * time.Millisecond
+	refusalWindow = 2 * time.Second
+	// A run of up to maxAuditedDuration samples all free counts every availabilityInterval.
+	availabilityInterval = 10 * time.Millisecond
+	maxAuditedDuration   = time.Hour
+	lateLatency          = 10 * time.Millisecond
 	// burstSettleTime lets gossip deliver the last grant of a burst.
 	burstSettleTime = 3 * time.Second
 )
@@ -27,22 +33,39 @@ type measurement struct {
 	initialTraffic                      network.Traffic
 	initialCounters                     env.Counters
 	startCount, lateCount, refusalCount int
-	maxLatency                          time.Duration
-	burstReports                        []string
+	// suspectRefusalCount counts the refusals while some host, reachable or not, had space throughout refusalWindow.
+	suspectRefusalCount int
+	maxLatency          time.Duration
+	burstReports        []string
 }
 
-func (m *measurement) recordStart(call *simulator.Call[block.Offset]) {
-	m.startCount++
+func (r *replay) recordStart(call *simulator.Call[block.Offset]) {
+	r.startCount++
+	r.maxLatency = max(r.maxLatency, call.Latency)
 	if call.Err != nil || call.Latency > lateLatency {
-		m.lateCount++
+		r.lateCount++
 	}
-	if call.Err != nil {
-		m.refusalCount++
+	if errors.Is(call.Err, allocator.ErrNoSpace) {
+		r.refusalCount++
+		if slices.ContainsFunc(r.hosts, func(other *host) bool { return r.cluster.Now()-other.unavailableAt > refusalWindow }) {
+			r.suspectRefusalCount++
+		}
 	}
-	m.maxLatency = max(m.maxLatency, call.Latency)
+}
+
+func (r *replay) sampleAvailability() {
+	for _, member := range r.hosts {
+		if !member.isResponsive() || member.Node.Allocator.Counts().Free == 0 {
+			member.unavailableAt = r.cluster.Now()
+		}
+	}
+	r.cluster.AfterFunc(availabilityInterval, r.sampleAvailability)
 }
 
 func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
+	if r.parameters.Duration <= maxAuditedDuration {
+		r.sampleAvailability()
+	}
 	r.cluster.AfterFunc(header.MeasureFrom.Duration(), func() {
 		r.isMeasuring, r.startedAt = true, r.cluster.Now()
 		r.initialTraffic, r.initialCounters = r.cluster.Network.Sent, r.cluster.SumCounters()
@@ -96,8 +119,8 @@ func (r *replay) printReport(output io.Writer) {
 	for _, line := range r.burstReports {
 		fmt.Fprintln(output, line)
 	}
-	fmt.Fprintf(output, "starts: count=%d late=%d late_percent=%.4f waited=%d refused=%d max_latency_ms=%.1f\n", r.startCount, r.lateCount,
-		100*float64(r.lateCount)/float64(max(r.startCount, 1)), counters["supply.requests_waited"], r.refusalCount, r.maxLatency.Seconds()*1000)
+	fmt.Fprintf(output, "starts: count=%d late=%d late_percent=%.4f waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n", r.startCount, r.lateCount,
+		100*float64(r.lateCount)/float64(max(r.startCount, 1)), counters["supply.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
 	traffic := r.cluster.Network.Sent.Subtract(r.initialTraffic)
 	hostSeconds := float64(len(r.hosts)) * (r.cluster.Now() - r.startedAt).Seconds()
 	fmt.Fprintf(output, "per host: ranges=%.2f bytes_per_second=%.0f frames_per_second=%.2f hint_frames_per_second=%.2f\n", r.computeRangesPerHost(),
