@@ -20,7 +20,7 @@ import (
 
 const (
 	automaticMode network.Mode = "auto"
-	// minProcessorCount keeps a scheduler slot free while the dispatcher and the
+	// minProcessorCount keeps a scheduler slot free while an event loop and the
 	// disk probe each block one in a system call.
 	minProcessorCount = 4
 	// driverGCPercent makes garbage collections, which delay requests, rare.

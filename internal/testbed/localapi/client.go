@@ -99,11 +99,15 @@ func (c Client) GetRing() ([]Range, error) {
 func (c Client) getJSON(path string, value any) error {
 	connection := c.newConnection()
 	defer connection.Close()
-	if reply := connection.sendRequest(fasthttp.MethodGet, path, "", nil, fasthttp.StatusOK); reply.Outcome != OK {
+	reply := connection.sendRequest(appendRequest(nil, fasthttp.MethodGet, path, "", ""), func(response *fasthttp.Response) Reply {
+		reply := decodeOutcome(response, fasthttp.StatusOK)
+		if reply.Outcome == OK && json.Unmarshal(response.Body(), value) != nil {
+			return describeMalformedReply(response)
+		}
+		return reply
+	})
+	if reply.Outcome != OK {
 		return fmt.Errorf("GET %s on %s: %s %s", path, c.SocketPath, reply.Outcome, reply.Message)
-	}
-	if err := json.Unmarshal(connection.response.Body(), value); err != nil {
-		return fmt.Errorf("GET %s on %s: %w", path, c.SocketPath, err)
 	}
 	return nil
 }

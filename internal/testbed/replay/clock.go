@@ -12,9 +12,6 @@ import (
 	"ringlet/internal/testbed/history"
 )
 
-// timerGranularity exceeds the error of a Go timer, which is about 1 ms.
-const timerGranularity = 2 * history.Millisecond
-
 // clock measures offsets from the start of the trace on the monotonic clock.
 type clock struct{ origin time.Time }
 
@@ -29,18 +26,6 @@ func (c clock) toOffset(instant time.Time) history.Microseconds {
 // sleepUntil returns false if ctx has ended.
 func (c clock) sleepUntil(ctx context.Context, offset history.Microseconds) bool {
 	return sleepFor(ctx, (offset - c.now()).Duration())
-}
-
-// sleepPreciselyUntil occupies a thread, and overshoots by only about 60 µs.
-func (c clock) sleepPreciselyUntil(ctx context.Context, offset history.Microseconds) bool {
-	if !c.sleepUntil(ctx, offset-timerGranularity) {
-		return false
-	}
-	for remaining := offset - c.now(); remaining > 0; remaining = offset - c.now() {
-		duration := unix.NsecToTimespec(remaining.Duration().Nanoseconds())
-		_ = unix.Nanosleep(&duration, nil) // the loop retries after EINTR
-	}
-	return true
 }
 
 // sleepFor returns false if ctx has ended.

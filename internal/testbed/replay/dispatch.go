@@ -15,6 +15,9 @@ import (
 // decoding never delays a request.
 const readAheadEventCount = 1 << 18
 
+// dispatchLead is how long before it is due an event reaches its event loop.
+const dispatchLead = 100 * history.Millisecond
+
 // scheduledEvent is an event that concerns this machine. The last one has no Op
 // and marks the end of the whole trace.
 type scheduledEvent struct {
@@ -105,28 +108,70 @@ func (e scheduledEvent) toRequest() history.Record {
 	return history.Record{Op: e.Op, Host: e.Host, Container: e.Container, Claimed: e.Address, At: e.scheduled}
 }
 
-// dispatchEvent starts event without waiting for it.
-func (d *Driver) dispatchEvent(event scheduledEvent) {
-	if event.Op.IsRequest() {
-		d.getOrAddHost(event.Host).submitRequest(event.toRequest())
-	} else {
-		d.dispatchFault(event)
+// dispatchEvents hands each event to its host's event loop ahead of time, and
+// returns when the last one has been started.
+func (d *Driver) dispatchEvents(events *eventStream) {
+	for ; events.hasEvent; events.advanceStream() {
+		event := events.current
+		// Waking only once per batch keeps the dispatcher's own cost negligible.
+		if event.scheduled-d.clock.now() > 2*dispatchLead {
+			d.clock.sleepUntil(d.ctx, event.scheduled-dispatchLead)
+		}
+		if d.ctx.Err() != nil {
+			return
+		}
+		if task := d.prepareTask(event); task.host != nil {
+			task.host.sender.loop.scheduleTask(task)
+		}
+	}
+	for _, loop := range d.loops {
+		loop.waitUntilIdle(d.ctx)
 	}
 }
 
-func (d *Driver) dispatchFault(event scheduledEvent) {
+// hostTask is the part of an event that concerns one local host.
+type hostTask struct {
+	scheduledEvent
+	host *hostDriver
+	// barrier is closed once the cluster-wide part of a fault has been applied.
+	barrier <-chan struct{}
+}
+
+// prepareTask schedules the cluster-wide part of event, and returns the rest.
+func (d *Driver) prepareTask(event scheduledEvent) hostTask {
+	task := hostTask{scheduledEvent: event}
+	if event.isLocal {
+		task.host = d.getOrAddHost(event.Host)
+	}
+	if !event.Op.IsRequest() {
+		task.barrier = d.scheduleClusterChange(event)
+	}
+	return task
+}
+
+func (d *Driver) scheduleClusterChange(event scheduledEvent) (applied <-chan struct{}) {
 	d.control.addTask(func() {
+		if !d.clock.sleepUntil(d.ctx, event.scheduled) {
+			return
+		}
 		if err := d.applyClusterChange(event); err != nil {
 			d.abort(err)
 		}
 	})
-	if event.isLocal {
-		host, barrier := d.getOrAddHost(event.Host), d.control.addBarrier()
-		host.faults.addTask(func() {
-			<-barrier
-			host.applyFault(event)
-		})
+	return d.control.addBarrier()
+}
+
+// startTask does not wait for the result.
+func (t *hostTask) startTask() {
+	if t.Op.IsRequest() {
+		t.host.submitRequest(t.toRequest())
+		return
 	}
+	fault := *t
+	t.host.faults.addTask(func() {
+		<-fault.barrier
+		fault.host.applyFault(fault.scheduledEvent)
+	})
 }
 
 // applyClusterChange applies the part of event that every machine performs.

@@ -75,7 +75,6 @@ func (h *hostDriver) performFault(ctx context.Context, event scheduledEvent) err
 		h.setState(paused)
 		return daemon.Pause()
 	case trace.Resume:
-		h.sender.lastResume.Store(int64(h.driver.clock.now()))
 		defer h.setState(running)
 		return daemon.Resume()
 	case trace.Kill:

@@ -42,7 +42,7 @@ func (d *Driver) getOrAddHost(name string) *hostDriver {
 	host := d.hostsByName[name]
 	if host == nil {
 		host = &hostDriver{driver: d, name: name}
-		host.sender = newSender(host)
+		host.sender = newSender(host, d.loops[len(d.hosts)%len(d.loops)])
 		d.hostsByName[name] = host
 		d.hosts = append(d.hosts, host)
 	}

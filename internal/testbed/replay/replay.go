@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -60,6 +61,7 @@ type Driver struct {
 	cluster *cluster.Cluster
 	writer  *history.Writer
 	clock   clock
+	loops   []*eventLoop
 	budget  *connectionBudget
 	// ctx ends with the run. abort ends it early, with a cause.
 	ctx   context.Context
@@ -92,6 +94,13 @@ func NewDriver(config Config, source trace.Source) (*Driver, error) {
 		config: config, header: header, source: source, cluster: daemons,
 		hostsByName: map[string]*hostDriver{}, stopDigestPolling: func() {},
 	}
+	for range max(1, runtime.GOMAXPROCS(0)/processorsPerEventLoop) {
+		loop, err := startEventLoop(&d.clock)
+		if err != nil {
+			return nil, errors.Join(err, d.Close())
+		}
+		d.loops = append(d.loops, loop)
+	}
 	for _, host := range daemons.Hosts() {
 		d.getOrAddHost(host.Name).daemon.Store(host)
 	}
@@ -105,7 +114,12 @@ func (d *Driver) Cluster() *cluster.Cluster { return d.cluster }
 func (d *Driver) HistoryPath() string { return d.config.HistoryPath }
 
 // Close kills the daemons and removes their temporary files.
-func (d *Driver) Close() error { return d.cluster.Close() }
+func (d *Driver) Close() error {
+	for _, loop := range d.loops {
+		loop.stopLoop()
+	}
+	return d.cluster.Close()
+}
 
 // Run starts the daemons, replays the trace, undoes the remaining faults,
 // records the final state and kills the daemons.
@@ -134,9 +148,7 @@ func (d *Driver) Run(ctx context.Context) (err error) {
 		return err
 	}
 	d.startObservers()
-	for ; events.hasEvent && d.clock.sleepPreciselyUntil(d.ctx, events.current.scheduled); events.advanceStream() {
-		d.dispatchEvent(events.current)
-	}
+	d.dispatchEvents(events)
 	end := max(history.FromTraceTime(d.header.End), events.current.scheduled)
 	if d.clock.sleepUntil(d.ctx, end) {
 		d.settleCluster(end)
@@ -240,6 +252,14 @@ func (d *Driver) selectLocalHeader() trace.Header {
 func (d *Driver) startObservers() {
 	d.observers.Go(d.sampleHosts)
 	d.observers.Go(d.probeDisk)
+	d.observers.Go(func() {
+		// Counting ticks excludes the time in which this process was frozen.
+		for sleepFor(d.ctx, time.Second) {
+			for _, host := range d.listHosts() {
+				host.sender.expireRequests(time.Second)
+			}
+		}
+	})
 	d.observers.Go(d.watchReclaims)
 	d.observers.Go(func() {
 		at := history.FromTraceTime(d.header.MeasureFrom) - resourceSweepLead
@@ -266,6 +286,9 @@ func (d *Driver) hasExternalPartitions() bool {
 // waits until nothing more can be recorded.
 func (d *Driver) stopDaemons() error {
 	d.abort(nil)
+	for _, loop := range d.loops {
+		loop.discardTasks()
+	}
 	d.control.waitUntilIdle()
 	var mutex sync.Mutex
 	var errs []error

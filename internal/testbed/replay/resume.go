@@ -101,8 +101,10 @@ func (d *Driver) applyPastEvent(event scheduledEvent, isRecorded bool) {
 			d.writer.Append(request)
 		})
 	case !event.isLocal || (isMembershipChange && !isRecorded):
-		d.dispatchFault(event)
-		d.control.waitUntilIdle()
+		task := d.prepareTask(event)
+		if <-task.barrier; task.host != nil {
+			task.startTask()
+		}
 	case isMembershipChange:
 		if err := d.restoreMembership(event); err != nil {
 			d.abort(err)

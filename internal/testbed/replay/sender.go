@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,19 +21,19 @@ const (
 )
 
 // sender sends one host's requests over a pool of connections: concurrently
-// for different containers, and in order for each container.
+// for different containers, and in order for each container. No method blocks
+// on a socket.
 type sender struct {
 	host *hostDriver
-	// lastResume is the offset at which the daemon last continued after a pause.
-	lastResume atomic.Int64
+	loop *eventLoop
 	// isInBurst keeps the connections that were opened for a burst.
 	isInBurst atomic.Bool
 
-	mutex       sync.Mutex
-	workerCount int
-	idleWorkers []chan history.Record
-	backlog     []history.Record // requests that wait for a connection
-	inFlight    map[string]inFlightRequest
+	mutex           sync.Mutex
+	connections     map[*connection]bool
+	idleConnections []*connection
+	backlog         []history.Record // requests that wait for a connection
+	inFlight        map[string]inFlightRequest
 	// isLive is true for each running container, and false for each that has
 	// ended but whose release the daemon has not acknowledged.
 	isLive map[string]bool
@@ -43,8 +44,8 @@ type inFlightRequest struct {
 	followers []history.Record // later requests for the same container
 }
 
-func newSender(host *hostDriver) *sender {
-	return &sender{host: host, inFlight: map[string]inFlightRequest{}, isLive: map[string]bool{}}
+func newSender(host *hostDriver, loop *eventLoop) *sender {
+	return &sender{host: host, loop: loop, connections: map[*connection]bool{}, inFlight: map[string]inFlightRequest{}, isLive: map[string]bool{}}
 }
 
 func (s *sender) submitRequest(request history.Record) {
@@ -61,79 +62,79 @@ func (s *sender) submitLocked(request history.Record) {
 		return
 	}
 	s.inFlight[request.Container] = inFlightRequest{scheduled: request.At}
-	if len(s.idleWorkers) == 0 && !s.addWorker() {
+	if len(s.idleConnections) == 0 && !s.addConnection() {
 		request.IsQueued = true
 		s.backlog = append(s.backlog, request)
 		return
 	}
-	s.popIdleWorker() <- request
+	if c := s.popIdleConnection(); !c.sendRequest(request) {
+		s.completeRequest(c, localapi.Reply{Outcome: localapi.NotSent})
+	}
 }
 
-func (s *sender) popIdleWorker() chan history.Record {
-	worker := s.idleWorkers[len(s.idleWorkers)-1]
-	s.idleWorkers = s.idleWorkers[:len(s.idleWorkers)-1]
-	return worker
+func (s *sender) popIdleConnection() *connection {
+	last := s.idleConnections[len(s.idleConnections)-1]
+	s.idleConnections = s.idleConnections[:len(s.idleConnections)-1]
+	return last
 }
 
-func (s *sender) addWorker() bool {
-	if s.workerCount >= maxConnectionsPerHost || (s.workerCount > 0 && !s.host.driver.budget.tryAcquire()) {
+func (s *sender) addConnection() bool {
+	if len(s.connections) >= maxConnectionsPerHost || (len(s.connections) > 0 && !s.host.driver.budget.tryAcquire()) {
 		return false
 	}
-	worker := make(chan history.Record, 1)
-	s.workerCount++
-	s.idleWorkers = append(s.idleWorkers, worker)
-	go s.runWorker(worker)
+	c := &connection{sender: s, descriptor: closedDescriptor}
+	_ = c.openSocket() // the first request retries, and records a failure
+	s.connections[c] = true
+	s.idleConnections = append(s.idleConnections, c)
 	return true
 }
 
-// runWorker owns one connection.
-func (s *sender) runWorker(requests chan history.Record) {
-	driver := s.host.driver
-	var waitStart history.Microseconds
-	connection := localapi.Connection{SocketPath: s.host.daemon.Load().SocketPath, Timeout: localapi.RequestTimeout}
-	// A request outlasts a pause of the daemon or of this process. After a
-	// timeout it could otherwise take effect out of order.
-	connection.ShouldExtendTimeout = func() bool {
-		now := driver.clock.now()
-		wasFrozen := now-waitStart > history.ToMicroseconds(connection.Timeout)+outageThreshold
-		wasPaused := s.host.getState() == paused || s.lastResume.Load() > int64(waitStart)
-		waitStart = now
-		return wasFrozen || wasPaused
-	}
-	defer connection.Close()
-	_ = connection.Open() // the first request retries, and records a failure
-	for request := range requests {
-		for hasRequest := true; hasRequest; {
-			sent := driver.clock.now()
-			waitStart = sent
-			if request.Op == trace.Allocate {
-				request.Reply = connection.Allocate(request.Container, request.Claimed)
-			} else {
-				request.Reply = connection.Release(request.Container)
-			}
-			request.SetTimes(sent, driver.clock.now())
-			driver.writer.Append(request)
-			request, hasRequest = s.completeRequest(request, requests)
+// completeRequest records reply to the request on c, then sends the next
+// waiting request on c or marks it idle.
+func (s *sender) completeRequest(c *connection, reply localapi.Reply) {
+	for driver := s.host.driver; ; reply = (localapi.Reply{Outcome: localapi.NotSent}) {
+		c.isBusy, c.request.Reply = false, reply
+		c.request.Duration = driver.clock.now() - c.request.Sent()
+		driver.writer.Append(c.request)
+		s.trackLocked(c.request)
+		next, hasNext := s.popNextRequest(c.request.Container)
+		if !hasNext {
+			s.idleConnections = append(s.idleConnections, c)
+			return
+		}
+		if c.sendRequest(next) {
+			return
 		}
 	}
 }
 
-// completeRequest returns the next request for worker, or marks it idle.
-func (s *sender) completeRequest(completed history.Record, worker chan history.Record) (next history.Record, hasNext bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.trackLocked(completed)
-	if followers := s.inFlight[completed.Container].followers; len(followers) > 0 {
-		s.inFlight[completed.Container] = inFlightRequest{followers[0].At, followers[1:]}
+func (s *sender) popNextRequest(completedContainer string) (next history.Record, hasNext bool) {
+	if followers := s.inFlight[completedContainer].followers; len(followers) > 0 {
+		s.inFlight[completedContainer] = inFlightRequest{followers[0].At, followers[1:]}
 		return followers[0], true
 	}
-	delete(s.inFlight, completed.Container)
-	if len(s.backlog) > 0 {
+	delete(s.inFlight, completedContainer)
+	if hasNext = len(s.backlog) > 0; hasNext {
 		next, s.backlog = s.backlog[0], s.backlog[1:]
-		return next, true
 	}
-	s.idleWorkers = append(s.idleWorkers, worker)
-	return history.Record{}, false
+	return next, hasNext
+}
+
+// expireRequests counts elapsed toward the timeout of each request in flight.
+// Time in which the daemon is paused does not count: after a timeout, a request
+// could take effect out of order.
+func (s *sender) expireRequests(elapsed time.Duration) {
+	if s.host.getState() == paused {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if c.waitTime += elapsed; c.isBusy && c.waitTime > localapi.RequestTimeout {
+			c.closeSocket()
+			s.completeRequest(c, localapi.Reply{Outcome: localapi.Timeout})
+		}
+	}
 }
 
 // trackRequest updates the set of containers from a request sent by an earlier driver.
@@ -178,30 +179,38 @@ func (s *sender) findOldestRequest() (scheduled history.Microseconds, exists boo
 
 func (s *sender) waitUntilIdle(ctx context.Context) {
 	for {
-		if _, isBusy := s.findOldestRequest(); !isBusy || !sleepFor(ctx, 5*time.Millisecond) {
+		if _, isBusy := s.findOldestRequest(); !isBusy || !sleepFor(ctx, idlePollInterval) {
 			return
 		}
 	}
 }
 
-// openConnections grows the pool to count, as far as the budget allows.
+// openConnections grows the pool to count, as far as the budget allows. It
+// takes the lock once per connection, so that requests can pass in between.
 func (s *sender) openConnections(count int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for s.workerCount < count {
-		if !s.addWorker() {
-			return
-		}
+	for isGrowing := true; isGrowing; {
+		s.mutex.Lock()
+		isGrowing = len(s.connections) < count && s.addConnection()
+		s.mutex.Unlock()
 	}
 }
 
 func (s *sender) closeIdleConnections(keepCount int) {
+	for s.closeIdleConnection(keepCount) {
+		runtime.Gosched()
+	}
+}
+
+func (s *sender) closeIdleConnection(keepCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for len(s.idleWorkers) > keepCount {
-		close(s.popIdleWorker())
-		if s.workerCount--; s.workerCount > 0 {
-			s.host.driver.budget.releaseConnection()
-		}
+	if len(s.idleConnections) <= keepCount {
+		return false
 	}
+	c := s.popIdleConnection()
+	c.closeSocket()
+	if delete(s.connections, c); len(s.connections) > 0 {
+		s.host.driver.budget.releaseConnection()
+	}
+	return true
 }

@@ -40,8 +40,7 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 func (d *Driver) undoFaults() {
 	d.control.waitUntilIdle()
 	if d.isPartitioned {
-		d.dispatchFault(scheduledEvent{Event: trace.Event{Op: trace.Heal}, scheduled: d.clock.now()})
-		d.control.waitUntilIdle()
+		<-d.scheduleClusterChange(scheduledEvent{Event: trace.Event{Op: trace.Heal}, scheduled: d.clock.now()})
 	}
 	for _, host := range d.listHosts() {
 		host.faults.addTask(host.ensureRunning)

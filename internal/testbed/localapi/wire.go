@@ -1,0 +1,129 @@
+// Package localapi is the testbed's own implementation of the daemon's local
+// API. It shares no code with the product.
+package localapi
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"strconv"
+
+	"github.com/buger/jsonparser"
+	"github.com/valyala/fasthttp"
+)
+
+const allocationsPath = "/v1/allocations/"
+
+// Outcome is the result of a request: OK, the daemon's error code, or a
+// transport failure.
+type Outcome string
+
+// The outcomes that the testbed distinguishes.
+const (
+	OK            Outcome = "ok"
+	NoSpace       Outcome = "no_space"
+	NotReady      Outcome = "not_ready"
+	StorageFailed Outcome = "storage_failed"
+	AddressInUse  Outcome = "address_in_use"
+	// NotSent means that the daemon did not receive the request.
+	NotSent Outcome = "not_sent"
+	// ConnectionLost means that the request may have taken effect.
+	ConnectionLost Outcome = "connection_lost"
+	// Timeout means that the request may have taken effect, or still may.
+	Timeout Outcome = "timeout"
+	// MalformedReply means that the reply violates the API.
+	MalformedReply Outcome = "malformed_reply"
+)
+
+// IsIndeterminate reports whether the effect of the request is unknown.
+func (o Outcome) IsIndeterminate() bool {
+	return o == ConnectionLost || o == Timeout || o == MalformedReply
+}
+
+// Reply is the result of an allocation or a release.
+type Reply struct {
+	Outcome Outcome    `json:"outcome,omitempty"`
+	Address netip.Addr `json:"address,omitzero"`
+	// Waited is set if the daemon had to wait for a peer.
+	Waited  bool   `json:"waited,omitempty"`
+	Message string `json:"message,omitempty"`
+}
+
+// AppendAllocation encodes a request for address, or for any address if it is not valid.
+func AppendAllocation(buffer []byte, id string, address netip.Addr) []byte {
+	var body string
+	if address.IsValid() {
+		body = fmt.Sprintf(`{"address":%q}`, address.String())
+	}
+	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, body)
+}
+
+// AppendRelease encodes a request to free the address of id.
+func AppendRelease(buffer []byte, id string) []byte {
+	return appendRequest(buffer, fasthttp.MethodDelete, allocationsPath, id, "")
+}
+
+func appendRequest(buffer []byte, method, path, id, body string) []byte {
+	for _, part := range [...]string{
+		method, " ", path, url.PathEscape(id), " HTTP/1.1\r\nHost: ringlet\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\n\r\n", body,
+	} {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
+
+// Decoder parses replies. It reuses its buffers, so a successful reply
+// allocates nothing.
+type Decoder struct {
+	source   bytes.Reader
+	reader   bufio.Reader
+	response fasthttp.Response
+}
+
+// DecodeReply returns false while received is not yet a complete reply.
+func (d *Decoder) DecodeReply(received []byte, isAllocation bool) (reply Reply, isComplete bool) {
+	d.source.Reset(received)
+	d.reader.Reset(&d.source)
+	if d.response.Read(&d.reader) != nil {
+		return Reply{}, false
+	}
+	if isAllocation {
+		return decodeAllocation(&d.response), true
+	}
+	return decodeRelease(&d.response), true
+}
+
+func decodeRelease(response *fasthttp.Response) Reply {
+	return decodeOutcome(response, fasthttp.StatusNoContent)
+}
+
+func decodeAllocation(response *fasthttp.Response) Reply {
+	if reply := decodeOutcome(response, fasthttp.StatusOK); reply.Outcome != OK {
+		return reply
+	}
+	text, _ := jsonparser.GetUnsafeString(response.Body(), "address") // a missing field fails to parse
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		return describeMalformedReply(response)
+	}
+	waited, _ := jsonparser.GetBoolean(response.Body(), "waited") // the field is optional
+	return Reply{Outcome: OK, Address: address, Waited: waited}
+}
+
+func decodeOutcome(response *fasthttp.Response, expectedStatus int) Reply {
+	if response.StatusCode() == expectedStatus {
+		return Reply{Outcome: OK}
+	}
+	code, codeErr := jsonparser.GetString(response.Body(), "code")
+	message, messageErr := jsonparser.GetString(response.Body(), "message")
+	if codeErr != nil || messageErr != nil {
+		return describeMalformedReply(response)
+	}
+	return Reply{Outcome: Outcome(code), Message: message}
+}
+
+func describeMalformedReply(response *fasthttp.Response) Reply {
+	return Reply{Outcome: MalformedReply, Message: fmt.Sprintf("status %d, body %.200q", response.StatusCode(), response.Body())}
+}
