@@ -33,6 +33,10 @@ const (
 	reserveRefillDelay = 10 * time.Second
 	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
 	urgentLeadTime = 50 * time.Millisecond
+	// redundancyInterval is how often the oldest waiter doubles the number of offers
+	// that are taken up at once. Other hosts compete for the same offers, so asking
+	// one donor after another can lose every race until the deadline.
+	redundancyInterval = 250 * time.Millisecond
 	// delayedFallbackWait is how long a waiter looks for other addresses before it
 	// accepts one in its reuse delay.
 	delayedFallbackWait = 200 * time.Millisecond
@@ -113,31 +117,25 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 
 // startAttempts asks donors until the expected grants cover the shortage.
 func (s *Supply) startAttempts(need shortage) {
-	probeCount := 0
+	probeCount, minAttemptCount := 1, 1<<min(s.measureLongestWait()/redundancyInterval, 8)
 	if need.urgentCount > 0 {
-		probeCount = min(s.refill.silenceCount-probingSilenceCount+1, maxParallelProbes)
+		probeCount = min(max(s.refill.silenceCount-probingSilenceCount+1, 1), maxParallelProbes)
 	}
 	for {
-		var attemptCount, expectedCount, expectedLocalCount int
-		for _, sent := range s.refill.attempts {
-			if !sent.isOverdue {
-				attemptCount++
-				expectedCount += sent.donor.expectedCount
-				if s.isOwnDomain(sent.donor.Domain) {
-					expectedLocalCount += sent.donor.expectedCount
-				}
-			}
+		attemptCount, expectedCount, expectedDomesticCount := s.sumAttempts()
+		if minAttemptCount > 1 && attemptCount < minAttemptCount {
+			expectedCount, expectedDomesticCount = 0, 0
 		}
 		// Urgent demand does not wait for an export while the own site has any address.
-		if attemptCount >= maxParallelAttempts || expectedCount >= need.missingCount && expectedLocalCount >= need.urgentCount {
+		if attemptCount >= maxParallelAttempts || expectedCount >= need.missingCount && expectedDomesticCount >= need.urgentCount {
 			return
 		}
 		selected, found := s.selectDonor(need, expectedCount)
 		isProbe := s.suspectsCut() && !selected.isConfirmed
-		if !found || isProbe && attemptCount >= max(probeCount, 1) {
+		if !found || isProbe && attemptCount >= probeCount {
 			return
 		}
-		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedLocalCount)), AcceptsDelayed: selected.ReadyCount == 0}
+		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedDomesticCount)), AcceptsDelayed: selected.ReadyCount == 0}
 		if isProbe {
 			s.countEvent("supply.probes_sent")
 			selected.expectedCount = 0
@@ -146,6 +144,21 @@ func (s *Supply) startAttempts(need shortage) {
 		}
 		s.sendSpaceRequest(selected, request)
 	}
+}
+
+// sumAttempts counts the attempts that are not overdue, and the addresses expected
+// from all of them and from those in the own domain.
+func (s *Supply) sumAttempts() (attemptCount, expectedCount, expectedDomesticCount int) {
+	for _, sent := range s.refill.attempts {
+		if !sent.isOverdue {
+			attemptCount++
+			expectedCount += sent.donor.expectedCount
+			if s.isOwnDomain(sent.donor.Domain) {
+				expectedDomesticCount += sent.donor.expectedCount
+			}
+		}
+	}
+	return attemptCount, expectedCount, expectedDomesticCount
 }
 
 func (s *Supply) suspectsCut() bool { return s.refill.silenceCount >= probingSilenceCount }
