@@ -54,24 +54,6 @@ func (i *instance) allocate(id string, requested netip.Addr) (reply api.Allocati
 	return reply, nil
 }
 
-// awaitVerification delays requests after a reboot. The allocator answers a
-// repeated request in every mode, but a stale state may hold an address that has
-// since gone to another container.
-func (i *instance) awaitVerification() error {
-	if !isClosed(i.verified) {
-		select {
-		case <-i.verified:
-		case <-i.stale:
-		case <-time.After(supply.RequestTimeout):
-			return api.NewError(api.NotReady, "the host has rebooted and is comparing its state with its peers; retry shortly")
-		}
-	}
-	if isClosed(i.stale) {
-		return errInstanceStopped
-	}
-	return nil
-}
-
 // awaitSupply queues a request that the allocator refused with localErr. It
 // returns localErr if the event loop misses the request's deadline.
 func (i *instance) awaitSupply(request supply.Request, localErr error) (allocator.Allocation, error) {

@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/client"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/storage"
 	"ringlet/internal/storage/crashfs"
 	"ringlet/internal/storage/filesystem"
 )
@@ -143,6 +144,11 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 // A disk image is restored after one of its addresses has moved to another host.
 // No local check can detect that, so the proof has to come from a peer.
 func TestRestoredDiskImageTakesANewIdentityAndReportsConflicts(t *testing.T) {
+	t.Run("first start", func(t *testing.T) { checkRestoredDiskImage(t, false) })
+	t.Run("first start killed before it asks a peer", func(t *testing.T) { checkRestoredDiskImage(t, true) })
+}
+
+func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
 	t.Parallel()
 	peers := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
 	host := daemontest.NewHost(t, "a-3", testCIDR, peers...)
@@ -162,6 +168,13 @@ func TestRestoredDiskImageTakesANewIdentityAndReportsConflicts(t *testing.T) {
 	require.NoError(t, image.CreateDirectory(filepath.Join(host.Config.Storage.RuntimeDirectory, "mirror")))
 	_ = image.Remove(filepath.Join(host.Config.Storage.RuntimeDirectory, "mirror", "state.log")) // The power loss may have removed it.
 	host.Config.Storage.FileSystem = image
+	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
+	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
+	if isFirstStartKilled {
+		store, _, err := storage.Open(host.Config.Storage)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+	}
 	repeated, _ := client.Get[api.Allocation](t.Context(), host.Start().Client, api.AllocationPrefix+"moved")
 	require.NotEqual(t, moved, repeated.Address, "the stale allocation must not be reported")
 

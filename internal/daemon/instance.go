@@ -23,11 +23,8 @@ import (
 	"ringlet/internal/transport"
 )
 
-const (
-	// repeatedLogInterval is the minimum time between logs of one recurring failure.
-	repeatedLogInterval      = 10 * time.Second
-	verificationPollInterval = 5 * time.Millisecond
-)
+// repeatedLogInterval is the minimum time between logs of one recurring failure.
+const repeatedLogInterval = 10 * time.Second
 
 // instance is one node with its event loop, store and transport. The daemon
 // replaces it as a whole when its state proves stale, so a request must use one
@@ -98,6 +95,10 @@ func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.E
 }
 
 func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
+	needsVerification, err := i.beginVerification()
+	if err != nil {
+		return err
+	}
 	i.fingerprints.Store(new(ListFingerprints(keys)))
 	i.transport, err = transport.Listen(transport.Config{
 		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,
@@ -109,7 +110,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 		return err
 	}
 	started := make(chan error)
-	i.loop.Post(func() { started <- i.startNode() })
+	i.loop.Post(func() { started <- i.startNode(needsVerification) })
 	if err := <-started; err != nil {
 		return err
 	}
@@ -117,7 +118,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	return i.startRuntimes()
 }
 
-func (i *instance) startNode() error {
+func (i *instance) startNode(needsVerification bool) error {
 	i.node = node.New(node.Config{
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
@@ -135,7 +136,7 @@ func (i *instance) startNode() error {
 	i.auditor = audit.New(i.environment, i.node.Overlay, i.node.Replica, i.node.Allocator, i.describeSelf)
 	i.watchRoutes()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
-	if err := i.node.Start(i.recovery.Outcome == storage.IntactWithoutMirror); err != nil {
+	if err := i.node.Start(needsVerification); err != nil {
 		// No link event may reach a node that has not started.
 		i.transport.Shutdown()
 		return err
@@ -144,15 +145,6 @@ func (i *instance) startNode() error {
 	i.pollVerification()
 	i.resumeLeave()
 	return nil
-}
-
-// pollVerification runs for at most the node's verification timeout after a reboot.
-func (i *instance) pollVerification() {
-	if i.node.State() == node.Verifying {
-		i.loop.AfterFunc(verificationPollInterval, i.pollVerification)
-		return
-	}
-	close(i.verified)
 }
 
 // shutDown releases all resources, and sets the state aside if setAsideReason is
