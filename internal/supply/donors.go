@@ -83,7 +83,7 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 	if need.isImminent {
 		nearby.donors = s.iterateNeighborDonors
 	}
-	tiers = append(tiers, donorTier{donors: domestic})
+	tiers = append(tiers, nearby, donorTier{donors: domestic})
 	addTierIf(allowsExport, referred, spareAddresses)
 	addTierIf(lacksUrgentSupply && s.refill.silenceCount > 0, confirmed, reserveAddresses)
 	addTierIf(allowsExport, s.iterateForeignDonors, spareAddresses)
@@ -124,7 +124,7 @@ func (s *Supply) drawDonor(tier donorTier, need shortage) (selected donor, found
 			weight *= ownDomainWeight
 		}
 		totalWeight += weight
-		if !found || candidate.FreeCount > selected.FreeCount {
+		if s.environment.Random.Float64()*totalWeight < weight {
 			selected, found = candidate, true
 		}
 	}
