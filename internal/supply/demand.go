@@ -10,7 +10,7 @@ import (
 const (
 	// maxReserve is a quiet host's low watermark while space is plentiful. It
 	// lasts 128 ms at 500 starts a second.
-	maxReserve = 16
+	maxReserve = 64
 	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
