@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These benchmarks simulate 1,800 hosts in three sites, 80 ms apart. Their custom
+// BenchmarkGossip and BenchmarkCut simulate 1,800 hosts in three sites, 80 ms apart. Their custom
 // metrics are in virtual time, and are the worst of all iterations, each of which
 // has its own random seed. Run them with -benchtime 3x.
 
@@ -68,6 +68,24 @@ func BenchmarkCut(b *testing.B) {
 				"fleet-dials/s": float64(traffic.Dials) / 5,
 				"convergence-s": f.runUntil(time.Minute, "convergence", f.isConverged).Seconds(),
 			}
+		})
+	}
+}
+
+// BenchmarkLargeChange spreads one batch of records among 20 hosts with a ring of about 100,000 ranges.
+func BenchmarkLargeChange(b *testing.B) {
+	for _, recordCount := range []int{4000, 16_000} {
+		b.Run(fmt.Sprintf("records=%d", recordCount), func(b *testing.B) {
+			f := startCluster(b, 1, fleetCIDR, 20)
+			f.writeRecords(f.hosts[0], 100_000)
+			f.runFor(settleTime)
+			traffic := f.measureTraffic(func() {
+				for b.Loop() {
+					f.writeRecords(f.hosts[0], recordCount)
+					f.runFor(settleTime)
+				}
+			})
+			b.ReportMetric(float64(traffic.Bytes)/float64(b.N*len(f.hosts)), "B/host")
 		})
 	}
 }

@@ -60,8 +60,8 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 
 func (r *causalityRun) updateReplica(author *host) {
 	switch choice := r.random.IntN(100); {
-	case choice < 2:
-		r.writeRecords(author, 2*maxPushRecordCount)
+	case choice < 1:
+		r.writeRecords(author, maxPushRecordCount+1)
 	case choice < 5:
 		require.NoError(r.t, author.state.SetFlags(1<<r.random.IntN(32), replica.Local))
 	case choice < 30:
@@ -145,6 +145,7 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 }
 
 func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals := env.Counters{}
 	for randomSeed := range uint64(20) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
@@ -164,12 +165,14 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 }
 
 func TestOverlayIsDeterministic(t *testing.T) {
+	t.Parallel()
 	first, second := runCausalitySchedule(t, 100), runCausalitySchedule(t, 100)
 	assert.Equal(t, first.scheduler.StepCount(), second.scheduler.StepCount())
 	assert.Equal(t, first.counters, second.counters)
 }
 
 func TestPushBeforeGenesisHoldsLaterMessages(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 1)
 	sender, joiner := f.hosts[0], f.addHost("b")
 	f.handleMessage = func(*host, delivery) { assert.True(t, f.isConverged()) }

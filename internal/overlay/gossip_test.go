@@ -14,6 +14,7 @@ import (
 const fleetCIDR = "10.32.0.0/12"
 
 func TestJoinerFetchesStateOnce(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 10)
 	f.writeRecords(f.hosts[5], 20_000)
 	spread := f.measureTraffic(func() { f.runFor(settleTime) })
@@ -39,6 +40,7 @@ func countEncodedBytes(holder *host) int {
 }
 
 func TestReconnectCostFollowsDifference(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 2)
 	f.writeRecords(f.hosts[0], 100_000)
 	f.runFor(settleTime)
@@ -58,6 +60,7 @@ func TestReconnectCostFollowsDifference(t *testing.T) {
 }
 
 func TestMissedEpochsTravelAsDeltas(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 500, 1)
 	f.partitionHosts(f.hosts[500:])
 	f.runFor(detectionTime)
@@ -74,6 +77,7 @@ func TestMissedEpochsTravelAsDeltas(t *testing.T) {
 }
 
 func TestChangeInIdleFleetIsPushedAtOnce(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 200)
 	f.writeRecords(f.hosts[0], 1)
 	f.runFor(20 * siteDelay)
@@ -81,6 +85,7 @@ func TestChangeInIdleFleetIsPushedAtOnce(t *testing.T) {
 }
 
 func TestPushesStayWithinBudgets(t *testing.T) {
+	t.Parallel()
 	const hostCount, loadSeconds = 90, 10
 	f := startCluster(t, 1, fleetCIDR, 45, 30, 15)
 	before := f.network.Path("a", "b").Sent.Bytes + f.network.Path("b", "a").Sent.Bytes

@@ -19,7 +19,7 @@ const (
 	urgentPushInterval  = 20 * time.Millisecond
 	// A push reaches a host over several links, but a pull over one. Changes above
 	// these sizes are therefore announced by a summary.
-	maxPushRecordCount = 2048
+	maxPushRecordCount = 8192
 	maxPushDeltaBytes  = 8 << 10
 )
 

@@ -36,6 +36,7 @@ func (f *fleet) listInterSiteEdges() (edges []edge) {
 }
 
 func TestHealthyFleetHasBoundedDegreeAndIsIdle(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 900, 600, 300)
 	assert.LessOrEqual(t, f.findMaxDegree(), 2*cycleCount+2)
 	assert.Len(t, f.listInterSiteEdges(), 3*2*gatewayCount)
@@ -49,6 +50,7 @@ func TestHealthyFleetHasBoundedDegreeAndIsIdle(t *testing.T) {
 }
 
 func TestSmallClustersConnect(t *testing.T) {
+	t.Parallel()
 	for _, siteSizes := range [][]int{{1}, {2}, {3}, {1, 1}, {1, 1, 1}, {2, 2, 2}, {5, 1}, slices.Repeat([]int{2}, 20)} {
 		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
 			f := startCluster(t, 1, smallCIDR, siteSizes...)
@@ -60,6 +62,7 @@ func TestSmallClustersConnect(t *testing.T) {
 }
 
 func TestJoinAndFenceMoveFewLinksAndReportNoFailure(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 100, 50)
 	original := f.listEdges()
 	joiner := f.addHost("a")
@@ -89,6 +92,7 @@ func TestJoinAndFenceMoveFewLinksAndReportNoFailure(t *testing.T) {
 }
 
 func TestEachSideOfAnyCutStaysConnectedAndHeals(t *testing.T) {
+	t.Parallel()
 	for _, sideSize := range []int{2, 3, 10, 150} {
 		for randomSeed := range uint64(4) {
 			t.Run(fmt.Sprintf("size=%d/seed=%d", sideSize, randomSeed), func(t *testing.T) {
@@ -113,6 +117,7 @@ func TestEachSideOfAnyCutStaysConnectedAndHeals(t *testing.T) {
 }
 
 func TestLongInterSiteSplitHasBoundedDialRateAndHeals(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 150, 100)
 	f.partitionHosts(f.hosts[:150])
 	f.runGrants(10, 10*time.Second)
@@ -124,6 +129,7 @@ func TestLongInterSiteSplitHasBoundedDialRateAndHeals(t *testing.T) {
 }
 
 func TestIsolatedHostScansAtBoundedRate(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 900, 600)
 	f.partitionHosts(f.hosts[10:11])
 	f.runFor(settleTime)
@@ -132,6 +138,7 @@ func TestIsolatedHostScansAtBoundedRate(t *testing.T) {
 }
 
 func TestHostThatReachesOnlyAnotherSiteStaysConnected(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 200, 50)
 	affected := f.hosts[10]
 	f.network.SetFilter(func(from, to *network.Machine) bool { return from == affected.machine && to.Site == "a" })
@@ -141,6 +148,7 @@ func TestHostThatReachesOnlyAnotherSiteStaysConnected(t *testing.T) {
 }
 
 func TestFailedGatewaysAreReplaced(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 60, 60)
 	for range 3 {
 		edges := f.listInterSiteEdges()
@@ -156,6 +164,7 @@ func TestFailedGatewaysAreReplaced(t *testing.T) {
 }
 
 func TestFewHostsReportAnUnreachableMember(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*fleet, *host){
 		"killed": func(f *fleet, target *host) { f.killHosts(target) },
 		"paused": func(f *fleet, target *host) {
@@ -186,6 +195,7 @@ func TestFewHostsReportAnUnreachableMember(t *testing.T) {
 }
 
 func TestSuspendedMemberIsDialed(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 100)
 	suspended := f.hosts[50]
 	f.killHosts(suspended)
@@ -198,6 +208,7 @@ func TestSuspendedMemberIsDialed(t *testing.T) {
 }
 
 func TestMembersRestartWithoutSeeds(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 30, 20)
 	f.killHosts(f.hosts...)
 	f.setEndpoint(f.hosts[10], "moved:7946")
@@ -207,6 +218,7 @@ func TestMembersRestartWithoutSeeds(t *testing.T) {
 
 // S8: during a split, each site replaces every host that the other knows.
 func TestS8SitesWithOutdatedTablesReconnectThroughSeeds(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 1, 1)
 	f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site })
 	for _, site := range []string{"a", "a", "a", "a", "b", "b", "b", "b"} {
@@ -230,6 +242,7 @@ func TestS8SitesWithOutdatedTablesReconnectThroughSeeds(t *testing.T) {
 }
 
 func TestAllHostsChangeEndpoints(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 60, 40)
 	f.killHosts(f.hosts...)
 	for _, current := range f.hosts {
@@ -250,6 +263,7 @@ func TestAllHostsChangeEndpoints(t *testing.T) {
 }
 
 func TestWaitingHostsFormBoundedOverlay(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, smallCIDR, 2500, 1500, 1000)
 	f.startHosts(f.hosts[3:]...)
 	f.runFor(time.Second)
@@ -271,6 +285,7 @@ func TestWaitingHostsFormBoundedOverlay(t *testing.T) {
 }
 
 func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, smallCIDR, 150, 100, 50)
 	f.startHosts(f.hosts...)
 	f.runFor(settleTime)
@@ -292,6 +307,7 @@ func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
 
 // S19: hundreds of hosts join a small cluster at once.
 func TestS19JoinersKeepLinksBounded(t *testing.T) {
+	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 3)
 	for index := range 500 {
 		f.startHosts(f.addHost([]string{"a", "b"}[index%2]))
@@ -304,6 +320,7 @@ func TestS19JoinersKeepLinksBounded(t *testing.T) {
 }
 
 func TestProbeSeeds(t *testing.T) {
+	t.Parallel()
 	f := newFleet(t, 1, smallCIDR, 5)
 	prober, waiting, member, foreign, stopped := f.hosts[0], f.hosts[1], f.hosts[2], f.hosts[3], f.hosts[4]
 	for _, current := range f.hosts {
