@@ -63,11 +63,7 @@ func buildPlan(epochs []*epoch.Epoch, self messaging.Peer) *plan {
 		return &walk{epochs: epochs, site: site, cycleIndex: cycleIndex, start: computePosition(self.Node, cycleIndex), excluded: self.Node}
 	}
 	for cycleIndex := range localCount {
-		finger := newWalk(self.Site, 0)
-		if cycleIndex > 0 {
-			finger.start += 1 << (64 - 3*cycleIndex)
-		}
-		result.local = append(result.local, finger)
+		result.local = append(result.local, newWalk(self.Site, cycleIndex))
 	}
 	isPlanned := map[string]bool{self.Site: true}
 	for _, newest := range epochs {
@@ -76,7 +72,7 @@ func buildPlan(epochs []*epoch.Epoch, self messaging.Peer) *plan {
 		}
 		isPlanned[newest.Site] = true
 		for cycleIndex := range remoteCount {
-			remote := newWalk(newest.Site, 0)
+			remote := newWalk(newest.Site, cycleIndex)
 			if result.member != nil {
 				remote.start = xxh3.HashStringSeed(self.Site+"\x00"+newest.Site, uint64(cycleIndex))
 			}
