@@ -16,27 +16,28 @@ import (
 )
 
 func newMutateCommand() *cobra.Command {
-	var scheduleCount int
+	var options mutation.Options
 	command := &cobra.Command{
 		Use: "mutate [NAME]...", Short: "Remove each safety rule and demand a violation; run it in the repository's root",
 		Args: cobra.OnlyValidArgs,
 		RunE: func(command *cobra.Command, names []string) error {
-			return runMutations(command.Context(), names, scheduleCount)
+			return runMutations(command.Context(), names, options)
 		},
 	}
 	for _, known := range mutation.Mutations {
 		command.ValidArgs = append(command.ValidArgs, known.Name)
 	}
-	command.Flags().IntVar(&scheduleCount, "count", 2000, "maximum number of random schedules for each mutation")
+	command.Flags().IntVar(&options.ScheduleCount, "count", 2000, "maximum number of random schedules for each mutation")
+	command.Flags().BoolVar(&options.ComparesMethods, "compare", false, "run random schedules even if a scripted scenario detects the mutation")
 	return command
 }
 
-func runMutations(ctx context.Context, names []string, scheduleCount int) error {
-	moduleDirectory, err := os.Getwd()
+func runMutations(ctx context.Context, names []string, options mutation.Options) (err error) {
+	options.ModuleDirectory, err = os.Getwd()
 	if err != nil {
 		return err
 	}
-	control, err := mutation.Mutation{Name: "none", AffectsLiveness: true}.Detect(ctx, moduleDirectory, scheduleCount)
+	control, err := mutation.Mutation{Name: "none", AffectsLiveness: true}.Detect(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -50,7 +51,7 @@ func runMutations(ctx context.Context, names []string, scheduleCount int) error 
 			continue
 		}
 		group.Go(func() error {
-			detection, err := selected.Detect(ctx, moduleDirectory, scheduleCount)
+			detection, err := selected.Detect(ctx, options)
 			if err == nil && !detection.IsDetected() {
 				err = errors.New("mutation " + selected.Name + " was not detected")
 			}

@@ -23,34 +23,41 @@ type Detection struct{ Scripted, Random string }
 // IsDetected reports whether either method found a violation.
 func (d Detection) IsDetected() bool { return d != Detection{} }
 
-// Detect builds the mutant, and runs the scripted scenarios and up to
-// scheduleCount random schedules on it.
-func (m Mutation) Detect(ctx context.Context, moduleDirectory string, scheduleCount int) (detection Detection, err error) {
+// Options are the parameters of Detect.
+type Options struct {
+	ModuleDirectory string
+	// ScheduleCount limits the random schedules.
+	ScheduleCount int
+	// ComparesMethods runs the random schedules even if a scenario has found a violation.
+	ComparesMethods bool
+}
+
+// Detect builds the mutant, and runs the scripted scenarios and then random schedules on it.
+func (m Mutation) Detect(ctx context.Context, options Options) (detection Detection, err error) {
 	directory, err := os.MkdirTemp("", "ringlet-mutation-")
 	if err != nil {
 		return detection, err
 	}
 	defer os.RemoveAll(directory)
-	overlayPath, err := m.writeOverlay(moduleDirectory, directory)
+	overlayPath, err := m.writeOverlay(options.ModuleDirectory, directory)
 	if err != nil {
 		return detection, err
 	}
-	scenarios, simulate := filepath.Join(directory, "scenario.test"), filepath.Join(directory, "simulate")
-	for _, arguments := range [][]string{
-		{"test", "-c", "-vet=off", "-overlay", overlayPath, "-o", scenarios, "./internal/simulator/scenario"},
-		{"build", "-overlay", overlayPath, "-o", simulate, "./tools/simulate"},
-	} {
-		build := exec.CommandContext(ctx, "go", arguments...)
-		build.Dir = moduleDirectory
+	buildAndRun := func(buildCommand []string, packagePath string, arguments ...string) (string, error) {
+		program := filepath.Join(directory, filepath.Base(packagePath))
+		build := exec.CommandContext(ctx, "go", append(buildCommand, "-ldflags=-s -w", "-overlay", overlayPath, "-o", program, packagePath)...)
+		build.Dir = options.ModuleDirectory
 		if output, err := build.CombinedOutput(); err != nil {
-			return detection, fmt.Errorf("mutation %s does not compile: %w\n%s", m.Name, err, output)
+			return "", fmt.Errorf("mutation %s does not compile: %w\n%s", m.Name, err, output)
 		}
+		return m.findViolation(ctx, program, arguments...)
 	}
-	if detection.Scripted, err = m.findViolation(ctx, scenarios, "-test.v", "-test.short", "-test.parallel=1"); err != nil {
+	detection.Scripted, err = buildAndRun([]string{"test", "-c", "-vet=off"}, "./internal/simulator/scenario", "-test.v", "-test.short", "-test.parallel=1")
+	if err != nil || detection.IsDetected() && !options.ComparesMethods {
 		return detection, err
 	}
-	count := strconv.Itoa(scheduleCount)
-	detection.Random, err = m.findViolation(ctx, simulate, "campaign", "--count", count, "--max-failures", count)
+	count := strconv.Itoa(options.ScheduleCount)
+	detection.Random, err = buildAndRun([]string{"build"}, "./tools/simulate", "campaign", "--count", count, "--max-failures", count)
 	return detection, err
 }
 

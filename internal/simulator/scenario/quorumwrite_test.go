@@ -160,6 +160,7 @@ func TestM8PollNeedsThePreviousVoters(t *testing.T) {
 		d.waitUntil("the joiner is admitted", joiner.IsServing)
 		d.True(d.transferSpan(d.a[0], joiner, span))
 		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Isolate(joiner)
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" && getEpochNumber(message.To) > 1 }
 		d.resumeRounds()
 		d.RunFor(promisedTimeout)

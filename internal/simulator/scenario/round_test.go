@@ -149,3 +149,30 @@ func TestM12LeavingVotersKeepTheQuorum(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+// S4: a paused coordinator's proposal arrives after the voters have promised a
+// competitor that proposes another value, and both then collect their replies.
+func TestS4OvertakenProposalIsRejected(t *testing.T) {
+	runDirected(t, 5, 0, func(d *director) {
+		var proposals []*simulator.Message
+		d.shouldDrop = func(message *simulator.Message) bool {
+			if message.Type == "proposal" {
+				proposals = append(proposals, message)
+			}
+			return message.Type == "proposal" || message.Type == "poll" && len(proposals) > 0 && message.To == proposals[0].From
+		}
+		d.AddHost("a")
+		d.waitUntil("a coordinator proposes", func() bool { return len(proposals) == len(d.a) })
+		first := proposals[0].From
+		first.Pause()
+		d.waitUntil("a competitor proposes", func() bool { return len(proposals) == 2*len(d.a)-1 })
+		first.Resume()
+		for _, proposal := range proposals {
+			if proposal.From == first || proposal.To != first {
+				proposal.Deliver()
+			}
+		}
+		d.RunFor(100 * time.Millisecond)
+		d.Zero(first.Counters["membership.epoch_decided"])
+	})
+}

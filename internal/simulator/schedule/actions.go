@@ -30,7 +30,8 @@ var allActions = []action{
 	{"schedule.pause", 3, func(r *run) { r.interruptHost((*simulator.Host).Pause, (*simulator.Host).Resume) }},
 	{"schedule.reboot_all", 1, (*run).rebootAll},
 	{"schedule.clock_rate", 1, (*run).changeClockRate},
-	{"schedule.destroy", 2, (*run).destroyHost},
+	{"schedule.destroy", 2, func(r *run) { r.destroyHost(r.drawHost()) }},
+	{"schedule.interrupt_transfer", 2, (*run).interruptTransfer},
 
 	{"schedule.isolate", 3, func(r *run) { r.ReplaceCuts(func() { r.Isolate(r.drawHost()) }) }},
 	{"schedule.partition", 2, func(r *run) { r.ReplaceCuts(func() { r.Isolate(r.drawGroup()...) }) }},
@@ -39,6 +40,7 @@ var allActions = []action{
 	{"schedule.partial_cut", 1, func(r *run) { r.Partition(r.drawGroup(), r.drawGroup()) }},
 	{"schedule.flapping_cut", 1, (*run).startFlapping},
 	{"schedule.delay", 1, (*run).delayPackets},
+	{"schedule.trap_messages", 3, (*run).trapMessages},
 	{"schedule.heal", 4, func(r *run) { r.Heal() }},
 
 	{"schedule.failed_fsync", 1, (*run).breakDisk},
@@ -50,7 +52,7 @@ var allActions = []action{
 	{"schedule.leave", 1, (*run).leaveHost},
 	{"schedule.evidence", 3, func(r *run) { r.declareEvidence(r.drawHost()) }},
 	{initAction, 1, func(r *run) { r.drawHost().Init() }},
-	{"schedule.recover", 1, (*run).recoverIfPermitted},
+	{"schedule.recover", 3, (*run).recoverIfPermitted},
 }
 
 // allocateBurst asks for more than the host has, so that space must move.
@@ -114,17 +116,12 @@ func (r *run) changeClockRate() {
 	host.Start()
 }
 
-// drawRemovableHost returns a host that may disappear, or nil. Until the cluster
-// is founded every seed must stay, because init needs all of them.
-func (r *run) drawRemovableHost() *simulator.Host {
-	if host := r.drawHost(); host != r.anchor && r.isFounded {
-		return host
-	}
-	return nil
-}
+// isRemovable reports whether host may disappear. Until the cluster is founded
+// every machine must stay, because init needs all seeds.
+func (r *run) isRemovable(host *simulator.Host) bool { return host != r.anchor && r.isFounded }
 
-func (r *run) destroyHost() {
-	if host := r.drawRemovableHost(); host != nil {
+func (r *run) destroyHost(host *simulator.Host) {
+	if r.isRemovable(host) {
 		host.Destroy()
 		r.hasLostHosts = true
 		r.scheduleUndo(func() { r.declareEvidence(r.drawHost()) })
@@ -182,7 +179,7 @@ func (r *run) joinHost() {
 }
 
 func (r *run) leaveHost() {
-	if host := r.drawRemovableHost(); host != nil {
+	if host := r.drawHost(); r.isRemovable(host) {
 		if r.Random.IntN(8) > 0 {
 			host.ReleaseAll()
 		}

@@ -44,7 +44,7 @@ func drawProfile(seed uint64) profile {
 		},
 		sites:              []string{"a", "b", "c"}[:drawChoice(random, 1, 2, 2, 3)],
 		hostCount:          drawChoice(random, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 3+random.IntN(maxHostCount-2)),
-		actionCount:        10 + random.IntN(40),
+		actionCount:        6 + random.IntN(drawChoice(random, 15, 15, 25, 50)),
 		maxGap:             drawChoice(random, 300*time.Millisecond, 3*time.Second, 3*time.Second, 10*time.Second),
 		triggerRate:        drawChoice(random, 0, 0.2, 0.5),
 		messageFaultRate:   drawChoice(random, 0, 0, 0.02, 0.1, 0.3),

@@ -38,6 +38,7 @@ type run struct {
 	focus *simulator.Host
 	// hasLostHosts is true once a host has vanished without leaving.
 	hasLostHosts bool
+	traps        []*messageTrap
 	isHealed     bool
 	images       map[*simulator.Host]disk.Image
 }
@@ -101,21 +102,6 @@ func (r *run) injectFaults() {
 		case draw < 0.8:
 			r.RunFor(r.drawDuration(r.maxGap/1000, r.maxGap))
 		}
-	}
-}
-
-// disturbMessage loses, duplicates or delays a message, as package messaging permits.
-func (r *run) disturbMessage(message *simulator.Message) {
-	if r.Random.Float64() >= r.messageFaultRate {
-		message.Deliver()
-		return
-	}
-	r.anchor.Counters.Increment("schedule.disturb_message")
-	if r.Random.IntN(3) == 0 {
-		message.Deliver()
-	}
-	if r.Random.IntN(3) > 0 {
-		r.AfterFunc(r.drawDuration(time.Millisecond, maxMessageDelay), message.Deliver)
 	}
 }
 

@@ -22,6 +22,8 @@ var rarePaths = []string{
 	"ownership.writes_split_by_generation_cap",
 	"supply.balance_orders_sent", "supply.claims_redirected", "supply.delayed_addresses_requested", "supply.drains_failed",
 	"supply.fragments_returned", "supply.requests_hedged", "supply.requests_refused", "supply.wants_sent",
+	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
+	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_spaceReply", "schedule.trapped_probe",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
 }
 

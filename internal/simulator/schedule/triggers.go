@@ -1,6 +1,10 @@
 package schedule
 
-import "ringlet/internal/simulator"
+import (
+	"time"
+
+	"ringlet/internal/simulator"
+)
 
 // triggerCounters are the protocol events at which faults are aimed.
 var triggerCounters = []string{
@@ -40,5 +44,35 @@ func (r *run) waitForTrigger() {
 	r.focus.Counters.Increment("schedule.trigger")
 	if r.Random.IntN(2) == 0 {
 		r.RunFor(r.drawDuration(r.focus.Disk.SyncLatency, 4*r.focus.Disk.SyncLatency))
+	}
+}
+
+// interruptTransfer makes a donor transfer an address, cuts it off the moment the
+// record exists, usually with the recipient, and often has it reclaimed.
+func (r *run) interruptTransfer() {
+	recipient := r.drawHost()
+	r.focus = nil
+	donor := r.drawHost()
+	if donor == recipient || !donor.IsRunning() || donor.Node.Allocator.Counts().Free == 0 {
+		return
+	}
+	space := donor.Node.Allocator.CopySpace()
+	space.Ready.Or(&space.Delayed.Bitmap)
+	recipient.Claim(space.Ready.Minimum())
+	name := drawChoice(r.Random, "supply.grants_sent", "supply.claims_granted")
+	baseline := donor.Counters[name]
+	if !r.RunUntil(time.Second, func() bool { return donor.Counters[name] > baseline }) {
+		return
+	}
+	r.ReplaceCuts(func() { r.Isolate(donor, drawChoice(r.Random, donor, recipient, recipient, r.drawHost())) })
+	r.RunFor(r.drawDuration(50*time.Millisecond, 10*time.Second))
+	if r.Random.IntN(3) == 0 {
+		r.ReplaceCuts(func() { r.Isolate(donor, recipient) })
+		r.RunFor(r.drawDuration(time.Second, 3*time.Second))
+	}
+	if r.isRemovable(donor) && r.Random.IntN(3) > 0 {
+		r.destroyHost(donor)
+		r.declareEvidence(r.anchor)
+		r.RunFor(r.drawDuration(time.Second, 10*time.Second))
 	}
 }
