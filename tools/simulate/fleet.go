@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,7 +10,10 @@ import (
 	"ringlet/internal/simulator/fleet"
 )
 
-const minFleetHostCount = 30
+const (
+	minFleetHostCount = 30
+	weekGCPercent     = 400
+)
 
 func checkFleetFlags(hostCount int, duration time.Duration) error {
 	if hostCount < minFleetHostCount || duration < time.Second {
@@ -52,8 +56,9 @@ func newWeekCommand() *cobra.Command {
 	}
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed")
 	command.Flags().IntVar(&options.HostCount, "hosts", 1800, "fleet size")
-	command.Flags().DurationVar(&options.Duration, "duration", 7*24*time.Hour, "virtual duration, of which the split lasts a seventh")
-	command.Flags().IntVar(&options.BatchSize, "batch", 50, "hosts that depart, and join, at the same instant")
+	command.Flags().DurationVar(&options.Duration, "duration", 7*24*time.Hour, "virtual duration")
+	command.Flags().DurationVar(&options.SplitDuration, "split", 24*time.Hour, "virtual duration of the split")
+	command.Flags().BoolVar(&options.UsesCompleteNodes, "complete", false, "also run the overlay and the supply; practical up to about 200 hosts")
 	return command
 }
 
@@ -61,14 +66,15 @@ func runWeek(options fleet.ChurnOptions) error {
 	if err := checkFleetFlags(options.HostCount, options.Duration); err != nil {
 		return err
 	}
-	if options.BatchSize < 1 || options.BatchSize > options.HostCount/10 {
-		return fmt.Errorf("--batch %d must be from 1 to a tenth of --hosts", options.BatchSize)
-	}
-	fleet.RunChurn(options, func(period fleet.Period) {
+	debug.SetGCPercent(weekGCPercent)
+	err := fleet.RunChurn(options, func(period fleet.Period) {
 		fmt.Printf("simulated hour %5.1f, split %-5t: %5d departures, stranded addresses %5d-%5d, member rows %d-%d, ranges %d-%d\n",
 			period.End.Hours(), period.IsSplit, period.DepartureCount, period.Stranded.Min, period.Stranded.Max,
 			period.MemberRows.Min, period.MemberRows.Max, period.Ranges.Min, period.Ranges.Max)
 	})
+	if err != nil {
+		return err
+	}
 	fmt.Println("the backlog stayed level, and all space returned")
 	return nil
 }

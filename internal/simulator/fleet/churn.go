@@ -1,32 +1,33 @@
 package fleet
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"ringlet/internal/simulator"
+	"ringlet/internal/hostid"
+	"ringlet/internal/replica"
 )
 
 const (
-	evidenceDelay                        = 10 * time.Minute
-	minContainerCount, maxContainerCount = 5, 600
-	// referenceHostCount hosts fill half of the block with those container counts.
-	referenceHostCount = 1800
+	evidenceDelay  = 10 * time.Minute
+	sampleInterval = time.Minute
 	// maxBacklogCount is what "level" means: the departed hosts that still have a
-	// row or a range never exceed the departures of 90 minutes.
-	maxBacklogCount = 75
-	// periodCount is the number of reports. The split covers two of the periods.
-	periodCount, firstSplitPeriod = 14, 4
+	// row or a range never exceed the departures of one hour.
+	maxBacklogCount = 50
+	periodCount     = 14
 )
 
 // ChurnOptions are the parameters of RunChurn.
 type ChurnOptions struct {
 	Seed      uint64
 	HostCount int
-	Duration  time.Duration
-	// BatchSize hosts depart, and as many join, at the same instant. With 1 the
-	// departures are a Poisson process; larger batches are evenly spaced.
-	BatchSize int
+	// The split separates all sites, from two sevenths of Duration.
+	Duration, SplitDuration time.Duration
+	// UsesCompleteNodes runs node.Node on package simulator. Otherwise an ideal
+	// network replaces the overlay, and a fixed policy replaces package supply.
+	UsesCompleteNodes bool
 }
 
 // Extent is the minimum and the maximum of a quantity's samples.
@@ -42,122 +43,79 @@ type Period struct {
 	Stranded, MemberRows, Ranges Extent
 }
 
-type churn struct {
-	*simulator.Cluster
-	options ChurnOptions
-	// observers holds one host of each site. They are the seeds and never depart.
-	observers      []*simulator.Host
-	replaceable    []*simulator.Host
-	departureCount int
+// churnModel is a running fleet in which hosts depart and join until ChurnOptions.Duration.
+type churnModel interface {
+	// advanceTime runs for sampleInterval.
+	advanceTime(isSplit bool)
+	takeSample() sample
+	restartUnavailableHost()
+	checkUniqueness() error
 }
 
-// RunChurn runs complete nodes through 50 departures and joins an hour. Half of
-// the departing hosts leave; the others are destroyed, with evidence from the
-// fence hook ten minutes later. One machine is down without evidence throughout,
-// and all sites are split for the third seventh of the duration. It panics with a
-// *simulator.Violation unless the backlog stays level and all space returns.
-func RunChurn(options ChurnOptions, reportPeriod func(Period)) {
-	c := &churn{options: options, Cluster: simulator.New(simulator.Options{
-		Seed: options.Seed, CIDR: cidr, IsLarge: true, HasFenceHook: true, EvidenceDelay: evidenceDelay,
-	})}
-	for _, site := range sites {
-		c.observers = append(c.observers, c.AddHost(site.name))
-	}
-	unavailable := c.AddHost(sites[0].name)
-	for index := len(c.Hosts); index < options.HostCount; index++ {
-		c.joinHost(selectSite(index))
-	}
-	c.Bootstrap()
-	unavailable.AllocateMany(maxContainerCount / 2)
-	unavailable.CutPower()
-	c.scheduleBatch()
-	for index := range periodCount {
-		isSplit := index == firstSplitPeriod || index == firstSplitPeriod+1
-		c.ReplaceCuts(func() {
-			if isSplit {
-				c.IsolateSite(sites[0].name)
-				c.IsolateSite(sites[1].name)
-			}
-		})
-		reportPeriod(c.runPeriod(isSplit))
-	}
-	unavailable.Start()
-	c.RunFor(evidenceDelay + time.Minute)
-	c.RequireWithin(time.Minute, c.ExplainStrandedSpace)
+type sample struct {
+	departureCount, absentOwnerCount, strandedCount, rowCount, rangeCount int
 }
 
-func (c *churn) joinHost(site string) {
-	host := c.AddHost(site)
-	host.Disk.DiscardsEntries = true
-	c.replaceable = append(c.replaceable, host)
-	containerCount := minContainerCount + c.Random.IntN(maxContainerCount-minContainerCount)
-	c.AfterFunc(30*time.Second, func() {
-		for range containerCount * referenceHostCount / max(referenceHostCount, c.options.HostCount) {
-			host.AllocateNext()
+// addDomain counts a domain's rows and stranded space in the replica of one of its hosts.
+func (s *sample) addDomain(local *replica.Replica, domain hostid.Domain, isRunning func(hostid.Node) bool) {
+	s.rowCount += len(local.Epoch(domain).Members)
+	s.rangeCount = max(s.rangeCount, local.Ring().CountRanges())
+	for _, owner := range local.Ring().ListOwners() {
+		if owner.Domain == domain && (owner.IsPool() || !isRunning(owner.Node)) {
+			s.absentOwnerCount++
+			s.strandedCount += local.Ring().CountOwned(owner)
 		}
-	})
+	}
 }
 
-func (c *churn) scheduleBatch() {
-	delay := churnInterval * time.Duration(c.options.BatchSize)
-	if c.options.BatchSize == 1 {
-		delay = time.Duration(c.Random.ExpFloat64() * float64(delay))
+// RunChurn simulates 50 departures and joins an hour. Half of the departing hosts
+// leave; the others are destroyed, with evidence from the fence hook ten minutes
+// later. One machine is down without evidence throughout. It fails unless the
+// backlog stays level and all space returns once that machine is back. With
+// complete nodes, the simulator's own checks panic with a *simulator.Violation.
+func RunChurn(options ChurnOptions, reportPeriod func(Period)) error {
+	createModel := newIdealFleet
+	if options.UsesCompleteNodes {
+		createModel = newCompleteFleet
 	}
-	if c.Now()+delay > c.options.Duration {
-		return
-	}
-	c.AfterFunc(delay, func() {
-		var departed []*simulator.Host
-		for range c.options.BatchSize {
-			index := c.Random.IntN(len(c.replaceable))
-			departed = append(departed, c.replaceable[index])
-			c.replaceable = slices.Delete(c.replaceable, index, index+1)
+	model, splitStart := createModel(options), options.Duration*2/7
+	var samples []sample
+	for now := sampleInterval; now <= options.Duration; now += sampleInterval {
+		isSplit := now > splitStart && now <= splitStart+options.SplitDuration
+		model.advanceTime(isSplit)
+		last := model.takeSample()
+		if max(last.absentOwnerCount, last.rowCount-options.HostCount, options.HostCount-last.rowCount) > maxBacklogCount {
+			return fmt.Errorf("after %v, %d absent hosts own ranges and %d hosts have %d rows", now, last.absentOwnerCount, options.HostCount, last.rowCount)
 		}
-		for _, host := range departed {
-			c.removeHost(host)
-			c.joinHost(host.Config.Site)
+		if err := model.checkUniqueness(); err != nil {
+			return err
 		}
-		c.scheduleBatch()
-	})
-}
-
-func (c *churn) removeHost(host *simulator.Host) {
-	if c.departureCount++; c.departureCount%2 == 0 {
-		host.Destroy()
-	} else {
-		host.ReleaseAll()
-		host.Leave()
+		if samples = append(samples, last); time.Duration(len(samples))*sampleInterval*periodCount >= options.Duration {
+			reportPeriod(summarizeSamples(samples, now, isSplit))
+			samples = nil
+		}
 	}
-	// The machine is removed even if its leave has failed.
-	c.AfterFunc(time.Minute, host.Discard)
+	model.restartUnavailableHost()
+	for range evidenceDelay/sampleInterval + 2 {
+		model.advanceTime(false)
+	}
+	if last := model.takeSample(); last.strandedCount > 0 || last.rowCount != options.HostCount {
+		return fmt.Errorf("at the end, %d addresses are stranded and %d hosts have %d rows", last.strandedCount, options.HostCount, last.rowCount)
+	}
+	return model.checkUniqueness()
 }
 
-func (c *churn) runPeriod(isSplit bool) Period {
+func summarizeSamples(samples []sample, end time.Duration, isSplit bool) Period {
 	var strandedCounts, rowCounts, rangeCounts []int
-	for end := c.Now() + c.options.Duration/periodCount; c.Now() < end; {
-		c.RunFor(min(time.Minute, end-c.Now()))
-		strandedCount, rowCount := c.sampleBacklog()
-		strandedCounts, rowCounts = append(strandedCounts, strandedCount), append(rowCounts, rowCount)
-		rangeCounts = append(rangeCounts, c.observers[0].Node.Replica.Ring().CountRanges())
+	for _, next := range samples {
+		strandedCounts, rowCounts = append(strandedCounts, next.strandedCount), append(rowCounts, next.rowCount)
+		rangeCounts = append(rangeCounts, next.rangeCount)
 	}
-	computeExtent := func(samples []int) Extent { return Extent{slices.Min(samples), slices.Max(samples)} }
-	return Period{c.Now(), isSplit, c.departureCount, computeExtent(strandedCounts), computeExtent(rowCounts), computeExtent(rangeCounts)}
+	computeExtent := func(values []int) Extent { return Extent{slices.Min(values), slices.Max(values)} }
+	return Period{end, isSplit, samples[len(samples)-1].departureCount, computeExtent(strandedCounts), computeExtent(rowCounts), computeExtent(rangeCounts)}
 }
 
-func (c *churn) sampleBacklog() (strandedCount, rowCount int) {
-	ownerCount := 0
-	for _, observer := range c.observers {
-		local, domain := observer.Node.Replica, observer.ID().Domain
-		rowCount += len(local.Epoch(domain).Members)
-		for _, owner := range local.Ring().ListOwners() {
-			if owner.Domain == domain && (owner.IsPool() || !c.FindHost(owner.Node).IsRunning()) {
-				ownerCount++
-				strandedCount += local.Ring().CountOwned(owner)
-			}
-		}
-	}
-	if ownerCount > maxBacklogCount || max(rowCount-c.options.HostCount, c.options.HostCount-rowCount) > maxBacklogCount {
-		c.ReportViolation(simulator.Liveness, "%d absent hosts own ranges, and %d hosts have %d rows", ownerCount, c.options.HostCount, rowCount)
-	}
-	return strandedCount, rowCount
+// drawInterval returns the time to the next event of a Poisson process.
+func drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.ExpFloat64() * float64(mean))
 }

@@ -33,7 +33,7 @@ func startLoad(cluster *simulator.Cluster) *load {
 func (l *load) repeatRandomly(meanInterval time.Duration, callback func()) {
 	if !l.isStopped {
 		callback()
-		l.AfterFunc(time.Duration(l.Random.ExpFloat64()*float64(meanInterval)), func() { l.repeatRandomly(meanInterval, callback) })
+		l.AfterFunc(drawInterval(l.Random, meanInterval), func() { l.repeatRandomly(meanInterval, callback) })
 	}
 }
 

@@ -196,6 +196,6 @@ func (r *run) recoverIfPermitted() {
 	}
 	members := listUnfencedMembers(coordinator)
 	if !slices.ContainsFunc(r.Hosts, func(host *simulator.Host) bool { return host.IsAlive() && !slices.Contains(members, host.ID()) }) {
-		coordinator.Recover(r.listEvidence(coordinator)...)
+		r.startRecovery(coordinator)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
+	"ringlet/internal/membership"
 	"ringlet/internal/node"
 	"ringlet/internal/paxos"
 	"ringlet/internal/simulator"
@@ -47,6 +48,20 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
 }
 
+func (r *run) startRecovery(coordinator *simulator.Host) {
+	call := coordinator.Recover(r.listEvidence(coordinator)...)
+	if r.isHealed {
+		r.recoveries = nil
+	}
+	r.recoveries = append(r.recoveries, call)
+}
+
+// hasUnfinishedRecovery reports whether a recover has not succeeded. It may have
+// left domains frozen, so the operator must run it again.
+func (r *run) hasUnfinishedRecovery() bool {
+	return slices.ContainsFunc(r.recoveries, func(call *simulator.Call[membership.RecoverResult]) bool { return !call.IsDone || call.Err != nil })
+}
+
 // runOperatorCommands does what a healed cluster cannot do by itself. It never
 // runs recover unless hosts have vanished: orderly departures must keep every quorum.
 func (r *run) runOperatorCommands() {
@@ -63,8 +78,8 @@ func (r *run) runOperatorCommands() {
 		}
 	}
 	if serving := r.FilterHosts((*simulator.Host).IsServing); len(serving) > 0 {
-		if host := drawElement(r, serving); r.hasLostHosts && r.hasLostQuorum(host) {
-			host.Recover(r.listEvidence(host)...)
+		if host := drawElement(r, serving); r.hasUnfinishedRecovery() || r.hasLostHosts && r.hasLostQuorum(host) {
+			r.startRecovery(host)
 		} else if !r.Options.HasFenceHook {
 			r.declareEvidence(host)
 		}

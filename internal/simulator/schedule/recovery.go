@@ -65,7 +65,9 @@ func (r *run) requireIdleCluster() {
 	r.ReportViolation(simulator.Liveness, "an idle cluster still sends frames after %v", quiescenceTimeout)
 }
 
-func (r *run) isHealthy() bool { return r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.anchor) }
+func (r *run) isHealthy() bool {
+	return !r.hasUnfinishedRecovery() && r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.anchor)
+}
 
 // rollBackDisk boots one host from an image taken during the faults, and asks it
 // for addresses at once. It runs on a healed cluster because a rolled-back

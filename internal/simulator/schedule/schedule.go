@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringlet/internal/env"
+	"ringlet/internal/membership"
 	"ringlet/internal/simulator"
 	"ringlet/internal/simulator/disk"
 )
@@ -39,6 +40,7 @@ type run struct {
 	// hasLostHosts is true once a host has vanished without leaving.
 	hasLostHosts bool
 	traps        []*messageTrap
+	recoveries   []*simulator.Call[membership.RecoverResult]
 	isHealed     bool
 	images       map[*simulator.Host]disk.Image
 }
