@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/block"
 	"ringlet/internal/simulator"
 )
 
@@ -26,6 +27,7 @@ func BenchmarkFleet(b *testing.B) {
 		{"JoinOne", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "a", 1) }},
 		{"Join300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "a", 300) }},
 		{"JoinNewSite300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "d", 300) }},
+		{"Export1000", func(b *testing.B, f fleet) time.Duration { return f.exportAddresses(b, 1000) }},
 		{"DestroyMember", func(b *testing.B, f fleet) time.Duration {
 			return f.destroyHost(b, listNonVoters(f.Cluster, f.site)[0])
 		}},
@@ -47,17 +49,20 @@ func BenchmarkFleet(b *testing.B) {
 	for _, operation := range operations {
 		b.Run(operation.name, func(b *testing.B) {
 			var worst time.Duration
-			var byteCount, epochCount uint64
+			var byteCount, frameCount, dialCount, epochCount uint64
 			for seed := uint64(1); b.Loop(); seed++ {
 				f := createFleet(b, seed)
-				sentBefore, decidedBefore := f.Network.Sent.Bytes, f.SumCounters()["membership.epoch_decided"]
+				sentBefore, decidedBefore := f.Network.Sent, f.SumCounters()["membership.epoch_decided"]
 				worst = max(worst, operation.run(b, f))
 				f.RunFor(5 * time.Second)
-				byteCount += f.Network.Sent.Bytes - sentBefore
+				sent := f.Network.Sent.Subtract(sentBefore)
+				byteCount, frameCount, dialCount = byteCount+sent.Bytes, frameCount+sent.Frames, dialCount+sent.Dials
 				epochCount += f.SumCounters()["membership.epoch_decided"] - decidedBefore
 			}
 			b.ReportMetric(worst.Seconds(), "worst-virtual-s")
 			b.ReportMetric(float64(byteCount)/float64(b.N)/1800, "B/host")
+			b.ReportMetric(float64(frameCount)/float64(b.N), "frames")
+			b.ReportMetric(float64(dialCount)/float64(b.N), "dials")
 			b.ReportMetric(float64(epochCount)/float64(b.N), "epochs")
 		})
 	}
@@ -84,6 +89,23 @@ func (f fleet) joinHosts(b *testing.B, site string, count int) time.Duration {
 		joiners = slices.DeleteFunc(joiners, (*simulator.Host).IsServing)
 		return len(joiners) == 0
 	})
+}
+
+// exportAddresses has hosts of another site claim addresses of the large site's
+// hosts, 200 a second, and returns the highest latency.
+func (f fleet) exportAddresses(b *testing.B, count int) (worst time.Duration) {
+	var calls []*simulator.Call[block.Offset]
+	for index := range count {
+		donor := f.site[index%len(f.site)]
+		owned := donor.Node.Replica.Ring().ListOwnedRanges(donor.ID())[0]
+		calls = append(calls, f.Hosts[len(f.Hosts)-1-index%300].Claim((owned.First+owned.End)/2))
+		f.RunFor(5 * time.Millisecond)
+	}
+	for _, call := range calls {
+		require.NoError(b, call.Wait().Err)
+		worst = max(worst, call.Latency)
+	}
+	return worst
 }
 
 func (f fleet) destroyHost(b *testing.B, host *simulator.Host) time.Duration {

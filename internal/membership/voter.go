@@ -20,6 +20,8 @@ const (
 type voterState struct {
 	vote   vote
 	writes []storedWrite
+	// unprunedCount writes have arrived since pruneWrites, whose cost they amortize.
+	unprunedCount int
 }
 
 // vote is the host's part in deciding the successor of the epoch in Header.
@@ -45,7 +47,9 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if !d.acceptsWritesFrom(request.Sender) {
 		return nil
 	}
-	d.pruneWrites()
+	if d.voter.unprunedCount += len(request.Writes); 2*d.voter.unprunedCount >= len(d.voter.writes) {
+		d.pruneWrites()
+	}
 	reply := writeAcknowledgement{Header: request.Header}
 	for _, write := range request.Writes {
 		if d.storeWrite(storedWrite{request.Header, write}) {
@@ -94,6 +98,7 @@ func (d *domain) storeWrite(stored storedWrite) bool {
 // too old, and those that the replica, which accompanies every answer, includes.
 func (d *domain) pruneWrites() {
 	newest := d.newest()
+	d.voter.unprunedCount = 0
 	d.voter.writes = slices.DeleteFunc(d.voter.writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
 		return !isReportable(held, newest) || isRecorded && includesRecords(d.replica.Ring(), held.Write.Exports)
