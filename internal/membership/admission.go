@@ -100,7 +100,7 @@ func (m *Membership) sendAdmission(newest *epoch.Epoch) {
 		write := quorumWrite{Token: m.environment.Random.Uint64(), Admission: describePeer(m.self, m.identity.ID)}
 		m.admission.pending = &pendingWrite{write: write}
 	}
-	m.sendWrites(newest, m.admission.retry, m.admission.pending.write)
+	m.broadcastWrites(newest, m.admission.retry, m.admission.pending.write)
 }
 
 func (m *Membership) recordAdmissionAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"time"
 
 	"ringlet/internal/codec"
 	"ringlet/internal/epoch"
@@ -13,18 +14,23 @@ import (
 // maxWritesPerRequest limits the export batches in one message.
 const maxWritesPerRequest = 256
 
+// firstAttemptTimeout is how long an export waits for its quorum before it is flooded.
+const firstAttemptTimeout = 150 * time.Millisecond
+
 // exportState holds the host's own exports that are not yet in the ring. They
 // are never cancelled while the identity lasts.
 type exportState struct {
 	retry   *retry
 	pending []*pendingExport
-	// unsent holds the exports of the current event, which share one flood.
+	// unsent holds the exports of the current event, which share one message.
 	unsent []quorumWrite
 }
 
 type pendingExport struct {
 	pendingWrite
 	done func()
+	// deadline is when the first attempt under the newest epoch times out.
+	deadline time.Duration
 }
 
 // Export durably logs export records whose spans the caller has relinquished,
@@ -33,9 +39,15 @@ type pendingExport struct {
 // done, which may be nil. done is not called if the identity is fenced first.
 func (m *Membership) Export(records ring.Records, done func()) {
 	write := quorumWrite{Token: m.environment.Random.Uint64(), Exports: slices.Clone(records)}
-	m.exports.pending = append(m.exports.pending, &pendingExport{pendingWrite{write: write}, done})
+	export := &pendingExport{pendingWrite: pendingWrite{write: write}, done: done}
+	m.exports.pending = append(m.exports.pending, export)
 	m.appendDurable(entryExport, storedWrite{Write: write})
-	if m.exports.unsent = append(m.exports.unsent, write); len(m.exports.unsent) == 1 {
+	m.queueExport(export)
+}
+
+func (m *Membership) queueExport(export *pendingExport) {
+	export.deadline = m.environment.Now() + firstAttemptTimeout
+	if m.exports.unsent = append(m.exports.unsent, export.write); len(m.exports.unsent) == 1 {
 		m.environment.Post(m.sendNewExports)
 	}
 }
@@ -63,35 +75,40 @@ func (m *Membership) sendNewExports() {
 	if !m.isRunning() || len(m.exports.pending) == 0 {
 		return
 	}
-	if m.exports.retry.IsScheduled() {
-		m.sendExports(writes)
-		return
+	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
+		m.sendWrites(m.replica.Epoch(m.identity.ID.Domain), batch)
 	}
-	m.exports.retry.attemptCount = 0
-	m.resendExports()
+	if !m.exports.retry.IsScheduled() {
+		m.exports.retry.restartWithin(firstAttemptTimeout)
+	}
 }
 
 // restartExports repeats the pending writes under a new epoch.
 func (m *Membership) restartExports() {
-	if len(m.exports.pending) > 0 {
+	m.exports.retry.Cancel()
+	for _, export := range m.exports.pending {
 		m.countEvent("export_restarted")
-		m.exports.retry.restartWithin(0)
+		m.queueExport(export)
 	}
 }
 
+// resendExports floods the writes whose first attempt has timed out.
 func (m *Membership) resendExports() {
 	var writes []quorumWrite
 	for _, export := range m.exports.pending {
-		writes = append(writes, export.write)
+		if export.deadline <= m.environment.Now() {
+			writes = append(writes, export.write)
+		}
 	}
-	m.sendExports(writes)
-	m.exports.retry.recordAttempt()
-}
-
-func (m *Membership) sendExports(writes []quorumWrite) {
+	if len(writes) == 0 {
+		m.exports.retry.restartWithin(firstAttemptTimeout / 2)
+		return
+	}
+	m.countEvent("export_flooded")
 	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
-		m.sendWrites(m.replica.Epoch(m.identity.ID.Domain), m.exports.retry, batch...)
+		m.broadcastWrites(m.replica.Epoch(m.identity.ID.Domain), m.exports.retry, batch...)
 	}
+	m.exports.retry.recordAttempt()
 }
 
 func (m *Membership) recordExportAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {

@@ -38,9 +38,16 @@ func (w *pendingWrite) isForOtherEpoch(newest *epoch.Epoch) bool {
 	return w.header != createHeader(newest)
 }
 
-func (m *Membership) sendWrites(newest *epoch.Epoch, attempts *retry, writes ...quorumWrite) {
+func (m *Membership) broadcastWrites(newest *epoch.Epoch, attempts *retry, writes ...quorumWrite) {
 	m.broadcastToVoters(newest, attempts.attemptCount, kindWriteRequest,
-		writeRequest{createHeader(newest), m.identity.ID, writes, attempts.isStalled()})
+		writeRequest{Header: createHeader(newest), Sender: m.identity.ID, Writes: writes, IsStalled: attempts.isStalled()})
+}
+
+// sendWrites reaches the voters without a flood.
+func (m *Membership) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
+	for _, voter := range newest.Voters {
+		m.network.Send(voter.Node, kindWriteRequest, writeRequest{Header: createHeader(newest), Sender: m.identity.ID, Writes: writes})
+	}
 }
 
 func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *writeAcknowledgement) error {
