@@ -117,11 +117,13 @@ type writeRequest struct {
 	Writes []quorumWrite `cbor:"3,keyasint"`
 	// IsStalled, here and in other floods, means that the sender is backing off. See resumer.
 	IsStalled bool `cbor:"4,keyasint,omitempty"`
+	// NeedsRelay asks the receiving voter to pass the request on to the others.
+	NeedsRelay bool `cbor:"5,keyasint,omitempty"`
 }
 
-func (r *writeRequest) validate(from hostid.Node, blockSize uint32) error {
-	if r.Sender.Node != from || r.Sender.Domain != r.Header.Domain {
-		return fmt.Errorf("sender %s is not an identity of that node in domain %s", r.Sender, r.Header.Domain)
+func (r *writeRequest) validate(_ hostid.Node, blockSize uint32) error {
+	if r.Sender.Node == 0 || r.Sender.Domain != r.Header.Domain {
+		return fmt.Errorf("sender %s is not a host of domain %s", r.Sender, r.Header.Domain)
 	}
 	for _, write := range r.Writes {
 		if err := validateWrites([]storedWrite{{r.Header, write}}, blockSize); err != nil {
@@ -143,6 +145,9 @@ func (r *writeRequest) validate(from hostid.Node, blockSize uint32) error {
 type writeAcknowledgement struct {
 	Header header   `cbor:"1,keyasint"`
 	Tokens []uint64 `cbor:"2,keyasint,omitempty"`
+	// Voter has stored the writes of Sender. Another voter may relay the message.
+	Voter  hostid.Node `cbor:"3,keyasint"`
+	Sender hostid.Node `cbor:"4,keyasint"`
 }
 
 // poll starts a round. It is also the prepare request of Paxos.

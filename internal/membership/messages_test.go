@@ -22,7 +22,7 @@ func TestMalformedMessageChangesNothing(t *testing.T) {
 	}{
 		{"decode", kindPoll, "text"},
 		{"outside a block", kindWriteRequest, createExportRequest(peerID, 257)},
-		{"not an identity of that node", kindWriteRequest, createExportRequest(localID, 110)},
+		{"not a host of domain", kindWriteRequest, createExportRequest(foreignID, 110)},
 		{"requests the admission of", kindWriteRequest, admission},
 		{"not an identity of that node", kindAnswer, answer{Host: introduction{ID: localID}}},
 		{"describes host", kindProbeAnswer, probeAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
@@ -46,7 +46,7 @@ func FuzzMessage(f *testing.F) {
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
 	for kind, body := range map[messaging.Kind]any{
 		kindWriteRequest:         request,
-		kindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}},
+		kindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node},
 		kindPoll:                 poll{firstHeader, ballot, true, true},
 		kindAnswer:               answer{firstHeader, ballot, host, writes, &paxos.Acceptor{Promised: ballot}},
 		kindProposal:             h.createProposal(ballot),

@@ -35,7 +35,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	newest := m.replica.Epoch(request.Header.Domain)
 	if newest != nil && newest.Number > request.Header.Epoch && newest.IsRecentVoter(m.self.Node) {
 		m.countEvent("write_outdated")
-		m.network.Send(from, kindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest)})
+		m.network.Send(from, kindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
 	}
 	d := m.findCurrentDomain(request.Header)
 	if d == nil {
@@ -47,10 +47,13 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if !d.acceptsWritesFrom(request.Sender) {
 		return nil
 	}
+	if request.NeedsRelay {
+		d.relayWrites(*request)
+	}
 	if d.voter.unprunedCount += len(request.Writes); 2*d.voter.unprunedCount >= len(d.voter.writes) {
 		d.pruneWrites()
 	}
-	reply := writeAcknowledgement{Header: request.Header}
+	reply := writeAcknowledgement{Header: request.Header, Voter: m.self.Node, Sender: request.Sender.Node}
 	for _, write := range request.Writes {
 		if d.storeWrite(storedWrite{request.Header, write}) {
 			reply.Tokens = append(reply.Tokens, write.Token)

@@ -43,17 +43,34 @@ func (m *Membership) broadcastWrites(newest *epoch.Epoch, attempts *retry, write
 		writeRequest{Header: createHeader(newest), Sender: m.identity.ID, Writes: writes, IsStalled: attempts.isStalled()})
 }
 
-// sendWrites reaches the voters without a flood.
+// sendWrites reaches the voters through one of them. That needs no flood, and
+// spreads the senders' connections over the voters.
 func (m *Membership) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
-	for _, voter := range newest.Voters {
-		m.network.Send(voter.Node, kindWriteRequest, writeRequest{Header: createHeader(newest), Sender: m.identity.ID, Writes: writes})
+	relay := m.self.Node
+	if candidates := slices.DeleteFunc(listNodes(newest.Voters), m.isSuspected); len(candidates) > 0 && !newest.Voters.Contains(relay) {
+		relay = candidates[uint64(relay)%uint64(len(candidates))]
+	}
+	m.network.Send(relay, kindWriteRequest, writeRequest{Header: createHeader(newest), Sender: m.identity.ID, Writes: writes, NeedsRelay: true})
+}
+
+// relayWrites passes a request on to the other voters, which reply through this host.
+func (d *domain) relayWrites(request writeRequest) {
+	request.NeedsRelay = false
+	for _, voter := range d.newest().Voters {
+		if voter.Node != d.self.Node {
+			d.network.Send(voter.Node, kindWriteRequest, request)
+		}
 	}
 }
 
-func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *writeAcknowledgement) error {
-	if d := m.findCurrentDomain(message.Header); d != nil && d.id == m.identity.ID.Domain {
-		m.recordAdmissionAcknowledgement(from, message.Tokens, d.newest())
-		m.recordExportAcknowledgement(from, message.Tokens, d.newest())
+func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAcknowledgement) error {
+	switch d := m.findCurrentDomain(message.Header); {
+	case d == nil:
+	case message.Sender != m.self.Node:
+		m.network.Send(message.Sender, kindWriteAcknowledgement, message)
+	case d.id == m.identity.ID.Domain:
+		m.recordAdmissionAcknowledgement(message.Voter, message.Tokens, d.newest())
+		m.recordExportAcknowledgement(message.Voter, message.Tokens, d.newest())
 	}
 	return nil
 }
