@@ -118,8 +118,8 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 // startAttempts asks donors until the expected grants cover the shortage.
 func (s *Supply) startAttempts(need shortage) {
 	probeCount, minAttemptCount := 1, 1<<min(s.measureLongestWait()/redundancyInterval, 8)
-	if need.urgentCount > 0 {
-		probeCount = min(max(s.refill.silenceCount-probingSilenceCount+1, 1), maxParallelProbes)
+	if need.isImminent {
+		probeCount = min(s.refill.silenceCount, maxParallelProbes)
 	}
 	for {
 		attemptCount, expectedCount, expectedDomesticCount := s.sumAttempts()
@@ -132,7 +132,7 @@ func (s *Supply) startAttempts(need shortage) {
 		}
 		selected, found := s.selectDonor(need, expectedCount)
 		isProbe := s.suspectsCut() && !selected.isConfirmed
-		if !found || isProbe && attemptCount >= probeCount {
+		if !found || isProbe && s.countProbes(s.isOwnDomain(selected.Domain)) >= probeCount {
 			return
 		}
 		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedDomesticCount)), AcceptsDelayed: selected.ReadyCount == 0}
@@ -159,6 +159,17 @@ func (s *Supply) sumAttempts() (attemptCount, expectedCount, expectedDomesticCou
 		}
 	}
 	return attemptCount, expectedCount, expectedDomesticCount
+}
+
+// countProbes counts the probes in flight inside or outside the own domain. They
+// are limited separately, because the latter take far longer.
+func (s *Supply) countProbes(isDomestic bool) (probeCount int) {
+	for _, sent := range s.refill.attempts {
+		if sent.isProbe && !sent.isOverdue && s.isOwnDomain(sent.donor.Domain) == isDomestic {
+			probeCount++
+		}
+	}
+	return probeCount
 }
 
 func (s *Supply) suspectsCut() bool { return s.refill.silenceCount >= probingSilenceCount }
