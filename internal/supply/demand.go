@@ -54,7 +54,7 @@ func (s *Supply) observeDemand() allocator.Counts {
 
 // computeReserve returns the low watermark of a quiet host in a domain with
 // meanFreeCount free addresses per host. Reserves shrink as space becomes scarce.
-func computeReserve(meanFreeCount int) int { return min(max(meanFreeCount/3, 1), maxReserve) }
+func computeReserve(meanFreeCount int) int { return min(max(meanFreeCount/6, 1), maxReserve) }
 
 // computeRetainedCount returns what a quiet donor keeps. The margin above the
 // reserve keeps a donation from causing the donor's own refill.
@@ -66,7 +66,7 @@ func (s *Supply) computeLowWatermark() int {
 	reserve := min(computeReserve(s.getOwnTotals().computeMeanFree()), s.sumTotals().computeMeanFree()/2)
 	return max(
 		reserve,
-		min(s.demand.predictCount(burstLeadTime), maxBurstWatermark, 4*reserve),
+		min(s.demand.predictCount(burstLeadTime), maxBurstWatermark, 8*reserve),
 		s.demand.predictCount(max(minLeadTime, 2*s.refill.latency)),
 	)
 }

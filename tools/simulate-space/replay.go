@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"ringlet/internal/allocator"
 	"ringlet/internal/block"
 	"ringlet/internal/simulator"
 	"ringlet/internal/testbed/trace"
@@ -183,6 +184,9 @@ func (r *replay) trackContainer(started *container, isMeasured bool) *container 
 	started.call.HandleReply = func() {
 		if isMeasured {
 			r.recordStart(started.call)
+		}
+		if errors.Is(started.call.Err, allocator.ErrNoSpace) {
+			r.recordRefusal()
 		}
 		if started.id == "" && started.call.Err == nil {
 			allocation, _ := started.host.Node.Allocator.LookupOffset(started.call.Result)

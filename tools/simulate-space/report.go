@@ -1,14 +1,12 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"time"
 
-	"ringlet/internal/allocator"
 	"ringlet/internal/block"
 	"ringlet/internal/env"
 	"ringlet/internal/simulator"
@@ -45,11 +43,13 @@ func (r *replay) recordStart(call *simulator.Call[block.Offset]) {
 	if call.Err != nil || call.Latency > lateLatency {
 		r.lateCount++
 	}
-	if errors.Is(call.Err, allocator.ErrNoSpace) {
-		r.refusalCount++
-		if slices.ContainsFunc(r.hosts, func(other *host) bool { return r.cluster.Now()-other.unavailableAt > refusalWindow }) {
-			r.suspectRefusalCount++
-		}
+}
+
+// recordRefusal applies to the warm-up too.
+func (r *replay) recordRefusal() {
+	r.refusalCount++
+	if slices.ContainsFunc(r.hosts, func(other *host) bool { return r.cluster.Now()-other.unavailableAt > refusalWindow }) {
+		r.suspectRefusalCount++
 	}
 }
 

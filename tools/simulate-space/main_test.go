@@ -1,0 +1,25 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBurstDuringSplitWaitsForNoPeer(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, runCommand(strings.Fields("-preset herd-1s-split -hosts 28"), &output))
+	require.Contains(t, output.String(), "burst: hosts=4 hosts_below_free_limit=4 ")
+	require.Contains(t, output.String(), " late=0 late_percent=0.0000 waited=0 refused=0 ")
+}
+
+func TestFullBlockHasNoNeedlessRefusal(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, runCommand(strings.Fields("-preset fill-100 -hosts 28"), &output))
+	require.Regexp(t, ` refused=[1-9]\d* refused_despite_space=0 `, output.String())
+}
+
+func TestUnknownPresetIsRefused(t *testing.T) {
+	require.ErrorContains(t, runCommand([]string{"-preset", "month"}, &strings.Builder{}), `unknown preset "month"`)
+}
