@@ -67,15 +67,17 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 	ownDomain := s.member.Self().Domain
 	domestic, referred, confirmed := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints), s.iterateOffers(fromRelay)
 
-	// Hints show neither reuse delays nor a cut through the site.
-	if s.isFleetExhausted() || s.suspectsCut() {
+	// Hints show neither reuse delays nor a cut through the site, and they lag
+	// behind a block that is filling up.
+	hasFailedHints := s.measureLongestWait() >= wantDelay || s.refill.failureCount >= maxFailureCount/2
+	if hasFailedHints || s.isFleetExhausted() || s.suspectsCut() {
 		addTierIf(allowsExport, confirmed, spareAddresses)
 		addTierIf(lacksUrgentSupply, confirmed, reserveAddresses)
 		addTierIf(lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedAddresses)
-		if s.isFleetExhausted() {
+		if s.hasRecentOfferList() && !s.suspectsCut() {
 			return tiers
 		}
-		addTierIf(allowsExport && s.environment.Random.IntN(foreignProbePeriod) == 0, s.iterateForeignDonors, spareAddresses)
+		addTierIf(allowsExport && s.suspectsCut() && s.environment.Random.IntN(foreignProbePeriod) == 0, s.iterateForeignDonors, spareAddresses)
 	}
 
 	// An overlay neighbor answers soonest, and an adjacent owner adds the fewest ranges.

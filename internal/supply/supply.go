@@ -89,7 +89,10 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	s.updateTask = env.NewTask(environment, s.updateSupply)
 	s.waiters.nextTimeoutAt = distantFuture
 	s.refill = refillState{pausedUntil: distantPast, acceptsDelayedUntil: distantPast}
-	s.wants = wantState{nextAt: distantPast, sentAt: distantPast, offeredAt: distantPast, publishTask: env.NewTask(environment, s.publishOffers)}
+	s.wants = wantState{
+		nextAt: distantPast, sentAt: distantPast, offeredAt: distantPast, listedAt: distantPast, readyListedAt: distantPast,
+		publishTask: env.NewTask(environment, s.publishOffers),
+	}
 	s.hints = newHintTable(env.NewTask(environment, s.flushHints))
 	s.claims = claimState{pacingEnd: distantPast, task: env.NewTask(environment, s.processClaims)}
 	s.claimExports = claimExportState{nextAt: distantPast, task: env.NewTask(environment, s.exportClaims)}

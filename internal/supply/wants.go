@@ -22,6 +22,8 @@ const (
 	// offerInterval is the least time between two offers of one host, and between two offer lists.
 	offerInterval      = 100 * time.Millisecond
 	maxOfferListLength = 64
+	// offerListLifetime is how long an offer list shows that wants are being answered.
+	offerListLifetime = 3 * wantInterval
 	// sampledOfferCount is the number of offers that a sampled want aims at.
 	sampledOfferCount = 64
 )
@@ -107,11 +109,14 @@ func (s *Supply) recordOfferList(offers []offer) {
 	}
 }
 
+func (s *Supply) hasRecentOfferList() bool {
+	return s.environment.Now()-s.wants.listedAt < offerListLifetime
+}
+
 // isFleetExhausted reports whether the recent wants have found only addresses in
 // their reuse delay. Hints count those as free, so they are then misleading.
 func (s *Supply) isFleetExhausted() bool {
-	since := s.environment.Now() - 3*wantInterval
-	return s.wants.listedAt > since && s.wants.readyListedAt <= since
+	return s.hasRecentOfferList() && s.environment.Now()-s.wants.readyListedAt >= offerListLifetime
 }
 
 func (s *Supply) handleOfferList(_ hostid.Node, list *offerList) error {
