@@ -47,3 +47,12 @@ type LinkHandler interface {
 	HandleFrame(link LinkID, frame []byte)
 	HandleLinkDown(link LinkID, cause error)
 }
+
+// DialHandler is a LinkHandler that also follows the progress of its dials.
+type DialHandler interface {
+	LinkHandler
+	// HandleDialAccepted reports that the peer's machine has accepted a dial and
+	// the handshake has begun. A later delay or failure is then a sign of an
+	// overloaded or paused process, not of a cut.
+	HandleDialAccepted(link LinkID)
+}

@@ -14,9 +14,12 @@ const (
 	maxOutboundDirectCount = 64
 	maxInboundDirectCount  = 128
 	directIdleTimeout      = 15 * time.Second
+	// maxSlowHandshakeCount is the congestion at which a message that needs a dial is dropped.
+	maxSlowHandshakeCount = 16
 )
 
-// dialDirectLink returns a new link to target, or nil if its endpoint is unknown.
+// dialDirectLink returns a new link to target, or nil if its endpoint is unknown
+// or dials are congested.
 func (o *Overlay) dialDirectLink(target hostid.Node) *link {
 	endpoint := o.router.seedEndpoints[target]
 	member := findMember(o.state.Epochs(), target)
@@ -24,6 +27,10 @@ func (o *Overlay) dialDirectLink(target hostid.Node) *link {
 		endpoint = member.Endpoint
 	}
 	if endpoint == "" {
+		return nil
+	}
+	if o.countSlowHandshakes() >= maxSlowHandshakeCount {
+		o.countEvent("overlay.direct_dials_suppressed")
 		return nil
 	}
 	o.countEvent("overlay.direct_dials")

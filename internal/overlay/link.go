@@ -42,8 +42,9 @@ type link struct {
 	// handleDialResult is called once, when an outbound handshake succeeds or fails.
 	handleDialResult func(reply *hello, err error)
 
-	isUp, isEstablished, isClosed bool
-	openedAt, establishedAt       time.Duration
+	// The stages of a link, in order. Only a dial has the first.
+	isAccepted, isUp, isEstablished, isClosed bool
+	openedAt, establishedAt                   time.Duration
 	// usedAt is when a direct link last carried a message.
 	usedAt time.Duration
 	// closeAt is when a surplus gossip link closes.
@@ -124,6 +125,25 @@ func (o *Overlay) sendFrame(l *link, frame []byte) {
 	if !l.isClosed {
 		o.transport.Send(l.id, frame, o.environment.Log.Barrier())
 	}
+}
+
+// HandleDialAccepted implements env.DialHandler.
+func (o *Overlay) HandleDialAccepted(id env.LinkID) {
+	if l := o.links.byID[id]; l != nil {
+		l.isAccepted = true
+	}
+}
+
+// countSlowHandshakes returns the number of accepted dials that are still in
+// progress after hedgeDelay. It is the congestion signal that limits further dials.
+func (o *Overlay) countSlowHandshakes() int {
+	count, now := 0, o.environment.Now()
+	for _, l := range o.links.byID {
+		if l.isAccepted && !l.isEstablished && now >= l.openedAt+hedgeDelay {
+			count++
+		}
+	}
+	return count
 }
 
 // HandleLinkUp implements env.LinkHandler.

@@ -29,7 +29,7 @@ import (
 // longAgo precedes every value of env.Loop.Now by more than any interval.
 const longAgo time.Duration = -1 << 62
 
-// Overlay implements messaging.Network and env.LinkHandler.
+// Overlay implements messaging.Network and env.DialHandler.
 type Overlay struct {
 	environment *env.Environment
 	transport   env.Transport
@@ -49,7 +49,7 @@ type Overlay struct {
 
 var (
 	_ messaging.Network = (*Overlay)(nil)
-	_ env.LinkHandler   = (*Overlay)(nil)
+	_ env.DialHandler   = (*Overlay)(nil)
 )
 
 // New subscribes to state and returns an overlay that is idle until Start. It

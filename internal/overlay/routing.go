@@ -22,7 +22,8 @@ const (
 	// floodLifetime is how long duplicates of a flood are recognized. It exceeds
 	// the time for which a link can delay a frame without failing.
 	floodLifetime = 30 * time.Second
-	// routeLifetime is how long replies follow the reverse path of a message.
+	// routeLifetime is how long an origin sends along the reverse path of a
+	// message. Relays keep the path for floodLifetime.
 	routeLifetime = 5 * time.Second
 	// maxReorderDistance separates a reordered Sequence from one after a restart.
 	maxReorderDistance = 1 << 32
@@ -51,8 +52,9 @@ type floodID struct {
 // route is the link that first delivered an origin's newest message. The next
 // hop has seen that message earlier, or a newer one, so routes form no loop.
 type route struct {
-	link     env.LinkID
-	sequence uint64
+	link      env.LinkID
+	sequence  uint64
+	learnedAt time.Duration
 }
 
 // messageQueue holds messages that wait for a dial or a pull.
@@ -63,7 +65,7 @@ func newRouter(environment *env.Environment) router {
 		handlers: make(map[messaging.Kind]messaging.Handler),
 		sequence: environment.Random.Uint64(),
 		floods:   expiringCache[floodID, struct{}]{clock: environment, lifetime: floodLifetime, capacity: cacheCapacity},
-		routes:   expiringCache[hostid.Node, route]{clock: environment, lifetime: routeLifetime, capacity: cacheCapacity},
+		routes:   expiringCache[hostid.Node, route]{clock: environment, lifetime: floodLifetime, capacity: cacheCapacity},
 		warnedAt: longAgo,
 	}
 }
@@ -175,7 +177,7 @@ func (o *Overlay) routeMessage(source *link, m *message) {
 		o.router.floods.put(id, struct{}{})
 	}
 	if known, found := o.router.routes.get(m.Origin); !found || known.sequence-m.Sequence > maxReorderDistance {
-		o.router.routes.put(m.Origin, route{source.id, m.Sequence})
+		o.router.routes.put(m.Origin, route{source.id, m.Sequence, o.environment.Now()})
 	}
 	if m.HopCount < maxHopCount {
 		m.HopCount++
@@ -221,12 +223,13 @@ func (o *Overlay) selectNextHop(source *link, target hostid.Node) *link {
 	if adjacent != nil && adjacent.isUp {
 		return adjacent
 	}
-	if known, found := o.router.routes.get(target); found {
+	if known, found := o.router.routes.get(target); found && (source != nil || o.environment.Now()-known.learnedAt < routeLifetime) {
 		if l := o.links.byID[known.link]; l != nil && l != source {
 			return l
 		}
 	}
-	if adjacent != nil {
+	// A relay never dials: a broken path would turn each flood into a dial from every host.
+	if adjacent != nil || source != nil {
 		return adjacent
 	}
 	return o.dialDirectLink(target)

@@ -89,7 +89,8 @@ func (o *Overlay) dialSeeds(current *survey, dialCount int, recheckInterval time
 }
 
 func (o *Overlay) dialSeed(target *seed, endpoint string, redirectCount int) {
-	o.dialLink(endpoint, 0, purposeSeed, func(reply *hello, err error) {
+	var dial *link
+	dial = o.dialLink(endpoint, 0, purposeSeed, func(reply *hello, err error) {
 		switch {
 		case err == nil:
 			target.parent = reply.Peer.Node
@@ -97,14 +98,15 @@ func (o *Overlay) dialSeed(target *seed, endpoint string, redirectCount int) {
 			o.countEvent("overlay.redirects")
 			o.dialSeed(target, reply.Redirect, redirectCount+1)
 			return
-		case isRefusal(err):
-			target.retryAt = o.environment.Now() + o.environment.AddJitter(refusalRedialInterval)
 		case redirectCount > 0:
 			o.countEvent("overlay.redirects_failed")
 		case errors.Is(err, errSelfDial):
 			target.isSelf = true
 		default:
 			o.recordProblem(endpoint, err)
+		}
+		if err != nil && dial.isAccepted && !errors.Is(err, errSelfDial) {
+			target.retryAt = dial.openedAt + o.environment.AddJitter(handshakeRedialInterval)
 		}
 		target.isDialing = false
 		o.scheduleMaintenance()

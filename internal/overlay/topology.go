@@ -21,19 +21,24 @@ const (
 	maintenanceInterval = 25 * time.Millisecond
 	// redialInterval is the time from the start of a dial to the next one. It does not grow.
 	redialInterval = 800 * time.Millisecond
-	// refusalRedialInterval applies to a peer that is incompatible or full.
-	refusalRedialInterval = 3 * time.Second
+	// handshakeRedialInterval applies instead after a dial that was accepted and then failed.
+	handshakeRedialInterval = 3 * time.Second
 	// hedgeDelay is when a walk continues past a dial that is still in progress.
 	hedgeDelay = 250 * time.Millisecond
 	// priorityRankCount is the number of members at the start of a walk that are
 	// dialed whatever the scan rate.
 	priorityRankCount = 2
-	// The scan rate, in dials per second, grows with the number of unresponsive
+	// The scan rate, in dials per second, grows with the number of silent
 	// members in the host's own site. The smaller side of a cut thus does the
 	// searching, and a healthy site probes an unreachable one slowly.
 	minScanRate       = 32
 	scanRatePerMember = 8
 	maxScanRate       = 512
+	// The limit on scan dials in progress halves with each slow handshake. A dial
+	// across a cut costs one packet, but one that is accepted costs both hosts a
+	// handshake, so an overloaded fleet must not answer timeouts with more dials.
+	minScanConcurrency = 4
+	maxScanConcurrency = 512
 	// scanBurst is the time for which an unused scan rate accumulates.
 	scanBurst = 250 * time.Millisecond
 	// surplusLinkDelay is how long a link outlives the need for it, so that its
@@ -62,7 +67,12 @@ type contact struct {
 	retryAt time.Duration
 	// failure is why the last dial or link failed. It is nil while a link is open.
 	failure error
+	// wasAccepted means that failure is of a dial that the member's machine accepted.
+	wasAccepted bool
 }
+
+// isSilent reports whether the machine of an unresponsive member accepts no connection.
+func (c *contact) isSilent() bool { return !c.wasAccepted && (c.dial == nil || !c.dial.isAccepted) }
 
 // survey is the working state of one maintenance.
 type survey struct {
@@ -80,8 +90,8 @@ type survey struct {
 
 // walkResult describes how far a walk went.
 type walkResult struct {
-	isConnected       bool
-	unresponsiveCount int
+	isConnected bool
+	silentCount int
 	// distance is the length of the arc, from the start, that has no responsive member.
 	distance uint64
 }
@@ -105,7 +115,7 @@ func (o *Overlay) maintainTopology() {
 	now := o.environment.Now()
 	current := &survey{now: now, elapsed: now - t.maintainedAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
 	t.maintainedAt = now
-	unresponsiveCount := o.followWalks(current)
+	silentCount := o.followWalks(current)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == o.self.Endpoint
 	if !isDialable || len(current.required) == 0 {
@@ -116,60 +126,63 @@ func (o *Overlay) maintainTopology() {
 	if current.hasUnreachableSite {
 		o.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 	}
-	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(unresponsiveCount)))
+	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
 	o.releaseSurplusLinks(current)
 	o.cancelSurplusDials(current)
 	t.contacts = current.contacts
 }
 
-// followWalks returns the number of unresponsive members on the local walks.
-func (o *Overlay) followWalks(current *survey) (unresponsiveCount int) {
+// followWalks returns the number of silent members on the local walks.
+func (o *Overlay) followWalks(current *survey) (silentCount int) {
 	walks := o.topology.plan
 	var results [cycleCount]walkResult
 	hasSuccessor := false
 	for index, local := range walks.local {
 		results[index] = o.followWalk(current, local)
-		unresponsiveCount += results[index].unresponsiveCount
+		silentCount += results[index].silentCount
 		hasSuccessor = hasSuccessor || results[index].isConnected
 	}
 	// An isolated host tries the other sites before it has scanned all of its own.
-	isIsolated := !hasSuccessor && (unresponsiveCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
+	isIsolated := !hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
 		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
 			o.followWalk(current, remote)
 		}
 	}
-	return unresponsiveCount
+	return silentCount
 }
 
-// followWalk visits members up to the first that has a link. Ahead of n
-// unresponsive members it tries n² others at once, so one failure costs one
-// dial, and a long gap is crossed in a few steps. Slow dials alone, as on an
-// overloaded machine, never widen the search beyond the priority ranks.
+// followWalk visits members up to the first that has a link. Ahead of n silent
+// members it tries n² others at once, so one failure costs one dial, and a long
+// gap is crossed in a few steps. Until a silent member's link or dial has
+// failed, the walk passes at most priorityRankCount dials in progress.
 func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
 	result := walkResult{distance: math.MaxUint64}
-	untriedCount, hasFailure := 0, false
+	untriedCount, slowCount, hasFailure := 0, 0, false
 	for rank, next := range path.iterateSuccessors() {
 		visited := o.visitMember(current, next.Member, rank)
 		l := o.links.findGossipLink(next.ID.Node)
 		if l != nil {
-			visited.failure, result.isConnected = nil, true
+			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
 			current.required = append(current.required, l)
 		}
 		isLast := l != nil || errors.Is(visited.failure, errPeerFull)
 		switch {
 		case isLast:
-		case visited.failure != nil:
-			result.unresponsiveCount++
-			hasFailure = true
-		case visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay:
-			result.unresponsiveCount++
-			isLast = !hasFailure && rank >= priorityRankCount
+		case visited.failure != nil || visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay:
+			if visited.isSilent() {
+				result.silentCount++
+				hasFailure = hasFailure || visited.failure != nil
+			}
+			if visited.failure == nil {
+				slowCount++
+				isLast = !hasFailure && slowCount > priorityRankCount
+			}
 		default:
 			result.distance = min(result.distance, next.distance)
 			untriedCount++
-			isLast = !hasFailure || untriedCount >= result.unresponsiveCount*result.unresponsiveCount
+			isLast = !hasFailure || untriedCount >= result.silentCount*result.silentCount
 		}
 		if isLast {
 			result.distance = min(result.distance, next.distance)
@@ -177,7 +190,7 @@ func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
 		}
 	}
 	current.hasUnreachableSite = current.hasUnreachableSite || hasFailure && !result.isConnected &&
-		(result.unresponsiveCount > priorityRankCount || result.distance == math.MaxUint64)
+		(result.silentCount > priorityRankCount || result.distance == math.MaxUint64)
 	return result
 }
 
@@ -215,11 +228,18 @@ func (o *Overlay) dialContacts(current *survey, scanRate float64) {
 	slices.SortStableFunc(current.due, func(a, b *contact) int {
 		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank))
 	})
+	slotCount := max(minScanConcurrency, maxScanConcurrency>>o.countSlowHandshakes())
+	for _, visited := range current.contacts {
+		if visited.dial != nil && visited.rank >= priorityRankCount {
+			slotCount--
+		}
+	}
 	for _, due := range current.due {
 		switch {
 		case due.rank < priorityRankCount:
 			o.dialContact(due)
-		case t.scanCredit >= 1:
+		case t.scanCredit >= 1 && slotCount > 0:
+			slotCount--
 			t.scanCredit--
 			o.countEvent("overlay.scan_dials")
 			o.dialContact(due)
@@ -241,13 +261,12 @@ func (o *Overlay) dialContact(target *contact) {
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
-		target.dial, target.failure = nil, err
-		isFull := errors.Is(err, errPeerFull)
-		if isFull || isRefusal(err) || errors.Is(err, errOtherNode) {
-			target.retryAt = o.environment.Now() + o.environment.AddJitter(refusalRedialInterval)
+		if target.wasAccepted = err != nil && target.dial.isAccepted; target.wasAccepted {
+			target.retryAt = target.dial.openedAt + o.environment.AddJitter(handshakeRedialInterval)
 		}
+		target.dial, target.failure = nil, err
 		o.scheduleMaintenance()
-		if err != nil && !isFull {
+		if err != nil && !errors.Is(err, errPeerFull) {
 			o.reportUnreachable(node)
 		}
 	})

@@ -42,7 +42,7 @@ type Transport struct {
 	listener  net.Listener
 	dialer    net.Dialer
 	tlsConfig atomic.Pointer[tls.Config]
-	handler   env.LinkHandler
+	handler   env.DialHandler
 	getSite   func(env.LinkID) string
 	traffic   trafficCounter
 
@@ -74,7 +74,7 @@ func (t *Transport) Address() net.Addr { return t.listener.Addr() }
 
 // Start begins to accept connections, and must precede Dial. getSite runs on the
 // event loop and returns the site of a link's peer, or "" while that is unknown.
-func (t *Transport) Start(handler env.LinkHandler, getSite func(env.LinkID) string) {
+func (t *Transport) Start(handler env.DialHandler, getSite func(env.LinkID) string) {
 	t.handler, t.getSite = handler, getSite
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.sendHeartbeats)
@@ -115,6 +115,11 @@ func (t *Transport) Dial(endpoint string) env.LinkID {
 		if err != nil {
 			return err
 		}
+		t.config.Loop.Post(func() {
+			if outbound.acceptsEvents() {
+				t.handler.HandleDialAccepted(outbound.id)
+			}
+		})
 		return outbound.serveSocket(socket, false, func(error) {})
 	}).id
 }

@@ -30,12 +30,15 @@ type linkEvent struct {
 type testHost struct {
 	env.Loop
 	*Transport
-	t         *testing.T
-	callbacks chan func()
-	events    []linkEvent
+	t            *testing.T
+	callbacks    chan func()
+	events       []linkEvent
+	lastAccepted env.LinkID
 }
 
 func (h *testHost) Post(callback func()) { h.callbacks <- callback }
+
+func (h *testHost) HandleDialAccepted(link env.LinkID) { h.lastAccepted = link }
 
 func (h *testHost) HandleLinkUp(link env.LinkID, _ bool) {
 	h.events = append(h.events, linkEvent{link: link, isUp: true})
@@ -80,6 +83,7 @@ func connectHosts(t *testing.T, client, server *testHost) (outbound, inbound env
 	t.Helper()
 	outbound = client.Dial(server.Address().String())
 	require.Equal(t, linkEvent{link: outbound, isUp: true}, client.receiveEvent())
+	require.Equal(t, outbound, client.lastAccepted)
 	event := server.receiveEvent()
 	require.True(t, event.isUp)
 	return outbound, event.link
