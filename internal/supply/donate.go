@@ -101,7 +101,7 @@ func (s *Supply) selectDonation(space allocator.Space, available offer, request 
 	if request.IsBalancing {
 		share = min(share, s.countExportable())
 	}
-	return s.selectSpans(candidates, request.Recipient.ID, share, min(share, int(request.UrgentCount)))
+	return s.selectSpans(candidates, request, share)
 }
 
 func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, remaining offer) {

@@ -38,6 +38,8 @@ type spaceRequest struct {
 	AcceptsDelayed bool `cbor:"5,keyasint,omitempty"`
 	// IsBalancing limits the grant to what the donor's domain can spare.
 	IsBalancing bool `cbor:"6,keyasint,omitempty"`
+	// MinCountPerRange is the fewest addresses, beyond UrgentCount, that justify one more range in the ring.
+	MinCountPerRange uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // spaceReply answers a spaceRequest. Without Records it is a refusal.

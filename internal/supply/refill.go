@@ -13,6 +13,8 @@ const (
 	// maxParallelAttempts limits the requests in flight that are not overdue. A
 	// shortage that one donor can cover has one.
 	maxParallelAttempts = 24
+	// maxCountPerRange limits spaceRequest.MinCountPerRange, which each failure halves.
+	maxCountPerRange = 16
 	// minHedgeDelay is about the round trip to a neighbor, with the donor's fsync.
 	minHedgeDelay = 3 * time.Millisecond
 	maxHedgeDelay = 125 * time.Millisecond
@@ -182,6 +184,7 @@ func (s *Supply) sendSpaceRequest(selected donor, request spaceRequest) {
 	s.countEvent("supply.requests_sent")
 	s.refill.lastRequestID++
 	request.ID = s.refill.lastRequestID
+	request.MinCountPerRange = min(request.Count/4, maxCountPerRange) >> s.refill.failureCount
 	request.Recipient, _ = s.owner.DescribeSelf()
 	s.refill.attempts = append(s.refill.attempts, attempt{id: request.ID, donor: selected, sentAt: s.environment.Now(), isProbe: request.Count == 0})
 	s.network.Send(selected.Node, kindSpaceRequest, request)

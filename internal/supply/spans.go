@@ -47,13 +47,14 @@ func (f freeSpan) computeScore(count int) int {
 	return min(f.Count(), count) << (2 - cost)
 }
 
-// selectSpans chooses from minCount to maxCount of candidates for recipient, so
-// that the ring gains few ranges. It stops once it has half of maxCount.
-func (s *Supply) selectSpans(candidates *block.Set, recipient hostid.ID, maxCount, minCount int) []block.Span {
+// selectSpans chooses up to maxCount of candidates for request, so that the ring
+// gains few ranges. It stops once it has the urgent count and half of maxCount.
+func (s *Supply) selectSpans(candidates *block.Set, request *spaceRequest, maxCount int) []block.Span {
 	if maxCount == 0 {
 		return nil
 	}
-	costs := map[hostid.ID]int{recipient: -1, s.member.Self(): 1}
+	minCount := min(maxCount, int(request.UrgentCount))
+	costs := map[hostid.ID]int{request.Recipient.ID: -1, s.member.Self(): 1}
 	var free []freeSpan
 	for span := range candidates.Spans() {
 		below, above := s.lookupAdjacentOwners(span)
@@ -68,7 +69,10 @@ func (s *Supply) selectSpans(candidates *block.Set, recipient hostid.ID, maxCoun
 		if selectedCount >= minCount && (2*selectedCount >= maxCount || len(selected) >= maxBackgroundSpanCount) {
 			break
 		}
-		part, _ := candidate.cutPart(maxCount - selectedCount)
+		part, cost := candidate.cutPart(maxCount - selectedCount)
+		if selectedCount >= minCount && part.Count() < cost*int(request.MinCountPerRange) {
+			continue
+		}
 		selected = append(selected, part)
 		selectedCount += part.Count()
 	}
