@@ -102,5 +102,5 @@ var Mutations = []Mutation{
 	removeRule("init-without-every-seed",
 		returnEarly("membership/init.go", "includesEveryAcceptor(nodes paxos.NodeSet) bool", "len(nodes) > 0")),
 	removeRule("serve-before-verification",
-		Edit{"node/lifecycle.go", "if afterReboot &&", "if false &&"}),
+		Edit{"node/lifecycle.go", "n.isVerifying = true", ""}),
 }

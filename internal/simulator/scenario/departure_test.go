@@ -53,9 +53,8 @@ func TestS8EveryHostIsReplaced(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
 		sites := [][]*host{s.AddHosts("a", 4), s.AddHosts("b", 4)}
 		s.Bootstrap()
-		replaceAll := func(batchSize int, siteIndexes ...int) {
-			for _, index := range siteIndexes {
-				hosts := sites[index]
+		replaceAll := func(batchSize int) {
+			for index, hosts := range sites {
 				for batch := range slices.Chunk(hosts, batchSize) {
 					s.SetSeeds(slices.Concat(sites...)...)
 					added := s.AddHosts(batch[0].Config.Site, batchSize)
@@ -75,11 +74,11 @@ func TestS8EveryHostIsReplaced(t *testing.T) {
 				}
 			}
 		}
-		replaceAll(1, 0, 1)
-		replaceAll(2, 0, 1)
+		replaceAll(1)
+		replaceAll(2)
 		s.IsolateSite("a")
-		replaceAll(1, 0)
-		replaceAll(2, 0)
+		replaceAll(1)
+		replaceAll(2)
 		s.requireRecovery()
 		s.Len(s.FilterHosts((*host).IsServing), 8)
 	})
