@@ -15,9 +15,9 @@ import (
 func newQuarantineFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.member.setSelf(peerID)
-	f.receiveGossip(newRecord(10, 20, 1, 1, peerID, foreignID))
+	f.receiveGossip(newRecord(10, 20, 1, 1, peerID, remoteID))
 	f.claimAddress("web", 16)
-	f.receiveGossip(newRecord(15, 20, 1, 1, selfID, foreignID))
+	f.receiveGossip(newRecord(15, 20, 1, 1, selfID, remoteID))
 	require.Equal(t, peerID, f.state.Ring().Lookup(16).Owner)
 	return f
 }
@@ -49,8 +49,8 @@ func TestQuarantineEndsWhenTheOtherOwnerIsRetired(t *testing.T) {
 
 func TestLoserOfEqualVersionsStopsAllocating(t *testing.T) {
 	f := newFixture(t)
-	f.receiveGossip(newRecord(10, 20, 1, 1, selfID, foreignID))
-	f.receiveGossip(newRecord(15, 20, 1, 1, peerID, foreignID))
+	f.receiveGossip(newRecord(10, 20, 1, 1, selfID, remoteID))
+	f.receiveGossip(newRecord(15, 20, 1, 1, peerID, remoteID))
 	f.requireAdopted(10, 15)
 	require.Len(t, f.ListConflicts(), 1)
 	f.ClearQuarantine()

@@ -23,10 +23,10 @@ import (
 const gossipLink env.LinkID = 1
 
 var (
-	selfID    = hostid.ID{Domain: 1, Epoch: 1, Node: 1}
-	peerID    = hostid.ID{Domain: 1, Epoch: 1, Node: 2}
-	thirdID   = hostid.ID{Domain: 1, Epoch: 1, Node: 3}
-	foreignID = hostid.ID{Domain: 2, Epoch: 1, Node: 4}
+	selfID   = hostid.ID{Domain: 1, Epoch: 1, Node: 1}
+	peerID   = hostid.ID{Domain: 1, Epoch: 1, Node: 2}
+	thirdID  = hostid.ID{Domain: 1, Epoch: 1, Node: 3}
+	remoteID = hostid.ID{Domain: 2, Epoch: 1, Node: 4}
 )
 
 // scriptedMembership is an ownership.Membership whose answers the test sets.
@@ -85,7 +85,7 @@ func newFixture(t *testing.T) *fixture {
 	f := startFixture(t, scriptedMembership{self: selfID, eligibleEpoch: 5}, nil)
 	require.NoError(t, f.state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: f.state.Block()}, gossipLink))
 	f.storeEpoch(5, 3, newMember(selfID, epoch.Active), newMember(peerID, epoch.Active), newMember(thirdID, epoch.Suspended))
-	f.storeEpoch(5, 9, newMember(foreignID, epoch.Active))
+	f.storeEpoch(5, 9, newMember(remoteID, epoch.Active))
 	return f
 }
 

@@ -16,7 +16,7 @@ func TestAdoptsTakeoversExportsAndGrantsOfEligibleAuthors(t *testing.T) {
 	f := newFixture(t)
 	readmitted := newRecord(40, 50, 1, 1, selfID, thirdID)
 	readmitted.AuthorEpoch = 5
-	f.receiveGossip(newTakeover(10, 20, 1, selfID), newRecord(20, 30, 1, 1, selfID, foreignID), newRecord(30, 40, 1, 1, selfID, peerID),
+	f.receiveGossip(newTakeover(10, 20, 1, selfID), newRecord(20, 30, 1, 1, selfID, remoteID), newRecord(30, 40, 1, 1, selfID, peerID),
 		readmitted, newTakeover(50, 60, 1, peerID))
 	f.requireAdopted(10, 50)
 }
@@ -25,7 +25,7 @@ func TestAdoptsTakeoversExportsAndGrantsOfEligibleAuthors(t *testing.T) {
 func TestM3AdoptsNothingBeforeAdmission(t *testing.T) {
 	f := newFixture(t)
 	f.member.setSelf(hostid.ID{})
-	f.receiveGossip(newRecord(20, 30, 1, 1, selfID, foreignID))
+	f.receiveGossip(newRecord(20, 30, 1, 1, selfID, remoteID))
 	f.requireAdopted()
 	f.member.setSelf(selfID)
 	f.requireAdopted(20, 30)
@@ -67,7 +67,7 @@ func TestRefusesForbiddenTransfers(t *testing.T) {
 	}{
 		"held address":        {func(f *fixture) { f.claimAddress("web", 12) }, active},
 		"suspended donor":     {func(f *fixture) { f.member.isSuspended = true }, active},
-		"suspended exporter":  {func(f *fixture) { f.member.isSuspended = true }, ownership.Recipient{ID: foreignID}},
+		"suspended exporter":  {func(f *fixture) { f.member.isSuspended = true }, ownership.Recipient{ID: remoteID}},
 		"stale donor":         {func(f *fixture) { f.member.staleReason = "old copy" }, active},
 		"suspended recipient": {nil, ownership.Recipient{ID: thirdID, EligibleEpoch: 4}},
 		"retired recipient":   {nil, ownership.Recipient{ID: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}},
@@ -98,7 +98,7 @@ func TestGrantsToReadmittedRecipient(t *testing.T) {
 func TestM5CapsGeneration(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 20, 1, selfID), newTakeover(20, 30, 3, selfID),
-		newRecord(30, 40, 9, 1, selfID, foreignID), newRecord(40, 50, 9, 2, selfID, foreignID))
+		newRecord(30, 40, 9, 1, selfID, remoteID), newRecord(40, 50, 9, 2, selfID, remoteID))
 	require.False(t, f.Coalesce())
 	require.Equal(t, []ring.Record{newRecord(10, 30, 3, 1, selfID, selfID), newRecord(30, 50, 9, 3, selfID, selfID)}, f.listRanges())
 
@@ -118,7 +118,7 @@ func TestM5CapsGeneration(t *testing.T) {
 func TestM6NeverAdoptsPendingExport(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 30, 1, selfID))
-	sent := f.transferSpan(20, 30, ownership.Recipient{ID: foreignID})
+	sent := f.transferSpan(20, 30, ownership.Recipient{ID: remoteID})
 	require.Empty(t, *sent)
 	require.Equal(t, selfID, f.state.Ring().Lookup(25).Owner)
 	f.requireAdopted(10, 20)
@@ -128,14 +128,14 @@ func TestM6NeverAdoptsPendingExport(t *testing.T) {
 	f.receiveGossip(f.member.exports...)
 	f.log.RaiseBarrier()
 	f.member.finishExport()
-	require.Equal(t, ring.Records{newRecord(20, 30, 1, 1, foreignID, selfID)}, *sent)
+	require.Equal(t, ring.Records{newRecord(20, 30, 1, 1, remoteID, selfID)}, *sent)
 }
 
 func TestAdoptsRangeThatIsExportedBackWhileItsExportIsPending(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 30, 1, selfID))
-	f.transferSpan(20, 30, ownership.Recipient{ID: foreignID})
-	f.receiveGossip(newRecord(25, 30, 1, 2, selfID, foreignID))
+	f.transferSpan(20, 30, ownership.Recipient{ID: remoteID})
+	f.receiveGossip(newRecord(25, 30, 1, 2, selfID, remoteID))
 	f.requireAdopted(10, 20, 25, 30)
 }
 
@@ -159,9 +159,9 @@ func TestRestartFromEveryLogPrefixAdoptsExactlyTheOwnedAddresses(t *testing.T) {
 // M13: a recovery excludes the delayed messages of the destroyed hosts.
 func TestM13IgnoresRecordsFromExcludedSender(t *testing.T) {
 	f := newFixture(t)
-	f.member.excludedNode = foreignID.Node
-	records := ring.Records{newRecord(20, 30, 1, 1, selfID, foreignID)}
-	require.NoError(t, f.ReceiveRecords(foreignID.Node, records))
+	f.member.excludedNode = remoteID.Node
+	records := ring.Records{newRecord(20, 30, 1, 1, selfID, remoteID)}
+	require.NoError(t, f.ReceiveRecords(remoteID.Node, records))
 	require.Empty(t, f.listRanges())
 	require.NoError(t, f.ReceiveRecords(peerID.Node, records))
 	f.requireAdopted(20, 30)

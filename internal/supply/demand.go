@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxReserve is a quiet host's low watermark while space is plentiful. It
+	// maxReserve is an idle host's low watermark while space is plentiful. It
 	// lasts 128 ms at 500 starts a second.
 	maxReserve = 64
 	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
@@ -19,8 +19,8 @@ const (
 	// burstWindow and sustainedWindow are the time constants of the two rate averages.
 	burstWindow     = 100 * time.Millisecond
 	sustainedWindow = 5 * time.Second
-	// maxQuietRequest limits a request that no measured demand justifies.
-	maxQuietRequest = 512
+	// maxIdleRequestCount limits a request that no measured demand justifies.
+	maxIdleRequestCount = 512
 )
 
 // demand holds exponentially weighted averages of the allocations per second.
@@ -52,11 +52,11 @@ func (s *Supply) observeDemand() allocator.Counts {
 	return counts
 }
 
-// computeReserve returns the low watermark of a quiet host in a domain with
+// computeReserve returns the low watermark of an idle host in a domain with
 // meanFreeCount free addresses per host. Reserves shrink as space becomes scarce.
 func computeReserve(meanFreeCount int) int { return min(max(meanFreeCount/6, 1), maxReserve) }
 
-// computeRetainedCount returns what a quiet donor keeps. The margin above the
+// computeRetainedCount returns what an idle donor keeps. The margin above the
 // reserve keeps a donation from causing the donor's own refill.
 func computeRetainedCount(meanFreeCount int) int { return computeReserve(meanFreeCount) * 5 / 4 }
 
@@ -75,7 +75,7 @@ func (s *Supply) computeLowWatermark() int {
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
 func (s *Supply) computeRefillSize(meanFreeCount int) int {
-	quietCount := min(meanFreeCount/2, maxQuietRequest, max(int(s.state.Block().Size()/256), maxReserve))
+	idleCount := min(meanFreeCount/2, maxIdleRequestCount, max(int(s.state.Block().Size()/256), maxReserve))
 	burstCount := min(max(s.demand.predictCount(time.Second), s.demand.countRecent()), 2*meanFreeCount)
-	return max(quietCount, burstCount, s.demand.countRecent()/4)
+	return max(idleCount, burstCount, s.demand.countRecent()/4)
 }

@@ -54,11 +54,12 @@ func (s *Supply) buildOffer(space allocator.Space) offer {
 	}
 }
 
-// computeOwnRetainedCount returns the free addresses that only a waiter can take from this host.
+// computeOwnRetainedCount returns the free addresses that only urgent demand can take from this host.
 func (s *Supply) computeOwnRetainedCount() int {
 	return computeRetainedCount(s.getOwnTotals().computeMeanFree()) + s.demand.predictCount(time.Second)
 }
 
+// handleSpaceRequest answers at once, unless it starts an export.
 func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) error {
 	recipient := request.Recipient
 	if err := checkSender(from, recipient.ID.Node); err != nil {

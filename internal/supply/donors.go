@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// silentRetryDelay is how soon urgent demand asks a silent donor again, if no other is left.
-	silentRetryDelay = 200 * time.Millisecond
+	// unresponsiveRetryDelay is how soon urgent demand asks an unresponsive donor again, if no other is left.
+	unresponsiveRetryDelay = 200 * time.Millisecond
 	// ownDomainWeight favors a grant over an export, which costs a quorum write.
 	ownDomainWeight = 64
-	// One in foreignProbePeriod probes goes to another domain.
-	foreignProbePeriod = 3
+	// One in remoteProbePeriod probes goes to another domain.
+	remoteProbePeriod = 3
 )
 
 // donor is a host with an estimate of what it could give.
@@ -41,8 +41,8 @@ type donorTier struct {
 	class  addressClass
 	// minCount excludes the donors whose expected grant is smaller.
 	minCount int
-	// retriesSilent includes the donors that have failed to answer before.
-	retriesSilent bool
+	// retriesUnresponsive includes the donors that have failed to answer before.
+	retriesUnresponsive bool
 }
 
 // selectDonor draws a donor from the first tier that has one.
@@ -65,19 +65,19 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 	}
 	isUrgent, lacksUrgentSupply, allowsExport := need.urgentCount > 0, expectedCount < need.urgentCount, expectedCount < need.missingCount
 	ownDomain := s.member.Self().Domain
-	domestic, referred, confirmed := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints), s.iterateOffers(fromRelay)
+	sameDomain, referred, confirmed := s.iterateDomainDonors(ownDomain), s.iterateOffers(fromHints), s.iterateOffers(fromRelay)
 
 	// Hints show neither reuse delays nor a cut through the site, and they lag
 	// behind a block that is filling up.
 	hasFailedHints := s.measureLongestWait() >= wantDelay || s.refill.failureCount >= maxFailureCount/2
-	if hasFailedHints || s.isFleetExhausted() || s.suspectsCut() {
+	if hasFailedHints || s.isFleetExhausted() || s.suspectsPartition() {
 		addTierIf(allowsExport, confirmed, spareAddresses)
 		addTierIf(lacksUrgentSupply, confirmed, reserveAddresses)
 		addTierIf(lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedAddresses)
-		if s.hasRecentOfferList() && !s.suspectsCut() {
+		if s.hasRecentOfferList() && !s.suspectsPartition() {
 			return tiers
 		}
-		addTierIf(allowsExport && s.suspectsCut() && s.environment.Random.IntN(foreignProbePeriod) == 0, s.iterateForeignDonors, spareAddresses)
+		addTierIf(allowsExport && s.suspectsPartition() && s.environment.Random.IntN(remoteProbePeriod) == 0, s.iterateRemoteDonors, spareAddresses)
 	}
 
 	// An overlay neighbor answers soonest, and an adjacent owner adds the fewest ranges.
@@ -85,18 +85,18 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 	if need.isImminent {
 		nearby.donors = s.iterateNeighborDonors
 	}
-	tiers = append(tiers, nearby, donorTier{donors: domestic})
+	tiers = append(tiers, nearby, donorTier{donors: sameDomain})
 	addTierIf(allowsExport, referred, spareAddresses)
-	addTierIf(lacksUrgentSupply && s.refill.silenceCount > 0, confirmed, reserveAddresses)
-	addTierIf(allowsExport, s.iterateForeignDonors, spareAddresses)
-	addTierIf(isUrgent, domestic, reserveAddresses)
+	addTierIf(lacksUrgentSupply && s.refill.timeoutCount > 0, confirmed, reserveAddresses)
+	addTierIf(allowsExport, s.iterateRemoteDonors, spareAddresses)
+	addTierIf(isUrgent, sameDomain, reserveAddresses)
 	addTierIf(isUrgent && allowsExport, referred, reserveAddresses)
 
 	// Just after a partition heals, a donor can be reachable before a want can reach it.
 	if lacksUrgentSupply {
 		tiers = append(tiers,
-			donorTier{donors: domestic, class: reserveAddresses, retriesSilent: true},
-			donorTier{donors: s.iterateForeignDonors, class: reserveAddresses, retriesSilent: true})
+			donorTier{donors: sameDomain, class: reserveAddresses, retriesUnresponsive: true},
+			donorTier{donors: s.iterateRemoteDonors, class: reserveAddresses, retriesUnresponsive: true})
 	}
 	return tiers
 }
@@ -105,9 +105,9 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 // expected grant. The request bounds that grant, so the richest host does not
 // attract every request.
 func (s *Supply) drawDonor(tier donorTier, need shortage) (selected donor, found bool) {
-	now, silencePeriod := s.environment.Now(), silenceLifetime
-	if tier.retriesSilent {
-		silencePeriod = silentRetryDelay
+	now, backoff := s.environment.Now(), unresponsiveBackoff
+	if tier.retriesUnresponsive {
+		backoff = unresponsiveRetryDelay
 	}
 	var totalWeight float64
 	var requestDomain hostid.Domain
@@ -118,7 +118,7 @@ func (s *Supply) drawDonor(tier donorTier, need shortage) (selected donor, found
 		}
 		candidate.expectedCount = candidate.computeShare(tier.class, requestCount, need.urgentCount)
 		if candidate.expectedCount < max(tier.minCount, 1) || candidate.Node == s.self.Node ||
-			s.offers.isSilent(candidate.Node, now, silencePeriod) || s.isAwaitingReply(candidate.Node) {
+			s.offers.isUnresponsive(candidate.Node, now, backoff) || s.isAwaitingReply(candidate.Node) {
 			continue
 		}
 		weight := float64(candidate.expectedCount) * float64(candidate.expectedCount)
@@ -165,7 +165,7 @@ func (s *Supply) iterateDomainDonors(domain hostid.Domain) iter.Seq[donor] {
 	}
 }
 
-func (s *Supply) iterateForeignDonors(yield func(donor) bool) {
+func (s *Supply) iterateRemoteDonors(yield func(donor) bool) {
 	for _, newest := range s.state.Epochs() {
 		if !s.isOwnDomain(newest.Domain) && !s.estimateDonors(newest.Domain, iterateActiveMembers(newest), yield) {
 			return

@@ -110,9 +110,9 @@ func (s *Supply) listDrainCandidates() []hostid.Node {
 // distributeSpace gives each owned range to one of recipients, preferably an
 // adjacent owner. It exports only if none of them is of the own domain.
 func (s *Supply) distributeSpace(recipients []ownership.Recipient) {
-	isForeign := func(recipient ownership.Recipient) bool { return !s.isOwnDomain(recipient.ID.Domain) }
-	if domestic := slices.DeleteFunc(slices.Clone(recipients), isForeign); len(domestic) > 0 {
-		recipients = domestic
+	isRemote := func(recipient ownership.Recipient) bool { return !s.isOwnDomain(recipient.ID.Domain) }
+	if sameDomain := slices.DeleteFunc(slices.Clone(recipients), isRemote); len(sameDomain) > 0 {
+		recipients = sameDomain
 	}
 	shares := make(map[hostid.ID][]block.Span)
 	for span := range s.local.CopySpace().Owned.Spans() {

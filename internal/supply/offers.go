@@ -15,11 +15,11 @@ const (
 	relayedOfferAge = 200 * time.Millisecond
 	// maxOfferCount limits the stored offers.
 	maxOfferCount = 1024
-	// silenceLifetime is how long a donor that did not answer is avoided.
-	silenceLifetime = 10 * time.Second
+	// unresponsiveBackoff is how long a donor that did not answer is avoided.
+	unresponsiveBackoff = 10 * time.Second
 )
 
-// offerSource says who vouches for an offer.
+// offerSource says who has stated an offer.
 type offerSource uint8
 
 const (
@@ -39,9 +39,9 @@ type storedOffer struct {
 
 // offerTable holds recent knowledge about single donors.
 type offerTable struct {
-	byNode      map[hostid.Node]storedOffer
-	silentSince map[hostid.Node]time.Duration
-	prunedAt    time.Duration
+	byNode     map[hostid.Node]storedOffer
+	timedOutAt map[hostid.Node]time.Duration
+	prunedAt   time.Duration
 }
 
 func (t *offerTable) store(received offer, source offerSource, now time.Duration) {
@@ -56,7 +56,7 @@ func (t *offerTable) store(received offer, source offerSource, now time.Duration
 		clear(t.byNode)
 	}
 	if source != fromHints {
-		delete(t.silentSince, received.Node)
+		delete(t.timedOutAt, received.Node)
 	}
 	t.byNode[received.Node] = storedOffer{received, source, now}
 }
@@ -77,15 +77,15 @@ func (t *offerTable) listUsable(now time.Duration) []storedOffer {
 	return usable
 }
 
-func (t *offerTable) markSilent(node hostid.Node, now time.Duration) {
+func (t *offerTable) markUnresponsive(node hostid.Node, now time.Duration) {
 	t.prune(now)
-	t.silentSince[node] = now
+	t.timedOutAt[node] = now
 	delete(t.byNode, node)
 }
 
-// isSilent reports whether node has failed to answer within the last period.
-func (t *offerTable) isSilent(node hostid.Node, now, period time.Duration) bool {
-	since, found := t.silentSince[node]
+// isUnresponsive reports whether node has failed to answer within the last period.
+func (t *offerTable) isUnresponsive(node hostid.Node, now, period time.Duration) bool {
+	since, found := t.timedOutAt[node]
 	return found && now-since < period
 }
 
@@ -96,6 +96,6 @@ func (t *offerTable) prune(now time.Duration) {
 	if now-t.prunedAt >= offerLifetime {
 		t.prunedAt = now
 		maps.DeleteFunc(t.byNode, func(_ hostid.Node, stored storedOffer) bool { return now-stored.receivedAt >= offerLifetime })
-		maps.DeleteFunc(t.silentSince, func(_ hostid.Node, since time.Duration) bool { return now-since >= silenceLifetime })
+		maps.DeleteFunc(t.timedOutAt, func(_ hostid.Node, since time.Duration) bool { return now-since >= unresponsiveBackoff })
 	}
 }

@@ -22,9 +22,9 @@ const (
 	exportHedgeDelay = 350 * time.Millisecond
 	// attemptLifetime is how long a reply can be matched with its request.
 	attemptLifetime = 2 * time.Second
-	// After probingSilenceCount consecutive overdue requests the host only probes
+	// After probingTimeoutCount consecutive overdue requests the host only probes
 	// donors, so that a backlog of late replies does not carry needless grants.
-	probingSilenceCount = 3
+	probingTimeoutCount = 3
 	maxParallelProbes   = 8
 	// After maxFailureCount consecutive refusals and timeouts, a host whose shortage
 	// is not imminent pauses for refillPause and then needs an event to try again.
@@ -60,9 +60,9 @@ type refillState struct {
 	hasShortage   bool
 	// latency is a moving average of the time from a request to its grant.
 	latency time.Duration
-	// silenceCount counts overdue attempts since the last reply, and failureCount
+	// timeoutCount counts overdue attempts since the last reply, and failureCount
 	// overdue and refused attempts since the last grant.
-	silenceCount, failureCount int
+	timeoutCount, failureCount int
 	pausedUntil                time.Duration
 	acceptsDelayedUntil        time.Duration
 }
@@ -121,23 +121,23 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 func (s *Supply) startAttempts(need shortage) {
 	probeCount, minAttemptCount := 1, 1<<min(s.measureLongestWait()/redundancyInterval, 8)
 	if need.isImminent {
-		probeCount = min(s.refill.silenceCount, maxParallelProbes)
+		probeCount = min(s.refill.timeoutCount, maxParallelProbes)
 	}
 	for {
-		attemptCount, expectedCount, expectedDomesticCount := s.sumAttempts()
+		attemptCount, expectedCount, expectedOwnDomainCount := s.sumAttempts()
 		if minAttemptCount > 1 && attemptCount < minAttemptCount {
-			expectedCount, expectedDomesticCount = 0, 0
+			expectedCount, expectedOwnDomainCount = 0, 0
 		}
 		// Urgent demand does not wait for an export while the own site has any address.
-		if attemptCount >= maxParallelAttempts || expectedCount >= need.missingCount && expectedDomesticCount >= need.urgentCount {
+		if attemptCount >= maxParallelAttempts || expectedCount >= need.missingCount && expectedOwnDomainCount >= need.urgentCount {
 			return
 		}
 		selected, found := s.selectDonor(need, expectedCount)
-		isProbe := s.suspectsCut() && !selected.isConfirmed
+		isProbe := s.suspectsPartition() && !selected.isConfirmed
 		if !found || isProbe && s.countProbes(s.isOwnDomain(selected.Domain)) >= probeCount {
 			return
 		}
-		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedDomesticCount)), AcceptsDelayed: selected.ReadyCount == 0}
+		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedOwnDomainCount)), AcceptsDelayed: selected.ReadyCount == 0}
 		if isProbe {
 			s.countEvent("supply.probes_sent")
 			selected.expectedCount = 0
@@ -150,31 +150,31 @@ func (s *Supply) startAttempts(need shortage) {
 
 // sumAttempts counts the attempts that are not overdue, and the addresses expected
 // from all of them and from those in the own domain.
-func (s *Supply) sumAttempts() (attemptCount, expectedCount, expectedDomesticCount int) {
+func (s *Supply) sumAttempts() (attemptCount, expectedCount, expectedOwnDomainCount int) {
 	for _, sent := range s.refill.attempts {
 		if !sent.isOverdue {
 			attemptCount++
 			expectedCount += sent.donor.expectedCount
 			if s.isOwnDomain(sent.donor.Domain) {
-				expectedDomesticCount += sent.donor.expectedCount
+				expectedOwnDomainCount += sent.donor.expectedCount
 			}
 		}
 	}
-	return attemptCount, expectedCount, expectedDomesticCount
+	return attemptCount, expectedCount, expectedOwnDomainCount
 }
 
 // countProbes counts the probes in flight inside or outside the own domain. They
 // are limited separately, because the latter take far longer.
-func (s *Supply) countProbes(isDomestic bool) (probeCount int) {
+func (s *Supply) countProbes(isInOwnDomain bool) (probeCount int) {
 	for _, sent := range s.refill.attempts {
-		if sent.isProbe && !sent.isOverdue && s.isOwnDomain(sent.donor.Domain) == isDomestic {
+		if sent.isProbe && !sent.isOverdue && s.isOwnDomain(sent.donor.Domain) == isInOwnDomain {
 			probeCount++
 		}
 	}
 	return probeCount
 }
 
-func (s *Supply) suspectsCut() bool { return s.refill.silenceCount >= probingSilenceCount }
+func (s *Supply) suspectsPartition() bool { return s.refill.timeoutCount >= probingTimeoutCount }
 
 func (s *Supply) computeRequestCount(need shortage, donorDomain hostid.Domain) int {
 	return need.missingCount + s.computeRefillSize(s.getTotals(donorDomain).computeMeanFree())
@@ -197,7 +197,7 @@ func (s *Supply) computeHedgeDelay(sent attempt, freeCount int) time.Duration {
 		return exportHedgeDelay
 	}
 	exhaustionTime := time.Duration(float64(freeCount) / max(s.demand.burstRate, 1) * float64(time.Second))
-	return min(max(minHedgeDelay<<min(s.refill.silenceCount, 8), exhaustionTime/8), maxHedgeDelay)
+	return min(max(minHedgeDelay<<min(s.refill.timeoutCount, 8), exhaustionTime/8), maxHedgeDelay)
 }
 
 func (s *Supply) expireAttempts() {
@@ -215,9 +215,9 @@ func (s *Supply) markOverdueAttempts(freeCount int) {
 
 func (s *Supply) markOverdue(sent *attempt) {
 	sent.isOverdue = true
-	s.refill.silenceCount++
+	s.refill.timeoutCount++
 	s.refill.failureCount++
-	s.offers.markSilent(sent.donor.Node, s.environment.Now())
+	s.offers.markUnresponsive(sent.donor.Node, s.environment.Now())
 }
 
 func (s *Supply) handleUnreachable(node hostid.Node) {
@@ -246,7 +246,7 @@ func (s *Supply) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
 	for _, referral := range reply.Referrals {
 		s.offers.store(referral, fromHints, now)
 	}
-	s.refill.silenceCount = 0
+	s.refill.timeoutCount = 0
 	if index := slices.IndexFunc(s.refill.attempts, func(sent attempt) bool { return sent.id == reply.ID }); index >= 0 {
 		answered := s.refill.attempts[index]
 		s.refill.attempts = slices.Delete(s.refill.attempts, index, index+1)

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxBackgroundSpanCount and maxSpanCount limit the spans of one grant, without
-	// and with waiters.
+	// and with urgent demand.
 	maxBackgroundSpanCount = 64
 	maxSpanCount           = 1024
 	// maxAlignment is the largest block size that a cut is aligned to.

@@ -225,7 +225,7 @@ func (s *Supply) handleOwnershipChange() {
 func (s *Supply) handleConnected(peer messaging.Peer) {
 	s.contactAt = s.environment.Now()
 	s.refill.pausedUntil = distantPast
-	delete(s.offers.silentSince, peer.Node)
+	delete(s.offers.timedOutAt, peer.Node)
 	delete(s.hints.syncedNeighbors, peer.Node)
 	s.scheduleHintFlush()
 	s.handleEstimateChange()

@@ -16,7 +16,7 @@ const totalsLifetime = 500 * time.Millisecond
 type SiteSpace struct {
 	Site                  string
 	HostCount, OwnedCount int
-	// FreeCount is an estimate that is a few seconds old.
+	// FreeCount is an estimate from hints, which take up to 20 s to spread in a large fleet.
 	FreeCount int
 }
 

@@ -1,0 +1,73 @@
+# Refill, donors and wants
+
+All figures are simulated unless marked: `go run ./tools/simulate-space -preset PRESET -hosts N -fill F -seed S`, for seeds 1, 2 and 3. A seed fixes a run, so the order of runs does not matter. Computation takes no virtual time. "Late" therefore means only that a start waited over 10 ms for a peer, and dials and grants stand in for processor cost. The burst is 25 of 225 hosts, 500 starts each in 1 s, unless stated.
+
+## The problem
+
+A host with 99 free addresses that gets 500 starts a second has 198 ms. A grant takes 1 to 4 ms, so no start needs to wait if the host notices early. What remains is cost: every grant is gossiped to every host, and every donor that is not an overlay neighbor costs a TLS handshake, at the moment when the machines are busiest.
+
+The lower bound on grants follows from the donors. At 70% full the mean host has 175 free addresses, so a donor that keeps half gives 87, and 25 hosts that each lack 400 plus a watermark of 96 need about 140. The shipped policy takes 148 to 158.
+
+## Hints count used addresses, not free ones
+
+The ring already says what every host owns. With `free = owned - used`, a grant corrects everybody's estimate of the donor through ring gossip alone, a cold start needs no hint, and an export corrects both sites' totals. Hints travel between neighbors in batches every 4 s (in sites of 200 hosts or more). That costs 1.1 frames per host and second at 1,800 hosts through a burst. Flooding each hint was not built: the 622 hints of that run would have been about 40 frames per host and second.
+
+The price is lag. At 1,800 hosts the totals were still 50% too high 5 s after a fast fill, and correct after 25 s. Two of the bugs below come from it.
+
+## Donor choice (70% full)
+
+| Policy | Grants | Dials | New ranges |
+|---|---|---|---|
+| Always the richest (commit 534febb) | 236, 234, 242 | 912, 615, 707 | 236, 233, 241 |
+| Uniform among hosts with spare space | 285, 258, 262 | 436, 304, 349 | 263, 245, 253 |
+| Weighted by the square of the expected grant | 238, 164, 164 | 419, 220, 256 | 230, 161, 159 |
+| The same, overlay neighbors first (chosen) | 207, 177, 172 | 263, 136, 191 | 194, 155, 164 |
+
+No start waited under any of them. Asking the richest host does not overload it with grants, as expected, because it is empty after four or five. It wastes handshakes instead: everybody walks down the same list.
+
+## Reserve size
+
+The guess was that a larger reserve protects the burst and costs ranges. The first half was wrong. A bursting host raises its own watermark within a few starts, whatever its reserve. Large reserves only make the donors' spare space smaller.
+
+| Reserve (mean = the site's free addresses per host) | Grants, 70% full | Dials | Ranges per host after 36 h, 50% full, one run |
+|---|---|---|---|
+| mean/3, at most 96 | 187, 196, 167 | 154, 188, 151 | 3.8 |
+| mean/3, at most 64 | 207, 177, 172 | 263, 136, 191 | 3.0 |
+| mean/3, at most 16 (commit 830db65) | 162, 161, 132 | 56, 48, 41 | 3.2 |
+| mean/6, at most 64 (chosen) | 173, 165, 156 | 68, 54, 58 | |
+
+Ring size does not depend on it beyond the noise between samples (about ±0.6). A limit of 16 is cheapest, but it is also all that an idle host may have when it is cut off, or when 20 starts arrive in the same millisecond. A sixth of the mean gives 64 at 30% full and 29 at 70%, with nearly the same cost. With the likely donors paused, it cut dials from 554, 389, 788 to 176, 159, 223.
+
+## Each later change by itself
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Take reserves 50 ms before exhaustion, and never pause such a refill | 85% full, so 95% after the burst | 76, 68, 8 late; about 3,700 dials | 0 late; about 2,000 dials |
+| Limit probes inside and outside the site separately | donors paused, 70% full | 0, 43, 0 late: one inter-site probe took the only slot | 0 late |
+| No reserves and no hints once wants find only addresses in their reuse delay | `fill-100`, 113 hosts, seed 1 | 20,355 requests | 9,901 |
+| Weight offers of the own site 64 times | the same | 118, 126, 118 frames per host and second | 76, 71, 72 |
+| Double the offers taken up at once every 250 ms of waiting | the same | **0, 2, 7 needless refusals** | 0 in six seeds, for a third more frames |
+| Prefer offers to hints after 120 ms or 6 failures | `fill-100`, 225 hosts, with the warm-up | **44, 46, 44 needless refusals** | 0 |
+| The donor's site vetoes balancing | random fault schedules | two idle sites exchanged one range every 3 s forever, in 3 of 20,000 | 0 of 8,000 |
+| Claims from other sites share a quorum write | `BenchmarkImportScatteredAddresses`, while each quorum write was a flood | 12,467 frames per host | 1,137 |
+
+Both kinds of needless refusal needed a full block. In the first, a host asked one offer at a time and lost every race. In the second, it followed stale hints through its whole site while offers from other sites went unused. Neither showed with the 3 to 23 hosts of the unit tests.
+
+## What did not help
+
+- **Not counting newly received space as available** (commit b09afbf). At 85% full, 5,066 of 5,922 requests were refused. The guess was that the bursting hosts looked rich to each other. Dials went from 3,876, 3,442, 3,141 to 4,100, 3,683, 3,457, so that was not the cause. The likely one is that donors are emptied faster than ring gossip reports it.
+- **Giving three quarters instead of half.** At 70% full, grants fell from 158, 157, 148 to 136, 121, 118, but dials went from 55, 47, 123 to 88, 113, 97, and at 85% full one seed had 28 late starts.
+
+## Wants
+
+Every host without space could flood its own want, but 200 floods are 2.4 million frames. Relaying merged wants hop by hop was estimated at over 100 frames per host and second in a full block. Instead, the host that floods first also floods the offers that it gets, and the others stay silent. In `fill-100`, 235 wants replaced about 1,950.
+
+## Full scale and real daemons
+
+| Run | Result |
+|---|---|
+| Simulated, 1,800 hosts, 70% full, 200 × 500 in 1 s, reserves of mean/3 | 0 of 126,767 starts waited; 1,269 grants; the busiest donor made 5 |
+| Simulated, one host of 113 allocates a /16, 64 callers | 1.1 s and 267 grants |
+| 113 real daemons, 70% full, on a machine with a load average over 100 | 0 of 8,235 starts waited for a peer; the busiest donor made 5 grants |
+
+A completely full block remains slow and expensive: 60% to 85% of starts wait over 10 ms, and each host sends 15 to 23 kB/s.
