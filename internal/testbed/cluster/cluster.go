@@ -47,7 +47,7 @@ func New(config Config) (*Cluster, error) {
 	c := &Cluster{config: config, hosts: map[string]*Host{}}
 	for _, prepare := range []func() error{
 		c.config.resolveExecutables, c.createDirectories, c.lockWorkDirectory, c.createKey,
-		c.createRuntimeRoot, c.createNetwork, c.addFounders,
+		c.createRuntimeRoot, c.createNetwork, c.addFounders, c.checkThreadLimit,
 	} {
 		if err := prepare(); err != nil {
 			return nil, errors.Join(err, c.Close())
