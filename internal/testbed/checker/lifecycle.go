@@ -132,6 +132,11 @@ func (r *run) checkDaemonHealth() *Verdict {
 		for _, failure := range h.failures {
 			verdict.addViolation("%s of %q at %v: %q", failure.Op, h.Name, failure.At, failure.Message)
 		}
+		if len(h.resources) > 0 {
+			for _, conflict := range h.resources[len(h.resources)-1].Status.Conflicts {
+				verdict.addViolation("conflict: %q raises the alarm %q", h.Name, conflict.Message)
+			}
+		}
 		if _, hasListing := h.findFinalListing(); h.isRemaining() && (h.starting.isOpen() || !hasListing) {
 			verdict.addViolation("unavailable: %q does not serve at the end of the run", h.Name)
 		}
@@ -146,6 +151,6 @@ func (r *run) checkDaemonHealth() *Verdict {
 			}
 		}
 	}
-	verdict.Summary = fmt.Sprintf("%d crashes, failed starts, invalid replies or gaps in the history", verdict.ViolationCount)
+	verdict.Summary = fmt.Sprintf("%d crashes, failed starts, alarms, invalid replies or gaps in the history", verdict.ViolationCount)
 	return verdict
 }

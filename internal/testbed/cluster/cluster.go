@@ -279,16 +279,27 @@ func (c *Cluster) KeepFiles() {
 	c.shouldKeepFiles = true
 }
 
-// Close kills every daemon and removes the temporary directories.
-func (c *Cluster) Close() error {
+// KillDaemons signals every daemon before it waits for any. On an overloaded
+// machine, a process needs seconds to exit while the others still run.
+func (c *Cluster) KillDaemons() (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var kills errgroup.Group
-	kills.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, host := range c.hosts {
-		kills.Go(host.Kill)
+		if current := host.process.Load(); current != nil {
+			current.startKill()
+		}
 	}
-	err := kills.Wait()
+	for _, host := range c.hosts {
+		err = errors.Join(err, host.Kill())
+	}
+	return err
+}
+
+// Close kills every daemon and removes the temporary directories.
+func (c *Cluster) Close() error {
+	err := c.KillDaemons()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for _, cleanup := range slices.Backward(c.cleanups) {
 		err = errors.Join(err, cleanup())
 	}

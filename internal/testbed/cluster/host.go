@@ -108,7 +108,8 @@ func (h *Host) waitForStatus(ctx context.Context, description string, isExpected
 			return fmt.Errorf("daemon of host %q exited with code %d before %s: %s", h.Name, exitCode, description, h.ReadLogTail())
 		}
 		if ctx.Err() != nil {
-			return fmt.Errorf("host %q is not %s, state %q: %w", h.Name, description, status.State, errors.Join(ctx.Err(), err))
+			return fmt.Errorf("host %q is not %s, state %q, explanation %q: %w",
+				h.Name, description, status.State, status.Explanation, errors.Join(ctx.Err(), err))
 		}
 		// The interval grows with the wait, so the relative error stays at 10%.
 		time.Sleep(min(time.Millisecond+time.Since(start)/10, maxPollInterval))

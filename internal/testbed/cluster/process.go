@@ -68,6 +68,15 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
+// startKill sends SIGKILL without waiting for the exit.
+func (p *process) startKill() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isReaped {
+		_ = syscall.Kill(p.pid, syscall.SIGKILL) // the sendSignal that follows reports a failure
+	}
+}
+
 // pollExit returns the exit code, which is -1 after a fatal signal.
 func (p *process) pollExit() (exitCode int, hasExited bool) {
 	p.mutex.Lock()

@@ -49,6 +49,7 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 	flags.StringArrayVar(&daemons.DaemonArguments, "daemon-arg", nil, "extra `ARGUMENT` for every daemon; repeatable")
 	flags.StringArrayVar(&daemons.DaemonEnvironment, "daemon-env", nil, "`NAME=VALUE` for every daemon's environment; repeatable")
 	flags.DurationVar(&o.config.SampleInterval, "sample-interval", 0, "time between status samples of one host (default: 5 ms per host, at least 250 ms)")
+	flags.DurationVar(&o.config.ColdStartTimeout, "cold-start-timeout", 2*time.Minute, "give up if the founders do not all serve by then")
 	flags.DurationVar(&o.config.SettleTimeout, "settle-timeout", time.Minute, "wait after the trace for destroyed hosts' space; a multi-machine run always waits this long")
 	flags.BoolVar(&o.shouldKeepFiles, "keep", false, "keep the temporary work directory")
 	flags.BoolVarP(&o.isVerbose, "verbose", "v", o.isVerbose, "print each fault")

@@ -18,6 +18,7 @@ const RequestTimeout = 10 * time.Second
 // Status is the reply to GET /v1/status.
 type Status struct {
 	State           string           `json:"state,omitempty"`
+	Explanation     string           `json:"explanation,omitempty"`
 	HostID          string           `json:"host_id,omitempty"`
 	RingDigest      string           `json:"ring_digest,omitempty"`
 	RangeCount      int              `json:"range_count,omitempty"`
@@ -27,6 +28,12 @@ type Status struct {
 	BytesSent       int64            `json:"bytes_sent,omitempty"`
 	BytesSentBySite map[string]int64 `json:"bytes_sent_by_site,omitempty"`
 	Counters        map[string]int64 `json:"counters,omitempty"`
+	Conflicts       []Conflict       `json:"conflicts,omitempty"`
+}
+
+// Conflict is an alarm that a daemon raises when two hosts claim one address.
+type Conflict struct {
+	Message string `json:"message"`
 }
 
 // IsServing reports whether the host has joined its cluster.

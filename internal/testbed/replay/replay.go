@@ -23,11 +23,8 @@ import (
 	"ringlet/internal/testbed/trace"
 )
 
-const (
-	coldStartTimeout = 3 * time.Minute
-	// journalFile is the uncompressed copy of a shard, from which a driver resumes.
-	journalFile = "journal.jsonl"
-)
+// journalFile is the uncompressed copy of a shard, from which a driver resumes.
+const journalFile = "journal.jsonl"
 
 // Config describes a run.
 type Config struct {
@@ -38,6 +35,8 @@ type Config struct {
 	// SampleInterval is the time between two samples of one host's free count.
 	// Zero selects one that suits the number of hosts.
 	SampleInterval time.Duration
+	// ColdStartTimeout limits the wait until every founder serves.
+	ColdStartTimeout time.Duration
 	// SettleTimeout limits the wait, after the trace, for destroyed hosts' space.
 	// A multi-machine run always waits this long.
 	SettleTimeout time.Duration
@@ -185,7 +184,7 @@ func (d *Driver) openHistory() (previousRecords []history.Record, err error) {
 func (d *Driver) startCluster() error {
 	d.config.Logf("starting %d daemons, network mode %s", len(d.hosts), d.config.Cluster.NetworkMode)
 	launchTime := time.Now()
-	ctx, cancel := context.WithTimeout(d.ctx, coldStartTimeout+max(0, time.Until(d.config.StartTime)))
+	ctx, cancel := context.WithTimeout(d.ctx, d.config.ColdStartTimeout+max(0, time.Until(d.config.StartTime)))
 	defer cancel()
 	if d.config.Cluster.IsMultiMachine() {
 		d.clock = newClock(time.Until(d.config.StartTime) + d.config.InitAllowance)
@@ -290,22 +289,15 @@ func (d *Driver) stopDaemons() error {
 		loop.discardTasks()
 	}
 	d.control.waitUntilIdle()
-	var mutex sync.Mutex
-	var errs []error
 	d.forEachHost(func(host *hostDriver) {
 		host.faults.waitUntilIdle()
 		host.setState(stopped)
-		if daemon := host.daemon.Load(); daemon != nil {
-			err := daemon.Kill()
-			mutex.Lock()
-			defer mutex.Unlock()
-			errs = append(errs, err)
-		}
 	})
+	err := d.cluster.KillDaemons()
 	d.observers.Wait()
 	d.forEachHost(func(host *hostDriver) {
 		host.sender.waitUntilIdle(context.Background())
 		host.sender.closeIdleConnections(0)
 	})
-	return errors.Join(errs...)
+	return err
 }
