@@ -121,7 +121,7 @@ func TestConcurrentPluginsLeakNothing(t *testing.T) {
 // S17: under rapid churn, reuse waits for the reuse delay while other space is free.
 func TestChurnUsesOtherSpaceBeforeReuse(t *testing.T) {
 	t.Parallel()
-	host := startSingleHost(t, smallBlock)
+	host := startSingleHost(t, smallBlock, "--reuse-delay", "1h")
 	var addresses []string
 	for range smallBlockCapacity {
 		address := host.addContainer(webContainer)

@@ -21,7 +21,9 @@ const (
 	allocationsPath = "/v1/allocations"
 	// requestTimeout exceeds the daemon's deadline of 2 s, so it expires only if
 	// the daemon is paused or its disk has stalled.
-	requestTimeout = 5 * time.Second
+	requestTimeout = 20 * time.Second
+	// deleteTimeout is shorter, because DEL succeeds without a reply.
+	deleteTimeout = 5 * time.Second
 	// maxReplyBytes allows a list of a million allocations.
 	maxReplyBytes = 256 << 20
 )
@@ -35,9 +37,9 @@ func (c *invocation) notifyDaemon() error {
 // callDaemon sends one request to the local API and returns the body of its reply.
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
-	reply, err := exchangeMessages(socketPath, method+" "+path+" HTTP/1.0\r\nHost: ringlet\r\nContent-Length: "+strconv.Itoa(len(body))+"\r\n\r\n"+body)
+	reply, err := exchangeMessages(socketPath, method+" "+path+" HTTP/1.0\r\nHost: ringlet\r\nContent-Length: "+strconv.Itoa(len(body))+"\r\n\r\n"+body, c.timeout)
 	if errors.Is(err, unix.EAGAIN) {
-		return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s", socketPath, requestTimeout)
+		return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s", socketPath, c.timeout)
 	} else if err != nil {
 		return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct ipam.runtimeDir", socketPath, err)
 	}
@@ -45,16 +47,16 @@ func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, err
 }
 
 // exchangeMessages writes request and returns the reply, which HTTP/1.0 never chunks.
-func exchangeMessages(socketPath, request string) ([]byte, error) {
+func exchangeMessages(socketPath, request string, timeout time.Duration) ([]byte, error) {
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	socket := os.NewFile(uintptr(descriptor), "socket")
 	defer socket.Close()
-	timeout := unix.NsecToTimeval(requestTimeout.Nanoseconds())
+	timeval := unix.NsecToTimeval(timeout.Nanoseconds())
 	for _, option := range []int{unix.SO_SNDTIMEO, unix.SO_RCVTIMEO} {
-		if err := unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, option, &timeout); err != nil {
+		if err := unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, option, &timeval); err != nil {
 			return nil, err
 		}
 	}

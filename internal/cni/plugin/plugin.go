@@ -11,6 +11,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/valyala/fastjson"
 
@@ -24,6 +25,8 @@ var supportedVersions = []string{"0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"}
 type invocation struct {
 	getenv func(name string) string
 	output io.Writer
+	// timeout limits the wait for each reply of the daemon.
+	timeout time.Duration
 	// arena builds the JSON output.
 	arena fastjson.Arena
 
@@ -36,7 +39,7 @@ type invocation struct {
 // Run executes the command in CNI_COMMAND on the network configuration in input.
 // It writes the result or the error to output and returns the exit status.
 func Run(getenv func(name string) string, input io.Reader, output io.Writer) int {
-	call := invocation{getenv: getenv, output: output, version: supportedVersions[len(supportedVersions)-1]}
+	call := invocation{getenv: getenv, output: output, timeout: requestTimeout, version: supportedVersions[len(supportedVersions)-1]}
 	exitStatus := 0
 	result, err := call.runCommand(input)
 	if err != nil {
@@ -63,7 +66,7 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		result = c.arena.NewObject()
 		run = func() error { return c.addAttachment(result) }
 	case "DEL":
-		run = c.deleteAttachment
+		run, c.timeout = c.deleteAttachment, deleteTimeout
 	case "CHECK":
 		run, minVersion = c.checkAttachment, "0.4.0"
 	case "STATUS":
