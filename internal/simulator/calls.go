@@ -13,6 +13,9 @@ import (
 	"ringlet/internal/supply"
 )
 
+// ReplyTimeout is the promised limit for serving or refusing an allocation.
+const ReplyTimeout = 2 * time.Second
+
 // callTimeout is how long Call.Wait runs before it reports a violation.
 const callTimeout = 5 * time.Minute
 
@@ -164,11 +167,26 @@ func (h *Host) requestAddress(request supply.Request) *Call[block.Offset] {
 			})
 		}
 		if allocation, err := h.callAllocator(request); node.NeedsEnqueue(err) {
-			h.Node.Enqueue(request)
+			h.enqueueRequest(request)
 		} else {
 			request.Done(allocation, err)
 		}
 	})
+}
+
+// enqueueRequest checks the promised time limit, unless the process is paused meanwhile.
+func (h *Host) enqueueRequest(request supply.Request) {
+	pauseCount, done := h.pauseCount, request.Done
+	timeout := h.loop.AfterFunc(ReplyTimeout, func() {
+		if h.pauseCount == pauseCount {
+			h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, request.ID, ReplyTimeout)
+		}
+	})
+	request.Done = func(allocation allocator.Allocation, err error) {
+		timeout.Stop()
+		done(allocation, err)
+	}
+	h.Node.Enqueue(request)
 }
 
 func (h *Host) callAllocator(request supply.Request) (allocator.Allocation, error) {

@@ -11,6 +11,7 @@ const rollbackCounter = "simulator.disk_rolled_back"
 func (h *Host) Pause() {
 	if h.IsRunning() {
 		h.Tracef("pause")
+		h.pauseCount++
 		h.loop.Pause()
 		h.cluster.Network.UpdateLinks()
 	}

@@ -44,6 +44,7 @@ type Host struct {
 	loop        *clock.Loop
 	transport   *network.Transport
 	log         *env.Log
+	pauseCount  int
 	hasRebooted bool
 	// isRolledBack is true from a rollback of the disk until the host serves.
 	isRolledBack bool

@@ -97,8 +97,7 @@ func (i *interceptor) SetHandler(kind messaging.Kind, handler messaging.Handler)
 				h.Tracef("receive #%d from %s: %s", index, sent.from, sent.bodyType.Name())
 			}
 			if err := handler(from, envelope[:bodyLength]); err != nil {
-				h.Counters.Increment("simulator.message_rejected")
-				h.Tracef("reject #%d: %v", index, err)
+				c.ReportViolation(Liveness, "%s rejected message #%d (%s) of %s as malformed: %v", h, index, sent.bodyType, sent.from, err)
 			}
 		}
 		if loop := h.loop; c.InterceptMessage != nil {

@@ -16,14 +16,16 @@ import (
 // process records the events of one transport.
 type process struct {
 	*network.Transport
-	machine *network.Machine
-	loop    *clock.Loop
-	disk    *disk.Disk
-	link    env.LinkID
-	frames  []string
-	cause   error
+	machine    *network.Machine
+	loop       *clock.Loop
+	disk       *disk.Disk
+	link       env.LinkID
+	frames     []string
+	cause      error
+	isAccepted bool
 }
 
+func (p *process) HandleDialAccepted(env.LinkID)            { p.isAccepted = true }
 func (p *process) HandleLinkUp(link env.LinkID, _ bool)     { p.link = link }
 func (p *process) HandleFrame(_ env.LinkID, frame []byte)   { p.frames = append(p.frames, string(frame)) }
 func (p *process) HandleLinkDown(_ env.LinkID, cause error) { p.cause = cause }
@@ -55,6 +57,7 @@ func newConnectedPair(t *testing.T) *fixture {
 	link := f.client.Dial("server")
 	f.runFor(time.Second)
 	require.Equal(t, link, f.client.link)
+	require.True(t, f.client.isAccepted)
 	require.NotZero(t, f.server.link)
 	return f
 }

@@ -22,7 +22,7 @@ var (
 // Transport is the env.Transport of one process.
 type Transport struct {
 	// Handler must be set before the first event.
-	Handler env.LinkHandler
+	Handler env.DialHandler
 
 	network *Network
 	machine *Machine
@@ -72,6 +72,11 @@ func (t *Transport) Dial(endpoint string) env.LinkID {
 		local.lastArrival = t.network.scheduler.Now() + roundTrip*3/2
 		local.transmitPacket(packet{kind: clientHello})
 		local.updateHealth()
+		t.loop.PostAfter(roundTrip, func() {
+			if !local.isHidden && !local.isTerminated {
+				t.Handler.HandleDialAccepted(local.id)
+			}
+		})
 	}
 	return local.id
 }

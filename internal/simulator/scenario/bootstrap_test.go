@@ -15,7 +15,7 @@ func (s *script) requireNotReady(target *host, expectedText string) {
 	call := target.AllocateNext().Wait()
 	s.ErrorIs(call.Err, allocator.ErrNotReady)
 	s.ErrorContains(call.Err, expectedText)
-	s.Less(call.Latency, refusalTimeout)
+	s.Less(call.Latency, simulator.ReplyTimeout)
 }
 
 // U10: four seeds start split two and two, and init runs on both sides.

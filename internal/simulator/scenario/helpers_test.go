@@ -17,9 +17,7 @@ import (
 const (
 	// promisedTimeout is the limit for convergence, and from evidence to reusable space.
 	promisedTimeout = 30 * time.Second
-	// refusalTimeout is the promised limit for a refusal.
-	refusalTimeout = 2 * time.Second
-	seedCount      = 8
+	seedCount       = 8
 )
 
 type host = simulator.Host

@@ -20,7 +20,7 @@ func TestU15ExhaustedHostRefusesInTime(t *testing.T) {
 		for range 10 {
 			call := a[0].AllocateNext().Wait()
 			s.ErrorIs(call.Err, allocator.ErrNoSpace)
-			s.Less(call.Latency, refusalTimeout)
+			s.Less(call.Latency, simulator.ReplyTimeout)
 			s.RunFor(time.Second)
 		}
 		a[2].Resume()

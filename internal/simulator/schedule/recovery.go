@@ -44,6 +44,11 @@ func (r *run) requireRecovery() {
 		releaseUnacknowledged(host)
 	}
 	r.RequireFullAllocation(r.drawHost())
+	for _, host := range r.Hosts {
+		if count := host.Counters["overlay.frames_rejected"]; count > 0 {
+			r.ReportViolation(simulator.Liveness, "%s rejected %d frames of its own cluster as invalid", host, count)
+		}
+	}
 }
 
 func (r *run) requireIdleCluster() {
