@@ -47,7 +47,8 @@ func (r *run) measureRecipients(report *BurstReport, burst trace.Burst) {
 			continue
 		}
 		hosts = append(hosts, h)
-		if before, after, exists := h.findSamplesAround(report.getSettlingPeriod()); exists {
+		if samples := h.listSamplesAround(report.getSettlingPeriod()); samples != nil {
+			before, after := samples[0], samples[len(samples)-1]
 			freeBefore, freeAfter = append(freeBefore, float64(before.freeCount)), append(freeAfter, float64(after.freeCount))
 			if before.freeCount < burst.FreeLimit {
 				report.QualifiedHostCount++
@@ -63,7 +64,11 @@ func (r *run) measureDonors(report *BurstReport) {
 	var grantCounts []float64
 	var busiestCount int64
 	for _, h := range r.hosts {
-		before, after, _ := h.findSamplesAround(report.getSettlingPeriod())
+		samples := h.listSamplesAround(report.getSettlingPeriod())
+		if samples == nil {
+			continue
+		}
+		before, after := samples[0], samples[len(samples)-1]
 		report.RangeCountBefore = max(report.RangeCountBefore, before.rangeCount)
 		report.RangeCountAfter = max(report.RangeCountAfter, after.rangeCount)
 		grantCount := after.grantCount - before.grantCount

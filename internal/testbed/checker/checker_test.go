@@ -124,6 +124,10 @@ func TestRefusal(t *testing.T) {
 			b.addRefusal(1, 0)
 			b.addHolding("y", "brief", 9, 9.5, 200)
 		}},
+		{"donor was empty in a sample within the 2 s", "", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.addSample("y", 9, 0, 0)
+		}},
 		{"donor was paused", "", func(b *historyBuilder) {
 			b.addRefusal(5, 0)
 			b.addFault(trace.Pause, "y", 8.5)

@@ -23,14 +23,19 @@ type donor struct {
 	canGrant  bool
 }
 
-// allocationTimes holds, sorted, the send and reply times of every request that
-// may have consumed an address of one host.
-type allocationTimes struct{ sent, done []history.Microseconds }
+type requestKind struct {
+	host      *host
+	isRelease bool
+}
+
+// requestTimes holds, sorted, the send and reply times of the requests of one
+// kind that may have taken effect.
+type requestTimes struct{ sent, done []history.Microseconds }
 
 // donorFinder finds the proof that a refusal was needless.
 type donorFinder struct {
 	run            *run
-	timesByHost    map[*host]allocationTimes
+	timesByKind    map[requestKind]requestTimes
 	donorsByBucket map[history.Microseconds][]donor
 	results        map[donorQuery]donor
 }
@@ -41,7 +46,7 @@ type donorQuery struct {
 }
 
 func newDonorFinder(r *run) *donorFinder {
-	return &donorFinder{r, map[*host]allocationTimes{}, map[history.Microseconds][]donor{}, map[donorQuery]donor{}}
+	return &donorFinder{r, map[requestKind]requestTimes{}, map[history.Microseconds][]donor{}, map[donorQuery]donor{}}
 }
 
 // findDonor returns a host that recipient could reach, and that had free space,
@@ -80,28 +85,33 @@ func (f *donorFinder) listDonors(bucket history.Microseconds, window Interval) [
 }
 
 // boundFreeCount returns a lower bound on the free count of h throughout
-// window. It needs a sample on each side, between which h gave no space away.
-// Only its own allocations, which the history lists, then lowered the count.
+// window, which consecutive samples must cover.
 func (f *donorFinder) boundFreeCount(h *host, window Interval) int {
-	before, after, exists := h.findSamplesAround(window)
-	if !exists {
+	samples := h.listSamplesAround(window)
+	if len(samples) == 0 || !h.wasServing(Interval{samples[0].From, samples[len(samples)-1].Until}) {
 		return 0
 	}
-	sampled := Interval{before.From, after.Until}
-	hasKeptSpace := after.grantCount == before.grantCount && after.ownedCount >= before.ownedCount &&
-		after.freeCount >= before.freeCount-f.countAllocations(h, sampled)
-	if !hasKeptSpace || !h.wasServing(sampled) {
-		return 0
+	bound := samples[0].freeCount
+	for index, after := range samples[1:] {
+		before := samples[index]
+		if after.grantCount != before.grantCount || after.ownedCount != before.ownedCount {
+			return 0
+		}
+		// No space moved, so only the host's own requests changed the count. The
+		// bound from the later sample also covers space set aside for an export.
+		bound = min(bound,
+			before.freeCount-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
+			after.freeCount-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))
 	}
-	return before.freeCount - f.countAllocations(h, Interval{before.From, window.Until})
+	return bound
 }
 
-// countAllocations counts the allocations of h that may have taken effect in period.
-func (f *donorFinder) countAllocations(h *host, period Interval) int {
-	times, isCached := f.timesByHost[h]
+// countRequests counts the requests of kind that may have taken effect in period.
+func (f *donorFinder) countRequests(kind requestKind, period Interval) int {
+	times, isCached := f.timesByKind[kind]
 	if !isCached {
-		for _, r := range h.requests {
-			if !r.isRelease && (r.Outcome == localapi.OK || r.Outcome.IsIndeterminate()) {
+		for _, r := range kind.host.requests {
+			if r.isRelease == kind.isRelease && (r.Outcome == localapi.OK || r.Outcome.IsIndeterminate()) {
 				done := r.Until
 				if r.Outcome == localapi.Timeout {
 					done = never
@@ -111,7 +121,7 @@ func (f *donorFinder) countAllocations(h *host, period Interval) int {
 		}
 		slices.Sort(times.sent)
 		slices.Sort(times.done)
-		f.timesByHost[h] = times
+		f.timesByKind[kind] = times
 	}
 	sentCount, _ := slices.BinarySearch(times.sent, period.Until+1)
 	doneCount, _ := slices.BinarySearch(times.done, period.From)

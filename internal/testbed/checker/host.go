@@ -175,15 +175,16 @@ func (h *host) findFinalListing() (history.Record, bool) {
 	return last, last.At >= h.shard.settledAt
 }
 
-// findSamplesAround returns the last sample before period and the first after it.
-func (h *host) findSamplesAround(period Interval) (before, after sample, exists bool) {
+// listSamplesAround returns the samples from the last before period to the
+// first after it, or nil if either is missing.
+func (h *host) listSamplesAround(period Interval) []sample {
 	beforeIndex := sort.Search(len(h.samples), func(index int) bool { return h.samples[index].From > period.From }) - 1
 	for beforeIndex >= 0 && h.samples[beforeIndex].Until > period.From {
 		beforeIndex--
 	}
 	afterIndex := sort.Search(len(h.samples), func(index int) bool { return h.samples[index].From >= period.Until })
 	if beforeIndex < 0 || afterIndex == len(h.samples) {
-		return sample{}, sample{}, false
+		return nil
 	}
-	return h.samples[beforeIndex], h.samples[afterIndex], true
+	return h.samples[beforeIndex : afterIndex+1]
 }

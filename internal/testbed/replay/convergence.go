@@ -14,6 +14,8 @@ const (
 	maxDigestPollInterval = 500 * time.Millisecond
 	// digestPollSpacing limits polling to 10,000 requests a second.
 	digestPollSpacing = 100 * time.Microsecond
+	// digestTimeResolution gives the records of one sweep equal times, which compress well.
+	digestTimeResolution = 10 * history.Millisecond
 	// maxFetchedRangeCount and maxRecordedRangeCount bound the cost of one sweep
 	// over the hosts' rings.
 	maxFetchedRangeCount  = 2_000_000
@@ -35,21 +37,26 @@ func (d *Driver) newDigestPoller() *digestPoller {
 // pollOnce reports whether all running hosts that serve returned one digest.
 func (p *digestPoller) pollOnce() (isAgreed bool) {
 	digests := map[string]bool{}
+	start := p.driver.clock.now()
 	p.driver.forEachHost(func(host *hostDriver) {
-		host.recordObservation(history.Digest, func() (*history.Detail, error) {
-			status, err := host.daemon.Load().GetStatus()
-			if err != nil || !status.IsServing() {
-				return nil, err
-			}
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			digests[status.RingDigest], p.rangeCount = true, status.RangeCount
-			if p.lastDigests[host] == status.RingDigest {
-				return nil, nil
-			}
+		if host.getState() != running {
+			return
+		}
+		status, err := host.daemon.Load().GetStatus()
+		if err != nil || !status.IsServing() {
+			return
+		}
+		elapsed := p.driver.clock.now() - start
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		digests[status.RingDigest], p.rangeCount = true, status.RangeCount
+		if p.lastDigests[host] != status.RingDigest {
 			p.lastDigests[host] = status.RingDigest
-			return &history.Detail{Status: localapi.Status{RingDigest: status.RingDigest}}, nil
-		})
+			p.driver.writer.Append(history.Record{
+				Op: history.Digest, Host: host.name, At: start, Duration: (elapsed/digestTimeResolution + 1) * digestTimeResolution,
+				Detail: &history.Detail{Status: localapi.Status{RingDigest: status.RingDigest}},
+			})
+		}
 	})
 	return len(digests) <= 1
 }
