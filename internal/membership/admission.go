@@ -2,24 +2,17 @@ package membership
 
 import (
 	"fmt"
-	"time"
 
 	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
 	"ringlet/internal/messaging"
 )
 
-// suppressionInterval is how long a host postpones its own request after it has
-// seen two from its site within that time. Those cause a round, and a host that
-// answers its poll is admitted by the decided epoch without a flood of its own.
-const suppressionInterval = 400 * time.Millisecond
-
 // admissionState is the sender's state of a first admission or a re-admission.
 type admissionState struct {
 	retry   *retry
 	pending *pendingWrite
-	// suppressionExpiries holds, oldest first, when the last two requests of other hosts stop counting.
-	suppressionExpiries [2]time.Duration
+	pacing
 }
 
 func (m *Membership) needsAdmission() bool {
@@ -59,11 +52,8 @@ func (m *Membership) scheduleAdmission() {
 		m.admission.retry.Cancel()
 		return
 	}
-	window := domainRequestJitter
-	if newest := m.findOwnDomain(); newest != nil {
-		window = computeJitterWindow(newest)
-	}
-	m.admission.retry.restartWithin(m.drawDelay(window))
+	m.admission.retry.Cancel()
+	m.admission.retry.restartWithin(m.drawAdmissionDelay())
 }
 
 func (m *Membership) requestAdmission() {
@@ -71,9 +61,9 @@ func (m *Membership) requestAdmission() {
 	if !m.needsAdmission() {
 		return
 	}
-	if m.environment.Now() < m.admission.suppressionExpiries[0] {
+	if delay := m.computePostponement(); delay > 0 {
 		m.countEvent("admission_postponed")
-		attempts.Reschedule(suppressionInterval/2 + m.drawDelay(suppressionInterval))
+		attempts.Reschedule(delay)
 		return
 	}
 	if m.identity.Phase == phasePending && attempts.isStalled() && m.findOwnDomain() != m.findSiteDomain(m.self.Site) {
@@ -85,6 +75,7 @@ func (m *Membership) requestAdmission() {
 	} else {
 		m.network.Broadcast(messaging.Fleet, kindDomainRequest, domainRequest{m.self.Site, attempts.isStalled()})
 	}
+	m.countEvent("admission_requested")
 	attempts.recordAttempt()
 }
 
@@ -116,14 +107,6 @@ func (m *Membership) recordAdmissionAcknowledgement(from hostid.Node, tokens []u
 	m.setPhase(phaseAdmitted)
 	m.scheduleAdmission()
 	m.notifyObservers()
-}
-
-// recordPeerRequest notes another host's request for admission to site or for its domain.
-func (m *Membership) recordPeerRequest(from hostid.Node, site string) {
-	if from != m.self.Node && site == m.self.Site {
-		expiries := &m.admission.suppressionExpiries
-		expiries[0], expiries[1] = expiries[1], m.environment.Now()+suppressionInterval
-	}
 }
 
 // ExplainNotReady says why Self is zero, and the next step.

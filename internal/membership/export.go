@@ -17,6 +17,9 @@ const maxWritesPerRequest = 256
 // firstAttemptTimeout is how long an export waits for its quorum before it is flooded.
 const firstAttemptTimeout = 150 * time.Millisecond
 
+// exportRetryDelay separates the first two floods of an export.
+const exportRetryDelay = 250 * time.Millisecond
+
 // exportState holds the host's own exports that are not yet in the ring. They
 // are never cancelled while the identity lasts.
 type exportState struct {
@@ -127,7 +130,7 @@ func (m *Membership) recordExportAcknowledgement(from hostid.Node, tokens []uint
 	}
 	m.completeExports()
 	if len(m.exports.pending) > 0 {
-		m.exports.retry.restartWithin(writeRetryDelay)
+		m.exports.retry.restartWithin(exportRetryDelay)
 	}
 }
 

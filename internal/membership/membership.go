@@ -59,8 +59,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	m.resumer.task = m.newTask(m.broadcastResume)
 	m.bootstrap.task = m.newTask(m.handleInitTimeout)
-	m.admission.retry = m.newRetry(writeRetryDelay, m.requestAdmission)
-	m.exports.retry = m.newRetry(writeRetryDelay, m.resendExports)
+	m.admission.retry = m.newRetry(admissionRetryDelay, m.requestAdmission)
+	m.exports.retry = m.newRetry(exportRetryDelay, m.resendExports)
 	m.registerHandlers()
 	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, Unreachable: m.handleUnreachable})
 	state.Subscribe(m.handleChange)

@@ -186,9 +186,16 @@ type answer struct {
 	Writes []storedWrite `cbor:"4,keyasint,omitempty"`
 	// Vote is set by the voters of the polled epoch.
 	Vote *paxos.Acceptor `cbor:"5,keyasint,omitempty"`
+	// Abandoned is the host's evidence against its own earlier identities.
+	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
 }
 
 func (a *answer) validate(from hostid.Node, blockSize uint32) error {
+	for _, id := range a.Abandoned {
+		if id.Node != from {
+			return fmt.Errorf("abandoned %s is not an identity of that node", id)
+		}
+	}
 	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
 }
 

@@ -48,7 +48,7 @@ func FuzzMessage(f *testing.F) {
 		kindWriteRequest:         request,
 		kindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node},
 		kindPoll:                 poll{firstHeader, ballot, true, true},
-		kindAnswer:               answer{firstHeader, ballot, host, writes, &paxos.Acceptor{Promised: ballot}},
+		kindAnswer:               answer{firstHeader, ballot, host, writes, &paxos.Acceptor{Promised: ballot}, []hostid.ID{peerID}},
 		kindProposal:             h.createProposal(ballot),
 		kindAcceptance:           acceptance{firstHeader, ballot, ballot},
 		kindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true},

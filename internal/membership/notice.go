@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	noticeRetryDelay = time.Second
+	noticeRetryDelay     = time.Second
+	abandonedNoticeDelay = 15 * time.Second
 	// declarationTimeout is how long a host repeats evidence from an operator or
 	// the fence hook. Evidence is never queued for longer.
 	declarationTimeout = 15 * time.Second
@@ -86,9 +87,13 @@ func (d *domain) resetNotices(isUnchanged bool) {
 	newest := d.newest()
 	maps.DeleteFunc(d.notices.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
 	d.notices.reportState = reportState{reportTask: d.notices.reportTask}
-	switch {
-	case d.buildNotice() == nil:
+	switch message := d.buildNotice(); {
+	case message == nil:
 		d.notices.retry.Cancel()
+	case !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !d.isAbandoned(id) }):
+		// One epoch can make hundreds of joiners abandon an identity. Their answers
+		// carry the evidence, so they flood it only if the rounds have stopped.
+		d.notices.retry.Reschedule(abandonedNoticeDelay + d.drawDelay(abandonedNoticeDelay))
 	case !isUnchanged || !d.notices.retry.IsScheduled():
 		d.notices.retry.restartWithin(0)
 	}
@@ -105,11 +110,7 @@ func (m *Membership) handleNotice(from hostid.Node, message *notice) error {
 		return nil
 	}
 	heldCount := len(d.scheduler.evidence)
-	for _, id := range message.Evidence {
-		if isUnfencedMember(d.newest(), id) {
-			d.scheduler.evidence[id] = heldEvidence{m.environment.Now() + evidenceRetention, id.Node == from}
-		}
-	}
+	d.holdEvidence(from, message.Evidence)
 	if len(d.scheduler.evidence) > heldCount {
 		d.resumeRounds()
 	}
@@ -117,4 +118,13 @@ func (m *Membership) handleNotice(from hostid.Node, message *notice) error {
 		d.requestRound()
 	}
 	return nil
+}
+
+// holdEvidence keeps evidence for the polls that this voter starts from now on.
+func (d *domain) holdEvidence(from hostid.Node, ids []hostid.ID) {
+	for _, id := range ids {
+		if isUnfencedMember(d.newest(), id) {
+			d.scheduler.evidence[id] = heldEvidence{d.environment.Now() + evidenceRetention, id.Node == from}
+		}
+	}
 }

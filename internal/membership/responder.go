@@ -44,7 +44,7 @@ func (d *domain) sendAnswer(coordinator hostid.Node, message *poll) {
 		d.createIdentity(newest)
 	}
 	d.pruneWrites()
-	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: d.introduceSelf(newest), Writes: d.voter.writes}
+	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: d.introduceSelf(newest), Writes: d.voter.writes, Abandoned: d.identity.Abandoned}
 	if d.isVoter() {
 		reply.Vote = new(d.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}

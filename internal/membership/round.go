@@ -17,7 +17,9 @@ const (
 	// replyTimeout is how long a coordinator waits after the latest reply before it
 	// repeats its request through the whole fleet. It then waits twice as long.
 	replyTimeout = 400 * time.Millisecond
-	// maxTimeoutFactor limits how much failed rounds lengthen replyTimeout.
+	// joinerTimeout is how long a poll stays open for further joiners after the latest answer.
+	joinerTimeout = 100 * time.Millisecond
+	// maxTimeoutFactor limits how much failed rounds and slow answers lengthen replyTimeout.
 	maxTimeoutFactor = 8
 	// maxInvitedDomainCount limits the domains from which one poll invites hosts to become voters.
 	maxInvitedDomainCount = 4
@@ -35,6 +37,10 @@ type round struct {
 	proposal   *proposal
 	timeout    *env.Task
 	isRepeated bool
+	// hasUnawaitedJoiner means that a host relies on the poll for its admission, so more probably do.
+	hasUnawaitedJoiner bool
+	// latency is the time from startedAt to the latest answer.
+	startedAt, latency time.Duration
 }
 
 func (d *domain) startRound() {
@@ -43,7 +49,7 @@ func (d *domain) startRound() {
 	d.recordBallot(ballot)
 	r := &round{
 		domain: d, polled: polled, proposer: paxos.NewProposer(ballot, polled.Voters.IsMajority),
-		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{},
+		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, startedAt: d.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
 	r.timeout = d.newTask(r.handleTimeout)
@@ -87,8 +93,11 @@ func (r *round) awaitNode(node hostid.Node) {
 	}
 }
 
+// computeTimeout grows with the latency of the answers. Suspending the slow hosts
+// of an overloaded site would add their re-admissions to its load.
 func (r *round) computeTimeout() time.Duration {
-	timeout := replyTimeout * time.Duration(min(r.scheduler.pollCount, maxTimeoutFactor))
+	timeout := max(replyTimeout*time.Duration(r.scheduler.pollCount), r.latency-computeJitterWindow(r.polled))
+	timeout = min(timeout, maxTimeoutFactor*replyTimeout)
 	if r.isRepeated {
 		timeout *= 2
 	}
@@ -105,21 +114,33 @@ func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
 		return nil
 	}
 	r.recordAnswer(from, message)
+	r.latency = m.environment.Now() - r.startedAt
 	r.timeout.Reschedule(r.computeTimeout())
 	switch {
 	case r.proposer.IsPrepared() && r.proposer.HasValue():
 		m.countEvent("accepted_value_proposed")
 		r.sendProposal()
 	case len(r.awaited) > 0 || !r.hasQuorum():
-	case r.isRepeated || !r.inviteVoters():
-		r.sendProposal()
+	case r.hasUnawaitedJoiner:
+		r.timeout.Reschedule(joinerTimeout + r.latency/4)
 	default:
-		r.repeatPoll()
+		r.finishPoll()
 	}
 	return nil
 }
 
+// finishPoll runs when a quorum and every awaited host have answered.
+func (r *round) finishPoll() {
+	if !r.isRepeated && r.inviteVoters() {
+		r.repeatPoll()
+	} else {
+		r.sendProposal()
+	}
+}
+
 func (r *round) recordAnswer(from hostid.Node, message *answer) {
+	r.hasUnawaitedJoiner = r.hasUnawaitedJoiner || !r.awaited[from] && message.Host.ID.Domain == r.id && !r.polled.HasState(message.Host.ID, epoch.Active)
+	r.holdEvidence(from, message.Abandoned)
 	r.answered[from] = true
 	delete(r.awaited, from)
 	addToPollResult(&r.result, message.Host, message.Writes)
@@ -195,6 +216,8 @@ func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body a
 
 func (r *round) handleTimeout() {
 	switch {
+	case r.proposal == nil && len(r.awaited) == 0 && r.hasQuorum():
+		r.finishPoll()
 	case r.proposal == nil && !r.isRepeated:
 		r.inviteVoters()
 		r.repeatPoll()

@@ -48,6 +48,9 @@ type scheduler struct {
 	// roundExpiry is when the last of those rounds counts as failed, and
 	// backoffExpiry when the next may start unless connectivity changes.
 	roundExpiry, backoffExpiry time.Duration
+	// polledAt is when the last round started. previousDuration is how long the
+	// round that decided the newest epoch took, and lengthens the timers under load.
+	polledAt, previousDuration time.Duration
 	// ineffectiveCount consecutive rounds have changed nothing and left ineffectiveReason.
 	ineffectiveCount  int
 	ineffectiveReason roundReason
@@ -130,7 +133,7 @@ func (d *domain) scheduleRound() {
 	}
 	newest := d.newest()
 	delay := batchDelay + max(0, max(d.scheduler.roundExpiry, d.scheduler.backoffExpiry)-d.environment.Now())
-	delay += (coordinatorStagger + computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(d.self.Node))
+	delay += max(coordinatorStagger+computeJitterWindow(newest)/2, d.scheduler.previousDuration/4) * time.Duration(newest.Voters.Index(d.self.Node))
 	if reason == d.scheduler.ineffectiveReason {
 		delay += computeBackoff(time.Second, d.scheduler.ineffectiveCount, maxIneffectiveDelay)
 	}
@@ -163,13 +166,13 @@ func (d *domain) recordBallot(ballot paxos.Ballot) bool {
 	if order < 0 {
 		return false
 	}
-	timeout := roundTimeout + 4*computeJitterWindow(d.newest())
+	timeout := min(roundTimeout+4*computeJitterWindow(d.newest())+2*state.previousDuration, maxRetryDelay)
 	if order > 0 {
 		if d.round != nil {
 			d.countEvent("round_preempted")
 			d.stopRound()
 		}
-		state.highestBallot = ballot
+		state.highestBallot, state.polledAt = ballot, now
 		state.backoffExpiry = now + computeBackoff(timeout, state.pollCount, maxRetryDelay)
 		state.pollCount++
 		d.recordRoundRequest()
@@ -185,6 +188,9 @@ func (d *domain) resetScheduler(isUnchanged bool) {
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
 	d.scheduler = scheduler{task: previous.task, evidence: previous.evidence}
+	if now := d.environment.Now(); now < previous.roundExpiry {
+		d.scheduler.previousDuration = now - previous.polledAt
+	}
 	if !isUnchanged {
 		return
 	}

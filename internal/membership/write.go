@@ -2,15 +2,11 @@ package membership
 
 import (
 	"slices"
-	"time"
 
 	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
 	"ringlet/internal/paxos"
 )
-
-// writeRetryDelay is the delay before the second attempt of a quorum write.
-const writeRetryDelay = 250 * time.Millisecond
 
 // pendingWrite is the sender's state of one quorum write.
 type pendingWrite struct {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlet/internal/allocator"
-	"ringlet/internal/epoch"
 	"ringlet/internal/hostid"
 	"ringlet/internal/messaging"
 	"ringlet/internal/replica"
@@ -76,8 +75,7 @@ func (n *Node) startLifecycle(mayBeStale bool) {
 // recordVerifier ends the verification once enough members have shown their
 // replicas. A host that is still joining may not have the whole ring yet.
 func (n *Node) recordVerifier(peer messaging.Peer) {
-	isMemberOf := func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(peer.Node)) > 0 }
-	if !n.isVerifying || slices.Contains(n.verifiers, peer.Node) || !slices.ContainsFunc(n.Replica.Epochs(), isMemberOf) {
+	if !n.isVerifying || slices.Contains(n.verifiers, peer.Node) || !n.Replica.HasMember(peer.Node) {
 		return
 	}
 	if n.verifiers = append(n.verifiers, peer.Node); len(n.verifiers) >= min(verifierCount, n.CountMembers()-1) {

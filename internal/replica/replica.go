@@ -119,6 +119,11 @@ func (r *Replica) CountMembers() int {
 	return count
 }
 
+// HasMember reports whether any domain lists an identity of node.
+func (r *Replica) HasMember(node hostid.Node) bool {
+	return slices.ContainsFunc(r.epochs, func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(node)) > 0 })
+}
+
 // Epoch returns the newest epoch of domain, or nil.
 func (r *Replica) Epoch(domain hostid.Domain) *epoch.Epoch {
 	if index, found := r.findDomain(domain); found {

@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ringlet/internal/hostid"
+	"ringlet/internal/messaging"
+)
+
+// One admission request causes a round, and that round admits every host that
+// answers its poll. So when many hosts join at once, all but a few must not flood.
+
+const (
+	admissionRetryDelay = 500 * time.Millisecond
+	// suppressionInterval is how long another host's request counts. Two of them postpone this host's.
+	suppressionInterval = time.Second
+	// Hosts that know of other joiners spread their requests over massJoinWindow,
+	// at a rate that grows by a factor of e^massJoinGrowth from its start to its end.
+	massJoinWindow = 1500 * time.Millisecond
+	massJoinGrowth = 6
+)
+
+// pacing holds, oldest first, when the last two requests of other hosts stop counting.
+type pacing struct{ suppressionExpiries [2]time.Duration }
+
+// recordPeerRequest notes another host's request for admission to site or for its domain.
+func (m *Membership) recordPeerRequest(from hostid.Node, site string) {
+	if from != m.self.Node && site == m.self.Site {
+		expiries := &m.admission.suppressionExpiries
+		expiries[0], expiries[1] = expiries[1], m.environment.Now()+suppressionInterval
+	}
+}
+
+// isInMassJoin reports whether several of this host's neighbors are joining too.
+// Unlike their requests, that is known at once, however slow floods are.
+func (m *Membership) isInMassJoin() bool {
+	isMember := func(peer messaging.Peer) bool { return m.replica.HasMember(peer.Node) }
+	return len(slices.DeleteFunc(slices.Clone(m.network.Neighbors()), isMember)) >= 2
+}
+
+// drawAdmissionDelay returns the delay before a first request under the newest
+// epoch. In a mass join, the first requests come early and alone at any fleet size.
+func (m *Membership) drawAdmissionDelay() time.Duration {
+	if m.isInMassJoin() {
+		return time.Duration(float64(massJoinWindow) * math.Log1p(m.environment.Random.Float64()*math.Expm1(massJoinGrowth)) / massJoinGrowth)
+	}
+	if newest := m.findOwnDomain(); newest != nil {
+		return m.drawDelay(computeJitterWindow(newest))
+	}
+	return m.drawDelay(domainRequestJitter)
+}
+
+// computePostponement returns how long to wait for a round to admit this host, or 0.
+func (m *Membership) computePostponement() time.Duration {
+	now, expiry := m.environment.Now(), m.admission.suppressionExpiries[0]
+	if newest := m.findOwnDomain(); newest != nil && (now < expiry || m.isInMassJoin()) {
+		expiry = max(expiry, m.getDomain(newest.Domain).scheduler.roundExpiry)
+	}
+	if now >= expiry {
+		return 0
+	}
+	return expiry - now + m.drawDelay(suppressionInterval) + m.drawAdmissionDelay()
+}
