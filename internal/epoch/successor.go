@@ -39,6 +39,7 @@ func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
 		return !hasAnswered
 	})
 	next.Voters = next.selectVoters(poll)
+	_, next.Records = applyExports(poll.Checkpoint, poll.Exports)
 	next.NeedsFollowUp = true
 	return next
 }

@@ -96,3 +96,11 @@ func TestRecoveredEpochRetiresNobodyAndOutranksLostEpochs(t *testing.T) {
 	require.Len(t, h.Members, 1)
 	require.Equal(t, blockSize-1, h.ring.CountOwned(survivor))
 }
+
+func TestRecoveredEpochIncludesReportedExports(t *testing.T) {
+	h := newHistory(t, 3)
+	h.assignRange(0, 100, createID(3))
+	poll := h.createPoll(createID(3))
+	poll.Exports = ring.Records{createRecord(0, 10, ring.Version{Generation: 1, Counter: 1}, createID(3), createForeignID(2, 9))}
+	require.Equal(t, poll.Exports, h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}).Records)
+}

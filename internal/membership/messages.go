@@ -261,7 +261,7 @@ type probeAnswer struct {
 	// Promised is the highest recovery ballot that the host has promised.
 	Promised paxos.Ballot    `cbor:"4,keyasint,omitzero"`
 	Frozen   []hostid.Domain `cbor:"5,keyasint,omitempty"`
-	// Writes holds the admissions that the host stores for the frozen domains.
+	// Writes holds the quorum writes that the host stores for the frozen domains.
 	Writes []storedWrite `cbor:"6,keyasint,omitempty"`
 }
 

@@ -37,7 +37,7 @@ func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
 	case entryInitVote:
 		return restoreEntry(payload, func(value paxos.Acceptor) { m.bootstrap.vote = value })
 	case entryRecoveryPromise:
-		return restoreEntry(payload, m.applyPromise)
+		return restoreEntry(payload, func(value recoveryPromise) { m.promise = value })
 	default:
 		return fmt.Errorf("membership: unknown entry kind %#x", kind)
 	}

@@ -61,7 +61,8 @@ func (m *Membership) isExcluded(newest *epoch.Epoch, member *epoch.Member) bool 
 }
 
 // answerFreezeRequest makes the promise, unless a higher one exists, and only
-// then reports. The replica, which accompanies the reply, is the report.
+// then reports. The replica, which accompanies the reply, is the report,
+// with the stored writes: one may have completed at a host that the census missed.
 func (m *Membership) answerFreezeRequest(request *freezeRequest, reply *probeAnswer) {
 	if request.Ballot.Compare(m.promise.Ballot) > 0 {
 		m.promiseRecovery(request)
@@ -90,7 +91,10 @@ func (m *Membership) promiseRecovery(request *freezeRequest) {
 			next.Excluded = append(next.Excluded, exclusion{ID: id, Epoch: newest.Number})
 		}
 	}
-	m.applyPromise(next)
+	m.promise = next
+	for _, newest := range m.listFrozenEpochs() {
+		m.getDomain(newest.Domain).stopRound()
+	}
 	m.appendDurable(entryRecoveryPromise, next)
 	m.closeOtherLinks(request.Incarnations)
 }
@@ -98,15 +102,4 @@ func (m *Membership) promiseRecovery(request *freezeRequest) {
 // closeOtherLinks discards the frames that processes which no longer run have left in flight.
 func (m *Membership) closeOtherLinks(incarnations []uint64) {
 	m.network.CloseLinks(func(peer messaging.Peer) bool { return slices.Contains(incarnations, peer.Incarnation) })
-}
-
-// applyPromise drops the earlier rounds and exports of the frozen domains. Their
-// admissions stay, because recording one only makes retirement more cautious.
-func (m *Membership) applyPromise(next recoveryPromise) {
-	m.promise = next
-	for _, newest := range m.listFrozenEpochs() {
-		d := m.getDomain(newest.Domain)
-		d.stopRound()
-		d.voter.writes = slices.DeleteFunc(d.voter.writes, func(held storedWrite) bool { return len(held.Write.Exports) > 0 })
-	}
 }

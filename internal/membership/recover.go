@@ -77,6 +77,9 @@ func (r *recovery) finishRecovery(epochs []*epoch.Epoch, err error) {
 	r.isRecovering = false
 	if err != nil {
 		r.countEvent("recovery_refused")
+		if frozen := r.listFrozenEpochs(); len(frozen) > 0 {
+			err = fmt.Errorf("%w; site %q has no quorum until `ringlet recover` is run again and succeeds", err, frozen[0].Site)
+		}
 	} else {
 		// The destroyed hosts of domains that have a quorum are fenced by ordinary rounds.
 		for _, id := range r.request.Destroyed {
@@ -88,7 +91,7 @@ func (r *recovery) finishRecovery(epochs []*epoch.Epoch, err error) {
 
 func (r *recovery) restartAttempt(cause error) {
 	if r.attemptCount == maxRecoveryAttemptCount {
-		r.finishRecovery(nil, fmt.Errorf("the recovery did not finish, and its sites have no quorum until `ringlet recover` is run again: %w", cause))
+		r.finishRecovery(nil, fmt.Errorf("the recovery did not finish in %d attempts: %w", maxRecoveryAttemptCount, cause))
 		return
 	}
 	r.countEvent("recovery_restarted")

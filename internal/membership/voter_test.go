@@ -46,7 +46,8 @@ func TestRecoveryPromiseFreezesDomainAcrossRestart(t *testing.T) {
 	require.NoError(t, h.deliverMessage(foreignID, kindProbe, freeze))
 	for _, restarted := range restartBothWays(t, h) {
 		require.False(t, restarted.AcceptsFrom(peerID.Node))
-		require.Empty(t, restarted.getDomain(1).voter.writes)
+		require.NoError(t, restarted.deliverMessage(foreignID, kindProbe, freeze))
+		require.Len(t, restarted.sent[0].(probeAnswer).Writes, 1, "the export may have completed")
 		for kind, body := range map[messaging.Kind]any{
 			kindPoll: poll{Header: firstHeader}, kindWriteRequest: createExportRequest(peerID, 110), kindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
 		} {
