@@ -53,6 +53,7 @@ func (m *Membership) scheduleAdmission() {
 		return
 	}
 	m.admission.retry.Cancel()
+	m.extendDeferral()
 	m.admission.retry.restartWithin(m.drawAdmissionDelay())
 }
 

@@ -148,7 +148,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	delete(m.suspects, peer.Node)
-	m.scheduleResume()
+	m.scheduleResume(peer)
 }
 
 func (m *Membership) handleSynchronized(messaging.Peer) {

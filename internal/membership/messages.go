@@ -29,6 +29,7 @@ const (
 	kindInitAnswer
 	kindInitProposal
 	kindInitAcceptance
+	kindHeartbeat
 )
 
 func (m *Membership) registerHandlers() {
@@ -38,6 +39,7 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, kindAnswer, m.handleAnswer)
 	registerHandler(m, kindProposal, m.handleProposal)
 	registerHandler(m, kindAcceptance, m.handleAcceptance)
+	registerHandler(m, kindHeartbeat, m.handleHeartbeat)
 	registerHandler(m, kindNotice, m.handleNotice)
 	registerHandler(m, kindResume, m.handleResume)
 	registerHandler(m, kindDomainRequest, m.handleDomainRequest)
@@ -157,6 +159,12 @@ type poll struct {
 	// IsDirect asks every receiver, of any domain, to answer without delay.
 	IsDirect  bool `cbor:"3,keyasint,omitempty"`
 	IsStalled bool `cbor:"4,keyasint,omitempty"`
+}
+
+// heartbeat tells the voters that a round is still running.
+type heartbeat struct {
+	Header header       `cbor:"1,keyasint"`
+	Ballot paxos.Ballot `cbor:"2,keyasint"`
 }
 
 // introduction is what a host says about itself. ID is zero if it has no identity.

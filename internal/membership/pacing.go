@@ -20,24 +20,38 @@ const (
 	// at a rate that grows by a factor of e^massJoinGrowth from its start to its end.
 	massJoinWindow = 1500 * time.Millisecond
 	massJoinGrowth = 6
+	// deferralTimeout is the least time until pacing.deferralExpiry, and a third of the most.
+	deferralTimeout = 10 * time.Second
 )
 
-// pacing holds, oldest first, when the last two requests of other hosts stop counting.
-type pacing struct{ suppressionExpiries [2]time.Duration }
+type pacing struct {
+	// suppressionExpiries holds, oldest first, when the last two requests of other hosts stop counting.
+	suppressionExpiries [2]time.Duration
+	// deferralExpiry is when a host that has only joiners as neighbors stops
+	// leaving the request to those that have a link to a member.
+	deferralExpiry time.Duration
+}
 
 // recordPeerRequest notes another host's request for admission to site or for its domain.
 func (m *Membership) recordPeerRequest(from hostid.Node, site string) {
 	if from != m.self.Node && site == m.self.Site {
 		expiries := &m.admission.suppressionExpiries
 		expiries[0], expiries[1] = expiries[1], m.environment.Now()+suppressionInterval
+		m.extendDeferral()
 	}
+}
+
+func (m *Membership) extendDeferral() {
+	m.admission.deferralExpiry = m.environment.Now() + deferralTimeout + m.drawDelay(2*deferralTimeout)
 }
 
 // isInMassJoin reports whether several of this host's neighbors are joining too.
 // Unlike their requests, that is known at once, however slow floods are.
-func (m *Membership) isInMassJoin() bool {
+func (m *Membership) isInMassJoin() bool { return m.countJoiningNeighbors() >= 2 }
+
+func (m *Membership) countJoiningNeighbors() int {
 	isMember := func(peer messaging.Peer) bool { return m.replica.HasMember(peer.Node) }
-	return len(slices.DeleteFunc(slices.Clone(m.network.Neighbors()), isMember)) >= 2
+	return len(slices.DeleteFunc(slices.Clone(m.network.Neighbors()), isMember))
 }
 
 // drawAdmissionDelay returns the delay before a first request under the newest
@@ -58,8 +72,12 @@ func (m *Membership) computePostponement() time.Duration {
 	if newest := m.findOwnDomain(); newest != nil && (now < expiry || m.isInMassJoin()) {
 		expiry = max(expiry, m.getDomain(newest.Domain).scheduler.roundExpiry)
 	}
-	if now >= expiry {
+	switch {
+	case now < expiry:
+		return expiry - now + m.drawDelay(suppressionInterval) + m.drawAdmissionDelay()
+	case now < m.admission.deferralExpiry && m.isInMassJoin() && m.countJoiningNeighbors() == len(m.network.Neighbors()):
+		return m.drawAdmissionDelay()
+	default:
 		return 0
 	}
-	return expiry - now + m.drawDelay(suppressionInterval) + m.drawAdmissionDelay()
 }

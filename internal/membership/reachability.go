@@ -41,15 +41,17 @@ func (m *Membership) handleUnreachable(node hostid.Node) {
 	}
 	state, now := m.suspects[node], m.environment.Now()
 	state.expiry = now + suspicionRetention
-	if now < state.earliestReport {
+	// Hundreds of joiners dial the same few members, and overload makes their dials fail together.
+	if now < state.earliestReport || !m.replica.HasMember(m.self.Node) {
 		return
 	}
 	isReported := false
 	for _, newest := range m.replica.Epochs() {
 		if m.shouldReport(newest, node) {
 			isReported = true
-			reports := &m.getDomain(newest.Domain).notices.reportState
-			reports.reportTask.ScheduleWithin(max(0, reports.earliestReport-now) + m.drawDelay(reportJitter+computeJitterWindow(newest)))
+			d := m.getDomain(newest.Domain)
+			earliest := max(now, d.notices.earliestReport, d.scheduler.roundExpiry)
+			d.notices.reportTask.ScheduleWithin(earliest - now + m.drawDelay(reportJitter+computeJitterWindow(newest)))
 		}
 	}
 	if isReported {
@@ -73,8 +75,13 @@ func (m *Membership) shouldReport(newest *epoch.Epoch, node hostid.Node) bool {
 }
 
 func (d *domain) reportUnreachable() {
-	d.countEvent("unreachable_reported")
-	d.broadcastToVoters(d.newest(), d.notices.requestCount, kindNotice, notice{Header: createHeader(d.newest()), NeedsRound: true})
+	for node := range d.suspects {
+		if d.isSuspected(node) && d.shouldReport(d.newest(), node) {
+			d.countEvent("unreachable_reported")
+			d.broadcastToVoters(d.newest(), d.notices.requestCount, kindNotice, notice{Header: createHeader(d.newest()), NeedsRound: true})
+			return
+		}
+	}
 }
 
 // recordRoundRequest notes a poll or any host's request for one. Every poll

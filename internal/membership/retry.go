@@ -70,9 +70,15 @@ func (m *Membership) recordStall(isStalled bool) {
 	}
 }
 
-func (m *Membership) scheduleResume() {
-	if now := m.environment.Now(); now < m.resumer.stallExpiry {
+// scheduleResume reacts to a new link. One to a joiner rarely restores a quorum,
+// and a mass join makes thousands, so only the joiner itself reacts to it.
+func (m *Membership) scheduleResume(peer messaging.Peer) {
+	switch now := m.environment.Now(); {
+	case now >= m.resumer.stallExpiry || !m.replica.HasMember(peer.Node):
+	case m.replica.HasMember(m.self.Node):
 		m.resumer.task.ScheduleWithin(max(0, m.resumer.earliestResume-now) + m.drawDelay(resumeInterval/2))
+	default:
+		m.resumeRetries()
 	}
 }
 
@@ -83,14 +89,19 @@ func (m *Membership) broadcastResume() {
 
 func (m *Membership) handleResume(hostid.Node, *resume) error {
 	m.resumer.task.Cancel()
-	m.resumer.earliestResume = m.environment.Now() + resumeInterval
+	// A host that is still stalled after its next attempt says so again.
+	m.resumer.earliestResume, m.resumer.stallExpiry = m.environment.Now()+resumeInterval, min(m.resumer.stallExpiry, m.environment.Now()+2*resumeInterval)
+	m.resumeRetries()
+	for _, newest := range m.replica.Epochs() {
+		m.getDomain(newest.Domain).resumeRounds()
+	}
+	return nil
+}
+
+func (m *Membership) resumeRetries() {
 	for _, pending := range m.resumer.retries {
 		if pending.IsScheduled() && pending.isStalled() {
 			pending.ScheduleWithin(m.drawDelay(resumeInterval / 2))
 		}
 	}
-	for _, newest := range m.replica.Epochs() {
-		m.getDomain(newest.Domain).resumeRounds()
-	}
-	return nil
 }

@@ -17,10 +17,10 @@ const (
 	// replyTimeout is how long a coordinator waits after the latest reply before it
 	// repeats its request through the whole fleet. It then waits twice as long.
 	replyTimeout = 400 * time.Millisecond
+	// heartbeatInterval keeps the other voters from preempting a long round.
+	heartbeatInterval = roundTimeout / 2
 	// joinerTimeout is how long a poll stays open for further joiners after the latest answer.
 	joinerTimeout = 100 * time.Millisecond
-	// maxTimeoutFactor limits how much failed rounds and slow answers lengthen replyTimeout.
-	maxTimeoutFactor = 8
 	// maxInvitedDomainCount limits the domains from which one poll invites hosts to become voters.
 	maxInvitedDomainCount = 4
 )
@@ -34,9 +34,9 @@ type round struct {
 	// answered holds the hosts that have answered, and awaited those that probably will.
 	answered, awaited paxos.NodeSet
 	// proposal is nil during the poll.
-	proposal   *proposal
-	timeout    *env.Task
-	isRepeated bool
+	proposal           *proposal
+	timeout, heartbeat *env.Task
+	isRepeated         bool
 	// hasUnawaitedJoiner means that a host relies on the poll for its admission, so more probably do.
 	hasUnawaitedJoiner bool
 	// latency is the time from startedAt to the latest answer.
@@ -52,7 +52,8 @@ func (d *domain) startRound() {
 		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, startedAt: d.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
-	r.timeout = d.newTask(r.handleTimeout)
+	r.timeout, r.heartbeat = d.newTask(r.handleTimeout), d.newTask(r.sendHeartbeat)
+	r.heartbeat.Reschedule(heartbeatInterval)
 	d.round = r
 	for _, member := range polled.Members {
 		held, hasEvidence := d.scheduler.evidence[member.ID]
@@ -75,16 +76,31 @@ func (d *domain) startRound() {
 func (d *domain) stopRound() {
 	if d.round != nil {
 		d.round.timeout.Cancel()
+		d.round.heartbeat.Cancel()
 		d.round = nil
 	}
 }
 
-// findRound returns the running round that a reply belongs to, or nil.
-func (m *Membership) findRound(message header, ballot paxos.Ballot) *round {
-	if d := m.findCurrentDomain(message); d != nil && d.round != nil && d.round.proposer.Ballot() == ballot {
-		return d.round
+// continueRound returns the round that a reply belongs to, or nil. A late reply
+// restarts the timers: under load, a new ballot would only add more load.
+func (m *Membership) continueRound(message header, ballot paxos.Ballot) *round {
+	d := m.findCurrentDomain(message)
+	if d == nil || d.round == nil || d.round.proposer.Ballot() != ballot {
+		return nil
 	}
-	return nil
+	if r := d.round; r.hasTimedOut() {
+		m.countEvent("reply_after_timeout")
+		d.recordSlowMessage()
+		r.isRepeated = false
+		r.timeout.Reschedule(r.computeTimeout())
+		r.sendHeartbeat()
+	}
+	return d.round
+}
+
+// hasTimedOut reports whether the round only waits for late replies, until the next replaces it.
+func (r *round) hasTimedOut() bool {
+	return !r.timeout.IsScheduled()
 }
 
 func (r *round) awaitNode(node hostid.Node) {
@@ -96,8 +112,8 @@ func (r *round) awaitNode(node hostid.Node) {
 // computeTimeout grows with the latency of the answers. Suspending the slow hosts
 // of an overloaded site would add their re-admissions to its load.
 func (r *round) computeTimeout() time.Duration {
-	timeout := max(replyTimeout*time.Duration(r.scheduler.pollCount), r.latency-computeJitterWindow(r.polled))
-	timeout = min(timeout, maxTimeoutFactor*replyTimeout)
+	timeout := max(r.scaleTimeout(replyTimeout), r.latency-computeJitterWindow(r.polled))
+	timeout = min(timeout, replyTimeout<<maxSlowdownExponent)
 	if r.isRepeated {
 		timeout *= 2
 	}
@@ -105,7 +121,7 @@ func (r *round) computeTimeout() time.Duration {
 }
 
 func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
-	r := m.findRound(message.Header, message.Ballot)
+	r := m.continueRound(message.Header, message.Ballot)
 	if r == nil || r.proposal != nil || r.answered[from] {
 		return nil
 	}
@@ -228,7 +244,7 @@ func (r *round) handleTimeout() {
 		r.repeatRequest(listNodes(r.polled.Voters), kindProposal, r.proposal)
 	default:
 		r.countEvent("round_without_quorum")
-		r.stopRound()
+		r.heartbeat.Cancel()
 		r.scheduleRound()
 	}
 }
@@ -240,16 +256,26 @@ func (r *round) sendProposal() {
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
-	for _, voter := range r.polled.Voters {
-		if r.answered[voter.Node] {
-			r.network.Send(voter.Node, kindProposal, r.proposal)
-		}
-	}
+	r.sendToVoters(kindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
+func (r *round) sendHeartbeat() {
+	r.sendToVoters(kindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
+	r.heartbeat.Reschedule(heartbeatInterval)
+}
+
+// sendToVoters reaches the voters that have answered, along the paths of their answers.
+func (r *round) sendToVoters(kind messaging.Kind, body any) {
+	for _, voter := range r.polled.Voters {
+		if r.answered[voter.Node] {
+			r.network.Send(voter.Node, kind, body)
+		}
+	}
+}
+
 func (m *Membership) handleAcceptance(from hostid.Node, message *acceptance) error {
-	r := m.findRound(message.Header, message.Ballot)
+	r := m.continueRound(message.Header, message.Ballot)
 	switch {
 	case r == nil || r.proposal == nil:
 	case message.Promised != message.Ballot:

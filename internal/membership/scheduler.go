@@ -17,7 +17,7 @@ const (
 	batchDelay = 20 * time.Millisecond
 	// coordinatorStagger is how long each voter waits for the poll of the voter before it.
 	coordinatorStagger = 300 * time.Millisecond
-	// roundTimeout is how long voters wait for a round that they have seen start.
+	// roundTimeout is how long voters wait after a round's poll, heartbeat or proposal.
 	roundTimeout = 2 * time.Second
 	// maxIneffectiveDelay limits the back-off between rounds that change nothing.
 	maxIneffectiveDelay = time.Minute
@@ -48,9 +48,7 @@ type scheduler struct {
 	// roundExpiry is when the last of those rounds counts as failed, and
 	// backoffExpiry when the next may start unless connectivity changes.
 	roundExpiry, backoffExpiry time.Duration
-	// polledAt is when the last round started. previousDuration is how long the
-	// round that decided the newest epoch took, and lengthens the timers under load.
-	polledAt, previousDuration time.Duration
+	slowdown                   slowdown
 	// ineffectiveCount consecutive rounds have changed nothing and left ineffectiveReason.
 	ineffectiveCount  int
 	ineffectiveReason roundReason
@@ -133,7 +131,7 @@ func (d *domain) scheduleRound() {
 	}
 	newest := d.newest()
 	delay := batchDelay + max(0, max(d.scheduler.roundExpiry, d.scheduler.backoffExpiry)-d.environment.Now())
-	delay += max(coordinatorStagger+computeJitterWindow(newest)/2, d.scheduler.previousDuration/4) * time.Duration(newest.Voters.Index(d.self.Node))
+	delay += d.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(d.self.Node))
 	if reason == d.scheduler.ineffectiveReason {
 		delay += computeBackoff(time.Second, d.scheduler.ineffectiveCount, maxIneffectiveDelay)
 	}
@@ -141,7 +139,7 @@ func (d *domain) scheduleRound() {
 }
 
 func (d *domain) startRoundIfNeeded() {
-	if reason := d.findRoundReason(); reason != "" && d.round == nil {
+	if reason := d.findRoundReason(); reason != "" && (d.round == nil || d.round.hasTimedOut()) {
 		d.countEvent("round_for_" + string(reason))
 		d.startRound()
 	}
@@ -164,15 +162,18 @@ func (d *domain) recordBallot(ballot paxos.Ballot) bool {
 	state, now := &d.scheduler, d.environment.Now()
 	order := ballot.Compare(state.highestBallot)
 	if order < 0 {
+		if now < state.roundExpiry {
+			d.recordSlowMessage()
+		}
 		return false
 	}
-	timeout := min(roundTimeout+4*computeJitterWindow(d.newest())+2*state.previousDuration, maxRetryDelay)
+	timeout := d.scaleTimeout(roundTimeout) + computeJitterWindow(d.newest())
 	if order > 0 {
-		if d.round != nil {
+		if d.round != nil && !d.round.hasTimedOut() {
 			d.countEvent("round_preempted")
-			d.stopRound()
 		}
-		state.highestBallot, state.polledAt = ballot, now
+		d.stopRound()
+		state.highestBallot = ballot
 		state.backoffExpiry = now + computeBackoff(timeout, state.pollCount, maxRetryDelay)
 		state.pollCount++
 		d.recordRoundRequest()
@@ -183,14 +184,19 @@ func (d *domain) recordBallot(ballot paxos.Ballot) bool {
 	return true
 }
 
+func (m *Membership) handleHeartbeat(_ hostid.Node, message *heartbeat) error {
+	if d := m.findCurrentDomain(message.Header); d != nil {
+		d.recordBallot(message.Ballot)
+	}
+	return nil
+}
+
 func (d *domain) resetScheduler(isUnchanged bool) {
 	newest, previous := d.newest(), d.scheduler
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
-	d.scheduler = scheduler{task: previous.task, evidence: previous.evidence}
-	if now := d.environment.Now(); now < previous.roundExpiry {
-		d.scheduler.previousDuration = now - previous.polledAt
-	}
+	d.scheduler = scheduler{task: previous.task, evidence: previous.evidence, slowdown: previous.slowdown}
+	d.scheduler.slowdown.exponent = max(0, previous.slowdown.exponent-1)
 	if !isUnchanged {
 		return
 	}

@@ -51,14 +51,12 @@ type lifecycle struct {
 	deferred []*deferredRequest
 }
 
-// startLifecycle verifies state that may be an old copy, unless the host is the
-// only member. That includes state from before init: the host may be a founder.
+// startLifecycle verifies state that may be an old copy, even if it lists no
+// other member: the copy may predate init, or the first join.
 func (n *Node) startLifecycle(mayBeStale bool) {
 	if mayBeStale {
 		// A host whose state is known to be current loses a range only through another host's fault.
 		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
-	}
-	if mayBeStale && n.CountMembers() != 1 {
 		n.isVerifying = true
 		n.environment.AfterFunc(verificationTimeout, n.endVerification)
 		n.Overlay.Subscribe(messaging.Observer{Synchronized: n.recordVerifier})
