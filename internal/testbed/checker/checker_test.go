@@ -106,6 +106,13 @@ func TestDurability(t *testing.T) {
 			b.addFault(trace.Reboot, "x", 5)
 			b.addServing("x", 6)
 		}},
+		{"wipe before a reboot has completed leaves no copy", "", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addFault(trace.Reboot, "x", 2)
+			b.addFault(trace.WipeDisk, "x", 3)
+			b.addFault(trace.Restart, "x", 4)
+			b.addServing("x", 5)
+		}},
 		{"wiped disk and reboot leave no copy", "", func(b *historyBuilder) {
 			b.addAllocation("x", "web", 1, 9)
 			b.addFault(trace.WipeDisk, "x", 2)

@@ -57,7 +57,9 @@ type host struct {
 	startDurations map[trace.Op][]float64
 	// damagedAt is the last wipe or restore that the daemon may not have repaired.
 	damagedAt history.Microseconds
-	// stateLosses are the reboots that removed the last intact copy of the state.
+	// isRuntimeStateMissing is set from a reboot until the daemon serves again.
+	isRuntimeStateMissing bool
+	// stateLosses are the faults that removed the last intact copy of the state.
 	stateLosses intervalSet
 
 	leave                    history.Record // the last attempt
@@ -85,6 +87,7 @@ func (h *host) applyFault(record history.Record) error {
 		h.applyStart(record)
 	case trace.WipeDisk, trace.RestoreDisk:
 		h.damagedAt = record.Done()
+		h.detectStateLoss(record)
 	case trace.Leave:
 		h.down.openInterval(record.At)
 		h.leave = record
@@ -102,14 +105,21 @@ func (h *host) applyStart(record history.Record) {
 	h.down.openInterval(record.At)
 	h.starting.openInterval(record.At)
 	h.lastStart = record
-	if record.Op == trace.Reboot && h.damagedAt != never {
-		h.stateLosses = append(h.stateLosses, Interval{record.At, record.Done()})
+	if record.Op == trace.Reboot {
+		h.isRuntimeStateMissing = true
+		h.detectStateLoss(record)
 	}
 	if record.Message != "" {
 		h.failures = append(h.failures, record)
 		return
 	}
 	h.down.closeInterval(record.Done())
+}
+
+func (h *host) detectStateLoss(fault history.Record) {
+	if h.damagedAt != never && h.isRuntimeStateMissing {
+		h.stateLosses = append(h.stateLosses, Interval{fault.At, fault.Done()})
+	}
 }
 
 func (h *host) applyServing(record history.Record) {
@@ -124,6 +134,7 @@ func (h *host) applyServing(record history.Record) {
 		op := h.lastStart.Op
 		h.startDurations[op] = append(h.startDurations[op], (record.Done() - h.lastStart.Sent()).Milliseconds())
 	}
+	h.isRuntimeStateMissing = false
 	if h.damagedAt <= h.lastStart.Sent() {
 		h.damagedAt = never
 	}

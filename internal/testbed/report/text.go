@@ -10,6 +10,9 @@ import (
 	"ringlet/internal/testbed/checker"
 )
 
+// stallMilliseconds is a quarter of the time within which a daemon must answer.
+const stallMilliseconds = 500
+
 type textBuilder struct{ text []byte }
 
 func (b *textBuilder) addLine(format string, arguments ...any) {
@@ -129,5 +132,10 @@ func (b *textBuilder) addVerdicts(result *checker.Report) {
 		for _, example := range verdict.Examples {
 			b.addLine("          %s", example)
 		}
+	}
+	latency := result.Latency
+	if max(latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max) > stallMilliseconds {
+		b.addLine("The machine stalled: fdatasync took up to %.0f ms and the driver lagged by up to %.0f ms. That alone can cause missed deadlines.",
+			latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max)
 	}
 }
