@@ -140,6 +140,6 @@ func (s *Supply) executeBalanceOrder(order balanceOrder) {
 	if selected, found := s.drawDonor(tier, shortage{missingCount: int(order.Count)}); found {
 		// The host's own refill must not rely on this request.
 		selected.expectedCount = 0
-		s.sendSpaceRequest(selected, spaceRequest{Count: order.Count, IsBalancing: true})
+		s.sendSpaceRequest(attempt{donor: selected}, spaceRequest{Count: order.Count, IsBalancing: true})
 	}
 }

@@ -74,7 +74,7 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 		addTierIf(allowsExport, confirmed, spareAddresses)
 		addTierIf(lacksUrgentSupply, confirmed, reserveAddresses)
 		addTierIf(lacksUrgentSupply && need.acceptsDelayed, confirmed, delayedAddresses)
-		if s.hasRecentOfferList() && !s.suspectsPartition() {
+		if s.hasRecentOfferList() && !s.suspectsPartition() && !s.isNearDeadline() {
 			return tiers
 		}
 		addTierIf(allowsExport && s.suspectsPartition() && s.environment.Random.IntN(remoteProbePeriod) == 0, s.iterateRemoteDonors, spareAddresses)

@@ -39,6 +39,9 @@ const (
 	// that are taken up at once. Other hosts compete for the same offers, so asking
 	// one donor after another can lose every race until the deadline.
 	redundancyInterval = 250 * time.Millisecond
+	// After lastResortWait the host uses hints and offers alike, and every request
+	// takes any address, because slow disks may leave time for only one round trip.
+	lastResortWait = 500 * time.Millisecond
 	// delayedFallbackWait is how long a waiter looks for other addresses before it
 	// accepts one in its reuse delay.
 	delayedFallbackWait = 200 * time.Millisecond
@@ -137,16 +140,26 @@ func (s *Supply) startAttempts(need shortage) {
 		if !found || isProbe && s.countProbes(s.isOwnDomain(selected.Domain)) >= probeCount {
 			return
 		}
-		request := spaceRequest{UrgentCount: uint32(max(0, need.urgentCount-expectedOwnDomainCount)), AcceptsDelayed: selected.ReadyCount == 0}
 		if isProbe {
 			s.countEvent("supply.probes_sent")
 			selected.expectedCount = 0
-		} else {
-			request.Count = uint32(s.computeRequestCount(need, selected.Domain))
 		}
-		s.sendSpaceRequest(selected, request)
+		sent := attempt{donor: selected, isProbe: isProbe}
+		s.sendSpaceRequest(sent, s.buildSpaceRequest(sent, need, max(0, need.urgentCount-expectedOwnDomainCount)))
 	}
 }
+
+func (s *Supply) buildSpaceRequest(sent attempt, need shortage, urgentCount int) spaceRequest {
+	request := spaceRequest{UrgentCount: uint32(urgentCount), AcceptsDelayed: sent.donor.ReadyCount == 0 || s.isNearDeadline()}
+	if !sent.isProbe {
+		request.Count = uint32(s.computeRequestCount(need, sent.donor.Domain))
+	} else if s.isNearDeadline() {
+		request.Count = uint32(urgentCount/maxParallelProbes + 1)
+	}
+	return request
+}
+
+func (s *Supply) isNearDeadline() bool { return s.measureLongestWait() >= lastResortWait }
 
 // sumAttempts counts the attempts that are not overdue, and the addresses expected
 // from all of them and from those in the own domain.
@@ -180,14 +193,15 @@ func (s *Supply) computeRequestCount(need shortage, donorDomain hostid.Domain) i
 	return need.missingCount + s.computeRefillSize(s.getTotals(donorDomain).computeMeanFree())
 }
 
-func (s *Supply) sendSpaceRequest(selected donor, request spaceRequest) {
+func (s *Supply) sendSpaceRequest(sent attempt, request spaceRequest) {
 	s.countEvent("supply.requests_sent")
 	s.refill.lastRequestID++
 	request.ID = s.refill.lastRequestID
 	request.MinCountPerRange = min(request.Count/4, maxCountPerRange) >> s.refill.failureCount
 	request.Recipient, _ = s.owner.DescribeSelf()
-	s.refill.attempts = append(s.refill.attempts, attempt{id: request.ID, donor: selected, sentAt: s.environment.Now(), isProbe: request.Count == 0})
-	s.network.Send(selected.Node, kindSpaceRequest, request)
+	sent.id, sent.sentAt = request.ID, s.environment.Now()
+	s.refill.attempts = append(s.refill.attempts, sent)
+	s.network.Send(sent.donor.Node, kindSpaceRequest, request)
 }
 
 // computeHedgeDelay returns how long the host relies on sent. It leaves time for

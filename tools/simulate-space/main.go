@@ -24,6 +24,7 @@ type options struct {
 	parameters workload.Parameters
 	// deployInterval, if positive, adds recurring bursts whose containers end again.
 	deployInterval time.Duration
+	syncLatency    time.Duration
 	sampleCount    int
 	showsCounters  bool
 }
@@ -43,6 +44,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	seed := flags.Uint64("seed", 1, "random seed")
 	fill := flags.Float64("fill", 0, "share of the block in use (default: that of the preset)")
 	duration := flags.Duration("duration", 0, "length of the measured phase (default: that of the preset)")
+	flags.DurationVar(&selected.syncLatency, "fsync", 300*time.Microsecond, "duration of one fsync in the measured phase")
 	flags.IntVar(&selected.sampleCount, "samples", 14, "number of ring samples to print")
 	flags.BoolVar(&selected.showsCounters, "counters", false, "print the protocol counters of the measured phase")
 	if err := flags.Parse(arguments); err != nil {

@@ -68,6 +68,9 @@ func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
 	}
 	r.cluster.AfterFunc(header.MeasureFrom.Duration(), func() {
 		r.isMeasuring, r.startedAt = true, r.cluster.Now()
+		for _, member := range r.hosts {
+			member.Disk.SyncLatency = r.syncLatency
+		}
 		r.initialTraffic, r.initialCounters = r.cluster.Network.Sent, r.cluster.SumCounters()
 	})
 	for index := 0; index <= r.sampleCount && r.sampleCount > 0; index++ {
