@@ -48,10 +48,11 @@ Ring size does not depend on it beyond the noise between samples (about ±0.6). 
 | Weight offers of the own site 64 times | the same | 118, 126, 118 frames per host and second | 76, 71, 72 |
 | Double the offers taken up at once every 250 ms of waiting | the same | **0, 2, 7 needless refusals** | 0 in six seeds, for a third more frames |
 | Prefer offers to hints after 120 ms or 6 failures | `fill-100`, 225 hosts, with the warm-up | **44, 46, 44 needless refusals** | 0 |
+| After 500 ms, ask by hints and offers alike, for any address | `fill-100`, 28 hosts, 3 minutes, `-fsync 300ms` | **27, 26, 38 needless refusals** | **16, 8, 14** |
 | The donor's site vetoes balancing | random fault schedules | two idle sites exchanged one range every 3 s forever, in 3 of 20,000 | 0 of 8,000 |
-| Claims from other sites share a quorum write | `BenchmarkImportScatteredAddresses`, while each quorum write was a flood | 12,467 frames per host | 1,137 |
+| Claims from other sites share a quorum write, and claimants pace their dials | `BenchmarkImportScatteredAddresses`, while each quorum write was a flood | 12,467 frames per host | 1,137 |
 
-Both kinds of needless refusal needed a full block. In the first, a host asked one offer at a time and lost every race. In the second, it followed stale hints through its whole site while offers from other sites went unused. Neither showed with the 3 to 23 hosts of the unit tests.
+All three kinds of needless refusal needed a full block. In the first, a host asked one offer at a time and lost every race. In the second, it followed stale hints through its whole site while offers from other sites went unused. Neither showed with the 3 to 23 hosts of the unit tests. The third appeared on 28 real daemons, twice in 64 refusals, while other work stalled fsync for up to 720 ms. It is reduced, not removed: an export needs several fsyncs in a row, and every frame waits behind the log barrier. With fsyncs of 30, 100 and 150 ms there were none.
 
 ## What did not help
 
