@@ -29,8 +29,8 @@ const (
 	// without a subnet. If the pool overlaps a route, Docker repeats that request
 	// until it fails.
 	maxUnnamedPoolCount = 16
-	// configurationDelay is the time that Docker is given to put a new address on
-	// an interface. Until then, its absence does not show that it is unused.
+	// configurationDelay is the minimum age at which an address is freed. It guards
+	// against a duplicate release that releaseTracker does not expect.
 	configurationDelay = 3 * time.Second
 	holdPollInterval   = 10 * time.Millisecond
 )
@@ -48,6 +48,7 @@ type Driver struct {
 	host               Host
 	releaser           *release.Releaser
 	namespaceDirectory string
+	releases           releaseTracker
 
 	mutex            sync.Mutex
 	unnamedPoolCount int
@@ -56,7 +57,15 @@ type Driver struct {
 // NewDriver returns a driver for the Docker daemon that mounts its containers'
 // network namespaces in the absolute path namespaceDirectory.
 func NewDriver(host Host, releaser *release.Releaser, namespaceDirectory string) *Driver {
-	return &Driver{host: host, releaser: releaser, namespaceDirectory: namespaceDirectory}
+	driver := &Driver{host: host, releaser: releaser, namespaceDirectory: namespaceDirectory}
+	driver.releases.expectedIDs = make(map[netip.Addr]string)
+	allocations, _ := host.Allocator().ListAllocations()
+	for _, allocation := range allocations {
+		if strings.HasPrefix(allocation.ID, IDPrefix) {
+			driver.releases.expectRelease(host.Block().ToAddress(allocation.Offset), allocation.ID)
+		}
+	}
+	return driver
 }
 
 func (d *Driver) getPoolID() string { return addressSpace + "/" + d.host.Block().Prefix.String() }
@@ -112,7 +121,11 @@ func (d *Driver) assignAddress(requested netip.Addr, options map[string]string) 
 		id = holder.ID
 	}
 	d.waitForHold(requested)
-	return d.host.AllocateAddress(id, requested)
+	address, err := d.host.AllocateAddress(id, requested)
+	if err == nil {
+		d.releases.expectRelease(address, id)
+	}
+	return address, err
 }
 
 // waitForHold lets a container with a static address restart at once.
@@ -129,8 +142,16 @@ func (d *Driver) releaseAddress(call request) (response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if holder := d.lookupHolder(address); strings.HasPrefix(holder.ID, IDPrefix) {
-		err = d.releaser.ReleaseWhenUnused(holder, d.namespaceDirectory, configurationDelay)
+	holder, minAge := d.lookupHolder(address), configurationDelay
+	if d.releases.consumeRelease(address, holder.ID) {
+		minAge = release.MaxConfigurationDelay
+	}
+	if !strings.HasPrefix(holder.ID, IDPrefix) {
+		return response{}, nil
+	}
+	err = d.releaser.ReleaseWhenUnused(holder, d.namespaceDirectory, minAge)
+	if err != nil || call.isDisconnected() {
+		d.releases.expectRelease(address, holder.ID)
 	}
 	return response{}, err
 }

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -124,4 +125,43 @@ func TestLateReleaseFreesNothingOfItsSuccessor(t *testing.T) {
 	require.Equal(t, 1, f.countHeldAfter(time.Hour))
 	namespace.DeleteInterface()
 	require.Zero(t, f.countHeldAfter(0))
+}
+
+// S17: a late release arrives while the successor takes minutes to configure the address.
+func TestLateReleaseWaitsForASlowSuccessor(t *testing.T) {
+	for name, freePredecessor := range map[string]func(fixture){
+		"garbage collection": func(f fixture) { f.host.Allocator().Release(f.host.ListIDs()[0]) },
+		"lost response": func(f fixture) {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			body := strings.NewReader(`{"PoolID":"ringlet/10.32.0.0/24","Address":"10.32.0.2"}`)
+			f.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/IpamDriver.ReleaseAddress", body))
+		},
+	} {
+		f := newFixture(t)
+		address := f.sendAddressCall("RequestAddress", "", endpointOptions).Address
+		freePredecessor(f)
+		require.Zero(t, f.countHeldAfter(configurationDelay), name)
+
+		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+		require.Equal(t, 1, f.countHeldAfter(release.MaxConfigurationDelay-time.Second), name)
+		require.Zero(t, f.countHeldAfter(time.Second), name)
+
+		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+		require.Zero(t, f.countHeldAfter(configurationDelay), "%s: the next release is unambiguous", name)
+	}
+}
+
+func TestRestartDoesNotShortenAHold(t *testing.T) {
+	f := newFixture(t)
+	runtimeDirectory, dataDirectory, logger := t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)
+	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
+	f.sendAddressCall("RequestAddress", "", endpointOptions)
+	f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
+	require.Equal(t, 1, f.countHeldAfter(time.Minute))
+	f.releaser = release.Open(f.host, t.TempDir(), dataDirectory, logger)
+	require.Zero(t, f.countHeldAfter(0), "no container start survives a reboot")
 }

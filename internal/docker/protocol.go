@@ -16,6 +16,8 @@ type request struct {
 	V6              bool
 	PoolID, Address string
 	Options         map[string]string
+	// isDisconnected reports whether Docker has stopped waiting for the response.
+	isDisconnected func() bool
 }
 
 type response map[string]any
@@ -51,7 +53,7 @@ func newConstantMethod(reply response) method {
 
 func (m method) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	writer.Header().Set("Content-Type", "application/vnd.docker.plugins.v1.2+json")
-	reply, err := m.decodeAndCall(httpRequest.Body)
+	reply, err := m.decodeAndCall(httpRequest)
 	if err != nil {
 		// Docker's plugin client reads Err, and its IPAM client reads Error.
 		reply = response{"Err": err.Error(), "Error": err.Error()}
@@ -60,9 +62,9 @@ func (m method) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request)
 	_ = json.NewEncoder(writer).Encode(reply) // It fails only if Docker has disconnected.
 }
 
-func (m method) decodeAndCall(body io.Reader) (response, error) {
-	var call request
-	if err := json.NewDecoder(body).Decode(&call); err != nil && !errors.Is(err, io.EOF) {
+func (m method) decodeAndCall(httpRequest *http.Request) (response, error) {
+	call := request{isDisconnected: func() bool { return httpRequest.Context().Err() != nil }}
+	if err := json.NewDecoder(httpRequest.Body).Decode(&call); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("malformed request: %w", err)
 	}
 	return m(call)

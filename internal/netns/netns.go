@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,6 +35,18 @@ func Resolve(path string) (Reference, error) {
 		return Reference{}, err
 	}
 	return Reference{Path: path, Inode: inode}, file.Close()
+}
+
+// MayBeHidden reports whether the namespace could be mounted at its path in
+// another mount namespace: the caller either lacks the path's directory, or sees
+// the mount point without a mount.
+func (r Reference) MayBeHidden() bool {
+	if _, err := Resolve(r.Path); err == nil || strings.HasPrefix(r.Path, "/proc/") {
+		return false
+	}
+	_, directoryErr := os.Stat(filepath.Dir(r.Path))
+	_, pathErr := os.Stat(r.Path)
+	return directoryErr != nil || pathErr == nil
 }
 
 // ListMounted returns the namespaces that are mounted in directory.

@@ -15,12 +15,19 @@ import (
 // releasing/ADDRESS/INODE/PATH, so the log alone restores a hold.
 const HoldPrefix = "releasing/"
 
+// MaxConfigurationDelay exceeds the time that any runtime takes to put a new
+// address on an interface.
+const MaxConfigurationDelay = 5 * time.Minute
+
 type hold struct {
 	address netip.Addr
 	// namespace has a zero Inode if its Path is a directory of namespaces.
 	namespace netns.Reference
 	// earliestEnd is a time on the host's clock.
 	earliestEnd time.Duration
+	// isAbsenceConclusive means that an invisible namespace is gone: this process
+	// has seen it, or the host has rebooted.
+	isAbsenceConclusive bool
 }
 
 func (h *hold) formatID() string {
@@ -60,7 +67,7 @@ func (r *Releaser) CountHolds() int {
 }
 
 func (r *Releaser) beginHold(allocation allocator.Allocation, namespace netns.Reference, earliestEnd time.Duration) (sequence uint64, err error) {
-	added := &hold{address: r.host.Block().ToAddress(allocation.Offset), namespace: namespace, earliestEnd: earliestEnd}
+	added := &hold{address: r.host.Block().ToAddress(allocation.Offset), namespace: namespace, earliestEnd: earliestEnd, isAbsenceConclusive: r.isNewBoot}
 	renamed, err := r.host.Allocator().Rename(allocation.ID, allocation.Revision, added.formatID())
 	if err != nil {
 		return 0, err
@@ -78,7 +85,12 @@ func (r *Releaser) indexHolds() {
 	allocations, _ := r.host.Allocator().ListAllocations()
 	for _, allocation := range allocations {
 		if namespace, isHold := parseHoldID(allocation.ID); isHold {
-			r.holds[allocation.ID] = &hold{address: r.host.Block().ToAddress(allocation.Offset), namespace: namespace}
+			restored := &hold{address: r.host.Block().ToAddress(allocation.Offset), namespace: namespace, isAbsenceConclusive: r.isNewBoot}
+			// The minAge of ReleaseWhenUnused is not saved, so the maximum applies.
+			if namespace.Inode == 0 && !r.isNewBoot {
+				restored.earliestEnd = r.host.Now() + MaxConfigurationDelay
+			}
+			r.holds[allocation.ID] = restored
 		}
 	}
 }

@@ -29,24 +29,27 @@ func (i *inspector) isConfigured(candidate *hold) (bool, error) {
 	if candidate.namespace.Inode == 0 {
 		addresses, err = i.listDirectoryAddresses(candidate.namespace.Path)
 	} else {
-		addresses, err = i.listNamespaceAddresses(&candidate.namespace)
+		addresses, err = i.listNamespaceAddresses(candidate)
 	}
 	return slices.Contains(addresses, candidate.address), err
 }
 
 // listNamespaceAddresses returns no addresses for a namespace that is gone. If
-// only its path is gone, it points namespace at a process that is still inside.
-func (i *inspector) listNamespaceAddresses(namespace *netns.Reference) ([]netip.Addr, error) {
-	if addresses, err := namespace.ListAddresses(); !errors.Is(err, netns.ErrNotVisible) {
+// only its path is gone, it points candidate at a process that is still inside.
+func (i *inspector) listNamespaceAddresses(candidate *hold) ([]netip.Addr, error) {
+	if addresses, err := candidate.namespace.ListAddresses(); !errors.Is(err, netns.ErrNotVisible) {
+		candidate.isAbsenceConclusive = true
 		return addresses, err
 	}
 	byInode, err := i.indexProcesses()
-	replacement, found := byInode[namespace.Inode]
-	if !found {
-		return nil, err
+	if replacement, found := byInode[candidate.namespace.Inode]; found {
+		candidate.namespace = replacement
+		return replacement.ListAddresses()
 	}
-	*namespace = replacement
-	return namespace.ListAddresses()
+	if !candidate.isAbsenceConclusive && candidate.namespace.MayBeHidden() {
+		return nil, netns.ErrNotVisible
+	}
+	return nil, err
 }
 
 func (i *inspector) listDirectoryAddresses(directory string) ([]netip.Addr, error) {

@@ -9,7 +9,9 @@ package release
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -46,12 +48,16 @@ type Releaser struct {
 
 	mutex sync.Mutex
 	holds map[string]*hold
+	// isNewBoot is true in a boot's first daemon, until its first ApplyPending.
+	isNewBoot bool
 }
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
 // ApplyPending before it serves.
 func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger) *Releaser {
+	_, linkErr := os.Lstat(string(spool.LocateDurable(runtimeDirectory)))
 	releaser := &Releaser{
+		isNewBoot: errors.Is(linkErr, fs.ErrNotExist),
 		host:      host,
 		logger:    logger,
 		pending:   spool.Locate(runtimeDirectory),
@@ -71,6 +77,7 @@ func (r *Releaser) ApplyPending() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	paths, spoolSequence, spoolErr := r.applySpool()
+	r.isNewBoot = false
 	if sequence := max(spoolSequence, r.endHolds()); sequence > 0 {
 		if err := r.host.Sync(sequence); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -143,4 +144,24 @@ func TestCorruptedEntryReleasesNothing(t *testing.T) {
 	require.NoError(t, f.ApplyPending())
 	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
 	require.NoFileExists(t, paths[0])
+}
+
+// S13 and S17: DEL arrives while the daemon is down, and the daemon lacks the runtime's mounts.
+func TestHiddenNamespaceKeepsItsHold(t *testing.T) {
+	f := newFixture(t)
+	mountPoint := filepath.Join(t.TempDir(), "web")
+	require.NoError(t, os.WriteFile(mountPoint, nil, 0o600))
+	for id, path := range map[string]string{"unpropagated": mountPoint, "unshared": filepath.Join(t.TempDir(), "netns", "web")} {
+		f.host.MustAllocate(t, id)
+		require.NoError(t, f.pending.Write(spool.Entry{ID: id, Namespace: netns.Reference{Path: path, Inode: 1}}))
+	}
+	for range 2 {
+		f.restartDaemon()
+		require.Len(t, f.host.ListIDs(), 2)
+	}
+	require.NoError(t, os.Remove(mountPoint))
+	require.NoError(t, f.ApplyPending())
+	require.Len(t, f.host.ListIDs(), 1)
+	f.rebootHost()
+	require.Empty(t, f.host.ListIDs())
 }

@@ -21,7 +21,7 @@ func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string) erro
 	}
 	r.durable = spool.Spool(directory)
 	link := string(spool.LocateDurable(runtimeDirectory))
-	if _, err := os.Lstat(link); errors.Is(err, fs.ErrNotExist) {
+	if r.isNewBoot {
 		if _, err := r.visitEntries(r.durable, r.pending.Write); err != nil {
 			return err
 		}
