@@ -132,6 +132,12 @@ func TestChurnUsesOtherSpaceBeforeReuse(t *testing.T) {
 	require.Equal(t, addresses[0], host.addContainer(webContainer))
 }
 
+// TestChurnUsesOtherSpaceBeforeReuse overrides the default, so that it does not depend on timing.
+func TestReuseDelayIsEnabledByDefault(t *testing.T) {
+	t.Parallel()
+	require.Regexp(t, `--reuse-delay .*\(default 30s\)`, runCommand(t, binaryDirectory+"/ringlet", "daemon", "--help"))
+}
+
 func TestStaticAddressIsExclusive(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
