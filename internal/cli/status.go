@@ -30,8 +30,7 @@ func printOverview(text *printer, overview api.Overview) {
 	printSection(text, "CONFLICTS", overview.Conflicts, func(conflict api.Conflict) {
 		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)
 	})
-	slices.SortStableFunc(overview.UnreachableHosts, func(left, right api.HostReport) int { return right.OwnedCount - left.OwnedCount })
-	printSection(text, "Unreachable hosts", overview.UnreachableHosts, func(report api.HostReport) { printHostReport(text, "  ", report) })
+	printUnreachableHosts(text, overview.UnreachableHosts)
 	printSection(text, "Failed connections", overview.PeerProblems, func(problem api.PeerProblem) {
 		text.printLinef("  %s: %s", problem.Endpoint, problem.Message)
 	})
@@ -41,8 +40,24 @@ func printOverview(text *printer, overview api.Overview) {
 	printSection(text, "Next steps", steps, func(step string) { text.printLinef("  - %s", step) })
 	if len(steps) == 0 && len(overview.Notices) == 0 {
 		text.printRow()
-		text.printLinef("Nothing needs attention.")
+		text.printLinef("This host knows of no problem. `ringlet check` asks every host.")
 	}
+}
+
+// printUnreachableHosts prints one line for all hosts of a site without a quorum, since they share their explanation.
+func printUnreachableHosts(text *printer, reports []api.HostReport) {
+	var siteExplanations []string
+	var hosts []api.HostReport
+	for _, report := range reports {
+		if report.Missing != "quorum" {
+			hosts = append(hosts, report)
+		} else if !slices.Contains(siteExplanations, report.Explanation) {
+			siteExplanations = append(siteExplanations, report.Explanation)
+		}
+	}
+	printSection(text, "Unreachable sites", siteExplanations, func(explanation string) { text.printLinef("  %s", explanation) })
+	slices.SortStableFunc(hosts, func(left, right api.HostReport) int { return right.OwnedCount - left.OwnedCount })
+	printSection(text, "Unreachable hosts", hosts, func(report api.HostReport) { printHostReport(text, "  ", report) })
 }
 
 func describeState(overview *api.Overview) string {
@@ -95,9 +110,9 @@ func listNextSteps(overview *api.Overview) []string {
 	total := sumSites(overview.Sites)
 	addStepIf(len(overview.Conflicts) > 0, "resolve the conflicts; `ringlet check` names every container that shares an address")
 	addStepIf(overview.StorageError != "", overview.StorageError)
-	addStepIf(overview.Explanation != "", overview.Explanation)
 	addStepIf(slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal }),
 		"a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
+	addStepIf(overview.Explanation != "", overview.Explanation)
 	addStepIf(overview.MemberCount > 1 && overview.NeighborCount == 0,
 		"this host reaches no peer and allocates only from its own space: check the network")
 	addStepIf(isMissing("evidence"), "repair each unreachable host; if its machine is gone for good, run `ringlet reclaim HOST --destroyed`")

@@ -36,6 +36,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reaches no peer, and can allocate only from its own space."
+      - alert: RingletSiteUnreachable
+        expr: max by (site) (ringlet_site_unreachable_members / ringlet_site_members unless on (instance) ringlet_neighbors == 0) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some hosts cannot reach most of site {{ $labels.site }}. `ringlet check` names the hosts that do not answer."
       - alert: RingletPeerRefused
         expr: ringlet_refused_peers > 0
         for: 10m

@@ -17,6 +17,8 @@ tests:
       - {series: 'ringlet_site_owned_addresses{site="a"}', values: '1000+0x70'}
       - {series: 'ringlet_site_free_addresses{site="a"}', values: '110+0x70'}
       - {series: 'ringlet_site_stranded_addresses{site="a"}', values: '40+0x70'}
+      - {series: 'ringlet_site_members{site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_unreachable_members{site="a",instance="b-1"}', values: '4+0x70'}
       - {series: 'ringlet_events_total{event="gc.failed"}', values: '1+0x70'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -38,6 +40,8 @@ tests:
       - {series: 'ringlet_site_owned_addresses{site="a"}', values: '1000+0x70'}
       - {series: 'ringlet_site_free_addresses{site="a"}', values: '90+0x70'}
       - {series: 'ringlet_site_stranded_addresses{site="a"}', values: '60+0x70'}
+      - {series: 'ringlet_site_members{site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_unreachable_members{site="a",instance="b-1"}', values: '5+0x70'}
       - {series: 'ringlet_events_total{event="gc.failed"}', values: '0+1x70'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -54,3 +58,4 @@ tests:
           - {labels: '{alertname="RingletSiteLowOnSpace"}', value: 1}
           - {labels: '{alertname="RingletStrandedSpace"}', value: 1}
           - {labels: '{alertname="RingletGarbageCollectionFailing"}', value: 1}
+          - {labels: '{alertname="RingletSiteUnreachable"}', value: 1}
