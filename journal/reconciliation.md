@@ -23,4 +23,20 @@ That does not cover a container that has its address but is not listed yet, nor 
 
 ## The wrong list
 
-The most likely mistake is a correct list of the wrong thing: containerd's on a network that Podman also uses, or names instead of IDs. So collection is off until the operator names the runtime and its networks, a runtime's list covers only 64-digit IDs, and a plain list must match at least one allocation.
+The most likely mistake is a correct list of the wrong thing: containerd's on a network that Podman also uses, or names instead of IDs. So a named runtime needs its networks named too, a runtime's list covers only 64-digit IDs, and a plain list must match at least one allocation.
+
+## The default
+
+Collection was first off until a runtime was named, so a default installation kept every leak of every reboot.
+
+| Option | Result |
+|---|---|
+| Release all CNI allocations of an earlier boot | Not built. Podman and Nomad repeat ADD with the same ID and expect the same address. |
+| Trust the first socket found | Not built. Docker installs containerd on hosts whose CNI network belongs to Podman. |
+| Assign a network to the runtime that lists one of its containers | Not built. Wrong when two runtimes share a network. |
+| Identify the runtime from the plugin's parent processes | Not built. It adds work to every ADD, and wrappers hide the runtime. |
+| Record, per allocation, the socket that listed it | Chosen. Losing the record can only leak. |
+
+With a mock CRI server, the held count equals the live count after each of 50 reboots, and two containers of other runtimes on that network keep their addresses. A test with containerd recovers one lost DEL. At the one-minute interval, up to a minute of starts would be unobserved at a crash, so a new allocation triggers a list within 5 s. A leak from inside those 5 s needs a named runtime or `ringlet gc`.
+
+A runtime whose state was deleted omits containers that still run, so an address is also kept while any process's namespace has it. The sockets are relative to the runtime directory's parent, so a daemon in a temporary directory never contacts the machine's runtimes.

@@ -16,6 +16,8 @@
 
 A hold's ID contains the namespace's path and inode, so the log needed no new entry kind. The original ID is free at once for the next ADD. A vanished path does not prove that the namespace is gone, so the daemon then looks for the inode in `/proc`. A namespace that only a file descriptor keeps alive is not found. The polling interval is a tenth of the newest hold's age, from 2 ms to 5 s.
 
+A daemon without the runtime's mounts used to take an invisible namespace to be gone. Now absence counts only if the daemon has seen the namespace, the host has rebooted, or the path's directory is visible and the file is not in it. Having the plugin remove the address whenever the daemon is down was not built, because it leaks `ptp`'s rules under correctly deployed daemons too. A `/proc/PID` path gives no such evidence.
+
 ## Ordering
 
 The first design sent DELETE and wrote a spool file only if that failed. It was dropped on paper: a DELETE that times out remains in a paused daemon's socket, and can run after the next ADD of the same ID, which frees a live address. Now every DEL writes the file, and the request only says "apply the spool", which is harmless at any time.
@@ -30,7 +32,9 @@ Wrong guess: the daemon first removed the tmpfs entry and then the copy on disk,
 
 ## Docker
 
-A Docker release names only an address, so a late one cannot be told from the successor's own. The MAC address is no identity: it changes at each restart, and users can give two containers the same one. The driver uses a hold over all of Docker's namespaces. A successor that has not configured its address yet is invisible, so the hold also lasts until the allocation is 3 s old. That part depends on a clock, which the protocol leaves no way to avoid. An address is freed wrongly only if a late release arrives during a container start that takes over 3 s to configure it.
+A Docker release names only an address, so a late one cannot be told from the successor's own. The MAC address is no identity: it changes at each restart, and users can give two containers the same one. The driver uses a hold over all of Docker's namespaces. A successor that has not configured its address yet is invisible, so the hold also lasts until the allocation is 3 s old. That part depends on a clock, which the protocol leaves no way to avoid.
+
+With only those 3 s, a late release freed the address of a slower successor. Waiting 5 minutes for every address was not built: at 22 short-lived containers a minute it holds 110 addresses per host, and it blocks restarts with `--ip`. Asking Docker's API was not built either, because an endpoint is listed only some time after its address is returned. Instead the driver tracks whether an earlier allocation's release is outstanding or unanswered, and only then waits 5 minutes. The tracker is in memory, so a hold that is restored within one boot also waits 5 minutes; before, a restart dropped even the 3 s. A duplicate of a release that seemed answered, or a release that is outstanding across a restart with no hold left, still gets only 3 s.
 
 The driver is off by default because its socket is outside the runtime directory, where several daemons on one machine would collide.
 

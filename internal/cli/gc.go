@@ -29,6 +29,7 @@ func (app *application) newGCCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
+	flags.StringVar(&values.Runtime, "runtime", "", gcRuntimeUsage+"cri, docker or podman")
 	addGCFlags(flags, "", &values.GCConfig)
 	flags.StringVar(&values.listPath, "list", "", "`file` of live container IDs, or of live allocation IDs without --network; - is standard input")
 	flags.BoolVar(&values.allowAll, "allow-all", false, "accept a --list that names none of the allocations")

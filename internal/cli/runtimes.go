@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -10,18 +8,20 @@ import (
 	"ringlet/internal/reconcile"
 )
 
+const gcRuntimeUsage = "release the addresses of containers that this `runtime` no longer lists: "
+
 // addRuntimesFlags adds the daemon's flags for container runtimes.
 func addRuntimesFlags(flags *pflag.FlagSet, config *daemon.RuntimesConfig) {
 	flags.BoolVar(&config.Docker.IsEnabled, "docker", false, "serve Docker's remote IPAM driver")
 	flags.StringVar(&config.Docker.SocketPath, "docker-plugin-socket", "/run/docker/plugins/ringlet.sock", "`path` of the Docker driver's socket")
 	flags.StringVar(&config.Docker.NamespaceDirectory, "docker-netns-dir", "/run/docker/netns", "`directory` of Docker's network namespaces")
+	flags.StringVar(&config.GC.Runtime, "gc-runtime", "auto", gcRuntimeUsage+"auto, none, cri, docker or podman")
 	addGCFlags(flags, "gc-", &config.GC)
-	flags.DurationVar(&config.GC.Interval, "gc-interval", time.Minute, "time between garbage collections")
+	flags.DurationVar(&config.GC.Interval, "gc-interval", reconcile.DefaultInterval, "time between garbage collections")
 }
 
 // addGCFlags adds the flags that the daemon and the gc command share.
 func addGCFlags(flags *pflag.FlagSet, prefix string, config *daemon.GCConfig) {
-	flags.StringVar(&config.Runtime, prefix+"runtime", "", "release the addresses of containers that this `runtime` no longer lists: cri, docker or podman")
 	flags.StringVar(&config.SocketPath, prefix+"socket", "", "`path` of the runtime's API socket (default: that of containerd, Docker or Podman)")
 	flags.StringSliceVar(&config.Networks, prefix+"network", nil, "`name` of a CNI network to collect, which no other runtime uses; repeatable")
 	flags.DurationVar(&config.MinAge, prefix+"min-age", reconcile.DefaultMinAge, "keep more recent allocations, whose containers may still be starting")

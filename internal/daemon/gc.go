@@ -3,9 +3,12 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/netns"
 	"ringlet/internal/reconcile"
 )
 
@@ -13,31 +16,63 @@ const minGCInterval = time.Second
 
 // GCConfig configures periodic garbage collection.
 type GCConfig struct {
-	// Runtime is empty by default, which turns collection off, because the list of
-	// the wrong runtime omits live containers. Set it on every host that runs
-	// containers, to recover lost releases. See journal/reconciliation.md.
+	// Runtime is "cri", "docker", "podman", "none" or "auto". Empty means "auto".
 	Runtime          string
 	SocketPath       string
 	Networks         []string
 	Interval, MinAge time.Duration
 }
 
+// collector runs one garbage collection and returns the released allocations.
+type collector func() ([]reconcile.Candidate, error)
+
 func (i *instance) startGC() error {
 	config := i.config.Runtimes.GC
+	isAutomatic := config.Runtime == "" || strings.EqualFold(config.Runtime, "auto")
 	switch {
-	case config.Runtime == "" && (config.SocketPath != "" || len(config.Networks) > 0):
-		return errors.New("--gc-socket and --gc-network require --gc-runtime")
-	case config.Runtime == "":
+	case strings.EqualFold(config.Runtime, "none"):
 		return nil
+	case isAutomatic && (config.SocketPath != "" || len(config.Networks) > 0):
+		return errors.New("--gc-socket and --gc-network require --gc-runtime cri, docker or podman")
+	case config.Runtime == "" && config.Interval == 0:
+		// The zero GCConfig selects the defaults.
+		config.Interval, config.MinAge = reconcile.DefaultInterval, reconcile.DefaultMinAge
 	case config.Interval < minGCInterval:
 		return fmt.Errorf("--gc-interval is %s, expected at least %s", config.Interval, minGCInterval)
 	case config.MinAge < 0:
 		return fmt.Errorf("--gc-min-age %s is negative", config.MinAge)
 	}
+	if isAutomatic {
+		return i.startDetector(config)
+	}
 	source, err := reconcile.NewRuntimeSource(config.Runtime, config.SocketPath, config.Networks)
 	if err != nil {
 		return fmt.Errorf("--gc-runtime and --gc-network: %w", err)
 	}
+	i.scheduleCollector(config.Interval, func() ([]reconcile.Candidate, error) {
+		report, err := reconcile.CollectGarbage(i.lifetime, i.runtimes.gcStore, source, reconcile.Options{MinAge: config.MinAge})
+		return report.Released, err
+	})
+	return nil
+}
+
+// startDetector looks for the runtimes' sockets in the parent of the runtime directory, which is /run by default.
+func (i *instance) startDetector(config GCConfig) error {
+	runtimeDirectory, err := filepath.Abs(i.config.Storage.RuntimeDirectory)
+	if err != nil {
+		return err
+	}
+	detector := reconcile.NewDetector(i.runtimes.gcStore, reconcile.DetectorConfig{
+		RunDirectory: filepath.Dir(runtimeDirectory), DataDirectory: i.config.Storage.DataDirectory,
+		Interval: config.Interval, MinAge: config.MinAge, ListConfiguredAddresses: netns.ListProcessAddresses,
+	}, i.logger)
+	i.scheduleCollector(min(config.Interval, reconcile.ObservationInterval), func() ([]reconcile.Candidate, error) {
+		return detector.CollectIfDue(i.lifetime, time.Now())
+	})
+	return nil
+}
+
+func (i *instance) scheduleCollector(interval time.Duration, collectGarbage collector) {
 	// Prometheus sees the first failure only if the counter starts at zero.
 	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
 	i.goroutines.Go(func() {
@@ -45,21 +80,21 @@ func (i *instance) startGC() error {
 			select {
 			case <-i.lifetime.Done():
 				return
-			case <-time.After(config.Interval):
-				i.collectGarbage(source, config.MinAge)
+			case <-time.After(interval):
+				i.recordCollection(collectGarbage())
 			}
 		}
 	})
-	return nil
 }
 
-func (i *instance) collectGarbage(source reconcile.Source, minAge time.Duration) {
-	report, err := reconcile.CollectGarbage(i.lifetime, i.runtimes.gcStore, source, reconcile.Options{MinAge: minAge})
+func (i *instance) recordCollection(released []reconcile.Candidate, err error) {
 	if err != nil && i.lifetime.Err() == nil {
 		i.logger.Warn("garbage collection failed", "error", err)
 		i.loop.Post(func() { i.environment.Counters.Increment("gc.failed") })
 	}
-	i.loop.Post(func() { i.environment.Counters["gc.released"] += uint64(len(report.Released)) })
+	if len(released) > 0 {
+		i.loop.Post(func() { i.environment.Counters["gc.released"] += uint64(len(released)) })
+	}
 }
 
 func (i *instance) listGCCandidates(api.Empty) (reconcile.Batch, error) {

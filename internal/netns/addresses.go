@@ -2,6 +2,7 @@ package netns
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -15,6 +16,25 @@ func (r Reference) ListAddresses() (addresses []netip.Addr, err error) {
 		return nil
 	})
 	return addresses, err
+}
+
+// ListProcessAddresses returns the addresses of every namespace that IndexProcessNamespaces finds.
+func ListProcessAddresses() (map[netip.Addr]bool, error) {
+	namespaces, err := IndexProcessNamespaces()
+	if err != nil {
+		return nil, err
+	}
+	isConfigured := make(map[netip.Addr]bool)
+	for _, namespace := range namespaces {
+		addresses, err := namespace.ListAddresses()
+		if err != nil && !errors.Is(err, ErrNotVisible) {
+			return nil, err
+		}
+		for _, address := range addresses {
+			isConfigured[address] = true
+		}
+	}
+	return isConfigured, nil
 }
 
 // RemoveAddress removes address from every interface that has it.

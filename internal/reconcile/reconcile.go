@@ -14,6 +14,9 @@ import (
 // sandbox, during which a runtime may not list it yet.
 const DefaultMinAge = 5 * time.Minute
 
+// DefaultInterval is the time between periodic collections.
+const DefaultInterval = time.Minute
+
 // Candidate is an allocation as it was before the live set was read.
 type Candidate struct {
 	ID       string     `json:"id"`

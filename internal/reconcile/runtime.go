@@ -49,7 +49,8 @@ func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, er
 
 // containerSource is a runtime that uses CNI.
 type containerSource struct {
-	socket   runtimeSocket
+	socket runtimeSocket
+	// networks is empty to cover every network.
 	networks []string
 	listIDs  func(context.Context, runtimeSocket) ([]string, error)
 }
@@ -58,7 +59,7 @@ type containerSource struct {
 // Buildah, which the runtime never lists.
 func (s containerSource) Covers(id string) bool {
 	attachment, isAttachment := cni.ParseAllocationID(id)
-	return isAttachment && slices.Contains(s.networks, attachment.Network) && isRuntimeID(attachment.ContainerID)
+	return isAttachment && (len(s.networks) == 0 || slices.Contains(s.networks, attachment.Network)) && isRuntimeID(attachment.ContainerID)
 }
 
 func (s containerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {

@@ -16,9 +16,8 @@ import (
 
 var liveID, deadID = strings.Repeat("a", 64), strings.Repeat("d", 64)
 
-// startRuntime serves bodies in turn, each with the trailer grpcStatus, and returns its source.
-func startRuntime(t *testing.T, runtime, grpcStatus string, bodies ...string) Source {
-	path := filepath.Join(t.TempDir(), "s")
+// serveBodies serves bodies in turn at the socket path, each with the trailer grpcStatus.
+func serveBodies(t *testing.T, path, grpcStatus string, bodies ...string) {
 	listener, err := net.Listen("unix", path)
 	require.NoError(t, err)
 	server := &http.Server{Protocols: new(http.Protocols), Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -34,6 +33,12 @@ func startRuntime(t *testing.T, runtime, grpcStatus string, bodies ...string) So
 	server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
+}
+
+// startRuntime returns the source of a runtime that serves bodies in turn.
+func startRuntime(t *testing.T, runtime, grpcStatus string, bodies ...string) Source {
+	path := filepath.Join(t.TempDir(), "s")
+	serveBodies(t, path, grpcStatus, bodies...)
 	var networks []string
 	if runtime != "docker" {
 		networks = []string{"pods"}

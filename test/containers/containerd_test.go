@@ -45,12 +45,7 @@ func TestContainerdCRI(t *testing.T) {
 	runIsolated(t, containerdPrograms, func() {
 		host := startSingleHost(t, fleetBlock)
 		host.writeBridgeNetwork()
-		startContainerd(t)
-		runCommand(t, "ctr", "--namespace", "k8s.io", "images", "import", "--snapshotter", "native", imageArchive)
-		waitUntil(t, "CRI lists the image", func() bool {
-			images, _ := callCRI(t, "ImageService/ListImages", "")
-			return strings.Contains(string(images), imageName)
-		})
+		startCRI(t)
 		id := runSandbox(t, "web")
 		address := parseProbe(t, runCommand(t, "ctr", "--namespace", "k8s.io", "tasks", "exec", "--exec-id", "probe", id, "sh", "-c", probeScript))
 		expected := map[string]string{"cni/pods/" + id + "/eth0": address}
@@ -64,14 +59,55 @@ func TestContainerdCRI(t *testing.T) {
 
 		// S13: the sandbox is deleted while the daemon is down.
 		host.stop(os.Kill)
-		for _, method := range []string{"StopPodSandbox", "RemovePodSandbox"} {
-			_, errorMessage := callCRI(t, "RuntimeService/"+method, encodeField(1, id))
-			require.Empty(t, errorMessage)
-		}
+		removeSandbox(t, id)
 		host.arguments = append(host.arguments, "--gc-min-age", "1h")
 		host.restart()
 		require.Empty(t, host.listAllocations())
 	})
+}
+
+// S15 without a configured runtime: a sandbox is removed and its DEL is lost.
+func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
+	runIsolated(t, containerdPrograms, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.runtimeDirectory = "/run/ringlet"
+		host.arguments = append(host.arguments, "--runtime-dir", host.runtimeDirectory, "--gc-interval", "1s", "--gc-min-age", "0s")
+		host.restart()
+		host.writeBridgeNetwork()
+		startCRI(t)
+		host.addContainer(pluginCall{containerID: strings.Repeat("e", 64)}) // A container of another runtime.
+		runSandbox(t, "live")
+		expected := host.listAllocations()
+		id := runSandbox(t, "removed")
+		waitForSuccess(t, "grep", id, host.dataDirectory+"/gc-observations.json")
+
+		host.stop(os.Kill)
+		removeSandbox(t, id)
+		require.NoError(t, os.RemoveAll(host.dataDirectory+"/releases"))
+		host.reboot()
+		waitUntil(t, "garbage collection has released one address", func() bool {
+			var status struct{ Counters map[string]int }
+			return host.getJSON("/v1/status", &status) == nil && status.Counters["gc.released"] == 1
+		})
+		require.Equal(t, expected, host.listAllocations())
+	})
+}
+
+// startCRI starts containerd with the sandbox image.
+func startCRI(t *testing.T) {
+	startContainerd(t)
+	runCommand(t, "ctr", "--namespace", "k8s.io", "images", "import", "--snapshotter", "native", imageArchive)
+	waitUntil(t, "CRI lists the image", func() bool {
+		images, _ := callCRI(t, "ImageService/ListImages", "")
+		return strings.Contains(string(images), imageName)
+	})
+}
+
+func removeSandbox(t *testing.T, id string) {
+	for _, method := range []string{"StopPodSandbox", "RemovePodSandbox"} {
+		_, errorMessage := callCRI(t, "RuntimeService/"+method, encodeField(1, id))
+		require.Empty(t, errorMessage)
+	}
 }
 
 // runSandbox starts a pod sandbox and returns its ID.

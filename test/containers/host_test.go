@@ -26,6 +26,7 @@ type host struct {
 	process
 	t                testing.TB
 	runtimeDirectory string
+	dataDirectory    string
 	arguments        []string
 }
 
@@ -42,8 +43,8 @@ func startHost(t testing.TB, wrapper []string, flags ...string) *host {
 	directory, err := os.MkdirTemp("", "ringlet-host")
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
-	started := &host{t: t, runtimeDirectory: filepath.Join(directory, "run")}
-	started.arguments = slices.Concat(wrapper, started.formatCommand("daemon", "--site", "a", "--key-file", getKeyPath(), "--data-dir", filepath.Join(directory, "data")), flags)
+	started := &host{t: t, runtimeDirectory: filepath.Join(directory, "run"), dataDirectory: filepath.Join(directory, "data")}
+	started.arguments = slices.Concat(wrapper, started.formatCommand("daemon", "--site", "a", "--key-file", getKeyPath(), "--data-dir", started.dataDirectory), flags)
 	started.process = startProcess(t, started.arguments...)
 	waitUntil(t, "the daemon answers", func() bool { return started.getState() != "" })
 	return started
