@@ -92,10 +92,14 @@ func (h *Host) commitObservations() {
 func (h *Host) commitEpoch(stored *epoch.Epoch) {
 	c := h.cluster
 	key, encoded := epochKey{stored.Domain, stored.Number}, codec.Encode(stored)
-	if known := c.history.epochs[key]; known != nil && !bytes.Equal(known, encoded) {
+	if known := c.history.epochs[key]; known == nil {
+		c.history.epochs[key] = encoded
+		for _, record := range stored.Records {
+			h.commitRecord(record)
+		}
+	} else if !bytes.Equal(known, encoded) {
 		c.ReportViolation(Agreement, "%s stored a second value for epoch %d of site %s", h, stored.Number, stored.Site)
 	}
-	c.history.epochs[key] = encoded
 }
 
 func (h *Host) commitRecord(record ring.Record) {

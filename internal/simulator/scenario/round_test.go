@@ -176,3 +176,34 @@ func TestS4OvertakenProposalIsRejected(t *testing.T) {
 		d.Zero(first.Counters["membership.epoch_decided"])
 	})
 }
+
+// A range is taken over in one site, exported, and taken over in another site
+// after the same number of epochs.
+func TestTakeoversOfTwoSitesGetDifferentGenerations(t *testing.T) {
+	runDirected(t, 4, 4, func(d *director) {
+		span := selectSpan(d.b[3], 0)
+		d.reclaimHost(d.b[0], d.b[3])
+		first := d.a[0].Node.Replica.Ring().Lookup(span.First)
+		d.True(d.transferSpan(d.FindHost(first.Owner.Node), d.a[3], span))
+		d.RunFor(settleTime)
+		d.reclaimHost(d.a[0], d.a[3])
+		d.Greater(d.a[0].Node.Replica.Ring().Lookup(span.First).Version.Generation, first.Version.Generation)
+	})
+}
+
+// Rounds fail for minutes for lack of a quorum. After healing, each one has to
+// wait for a destroyed member while new admissions prompt the other voters.
+func TestRoundsRecoverFromALongBackoff(t *testing.T) {
+	runDirected(t, 5, 0, func(d *director) {
+		d.a[4].Destroy()
+		d.separateGroups(d.a[:2])
+		d.RunFor(5 * time.Minute)
+		d.Heal()
+		d.AfterFunc(3*time.Second, func() { d.a[0].Reclaim(true, d.a[4].ID()) })
+		for index := range 10 {
+			d.AfterFunc(time.Duration(index)*3*time.Second, func() { d.AddHost("a") })
+		}
+		d.waitForTakeover(d.a[0], d.a[4].ID())
+		d.RunFor(promisedTimeout)
+	})
+}
