@@ -1,0 +1,9 @@
+/* Three voters admit the first member of an empty domain, which imports an address. */
+#define FEATURES (IMPORTS | JOINER)
+#define MEMBER_COUNT 1
+#define VOTER_COUNT 3
+#define INITIAL_OWNER(address) FOREIGN
+#define FOREIGN_COUNT 2
+#define ROUND_LIMIT 3
+#define WRITE_LIMIT 1
+#include "../protocol/model.pml"

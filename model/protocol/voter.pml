@@ -1,0 +1,64 @@
+/*
+ * A voter. It is a process of its own, so it knows nothing that a member on the
+ * same host would. It learns an epoch only from a message that carries it:
+ * learning it earlier could only make it refuse writes, which may be lost anyway.
+ */
+
+#define VOTER voters[self]
+#define MAY_STORE(sent_epochs) \
+  (CONTAINS(sent_epochs, number) && CONTAINS(VOTERS(number), self) && \
+   (!HAS_ENDED(sender, number) || !IS_ENFORCED(refuse_fenced_sender)))
+#define IS_REPORTED(stored_epoch) \
+  ((stored_epoch) != 0 && \
+   ((stored_epoch) + 1 < newest -> !IS_ENFORCED(omit_older_writes) : (stored_epoch) == newest || IS_ENFORCED(report_previous_writes)))
+
+inline store_epoch_as_voter(host, stored) {
+  WHEN(voters[host].epoch < stored)
+    voters[host].epoch = stored;
+    merge_records_of_epoch(voters[host].ring, stored)
+  END_WHEN
+}
+
+inline answer_as_voter() {
+  ADD(answered_voters, self);
+  WHEN(IS_ENFORCED(voter_stores_epoch)) store_epoch_as_voter(self, newest) END_WHEN;
+  for (host_index : 0 .. MEMBER_COUNT - 1) {
+    WHEN(IS_REPORTED(VOTER.admission_epoch[host_index])) RAISE(reported_admissions[host_index], VOTER.admission_epoch[host_index]) END_WHEN;
+    WHEN(IS_REPORTED(VOTER.export_epoch[host_index])) merge_ring(reported_exports, hosts[host_index].exported) END_WHEN
+  }
+  merge_ring(checkpoint, VOTER.ring)
+}
+
+proctype voter(byte self) {
+  byte sender, number;
+  do
+  :: d_step {
+       IS_POLLING && !CONTAINS(answered_voters, self) && CONTAINS(VOTERS(newest) | PREVIOUS_VOTERS, self) ->
+       answer_as_voter()
+     }
+  :: atomic { /* A write arrives, possibly after its sender has stored a later epoch or has been destroyed. */
+       IS_ENABLED(EXPORTS | READMISSION | JOINER) ->
+       select(sender : 0 .. MEMBER_COUNT - 1);
+       number = (IS_ENFORCED(refuse_older_epoch) -> VOTER.epoch : 1);
+       do
+       :: d_step {
+            MAY_STORE(hosts[sender].admission_epochs) ->
+            store_epoch_as_voter(self, number);
+            RAISE(VOTER.admission_epoch[sender], number)
+          };
+          break
+       :: d_step {
+            MAY_STORE(hosts[sender].export_epochs) ->
+            store_epoch_as_voter(self, number);
+            WHEN(IS_ENFORCED(carry_superseded)) merge_ring(VOTER.ring, hosts[sender].superseded) END_WHEN;
+            RAISE(VOTER.export_epoch[sender], number)
+          };
+          break
+       :: number < newest -> number++
+       :: number == newest -> break
+       od;
+       sender = 0;
+       number = 0
+     }
+  od
+}
