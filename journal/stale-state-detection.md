@@ -46,6 +46,10 @@ We pay about 25 µs to close the window. Before a promise to a peer the rename i
 - **Power loss while setting a moved state aside** (found by the crash test) left the marker without the log, and `adopt-state` refused. It now looks past what an interrupted operation left.
 - **Repeating `adopt-state`** after a second move would have gone on to adopt the older set-aside state. A direct adoption now marks that state as superseded.
 
-## Left out
+## An idle daemon
 
-An idle daemon does not notice a wiped data directory until its next write or its stop. inotify would, but its usual limit of 128 instances per user is far below the number of daemons in a test. If power fails in that interval, the host joins under a new identity, which is safe. [docs/storage.md](../docs/storage.md) lists what no local check can detect.
+At first an idle daemon noticed a wiped data directory only at its next write or its stop. A reboot in that interval was safe, but cost the identity and all allocations. The daemon now watches the directory with inotify. The mask omits writes and renames, so a commit causes no event; a rename over the state file is seen as a change of that file's link count. The repair waits until no event has arrived for 50 ms, because files that reappear under `rm -r` make it fail.
+
+A user has 128 inotify instances by default, far fewer than the daemons of a test, and other programs fail once they are used up. `--poll-data-dir` therefore selects a check every 2 s, which is also the fallback. dnotify has no such limit, but cannot tell a deletion from the marker's rename, so every commit would raise a signal; it was not built.
+
+[docs/storage.md](../docs/storage.md) lists what no local check can detect.

@@ -43,6 +43,10 @@ type Config struct {
 	MetricsListen string
 	Version       string
 	Runtimes      RuntimesConfig
+	// PollsDataDirectory saves an inotify instance, of which a user has 128 by default.
+	// It is off because polling wakes an idle daemon and notices a deletion later.
+	// Turn it on to run many daemons on one machine. See journal/stale-state-detection.md.
+	PollsDataDirectory bool
 }
 
 func (c *Config) validateValues() error {

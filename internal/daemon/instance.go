@@ -115,7 +115,16 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 		return err
 	}
 	i.goroutines.Go(i.serveSnapshotRequests)
+	i.goroutines.Go(i.monitorDataDirectory)
 	return i.startRuntimes()
+}
+
+func (i *instance) monitorDataDirectory() {
+	if i.config.PollsDataDirectory {
+		i.store.PollDataDirectory(i.lifetime)
+	} else {
+		i.store.MonitorDataDirectory(i.lifetime)
+	}
 }
 
 func (i *instance) startNode(needsVerification bool) error {
