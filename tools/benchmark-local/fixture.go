@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"ringlet/internal/testbed/cluster"
+	"ringlet/internal/testbed/network"
+	"ringlet/internal/testbed/trace"
+)
+
+const setupTimeout = time.Minute
+
+var addressBlock = netip.MustParsePrefix("10.32.0.0/12")
+
+// fixture owns the processes and files of one run of one suite.
+type fixture struct {
+	options
+	ctx context.Context
+	// diskRoot is on the measured disk, and runtimeRoot on tmpfs.
+	diskRoot, runtimeRoot string
+	// cleanups run in reverse order on Close.
+	cleanups []func() error
+}
+
+func newFixture(ctx context.Context, settings options) (*fixture, error) {
+	f := &fixture{options: settings, ctx: ctx}
+	var diskErr, runtimeErr error
+	f.diskRoot, diskErr = os.MkdirTemp(f.directory, "ringlet-benchmark-")
+	f.runtimeRoot, runtimeErr = os.MkdirTemp("/dev/shm", "ringlet-benchmark-")
+	f.addCleanup(func() error { return errors.Join(os.RemoveAll(f.diskRoot), os.RemoveAll(f.runtimeRoot)) })
+	if diskErr != nil || runtimeErr != nil {
+		return nil, errors.Join(diskErr, runtimeErr, f.Close())
+	}
+	return f, nil
+}
+
+func (f *fixture) addCleanup(cleanup func() error) { f.cleanups = append(f.cleanups, cleanup) }
+
+// Close runs the final checks, ends the processes and removes the files.
+func (f *fixture) Close() (err error) {
+	for _, cleanup := range slices.Backward(f.cleanups) {
+		err = errors.Join(err, cleanup())
+	}
+	return err
+}
+
+// locateTool returns the path of an executable beside this one.
+func locateTool(name string) string { return filepath.Dir(os.Args[0]) + "/" + name }
+
+// startProcess starts a server that runs until Close, and returns its process ID.
+func (f *fixture) startProcess(path string, arguments ...string) (int, error) {
+	command := exec.CommandContext(f.ctx, path, arguments...)
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	f.addCleanup(func() error {
+		err := command.Process.Kill()
+		_ = command.Wait() // It reports the kill.
+		return err
+	})
+	return command.Process.Pid, nil
+}
+
+func (f *fixture) waitUntil(description string, isMet func() bool) error {
+	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
+	defer cancel()
+	for ; !isMet(); time.Sleep(10 * time.Millisecond) {
+		if ctx.Err() != nil {
+			return fmt.Errorf("wait for %s: %w", description, ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (f *fixture) waitForSocket(path string) error {
+	return f.waitUntil("the socket "+path, func() bool {
+		connection, err := net.Dial("unix", path)
+		return err == nil && connection.Close() == nil
+	})
+}
+
+// ringletHost is a daemon whose replies a ledger checks.
+type ringletHost struct {
+	*cluster.Host
+	service
+	cluster *cluster.Cluster
+}
+
+// startCluster starts hostCount daemons of one build, and returns the first.
+func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) (*ringletHost, error) {
+	workDirectory, err := os.MkdirTemp(f.diskRoot, "cluster-")
+	if err != nil {
+		return nil, err
+	}
+	config := cluster.Config{
+		CIDR: addressBlock, NetworkMode: network.ModeProxy, WorkDirectory: workDirectory,
+		RingletPath: filepath.Join(buildDirectory, "ringlet"), TestbedPath: locateTool("ringlet-testbed"),
+	}
+	for index := range hostCount {
+		config.Founders = append(config.Founders, trace.Host{Name: fmt.Sprint("a-", index), Site: "a"})
+	}
+	started, err := cluster.New(config)
+	if err != nil {
+		return nil, err
+	}
+	f.addCleanup(started.Close)
+	host := &ringletHost{Host: started.Hosts()[0], cluster: started}
+	host.Flags["docker"], host.Flags["docker-plugin-socket"] = "true", filepath.Join(host.RuntimeDirectory, "docker.sock")
+	host.Flags["docker-netns-dir"] = filepath.Join(workDirectory, "netns")
+	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
+	defer cancel()
+	for _, step := range []func(context.Context) error{started.StartDaemons, started.RunInit, started.WaitUntilServing} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	usage, err := host.ReadUsage()
+	host.service = service{label: "ringlet", socketPath: host.SocketPath, buildDirectory: buildDirectory, processID: usage.PID, ledger: newLedger()}
+	if len(f.buildDirectories) > 1 {
+		host.label = filepath.Base(buildDirectory)
+	}
+	f.addCleanup(func() error { return host.checkDurability(f.ctx) })
+	return host, errors.Join(err, os.Mkdir(host.Flags["docker-netns-dir"], 0o700), host.holdAddresses(heldCount))
+}
+
+// startHosts starts a cluster of one host for each build.
+func (f *fixture) startHosts(heldCount int) (hosts []*ringletHost, err error) {
+	for _, directory := range f.buildDirectories {
+		host, err := f.startCluster(directory, 1, heldCount)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
+// checkDurability kills and restarts the daemon, and compares its allocations with the ledger.
+func (h *ringletHost) checkDurability(ctx context.Context) error {
+	if err := h.Start(ctx); err != nil {
+		return err
+	}
+	allocations, err := h.ListAllocations()
+	return errors.Join(err, h.ledger.checkAllocations(allocations))
+}

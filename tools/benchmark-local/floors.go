@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	floorFileBytes = 128 << 10
+	// messageBytes is about the size of a log frame, a request and a reply.
+	messageBytes = 128
+)
+
+// newSyncFloor returns a call that overwrites a part of a synced file and syncs it.
+func (f *fixture) newSyncFloor() (func() error, error) {
+	file, err := os.CreateTemp(f.diskRoot, "floor-")
+	if err != nil {
+		return nil, err
+	}
+	f.addCleanup(file.Close)
+	content := make([]byte, floorFileBytes)
+	_, err = file.Write(content)
+	var offset int64
+	return func() error {
+		offset = (offset + messageBytes) % floorFileBytes
+		content[0]++
+		_, err := file.WriteAt(content[:messageBytes], offset)
+		return cmp.Or(err, unix.Fdatasync(int(file.Fd())))
+	}, cmp.Or(err, file.Sync())
+}
+
+// newSocketFloor returns a call that exchanges one message with another Go process.
+func (f *fixture) newSocketFloor() (func() error, error) {
+	path := filepath.Join(f.runtimeRoot, "echo.sock")
+	if _, err := f.startProcess(os.Args[0], "--serve-echo", path); err != nil {
+		return nil, err
+	}
+	if err := f.waitForSocket(path); err != nil {
+		return nil, err
+	}
+	connection, err := net.Dial("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	f.addCleanup(connection.Close)
+	message := make([]byte, messageBytes)
+	return func() error {
+		_, err := connection.Write(message)
+		if err == nil {
+			_, err = io.ReadFull(connection, message)
+		}
+		return err
+	}, nil
+}
+
+func serveEcho(path string) error {
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return err
+	}
+	message := make([]byte, messageBytes)
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		for err == nil {
+			if _, err = io.ReadFull(connection, message); err == nil {
+				_, err = connection.Write(message)
+			}
+		}
+		_ = connection.Close()
+	}
+}

@@ -1,0 +1,76 @@
+// Command benchmark-local times one host's allocation path beside its floors and
+// its peers, and checks every reply. docs/local-performance.md has the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	flag "github.com/spf13/pflag"
+)
+
+const allSuites = "socket,etcd,cni,burst,interfaces,operations,ring"
+
+var suites = map[string]func(*fixture) error{
+	"socket": runSocketSuite, "etcd": runEtcdSuite, "cni": runCNISuite, "burst": runBurstSuite,
+	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite,
+}
+
+type options struct {
+	buildDirectories        []string
+	heldCounts              []int
+	directory               string
+	hostLocalPath, etcdPath string
+	siteRoundTrip, duration time.Duration
+	isDiskBusy              bool
+}
+
+func main() {
+	log.SetFlags(0)
+	var settings options
+	suiteNames := flag.String("suites", allSuites, "`names` of the suites to run")
+	builds := flag.String("builds", "bin", "`directories` of the executables; with several, Ringlet's rows are repeated for each")
+	runCount := flag.Int("runs", 3, "`number` of runs, each with new processes")
+	echoPath := flag.String("serve-echo", "", "only serve the socket floor at `path`")
+	flag.IntSliceVar(&settings.heldCounts, "held", []int{5, usualHeldCount, 5000}, "`numbers` of held addresses in the socket, etcd and cni suites")
+	flag.StringVar(&settings.directory, "directory", "/var/tmp", "`directory` on the disk to measure")
+	flag.StringVar(&settings.hostLocalPath, "host-local", "/usr/lib/cni/host-local", "`path` of the host-local plugin")
+	flag.StringVar(&settings.etcdPath, "etcd", "etcd", "`path` of the etcd server")
+	flag.DurationVar(&settings.siteRoundTrip, "site-round-trip", 20*time.Millisecond, "round-trip `time` between delayed etcd members")
+	flag.DurationVar(&settings.duration, "duration", time.Second, "measured `time` per row and run")
+	flag.BoolVar(&settings.isDiskBusy, "busy-disk", false, "write and sync files on the same disk throughout, like an image extraction")
+	flag.Parse()
+	if *echoPath != "" {
+		log.Fatal(serveEcho(*echoPath))
+	}
+	settings.buildDirectories = strings.Split(*builds, ",")
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	for range *runCount {
+		for name := range strings.SplitSeq(*suiteNames, ",") {
+			if err := runSuite(ctx, settings, name); err != nil {
+				log.Fatalf("suite %q: %v", name, err)
+			}
+		}
+	}
+}
+
+func runSuite(ctx context.Context, settings options, name string) error {
+	run := suites[name]
+	if run == nil {
+		return fmt.Errorf("expected one of %s", allSuites)
+	}
+	f, err := newFixture(ctx, settings)
+	if err != nil {
+		return err
+	}
+	fmt.Println("#", name)
+	return errors.Join(run(f), f.Close())
+}
