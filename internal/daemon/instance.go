@@ -116,6 +116,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	}
 	i.goroutines.Go(i.serveSnapshotRequests)
 	i.goroutines.Go(i.monitorDataDirectory)
+	i.goroutines.Go(func() { i.store.RunIdleMaintenance(i.lifetime) })
 	return i.startRuntimes()
 }
 

@@ -116,6 +116,7 @@ func (s *Store) detachSuccessor(successor *logFile, isInstalled bool) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.needsCompaction = w.log.needsCompaction()
+	s.needsCompaction = w.log.needsCompaction(urgentThresholds)
+	s.scheduleMaintenanceLocked(false, w.log.needsPadding(idleThresholds))
 	return isPromoted
 }

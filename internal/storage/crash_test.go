@@ -77,7 +77,7 @@ func (w *crashWorkload) listSteps() []func() error {
 	createStep := func(size int, isPromise bool) func() error {
 		return func() error { return w.saveEntry(size, isPromise) }
 	}
-	extendPadding := func() error { w.store.runMaintenance(); return w.store.Err() }
+	extendPadding := func() error { w.store.runMaintenance(urgentThresholds); return w.store.Err() }
 	return []func() error{
 		createStep(80, false), createStep(80, true), createStep(1500, false), createStep(80, false),
 		w.commitSnapshot, createStep(700, true), createStep(3*memoryPaddingSize, false), createStep(80, false),

@@ -6,14 +6,10 @@ import (
 	"ringlet/internal/storage/logformat"
 )
 
+// defaultPaddingSize is the zero-filled space of a new state file.
 // Frames overwrite zeros that are already durable, so fdatasync has no metadata
 // to commit. See journal/write-ahead-log.md.
-const (
-	// defaultPaddingSize is the zero-filled space of a new state file.
-	defaultPaddingSize = 128 << 10
-	// minimumCompactionSize is the log length below which no snapshot is requested.
-	minimumCompactionSize = 512 << 10
-)
+const defaultPaddingSize = 128 << 10
 
 // zeroChunk is the source of all padding. It is never written, so it is not resident.
 var zeroChunk [64 << 10]byte
@@ -109,9 +105,11 @@ func (l *logFile) verifyContents() error {
 	return err
 }
 
-func (l *logFile) needsPadding() bool { return l.size-l.end < l.paddingSize/4 }
+func (l *logFile) needsPadding(limits thresholds) bool {
+	return l.size-l.end < l.paddingSize*limits.paddingPercent/100
+}
 
 // needsCompaction reports whether the log has outgrown the snapshot before it.
-func (l *logFile) needsCompaction() bool {
-	return l.end-l.snapshotEnd > max(minimumCompactionSize, l.snapshotEnd)
+func (l *logFile) needsCompaction(limits thresholds) bool {
+	return l.end-l.snapshotEnd > max(limits.compactionSize, l.snapshotEnd)
 }

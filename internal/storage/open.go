@@ -58,7 +58,8 @@ func Open(options Options) (*Store, Recovery, error) {
 		snapshotRequests: make(chan struct{}, 1),
 		recovered:        state.Entries,
 		lastSequence:     state.Sequence,
-		needsCompaction:  w.log.needsCompaction(),
+		needsCompaction:  w.log.needsCompaction(urgentThresholds),
+		idleRequests:     make(chan struct{}, 1),
 	}
 	store.durableSequence.Store(state.Sequence)
 	store.promisedSequence.Store(state.Sequence)

@@ -18,13 +18,8 @@ import (
 	"ringlet/internal/storage/logformat"
 )
 
-const (
-	// MaxPayloadSize is the limit for the payload of one entry.
-	MaxPayloadSize = 16 << 20
-	// backgroundFlushSize is the size at which buffered entries are written
-	// without a call to Sync.
-	backgroundFlushSize = 16 << 10
-)
+// MaxPayloadSize is the limit for the payload of one entry.
+const MaxPayloadSize = 16 << 20
 
 var (
 	// ErrClosed is returned after Close or SetAside.
@@ -43,6 +38,8 @@ type Store struct {
 	durableSequence atomic.Uint64
 	// promisedSequence is the last sequence that the marker durably holds.
 	promisedSequence atomic.Uint64
+	// appendedBytes is the total size of all payloads, as a measure of load.
+	appendedBytes atomic.Uint64
 
 	// commitMutex serializes Snapshot.Commit and Close.
 	commitMutex sync.Mutex
@@ -54,6 +51,7 @@ type Store struct {
 	writer      *writer
 
 	snapshotRequests chan struct{}
+	idleRequests     chan struct{}
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.Mutex
@@ -108,9 +106,8 @@ func (s *Store) Append(kind uint8, payload []byte) uint64 {
 	// covers this entry or has it in its tail.
 	if s.failure == nil {
 		s.pending = logformat.AppendEntry(s.pending, kind, payload)
-		if len(s.pending) >= backgroundFlushSize {
-			s.scheduleMaintenanceLocked()
-		}
+		s.appendedBytes.Add(uint64(len(payload)))
+		s.scheduleMaintenanceLocked(len(s.pending) >= urgentThresholds.flushSize, len(s.pending) >= idleThresholds.flushSize)
 	}
 	return s.lastSequence
 }

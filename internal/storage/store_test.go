@@ -144,10 +144,10 @@ func TestUnsyncedEntriesAreFlushedAndCompacted(t *testing.T) {
 		store := startMemoryWorkload(t).store
 		require.False(t, store.NeedsSnapshot())
 		payload := make([]byte, 1024)
-		for range (minimumCompactionSize + backgroundFlushSize) / len(payload) {
+		for range (urgentThresholds.compactionSize + urgentThresholds.flushSize) / len(payload) {
 			store.Append(testKind, payload)
 			synctest.Wait()
-			require.Less(t, len(store.pending), backgroundFlushSize)
+			require.Less(t, len(store.pending), urgentThresholds.flushSize)
 		}
 		require.True(t, store.NeedsSnapshot())
 		<-store.SnapshotRequests()

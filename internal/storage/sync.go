@@ -93,11 +93,10 @@ func (s *Store) flushPending() error {
 	if err == nil {
 		s.durableSequence.Store(frame.Sequence)
 		s.spareBuffer = recycleBuffer(frame.Entries)
-		s.needsCompaction = s.writer.log.needsCompaction()
+		log := s.writer.log
+		s.needsCompaction = log.needsCompaction(urgentThresholds)
 		s.requestSnapshotLocked()
-		if s.writer.log.needsPadding() {
-			s.scheduleMaintenanceLocked()
-		}
+		s.scheduleMaintenanceLocked(log.needsPadding(urgentThresholds), log.needsPadding(idleThresholds) || log.needsCompaction(idleThresholds))
 	} else {
 		s.recordFailureLocked(err)
 		err = s.failure
@@ -109,34 +108,4 @@ func (s *Store) flushPending() error {
 		close(flushDone)
 	}
 	return err
-}
-
-func (s *Store) scheduleMaintenanceLocked() {
-	if !s.isMaintenanceScheduled {
-		s.isMaintenanceScheduled = true
-		go s.runMaintenance()
-	}
-}
-
-// runMaintenance flushes a full buffer and extends the log's padding. An idle
-// store has no goroutine and no timer.
-func (s *Store) runMaintenance() {
-	s.acquireWriter()
-	defer s.releaseWriter()
-	s.mutex.Lock()
-	s.isMaintenanceScheduled = false
-	needsFlush, err := len(s.pending) >= backgroundFlushSize, s.failure
-	s.mutex.Unlock()
-	if err != nil {
-		return
-	}
-	if needsFlush {
-		err = s.flushPending()
-	}
-	if err == nil {
-		err = s.writer.extendLog()
-	}
-	if err != nil {
-		s.writer.logger.Error("a background write failed", "error", s.recordFailure(err))
-	}
 }

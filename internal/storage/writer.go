@@ -210,9 +210,6 @@ func (w *writer) removeMirror() error {
 
 // extendLog adds padding before a commit needs it.
 func (w *writer) extendLog() error {
-	if !w.log.needsPadding() {
-		return nil
-	}
 	// A full disk is not a failure while padding remains.
 	if err := w.log.writePadding(w.log.size + 2*w.paddingSize); err != nil {
 		w.logger.Debug("cannot extend the state file", "error", err)
