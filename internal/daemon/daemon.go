@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/apiserver"
 	"ringlet/internal/clusterkey"
+	"ringlet/internal/daemon/tuning"
 	"ringlet/internal/storage"
 )
 
@@ -44,6 +45,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 			return nil, err
 		}
 	}
+	tuning.TuneRuntime()
 	config.Storage.Logger = logger
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
 	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}

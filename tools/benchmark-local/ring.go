@@ -11,6 +11,7 @@ const (
 	largeRangeCount = 100_000
 	// gossipInterval is the time between two grants while allocations are timed.
 	gossipInterval  = 5 * time.Millisecond
+	settleTime      = 2 * time.Second
 	snapshotCounter = "daemon.snapshots_captured"
 )
 
@@ -127,9 +128,13 @@ func (f *fixture) measureRingOperations(host *ringletHost) error {
 	})), printState("restarted", host))
 }
 
+// printState reports the resident memory now and after settleTime.
 func printState(stage string, host *ringletHost) error {
 	status, statusErr := host.GetStatus()
-	usage, usageErr := host.ReadUsage()
-	fmt.Printf("%s: %d ranges, %d snapshots, %.1f MB\n", stage, status.RangeCount, status.Counters[snapshotCounter], float64(usage.ResidentBytes)/1e6)
-	return errors.Join(statusErr, usageErr)
+	first, firstErr := host.ReadUsage()
+	time.Sleep(settleTime)
+	second, secondErr := host.ReadUsage()
+	fmt.Printf("%s: %d ranges, %d snapshots, %.1f then %.1f MB\n", stage, status.RangeCount, status.Counters[snapshotCounter],
+		float64(first.ResidentBytes)/1e6, float64(second.ResidentBytes)/1e6)
+	return errors.Join(statusErr, firstErr, secondErr)
 }

@@ -1,0 +1,30 @@
+package tuning
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
+	TuneRuntime()
+	countForcedCollections := func() uint32 {
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return statistics.NumForcedGC
+	}
+	// The runtime itself retains twice the live heap.
+	live := bytes.Repeat([]byte{1}, 8*maxUnusedBytes)
+	for range 2 {
+		runtime.KeepAlive(bytes.Repeat([]byte{1}, 4*maxUnusedBytes))
+		runtime.GC()
+		previousCount := countForcedCollections()
+		require.Eventually(t, func() bool {
+			return countForcedCollections() > previousCount && countUnusedBytes() < 1<<20
+		}, time.Minute, 100*time.Millisecond)
+	}
+	runtime.KeepAlive(live)
+}
