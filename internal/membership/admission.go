@@ -77,6 +77,10 @@ func (m *Membership) requestAdmission() {
 		m.network.Broadcast(messaging.Fleet, kindDomainRequest, domainRequest{m.self.Site, attempts.isStalled()})
 	}
 	m.countEvent("admission_requested")
+	attempts.initialDelay = admissionRetryDelay
+	if m.isInMassJoin() {
+		attempts.initialDelay = massJoinRetryDelay
+	}
 	attempts.recordAttempt()
 }
 

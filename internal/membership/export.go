@@ -17,6 +17,9 @@ const maxWritesPerRequest = 256
 // firstAttemptTimeout is how long an export waits for its quorum before it is flooded.
 const firstAttemptTimeout = 150 * time.Millisecond
 
+// maxFirstAttemptTimeout is how long a slow export lengthens firstAttemptTimeout.
+const maxFirstAttemptTimeout = 5 * time.Second
+
 // exportRetryDelay separates the first two floods of an export.
 const exportRetryDelay = 250 * time.Millisecond
 
@@ -27,13 +30,15 @@ type exportState struct {
 	pending []*pendingExport
 	// unsent holds the exports of the current event, which share one message.
 	unsent []quorumWrite
+	// latency is how long the export that completed at completedAt took.
+	latency, completedAt time.Duration
 }
 
 type pendingExport struct {
 	pendingWrite
 	done func()
-	// deadline is when the first attempt under the newest epoch times out.
-	deadline time.Duration
+	// queuedAt is the time of the first attempt under the newest epoch.
+	queuedAt time.Duration
 }
 
 // Export durably logs export records whose spans the caller has relinquished,
@@ -49,7 +54,7 @@ func (m *Membership) Export(records ring.Records, done func()) {
 }
 
 func (m *Membership) queueExport(export *pendingExport) {
-	export.deadline = m.environment.Now() + firstAttemptTimeout
+	export.queuedAt = m.environment.Now()
 	if m.exports.unsent = append(m.exports.unsent, export.write); len(m.exports.unsent) == 1 {
 		m.environment.Post(m.sendNewExports)
 	}
@@ -95,11 +100,19 @@ func (m *Membership) restartExports() {
 	}
 }
 
+// computeExportTimeout grows while exports are slow, because floods would make them slower.
+func (m *Membership) computeExportTimeout() time.Duration {
+	if m.environment.Now() > m.exports.completedAt+maxFirstAttemptTimeout {
+		return firstAttemptTimeout
+	}
+	return max(firstAttemptTimeout, 2*m.exports.latency)
+}
+
 // resendExports floods the writes whose first attempt has timed out.
 func (m *Membership) resendExports() {
 	var writes []quorumWrite
 	for _, export := range m.exports.pending {
-		if export.deadline <= m.environment.Now() {
+		if export.queuedAt+m.computeExportTimeout() <= m.environment.Now() {
 			writes = append(writes, export.write)
 		}
 	}
@@ -119,6 +132,8 @@ func (m *Membership) recordExportAcknowledgement(from hostid.Node, tokens []uint
 	for _, export := range m.exports.pending {
 		if export.recordAcknowledgement(from, tokens, newest) {
 			m.countEvent("export_acknowledged")
+			m.exports.completedAt = m.environment.Now()
+			m.exports.latency = m.exports.completedAt - export.queuedAt
 			completed = append(completed, export.write.Exports...)
 		}
 	}

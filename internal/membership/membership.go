@@ -138,9 +138,11 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 	if id == m.identity.ID.Domain {
 		m.restartExports()
 	}
-	// The epoch may have suspended a host that another domain has borrowed.
+	// The epoch may have suspended or added a host that a small domain borrows.
 	for _, newest := range m.replica.Epochs() {
-		m.getDomain(newest.Domain).scheduleRound()
+		if newest.Domain == id || newest.HasBorrowedVoters() || len(newest.Voters) <= epoch.MinVoterCount {
+			m.getDomain(newest.Domain).scheduleRound()
+		}
 	}
 	m.pruneSuspects()
 	m.scheduleWaiters()

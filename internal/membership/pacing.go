@@ -14,6 +14,7 @@ import (
 
 const (
 	admissionRetryDelay = 500 * time.Millisecond
+	massJoinRetryDelay  = 4 * time.Second
 	// suppressionInterval is how long another host's request counts. Two of them postpone this host's.
 	suppressionInterval = time.Second
 	// Hosts that know of other joiners spread their requests over massJoinWindow,
@@ -45,9 +46,16 @@ func (m *Membership) extendDeferral() {
 	m.admission.deferralExpiry = m.environment.Now() + deferralTimeout + m.drawDelay(2*deferralTimeout)
 }
 
-// isInMassJoin reports whether several of this host's neighbors are joining too.
+// isInMassJoin reports whether several or all of this host's neighbors are joining too.
 // Unlike their requests, that is known at once, however slow floods are.
-func (m *Membership) isInMassJoin() bool { return m.countJoiningNeighbors() >= 2 }
+func (m *Membership) isInMassJoin() bool {
+	return m.countJoiningNeighbors() >= 2 || m.hasOnlyJoiningNeighbors()
+}
+
+func (m *Membership) hasOnlyJoiningNeighbors() bool {
+	count := m.countJoiningNeighbors()
+	return count > 0 && count == len(m.network.Neighbors())
+}
 
 func (m *Membership) countJoiningNeighbors() int {
 	isMember := func(peer messaging.Peer) bool { return m.replica.HasMember(peer.Node) }
@@ -75,7 +83,7 @@ func (m *Membership) computePostponement() time.Duration {
 	switch {
 	case now < expiry:
 		return expiry - now + m.drawDelay(suppressionInterval) + m.drawAdmissionDelay()
-	case now < m.admission.deferralExpiry && m.isInMassJoin() && m.countJoiningNeighbors() == len(m.network.Neighbors()):
+	case now < m.admission.deferralExpiry && m.hasOnlyJoiningNeighbors():
 		return m.drawAdmissionDelay()
 	default:
 		return 0

@@ -165,6 +165,10 @@ func (n *Node) Leave(done func(error)) {
 		done(errors.New("another leave is in progress"))
 		return
 	}
+	if n.State() == Verifying {
+		done(errors.New(n.ExplainState()))
+		return
+	}
 	if count := n.Allocator.CloseIfEmpty(); count > 0 {
 		done(fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count))
 		return
