@@ -17,11 +17,11 @@ const maxWritesPerRequest = 256
 // firstAttemptTimeout is how long an export waits for its quorum before it is flooded.
 const firstAttemptTimeout = 150 * time.Millisecond
 
-// maxFirstAttemptTimeout is how long a slow export lengthens firstAttemptTimeout.
-const maxFirstAttemptTimeout = 5 * time.Second
+// latencyRetention is how long a slow export lengthens firstAttemptTimeout.
+const latencyRetention = 5 * time.Second
 
 // exportRetryDelay separates the first two floods of an export.
-const exportRetryDelay = 250 * time.Millisecond
+const exportRetryDelay = 500 * time.Millisecond
 
 // exportState holds the host's own exports that are not yet in the ring. They
 // are never cancelled while the identity lasts.
@@ -102,10 +102,11 @@ func (m *Membership) restartExports() {
 
 // computeExportTimeout grows while exports are slow, because floods would make them slower.
 func (m *Membership) computeExportTimeout() time.Duration {
-	if m.environment.Now() > m.exports.completedAt+maxFirstAttemptTimeout {
-		return firstAttemptTimeout
+	timeout := m.getDomain(m.identity.ID.Domain).scaleTimeout(firstAttemptTimeout)
+	if m.environment.Now() > m.exports.completedAt+latencyRetention {
+		return timeout
 	}
-	return max(firstAttemptTimeout, 2*m.exports.latency)
+	return max(timeout, 2*m.exports.latency)
 }
 
 // resendExports floods the writes whose first attempt has timed out.

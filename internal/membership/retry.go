@@ -10,8 +10,10 @@ import (
 
 const (
 	maxRetryDelay = 20 * time.Second
-	// stalledAttemptCount is the number of failed attempts after which a flood is marked stalled.
+	// A flood is marked stalled after stalledAttemptCount failed attempts, if the next
+	// is at least stalledDelay away. Resuming shorter waits would amplify an overload.
 	stalledAttemptCount = 2
+	stalledDelay        = 4 * time.Second
 	// stallRetention exceeds the longest interval between two stalled floods of one sender.
 	stallRetention = 2 * maxRetryDelay
 	// resumeInterval is the least time between resume floods. The attempts that
@@ -50,7 +52,9 @@ func (r *retry) recordAttempt() {
 	r.attemptCount++
 }
 
-func (r *retry) isStalled() bool { return r.attemptCount >= stalledAttemptCount }
+func (r *retry) isStalled() bool {
+	return r.attemptCount >= stalledAttemptCount && computeBackoff(r.initialDelay, r.attemptCount, maxRetryDelay) >= stalledDelay
+}
 
 // resumer ends long back-offs when a partition heals. The host that is backing
 // off rarely gets one of the new links itself. So its floods are marked stalled,

@@ -69,7 +69,7 @@ func (d *domain) startRound() {
 			r.awaitNode(voter.Node)
 		}
 	}
-	d.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount > 0})
+	d.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
