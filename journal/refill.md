@@ -72,3 +72,5 @@ Every host without space could flood its own want, but 200 floods are 2.4 millio
 | 113 real daemons, 70% full, on a machine with a load average over 100 | 0 of 8,235 starts waited for a peer; the busiest donor made 5 grants |
 
 A completely full block remains slow and expensive: 60% to 85% of starts wait over 10 ms, and each host sends 15 to 23 kB/s.
+
+A burst that empties a whole site waits for exports. With 56 hosts, 80% full and the richest tenth killed (`herd-donors-killed`), 278, 432 and 508 of about 4,300 starts were late, by up to 444 ms, and none was refused. At 70% full none waited.

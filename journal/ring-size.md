@@ -1,0 +1,35 @@
+# Keeping the ring small
+
+The target is a level ring of at most 10 ranges per host after a week, and a ring of 100,000 ranges that shrinks as containers end. Figures are simulated unless marked, with `tools/simulate-space`.
+
+## The week
+
+A week of 1,800 hosts has 403 million starts, and 100 s of that fleet took 6 minutes to simulate. So the week runs at 1/16 scale: 113 hosts on a /16, 25 million starts and 528 departures, with all the shipped protocol code. A start that the host can serve skips the event loop and the fsync. The steady workload alone hardly fragments anything, so every 6 hours a ninth of the hosts start 500 containers each, with Pareto lifetimes. Their survivors pin fragments. A larger fleet has the same load per host, but has not been run for a week.
+
+Ranges per host, one run each:
+
+| Variant | Fill | 12 h | 24 h | 36 h | 48 h | 72 h | 96 h | 120 h | 144 h | 168 h |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Coalescing, but no returns | 50% | 4.8 | 7.3 | 9.1 | | | | | | |
+| With returns, but no preference for adjacent owners or overlay neighbors | 50% | 2.8 | 3.3 | 3.6 | | | | | | |
+| With both | 50% | 2.5 | 3.3 | 3.0 | 4.3 | | | | | |
+| The same, with reserves of mean/6 (commit d714654) | 70% | 7.2 | 10.0 | 9.4 | 11.4 | 11.1 | 10.2 | 9.9 | | |
+| Small gaps last (chosen, commit 5f87125) | 70% | 4.5 | 6.1 | 6.4 | 6.6 | 8.1 | 7.7 | 7.7 | 8.5 | 7.6 |
+| The same | 50% | 2.4 | 2.9 | 3.1 | 3.7 | 3.4 | 3.2 | 3.5 | 3.4 | 3.8 |
+
+Returning unused ranges to the adjacent owner is what makes the ring level. Preferring adjacent donors was expected to matter as much, but its gain is within the noise.
+
+At 70% full the first policy missed the target. A donor filled half of its share from up to 64 spans, which were mostly gaps of a few addresses between its containers, at two ranges each. A request now names the fewest addresses that justify a range: up to 16, halved by each refusal, and waived for urgent demand.
+
+## Shrinking
+
+The `defragment` preset at 113 hosts starts from 62 ranges per host, the density of 112,000 ranges in the full fleet. Seeds 1, 2 and 3, after 3 minutes:
+
+| Returns | Ranges per host | Bytes per host and second | Frames per host and second |
+|---|---|---|---|
+| 4 per batch, each sent when its consent arrives (commit 3357002) | 4.6, 3.8, 3.8 | 10,711, 11,146, 10,720 | 76, 79, 77 |
+| 16 per batch at a quarter of the frequency, in one event (chosen) | 5.2, 4.7, 4.7 | 5,633, 5,717, 5,642 | 27, 26, 26 |
+
+Many returns are exports, and each quorum write was a site flood when this was measured. Exports of one event share it. On 28 real daemons the ring went from 1,674 to 135 ranges in 90 s.
+
+Every host receives every return, so the rate limit is fleet-wide: 80 a second stays inside the gossip budget at any fleet size. Returns are paid for by releases, four for each. Without that rule, an import would be followed by minutes of traffic in a fleet that should be idle.
