@@ -53,6 +53,7 @@ func New(config Config) (*Cluster, error) {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
+	c.limitDaemonParallelism()
 	return c, nil
 }
 
@@ -198,6 +199,9 @@ func (c *Cluster) WorkDirectory() string { return c.config.WorkDirectory }
 
 // LogDirectory returns the directory that holds one log per host.
 func (c *Cluster) LogDirectory() string { return filepath.Join(c.config.WorkDirectory, "logs") }
+
+// DaemonEnvironment returns the variables that are added to each daemon's environment.
+func (c *Cluster) DaemonEnvironment() []string { return c.config.DaemonEnvironment }
 
 // DataRoot returns the parent of the data directories.
 func (c *Cluster) DataRoot() string { return c.config.DataRoot }

@@ -3,12 +3,30 @@ package cluster
 import (
 	"fmt"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// threadsPerDaemon is typical of a daemon on a machine with many cores.
-const threadsPerDaemon = 8
+const (
+	// threadsPerDaemon is typical of a daemon on a machine with many cores.
+	threadsPerDaemon = 8
+	// Above maxDaemonsPerCore, the daemons' spinning scheduler threads take
+	// processor time from each other.
+	maxDaemonsPerCore = 8
+)
+
+// limitDaemonParallelism gives each daemon of a crowded machine one processor,
+// unless the user has set GOMAXPROCS.
+func (c *Cluster) limitDaemonParallelism() {
+	isSet := slices.ContainsFunc(slices.Concat(c.config.DaemonEnvironment, os.Environ()), func(variable string) bool {
+		return strings.HasPrefix(variable, "GOMAXPROCS=")
+	})
+	if !isSet && len(c.hosts) > maxDaemonsPerCore*runtime.NumCPU() {
+		c.config.DaemonEnvironment = append(slices.Clone(c.config.DaemonEnvironment), "GOMAXPROCS=1")
+	}
+}
 
 // checkThreadLimit refuses a cluster that would use up the machine's process
 // IDs, which would also break every other program on it.

@@ -183,6 +183,9 @@ func (d *Driver) openHistory() (previousRecords []history.Record, err error) {
 // startCluster performs the cold start and sets the clock's origin.
 func (d *Driver) startCluster() error {
 	d.config.Logf("starting %d daemons, network mode %s", len(d.hosts), d.config.Cluster.NetworkMode)
+	if variables := d.cluster.DaemonEnvironment(); len(variables) > 0 {
+		d.config.Logf("the daemons run with %q", variables)
+	}
 	launchTime := time.Now()
 	ctx, cancel := context.WithTimeout(d.ctx, d.config.ColdStartTimeout+max(0, time.Until(d.config.StartTime)))
 	defer cancel()
