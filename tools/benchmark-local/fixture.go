@@ -101,9 +101,12 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 	if err != nil {
 		return nil, err
 	}
+	namespaceDirectory := filepath.Join(workDirectory, "netns")
 	config := cluster.Config{
 		CIDR: addressBlock, NetworkMode: network.ModeProxy, WorkDirectory: workDirectory,
 		RingletPath: filepath.Join(buildDirectory, "ringlet"), TestbedPath: locateTool("ringlet-testbed"),
+		// An older build ignores an unknown variable, but not an unknown flag.
+		DaemonEnvironment: []string{"RINGLET_DOCKER_NETNS_DIR=" + namespaceDirectory},
 	}
 	for index := range hostCount {
 		config.Founders = append(config.Founders, trace.Host{Name: fmt.Sprint("a-", index), Site: "a"})
@@ -115,7 +118,6 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 	f.addCleanup(started.Close)
 	host := &ringletHost{Host: started.Hosts()[0], cluster: started}
 	host.Flags["docker"], host.Flags["docker-plugin-socket"] = "true", filepath.Join(host.RuntimeDirectory, "docker.sock")
-	host.Flags["docker-netns-dir"] = filepath.Join(workDirectory, "netns")
 	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
 	defer cancel()
 	for _, step := range []func(context.Context) error{started.StartDaemons, started.RunInit, started.WaitUntilServing} {
@@ -129,7 +131,7 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 		host.label = filepath.Base(buildDirectory)
 	}
 	f.addCleanup(func() error { return host.checkDurability(f.ctx) })
-	return host, errors.Join(err, os.Mkdir(host.Flags["docker-netns-dir"], 0o700), host.holdAddresses(heldCount))
+	return host, errors.Join(err, os.Mkdir(namespaceDirectory, 0o700), host.holdAddresses(heldCount))
 }
 
 // startHosts starts a cluster of one host for each build.
