@@ -92,7 +92,8 @@ func (f *fixture) waitForSocket(path string) error {
 type ringletHost struct {
 	*cluster.Host
 	service
-	cluster *cluster.Cluster
+	cluster          *cluster.Cluster
+	dockerSocketPath string
 }
 
 // startCluster starts hostCount daemons of one build, and returns the first.
@@ -105,8 +106,13 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 	config := cluster.Config{
 		CIDR: addressBlock, NetworkMode: network.ModeProxy, WorkDirectory: workDirectory,
 		RingletPath: filepath.Join(buildDirectory, "ringlet"), TestbedPath: locateTool("ringlet-testbed"),
+		DaemonEnvironment: []string{"RINGLET_GC_RUNTIME=none"},
+	}
+	dockerSocketPath := filepath.Join(f.runtimeRoot, filepath.Base(workDirectory)+".sock")
+	if hostCount == 1 {
 		// An older build ignores an unknown variable, but not an unknown flag.
-		DaemonEnvironment: []string{"RINGLET_DOCKER_NETNS_DIR=" + namespaceDirectory},
+		config.DaemonEnvironment = append(config.DaemonEnvironment,
+			"RINGLET_DOCKER=true", "RINGLET_DOCKER_PLUGIN_SOCKET="+dockerSocketPath, "RINGLET_DOCKER_NETNS_DIR="+namespaceDirectory)
 	}
 	for index := range hostCount {
 		config.Founders = append(config.Founders, trace.Host{Name: fmt.Sprint("a-", index), Site: "a"})
@@ -116,8 +122,7 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 		return nil, err
 	}
 	f.addCleanup(started.Close)
-	host := &ringletHost{Host: started.Hosts()[0], cluster: started}
-	host.Flags["docker"], host.Flags["docker-plugin-socket"] = "true", filepath.Join(host.RuntimeDirectory, "docker.sock")
+	host := &ringletHost{Host: started.Hosts()[0], cluster: started, dockerSocketPath: dockerSocketPath}
 	ctx, cancel := context.WithTimeout(f.ctx, setupTimeout)
 	defer cancel()
 	for _, step := range []func(context.Context) error{started.StartDaemons, started.RunInit, started.WaitUntilServing} {

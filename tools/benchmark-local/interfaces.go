@@ -79,7 +79,7 @@ func runInterfacesSuite(f *fixture) error {
 				newRow(host.label+" "+name+" release", host.ledger.newCycle(client, releasePhase)))
 		}
 		addRows("socket", f.openClient(host.service))
-		addRows("docker", newDockerClient(host.Flags["docker-plugin-socket"]))
+		addRows("docker", newDockerClient(host.dockerSocketPath))
 		addRows("cni", host.newPluginClient())
 		addRows("cli", commandClient{f.ctx, host})
 		// The driver holds a released address for a few seconds.
