@@ -53,7 +53,7 @@ func New(config Config) (*Cluster, error) {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
-	c.limitDaemonParallelism()
+	c.setDensityVariables()
 	return c, nil
 }
 

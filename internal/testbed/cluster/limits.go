@@ -15,16 +15,27 @@ const (
 	// Above maxDaemonsPerCore, the daemons' spinning scheduler threads take
 	// processor time from each other.
 	maxDaemonsPerCore = 8
+	// Each daemon uses one of the user's inotify instances, 128 by default.
+	maxWatchingDaemonCount = 50
 )
 
-// limitDaemonParallelism gives each daemon of a crowded machine one processor,
-// unless the user has set GOMAXPROCS.
-func (c *Cluster) limitDaemonParallelism() {
+// setDensityVariables sets the variables that let many daemons share one machine.
+func (c *Cluster) setDensityVariables() {
+	if len(c.hosts) > maxDaemonsPerCore*runtime.NumCPU() {
+		c.setDefaultVariable("GOMAXPROCS", "1")
+	}
+	if len(c.hosts) > maxWatchingDaemonCount {
+		c.setDefaultVariable("RINGLET_POLL_DATA_DIR", "true")
+	}
+}
+
+// setDefaultVariable leaves a variable that the user has set unchanged.
+func (c *Cluster) setDefaultVariable(name, value string) {
 	isSet := slices.ContainsFunc(slices.Concat(c.config.DaemonEnvironment, os.Environ()), func(variable string) bool {
-		return strings.HasPrefix(variable, "GOMAXPROCS=")
+		return strings.HasPrefix(variable, name+"=")
 	})
-	if !isSet && len(c.hosts) > maxDaemonsPerCore*runtime.NumCPU() {
-		c.config.DaemonEnvironment = append(slices.Clone(c.config.DaemonEnvironment), "GOMAXPROCS=1")
+	if !isSet {
+		c.config.DaemonEnvironment = append(slices.Clone(c.config.DaemonEnvironment), name+"="+value)
 	}
 }
 
