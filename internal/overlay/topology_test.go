@@ -137,6 +137,32 @@ func TestIsolatedHostScansAtBoundedRate(t *testing.T) {
 	assert.LessOrEqual(t, int(traffic.Dials)/10, maxScanRate+30)
 }
 
+// An overload makes every link and handshake time out, although all machines accept connections.
+func TestHandshakeTimeoutsDoNotMultiplyDials(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 200, 100)
+	running := f.hosts[0]
+	for _, other := range f.hosts[1:] {
+		other.loop.Pause()
+	}
+	f.network.UpdateLinks()
+	traffic := f.measureTraffic(func() {
+		for range 1000 {
+			running.Send(f.pickHost().peer.Node, nonCausalKind, 0)
+			f.runFor(100 * time.Millisecond)
+			require.Less(t, running.machine.CountLinks(), 2*maxSlowHandshakeCount)
+		}
+	})
+	assert.Less(t, int(traffic.Dials), 400, "expected under 4 dials a second")
+
+	for _, other := range f.hosts[1:] {
+		other.loop.Resume()
+	}
+	f.network.UpdateLinks()
+	f.writeRecords(running, 1)
+	f.runUntil(3*time.Second, "convergence after the overload", f.isConverged)
+}
+
 func TestHostThatReachesOnlyAnotherSiteStaysConnected(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 200, 50)
