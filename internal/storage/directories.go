@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"ringlet/internal/storage/filesystem"
 	"ringlet/internal/storage/logformat"
@@ -18,6 +19,9 @@ const (
 	stateFileName       = "state.log"
 	mirrorDirectoryName = "mirror"
 	temporaryNameFormat = "state-%016x.tmp"
+	// lockTimeout covers a daemon that has been killed but has not exited yet.
+	lockTimeout       = 2 * time.Second
+	lockRetryInterval = 5 * time.Millisecond
 )
 
 // directories is the locked pair of data directory and mirror directory.
@@ -68,6 +72,10 @@ func (d *directories) lockDirectory(path string) (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := d.fileSystem.LockDirectory(path)
+	for deadline := time.Now().Add(lockTimeout); errors.Is(err, syscall.EWOULDBLOCK) && time.Now().Before(deadline); {
+		time.Sleep(lockRetryInterval)
+		lock, err = d.fileSystem.LockDirectory(path)
+	}
 	if errors.Is(err, syscall.EWOULDBLOCK) {
 		return nil, fmt.Errorf("%s: %w", path, ErrLocked)
 	}

@@ -255,3 +255,10 @@ func TestS10DataDirectoryChangesUnderLoad(t *testing.T) {
 	host.rebootMachine()
 	host.openStore(IntactWithoutMirror)
 }
+
+func TestOpenWaitsForAnExitingProcess(t *testing.T) {
+	host := startHost(t)
+	exiting := host.store
+	time.AfterFunc(20*time.Millisecond, func() { killStore(exiting) })
+	host.openStore(Intact)
+}
