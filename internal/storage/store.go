@@ -62,7 +62,7 @@ type Store struct {
 	// pending holds the entries that no flush has taken yet.
 	pending     []byte
 	spareBuffer []byte
-	// flushDone, if not nil, is closed when the next flush ends.
+	// flushDone, if not nil, is closed at the end of the next flush to start.
 	flushDone chan struct{}
 	// failure is the result of Err.
 	failure                error

@@ -28,8 +28,8 @@ func (s *Store) Sync(sequence uint64) error {
 	return nil
 }
 
-// subscribeToFlush returns a channel that is closed when the next flush ends. It
-// returns no channel if sequence is durable or cannot become durable.
+// subscribeToFlush returns a channel that is closed at the end of the next flush to
+// start. It returns no channel if sequence is durable or cannot become durable.
 func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -82,7 +82,9 @@ func (s *Store) flushPending() error {
 	s.mutex.Lock()
 	frame := logformat.Frame{Sequence: s.lastSequence, Entries: s.pending}
 	s.pending, s.spareBuffer = s.spareBuffer, nil
-	err := s.failure
+	// Later callers are not woken by this flush: the first receives writerToken.
+	flushDone, err := s.flushDone, s.failure
+	s.flushDone = nil
 	s.mutex.Unlock()
 
 	if err == nil {
@@ -101,8 +103,6 @@ func (s *Store) flushPending() error {
 		s.recordFailureLocked(err)
 		err = s.failure
 	}
-	flushDone := s.flushDone
-	s.flushDone = nil
 	s.mutex.Unlock()
 	if flushDone != nil {
 		close(flushDone)
