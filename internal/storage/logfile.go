@@ -25,7 +25,11 @@ type logFile struct {
 
 // createLogFile writes and syncs a temporary state file that holds snapshot.
 func (d *directories) createLogFile(header logformat.Header, snapshot logformat.Frame) (*logFile, error) {
+	// On ext4 without a journal, fdatasync also writes the file's inode block if
+	// that is dirty, and each commit dirties the marker's and the directory's inodes.
+	releaseInodes := d.fileSystem.ReserveInodes(d.dataDirectory)
 	file, err := d.createFrameFile(d.dataDirectory, 0, header, snapshot)
+	releaseInodes()
 	if err != nil {
 		return nil, err
 	}

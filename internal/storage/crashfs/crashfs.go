@@ -252,3 +252,6 @@ func (s *FileSystem) relinkFile(operation Operation, oldPath, newPath string) er
 	s.addLink(link{inodeNumber: inodeNumber, oldPath: oldPath, newPath: newPath})
 	return nil
 }
+
+// ReserveInodes implements filesystem.FileSystem. The model has no inode blocks.
+func (*FileSystem) ReserveInodes(string) (release func()) { return func() {} }

@@ -33,6 +33,9 @@ type FileSystem interface {
 	// CreateFile creates a file that only its owner can access. It fails if
 	// path exists.
 	CreateFile(path string) (File, error)
+	// ReserveInodes keeps the files that are created in directory before release
+	// out of the inode blocks of the existing ones, where possible.
+	ReserveInodes(directory string) (release func())
 	// OpenFile opens an existing file for reading and writing.
 	OpenFile(path string) (File, error)
 	// CreateDirectory durably creates path and its missing parents.
