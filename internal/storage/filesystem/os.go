@@ -29,6 +29,9 @@ func openFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The read after each commit would otherwise dirty the inode. This fails, at
+	// no cost but speed, if another user owns the file.
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME)
 	return osFile{file}, nil
 }
 
