@@ -19,9 +19,9 @@ const (
 	stateFileName       = "state.log"
 	mirrorDirectoryName = "mirror"
 	temporaryNameFormat = "state-%016x.tmp"
-	// lockTimeout covers a daemon that has been killed but has not exited yet.
-	lockTimeout       = 2 * time.Second
-	lockRetryInterval = 5 * time.Millisecond
+	// defaultLockTimeout covers a daemon that has been killed but has not exited yet.
+	defaultLockTimeout = 2 * time.Second
+	lockRetryInterval  = 5 * time.Millisecond
 )
 
 // directories is the locked pair of data directory and mirror directory.
@@ -30,6 +30,7 @@ type directories struct {
 	machine         MachineIdentity
 	logger          *slog.Logger
 	paddingSize     int
+	lockTimeout     time.Duration
 	dataDirectory   string
 	mirrorDirectory string
 	statePath       string
@@ -48,6 +49,7 @@ func lockDirectories(options Options) (*directories, error) {
 		machine:         options.Machine,
 		logger:          options.Logger,
 		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
+		lockTimeout:     cmp.Or(options.lockTimeout, defaultLockTimeout),
 		mirrorDirectory: filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),
 	}
 	if d.dataLock, err = d.lockDirectory(options.DataDirectory); err != nil {
@@ -72,7 +74,7 @@ func (d *directories) lockDirectory(path string) (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := d.fileSystem.LockDirectory(path)
-	for deadline := time.Now().Add(lockTimeout); errors.Is(err, syscall.EWOULDBLOCK) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(d.lockTimeout); errors.Is(err, syscall.EWOULDBLOCK) && time.Now().Before(deadline); {
 		time.Sleep(lockRetryInterval)
 		lock, err = d.fileSystem.LockDirectory(path)
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"time"
 
 	"ringlet/internal/storage/filesystem"
 )
@@ -32,6 +33,8 @@ type Options struct {
 	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
 	// they copy the files thousands of times.
 	paddingSize int
+	// lockTimeout defaults to defaultLockTimeout.
+	lockTimeout time.Duration
 }
 
 // MachineIdentity identifies a machine and its current boot.

@@ -32,6 +32,7 @@ func TestDefaultOptions(t *testing.T) {
 
 func TestDirectoriesAreLocked(t *testing.T) {
 	host := startHost(t)
+	host.options.lockTimeout = lockRetryInterval
 	sameData, sameRuntime := host.options, host.options
 	sameData.RuntimeDirectory += "2"
 	sameRuntime.DataDirectory += "2"
