@@ -34,10 +34,14 @@ func (f *fixture) newSyncFloor() (func() error, error) {
 	}, cmp.Or(err, file.Sync())
 }
 
-// newSocketFloor returns a call that exchanges one message with another Go process.
-func (f *fixture) newSocketFloor() (func() error, error) {
-	path := filepath.Join(f.runtimeRoot, "echo.sock")
-	if _, err := f.startProcess(os.Args[0], "--serve-echo", path); err != nil {
+// newSocketFloor returns a call that exchanges one message with another Go
+// process. If isDurable, that process runs the sync floor before it replies.
+func (f *fixture) newSocketFloor(isDurable bool) (func() error, error) {
+	path, directory := filepath.Join(f.runtimeRoot, "echo.sock"), ""
+	if isDurable {
+		path, directory = filepath.Join(f.runtimeRoot, "durable-echo.sock"), f.diskRoot
+	}
+	if _, err := f.startProcess(os.Args[0], "--serve-echo", path, "--directory", directory); err != nil {
 		return nil, err
 	}
 	if err := f.waitForSocket(path); err != nil {
@@ -58,7 +62,14 @@ func (f *fixture) newSocketFloor() (func() error, error) {
 	}, nil
 }
 
-func serveEcho(path string) error {
+// serveEcho syncs a file in directory before each reply, unless directory is empty.
+func serveEcho(path, directory string) (err error) {
+	syncFile := func() error { return nil }
+	if directory != "" {
+		if syncFile, err = (&fixture{diskRoot: directory}).newSyncFloor(); err != nil {
+			return err
+		}
+	}
 	listener, err := net.Listen("unix", path)
 	if err != nil {
 		return err
@@ -71,6 +82,9 @@ func serveEcho(path string) error {
 		}
 		for err == nil {
 			if _, err = io.ReadFull(connection, message); err == nil {
+				err = syncFile()
+			}
+			if err == nil {
 				_, err = connection.Write(message)
 			}
 		}

@@ -48,7 +48,7 @@ func main() {
 	flag.BoolVar(&settings.isDiskBusy, "busy-disk", false, "write and sync files on the same disk throughout, like an image extraction")
 	flag.Parse()
 	if *echoPath != "" {
-		log.Fatal(serveEcho(*echoPath))
+		log.Fatal(serveEcho(*echoPath, settings.directory))
 	}
 	settings.buildDirectories = strings.Split(*builds, ",")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

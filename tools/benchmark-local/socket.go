@@ -103,11 +103,14 @@ func (f *fixture) newSocketRows(target service, heldCount int) (rows []*row) {
 
 func (f *fixture) newSocketTable() ([]*row, error) {
 	syncFile, syncErr := f.newSyncFloor()
-	exchangeMessage, socketErr := f.newSocketFloor()
-	if err := errors.Join(syncErr, socketErr); err != nil {
+	exchangeMessage, socketErr := f.newSocketFloor(false)
+	exchangeDurably, durableErr := f.newSocketFloor(true)
+	if err := errors.Join(syncErr, socketErr, durableErr); err != nil {
 		return nil, err
 	}
-	rows := []*row{newRow("fdatasync", timeCall(syncFile)), newRow("round trip", timeCall(exchangeMessage))}
+	rows := []*row{
+		newRow("fdatasync", timeCall(syncFile)), newRow("round trip", timeCall(exchangeMessage)), newRow("durable echo", timeCall(exchangeDurably)),
+	}
 	for _, heldCount := range f.heldCounts {
 		hosts, err := f.startHosts(heldCount)
 		if err != nil {
