@@ -148,6 +148,10 @@ func TestRefusal(t *testing.T) {
 			b.addRefusal(5, 0)
 			b.addSplit(1, 7.5, false)
 		}},
+		{"suspended host that reaches its whole site", "refusal/needless", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.records[len(b.records)-2].Message = "not admitted"
+		}},
 		{"after the deadline", "refusal/slow", func(b *historyBuilder) {
 			b.addRequest(trace.Allocate, "x", "web", 1, localapi.NoSpace).Duration = toOffset(2.1)
 		}},
@@ -161,6 +165,19 @@ func TestRefusal(t *testing.T) {
 			b.addToFinalListing("x", "web", 200)
 		}},
 	})
+}
+
+func TestSuspendedHostWithoutQuorumCountsAsUnadmitted(t *testing.T) {
+	b := newHistoryBuilder("x", "y", "z")
+	b.addRefusal(5, 0)
+	b.records[len(b.records)-2].Message = "not admitted"
+	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z"}}})
+	b.addFault(trace.Heal, "", 20)
+	b.addFinalState()
+	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
+	require.NoError(t, err)
+	require.Empty(t, listViolations(report))
+	require.Equal(t, 1, report.Refusals.Unadmitted)
 }
 
 func TestConvergence(t *testing.T) {

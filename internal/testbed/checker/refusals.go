@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"strings"
 
 	"ringlet/internal/testbed/history"
 	"ringlet/internal/testbed/localapi"
@@ -19,7 +20,8 @@ type RefusalCounts struct {
 	WithoutQuorum int `json:"without_quorum"`
 	// WithoutDonor: the samples prove no such host.
 	WithoutDonor int `json:"without_donor"`
-	// Unadmitted: the host had not yet joined, or had just restarted.
+	// Unadmitted: the host had not yet joined, had just restarted, or was
+	// suspended and cut off from its site's voters.
 	Unadmitted int `json:"unadmitted"`
 	// Claims asked for a specific address.
 	Claims int `json:"claims"`
@@ -73,7 +75,7 @@ func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinde
 		counts.StorageFailed++
 	case refused.claimed.IsValid():
 		counts.Claims++
-	case h.starting.overlaps(refused.Interval):
+	case h.starting.overlaps(refused.Interval) || cannotBeReadmitted(donors, h, refused):
 		counts.Unadmitted++
 	default:
 		switch found := donors.findDonor(h, refused.Until); {
@@ -87,6 +89,12 @@ func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinde
 				refused.container, h.Name, refused.Outcome, refused.Until, found.host.Name, found.freeCount, refused.Message)
 		}
 	}
+}
+
+// cannotBeReadmitted reports whether h refused because it is suspended, and the
+// history confirms that it may have had no majority of its site's voters.
+func cannotBeReadmitted(donors *donorFinder, h *host, refused request) bool {
+	return strings.Contains(refused.Message, "admitted") && !donors.hadQuorum(h, Interval{refused.Until - needlessWindow, refused.Until})
 }
 
 // checkAddress rejects addresses outside the block, reserved ones, and a claim

@@ -1,0 +1,66 @@
+# The testbed: load generator and history checker
+
+The testbed and its checker were written by a model that did not write the product, from the requirements and the public interfaces. Figures below come from one 32-core VM that was running other builds and benchmarks throughout (load average 40 to 400), unless stated otherwise. They compare alternatives; they are not the product's figures.
+
+## The load generator was measuring itself
+
+Latency counts from the scheduled arrival, so every request records its own send lag. The first burst (450 daemons, 25,000 starts in 1 s) showed a median lag of 4.1 ms, and 4,265 of 19,081 late starts were late only because of it.
+
+**A higher priority for the driver** (nice -15, commit 9355c83). Three alternating runs of 33,500 starts in 1 s gave a p99 lag of 762, 7,271 and 729 ms before, and 479, 477 and 330 ms after. The machine was so overloaded that this shows only the direction. The guess that priority alone would be enough was wrong: the kernel groups processes by session, so it only helps against the testbed's own daemons.
+
+**A goroutine per connection against epoll loops.** A profile put 29% of the driver's time in the Go scheduler and 13% in futex calls: each request woke a goroutine to send and again to receive. Commit d287a7e replaced that design (last present in 9355c83) with one epoll loop per four cores, which gets events 100 ms early and sends them from a timerfd. Alternating runs, 60 daemons, 30,000 starts a second for 3 s:
+
+| | Driver CPU per request, µs | Lag p50, ms | Lag p99, ms |
+|---|---|---|---|
+| Goroutine per connection | 96, 96, 91 | 1.51, 1.03, 0.88 | 33, 23, 40 |
+| Epoll loops | 71, 67, 64 | 0.13, 0.20, 0.36 | 11, 12, 30 |
+
+The estimate had been 25 µs. What remains is mostly `epoll_wait`, `write` and `read` (44%); parsing is 5%. At 100,000 starts a second the driver therefore needs about 7 of these cores, so the full burst belongs on several machines. There (36 machines, 1,800 daemons, before this change), the median lag in the burst was 0.27 ms and p99 14 ms.
+
+HTTP pipelining was not built. The daemon answers a connection in order, so one start that waits for a peer would delay those behind it.
+
+## Many daemons per core
+
+400 daemons on 12 cores, a burst of 13,500 starts in 3 s, three alternating runs, each setting alone:
+
+| Daemon setting | Burst p99, ms | Late share, % | CPU per daemon, % of a core |
+|---|---|---|---|
+| Default, 4 processors | 102, 21, 153 | 34, 3.0, 58 | 0.87, 1.05, 0.88 |
+| `GOMAXPROCS=2` | 108, 17, 28 | 29, 2.4, 6.5 | 0.82, 0.84, 0.80 |
+| `GOMAXPROCS=1` | 23, 19, 18 | 3.6, 1.6, 2.7 | 0.76, 0.69, 0.81 |
+| `SCHED_BATCH` | 209, 19, 109 | 46, 2.9, 21 | 0.85, 0.97, 0.79 |
+| Timer slack of 1 ms | 10, 16, 28 | 1.0, 1.5, 2.7 | 0.74, 0.77, 0.76 |
+
+The testbed sets `GOMAXPROCS=1` above 8 daemons per core. Timer slack did as well, but cannot be set through the environment. The two together were not tried.
+
+A cold start of 1,800 daemons on the one machine collapsed: handshakes timed out, daemons dialled harder, and the load average reached 7,000. The overlay has since gained congestion control. The testbed made it worse: it killed 16 daemons at a time and waited for each exit, so a run with a 3-minute limit held the machine for almost 10. It now signals every daemon first.
+
+## Partitions
+
+nftables in a private namespace costs two hash lookups per packet, whatever the number of hosts, and drops on input so that the sender sees no error. The proxy needs only Go, but cannot drop a TCP handshake, and each connection costs it two descriptors. Both are kept: the demo must run without `nft`, and some machines lack it.
+
+## What the checker got wrong
+
+The checker reports only what a history proves. Fault runs at 90% fill exposed three false alarms, each now a test:
+
+- **A donor that was empty in between.** The proof of a needless refusal used only the samples on each side of the 2 s. A donor had 11 free addresses before and 7 after, with an unchanged grant counter, but 0 in the samples between. The bound now uses every consecutive pair, from both ends.
+- **A wipe during an unfinished reboot.** With fsync taking 20 s, a daemon had not recreated its runtime directory when its disk was wiped. The checker called its allocations lost, although no copy existed.
+- **A suspended host in a split site.** It may not ask for space until it is admitted again. The requirements count such refusals separately. The checker does so only if the daemon gave that reason and the history shows a site without a certain quorum.
+
+The same runs showed refusals that remain violations: with fsync taking up to 0.7 s, a restarted host with 10 to 19 free addresses granted none for about 6 s while others refused (`bench faults --hosts 30 --fill 0.9`, seeds 6 and 8). With the data directories on tmpfs, the same seeds showed none.
+
+Equal digests cannot decide convergence under load, because the ring keeps changing. So the driver reads the rings twice, 5 s apart, if no digest was seen on every host within 30 s. An address that two hosts each give a constant but different owner is a violation.
+
+## History size
+
+One machine's share of a run (18 hosts, 6,433 requests), compressed with Zstandard:
+
+| Encoding | Bytes per request |
+|---|---|
+| JSON rows | 18.8 |
+| JSON columns, in batches of 500 | 12.9 |
+| Varint columns, in batches of 500 | 14.0 |
+
+JSON rows were kept, so that a shard is an ordinary history that `zstdcat` and `jq` can read. A run of 728,000 requests on 36 machines took 19.7 MB with its samples and final listings. Two million requests extrapolate to about 60 MB.
+
+Recording each release before it is sent would add 50% more records. Instead a shard holds a watermark every 5 s, before which every request is recorded. Holdings in a truncated shard end at its last watermark, and a resumed driver derives the unrecorded requests from the trace.
