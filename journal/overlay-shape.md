@@ -44,3 +44,21 @@ The first version used the seeds only on a host without links. Scenario tests fo
 
 - If both sides of a split replaced every host that the other knew, they never reconnected. A host that cannot reach a site now visits the seeds too.
 - A complete cluster that was restarted with another cluster's seeds never dialed them, and went on allocating from the same block without a message. A member now probes its seeds after each start.
+
+## Congestion collapse
+
+**Wrong guess.** I assumed that overload makes handshakes slow but rarely makes them fail, and the simulator, which has no CPU, could not contradict me. With 1,800 real daemons on 32 cores, links and handshakes timed out, every host took that for a cut and searched, and the search sustained the overload: 780,000 sockets and 18,000 dials a second.
+
+The fix (`e639e3e`) separates the two cases by whether the peer's kernel accepted the connection. Only silent machines widen a search, each slow handshake halves its concurrency, and a relay without a route drops a reply instead of dialing. These went in together and were not measured separately. A similar run, with a less full block, then peaked at 144,000 sockets and settled near 55,000 sockets and 3,000 dials a second. **That machine still did not recover** from a deploy burst within five minutes. A profile showed about 10% in TLS and most of the rest in the Go scheduler, with 56 daemons per core.
+
+## Real machines
+
+1,800 daemons on 36 virtual machines of 4 cores, with 30, 55 and 80 ms between the sites, after the fix. Each row is one run, without allocation load; machine speeds vary by up to a factor of 2. Every machine made one grant during each 20 s split. Convergence is from the start of the heal command to the last change of any host's digest, polled about every 0.1 s.
+
+| Event | Result |
+|---|---|
+| Three-way split between sites | converged in 0.9 s |
+| A third of every site cut off | 1.6 s |
+| One-way split | 2.4 s, of which the heal command took 1.8 s |
+| 50 daemons pinned to each core, then stopped for 8 s and run for 0.4 s, four times | at most about 6 dials per host and second on the four sampled machines; dials had ceased about 20 s after the last stop, and all hosts served with one ring |
+| 1,700 daemons replaced by a new cluster with another key, pinned likewise, while 100 of the old one keep running | all 1,700 serving when checked after 30 s; each old daemon kept dialing 17 times a second, at 4% of a core |
