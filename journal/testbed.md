@@ -47,7 +47,7 @@ The checker reports only what a history proves. Fault runs at 90% fill exposed t
 - **A wipe during an unfinished reboot.** With fsync taking 20 s, a daemon had not recreated its runtime directory when its disk was wiped. The checker called its allocations lost, although no copy existed.
 - **A suspended host in a split site.** It may not ask for space until it is admitted again. The requirements count such refusals separately. The checker does so only if the daemon gave that reason and the history shows a site without a certain quorum.
 
-The same runs showed refusals that remain violations: with fsync taking up to 0.7 s, a restarted host with 10 to 19 free addresses granted none for about 6 s while others refused (`bench faults --hosts 30 --fill 0.9`, seeds 6 and 8). With the data directories on tmpfs, the same seeds showed none.
+The same runs showed refusals that remain violations: with fsync taking up to 0.7 s, a restarted host with 10 to 19 free addresses granted none for about 6 s while others refused (`bench faults --hosts 30 --fill 0.9`, seeds 6 and 8). The cause is not known. The same seeds showed none on tmpfs, or on the disk once it was idle; those reruns used later builds, so they do not show that the fault is fixed.
 
 Equal digests cannot decide convergence under load, because the ring keeps changing. So the driver reads the rings twice, 5 s apart, if no digest was seen on every host within 30 s. An address that two hosts each give a constant but different owner is a violation.
 
