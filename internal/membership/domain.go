@@ -21,6 +21,7 @@ type domain struct {
 	scheduler scheduler
 	notices   noticeState
 	hook      hookState
+	split     splitState
 	// round is the round that this host coordinates, or nil.
 	round *round
 }
@@ -35,6 +36,7 @@ func (m *Membership) getDomain(id hostid.Domain) *domain {
 		d.notices.retry = m.newRetry(noticeRetryDelay, d.sendNotice)
 		d.notices.reportTask = m.newTask(d.reportUnreachable)
 		d.notices.declarations = make(map[hostid.ID]time.Duration)
+		d.split.task = m.newTask(d.probeSplit)
 		d.hook.task = m.newTask(d.runFenceHook)
 		m.domains[id] = d
 	}

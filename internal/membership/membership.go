@@ -151,6 +151,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	delete(m.suspects, peer.Node)
 	m.scheduleResume(peer)
+	m.scheduleSplitProbe(peer.Node, true)
 }
 
 func (m *Membership) handleSynchronized(messaging.Peer) {

@@ -30,6 +30,7 @@ const (
 	kindInitProposal
 	kindInitAcceptance
 	kindHeartbeat
+	kindSplitReport
 )
 
 func (m *Membership) registerHandlers() {
@@ -40,6 +41,7 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, kindProposal, m.handleProposal)
 	registerHandler(m, kindAcceptance, m.handleAcceptance)
 	registerHandler(m, kindHeartbeat, m.handleHeartbeat)
+	registerHandler(m, kindSplitReport, m.handleSplitReport)
 	registerHandler(m, kindNotice, m.handleNotice)
 	registerHandler(m, kindResume, m.handleResume)
 	registerHandler(m, kindDomainRequest, m.handleDomainRequest)
@@ -228,6 +230,12 @@ type notice struct {
 	NeedsRound bool        `cbor:"2,keyasint,omitempty"`
 	Evidence   []hostid.ID `cbor:"3,keyasint,omitempty"`
 	IsStalled  bool        `cbor:"4,keyasint,omitempty"`
+}
+
+// splitReport says whether any voter of a remote domain answers.
+type splitReport struct {
+	Domain        hostid.Domain `cbor:"1,keyasint"`
+	IsUnreachable bool          `cbor:"2,keyasint,omitempty"`
 }
 
 // resume tells stalled hosts that a new link exists.

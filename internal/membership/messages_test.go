@@ -53,6 +53,7 @@ func FuzzMessage(f *testing.F) {
 		kindAcceptance:           acceptance{firstHeader, ballot, ballot},
 		kindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true},
 		kindHeartbeat:            heartbeat{firstHeader, ballot},
+		kindSplitReport:          splitReport{1, true},
 		kindResume:               resume{},
 		kindDomainRequest:        domainRequest{Site: "b"},
 		kindProbe:                probe{1, &freezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},

@@ -36,6 +36,7 @@ func (m *Membership) pruneSuspects() {
 }
 
 func (m *Membership) handleUnreachable(node hostid.Node) {
+	m.scheduleSplitProbe(node, false)
 	if !m.isSuspected(node) {
 		m.suspects[node] = &suspect{}
 	}

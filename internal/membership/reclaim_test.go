@@ -99,3 +99,21 @@ func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {
 	cluster.RequireWithin(45*time.Second, cluster.ExplainStrandedSpace)
 	require.Equal(t, 1, countEvents(cluster, "fence_hook_evidence"), "a host that the hook was not asked about is ignored")
 }
+
+func TestEveryHostReportsUnreachableSite(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 12, 4)
+	cluster.IsolateSite("b")
+	for _, duration := range []time.Duration{30 * time.Second, 5 * time.Minute} {
+		cluster.RunFor(duration)
+		for _, host := range sites[0] {
+			reports := host.Node.Membership.ListUnreachableHosts()
+			require.Len(t, reports, 4)
+			require.Equal(t, membership.NeedsQuorum, reports[0].Missing)
+		}
+	}
+	cluster.Heal()
+	cluster.RunFor(20 * time.Second)
+	for _, host := range sites[0] {
+		require.Empty(t, host.Node.Membership.ListUnreachableHosts())
+	}
+}

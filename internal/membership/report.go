@@ -43,9 +43,10 @@ type HostReport struct {
 func (m *Membership) ListUnreachableHosts() []HostReport {
 	var reports []HostReport
 	for _, newest := range m.replica.Epochs() {
-		blockers, hasQuorum := newest.FindBlockers(), m.estimateQuorum(newest)
+		isUnreachable := m.getDomain(newest.Domain).isUnreachable()
+		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && m.estimateQuorum(newest)
 		for _, member := range newest.Members {
-			if member.State != epoch.Active || m.isSuspected(member.ID.Node) {
+			if member.State != epoch.Active || isUnreachable || m.isSuspected(member.ID.Node) {
 				reports = append(reports, m.createReport(newest, member, blockers[member], hasQuorum))
 			}
 		}
