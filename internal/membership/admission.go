@@ -54,12 +54,17 @@ func (m *Membership) scheduleAdmission() {
 	}
 	m.admission.retry.Cancel()
 	m.extendDeferral()
-	m.admission.retry.restartWithin(m.drawAdmissionDelay())
+	m.admission.retry.restartWithin(m.drawFirstRequestDelay())
 }
 
 func (m *Membership) requestAdmission() {
 	attempts := m.admission.retry
 	if !m.needsAdmission() {
+		return
+	}
+	if newest := m.findOwnDomain(); newest != nil && m.admission.pending == nil {
+		m.sendWrites(newest, []quorumWrite{m.prepareAdmission(newest)})
+		attempts.Reschedule(m.getAdmissionRetryDelay() + m.drawFloodDelay())
 		return
 	}
 	if delay := m.computePostponement(); delay > 0 {
@@ -72,19 +77,16 @@ func (m *Membership) requestAdmission() {
 		m.admission.pending = nil
 	}
 	if newest := m.findOwnDomain(); newest != nil {
-		m.sendAdmission(newest)
+		m.broadcastWrites(newest, attempts, m.prepareAdmission(newest))
 	} else {
 		m.network.Broadcast(messaging.Fleet, kindDomainRequest, domainRequest{m.self.Site, attempts.isStalled()})
 	}
-	m.countEvent("admission_requested")
-	attempts.initialDelay = admissionRetryDelay
-	if m.isInMassJoin() {
-		attempts.initialDelay = massJoinRetryDelay
-	}
+	m.countEvent("admission_flooded")
+	attempts.initialDelay = m.getAdmissionRetryDelay()
 	attempts.recordAttempt()
 }
 
-func (m *Membership) sendAdmission(newest *epoch.Epoch) {
+func (m *Membership) prepareAdmission(newest *epoch.Epoch) quorumWrite {
 	if !m.hasIdentity() {
 		m.createIdentity(newest)
 	}
@@ -96,7 +98,7 @@ func (m *Membership) sendAdmission(newest *epoch.Epoch) {
 		write := quorumWrite{Token: m.environment.Random.Uint64(), Admission: describePeer(m.self, m.identity.ID)}
 		m.admission.pending = &pendingWrite{write: write}
 	}
-	m.broadcastWrites(newest, m.admission.retry, m.admission.pending.write)
+	return m.admission.pending.write
 }
 
 func (m *Membership) recordAdmissionAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {

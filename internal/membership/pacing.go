@@ -9,7 +9,8 @@ import (
 	"ringlet/internal/messaging"
 )
 
-// One admission request causes a round, and that round admits every host that
+// The first request under an epoch goes to one voter, and only retries are flooded.
+// Any request causes a round, and that round admits every host that
 // answers its poll. So when many hosts join at once, all but a few must not flood.
 
 const (
@@ -62,9 +63,28 @@ func (m *Membership) countJoiningNeighbors() int {
 	return len(slices.DeleteFunc(slices.Clone(m.network.Neighbors()), isMember))
 }
 
-// drawAdmissionDelay returns the delay before a first request under the newest
-// epoch. In a mass join, the first requests come early and alone at any fleet size.
-func (m *Membership) drawAdmissionDelay() time.Duration {
+func (m *Membership) getAdmissionRetryDelay() time.Duration {
+	if m.isInMassJoin() {
+		return massJoinRetryDelay
+	}
+	return admissionRetryDelay
+}
+
+// drawFirstRequestDelay spreads the connections that the voters have to accept.
+func (m *Membership) drawFirstRequestDelay() time.Duration {
+	switch newest := m.findOwnDomain(); {
+	case newest == nil:
+		return m.drawFloodDelay()
+	case m.isInMassJoin():
+		return m.drawDelay(massJoinWindow)
+	default:
+		return m.drawDelay(computeJitterWindow(newest))
+	}
+}
+
+// drawFloodDelay returns the random delay before a flood. In a mass join,
+// the first floods come early and alone at any fleet size.
+func (m *Membership) drawFloodDelay() time.Duration {
 	if m.isInMassJoin() {
 		return time.Duration(float64(massJoinWindow) * math.Log1p(m.environment.Random.Float64()*math.Expm1(massJoinGrowth)) / massJoinGrowth)
 	}
@@ -82,9 +102,9 @@ func (m *Membership) computePostponement() time.Duration {
 	}
 	switch {
 	case now < expiry:
-		return expiry - now + m.drawDelay(suppressionInterval) + m.drawAdmissionDelay()
+		return expiry - now + m.drawDelay(suppressionInterval) + m.drawFloodDelay()
 	case now < m.admission.deferralExpiry && m.hasOnlyJoiningNeighbors():
-		return m.drawAdmissionDelay()
+		return m.drawFloodDelay()
 	default:
 		return 0
 	}

@@ -24,7 +24,7 @@ func TestMassJoinFinishesWhenMessagesAreSlow(t *testing.T) {
 	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 3)
 	floodCount := 0
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.To == cluster.Hosts[0] && (message.Type == "writeRequest" || message.Type == "notice") {
+		if message.To == cluster.Hosts[0] && message.Type == "notice" {
 			floodCount++
 		}
 		cluster.AfterFunc(time.Duration(cluster.Random.Int64N(int64(3*time.Second))), message.Deliver)
@@ -32,5 +32,5 @@ func TestMassJoinFinishesWhenMessagesAreSlow(t *testing.T) {
 	joiners := cluster.AddHosts("a", 100)
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
-	require.Less(t, floodCount, len(joiners))
+	require.Less(t, floodCount+countEvents(cluster, "admission_flooded"), len(joiners))
 }
