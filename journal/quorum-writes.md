@@ -22,7 +22,7 @@ A voter used to scan all its stored writes against the ring at every request, wh
 
 ## Admissions
 
-Admissions are still flooded, because the flood is what lets joiners see each other. A poll already reaches every host, so a joiner's answer counts as a reported admission, and a host that has seen two requests within 0.4 s postpones its own. The comparison disables only that one condition:
+Admissions were at first still flooded, because the flood is what lets joiners see each other. A poll already reaches every host, so a joiner's answer counts as a reported admission, and a host that has seen two requests within 0.4 s postpones its own. The comparison disables only that one condition:
 
 | Operation | Every host floods | With postponement |
 |---|---|---|
@@ -30,6 +30,20 @@ Admissions are still flooded, because the flood is what lets joiners see each ot
 | 400 hosts are cut off for 20 s, then re-admitted | 221 kB per host, 0.63 s | 58 kB per host, 0.66 s |
 
 The slowest joiner of a crowd waits 0.4 s longer, for less than half the traffic. A single joiner is not affected.
+
+### Under CPU overload
+
+Postponement works only if floods arrive in time. After a cold start on real machines left hosts joining for minutes, three designs were run as real daemons: three founders, with all other hosts joining at once, pinned to cores that other jobs also used. Each cell is the time until all hosts serve.
+
+| Design | 150 daemons on 2 cores | 600 daemons on 12 cores, one run |
+|---|---|---|
+| Flood, postponed after two seen requests (`c8aa01b`) | 9.5, 11.2, 10.5, 12.2, 15.7, 11.0 s | 34.6 s, 505 CPU-s |
+| Also wait for the poll if the neighbors are joiners | 15.2, 18.8, 22.3 s | 119 hosts left after 31 s, 506 CPU-s |
+| Also relay the first request through one voter (kept) | 16.2, 20.5, 25.3 s | 28.3 s, 388 CPU-s |
+
+The small runs alternated with the first design. The last two rows also include the changes to rounds in [rounds.md](rounds.md), which were not timed separately.
+
+The wrong guess was that the poll could admit everybody cheaply. Under overload a round takes many seconds, while quorum writes complete one by one. The kept design is slower at 150 daemons, where a flood is cheap, and was chosen on the single larger run and because the cost of flooding grows with the square of the fleet. That is weak evidence, and the failure on real machines was not reproduced: that run also had a dial storm in the overlay, and daemons of an earlier cluster.
 
 ## Retries
 

@@ -23,3 +23,7 @@ Commit `e725800` skips 65,536 numbers and generations for each ballot, which is 
 ## A silent voter
 
 One of 20,000 schedules never recovered. A coordinator had committed two domains and was destroyed when only one epoch had spread. That epoch listed it as a borrowed voter, while its own row was in the lost epoch, so the operator could not name it. Later runs kept it as a silent third voter and waited for it to store the ring. A recovered epoch now lists only responders.
+
+## Stored exports
+
+The original rule drops a frozen domain's quorum writes. The formal model showed a duplicate: a domain that has lost only its previous voters still completes writes, so a host that joined after the census can complete an export that no report includes. A promise now keeps and reports the stored writes, and the recovered epoch records them as a round does.

@@ -29,9 +29,13 @@ The delta's checksum is a sum of row hashes, so verifying it does not read the u
 
 **A decided epoch can complete a first admission.** The original rule completes it only by acknowledgements, whose one effect is to guarantee a row within two epochs. A host that sees its row has that already.
 
+**Timers grow only on proof that they are too short.** At first a poll's timeout grew with each failed round, while the other voters' wait did not. After a long split they preempted every round that had to time out on a dead member, and no epoch was ever decided (5 of 30,000 schedules). A coordinator now sends heartbeats, a late reply continues its round, and timers double only after a late reply or a message from a preempted round.
+
+**Nobody becomes a voter unknowingly.** In 2 of 500,000 schedules, orderly leaves destroyed another domain's quorum: a new domain named neighbors that had not been asked, and a round borrowed hosts that had answered and then left. A founder is now the only first voter, and an invited host waits for that round before it leaves.
+
 ## Results
 
-Simulated with `BenchmarkFleet`: 1,800 hosts, the operation in a site of 900, a fence hook that answers at once, worst of seeds 1 to 3.
+Simulated before the last two decisions, with `BenchmarkFleet`: 1,800 hosts, the operation in a site of 900, a fence hook that answers at once, worst of seeds 1 to 3.
 
 | Operation | Virtual time | Epochs | Bytes per host |
 |---|---|---|---|

@@ -44,13 +44,14 @@ func (m *Membership) computeFoundingDelay() time.Duration {
 	return foundingStagger*time.Duration(len(epochs)+1) + m.drawDelay(window)
 }
 
-// foundDomain creates an empty domain for site. Its voters are this host and its neighbors.
+// foundDomain creates an empty domain for site. This host is its only voter until
+// the first round, because a host that has not been asked may be leaving.
 func (m *Membership) foundDomain(site string) {
 	delete(m.foundings, site)
 	if !m.canFoundDomain(site) {
 		return
 	}
-	voters := append([]hostid.ID{m.Self()}, m.listActiveNeighbors()...)
+	voters := []hostid.ID{m.Self()}
 	if m.storeDecidedEpoch(epoch.NewFirst(m.drawDomainID(), site, nil, voters)) == nil {
 		m.countEvent("domain_founded")
 	}

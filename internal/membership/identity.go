@@ -36,6 +36,8 @@ type identity struct {
 	// complete, until they are fenced or retired.
 	Abandoned   []hostid.ID `cbor:"6,keyasint,omitempty"`
 	StaleReason string      `cbor:"7,keyasint,omitempty"`
+	// OfferedEpochs holds, for other domains, the last epoch whose successor may borrow this host as a voter.
+	OfferedEpochs map[hostid.Domain]uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // Self returns the identity under which the host may own space. It is zero until

@@ -77,9 +77,11 @@ func (m *Membership) refuseLeave(cause error, done func(error)) {
 	done(fmt.Errorf("the host has not left: %w", cause))
 }
 
-// listVotingEpochs returns the newest epochs whose polls need this host.
+// listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may.
 func (m *Membership) listVotingEpochs() []*epoch.Epoch {
-	return slices.DeleteFunc(slices.Clone(m.replica.Epochs()), func(newest *epoch.Epoch) bool { return !newest.IsRecentVoter(m.self.Node) })
+	return slices.DeleteFunc(slices.Clone(m.replica.Epochs()), func(newest *epoch.Epoch) bool {
+		return !newest.IsRecentVoter(m.self.Node) && !m.mayBeVoter(newest)
+	})
 }
 
 // canLeave reports whether nothing depends on this host any longer.

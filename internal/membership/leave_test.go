@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,4 +47,24 @@ func TestLeaveWithoutQuorumIsRefusedAndHostServesAgain(t *testing.T) {
 	cluster.Heal()
 	cluster.RequireWithin(10*time.Second, cluster.ExplainStrandedSpace)
 	require.NoError(t, host.Leave().Wait().Err)
+}
+
+func TestInvitedHostWaitsForRoundBeforeLeaving(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 4, 1)
+	invited := sites[0][slices.IndexFunc(sites[0], func(host *simulator.Host) bool { return !getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })]
+	hasAnswered := false
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "answer" && message.From == invited && message.To == sites[1][0] {
+			hasAnswered = true
+		}
+		message.Deliver()
+	}
+	listVoters(cluster, sites[1][0])[2].Destroy()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return hasAnswered }))
+	sites[1][0].Pause()
+	cluster.RunFor(10 * time.Second)
+	require.ErrorContains(t, invited.Leave().Wait().Err, `site "b"`)
+	sites[1][0].Resume()
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, invited.Leave().Wait().Err)
 }

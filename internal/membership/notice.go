@@ -60,7 +60,7 @@ func (d *domain) buildNotice() *notice {
 	newest, now, own := d.newest(), d.environment.Now(), d.identity.ID
 	maps.DeleteFunc(d.notices.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
 	evidence := slices.Concat(slices.SortedFunc(maps.Keys(d.notices.declarations), hostid.ID.Compare), d.identity.Abandoned)
-	needsRound := (d.isLeaving || d.HasLeft()) && d.isVoter()
+	needsRound := (d.isLeaving || d.HasLeft()) && d.mayBeVoter(newest)
 	if own.Domain == d.id && d.HasLeft() {
 		evidence = append(evidence, own)
 		needsRound = needsRound || newest.FindMember(own) == nil && !newest.IsRetired(own)

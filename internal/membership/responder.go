@@ -60,6 +60,9 @@ func (m *Membership) storePolledEpoch() { m.environment.Log.RaiseBarrier() }
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
 func (m *Membership) introduceSelf(polled *epoch.Epoch) introduction {
 	result := introduction{ID: m.Self(), Responder: epoch.Responder{IsLeaving: m.isLeaving}}
+	if !result.ID.IsZero() && result.ID.Domain != polled.Domain && !m.isLeaving {
+		m.recordVoterOffer(polled)
+	}
 	isRefused := m.identity.Phase == phasePending && polled.IsFull()
 	if !m.hasIdentity() || m.identity.ID.Domain != polled.Domain || isRefused {
 		return result
@@ -73,4 +76,20 @@ func (m *Membership) introduceSelf(polled *epoch.Epoch) introduction {
 		m.saveIdentity()
 	}
 	return result
+}
+
+// recordVoterOffer keeps the host from leaving until it knows whether the round has made it a voter.
+func (m *Membership) recordVoterOffer(polled *epoch.Epoch) {
+	if m.identity.OfferedEpochs == nil {
+		m.identity.OfferedEpochs = make(map[hostid.Domain]uint32)
+	}
+	if m.identity.OfferedEpochs[polled.Domain] != polled.Number {
+		m.identity.OfferedEpochs[polled.Domain] = polled.Number
+		m.saveIdentity()
+	}
+}
+
+// mayBeVoter reports whether the host votes in newest, or has offered to vote in its successor.
+func (m *Membership) mayBeVoter(newest *epoch.Epoch) bool {
+	return newest.Voters.Contains(m.self.Node) || m.identity.OfferedEpochs[newest.Domain] == newest.Number
 }
