@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -10,16 +11,22 @@ import (
 const (
 	// releaseDelay is the time without a garbage collection that marks the end of a peak.
 	releaseDelay = time.Second
-	// maxUnusedBytes exceeds Go's minimum heap, so a small daemon never releases.
-	maxUnusedBytes = 6 << 20
+	// maxUnusedBytes is Go's minimum heap, so a small daemon keeps Go's defaults.
+	maxUnusedBytes                 = 4 << 20
+	minGCPercent, defaultGCPercent = 50, 100
 )
 
 // releaseUnusedMemory returns the heap that a large merge, snapshot or query
 // needed to the kernel. The runtime would keep it until later collections, which
-// are minutes apart in an idle daemon.
+// are minutes apart in an idle daemon. It also limits the growth of a large heap.
 func releaseUnusedMemory() {
 	timer := time.AfterFunc(releaseDelay, func() {
-		if countUnusedBytes() > maxUnusedBytes {
+		liveBytes, unusedBytes := measureHeap()
+		// The start, which has a deadline, precedes this.
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(min(max(100*maxUnusedBytes/max(liveBytes, 1), minGCPercent), defaultGCPercent))
+		}
+		if unusedBytes > maxUnusedBytes {
 			debug.FreeOSMemory()
 		}
 	})
@@ -35,8 +42,9 @@ func waitForCollection() {
 	<-collected
 }
 
-func countUnusedBytes() int64 {
+func measureHeap() (liveBytes, unusedBytes int) {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64() - samples[2].Value.Uint64())
+	liveBytes = int(samples[2].Value.Uint64())
+	return liveBytes, int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - liveBytes
 }

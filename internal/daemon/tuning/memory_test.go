@@ -23,7 +23,8 @@ func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
 		runtime.GC()
 		previousCount := countForcedCollections()
 		require.Eventually(t, func() bool {
-			return countForcedCollections() > previousCount && countUnusedBytes() < 1<<20
+			_, unusedBytes := measureHeap()
+			return countForcedCollections() > previousCount && unusedBytes < 1<<20
 		}, time.Minute, 100*time.Millisecond)
 	}
 	runtime.KeepAlive(live)
