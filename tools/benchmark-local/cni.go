@@ -153,5 +153,10 @@ func runCNISuite(f *fixture) error {
 	if err := f.measureRows(rows...); err != nil {
 		return err
 	}
-	return f.measureRows(deployRows...)
+	for _, deploy := range deployRows {
+		if err := f.measureSlice(deploy); err != nil {
+			return err
+		}
+	}
+	return printRows(deployRows...)
 }
