@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"net/netip"
+	"net/url"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
+	"ringlet/internal/client"
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {
@@ -17,7 +20,7 @@ func (app *application) newAllocateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var requested netip.Addr
 			if command.Flags().Changed("address") {
-				if requested, err = parseAddress(addressText); err != nil {
+				if requested, err = parseContainerAddress(addressText); err != nil {
 					return err
 				}
 			}
@@ -37,8 +40,14 @@ func (app *application) newReleaseCommand() *cobra.Command {
 		Use: "release ID", Short: "Free the address of ID, if it holds one",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: app.completeAllocationIDs,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := app.newClient().Release(command.Context(), arguments[0]); err != nil {
+			id := arguments[0]
+			_, lookupErr := client.Get[api.Allocation](command.Context(), app.newClient(), api.AllocationPrefix+url.PathEscape(id))
+			// The release is unconditional: only its reply confirms that an earlier one is durable.
+			if err := app.newClient().Release(command.Context(), id); err != nil {
 				return err
+			}
+			if lookupErr != nil && api.ConvertError(lookupErr).Code == api.NotFound {
+				command.PrintErrf("ringlet: no allocation of this host has the ID %q; `ringlet allocations` lists the IDs\n", id)
 			}
 			return app.printResult(api.Empty{}, func(*printer) {})
 		},
@@ -59,7 +68,7 @@ func (app *application) newLookupCommand() *cobra.Command {
 		Use: "lookup IP", Short: "Find the host and the container of an address, from any host",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := parseAddress(arguments[0])
+			address, err := parseContainerAddress(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -70,6 +79,14 @@ func (app *application) newLookupCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+// parseContainerAddress ignores a prefix length, which `ip address` and CNI results include.
+func parseContainerAddress(text string) (netip.Addr, error) {
+	if prefix, err := netip.ParsePrefix(strings.TrimSpace(text)); err == nil {
+		return prefix.Addr(), nil
+	}
+	return parseAddress(text)
 }
 
 func printLookupResult(text *printer, result api.LookupResult) {

@@ -57,7 +57,7 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	for command, expected := range map[string]string{
 		"init": `already belongs to cluster \w+, which has 3 hosts`, "status": `(?s)b-1 in site b: serving.*\(all\) +3 +0 +4,096 +100.0%`,
 		"members": `a-2 +a +active`, "ranges": `10.32.0.0 +10.32.\S+ +[ab]-\d`, "routes --all": `/\d+ +127.0.0.1:\d+ +a-2`,
-		"lookup " + address: `(?s)Held by +web/1.*a-2`, "check": "1 allocation on 3 of 3 hosts", "map": `(?s)▁.*A +a +1 allocated`,
+		"lookup " + address + "/20": "web/1", "lookup " + address: `(?s)Held by +web/1.*a-2`, "check": "1 allocation on 3 of 3 hosts", "map": `(?s)▁.*A +a +1 allocated`,
 		"reclaim a-2": `a-2 \(site a.*: active`, "allocations": `^ADDRESS +ID\n$`, "clear-conflicts": "Cleared 0",
 	} {
 		require.Regexp(t, expected, runOnHost(t, hosts[2], 0, strings.Fields(command)...))
@@ -120,7 +120,7 @@ func TestMigrationHandsOutNothingUntilEveryHostHasImported(t *testing.T) {
 func TestKeyRotationEndsWithOnlyTheNewKey(t *testing.T) {
 	t.Parallel()
 	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
-	path := filepath.Join(t.TempDir(), "new.key")
+	path := filepath.Join(t.TempDir(), "missing", "new.key")
 	newKey := decodeOutput[api.KeyList](t, runCommand(t, 0, "keygen", path, "--json")).Fingerprints[0]
 	require.Contains(t, runCommand(t, 1, "keygen", path), "exist")
 	runKeyCommand := func(host *daemontest.Host, expectedExitCode int, arguments ...string) string {
@@ -172,6 +172,7 @@ func TestInvalidInvocationsNameTheCause(t *testing.T) {
 	for command, expected := range map[string]string{
 		"status": "start `ringlet daemon`", "allocate": "usage: ringlet allocate ID", "allocate a --address 10.32": "not an IP address",
 		"lookup web-1": "not an IP address", "status --verbose": "ringlet status --help", "key rotate": "unknown command",
+		"recover --destroyed c-1 c-2": "with commas", "init": "cannot reach the daemon",
 		"import": "--empty", "import --force": "only to --finish", "reset --data-dir " + directory + "/missing": "--data-dir",
 		daemon: "missing.key", daemon + "--cidr=": "--cidr is required", daemon + "--cidr 10.32.0.1/12": "host bits",
 		daemon + "--join a-001": "HOST:PORT", daemon + "--advertise 0.0.0.0:1": "--advertise", daemon + "--exclude 10.99.0.1": "not inside",
@@ -193,6 +194,7 @@ func TestFlagOverridesVariableWhichOverridesConfigFile(t *testing.T) {
 func TestInvalidConfigFilesNameTheCause(t *testing.T) {
 	for contents, expected := range map[string]string{
 		"excludes = [\"10.32.1.0/24\"]": `unknown key "excludes"`, "\nsite = east": "line 2", "site = [\"a\", \"b\"]": "not a list",
+		"docker = \"yes\"": "true or false", "site = “a”": "straight quotes",
 		"site = 1.10": "quoted string", "reuse-delay = 30": "missing unit", "data-dir = \"a\"\ndata_dir = \"b\"": "appears twice",
 		"cidr = \"10.32.0.0/20\"\nexclude = [\"10.32.1.0/24\", \"10.99.0.0/24\"]": "10.99.0.0/24 is not inside",
 	} {

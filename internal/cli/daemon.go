@@ -104,7 +104,7 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 
 func (f *daemonFlags) parseBlock() (block.Block, error) {
 	if f.cidr == "" {
-		return block.Block{}, errors.New("--cidr is required, for example --cidr 10.32.0.0/12")
+		return block.Block{}, errors.New(`--cidr is required: pass --cidr 10.32.0.0/12, or write cidr = "10.32.0.0/12" in ` + defaultConfigPath)
 	}
 	prefix, err := netip.ParsePrefix(strings.TrimSpace(f.cidr))
 	if err != nil {

@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
 	"ringlet/internal/client"
 	"ringlet/internal/importer"
+	"ringlet/internal/node"
 )
 
 type importFlags struct {
@@ -26,17 +30,15 @@ func (app *application) newImportCommand() *cobra.Command {
 		Use: "import {PATH... | --empty | --finish}", Short: "Claim the addresses that this host's containers already have",
 		Long: "Claim the addresses that this host's containers already have. It is safe to repeat.\n\n" +
 			"PATH is host-local's directory for one network, or a list with one \"ADDRESS ID\" per\n" +
-			"line; \"-\" reads a list from standard input.",
-		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once, on any host",
+			"line; \"-\" reads a list from standard input. Addresses of the block that are on this\n" +
+			"host's own interfaces, such as a bridge's gateway, are claimed too.",
+		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once, on a seed",
 		RunE: func(command *cobra.Command, paths []string) error {
 			switch {
 			case values.isFinish && len(paths) > 0:
 				return errors.New("--finish takes no PATH; import on every host first, then run `ringlet import --finish` once")
 			case values.isFinish:
-				_, err := postAndPrint(command.Context(), app, api.ImportFinishPath, values.finish, func(text *printer, _ api.Empty) {
-					text.printLinef("The import is finished. Every host hands out addresses.")
-				})
-				return err
+				return app.finishImport(command.Context(), values.finish)
 			case values.finish.IsForced:
 				return errors.New("--force applies only to --finish")
 			}
@@ -46,13 +48,29 @@ func (app *application) newImportCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&values.hostLocal.Network, "network", "", "`name` of the CNI network (default: the name of the host-local directory)")
 	flags.StringVar(&values.hostLocal.DefaultInterface, "interface", "eth0", "interface `name` for host-local files that record none")
-	flags.BoolVar(&values.isDryRun, "dry-run", false, "print what would be claimed, without contacting the daemon")
+	flags.BoolVar(&values.isDryRun, "dry-run", false, "print the allocations in each PATH, without contacting the daemon")
 	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
 	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
 	flags.BoolVar(&values.finish.IsForced, "force", false, "with --finish, do not check that every host has imported")
 	command.MarkFlagsMutuallyExclusive("finish", "dry-run")
 	command.MarkFlagsMutuallyExclusive("finish", "empty")
 	return command
+}
+
+// finishImport also checks for refused hosts. They are not members, so the daemon does not wait for their imports.
+func (app *application) finishImport(ctx context.Context, request api.ImportFinishRequest) error {
+	overview, err := client.Get[api.Overview](ctx, app.newClient(), api.OverviewPath)
+	if err != nil {
+		return err
+	}
+	if refusals := listRefusals(&overview); len(refusals) > 0 && overview.State != string(node.Serving) && !request.IsForced {
+		return fmt.Errorf("the host at %s was refused in the last minute, so it may not have imported: %s. "+
+			"Let it join and import, or stop its daemon, and repeat this command a minute later", refusals[0].Endpoint, refusals[0].Message)
+	}
+	_, err = postAndPrint(ctx, app, api.ImportFinishPath, request, func(text *printer, _ api.Empty) {
+		text.printLinef("The import is finished. Every host hands out addresses.")
+	})
+	return err
 }
 
 func (app *application) importPaths(command *cobra.Command, paths []string, values importFlags) error {
@@ -67,7 +85,7 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 	}
 	var err error
 	if !values.isDryRun {
-		if err := app.beginImport(command.Context()); err != nil {
+		if err := app.beginImport(command.Context(), input); err != nil {
 			return err
 		}
 		input.ClaimEntries(command.Context(), app.newClient().Allocate)
@@ -96,8 +114,9 @@ func readImportPath(input *importer.Input, path string, standardInput io.Reader,
 }
 
 // beginImport fails once, and not per entry, if the host cannot claim. It also
-// withdraws an earlier completion, in case this import is interrupted.
-func (app *application) beginImport(ctx context.Context) error {
+// withdraws an earlier completion, in case this import is interrupted, and adds
+// the host's own addresses to input.
+func (app *application) beginImport(ctx context.Context, input *importer.Input) error {
 	status, err := client.Get[api.Status](ctx, app.newClient(), api.StatusPath)
 	if err != nil {
 		return err
@@ -105,7 +124,17 @@ func (app *application) beginImport(ctx context.Context) error {
 	if status.HostID == "" {
 		return api.NewError(api.NotReady, "%s (for a migration, use `ringlet init --import`)", status.Explanation)
 	}
-	return app.setImportState(ctx, false)
+	if err := app.setImportState(ctx, false); err != nil {
+		return err
+	}
+	interfaceAddresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return fmt.Errorf("list this host's interface addresses: %w", err)
+	}
+	input.AddInterfaceAddresses(interfaceAddresses, status.CIDR, func(address netip.Addr) (api.LookupResult, error) {
+		return client.Post[api.LookupResult](ctx, app.newClient(), api.LookupPath, api.LookupRequest{Address: address})
+	})
+	return nil
 }
 
 func (app *application) setImportState(ctx context.Context, isComplete bool) error {
@@ -117,7 +146,9 @@ func printImportResult(text *printer, input *importer.Input, isDryRun bool) {
 	verb := "Imported"
 	if isDryRun {
 		verb = "Would import"
-		for _, entry := range input.Entries {
+	}
+	for _, entry := range input.Entries {
+		if isDryRun || strings.HasPrefix(entry.ID, importer.InterfaceIDPrefix) {
 			text.printRow(entry.Address, entry.ID)
 		}
 	}

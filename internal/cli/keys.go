@@ -2,12 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +20,9 @@ func (app *application) newKeygenCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "keygen FILE", Short: "Write a new cluster key to FILE, which must not exist", Args: requireArguments(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, arguments []string) error {
+			if err := os.MkdirAll(filepath.Dir(arguments[0]), 0o700); err != nil {
+				return err
+			}
 			keys := clusterkey.Keyring{clusterkey.GenerateKey()}
 			if err := keys.CreateFile(arguments[0]); err != nil {
 				return err
@@ -124,7 +126,7 @@ func (app *application) installKeys(ctx context.Context, path string, keys clust
 	}
 	loaded, err := client.Post[api.KeyList](ctx, app.newClient(), api.KeysReloadPath, nil)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
+	case isDaemonDown(err):
 		return app.printKeys(keys, "No daemon runs in "+app.runtimeDirectory+"; the keys apply when it starts.")
 	case err != nil:
 		return fmt.Errorf("%s is updated, but the daemon has not reloaded it: %w", path, err)

@@ -10,30 +10,6 @@ import (
 	"ringlet/internal/api"
 )
 
-func (app *application) newInitCommand() *cobra.Command {
-	var request api.InitRequest
-	command := &cobra.Command{
-		Use: "init", Short: "Found the cluster: once, on any host, with every seed running; safe to repeat", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := postAndPrint(command.Context(), app, api.InitPath, request, printInitResult)
-			return err
-		},
-	}
-	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
-	return command
-}
-
-func printInitResult(text *printer, result api.InitResult) {
-	if result.IsNew {
-		text.printLinef("Founded cluster %s with %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
-	} else {
-		text.printLinef("This host already belongs to cluster %s, which has %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
-	}
-	if result.IsImporting {
-		text.printLinef("Next: run `ringlet import` on every host, then `ringlet import --finish` on one.")
-	}
-}
-
 func (app *application) newMembersCommand() *cobra.Command {
 	return newQueryCommand(app, "members", "List the hosts of all sites", api.MembersPath, func(text *printer, list api.MemberList) {
 		text.printRow("NAME", "SITE", "STATE", "OWNED", "ENDPOINT", "IDENTITY")
@@ -97,8 +73,11 @@ func (app *application) newRecoverCommand() *cobra.Command {
 		Use: "recover", Short: "Give new voters to a site that has lost a majority of them for good",
 		Long: "Give new voters to every site that has lost a majority of them for good.\n\n" +
 			"Every host of the fleet must either answer or be listed in --destroyed.",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		Example: "  ringlet recover --no-unknown-daemons --destroyed c-001,c-002",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				return fmt.Errorf("unexpected argument %q; list the hosts with commas, as --destroyed HOST,HOST", arguments[0])
+			}
 			for index, host := range request.Destroyed {
 				request.Destroyed[index] = strings.TrimSpace(host)
 			}

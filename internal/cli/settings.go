@@ -23,6 +23,9 @@ const (
 	keyFileFlag          = "key-file"
 )
 
+// valueHints extends the parse error of a setting, by the type of its flag.
+var valueHints = map[string]string{"bool": "; write true or false", "duration": `; write a duration such as "30s"`}
+
 // applySettings gives each setting that the command line omits its value from the
 // environment, or else from the config file. The settings are the daemon's flags.
 // Other commands take only the paths, so no file can supply a confirmation.
@@ -69,7 +72,7 @@ func applySetting(flag *pflag.Flag, path string, fileValue any) error {
 			return fmt.Errorf("%s: write the value as a quoted string", source)
 		}
 		if err := flag.Value.Set(strings.TrimSpace(fmt.Sprint(element))); err != nil {
-			return fmt.Errorf("%s: %w", source, err)
+			return fmt.Errorf("%s: %w%s", source, err, valueHints[flag.Value.Type()])
 		}
 	}
 	return nil
@@ -106,7 +109,7 @@ func parseConfig(contents []byte) (map[string]any, error) {
 	if err := toml.Unmarshal(bytes.TrimPrefix(contents, []byte("\ufeff")), &document); err != nil {
 		if located, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 			line, _ := located.Position()
-			return nil, fmt.Errorf("line %d: %w; expected UTF-8 lines of the form key = \"value\"", line, err)
+			return nil, fmt.Errorf("line %d: %w; expected UTF-8 lines of the form key = \"value\", with straight quotes", line, err)
 		}
 		return nil, err
 	}

@@ -31,9 +31,7 @@ func printOverview(text *printer, overview api.Overview) {
 		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)
 	})
 	printUnreachableHosts(text, overview.UnreachableHosts)
-	printSection(text, "Failed connections", overview.PeerProblems, func(problem api.PeerProblem) {
-		text.printLinef("  %s: %s", problem.Endpoint, problem.Message)
-	})
+	printPeerProblems(text, "Failed connections", overview.PeerProblems)
 	printSection(text, "Notices", overview.Notices, func(notice string) { text.printLinef("  %s", notice) })
 
 	steps := listNextSteps(&overview)
@@ -42,6 +40,10 @@ func printOverview(text *printer, overview api.Overview) {
 		text.printRow()
 		text.printLinef("This host knows of no problem. `ringlet check` asks every host.")
 	}
+}
+
+func printPeerProblems(text *printer, title string, problems []api.PeerProblem) {
+	printSection(text, title, problems, func(problem api.PeerProblem) { text.printLinef("  %s: %s", problem.Endpoint, problem.Message) })
 }
 
 // printUnreachableHosts prints one line for all hosts of a site without a quorum, since they share their explanation.
@@ -110,9 +112,15 @@ func listNextSteps(overview *api.Overview) []string {
 	total := sumSites(overview.Sites)
 	addStepIf(len(overview.Conflicts) > 0, "resolve the conflicts; `ringlet check` names every container that shares an address")
 	addStepIf(overview.StorageError != "", overview.StorageError)
-	addStepIf(slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal }),
-		"a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
-	addStepIf(overview.Explanation != "", overview.Explanation)
+	refusalCount := len(listRefusals(overview))
+	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
+	addStepIf(len(overview.PeerProblems) > refusalCount, "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")
+	if overview.ClusterID == "" && len(overview.PeerProblems) > 0 {
+		// The daemon's explanation would repeat the failed connections.
+		steps = append(steps, "this host joins by itself once it reaches the cluster; only if none exists yet, run `ringlet init`")
+	} else {
+		addStepIf(overview.Explanation != "", overview.Explanation)
+	}
 	addStepIf(overview.MemberCount > 1 && overview.NeighborCount == 0,
 		"this host reaches no peer and allocates only from its own space: check the network")
 	addStepIf(isMissing("evidence"), "repair each unreachable host; if its machine is gone for good, run `ringlet reclaim HOST --destroyed`")

@@ -23,6 +23,8 @@ type pluginCall struct {
 	network, version string
 	// fields holds more members of the configuration, each followed by a comma.
 	fields string
+	// ipamField defaults to the member that selects ringlet-ipam.
+	ipamField string
 }
 
 type pluginResult struct {
@@ -46,7 +48,7 @@ func (h *host) newPluginCommand(call pluginCall) *exec.Cmd {
 		"CNI_NETNS=" + cmp.Or(call.namespacePath, filepath.Join(h.runtimeDirectory, "absent")), "CNI_PATH=" + pluginDirectory, "PATH=" + systemPath,
 	}
 	command.Stdin = strings.NewReader(fmt.Sprintf(`{"cniVersion": %q, "name": %q, "type": %q, %s %s}`,
-		cmp.Or(call.version, "1.0.0"), cmp.Or(call.network, "pods"), call.mainPlugin, call.fields, h.formatIPAMField()))
+		cmp.Or(call.version, "1.0.0"), cmp.Or(call.network, "pods"), call.mainPlugin, call.fields, cmp.Or(call.ipamField, h.formatIPAMField())))
 	return command
 }
 

@@ -94,7 +94,7 @@ func prepareNamespaces(t *testing.T) {
 	mountEmpty := func(directory string) { require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755")) }
 	mountEmpty("/run")
 	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/etc-upper", "/run/etc-work")
-	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback"} {
+	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local"} {
 		runCommand(t, "cp", filepath.Join(os.Getenv(pluginDirectoryVariable), name), "/run/plugins")
 	}
 	runCommand(t, "cp", filepath.Join(binaryDirectory, "ringlet-ipam"), "/run/plugins")

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/client"
+)
+
+const (
+	// daemonStartTimeout lets a script run init directly after `ringlet daemon &`.
+	daemonStartTimeout = 3 * time.Second
+	daemonPollInterval = 20 * time.Millisecond
+)
+
+func (app *application) newInitCommand() *cobra.Command {
+	var request api.InitRequest
+	command := &cobra.Command{
+		Use: "init", Short: "Found the cluster: once, on any host, with every seed running; safe to repeat", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			overview, err := app.waitForDaemon(command.Context())
+			if err != nil {
+				return err
+			}
+			_, err = postAndPrint(command.Context(), app, api.InitPath, request, func(text *printer, result api.InitResult) {
+				printInitResult(text, result)
+				printPeerProblems(text, "Hosts that were refused", listRefusals(&overview))
+			})
+			return err
+		},
+	}
+	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
+	return command
+}
+
+func (app *application) waitForDaemon(ctx context.Context) (api.Overview, error) {
+	for deadline := time.Now().Add(daemonStartTimeout); ; time.Sleep(daemonPollInterval) {
+		overview, err := client.Get[api.Overview](ctx, app.newClient(), api.OverviewPath)
+		if !isDaemonDown(err) || time.Now().After(deadline) {
+			return overview, err
+		}
+	}
+}
+
+func isDaemonDown(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+func listRefusals(overview *api.Overview) []api.PeerProblem {
+	return slices.DeleteFunc(slices.Clone(overview.PeerProblems), func(problem api.PeerProblem) bool { return !problem.IsRefusal })
+}
+
+func printInitResult(text *printer, result api.InitResult) {
+	if result.IsNew {
+		text.printLinef("Founded cluster %s with %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
+	} else {
+		text.printLinef("This host already belongs to cluster %s, which has %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
+	}
+	if result.MemberCount == 1 {
+		text.printLinef("Other hosts join with --join. Do not run init on a host without it: a second cluster hands out the same addresses.")
+	}
+	if result.IsImporting {
+		text.printLinef("Next: run `ringlet import` on every host, then `ringlet import --finish` on a seed.")
+	}
+}
