@@ -65,7 +65,10 @@ func (g *Generator) scheduleWarmUp() (end time.Duration) {
 	g.scheduleSeries(0, claimDuration, claimCount, func(index int) {
 		var address [4]byte
 		binary.BigEndian.PutUint32(address[:], firstUsable+uint32(slots[index]*usableCount/claimCount))
-		g.fragments = append(g.fragments, g.startContainer(g.hosts[g.random.IntN(len(g.hosts))], netip.AddrFrom4(address)))
+		// init divides the block evenly among the founders, in order of site. A claim
+		// from another site would be an export, which floods the owner's site.
+		claimant := g.drawSiteHost(g.hosts[slots[index]*len(g.hosts)/claimCount].Site)
+		g.fragments = append(g.fragments, g.startContainer(claimant, netip.AddrFrom4(address)))
 	})
 
 	g.targetCount = max(0, int(p.Fill*float64(usableCount))-claimCount)

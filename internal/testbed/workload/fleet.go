@@ -98,6 +98,15 @@ func (g *Generator) drawHostByDemand() *host {
 	return g.hosts[index]
 }
 
+// drawSiteHost picks a host of site uniformly. The site must have one.
+func (g *Generator) drawSiteHost(site string) *host {
+	for {
+		if candidate := g.hosts[g.random.IntN(len(g.hosts))]; candidate.Site == site {
+			return candidate
+		}
+	}
+}
+
 func (f *fleet) listUnreservedHosts() []*host {
 	return slices.DeleteFunc(slices.Clone(f.hosts), func(member *host) bool { return member.isReserved })
 }

@@ -80,8 +80,8 @@ type Parameters struct {
 	DonorFault      string
 	DonorFaultCount int // scaled
 
-	// FragmentCount scattered addresses are claimed first, each by a host that
-	// is unlikely to own it. Each adds two ranges to the ring.
+	// FragmentCount scattered addresses are claimed first, each by a random host
+	// of its owner's site. Each adds two ranges to the ring.
 	FragmentCount          int // scaled
 	ShouldReleaseFragments bool
 }

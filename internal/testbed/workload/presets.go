@@ -60,7 +60,7 @@ func ListPresets() []Preset {
 		return func(p *Parameters) { p.DonorFault = string(op) }
 	}
 	withSplit := func(p *Parameters) { p.Splits = []string{SplitSites} }
-	withFragments := func(p *Parameters) { p.FragmentCount, p.Fill = 56_000, 0.3 }
+	withFragments := func(p *Parameters) { p.FragmentCount, p.Fill = 60_000, 0.3 }
 	withoutLoad := func(p *Parameters) {
 		p.StartsPerMinute, p.DeparturesPerHour, p.Fill, p.RestTime = 0, 0, 0, 30*time.Second
 	}
