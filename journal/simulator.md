@@ -2,7 +2,7 @@
 
 ## Problem
 
-The rules of the ring and of membership had been checked in an abstract model, without disks, restarts, bootstrap, deltas or timers. The shipped code has all of those, and one duplicate address breaks traffic silently. Real processes give a few hundred fault schedules an hour and cannot replay a failure. All figures here are simulated. CPU times come from a shared 32-core machine that was oversubscribed throughout.
+The rules of the ring and of membership had been checked in an abstract model, without disks, restarts, bootstrap, deltas or timers. The shipped code has all of those, and one duplicate address breaks traffic silently. Real processes run in real time and cannot replay a failure. All figures here are simulated. CPU times come from a shared 32-core machine that was oversubscribed throughout.
 
 ## Bugs found in the product
 
