@@ -14,8 +14,8 @@ import (
 const (
 	// MaxListBytes limits a list.
 	MaxListBytes = 64 << 20
-	// anonymousPrefix starts the ID of an address that is listed alone.
-	anonymousPrefix = "imported/"
+	// AnonymousIDPrefix starts the ID of an address that is listed alone.
+	AnonymousIDPrefix = "imported/"
 )
 
 var (
@@ -91,7 +91,7 @@ func parseLine(line string, header []string) (Entry, error) {
 	case len(ids) > 1:
 		return Entry{}, fmt.Errorf("%.100q has %d fields that could be the ID; keep one, or add a header with a column \"id\"", line, len(ids))
 	case len(ids) == 0:
-		return Entry{ID: anonymousPrefix + addresses[0].String(), Address: addresses[0]}, nil
+		return Entry{ID: AnonymousIDPrefix + addresses[0].String(), Address: addresses[0]}, nil
 	default:
 		return Entry{ID: ids[0], Address: addresses[0]}, nil
 	}

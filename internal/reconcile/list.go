@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/cni"
 	"ringlet/internal/docker"
+	"ringlet/internal/importer"
 	"ringlet/internal/release"
 )
 
@@ -41,7 +42,7 @@ func (s ListSource) Covers(id string) bool {
 		return isAttachment && slices.Contains(s.Networks, attachment.Network)
 	}
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(id, prefix) }
-	return !slices.ContainsFunc([]string{cni.IDPrefix, docker.IDPrefix, release.HoldPrefix}, hasPrefix)
+	return !slices.ContainsFunc([]string{cni.IDPrefix, docker.IDPrefix, release.HoldPrefix, importer.InterfaceIDPrefix, importer.AnonymousIDPrefix}, hasPrefix)
 }
 
 // ReadLiveSet implements Source. The age of a regular file counts from its modification time.

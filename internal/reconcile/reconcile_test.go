@@ -62,6 +62,15 @@ func TestListWithoutNetworksCoversAPIAllocations(t *testing.T) {
 	require.Equal(t, kept, host.ListIDs())
 }
 
+// No runtime lists the IDs that an import generates, although their addresses are in use.
+func TestListKeepsIDsGeneratedByImport(t *testing.T) {
+	kept := []string{"web", "interface/10.32.0.1", "imported/10.32.0.2"}
+	host, store := newStore(t, append(kept, "ended")...)
+	_, err := CollectGarbage(t.Context(), store, newListSource(t, "web"), defaultOptions)
+	require.NoError(t, err)
+	require.Equal(t, kept, host.ListIDs())
+}
+
 func TestListToleratesFormattingAndAbbreviation(t *testing.T) {
 	kept := []string{formatID("first"), formatID(strings.Repeat("ab", 32)), formatID("last")}
 	host, store := newStore(t, append(kept, formatID(strings.Repeat("cd", 32)))...)
