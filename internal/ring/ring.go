@@ -153,6 +153,10 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 	} else if replacedEnd < len(target.entries) && target.entries[replacedEnd].packedRegister == packed {
 		replacedEnd++
 	}
+	if length := len(target.entries) + len(replacement) - (replacedEnd - index); length > cap(target.entries) {
+		// slices.Replace would double the capacity, and entries are most of a daemon's heap.
+		target.entries = append(slices.Grow([]entry(nil), length+length/4), target.entries...)
+	}
 	target.entries = slices.Replace(target.entries, index, replacedEnd, replacement...)
 }
 
