@@ -16,12 +16,12 @@ func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
 		runtime.ReadMemStats(&statistics)
 		return statistics.NumForcedGC
 	}
-	// The runtime itself retains twice the live heap.
+	// The garbage is too small, beside live, for the runtime to collect it by itself.
 	live := bytes.Repeat([]byte{1}, 8*maxUnusedBytes)
 	for range 2 {
-		runtime.KeepAlive(bytes.Repeat([]byte{1}, 4*maxUnusedBytes))
 		runtime.GC()
 		previousCount := countForcedCollections()
+		runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*maxUnusedBytes))
 		require.Eventually(t, func() bool {
 			_, unusedBytes := measureHeap()
 			return countForcedCollections() > previousCount && unusedBytes < 1<<20
