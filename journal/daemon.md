@@ -18,7 +18,7 @@ Three faults were found by reading, before any run. Each now has a test that fai
 
 All figures below come from a shared 32-core machine at a load average of 100 to 400, with its one disk in heavy use. They rank the options. They do not show what the product can do.
 
-`BenchmarkSocket` in `cmd/ringlet`, 64 callers, thousands of operations a second, three alternating runs:
+A Go benchmark, since replaced by `tools/benchmark-local` ([local-path.md](local-path.md)), 64 callers, thousands of operations a second, three alternating runs:
 
 | GOMAXPROCS | Data on the disk | Data on tmpfs |
 |---|---|---|

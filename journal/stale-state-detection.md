@@ -48,7 +48,7 @@ We pay about 25 µs to close the window. Before a promise to a peer the rename i
 
 ## An idle daemon
 
-At first an idle daemon noticed a wiped data directory only at its next write or its stop. A reboot in that interval was safe, but cost the identity and all allocations. The daemon now watches the directory with inotify. The mask omits writes and renames, so a commit causes no event; a rename over the state file is seen as a change of that file's link count. The repair waits until no event has arrived for 50 ms, because files that reappear under `rm -r` make it fail.
+At first an idle daemon noticed a wiped data directory only at its next write or its stop. A reboot in that interval was safe, but cost the identity and all allocations. The daemon now watches the directory with inotify. The mask omits writes and renames, so a commit causes no event; a rename over the state file is seen as a change of that file's link count. The repair waits until no event has arrived for 50 ms, because files that reappear under `rm -r` make it fail. The first version waited without limit, and the test's own polling, which opened the file for writing, postponed the repair forever. The wait now ends after 500 ms.
 
 A user has 128 inotify instances by default, far fewer than the daemons of a test, and other programs fail once they are used up. `--poll-data-dir` therefore selects a check every 2 s, which is also the fallback. dnotify has no such limit, but cannot tell a deletion from the marker's rename, so every commit would raise a signal; it was not built.
 
