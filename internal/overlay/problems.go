@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"ringlet/internal/clusterkey"
 )
 
 const (
@@ -30,7 +32,9 @@ type Problem struct {
 // refusalError means that a peer was reached but is incompatible or sent an invalid frame.
 type refusalError struct{ error }
 
-func isRefusal(err error) bool { return errors.As(err, new(refusalError)) }
+func isRefusal(err error) bool {
+	return errors.As(err, new(refusalError)) || errors.Is(err, clusterkey.ErrUnknownKey)
+}
 
 type problemEntry struct {
 	Problem
