@@ -132,10 +132,20 @@ func (b *textBuilder) addVerdicts(result *checker.Report) {
 		for _, example := range verdict.Examples {
 			b.addLine("          %s", example)
 		}
+		if verdict.Result == checker.Miss {
+			b.explainMiss(result.Latency)
+		}
 	}
 	latency := result.Latency
 	if max(latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max) > stallMilliseconds {
 		b.addLine("The machine stalled: fdatasync took up to %.0f ms and the driver lagged by up to %.0f ms. That alone can cause missed deadlines.",
 			latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max)
 	}
+}
+
+func (b *textBuilder) explainMiss(latency checker.LatencyReport) {
+	window := latency.WorstWindow
+	b.addLine("          MISS is a missed latency target, which a busy machine can cause. It does not fail the run.")
+	b.addLine("          In that window %d starts waited for a peer and %d were late only by driver lag (up to %.1f ms). In the run, a bare fdatasync took up to %.1f ms.",
+		window.WaitedCount, window.LateByLagCount, window.LagMilliseconds.Max, latency.SyncMilliseconds.Max)
 }
