@@ -3,8 +3,12 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -20,11 +24,41 @@ func openSockets(address string) (net.Listener, net.Dialer, error) {
 	if err != nil {
 		return nil, net.Dialer{}, err
 	}
-	dialer := net.Dialer{Timeout: env.DialTimeout, KeepAlive: -1, Control: setSocketOptions}
+	dialer := net.Dialer{KeepAlive: -1}
 	if local, ok := listener.Addr().(*net.TCPAddr); ok && !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
 	return listener, dialer, nil
+}
+
+// dialSocket connects to endpoint within env.DialTimeout. Dialer.Timeout would also
+// fail a connection that the kernel completed while this process had no processor,
+// and the overlay would take an overloaded machine for a cut.
+func dialSocket(ctx context.Context, dialer net.Dialer, endpoint string) (net.Conn, error) {
+	var pending atomic.Pointer[syscall.RawConn]
+	dialer.Control = func(network, address string, socket syscall.RawConn) error {
+		pending.Store(&socket)
+		return setSocketOptions(network, address, socket)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(env.DialTimeout, func() {
+		if socket := pending.Load(); socket == nil || !isConnected(*socket) {
+			cancel(os.ErrDeadlineExceeded)
+		}
+	})
+	defer timer.Stop()
+	socket, err := dialer.DialContext(ctx, "tcp", endpoint)
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("dial tcp %s: %w", endpoint, context.Cause(ctx))
+	}
+	return socket, err
+}
+
+func isConnected(socket syscall.RawConn) bool {
+	var peerErr error
+	controlErr := socket.Control(func(descriptor uintptr) { _, peerErr = unix.Getpeername(int(descriptor)) })
+	return controlErr == nil && peerErr == nil
 }
 
 func setSocketOptions(_, _ string, socket syscall.RawConn) error {
