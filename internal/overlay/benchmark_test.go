@@ -72,6 +72,17 @@ func BenchmarkCut(b *testing.B) {
 	}
 }
 
+// BenchmarkSearch times how long two hosts of different sites take to link, from the failure of their last links.
+func BenchmarkSearch(b *testing.B) {
+	runFleetBenchmark(b, "two_hosts", func(f *fleet) map[string]float64 {
+		var slowest time.Duration
+		for index := range 10 {
+			slowest = max(slowest, f.measureSearch(f.hosts[index], f.hosts[900+index]))
+		}
+		return map[string]float64{"search-s": slowest.Seconds()}
+	})
+}
+
 // BenchmarkLargeChange spreads one batch of records among 20 hosts with a ring of about 100,000 ranges.
 func BenchmarkLargeChange(b *testing.B) {
 	for _, recordCount := range []int{4000, 16_000} {

@@ -4,7 +4,7 @@
 //	links     wire.go, link.go, handshake.go, problems.go
 //	gossip    push.go, pull.go, epochs.go, package ringdiff
 //	messages  routing.go, direct.go
-//	topology  topology.go, cycle.go, seeds.go, probe.go
+//	topology  topology.go, cycle.go, sweep.go, seeds.go, probe.go
 //
 // # Causal delivery
 //

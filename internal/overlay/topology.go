@@ -92,6 +92,8 @@ type survey struct {
 type walkResult struct {
 	isConnected bool
 	silentCount int
+	// hasFailure means that the link or a dial to a silent member has failed.
+	hasFailure bool
 	// distance is the length of the arc, from the start, that has no responsive member.
 	distance uint64
 }
@@ -126,6 +128,9 @@ func (o *Overlay) maintainTopology() {
 	if current.hasUnreachableSite {
 		o.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 	}
+	if len(o.links.gossip) == 0 && silentCount >= sweepSilentCount && o.countSlowHandshakes() == 0 {
+		o.sweepContacts(current)
+	}
 	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
 	o.releaseSurplusLinks(current)
 	o.cancelSurplusDials(current)
@@ -136,18 +141,19 @@ func (o *Overlay) maintainTopology() {
 func (o *Overlay) followWalks(current *survey) (silentCount int) {
 	walks := o.topology.plan
 	var results [cycleCount]walkResult
-	hasSuccessor := false
+	hasSuccessor, hasLostAllLinks := false, len(o.links.gossip) == 0 && walks.member != nil
 	for index, local := range walks.local {
-		results[index] = o.followWalk(current, local)
+		results[index] = o.followWalk(current, local, false)
 		silentCount += results[index].silentCount
 		hasSuccessor = hasSuccessor || results[index].isConnected
+		hasLostAllLinks = hasLostAllLinks && results[index].hasFailure
 	}
 	// An isolated host tries the other sites before it has scanned all of its own.
-	isIsolated := !hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
+	isIsolated := hasLostAllLinks || !hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
 		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
-			o.followWalk(current, remote)
+			o.followWalk(current, remote, hasLostAllLinks)
 		}
 	}
 	return silentCount
@@ -156,10 +162,11 @@ func (o *Overlay) followWalks(current *survey) (silentCount int) {
 // followWalk visits members up to the first that has a link. Ahead of n silent
 // members it tries n² others at once, so one failure costs one dial, and a long
 // gap is crossed in a few steps. Until a silent member's link or dial has
-// failed, the walk passes at most priorityRankCount dials in progress.
-func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
+// failed, the walk passes at most priorityRankCount dials in progress. hasFailure
+// makes such a failure on another walk count.
+func (o *Overlay) followWalk(current *survey, path *walk, hasFailure bool) walkResult {
 	result := walkResult{distance: math.MaxUint64}
-	untriedCount, slowCount, hasFailure := 0, 0, false
+	untriedCount, slowCount := 0, 0
 	for rank, next := range path.iterateSuccessors() {
 		visited := o.visitMember(current, next.Member, rank)
 		l := o.links.findGossipLink(next.ID.Node)
@@ -191,6 +198,7 @@ func (o *Overlay) followWalk(current *survey, path *walk) walkResult {
 	}
 	current.hasUnreachableSite = current.hasUnreachableSite || hasFailure && !result.isConnected &&
 		(result.silentCount > priorityRankCount || result.distance == math.MaxUint64)
+	result.hasFailure = hasFailure
 	return result
 }
 

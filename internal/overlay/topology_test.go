@@ -137,6 +137,42 @@ func TestIsolatedHostScansAtBoundedRate(t *testing.T) {
 	assert.LessOrEqual(t, int(traffic.Dials)/10, maxScanRate+30)
 }
 
+// measureSearch cuts off two hosts together, lets both send, and heals the cut. It
+// returns the time from the failure of their last links to the link between them.
+func (f *fleet) measureSearch(first, second *host) time.Duration {
+	side := []*host{first, second}
+	f.partitionHosts(side)
+	for _, starving := range side {
+		starving.Broadcast(messaging.Fleet, nonCausalKind, 0)
+	}
+	f.runUntil(detectionTime, "all links have failed", func() bool { return len(first.Neighbors())+len(second.Neighbors()) == 0 || isConnected(side) })
+	elapsed := f.runUntil(time.Minute, "the two hosts are linked", func() bool { return isConnected(side) })
+	f.healNetwork()
+	f.runFor(settleTime)
+	return elapsed
+}
+
+func TestTwoIsolatedHostsLinkSoonAfterTheirLinksFail(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 900, 600, 300)
+	for index := range 5 {
+		assert.LessOrEqual(t, f.measureSearch(f.hosts[index], f.hosts[900+index]), 7*hedgeDelay)
+	}
+}
+
+func TestSweepHasBoundedSocketsAndDials(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 900, 600)
+	f.partitionHosts(f.hosts[10:11])
+	traffic := f.measureTraffic(func() {
+		for range 200 {
+			f.runFor(50 * time.Millisecond)
+			require.LessOrEqual(t, f.hosts[10].machine.CountLinks(), maxScanConcurrency+maxGossipLinkCount)
+		}
+	})
+	assert.LessOrEqual(t, int(traffic.Dials), len(f.hosts)+10*maxScanRate)
+}
+
 // An overload makes every link and handshake time out, although all machines accept connections.
 func TestHandshakeTimeoutsDoNotMultiplyDials(t *testing.T) {
 	t.Parallel()
