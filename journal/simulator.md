@@ -18,8 +18,9 @@ A seed reproduces only at its own commit, because any change in the use of rando
 | Seeds 3043, 7151, 7940 and 18662 at f921fd2 | No epoch is decided although a quorum is connected | After failed rounds a coordinator waited up to 9.6 s for a dead member, but other voters preempted it after 2 s. | fea5e5c: coordinators send heartbeats. `TestRoundsRecoverFromALongBackoff` fails before that commit. |
 | Seed 498683 at 63c2bd2 | Orderly leaves destroy another site's quorum | Two hosts answered a poll that invited them to become borrowed voters, then left. The round was decided afterwards and named both. | 2d48677: no host becomes a voter without its knowledge. |
 | Seed 321108 at 63c2bd2 | The same | A new domain named the founder's neighbors as voters, and one left before it heard of the domain. | 2d48677 |
+| Seed 448378 at 3993585 | `leave` is refused forever as "in progress" | A leave completed, the sync before its reply failed, and the node kept its in-progress flag. | The flag is always cleared. |
 
-The two checks that look least like safety, a minute of silence and "no `recover` unless a host has vanished", found three of these. The last two appeared once each in 500,000 schedules, after the first 300,000 had passed.
+The two checks that look least like safety, a minute of silence and "no `recover` unless a host has vanished", found three of these. The two lost quorums appeared once each in 500,000 schedules, after the first 300,000 had passed.
 
 ## Mistakes in the harness
 

@@ -180,8 +180,8 @@ func (n *Node) Leave(done func(error)) {
 	}
 	n.isLeaving = true
 	finishLeave := func(err error) {
+		n.isLeaving = false
 		if err != nil {
-			n.isLeaving = false
 			if !n.Membership.HasLeft() {
 				n.Supply.CancelDrain()
 			}

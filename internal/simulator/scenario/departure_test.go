@@ -83,3 +83,17 @@ func TestS8EveryHostIsReplaced(t *testing.T) {
 		s.Len(s.FilterHosts((*host).IsServing), 8)
 	})
 }
+
+// A leave succeeds but the daemon keeps running, as when the sync before its reply fails.
+func TestCompletedLeaveCanBeRepeated(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a := s.AddHosts("a", 4)
+		s.Bootstrap()
+		hasLeft := false
+		a[3].RunOnLoop("leave", func() { a[3].Node.Leave(func(err error) { hasLeft = err == nil }) })
+		s.waitUntil("the leave succeeds", func() bool { return hasLeft })
+		s.Equal(node.Leaving, a[3].Node.State())
+		s.NoError(a[3].Leave().Wait().Err)
+		s.requireRecovery()
+	})
+}
