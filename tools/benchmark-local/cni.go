@@ -57,15 +57,19 @@ func (f *fixture) newHostLocalClient(heldCount int) (pluginClient, error) {
 }
 
 func (c pluginClient) runCommand(name, id string) ([]byte, error) {
-	command := exec.Command(c.path)
-	command.Env = []string{"CNI_COMMAND=" + name, "CNI_CONTAINERID=" + id, "CNI_IFNAME=eth0", "CNI_PATH=" + filepath.Dir(c.path)}
+	environment := []string{"CNI_COMMAND=" + name, "CNI_CONTAINERID=" + id, "CNI_IFNAME=eth0", "CNI_PATH=" + filepath.Dir(c.path)}
 	if name == "ADD" {
-		command.Env = append(command.Env, "CNI_NETNS=/nonexistent")
+		environment = append(environment, "CNI_NETNS=/nonexistent")
 	}
-	command.Stdin = strings.NewReader(c.config)
+	return runExecutable(c.path, c.config, environment...)
+}
+
+func runExecutable(path, input string, environment ...string) ([]byte, error) {
+	command := exec.Command(path)
+	command.Env, command.Stdin = environment, strings.NewReader(input)
 	output, err := command.CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w: %s", c.path, name, err, output)
+		return nil, fmt.Errorf("%s with %q: %w: %s", path, environment, err, output)
 	}
 	return output, nil
 }
