@@ -80,9 +80,13 @@ type Allocator struct {
 	free         freeList
 	lastSequence uint64
 	lastRevision uint64
-	createdCount uint64
-	watch        watch
-	buffer       []byte
+	// announced holds the addresses of AnnounceDelayed, which apply until announcedUntil.
+	announced      block.Set
+	announcedUntil time.Duration
+	releasedAt     time.Duration
+	createdCount   uint64
+	watch          watch
+	buffer         []byte
 }
 
 // New returns a Closed allocator without addresses. A released address is not
@@ -241,7 +245,8 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 		a.held.Remove(offset)
 	}
 	if a.owned.Contains(offset) {
-		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
+		a.releasedAt = a.loop.Now()
+		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)
 	}
 }
 

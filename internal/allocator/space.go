@@ -1,6 +1,10 @@
 package allocator
 
-import "ringlet/internal/block"
+import (
+	"time"
+
+	"ringlet/internal/block"
+)
 
 // Adopt logs that the host owns span and makes its addresses available, except
 // those that are reserved, held or already owned. Any allocation from span
@@ -11,6 +15,32 @@ func (a *Allocator) Adopt(span block.Span) {
 	a.appendEntry(entryAdopt, encodeSpan(a.buffer[:0], span))
 	a.applyAdopt(span)
 	a.checkWatch()
+}
+
+// AnnounceDelayed records that offsets are in their reuse delay on another host.
+// Those that are adopted within one reuse delay start a new one. Announcements
+// are not durable.
+func (a *Allocator) AnnounceDelayed(offsets []block.Offset) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.loop.Now() >= a.announcedUntil {
+		a.announced.Clear()
+	}
+	a.announced.AddMany(offsets)
+	a.announcedUntil = a.loop.Now() + a.reuseDelay
+}
+
+// delayAnnounced starts the reuse delay of the announced addresses in adopted.
+func (a *Allocator) delayAnnounced(adopted *block.Set) {
+	if a.announced.IsEmpty() || a.loop.Now() >= a.announcedUntil {
+		return
+	}
+	affected := adopted.Copy()
+	affected.And(&a.announced.Bitmap)
+	a.announced.AndNot(&affected.Bitmap)
+	for _, offset := range affected.ToArray() {
+		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
+	}
 }
 
 // Relinquish gives up span, before a grant. It returns false and changes nothing
@@ -51,6 +81,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 		added.RemoveSpan(reserved)
 	}
 	a.free.ready.Or(&added.Bitmap)
+	a.delayAnnounced(&added)
 	a.owned.AddSpan(span)
 }
 
@@ -99,6 +130,14 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return Counts{a.owned.Count(), a.free.count(), len(a.byID), a.createdCount}
+}
+
+// LastReleaseTime returns the loop time at which a release, or its replay from
+// the log, last freed an address.
+func (a *Allocator) LastReleaseTime() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.releasedAt
 }
 
 type watch struct {

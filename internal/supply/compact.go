@@ -18,9 +18,16 @@ const (
 	// fleetReturnRate limits the fragments that all hosts together return per
 	// second, because each is gossiped to every host.
 	fleetReturnRate = 80
-	// The time between a host's returns grows with the fleet, which keeps them batched.
-	returnIntervalPerHost = 200 * time.Millisecond
-	minReturnInterval     = 5 * time.Second
+	// returnBurstPeriod is how long a host can accumulate its share of fleetReturnRate.
+	returnBurstPeriod = 2 * time.Minute
+	// returnWindow is how long after its last release a host returns fragments. With
+	// the recipient's coalesceDelay, the ring is constant 15 s after that release.
+	returnWindow = 8 * time.Second
+	// The time between a host's returns grows with the fleet, which keeps them
+	// batched. With jitter, maxReturnInterval is still inside returnWindow.
+	returnIntervalPerHost = 100 * time.Millisecond
+	minReturnInterval     = time.Second
+	maxReturnInterval     = 6 * time.Second
 	// returnsPerRelease ties returns to releases, so an idle fleet moves nothing.
 	returnsPerRelease = 4
 	maxReturnCredit   = 1 << 16
@@ -34,6 +41,8 @@ type compactionState struct {
 	accountedCount int
 	// returnCredit is the number of fragments that the host may still return.
 	returnCredit int
+	// rateConsumedUntil is the loop time up to which returns have used the host's share of fleetReturnRate.
+	rateConsumedUntil time.Duration
 }
 
 // fragment is an owned range without containers, and the adjacent owner that should have it.
@@ -64,74 +73,86 @@ func (s *Supply) scheduleReturns(counts allocator.Counts) {
 }
 
 func (s *Supply) scheduleNextReturn() {
-	if s.compaction.returnCredit > 0 && !s.compaction.returnTask.IsScheduled() {
-		interval, _ := s.computeReturnLimits()
-		s.compaction.returnTask.Reschedule(interval/4 + time.Duration(1.5*s.environment.Random.Float64()*float64(interval)))
+	if s.compaction.returnCredit > 0 && !s.compaction.returnTask.IsScheduled() && s.hasRecentRelease() {
+		interval := time.Duration(s.sumTotals().hostCount) * returnIntervalPerHost
+		s.compaction.returnTask.Reschedule(s.environment.AddJitter(min(max(interval, minReturnInterval), maxReturnInterval)))
 	}
 }
 
-// computeReturnLimits returns the mean time between the host's batches of returns, and their size.
-func (s *Supply) computeReturnLimits() (interval time.Duration, batchSize int) {
-	hostCount := max(s.sumTotals().hostCount, 1)
-	interval = max(time.Duration(hostCount)*returnIntervalPerHost, minReturnInterval)
-	return interval, int(fleetReturnRate*interval/time.Second) / hostCount
+func (s *Supply) hasRecentRelease() bool {
+	return s.environment.Now()-s.local.LastReleaseTime() < returnWindow
+}
+
+// computeReturnCost returns the time in which the host's share of fleetReturnRate allows one return.
+func (s *Supply) computeReturnCost() time.Duration {
+	return min(time.Duration(max(s.sumTotals().hostCount, 1))*time.Second/fleetReturnRate, returnBurstPeriod)
+}
+
+// measureUnusedRate returns the time for which the host has accumulated its share of fleetReturnRate.
+func (s *Supply) measureUnusedRate() time.Duration {
+	return min(s.environment.Now()-s.compaction.rateConsumedUntil, returnBurstPeriod)
 }
 
 // proposeReturns asks the recipients of the current fragments for their consent.
 func (s *Supply) proposeReturns() {
-	fragments, hasDelayedFragment := s.selectFragments()
-	var nodes []hostid.Node
-	for _, selected := range fragments {
-		nodes = append(nodes, selected.recipient.Node)
-	}
-	if len(nodes) > 0 {
-		s.startHandover(nodes, s.returnFragments)
-	}
-	if hasDelayedFragment {
-		s.scheduleNextReturn()
-	}
 	s.postUpdate()
+	if !s.hasRecentRelease() {
+		return
+	}
+	space := s.local.CopySpace()
+	delayedByNode := make(map[hostid.Node][]block.Offset)
+	for _, selected := range s.selectFragments(space) {
+		node := selected.recipient.Node
+		delayedByNode[node] = append(delayedByNode[node], listDelayed(space, selected.span)...)
+	}
+	if len(delayedByNode) > 0 {
+		s.startHandover(delayedByNode, func(recipients []ownership.Recipient) { s.returnFragments(recipients, delayedByNode) })
+	}
 }
 
-// returnFragments transfers the fragments that belong next to the ranges of recipients.
-func (s *Supply) returnFragments(recipients []ownership.Recipient) {
-	fragments, _ := s.selectFragments()
+func listDelayed(space allocator.Space, span block.Span) []block.Offset {
+	var delayed block.Set
+	delayed.AddSpan(span)
+	delayed.And(&space.Delayed.Bitmap)
+	return delayed.ToArray()
+}
+
+// returnFragments transfers the fragments that belong next to the ranges of
+// recipients, except those with a delayed address that announcedByNode lacks.
+func (s *Supply) returnFragments(recipients []ownership.Recipient, announcedByNode map[hostid.Node][]block.Offset) {
+	space := s.local.CopySpace()
 	shares := make(map[hostid.ID][]block.Span)
-	for _, selected := range fragments {
-		shares[selected.recipient] = append(shares[selected.recipient], selected.span)
+	for _, selected := range s.selectFragments(space) {
+		var announced block.Set
+		announced.AddMany(announcedByNode[selected.recipient.Node])
+		if announced.And(&space.Delayed.Bitmap); announced.CountInSpan(selected.span) == space.Delayed.CountInSpan(selected.span) {
+			shares[selected.recipient] = append(shares[selected.recipient], selected.span)
+		}
 	}
 	if returnedCount := s.deliverShares(recipients, shares); returnedCount > 0 {
 		s.environment.Counters["supply.fragments_returned"] += uint64(returnedCount)
 		s.compaction.returnCredit -= returnedCount
-		s.scheduleNextReturn()
+		s.compaction.rateConsumedUntil = s.environment.Now() - s.measureUnusedRate() + time.Duration(returnedCount)*s.computeReturnCost()
 	}
+	s.scheduleNextReturn()
 }
 
-// selectFragments returns the next batch of fragments, smallest first, and whether
-// a further one waits only for its reuse delay. The host keeps enough free
-// addresses that it needs no refill soon.
-func (s *Supply) selectFragments() (fragments []fragment, hasDelayedFragment bool) {
+// selectFragments returns the next batch of fragments in space, smallest first.
+// The host keeps enough free addresses that it needs no refill soon.
+func (s *Supply) selectFragments(space allocator.Space) (fragments []fragment) {
 	if !s.canMoveSpace() {
-		return nil, false
+		return nil
 	}
 	s.observeDemand()
-	space := s.local.CopySpace()
-	var unused []block.Span
-	for span := range space.Owned.Spans() {
-		switch {
-		case space.Held.CountInSpan(span) > 0:
-		case space.Delayed.CountInSpan(span) > 0:
-			hasDelayedFragment = true
-		default:
-			unused = append(unused, span)
-		}
-	}
+	unused := slices.DeleteFunc(slices.Collect(space.Owned.Spans()), func(span block.Span) bool { return space.Held.CountInSpan(span) > 0 })
 	slices.SortStableFunc(unused, func(left, right block.Span) int { return cmp.Compare(left.Count(), right.Count()) })
 	spareCount := space.Ready.Count() + space.Delayed.Count() - 3*s.computeOwnRetainedCount()/2
 	exportableCount := s.countExportable()
-	_, batchSize := s.computeReturnLimits()
+	batchSize := min(int(s.measureUnusedRate()/s.computeReturnCost()), s.compaction.returnCredit, maxSpanCount)
+	delayedCount := 0
 	for _, span := range unused {
-		if span.Count() > spareCount || len(fragments) >= min(batchSize, s.compaction.returnCredit) {
+		delayedCount += space.Delayed.CountInSpan(span)
+		if span.Count() > spareCount || len(fragments) >= batchSize || delayedCount > maxAnnouncedCount {
 			break
 		}
 		if recipient, found := s.selectFragmentRecipient(span, span.Count() <= exportableCount); found {
@@ -142,7 +163,7 @@ func (s *Supply) selectFragments() (fragments []fragment, hasDelayedFragment boo
 			}
 		}
 	}
-	return fragments, hasDelayedFragment
+	return fragments
 }
 
 // selectFragmentRecipient prefers the own domain, and then the lower neighbor,

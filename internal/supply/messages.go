@@ -111,7 +111,10 @@ type balanceOrder struct {
 }
 
 // handoverProposal asks a host whether it takes space that it has not requested.
-type handoverProposal struct{}
+type handoverProposal struct {
+	// Delayed lists the addresses that the host may receive during their reuse delay.
+	Delayed []block.Offset `cbor:"1,keyasint,omitempty"`
+}
 
 type handoverConsent struct {
 	Recipient ownership.Recipient `cbor:"1,keyasint"`

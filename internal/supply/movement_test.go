@@ -1,6 +1,7 @@
 package supply_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,11 @@ func TestRingShrinksOnlyAfterContainersEnd(t *testing.T) {
 	for _, host := range cluster.Hosts {
 		host.ReleaseAll()
 	}
+	cluster.RunFor(15 * time.Second)
+	wholeBlock := block.NewSpan(0, cluster.Block.Size())
+	settled := slices.Collect(state.Ranges(wholeBlock))
 	requireQuiescence(t, cluster)
+	require.Equal(t, settled, slices.Collect(state.Ranges(wholeBlock)), "the ring must be constant 15 s after the last release")
 	require.LessOrEqual(t, state.CountRanges(), 3*len(cluster.Hosts))
 	require.Empty(t, cluster.ExplainStrandedSpace())
 }
@@ -103,4 +108,29 @@ func TestS20IsolatedHostKeepsItsSpace(t *testing.T) {
 	require.NoError(t, host.Leave().Wait().Err)
 	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
 	require.Len(t, cluster.FilterHosts((*simulator.Host).IsRunning), 3)
+}
+
+// S17: a released address keeps its reuse delay when it moves to another host.
+func TestS17HandoverKeepsTheReuseDelay(t *testing.T) {
+	for _, isLeaving := range []bool{false, true} {
+		cluster := startCluster(t, "10.32.0.0/22", 4)
+		releaser := cluster.Hosts[3]
+		require.NoError(t, releaser.Claim(findLowestFree(cluster.Hosts[0])+5).Wait().Err)
+		require.Equal(t, 20, releaser.AllocateMany(20))
+		releaser.ReleaseAll()
+		if isLeaving {
+			require.NoError(t, releaser.Leave().Wait().Err)
+		}
+		countDelayed := func() (delayedCount int) {
+			for _, host := range cluster.FilterHosts((*simulator.Host).IsRunning) {
+				delayedCount += host.Node.Allocator.CopySpace().Delayed.Count()
+			}
+			return delayedCount
+		}
+		cluster.RunFor(2 * settleTime)
+		require.Positive(t, cluster.SumCounters()["supply.fragments_returned"]+cluster.SumCounters()["supply.drains_completed"])
+		require.Equal(t, 21, countDelayed(), "isLeaving=%t", isLeaving)
+		cluster.RunFor(2 * settleTime)
+		require.Zero(t, countDelayed())
+	}
 }

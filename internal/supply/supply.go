@@ -98,6 +98,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	s.claimExports = claimExportState{nextAt: distantPast, task: env.NewTask(environment, s.exportClaims)}
 	s.claimBack.task = env.NewTask(environment, s.sendClaimBacks)
 	s.balance = balanceState{pausedUntil: distantPast, task: env.NewTask(environment, s.balanceSites)}
+	s.compaction.rateConsumedUntil = distantPast
 	s.compaction.coalesceTask = env.NewTask(environment, s.coalesceRanges)
 	s.compaction.returnTask = env.NewTask(environment, s.proposeReturns)
 	s.handover.task = env.NewTask(environment, s.finishHandover)
