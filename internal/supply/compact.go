@@ -16,10 +16,10 @@ const (
 	// coalesceDelay keeps coalescing out of the burst that caused the grants.
 	coalesceDelay = 5 * time.Second
 	// fleetReturnRate limits the fragments that all hosts together return per
-	// second, because each is gossiped to every host.
-	fleetReturnRate = 80
+	// second, because each costs every host about 230 bytes of gossip.
+	fleetReturnRate = 30
 	// returnBurstPeriod is how long a host can accumulate its share of fleetReturnRate.
-	returnBurstPeriod = 2 * time.Minute
+	returnBurstPeriod = 20 * time.Second
 	// returnWindow is how long after its last release a host returns fragments. With
 	// the recipient's coalesceDelay, the ring is constant 15 s after that release.
 	returnWindow = 8 * time.Second
@@ -85,12 +85,12 @@ func (s *Supply) hasRecentRelease() bool {
 
 // computeReturnCost returns the time in which the host's share of fleetReturnRate allows one return.
 func (s *Supply) computeReturnCost() time.Duration {
-	return min(time.Duration(max(s.sumTotals().hostCount, 1))*time.Second/fleetReturnRate, returnBurstPeriod)
+	return time.Duration(max(s.sumTotals().hostCount, 1)) * time.Second / fleetReturnRate
 }
 
 // measureUnusedRate returns the time for which the host has accumulated its share of fleetReturnRate.
 func (s *Supply) measureUnusedRate() time.Duration {
-	return min(s.environment.Now()-s.compaction.rateConsumedUntil, returnBurstPeriod)
+	return min(s.environment.Now()-s.compaction.rateConsumedUntil, max(returnBurstPeriod, s.computeReturnCost()))
 }
 
 // proposeReturns asks the recipients of the current fragments for their consent.
