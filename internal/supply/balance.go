@@ -54,7 +54,15 @@ func (s *Supply) computeTargetFree(totals domainTotals) float64 {
 // donor's estimate prevents space from moving back and forth.
 func (s *Supply) countExportable() int {
 	own := s.getOwnTotals()
+	own.freeCount += min(0, s.measureOwnHintError())
 	return max(0, own.freeCount-int(math.Ceil(balanceStopRatio*s.computeTargetFree(own))))
+}
+
+// measureOwnHintError returns by how much the host's hint overstates its free count.
+// A donor uses the lower of the two counts and the reporter the higher, so that
+// hint errors cannot make one domain pull and export space at the same time.
+func (s *Supply) measureOwnHintError() int {
+	return s.estimateFreeCount(s.member.Self()) - s.local.Counts().Free
 }
 
 func (s *Supply) scheduleBalancing() {
@@ -64,6 +72,7 @@ func (s *Supply) scheduleBalancing() {
 // balanceSites is one round of the reporter's balancing.
 func (s *Supply) balanceSites() {
 	own, wasActive := s.getOwnTotals(), s.balance.isActive
+	own.freeCount += max(0, s.measureOwnHintError())
 	target, ratio := s.computeTargetFree(own), balanceStartRatio
 	if wasActive {
 		ratio = balanceStopRatio
