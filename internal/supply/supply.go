@@ -23,8 +23,9 @@ import (
 	"ringlet/internal/replica"
 )
 
-// RequestTimeout is the time from a request's arrival to its Deadline.
-const RequestTimeout = 1800 * time.Millisecond
+// RequestTimeout is the time from a request's arrival to its Deadline. The rest
+// of the promised 2 s is for scheduling delays on an overloaded machine.
+const RequestTimeout = 1600 * time.Millisecond
 
 // Loop times that are before and after every real one, and safe to add to.
 const (
