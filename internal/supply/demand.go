@@ -16,6 +16,8 @@ const (
 	burstLeadTime     = 400 * time.Millisecond
 	// minLeadTime is the demand that the low watermark covers at any rate.
 	minLeadTime = 25 * time.Millisecond
+	// slowGrantLeadCount is the number of consecutive slow grants that the low watermark covers.
+	slowGrantLeadCount = 8
 	// burstWindow and sustainedWindow are the time constants of the two rate averages.
 	burstWindow     = 100 * time.Millisecond
 	sustainedWindow = 5 * time.Second
@@ -68,7 +70,13 @@ func (s *Supply) computeLowWatermark() int {
 		reserve,
 		min(s.demand.predictCount(burstLeadTime), maxBurstWatermark, 8*reserve),
 		s.demand.predictCount(max(minLeadTime, 2*s.refill.latency)),
-	)
+	) + s.computeSlowGrantMargin()
+}
+
+// computeSlowGrantMargin returns what slow grants add to the low watermark. The
+// bound keeps a host from starving its peers in a nearly full block.
+func (s *Supply) computeSlowGrantMargin() int {
+	return min(int(s.demand.sustainedRate*slowGrantLeadCount*s.refill.excessLatency.Seconds()), 2*s.sumTotals().computeMeanFree())
 }
 
 // computeRefillSize returns how far above the low watermark a request aims. Few

@@ -21,7 +21,7 @@ const (
 	// exportHedgeDelay covers an inter-site handshake and a quorum write.
 	exportHedgeDelay = 350 * time.Millisecond
 	// attemptLifetime is how long a reply can be matched with its request.
-	attemptLifetime = 2 * time.Second
+	attemptLifetime = 6 * time.Second
 	// After probingTimeoutCount consecutive overdue requests the host only probes
 	// donors, so that a backlog of late replies does not carry needless grants.
 	probingTimeoutCount = 3
@@ -63,6 +63,9 @@ type refillState struct {
 	hasShortage   bool
 	// latency is a moving average of the time from a request to its grant.
 	latency time.Duration
+	// excessLatency averages the part of that time above exportHedgeDelay, which latency
+	// excludes. It is 0 unless disks are slow or donors are overloaded.
+	excessLatency time.Duration
 	// timeoutCount counts overdue attempts since the last reply, and failureCount
 	// overdue and refused attempts since the last grant.
 	timeoutCount, failureCount int
@@ -207,11 +210,13 @@ func (s *Supply) sendSpaceRequest(sent attempt, request spaceRequest) {
 // computeHedgeDelay returns how long the host relies on sent. It leaves time for
 // several more donors before the free addresses run out.
 func (s *Supply) computeHedgeDelay(sent attempt, freeCount int) time.Duration {
-	if !s.isOwnDomain(sent.donor.Domain) {
-		return exportHedgeDelay
-	}
 	exhaustionTime := time.Duration(float64(freeCount) / max(s.demand.burstRate, 1) * float64(time.Second))
-	return min(max(minHedgeDelay<<min(s.refill.timeoutCount, 8), exhaustionTime/8), maxHedgeDelay)
+	// On a slow disk, each redundant grant delays all of the donor's frames by an fsync.
+	extension := min(2*s.refill.excessLatency, exhaustionTime/2)
+	if !s.isOwnDomain(sent.donor.Domain) {
+		return exportHedgeDelay + extension
+	}
+	return min(max(minHedgeDelay<<min(s.refill.timeoutCount, 8), exhaustionTime/8), maxHedgeDelay) + extension
 }
 
 func (s *Supply) expireAttempts() {
@@ -268,6 +273,7 @@ func (s *Supply) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
 			s.countEvent("supply.grants_received")
 			s.refill.failureCount = 0
 			if answered.donor.expectedCount > 0 {
+				s.refill.excessLatency += (max(0, now-answered.sentAt-exportHedgeDelay) - s.refill.excessLatency) / 2
 				s.refill.latency += (min(now-answered.sentAt, exportHedgeDelay) - s.refill.latency) / 4
 			}
 		} else if !answered.isProbe {

@@ -2,6 +2,7 @@ package supply_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,5 +70,46 @@ func BenchmarkOneHostAllocatesSlash16(b *testing.B) {
 	for b.Loop() {
 		cluster := startCluster(b, "10.32.0.0/16", 57, 38, 18)
 		measureVirtualCost(b, cluster, func() { allocateRemainder(b, cluster, cluster.Hosts[60], 64) })
+	}
+}
+
+// fillOnSlowDisks fills 70% of a /18 on 30 hosts in 40 s, at unequal rates, and
+// returns the number of refusals.
+func fillOnSlowDisks(t testing.TB, seed uint64, syncLatency time.Duration) (refusalCount int) {
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", IsLarge: true})
+	for index, size := range []int{15, 10, 5} {
+		cluster.AddHosts(string(rune('a'+index)), size)
+	}
+	cluster.Bootstrap()
+	cluster.RunFor(settleTime)
+	var weighted []*simulator.Host
+	for _, host := range cluster.Hosts {
+		host.Disk.SyncLatency = syncLatency
+		weighted = append(weighted, slices.Repeat([]*simulator.Host{host}, 1<<cluster.Random.IntN(7))...)
+	}
+	var calls []*simulator.Call[block.Offset]
+	for range cluster.Block.Size() * 7 / 10 {
+		calls = append(calls, weighted[cluster.Random.IntN(len(weighted))].AllocateNext())
+		cluster.RunFor(3500 * time.Microsecond)
+	}
+	for _, call := range calls {
+		if call.Wait().Err != nil {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+func BenchmarkFillOnSlowDisks(b *testing.B) {
+	for _, syncLatency := range []time.Duration{800 * time.Millisecond, time.Second} {
+		b.Run(syncLatency.String(), func(b *testing.B) {
+			for b.Loop() {
+				refusalCount := 0
+				for seed := range uint64(6) {
+					refusalCount += fillOnSlowDisks(b, seed+1, syncLatency)
+				}
+				b.ReportMetric(float64(refusalCount), "refusals")
+			}
+		})
 	}
 }
