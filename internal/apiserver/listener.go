@@ -63,7 +63,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		case int(l.server.http.GetOpenConnectionsCount()) >= l.server.maxConnectionCount:
 			l.refuseConnection(connection)
 		default:
-			return l.server.waiter.wrapConnection(connection), nil
+			return connection, nil
 		}
 	}
 }

@@ -34,7 +34,6 @@ type Server struct {
 	// routes is indexed by path, then by method.
 	routes             map[string]map[string]Handler
 	maxConnectionCount int
-	waiter             directWaiter
 }
 
 // New returns a server without routes that accepts up to maxConnectionCount

@@ -32,9 +32,6 @@ type writer struct {
 // commitFrame does everything that must precede the acknowledgement of frame.
 // For a frame without entries it only checks and repairs the data directory.
 func (w *writer) commitFrame(frame logformat.Frame) error {
-	if overlapsWriteback && w.successor == nil && w.mirror != nil && len(frame.Entries) > 0 {
-		return w.commitDuringWriteback(frame)
-	}
 	isIntact := true
 	for _, log := range [...]*logFile{w.log, w.successor} {
 		if log == nil {
@@ -64,25 +61,6 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 		return nil
 	}
 	return w.repairDataDirectory()
-}
-
-// overlapsWriteback is off until it has been measured. See journal/local-path.md.
-const overlapsWriteback = false
-
-// commitDuringWriteback is commitFrame with the mirror and the checks before the sync.
-func (w *writer) commitDuringWriteback(frame logformat.Frame) error {
-	if err := w.log.appendFrame(frame); err != nil {
-		return err
-	}
-	w.log.file.StartWriteback()
-	isContiguous, err := w.log.commitFrame(logformat.Frame{})
-	if !isContiguous || !w.areFilesLinked() {
-		return errDataDirectoryChanged
-	}
-	if err := errors.Join(err, w.mirror.appendFrame(frame), w.log.file.SyncData()); err != nil {
-		return err
-	}
-	return w.advanceMarker(&w.marker, frame.Sequence)
 }
 
 // areFilesLinked reports whether the paths of the state file and the marker

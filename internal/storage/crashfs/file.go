@@ -79,9 +79,6 @@ func (f *file) Size() (int64, error) {
 	return int64(len(f.inode.cached)), nil
 }
 
-// StartWriteback does nothing, because a crash can already persist any unsynced sector.
-func (*file) StartWriteback() {}
-
 func (f *file) SyncData() error {
 	err := f.system.callInterceptor(SyncData, f.path)
 	f.system.mutex.Lock()

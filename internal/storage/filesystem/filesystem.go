@@ -21,8 +21,6 @@ type File interface {
 	io.Closer
 	// Size returns the file's length in bytes.
 	Size() (int64, error)
-	// StartWriteback starts writing dirty pages, without waiting. SyncData reports any failure.
-	StartWriteback()
 	// SyncData makes the contents and the length durable, like fdatasync.
 	SyncData() error
 	// DropCache evicts clean cached pages, so that reads reach the device.

@@ -140,10 +140,6 @@ type osFile struct{ *os.File }
 
 func (file osFile) Size() (int64, error) { return file.Seek(0, io.SeekEnd) }
 
-func (file osFile) StartWriteback() {
-	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-}
-
 func (file osFile) SyncData() error {
 	return runSyscall("fdatasync", file.Name(), func() error { return unix.Fdatasync(int(file.Fd())) })
 }
