@@ -163,13 +163,14 @@ func (o *Overlay) sendSummary(l *link) {
 
 func (o *Overlay) sendPush(l *link) {
 	var body push
-	for _, change := range o.pushes.changes[l.nextChangeIndex:] {
+	unsent := o.pushes.changes[l.nextChangeIndex:]
+	for index, change := range unsent {
 		switch {
 		case change.holders&l.bit != 0:
 		case change.delta != nil:
 			body.Epochs = append(body.Epochs, *change.delta)
 		default:
-			body.Records = append(body.Records, change.record)
+			body.Records = append(slices.Grow(body.Records, len(unsent)-index), change.record)
 		}
 	}
 	l.nextChangeIndex = len(o.pushes.changes)
