@@ -45,6 +45,8 @@ A batch above a limit is announced by a summary and pulled once. The first limit
 
 A queued record takes about 170 bytes (calculated), so the last row would cost 5.5 MB of a 30 MB budget.
 
+While a ring fragmented, growing the record list of each push made a fifth of a daemon's garbage. Allocating it once cut the bytes allocated in the 4,000-record benchmark, setup included, from 231 to 191 MB in each of three alternating runs. Its effect on resident memory was not measured alone.
+
 ## Lower bound
 
 A grant holds about 52 bits (20 of position, 6 of length, 22 for two of 1,800 hosts, 4 of version), and each host must receive it once: 6.5 bytes. We send 117, 18 times that. A factor of 3 is the flood, in which each link carries a record once; the other 6 is mostly two 13-byte identities per record in a small batch.

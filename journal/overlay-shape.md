@@ -34,6 +34,22 @@ The lower bound for healing between sites is three round trips, 0.24 s: TCP, TLS
 
 **A miss.** A refusal counts as needless if a reachable host had space for 2 s, and two arbitrary hosts of 1,800 need up to 5.7 s to link. At least 1.5 s of it is failure detection. The rest is a search at 512 dials a second, which with a 1 s timeout holds 512 of the transport's 1,024 sockets. Meeting 2 s would take a dial to every host at the first suspicion, and an overloaded fleet is full of suspicions. For the same reason, slow handshakes alone never widen a search beyond three members: only failures do, quadratically, so a single dead successor costs one extra dial.
 
+## The sweep
+
+The table above precedes a shorter search for a host that has lost every link. `BenchmarkSearch` times two hosts of different sites from the failure of their last links; each figure is the worst of 30 pairs, simulated.
+
+| Version | Search |
+|---|---|
+| 512 dials a second | 3.22 s |
+| Only: the remote walks start and widen as soon as all links have failed | 3.21 s |
+| Only: first dials ignore the rate, and give up their socket after 250 ms of silence | 2.27 s |
+| That, and the remote walks widen at once but start as before | 1.80 s |
+| **Both (chosen)** | **1.49 s** |
+
+The estimate was 0.9 s, four batches of 512 dials. It left out the three steps of 250 ms in which a walk widens from 1 dial to 4 and 36. They stay: without them, a host that restarts while most of its fleet is down would start hundreds of handshakes. A sweep needs 18 silent members and no slow handshake, and dials each member once. With the sweep alone, the dial rates of `BenchmarkCut` were unchanged.
+
+It is still a miss. With 1.5 s to detect the failure, a host without space can refuse needlessly for about 3 s after such a cut.
+
 ## Before init
 
 Waiting hosts know only the seeds. A host accepts seven of them and redirects the rest to one of the seven, which builds a tree below each seed. A host that loses its parent starts again at the seed, so it cannot attach to its own subtree. 5,000 hosts are connected within 3 s of the seeds' start, at a degree of at most 10, ignoring the CPU time of handshakes (`TestWaitingHostsFormBoundedOverlay`).

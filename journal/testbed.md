@@ -64,3 +64,16 @@ One machine's share of a run (18 hosts, 6,433 requests), compressed with Zstanda
 JSON rows were kept, so that a shard is an ordinary history that `zstdcat` and `jq` can read. A run of 728,000 requests on 36 machines took 19.7 MB with its samples and final listings. Two million requests extrapolate to about 60 MB.
 
 Recording each release before it is sent would add 50% more records. Instead a shard holds a watermark every 5 s, before which every request is recorded. Holdings in a truncated shard end at its last watermark, and a resumed driver derives the unrecorded requests from the trace.
+
+## Fragmenting a ring
+
+The first `fragmented` preset gave each claim to a random host of the fleet. That makes 61% of them exports: about 1,400 quorum writes a second at 1,800 hosts (calculated). Claims now stay inside the owner's site. 90 daemons on a /12 then completed 60,000 claims at the full fleet's rate of 2,250 a second, and had 116,176 ranges. Three times that rate on 30 daemons, on an overloaded machine, failed 80% of the claims.
+
+That run also failed the final convergence verdict: hosts were still returning fragments 30 s after the load had ended, so no digest was common to all. The checker was left as it was, and returns now end soon after a host's last release.
+
+90 daemons on tmpfs, one departure and five restarts, one run each. The second ran at a load average of 90 on 32 cores; 5,118 of its claims timed out, some after more than 2 s, which failed its refusal verdict.
+
+| Version, starts a minute | Ranges | Final convergence | Mean kB/s per host | Resident MB, median / maximum | Restart ms, median / maximum |
+|---|---|---|---|---|---|
+| Before, 2,000 | 116,176 | failed | 5.9 | 28.3 / 30.0 | 99 / 249 |
+| After, with 30 returns a second instead of 80, 40,000 | 112,598 | passed | 6.9 | 28.1 / 32.0 | 542 / 730 |

@@ -66,7 +66,7 @@ func (g *Generator) scheduleWarmUp() (end time.Duration) {
 		var address [4]byte
 		binary.BigEndian.PutUint32(address[:], firstUsable+uint32(slots[index]*usableCount/claimCount))
 		// init divides the block evenly among the founders, in order of site. A claim
-		// from another site would be an export, which floods the owner's site.
+		// from another site would be an export, which needs a quorum write.
 		claimant := g.drawSiteHost(g.hosts[slots[index]*len(g.hosts)/claimCount].Site)
 		g.fragments = append(g.fragments, g.startContainer(claimant, netip.AddrFrom4(address)))
 	})
