@@ -121,6 +121,10 @@ func (m *Membership) resendExports() {
 		m.exports.retry.restartWithin(firstAttemptTimeout / 2)
 		return
 	}
+	if delay := m.network.DrawFloodDelay(); delay > 0 {
+		m.exports.retry.Reschedule(delay)
+		return
+	}
 	m.countEvent("export_flooded")
 	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
 		m.broadcastWrites(m.replica.Epoch(m.identity.ID.Domain), m.exports.retry, batch...)

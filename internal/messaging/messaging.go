@@ -10,6 +10,8 @@
 package messaging
 
 import (
+	"time"
+
 	"ringlet/internal/codec"
 	"ringlet/internal/hostid"
 )
@@ -96,6 +98,10 @@ type Network interface {
 	// Broadcast floods a message and delivers it to every host within scope,
 	// the local host included.
 	Broadcast(scope Scope, kind Kind, body any)
+	// DrawFloodDelay returns 0 while the fleet's floods are within their budget.
+	// Otherwise it returns a random time for which to postpone a flood that many
+	// hosts may want to send at once, before asking again.
+	DrawFloodDelay() time.Duration
 	// SetHandler registers the handler for a kind. Unknown kinds are dropped.
 	SetHandler(kind Kind, handler Handler)
 	// Subscribe registers an observer.

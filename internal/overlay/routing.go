@@ -40,6 +40,8 @@ type router struct {
 	// seedEndpoints locates probed seeds, which may be in no member table.
 	seedEndpoints map[hostid.Node]string
 	queuedBytes   int
+	// floodBacklogEnd is when the floods seen so far stop counting against the budget.
+	floodBacklogEnd time.Duration
 	// warnedAt is when a malformed payload was last logged.
 	warnedAt time.Duration
 }
@@ -198,6 +200,7 @@ func (o *Overlay) forwardMessage(source *link, m *message) {
 		}
 		return
 	}
+	o.chargeFlood(m.Scope)
 	frame := encodeFrame(frameMessage, m)
 	for _, l := range o.links.gossip {
 		if l != source && l.peer.Node != m.Origin && (m.Scope == messaging.Fleet || l.peer.Site == o.self.Site) {

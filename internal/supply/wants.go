@@ -35,6 +35,9 @@ type wantState struct {
 	listedAt, readyListedAt time.Duration
 	// isUnanswered means that the last own want has yielded no address past its reuse delay.
 	isUnanswered bool
+	// mustPublish means that no offerList has followed the last own want, and no lower
+	// node's want either. Only such a list is sent while floods exceed their budget.
+	mustPublish bool
 	// unpublished is a uniform sample of the unpublishedCount offers since the last offerList.
 	unpublished      []offer
 	unpublishedCount int
@@ -50,6 +53,10 @@ func (s *Supply) sendWantIfDue(hasAttempt bool) time.Duration {
 	if now < dueAt {
 		return dueAt
 	}
+	if delay := s.network.DrawFloodDelay(); delay > 0 {
+		s.wants.nextAt = now + delay
+		return s.wants.nextAt
+	}
 	body := want{Domain: s.member.Self().Domain}
 	if fleet := s.sumTotals(); !s.wants.isUnanswered && fleet.computeMeanFree() > 0 {
 		body.SamplingPeriod = uint32(fleet.hostCount / sampledOfferCount)
@@ -57,6 +64,7 @@ func (s *Supply) sendWantIfDue(hasAttempt bool) time.Duration {
 	s.countEvent("supply.wants_sent")
 	s.network.Broadcast(messaging.Fleet, kindWant, body)
 	s.wants.sentAt, s.wants.nextAt, s.wants.isUnanswered = now, now+wantInterval, true
+	s.wants.mustPublish = true
 	return s.wants.nextAt
 }
 
@@ -64,7 +72,8 @@ func (s *Supply) handleWant(from hostid.Node, body *want) error {
 	now := s.environment.Now()
 	// Of the hosts that have sent wants concurrently, the lowest node continues.
 	if now-s.wants.sentAt > wantInterval || from < s.self.Node {
-		s.wants.nextAt = now + s.environment.AddJitter(wantSuppression)
+		s.wants.nextAt = max(s.wants.nextAt, now+s.environment.AddJitter(wantSuppression))
+		s.wants.mustPublish = s.wants.mustPublish && from >= s.self.Node
 		if len(s.waiters.queue) > 0 {
 			s.countEvent("supply.wants_suppressed")
 		}
@@ -96,8 +105,11 @@ func (s *Supply) handleOffer(from hostid.Node, received *offer) error {
 }
 
 func (s *Supply) publishOffers() {
-	s.countEvent("supply.offer_lists_sent")
-	s.network.Broadcast(messaging.Fleet, kindOfferList, offerList{s.wants.unpublished})
+	if s.wants.mustPublish || s.network.DrawFloodDelay() == 0 {
+		s.countEvent("supply.offer_lists_sent")
+		s.network.Broadcast(messaging.Fleet, kindOfferList, offerList{s.wants.unpublished})
+		s.wants.mustPublish = false
+	}
 	s.recordOfferList(s.wants.unpublished)
 	s.wants.unpublished, s.wants.unpublishedCount = nil, 0
 }
