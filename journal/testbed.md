@@ -71,9 +71,10 @@ The first `fragmented` preset gave each claim to a random host of the fleet. Tha
 
 That run also failed the final convergence verdict: hosts were still returning fragments 30 s after the load had ended, so no digest was common to all. The checker was left as it was, and returns now end soon after a host's last release.
 
-90 daemons on tmpfs, one departure and five restarts, one run each. The second ran at a load average of 90 on 32 cores; 5,118 of its claims timed out, some after more than 2 s, which failed its refusal verdict.
+90 daemons on tmpfs, one departure and five restarts, one run each. The last two ran at a load average of 90 to 100 on 32 cores; 5,118 and 1,559 of their claims timed out, some after more than 2 s, which failed the refusal verdict. A daemon uses about 10% of a core during the claims.
 
 | Version, starts a minute | Ranges | Final convergence | Mean kB/s per host | Resident MB, median / maximum | Restart ms, median / maximum |
 |---|---|---|---|---|---|
 | Before, 2,000 | 116,176 | failed | 5.9 | 28.3 / 30.0 | 99 / 249 |
 | After, with 30 returns a second instead of 80, 40,000 | 112,598 | passed | 6.9 | 28.1 / 32.0 | 542 / 730 |
+| The same again | 115,094 | passed | 6.5 | 27.8 / 28.9 | 418 / 573 |
