@@ -74,3 +74,26 @@ Every host without space could flood its own want, but 200 floods are 2.4 millio
 A completely full block remains slow and expensive: 60% to 85% of starts wait over 10 ms, and each host sends 15 to 23 kB/s.
 
 A burst that empties a whole site waits for exports. With 56 hosts, 80% full and the richest tenth killed (`herd-donors-killed`), 278, 432 and 508 of about 4,300 starts were late, by up to 444 ms, and none was refused. At 70% full none waited.
+
+## Slow disks
+
+With fsyncs of 0.3 to 0.8 s, 113 real daemons refused 1,461 starts needlessly in `convergence`. `simulate-space -fsync 500ms` showed none, because it slows the disks only after the warm-up, and nearly all the refusals were in the warm-up, at 27 times the fleet's start rate. These runs used a build with the measured phase moved to time 0, and `-preset fleet -fill 0.7 -duration 5s -hosts 60 -fsync 800ms`.
+
+| Policy | Refusals, from seed 1 | kB per host and second |
+|---|---|---|
+| Before | 279, 0, 20, 593, 34, 0 | 4 to 28 |
+| The watermark covers 4 times the grant latency above 350 ms | 0, 0, 0 | 7 to 8 |
+| That, and 5 s of demand at any latency | 0, 15, 0 | 10 to 14 |
+| That watermark, and an export stall timeout of 2.5 s | 0, 0, 0 | 6 to 9 |
+| That watermark, later hedges, and refusal after 1.5 s | 0, 28, 0, 0, 0, 0 | 2 to 11 |
+| The same with 8 times the latency (chosen) | 0, 0, 0, 0, 0, 0 | 3 to 4 |
+
+No fsync was removed: a grant has only the donor's, which uniqueness needs. With fsyncs of 1 s, `BenchmarkFillOnSlowDisks` still refuses 1,604 of 68,808 starts, against 1,979 before.
+
+Refusals that were due after 1.7 s took up to 2.15 s on an overloaded machine, so they are now due after 1.5 s. That leaves less time for a slow grant: `fill-100` on 28 hosts with `-fsync 300ms` had 0 and 2 needless refusals in two seeds, against none.
+
+Two restarted hosts granted nothing for about 6 s although they had free addresses. Their peers' logs show that each was suspended around its downtime, while allocations took 0.7 s. A suspended host must not donate before it is admitted again, which takes several consecutive fsyncs. This explanation was not reproduced, and nothing was changed for it.
+
+## Balancing and hint errors
+
+Two tiny idle sites exchanged one range repeatedly in one of 300,000 schedules. Neither its seed nor 6,000 targeted runs reproduce it. By inspection, the reporter and a donor each use their own exact count and the other's hint, so one can see the site below 90% while the other sees it above. The donor now uses the lower of its count and its hint, and the reporter the higher. That this was the cause is unconfirmed.

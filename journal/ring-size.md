@@ -28,8 +28,21 @@ The `defragment` preset at 113 hosts starts from 62 ranges per host, the density
 | Returns | Ranges per host | Bytes per host and second | Frames per host and second |
 |---|---|---|---|
 | 4 per batch, each sent when its consent arrives (commit 3357002) | 4.6, 3.8, 3.8 | 10,711, 11,146, 10,720 | 76, 79, 77 |
-| 16 per batch at a quarter of the frequency, in one event (chosen) | 5.2, 4.7, 4.7 | 5,633, 5,717, 5,642 | 27, 26, 26 |
+| 16 per batch at a quarter of the frequency, in one event | 5.2, 4.7, 4.7 | 5,633, 5,717, 5,642 | 27, 26, 26 |
 
 Many returns are exports, and each quorum write was a site flood when this was measured. Exports of one event share it. On 28 real daemons the ring went from 1,674 to 135 ranges in 90 s.
 
-Every host receives every return, so the rate limit is fleet-wide: 80 a second stays inside the gossip budget at any fleet size. Returns are paid for by releases, four for each. Without that rule, an import would be followed by minutes of traffic in a fleet that should be idle.
+Every host receives every return, so the rate limit is fleet-wide: it was 80 a second in these runs. Returns are paid for by releases, four for each. Without that rule, an import would be followed by minutes of traffic in a fleet that should be idle.
+
+## Stopping when the load stops
+
+`fragmented` and `defragment` failed the convergence verdict on real daemons: returns continued for minutes after the last release, so no digest was common to all hosts. Returns now happen only within 8 s of a release. That is inside the 30 s reuse delay, so a handover proposal lists the delayed addresses and the recipient delays them again. A token bucket replaced the interval between batches, which was 6 minutes at 1,800 hosts.
+
+| Variant | `defragment`, 113 hosts: ranges per host after 1 minute | `fragmented`, 450 hosts, one run: bytes per host and second | Its 30,100 ranges after 1 minute |
+|---|---|---|---|
+| Before | 41, 39, 39 | 3,515 | 28,948 |
+| 80 a second, bucket of 2 minutes (commit c5e8af8) | 7.0, 6.7, 6.6 | **16,369** | 21,544 |
+| 30 a second, bucket of 20 s (commit f76a942) | 36, 36, 35 | 4,540 | 28,886 |
+| 50 a second, bucket of 20 s (chosen) | 20, 19, 19 | 7,062 | 27,838 |
+
+Batches are smaller now, so a large ring shrinks more slowly in the long run: `defragment` at 450 hosts lost 4,800 ranges in a minute, against 1,200, 6,700 and 8,600 in the first three minutes before. It was not run at 1,800 hosts. On 30 real daemons with `--duration 30s`, both presets pass the convergence verdict, and `defragment` goes from 1,832 to 76 ranges. The week was repeated for 12 hours only: 4.3 ranges per host at 70% full, against 4.5.

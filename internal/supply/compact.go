@@ -16,8 +16,8 @@ const (
 	// coalesceDelay keeps coalescing out of the burst that caused the grants.
 	coalesceDelay = 5 * time.Second
 	// fleetReturnRate limits the fragments that all hosts together return per
-	// second, because each costs every host about 230 bytes of gossip.
-	fleetReturnRate = 30
+	// second, because each is gossiped to every host.
+	fleetReturnRate = 50
 	// returnBurstPeriod is how long a host can accumulate its share of fleetReturnRate.
 	returnBurstPeriod = 20 * time.Second
 	// returnWindow is how long after its last release a host returns fragments. With

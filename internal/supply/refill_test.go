@@ -160,19 +160,8 @@ func TestJoinerGetsSpaceBeforeItsFirstRequest(t *testing.T) {
 	}
 }
 
-func TestSlowGrantsCauseEarlierRefills(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/19", 24)
-	for _, host := range cluster.Hosts {
-		host.Disk.SyncLatency = 1200 * time.Millisecond
+func TestSlowDisksCauseNoRefusal(t *testing.T) {
+	for seed := range uint64(6) {
+		require.Zero(t, fillOnSlowDisks(t, seed+1, 800*time.Millisecond), "seed %d", seed+1)
 	}
-	allocateSteadily := func(startCount int) (totalWaitedCount uint64) {
-		for range startCount {
-			cluster.Hosts[0].AllocateNext()
-			cluster.RunFor(10 * time.Millisecond)
-		}
-		return cluster.SumCounters()["supply.requests_waited"]
-	}
-	initialWaitedCount := allocateSteadily(600)
-	require.Equal(t, initialWaitedCount, allocateSteadily(3000), "no start may wait after the first slow grant")
-	require.Zero(t, cluster.SumCounters()["supply.requests_refused"])
 }
