@@ -13,7 +13,7 @@ import (
 // ephemeral range, so outgoing connections never occupy them.
 func ReserveLoopbackLayout() (layout topology.Layout, reservation net.Listener, err error) {
 	if IsInNamespace() {
-		if err := enableLoopback(); err != nil {
+		if err := EnableLoopback(); err != nil {
 			return layout, nil, fmt.Errorf("enable the loopback interface: %w", err)
 		}
 	}

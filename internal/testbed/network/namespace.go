@@ -58,8 +58,8 @@ func buildNamespaceAttributes() *syscall.SysProcAttr {
 	return attributes
 }
 
-// enableLoopback sets the loopback interface up. It is down in a new namespace.
-func enableLoopback() error {
+// EnableLoopback sets the loopback interface up. It is down in a new namespace.
+func EnableLoopback() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err

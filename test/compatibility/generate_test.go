@@ -1,0 +1,153 @@
+package compatibility_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/client"
+	"ringlet/internal/cni/spool"
+	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/storage/logformat"
+)
+
+const (
+	// idleDuration lets voter changes and transfers of space finish.
+	idleDuration = 8 * time.Second
+	spooledID    = "cni/network/spooled/eth0"
+)
+
+var fixtureName = flag.String("fixture", "", "the `name` of a new directory in testdata for TestGenerateFixture to write")
+
+// TestGenerateFixture saves a cluster whose logs hold every entry kind except a
+// quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log tail.
+func TestGenerateFixture(t *testing.T) {
+	if *fixtureName == "" {
+		t.Skip("needs -fixture NAME")
+	}
+	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "c-1")
+	survivors, founder, reclaimed, soleVoter := hosts[:3], hosts[0], hosts[3], hosts[4]
+	for _, host := range hosts {
+		for _, id := range []string{"web", "cni/network/container/eth0", "größe 1/%", "released", spooledID} {
+			allocateAddress(t, host, id, netip.Addr{})
+		}
+	}
+	forceSnapshot(t, founder)
+
+	leaver := newHost(t, "b-2", formatEndpoint(len(hosts)), founder).Start()
+	leaver.WaitUntilServing()
+	transferAddress(t, founder, survivors[2])
+	transferAddress(t, survivors[2], survivors[1])
+	transferAddress(t, survivors[1], soleVoter)
+	transferAddress(t, leaver, founder)
+	postOperation(t, leaver, api.LeavePath, nil)
+	leaver.WaitForExit()
+	reclaimed.Stop()
+	postOperation(t, founder, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{"a-3"}, IsDestroyed: true})
+	time.Sleep(idleDuration)
+	soleVoter.Stop()
+	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{Destroyed: []string{"c-1"}, HasNoUnknownDaemons: true})
+	postOperation(t, founder, api.ClearConflictsPath, nil)
+	for _, host := range survivors {
+		require.NoError(t, host.Release(t.Context(), "released"))
+	}
+	time.Sleep(idleDuration)
+	saveFixture(t, filepath.Join("testdata", *fixtureName), survivors)
+}
+
+func formatEndpoint(hostIndex int) string { return fmt.Sprintf("127.203.0.%d:16790", hostIndex+1) }
+
+func startImportedCluster(t *testing.T, names ...string) (hosts []*daemontest.Host) {
+	for index, name := range names {
+		host := newHost(t, name, formatEndpoint(index), hosts...).Start()
+		if index == 0 {
+			postOperation(t, host, api.InitPath, api.InitRequest{NeedsImport: true})
+		}
+		allocateAddress(t, host, "imported/container", netip.AddrFrom4([4]byte{10, 32, 1, byte(10 * index)}))
+		postOperation(t, host, api.ImportStatePath, api.ImportState{IsComplete: true})
+		hosts = append(hosts, host)
+	}
+	postOperation(t, hosts[0], api.ImportFinishPath, api.ImportFinishRequest{})
+	time.Sleep(idleDuration)
+	return hosts
+}
+
+func postOperation(t *testing.T, host *daemontest.Host, path string, body any) {
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		_, err := client.Post[api.Empty](t.Context(), host.Client, path, body)
+		require.NoError(attempt, err, path)
+	}, waitTimeout, pollInterval)
+}
+
+func allocateAddress(t *testing.T, host *daemontest.Host, id string, requested netip.Addr) {
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		_, err := host.Allocate(t.Context(), id, requested)
+		require.NoError(attempt, err, id)
+	}, waitTimeout, pollInterval)
+}
+
+// transferAddress makes recipient claim an address that donor owns.
+func transferAddress(t *testing.T, donor, recipient *daemontest.Host) {
+	address := donor.MustAllocate("temporary")
+	require.NoError(t, donor.Release(t.Context(), "temporary"))
+	allocateAddress(t, recipient, "from-"+donor.Config.Name, address)
+}
+
+// forceSnapshot extends the log of host until the daemon compacts it.
+func forceSnapshot(t *testing.T, host *daemontest.Host) {
+	longID := strings.Repeat("x", 512)
+	for initialEnd := parseLog(t, host).SnapshotEnd; parseLog(t, host).SnapshotEnd == initialEnd; {
+		host.MustAllocate(longID)
+		require.NoError(t, host.Release(t.Context(), longID))
+	}
+}
+
+func parseLog(t *testing.T, host *daemontest.Host) logformat.Contents {
+	data, err := os.ReadFile(filepath.Join(host.Config.Storage.DataDirectory, "state.log"))
+	require.NoError(t, err)
+	contents, err := logformat.ParsePrefix(data)
+	require.NoError(t, err)
+	return contents
+}
+
+func listEntryKinds(t *testing.T, host *daemontest.Host) (kinds []uint8) {
+	require.NoError(t, logformat.VisitEntries(parseLog(t, host).State.Entries, func(kind uint8, _ []byte) error {
+		kinds = append(kinds, kind)
+		return nil
+	}))
+	slices.Sort(kinds)
+	return slices.Compact(kinds)
+}
+
+// saveFixture stops hosts, spools a release on each as the CNI plugin does, and
+// copies their data directories. It fails if outputDirectory holds a fixture.
+func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host) {
+	var states []hostState
+	for _, host := range hosts {
+		state := getHostState(t, host)
+		delete(state.Allocations, spooledID)
+		state.FreeCount++
+		states = append(states, state)
+	}
+	for _, host := range hosts {
+		host.Stop()
+		dataDirectory := host.Config.Storage.DataDirectory
+		require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID}))
+		require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, host.Config.Name), os.DirFS(dataDirectory)))
+		t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
+	}
+	encoded, err := json.MarshalIndent(states, "", "  ")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, expectedFileName), append(encoded, '\n'), 0o600))
+}
