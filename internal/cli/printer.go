@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 )
 
 // maxListedCount is how many entries of a list a summary shows.
@@ -18,6 +20,8 @@ const maxListedCount = 10
 // characters, which text from a peer or a file could contain.
 type printer struct {
 	table *tabwriter.Writer
+	// row and cell are buffers that printRow reuses.
+	row, cell []byte
 }
 
 // printResult prints result as one line of JSON with --json, and calls format otherwise.
@@ -29,18 +33,22 @@ func (app *application) printResult(result any, format func(text *printer)) erro
 		return encoder.Encode(result)
 	}
 	buffer := bufio.NewWriter(app.output)
-	text := &printer{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
+	text := &printer{table: tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
 	format(text)
 	return cmp.Or(text.table.Flush(), buffer.Flush())
 }
 
 // printRow prints cells, aligned with those of the adjacent rows.
 func (p *printer) printRow(cells ...any) {
-	texts := make([]string, len(cells))
-	for index, cell := range cells {
-		texts[index] = strings.Map(replaceControlCharacter, fmt.Sprint(cell))
+	p.row = p.row[:0]
+	for _, cell := range cells {
+		p.cell = fmt.Append(p.cell[:0], cell)
+		for _, character := range string(p.cell) {
+			p.row = utf8.AppendRune(p.row, replaceControlCharacter(character))
+		}
+		p.row = append(p.row, '\t')
 	}
-	_, _ = fmt.Fprintln(p.table, strings.TrimRight(strings.Join(texts, "\t"), "\t")) // printResult reports a write error.
+	_, _ = p.table.Write(append(bytes.TrimRight(p.row, "\t"), '\n')) // printResult reports a write error.
 }
 
 func (p *printer) printLinef(format string, arguments ...any) {
