@@ -90,7 +90,7 @@ func newTestFleet(t testing.TB) *testFleet {
 	for index := range addresses.Size() / shareSize {
 		id := hostid.ID{Domain: 1, Node: hostid.Node(index + 1)}
 		members = append(members, &epoch.Member{ID: id, Name: fmt.Sprintf("a-%02d", index)})
-		register := ring.Register{Version: ring.Version{Generation: 1}, Owner: id, Author: hostid.PoolOf(1)}
+		register := ring.Register{Version: ring.Version{Generation: 1}, Owner: id, Author: hostid.NewPoolID(1)}
 		shares = append(shares, ring.Record{Span: block.NewSpan(index*shareSize, (index+1)*shareSize), Register: register})
 	}
 	for index, member := range members {

@@ -40,16 +40,16 @@ func printUsageMap(text *printer, usage api.Usage) {
 	}
 
 	for row := range slices.Chunk(usage.Cells, cellsPerRow) {
-		var picture strings.Builder
+		var cellsText strings.Builder
 		for index, cell := range row {
 			level := drawLevel(cell, usage.CellSize)
 			if index == 0 || row[index-1].Site != cell.Site {
-				picture.WriteString(getSymbol(cell.Site) + level)
+				cellsText.WriteString(getSymbol(cell.Site) + level)
 			} else {
-				picture.WriteString(level + level)
+				cellsText.WriteString(level + level)
 			}
 		}
-		text.printRow(row[0].First, picture.String())
+		text.printRow(row[0].First, cellsText.String())
 	}
 	text.printRow()
 	text.printLinef("Two characters are %s: · none allocated, ▁ to █ the allocated share, ? owner unreached.", formatQuantity(usage.CellSize, "address"))

@@ -33,7 +33,7 @@ func (i *instance) saveSnapshot() error {
 	captured := make(chan *storage.Snapshot, 1)
 	i.loop.Post(func() {
 		var snapshot *storage.Snapshot
-		i.node.Snapshot(
+		i.node.EmitSnapshot(
 			func() { snapshot = i.store.BeginSnapshot() },
 			func(kind uint8, payload []byte) { snapshot.Add(kind, payload) })
 		i.environment.Counters.Increment("daemon.snapshots_captured")

@@ -85,7 +85,7 @@ func (h *history) fenceMembers(ids ...hostid.ID) {
 }
 
 func (h *history) assignRange(first, end block.Offset, owner hostid.ID) {
-	h.ring.Merge(createRecord(first, end, ring.Version{Generation: 1}, hostid.PoolOf(ownDomain), owner))
+	h.ring.Merge(createRecord(first, end, ring.Version{Generation: 1}, hostid.NewPoolID(ownDomain), owner))
 }
 
 func (h *history) getMemberInterval(id hostid.ID) [2]uint32 {

@@ -35,14 +35,14 @@ func TestLinkedMemberBlocksRetirementUntilItAnswers(t *testing.T) {
 	require.True(t, h.IsRetired(donor))
 }
 
-// M1: with 50 deaths an hour and evidence 10 minutes late, eight hosts always
+// M1: with 50 host failures an hour and evidence 10 minutes late, eight hosts always
 // await evidence. Neither they nor a host that never gets any block the others.
-func TestM1LateEvidenceBlocksNoEarlierDeath(t *testing.T) {
-	const deathCount, evidenceLag = 100, 8
+func TestM1LateEvidenceBlocksNoEarlierFailure(t *testing.T) {
+	const failureCount, evidenceLag = 100, 8
 	h, inRepair := newHistory(t, 130), createID(130)
 	h.runRound(inRepair)
 	h.runRound()
-	for node := 1; node <= deathCount; node++ {
+	for node := 1; node <= failureCount; node++ {
 		h.runRound(createID(node))
 		h.runRound()
 		if node > evidenceLag {

@@ -75,7 +75,7 @@ func TestRecoveredEpochRetiresNobodyAndOutranksLostEpochs(t *testing.T) {
 	survivor, fenced, destroyed := createID(1), createID(5), []hostid.ID{createID(2), createID(3), createID(4)}
 	h.assignRange(0, blockSize, fenced)
 	h.fenceMembers(fenced)
-	h.ring.Merge(createRecord(0, 1, ring.Version{Generation: 40}, hostid.PoolOf(2), createForeignID(2, 9)))
+	h.ring.Merge(createRecord(0, 1, ring.Version{Generation: 40}, hostid.NewPoolID(2), createForeignID(2, 9)))
 	poll := h.createPoll(destroyed...)
 	for _, id := range destroyed {
 		poll.Evidence[id] = true

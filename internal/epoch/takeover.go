@@ -96,7 +96,7 @@ func (e *Epoch) computeTakeovers(merged *ring.Ring, candidates []hostid.ID) ring
 
 func (e *Epoch) createTakeover(span block.Span, owner hostid.ID) ring.Record {
 	return ring.Record{Span: span, Register: ring.Register{
-		Version: ring.Version{Generation: e.Generation}, Owner: owner, Author: hostid.PoolOf(e.Domain),
+		Version: ring.Version{Generation: e.Generation}, Owner: owner, Author: hostid.NewPoolID(e.Domain),
 	}}
 }
 

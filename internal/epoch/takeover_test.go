@@ -22,15 +22,15 @@ func TestTakeoverExcludesReportedExportAndOutranksIt(t *testing.T) {
 	poll, digest := h.createPoll(), h.ring.Digest()
 	poll.Exports = ring.Records{export, export}
 	next := h.ComputeNext(poll)
-	takeover := createRecord(10, 100, ring.Version{Generation: 8}, hostid.PoolOf(ownDomain), createID(3))
+	takeover := createRecord(10, 100, ring.Version{Generation: 8}, hostid.NewPoolID(ownDomain), createID(3))
 	require.Equal(t, ring.Records{export, takeover}, next.Records, "the owner of the adjacent range gets the rest")
 	require.Equal(t, digest, h.ring.Digest(), "an undecided epoch changes no ring")
 }
 
 func TestTakeoverCoversOnlyOwnPoolAndRetiredIdentities(t *testing.T) {
 	h := newHistory(t, 3)
-	untouched := []hostid.ID{hostid.PoolOf(2), createForeignID(2, 9), {Domain: ownDomain, Epoch: 1, Node: 8}, createID(3)}
-	for index, owner := range append(untouched, hostid.PoolOf(ownDomain), createID(7)) {
+	untouched := []hostid.ID{hostid.NewPoolID(2), createForeignID(2, 9), {Domain: ownDomain, Epoch: 1, Node: 8}, createID(3)}
+	for index, owner := range append(untouched, hostid.NewPoolID(ownDomain), createID(7)) {
 		h.assignRange(block.Offset(index), block.Offset(index+1), owner)
 	}
 	h.runRound(createID(3))
@@ -42,7 +42,7 @@ func TestTakeoverCoversOnlyOwnPoolAndRetiredIdentities(t *testing.T) {
 func TestTakeoversAreSpreadOverStayingResponders(t *testing.T) {
 	h, adjacent, leaving := newHistory(t, 5), createID(1), createID(5)
 	for first := block.Offset(0); first < 800; first += 20 {
-		h.assignRange(first, first+10, hostid.PoolOf(ownDomain))
+		h.assignRange(first, first+10, hostid.NewPoolID(ownDomain))
 		h.assignRange(first+10, first+20, adjacent)
 	}
 	poll := h.createPoll()

@@ -32,9 +32,9 @@ type ID struct {
 	Node  Node
 }
 
-// PoolOf returns the pseudo-identity that holds a domain's refused grants and
+// NewPoolID returns the pseudo-identity that holds a domain's refused grants and
 // is the author of its takeovers.
-func PoolOf(domain Domain) ID { return ID{Domain: domain} }
+func NewPoolID(domain Domain) ID { return ID{Domain: domain} }
 
 // IsZero reports whether id is the zero value, which names no host.
 func (id ID) IsZero() bool { return id == ID{} }

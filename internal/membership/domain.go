@@ -53,9 +53,9 @@ func (m *Membership) findCurrentDomain(message header) *domain {
 	return m.getDomain(message.Domain)
 }
 
-func (d *domain) newest() *epoch.Epoch { return d.replica.Epoch(d.id) }
+func (d *domain) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id) }
 
-func (d *domain) isVoter() bool { return d.newest().Voters.Contains(d.self.Node) }
+func (d *domain) isVoter() bool { return d.getNewestEpoch().Voters.Contains(d.self.Node) }
 
 func (d *domain) handleEpoch(isUnchanged bool) {
 	d.stopRound()

@@ -39,7 +39,7 @@ type hookState struct {
 // scheduleFenceHook restarts the back-off if a new epoch has changed the suspended members.
 func (d *domain) scheduleFenceHook() {
 	var suspended []*epoch.Member
-	if newest := d.newest(); d.fenceHook != nil && (d.isVoter() || newest.HasState(d.Self(), epoch.Active)) {
+	if newest := d.getNewestEpoch(); d.fenceHook != nil && (d.isVoter() || newest.HasState(d.Self(), epoch.Active)) {
 		suspended = listMembersInState(newest, epoch.Suspended)
 	}
 	if !slices.Equal(suspended, d.hook.suspended) {
@@ -53,7 +53,7 @@ func (d *domain) scheduleHookCall() {
 		d.hook.task.Cancel()
 		return
 	}
-	newest := d.newest()
+	newest := d.getNewestEpoch()
 	switch rank := newest.Voters.Index(d.self.Node); {
 	case rank < 0 || rank >= primaryCallerCount:
 		if !d.hook.task.IsScheduled() {

@@ -126,13 +126,13 @@ func (m *Membership) handleChange(change replica.Change) {
 // differs from its predecessor only in its number.
 func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 	changed := m.getDomain(id)
-	m.updateIdentity(changed.newest())
+	m.updateIdentity(changed.getNewestEpoch())
 	m.notifyObservers()
 	if !m.isRunning() {
 		return
 	}
 	changed.handleEpoch(isUnchanged)
-	if changed.newest().Site == m.self.Site || id == m.identity.ID.Domain {
+	if changed.getNewestEpoch().Site == m.self.Site || id == m.identity.ID.Domain {
 		m.scheduleAdmission()
 	}
 	if id == m.identity.ID.Domain {

@@ -57,7 +57,7 @@ func canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool {
 
 // buildNotice returns what this host still needs the domain to record, or nil.
 func (d *domain) buildNotice() *notice {
-	newest, now, own := d.newest(), d.environment.Now(), d.identity.ID
+	newest, now, own := d.getNewestEpoch(), d.environment.Now(), d.identity.ID
 	maps.DeleteFunc(d.notices.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
 	evidence := slices.Concat(slices.SortedFunc(maps.Keys(d.notices.declarations), hostid.ID.Compare), d.identity.Abandoned)
 	needsRound := (d.isLeaving || d.HasLeft()) && d.mayBeVoter(newest)
@@ -76,7 +76,7 @@ func (d *domain) buildNotice() *notice {
 
 func (d *domain) sendNotice() {
 	if message := d.buildNotice(); message != nil {
-		d.broadcastToVoters(d.newest(), d.notices.retry.attemptCount, kindNotice, message)
+		d.broadcastToVoters(d.getNewestEpoch(), d.notices.retry.attemptCount, kindNotice, message)
 		d.notices.retry.recordAttempt()
 	}
 }
@@ -84,7 +84,7 @@ func (d *domain) sendNotice() {
 // resetNotices repeats the notice under a new epoch. The back-off continues
 // after a round that changed nothing, so that such rounds do not run in a loop.
 func (d *domain) resetNotices(isUnchanged bool) {
-	newest := d.newest()
+	newest := d.getNewestEpoch()
 	maps.DeleteFunc(d.notices.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
 	d.notices.reportState = reportState{reportTask: d.notices.reportTask}
 	switch message := d.buildNotice(); {
@@ -123,7 +123,7 @@ func (m *Membership) handleNotice(from hostid.Node, message *notice) error {
 // holdEvidence keeps evidence for the polls that this voter starts from now on.
 func (d *domain) holdEvidence(from hostid.Node, ids []hostid.ID) {
 	for _, id := range ids {
-		if isUnfencedMember(d.newest(), id) {
+		if isUnfencedMember(d.getNewestEpoch(), id) {
 			d.scheduler.evidence[id] = heldEvidence{d.environment.Now() + evidenceRetention, id.Node == from}
 		}
 	}

@@ -69,8 +69,8 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 	return nil
 }
 
-// Snapshot emits the durable state.
-func (m *Membership) Snapshot(emit env.Emit) {
+// EmitSnapshot emits the durable state.
+func (m *Membership) EmitSnapshot(emit env.Emit) {
 	emit(entryIdentity, codec.Encode(m.identity))
 	emit(entryInitVote, codec.Encode(m.bootstrap.vote))
 	emit(entryRecoveryPromise, codec.Encode(m.promise))

@@ -71,15 +71,15 @@ func (m *Membership) shouldReport(newest *epoch.Epoch, node hostid.Node) bool {
 	if index < 0 {
 		return false
 	}
-	home := m.replica.Epoch(newest.Voters[index].Domain)
-	return home != nil && findActiveMember(home, node) != nil
+	voterEpoch := m.replica.Epoch(newest.Voters[index].Domain)
+	return voterEpoch != nil && findActiveMember(voterEpoch, node) != nil
 }
 
 func (d *domain) reportUnreachable() {
 	for node := range d.suspects {
-		if d.isSuspected(node) && d.shouldReport(d.newest(), node) {
+		if d.isSuspected(node) && d.shouldReport(d.getNewestEpoch(), node) {
 			d.countEvent("unreachable_reported")
-			d.broadcastToVoters(d.newest(), d.notices.requestCount, kindNotice, notice{Header: createHeader(d.newest()), NeedsRound: true})
+			d.broadcastToVoters(d.getNewestEpoch(), d.notices.requestCount, kindNotice, notice{Header: createHeader(d.getNewestEpoch()), NeedsRound: true})
 			return
 		}
 	}

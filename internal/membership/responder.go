@@ -22,7 +22,7 @@ func (m *Membership) handlePoll(from hostid.Node, message *poll) error {
 		return nil
 	}
 	isHighest := d.recordBallot(message.Ballot)
-	switch newest := d.newest(); {
+	switch newest := d.getNewestEpoch(); {
 	case message.IsDirect || newest.IsRecentVoter(m.self.Node):
 		d.sendAnswer(from, message)
 	case isHighest && newest == m.findOwnDomain() && (m.hasIdentity() || m.needsAdmission()):
@@ -39,7 +39,7 @@ func (d *domain) sendDelayedAnswer() {
 }
 
 func (d *domain) sendAnswer(coordinator hostid.Node, message *poll) {
-	newest := d.newest()
+	newest := d.getNewestEpoch()
 	if !d.hasIdentity() && d.needsAdmission() && newest == d.findOwnDomain() {
 		d.createIdentity(newest)
 	}

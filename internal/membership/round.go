@@ -44,7 +44,7 @@ type round struct {
 }
 
 func (d *domain) startRound() {
-	polled, attemptCount := d.newest(), d.scheduler.pollCount
+	polled, attemptCount := d.getNewestEpoch(), d.scheduler.pollCount
 	ballot := paxos.Max(d.scheduler.highestBallot, d.voter.vote.Acceptor.Promised).Next(d.environment.Random)
 	d.recordBallot(ballot)
 	r := &round{

@@ -62,7 +62,7 @@ type heldEvidence struct {
 }
 
 func (d *domain) findRoundReason() roundReason {
-	newest, now := d.newest(), d.environment.Now()
+	newest, now := d.getNewestEpoch(), d.environment.Now()
 	if !d.isVoter() || d.isFrozen(newest) {
 		return ""
 	}
@@ -89,7 +89,7 @@ func (d *domain) findRoundReason() roundReason {
 
 func (d *domain) holdsUnrecordedAdmission() bool {
 	return slices.ContainsFunc(d.voter.writes, func(held storedWrite) bool {
-		return held.Write.Admission != nil && !d.newest().HasRecorded(held.getAdmission())
+		return held.Write.Admission != nil && !d.getNewestEpoch().HasRecorded(held.getAdmission())
 	})
 }
 
@@ -103,16 +103,16 @@ func hasUnblockedMember(newest *epoch.Epoch) bool {
 }
 
 func (d *domain) hasReclaimableRange() bool {
-	return slices.ContainsFunc(d.replica.Ring().ListOwners(), d.newest().IsReclaimable)
+	return slices.ContainsFunc(d.replica.Ring().ListOwners(), d.getNewestEpoch().IsReclaimable)
 }
 
 // canImproveVoters reports whether fewer than three voters are active in their
 // own domains while an active host that is not a voter exists.
 func (d *domain) canImproveVoters() bool {
-	voters := d.newest().Voters
+	voters := d.getNewestEpoch().Voters
 	activeCount := 0
 	for _, voter := range voters {
-		if home := d.replica.Epoch(voter.Domain); home != nil && home.HasState(voter, epoch.Active) {
+		if voterEpoch := d.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) {
 			activeCount++
 		}
 	}
@@ -129,7 +129,7 @@ func (d *domain) scheduleRound() {
 		d.scheduler.task.Cancel()
 		return
 	}
-	newest := d.newest()
+	newest := d.getNewestEpoch()
 	delay := batchDelay + max(0, max(d.scheduler.roundExpiry, d.scheduler.backoffExpiry)-d.environment.Now())
 	delay += d.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(d.self.Node))
 	if reason == d.scheduler.ineffectiveReason {
@@ -167,7 +167,7 @@ func (d *domain) recordBallot(ballot paxos.Ballot) bool {
 		}
 		return false
 	}
-	timeout := d.scaleTimeout(roundTimeout) + computeJitterWindow(d.newest())
+	timeout := d.scaleTimeout(roundTimeout) + computeJitterWindow(d.getNewestEpoch())
 	if order > 0 {
 		if d.round != nil && !d.round.hasTimedOut() {
 			d.countEvent("round_preempted")
@@ -192,7 +192,7 @@ func (m *Membership) handleHeartbeat(_ hostid.Node, message *heartbeat) error {
 }
 
 func (d *domain) resetScheduler(isUnchanged bool) {
-	newest, previous := d.newest(), d.scheduler
+	newest, previous := d.getNewestEpoch(), d.scheduler
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
 	d.scheduler = scheduler{task: previous.task, evidence: previous.evidence, slowdown: previous.slowdown}

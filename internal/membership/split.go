@@ -38,7 +38,7 @@ func (m *Membership) scheduleSplitProbe(node hostid.Node, isConnected bool) {
 }
 
 func (d *domain) probeSplit() {
-	probed := d.newest()
+	probed := d.getNewestEpoch()
 	d.split.earliestProbe = d.environment.Now() + splitProbeInterval
 	if d.hasMemberNeighbor(probed) {
 		d.publishSplit(false)

@@ -66,7 +66,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 }
 
 func (d *domain) acceptsWritesFrom(sender hostid.ID) bool {
-	return d.isVoter() && !d.newest().IsFencedOrRetired(sender)
+	return d.isVoter() && !d.getNewestEpoch().IsFencedOrRetired(sender)
 }
 
 // storeWrite returns false if a limit keeps the voter from storing the write.
@@ -79,7 +79,7 @@ func (d *domain) storeWrite(stored storedWrite) bool {
 		recordCount += len(held.Write.Exports)
 	}
 	admitted := stored.Write.Admission
-	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && d.newest().IsFull() {
+	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && d.getNewestEpoch().IsFull() {
 		d.countEvent("table_full")
 		return false
 	}
@@ -100,7 +100,7 @@ func (d *domain) storeWrite(stored storedWrite) bool {
 // pruneWrites drops the writes that no answer needs to report: those that are
 // too old, and those that the replica, which accompanies every answer, includes.
 func (d *domain) pruneWrites() {
-	newest := d.newest()
+	newest := d.getNewestEpoch()
 	d.voter.unprunedCount = 0
 	d.voter.writes = slices.DeleteFunc(d.voter.writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
@@ -115,7 +115,7 @@ func isReportable(held storedWrite, polled *epoch.Epoch) bool {
 
 // updateVote applies one Paxos step to the vote on the next epoch, durably.
 func (d *domain) updateVote(step func(*paxos.Acceptor)) paxos.Acceptor {
-	if current := createHeader(d.newest()); d.voter.vote.Header != current {
+	if current := createHeader(d.getNewestEpoch()); d.voter.vote.Header != current {
 		d.voter.vote = vote{Header: current}
 	}
 	step(&d.voter.vote.Acceptor)
@@ -145,5 +145,5 @@ func (d *domain) decodeValue(value []byte) (*epoch.Epoch, error) {
 	if err := codec.Decode(value, &delta); err != nil {
 		return nil, err
 	}
-	return d.newest().ApplyDelta(&delta, d.replica.Block().Size())
+	return d.getNewestEpoch().ApplyDelta(&delta, d.replica.Block().Size())
 }

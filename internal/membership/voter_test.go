@@ -21,7 +21,7 @@ func TestVoterIgnoresWriteOfFencedHost(t *testing.T) {
 // restartBothWays returns h restarted from the entries before its barrier, and from its snapshot.
 func restartBothWays(t *testing.T, h *mockHost) []*mockHost {
 	var snapshot mockHost
-	h.Snapshot(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
+	h.EmitSnapshot(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
 	return []*mockHost{newMockHost(t, h.entries[:h.environment.Log.Barrier()]...), newMockHost(t, snapshot.entries...)}
 }
 

@@ -52,7 +52,7 @@ func (m *Membership) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
 // relayWrites passes a request on to the other voters, which reply through this host.
 func (d *domain) relayWrites(request writeRequest) {
 	request.NeedsRelay = false
-	for _, voter := range d.newest().Voters {
+	for _, voter := range d.getNewestEpoch().Voters {
 		if voter.Node != d.self.Node {
 			d.network.Send(voter.Node, kindWriteRequest, request)
 		}
@@ -65,8 +65,8 @@ func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAck
 	case message.Sender != m.self.Node:
 		m.network.Send(message.Sender, kindWriteAcknowledgement, message)
 	case d.id == m.identity.ID.Domain:
-		m.recordAdmissionAcknowledgement(message.Voter, message.Tokens, d.newest())
-		m.recordExportAcknowledgement(message.Voter, message.Tokens, d.newest())
+		m.recordAdmissionAcknowledgement(message.Voter, message.Tokens, d.getNewestEpoch())
+		m.recordExportAcknowledgement(message.Voter, message.Tokens, d.getNewestEpoch())
 	}
 	return nil
 }

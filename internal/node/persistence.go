@@ -35,15 +35,15 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 	}
 }
 
-// Snapshot emits entries that replace the log up to the instant at which it
+// EmitSnapshot emits entries that replace the log up to the instant at which it
 // calls markCut. markCut runs before the first emit and must not block.
-func (n *Node) Snapshot(markCut func(), emit env.Emit) {
+func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
 	allocations := n.Allocator.CaptureSnapshot(markCut)
 	emit(entryNode, codec.Encode(n.stored))
 	// The genesis precedes the allocator's entries, so that a changed --cidr is
 	// reported as such before any offset is checked against it.
-	n.Replica.Snapshot(emit)
+	n.Replica.EmitSnapshot(emit)
 	allocations.EmitEntries(emit)
-	n.Membership.Snapshot(emit)
-	n.Ownership.Snapshot(emit)
+	n.Membership.EmitSnapshot(emit)
+	n.Ownership.EmitSnapshot(emit)
 }

@@ -138,7 +138,7 @@ func (f *fleet) startHosts(hosts ...*host) {
 		h.listener.Handler = h.Overlay
 		writeSnapshot := func(markCut func(), emit env.Emit) {
 			markCut()
-			state.Snapshot(emit)
+			state.EmitSnapshot(emit)
 		}
 		require.NoError(f.t, h.disk.Open(disk.Process{Loop: h.loop, Snapshot: writeSnapshot}, state.Restore))
 		h.Subscribe(messaging.Observer{Unreachable: func(node hostid.Node) { h.unreachable[node]++ }})

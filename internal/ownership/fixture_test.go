@@ -114,9 +114,9 @@ func (f *fixture) restartFromSnapshot() *fixture {
 	emit := func(kind env.EntryKind, payload []byte) {
 		entries = append(entries, logEntry{kind, slices.Clone(payload)})
 	}
-	f.state.Snapshot(emit)
+	f.state.EmitSnapshot(emit)
 	f.local.CaptureSnapshot(func() {}).EmitEntries(emit)
-	f.Snapshot(emit)
+	f.EmitSnapshot(emit)
 	return startFixture(f.t, *f.member, entries)
 }
 
@@ -138,7 +138,7 @@ func newRecord(first, end block.Offset, generation, counter uint32, owner, autho
 }
 
 func newTakeover(first, end block.Offset, generation uint32, owner hostid.ID) ring.Record {
-	return newRecord(first, end, generation, 0, owner, hostid.PoolOf(owner.Domain))
+	return newRecord(first, end, generation, 0, owner, hostid.NewPoolID(owner.Domain))
 }
 
 func (f *fixture) receiveGossip(records ...ring.Record) {

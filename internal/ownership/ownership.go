@@ -87,8 +87,8 @@ func (o *Ownership) Restore(kind env.EntryKind, payload []byte) error {
 	}
 }
 
-// Snapshot emits the durable state.
-func (o *Ownership) Snapshot(emit env.Emit) {
+// EmitSnapshot emits the durable state.
+func (o *Ownership) EmitSnapshot(emit env.Emit) {
 	for _, current := range o.quarantines {
 		emit(entryQuarantine, codec.Encode(current))
 	}

@@ -30,12 +30,12 @@ func (o *Ownership) mayAdopt(register ring.Register) bool {
 // buildPoolRecord is the rule that a refused grant goes to the pool at its own
 // version. With a neighbor's version it could supersede a takeover.
 func (o *Ownership) buildPoolRecord(span block.Span, refused ring.Version) ring.Record {
-	return ring.Record{Span: span, Register: ring.Register{Version: refused.Next(), Owner: hostid.PoolOf(o.self.Domain), Author: o.self}}
+	return ring.Record{Span: span, Register: ring.Register{Version: refused.Next(), Owner: hostid.NewPoolID(o.self.Domain), Author: o.self}}
 }
 
 // mayShareRecord is the generation cap: a write raises an address's generation
 // only up to that of the newest epoch of the writer's domain, so the takeover
-// that follows the writer's death supersedes all of its records.
+// that follows the writer's destruction supersedes all of its records.
 func (o *Ownership) mayShareRecord(left, right ring.Version) bool {
 	return left.Generation == right.Generation || max(left.Generation, right.Generation) <= o.state.Epoch(o.self.Domain).Generation
 }

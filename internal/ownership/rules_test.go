@@ -36,7 +36,7 @@ func TestM2M4PoolsGrantsOfSuspendedAuthorSeparately(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newRecord(10, 20, 1, 7, selfID, thirdID), newRecord(20, 30, 2, 1, selfID, thirdID))
 	f.requireAdopted()
-	pool := hostid.PoolOf(1)
+	pool := hostid.NewPoolID(1)
 	require.Equal(t, []ring.Record{newRecord(10, 20, 1, 8, pool, selfID), newRecord(20, 30, 2, 2, pool, selfID)}, f.listRanges())
 	require.Len(t, f.entries, int(f.log.Barrier()))
 }
@@ -72,7 +72,7 @@ func TestRefusesForbiddenTransfers(t *testing.T) {
 		"suspended recipient": {nil, ownership.Recipient{ID: thirdID, EligibleEpoch: 4}},
 		"retired recipient":   {nil, ownership.Recipient{ID: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}},
 		"unknown domain":      {nil, ownership.Recipient{ID: hostid.ID{Domain: 7, Epoch: 1, Node: 9}}},
-		"pool":                {nil, ownership.Recipient{ID: hostid.PoolOf(1), EligibleEpoch: 5}},
+		"pool":                {nil, ownership.Recipient{ID: hostid.NewPoolID(1), EligibleEpoch: 5}},
 		"self":                {nil, ownership.Recipient{ID: selfID}},
 	} {
 		t.Run(name, func(t *testing.T) {

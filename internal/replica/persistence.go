@@ -84,8 +84,8 @@ func (r *Replica) restoreDelta(payload []byte) error {
 	return nil
 }
 
-// Snapshot emits the replica's state.
-func (r *Replica) Snapshot(emit env.Emit) {
+// EmitSnapshot emits the replica's state.
+func (r *Replica) EmitSnapshot(emit env.Emit) {
 	if r.genesis == nil {
 		return
 	}

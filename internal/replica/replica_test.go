@@ -61,7 +61,7 @@ func TestLogAndSnapshotRestoreSameState(t *testing.T) {
 	require.NoError(t, expected.StoreDelta(expected.Epoch(1).ComputeDelta(computeNext(expected, expected.Epoch(1))), 1))
 	require.NoError(t, expected.StoreEpoch(computeNext(expected, computeNext(expected, expected.Epoch(1))), 1))
 	require.NoError(t, expected.SetFlags(replica.ImportComplete, 1))
-	expected.Snapshot(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
+	expected.EmitSnapshot(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
 
 	for _, source := range []memoryLog{log, snapshot} {
 		actual := replica.New(expected.Block(), nil)

@@ -129,7 +129,7 @@ func (h *Host) Start() {
 	if c.Options.HasFenceHook {
 		h.Node.Membership.SetFenceHook(h.runFenceHook)
 	}
-	err := h.Disk.Open(disk.Process{Loop: h.loop, Snapshot: h.Node.Snapshot}, h.Node.Restore)
+	err := h.Disk.Open(disk.Process{Loop: h.loop, Snapshot: h.Node.EmitSnapshot}, h.Node.Restore)
 	if err == nil {
 		err = h.Node.Start(h.hasRebooted)
 	}

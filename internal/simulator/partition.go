@@ -10,7 +10,7 @@ import (
 type cut func(from, to *network.Machine) bool
 
 // Partition drops all packets between different groups. Hosts in no group reach
-// everyone. Like every cut, it adds to the earlier ones and lasts until Heal.
+// all hosts. Like every cut, it adds to the earlier ones and lasts until Heal.
 func (c *Cluster) Partition(groups ...[]*Host) {
 	c.Tracef("partition %v", groups)
 	sides := indexGroups(groups...)

@@ -21,7 +21,7 @@ const minCompactionBytes = 256 << 10
 // Process is the daemon that has the disk open.
 type Process struct {
 	Loop *clock.Loop
-	// Snapshot is node.Node.Snapshot.
+	// Snapshot is node.Node.EmitSnapshot.
 	Snapshot func(markCut func(), emit env.Emit)
 }
 

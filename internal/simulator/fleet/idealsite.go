@@ -114,7 +114,7 @@ func (s *idealSite) exportSpace() {
 	donor.transferSpace(ownership.Recipient{ID: members[s.random.IntN(len(members))].ID}, exportSize)
 }
 
-// joinHost adds a host, which later gets half of the largest span of the richest of eight donors.
+// joinHost adds a host, which later gets half of the largest span of the donor, among eight, with the most free addresses.
 func (s *idealSite) joinHost() {
 	source, joiner := s.hosts[0], s.addHost()
 	joiner.appliedCount = source.appliedCount

@@ -9,8 +9,8 @@ import (
 	"ringlet/internal/membership"
 )
 
-func (d *director) requireBlocker(operator, victim, expected *host) {
-	report := d.getReport(operator, false, victim.ID())
+func (d *transferDriver) requireBlocker(operator, target, expected *host) {
+	report := d.getReport(operator, false, target.ID())
 	d.Equal(membership.NeedsBlockers, report.Missing)
 	d.Len(report.Blockers, 1)
 	d.Equal(expected.ID(), report.Blockers[0].ID)
@@ -18,7 +18,7 @@ func (d *director) requireBlocker(operator, victim, expected *host) {
 
 // grantAndDestroy cuts donor and recipient off together, grants a span, and
 // reclaims the donor. It reports whether the recipient has the span.
-func (d *director) grantAndDestroy(donor, recipient *host) bool {
+func (d *transferDriver) grantAndDestroy(donor, recipient *host) bool {
 	d.separateGroups([]*host{donor, recipient})
 	d.resumeRounds()
 	span := selectSpan(donor, 0)
@@ -32,7 +32,7 @@ func (d *director) grantAndDestroy(donor, recipient *host) bool {
 // S3, U5: a grant reaches only its recipient, then the donor is destroyed while
 // the recipient is cut off and allocating.
 func TestS3U5UnreportedGrantBlocksTheTakeover(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.True(d.grantAndDestroy(d.a[3], d.a[4]))
 		d.requireBlocker(d.a[0], d.a[3], d.a[4])
 	})
@@ -41,7 +41,7 @@ func TestS3U5UnreportedGrantBlocksTheTakeover(t *testing.T) {
 // S3: the recipient answers the poll that suspends the donor, and only then gets
 // the grant, so that their intervals share just one end.
 func TestS3GrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		d.Isolate(donor)
 		d.stallRoundAfter(1)
@@ -52,7 +52,7 @@ func TestS3GrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
 
 // S3: the recipient was suspended long ago, and is admitted again without answering a poll.
 func TestS3GrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		d.separateGroups([]*host{recipient})
 		number := getEpochNumber(donor)
@@ -65,7 +65,7 @@ func TestS3GrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 
 // S3: the recipient is suspended, so no epoch would link it to the donor.
 func TestS3SuspendedHostGetsNoGrant(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.separateGroups(d.a[4:])
 		d.False(d.grantAndDestroy(d.a[3], d.a[4]))
 		d.Zero(countOwned(d.a[0], d.a[3].ID()))
@@ -74,7 +74,7 @@ func TestS3SuspendedHostGetsNoGrant(t *testing.T) {
 
 // M2: a suspended donor's grant arrives after the recipient has answered later polls.
 func TestM2GrantOfASuspendedDonorIsPooled(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.a[4], selectSpan(d.a[3], 0)
 		d.separateGroups([]*host{donor})
 		d.True(d.transferSpan(donor, recipient, span))
@@ -87,27 +87,27 @@ func TestM2GrantOfASuspendedDonorIsPooled(t *testing.T) {
 
 // createMixedGenerations leaves owner cut off with site "b", and returns a span
 // of it whose second half has a generation far above any that site "a" knows.
-func (d *director) createMixedGenerations(owner *host) block.Span {
-	low, high, victim := selectSpan(owner, 0), selectSpan(owner, 1), d.b[3]
-	d.True(d.transferSpan(owner, victim, high))
+func (d *transferDriver) createMixedGenerations(owner *host) block.Span {
+	low, high, target := selectSpan(owner, 0), selectSpan(owner, 1), d.b[3]
+	d.True(d.transferSpan(owner, target, high))
 	d.RunFor(time.Second)
 	d.separateGroups(append(slices.Clone(d.b), owner))
 	for range 4 {
-		victim.Crash()
+		target.Crash()
 		d.RunFor(settleTime)
-		victim.Start()
+		target.Start()
 		d.RunFor(settleTime)
 	}
-	d.reclaimHost(d.b[0], victim)
-	heir := d.FindHost(owner.Node.Replica.Ring().Lookup(high.First).Owner.Node)
-	d.True(d.transferSpan(heir, owner, high))
+	d.reclaimHost(d.b[0], target)
+	newOwner := d.FindHost(owner.Node.Replica.Ring().Lookup(high.First).Owner.Node)
+	d.True(d.transferSpan(newOwner, owner, high))
 	d.waitUntil("the export returns", func() bool { return hasAdopted(owner, high) })
 	return block.NewSpan(low.First, high.End)
 }
 
 // M4: two adjacent grants of very different generations are refused, and the older one is then taken over.
 func TestM4PooledGrantsKeepTheirOwnVersions(t *testing.T) {
-	runDirected(t, 5, 4, func(d *director) {
+	runWithTransferDriver(t, 5, 4, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		span := d.createMixedGenerations(donor)
 		d.Isolate(donor)
@@ -122,7 +122,7 @@ func TestM4PooledGrantsKeepTheirOwnVersions(t *testing.T) {
 
 // M5: a host coalesces next to a range with another domain's high generation, and is then taken over.
 func TestM5CoalescingCannotOutrankATakeover(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		owner := d.a[3]
 		span := d.createMixedGenerations(owner)
 		var isComplete bool

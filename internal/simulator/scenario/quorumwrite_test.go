@@ -14,7 +14,7 @@ import (
 // S3: an export reaches only its recipient in another site. The donor is
 // destroyed, and its voters reboot, while the recipient is cut off and allocating.
 func TestS3UnreportedExportSurvivesTheTakeover(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
 		d.True(d.transferSpan(donor, recipient, span))
 		d.waitForExports(donor)
@@ -31,7 +31,7 @@ func TestS3UnreportedExportSurvivesTheTakeover(t *testing.T) {
 }
 
 // addUnadmittedHost adds a host to site "a" that has the replica, but whose messages are dropped.
-func (d *director) addUnadmittedHost() *host {
+func (d *transferDriver) addUnadmittedHost() *host {
 	joiner := d.AddHost("a")
 	d.dropMessagesFrom(joiner)
 	d.RunFor(time.Second)
@@ -40,7 +40,7 @@ func (d *director) addUnadmittedHost() *host {
 
 // M3: an export names a host whose first admission never completes.
 func TestM3NothingIsAdoptedBeforeAdmission(t *testing.T) {
-	runDirected(t, 4, 3, func(d *director) {
+	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.b[0], 0)
 		id := hostid.ID{Domain: d.a[0].ID().Domain, Epoch: 1, Node: joiner.Node.Peer().Node}
 		d.True(d.transferSpanTo(d.b[0], ownership.Recipient{ID: id, EligibleEpoch: 1}, span))
@@ -53,7 +53,7 @@ func TestM3NothingIsAdoptedBeforeAdmission(t *testing.T) {
 
 // M3: a first admission that began under epoch 1 gets through only after the poll of epoch 2.
 func TestM3LateAdmissionTakesANewIdentity(t *testing.T) {
-	runDirected(t, 4, 0, func(d *director) {
+	runWithTransferDriver(t, 4, 0, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.a[0], 0)
 		d.Isolate(d.a[3])
 		d.stallRoundAfter(2)
@@ -70,7 +70,7 @@ func TestM3LateAdmissionTakesANewIdentity(t *testing.T) {
 }
 
 // startMinorityExport cuts a donor off with its recipient, so that only the donor stores its export.
-func (d *director) startMinorityExport() (donor, recipient *host, span block.Span) {
+func (d *transferDriver) startMinorityExport() (donor, recipient *host, span block.Span) {
 	donor, recipient, span = d.a[3], d.b[3], selectSpan(d.a[3], 0)
 	d.Isolate(donor, recipient)
 	d.True(d.transferSpan(donor, recipient, span))
@@ -79,7 +79,7 @@ func (d *director) startMinorityExport() (donor, recipient *host, span block.Spa
 
 // M6: only a minority stores an export, and the donor is destroyed.
 func TestM6MinorityExportStaysUnpublished(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.startMinorityExport()
 		d.RunFor(settleTime)
 		d.reclaimHost(d.a[0], donor)
@@ -89,7 +89,7 @@ func TestM6MinorityExportStaysUnpublished(t *testing.T) {
 
 // M6: an export stalls, the donor reboots, and a later round finds the stored write.
 func TestM6StalledExportIsNeverCancelled(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
 		donor, recipient, span := d.startMinorityExport()
 		d.RunFor(time.Minute)
@@ -105,7 +105,7 @@ func TestM6StalledExportIsNeverCancelled(t *testing.T) {
 
 // M6: one of three voters stores an export under epoch 1, and another under a much later epoch.
 func TestM6AcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
-	runDirected(t, 3, 4, func(d *director) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		earlyVoter, donor, recipient, span := d.a[1], d.a[2], d.b[3], selectSpan(d.a[2], 0)
 		d.shouldDrop = func(message *simulator.Message) bool {
 			return message.Type == "writeRequest" && message.From == donor && (message.To != earlyVoter || getEpochNumber(donor) > 1)
@@ -125,7 +125,7 @@ func TestM6AcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 // M7: an export completes after the poll of the round that fences its donor. The
 // evidence is premature: the donor's daemon runs until the export has arrived.
 func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
 		donor.ExcludeFromLedger()
 		d.dropMessagesFrom(donor)
@@ -149,7 +149,7 @@ func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
 // M8: an admission completes under epoch 1, after its poll. The majority of epoch
 // 2's voters that is then left has not stored it.
 func TestM8PollNeedsThePreviousVoters(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		uninformed, span := d.a[:2], selectSpan(d.a[0], 0)
 		d.Isolate(d.a[3:]...)
 		d.stallRoundAfter(1)

@@ -52,8 +52,8 @@ func TestS2FalseDeclarationIsRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a, b := s.AddHosts("a", 3), s.AddHosts("b", 3)
 		s.Bootstrap()
-		victim, id := b[2], b[2].ID()
-		s.Equal(20, victim.AllocateMany(20))
+		target, id := b[2], b[2].ID()
+		s.Equal(20, target.AllocateMany(20))
 		s.Partition(a, b)
 		for _, operator := range []*host{a[0], b[0]} {
 			report := s.getReport(operator, true, id)
@@ -63,7 +63,7 @@ func TestS2FalseDeclarationIsRefused(t *testing.T) {
 		s.exhaustSpace(a[0])
 		s.Heal()
 		s.RunFor(time.Minute)
-		s.Equal(id, victim.ID())
+		s.Equal(id, target.ID())
 		s.requireRecovery()
 	})
 }
@@ -123,20 +123,20 @@ func TestS5ConflictsNameTheContainers(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
-		victim, id := a[3], a[3].ID()
-		reissued, retained := victim.Allocate("reissued").Wait().Result, victim.Allocate("retained").Wait().Result
-		victim.CutPower()
-		victim.ExcludeFromLedger()
+		target, id := a[3], a[3].ID()
+		reissued, retained := target.Allocate("reissued").Wait().Result, target.Allocate("retained").Wait().Result
+		target.CutPower()
+		target.ExcludeFromLedger()
 		s.declareDestroyed(a[0], id)
 		s.waitForTakeover(a[0], id)
 		s.NoError(a[0].Claim(reissued).Wait().Err)
 
-		victim.Start()
+		target.Start()
 		s.RunFor(promisedTimeout)
-		s.True(victim.IsServing())
-		s.NotEqual(id, victim.ID())
-		s.Equal(victim.ID(), a[0].Node.Replica.Ring().Lookup(retained).Owner)
-		conflicts := victim.Node.Ownership.ListConflicts()
+		s.True(target.IsServing())
+		s.NotEqual(id, target.ID())
+		s.Equal(target.ID(), a[0].Node.Replica.Ring().Lookup(retained).Owner)
+		conflicts := target.Node.Ownership.ListConflicts()
 		s.Len(conflicts, 1)
 		s.Equal([]string{"reissued"}, conflicts[0].Containers)
 		s.RequireConvergence(promisedTimeout)

@@ -8,15 +8,15 @@ import (
 )
 
 func destroyHosts(hosts ...*host) {
-	for _, victim := range hosts {
-		victim.Destroy()
+	for _, target := range hosts {
+		target.Destroy()
 	}
 }
 
 // M13: a whole site is destroyed, and the message with its last export is
 // handled only after a recovery, by a recipient that is then cut off.
 func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
-	runDirected(t, 3, 4, func(d *director) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		donor, recipient, offset := d.a[2], d.b[3], selectSpan(d.a[2], 1).First
 		var delayed *simulator.Message
 		d.InterceptMessage = func(message *simulator.Message) {
@@ -48,7 +48,7 @@ func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 // M13: the recipient of a lost site's export passes it on to a third site, and
 // is destroyed before that second export has reached any ring but its own.
 func TestM13OnwardExportSurvivesRecovery(t *testing.T) {
-	runDirected(t, 3, 4, func(d *director) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		donor, relay, recipient, span := d.a[2], d.b[3], d.AddHosts("c", 3)[0], selectSpan(d.a[2], 0)
 		d.RunFor(settleTime)
 		d.True(d.transferSpan(donor, relay, span))
@@ -71,7 +71,7 @@ func TestM13OnwardExportSurvivesRecovery(t *testing.T) {
 
 // Every survivor of a lost quorum runs recover at the same time.
 func TestConcurrentRecoveriesAgree(t *testing.T) {
-	runDirected(t, 5, 3, func(d *director) {
+	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
 		destroyHosts(d.a[2:]...)
 		d.RunFor(settleTime)
 		for _, survivor := range d.FilterHosts((*host).IsRunning) {

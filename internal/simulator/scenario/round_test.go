@@ -67,7 +67,7 @@ func interruptCoordinator(s *script, interrupt func(*host), eventCount int) (isC
 }
 
 // M1: 50 hosts are destroyed an hour, and the evidence for each comes ten minutes late.
-func TestM1LaterDeathsDoNotBlockEarlierOnes(t *testing.T) {
+func TestM1LaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
 	t.Parallel()
 	const interval, awaitingCount = time.Hour / 50, 8
 	s := newScript(t, simulator.Options{HasFenceHook: true, EvidenceDelay: 10 * time.Minute})
@@ -75,9 +75,9 @@ func TestM1LaterDeathsDoNotBlockEarlierOnes(t *testing.T) {
 	s.Bootstrap()
 	var ids []hostid.ID
 	for index := range 2 * awaitingCount {
-		victim := s.Hosts[len(s.Hosts)-1]
-		ids = append(ids, victim.ID())
-		victim.Destroy()
+		target := s.Hosts[len(s.Hosts)-1]
+		ids = append(ids, target.ID())
+		target.Destroy()
 		s.AddHost("a")
 		s.RunFor(interval)
 		if index >= awaitingCount {
@@ -89,7 +89,7 @@ func TestM1LaterDeathsDoNotBlockEarlierOnes(t *testing.T) {
 // M9: the one host that reports a grant reaches only the coordinator. The
 // coordinator is destroyed, and rebooted voters finish its round.
 func TestM9AcceptedValueKeepsItsCheckpoint(t *testing.T) {
-	runDirected(t, 7, 0, func(d *director) {
+	runWithTransferDriver(t, 7, 0, func(d *transferDriver) {
 		donor, recipient, span := d.a[5], d.a[6], selectSpan(d.a[5], 0)
 		d.True(d.grantAndDestroy(donor, recipient))
 		coordinator := d.FindHost(getEpoch(d.a[0], donor.ID()).Voters[0].Node)
@@ -112,23 +112,23 @@ func TestM9AcceptedValueKeepsItsCheckpoint(t *testing.T) {
 
 // M10: a host answers a poll and is destroyed. The evidence arrives before that round is decided.
 func TestM10EarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
-		victim := d.a[4]
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		target := d.a[4]
 		d.AddHost("a")
 		d.stallRoundAfter(1)
-		victim.Destroy()
-		d.a[0].Reclaim(true, victim.ID())
+		target.Destroy()
+		d.a[0].Reclaim(true, target.ID())
 		d.RunFor(3 * time.Second)
 		d.resumeRounds()
 		d.waitUntil("the round is decided", func() bool { return getEpochNumber(d.a[0]) > 1 })
-		d.True(getEpoch(d.a[0], victim.ID()).HasState(victim.ID(), epoch.Active))
-		d.waitForTakeover(d.a[0], victim.ID())
+		d.True(getEpoch(d.a[0], target.ID()).HasState(target.ID(), epoch.Active))
+		d.waitForTakeover(d.a[0], target.ID())
 	})
 }
 
 // M11: an export arrives after its recipient was retired, and no membership event follows.
 func TestM11LateExportToARetiredHostIsReclaimed(t *testing.T) {
-	runDirected(t, 4, 3, func(d *director) {
+	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		d.separateGroups(d.b)
 		d.True(d.transferSpan(d.b[0], d.a[3], selectSpan(d.b[0], 0)))
 		d.reclaimHost(d.a[0], d.a[3])
@@ -153,7 +153,7 @@ func TestM12LeavingVotersKeepTheQuorum(t *testing.T) {
 // S4: a paused coordinator's proposal arrives after the voters have promised a
 // competitor that proposes another value, and both then collect their replies.
 func TestS4OvertakenProposalIsRejected(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		var proposals []*simulator.Message
 		d.shouldDrop = func(message *simulator.Message) bool {
 			if message.Type == "proposal" {
@@ -180,7 +180,7 @@ func TestS4OvertakenProposalIsRejected(t *testing.T) {
 // A range is taken over in one site, exported, and taken over in another site
 // after the same number of epochs.
 func TestTakeoversOfTwoSitesGetDifferentGenerations(t *testing.T) {
-	runDirected(t, 4, 4, func(d *director) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		span := selectSpan(d.b[3], 0)
 		d.reclaimHost(d.b[0], d.b[3])
 		first := d.a[0].Node.Replica.Ring().Lookup(span.First)
@@ -194,7 +194,7 @@ func TestTakeoversOfTwoSitesGetDifferentGenerations(t *testing.T) {
 // Rounds fail for minutes for lack of a quorum. After healing, each one has to
 // wait for a destroyed member while new admissions prompt the other voters.
 func TestRoundsRecoverFromALongBackoff(t *testing.T) {
-	runDirected(t, 5, 0, func(d *director) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.a[4].Destroy()
 		d.separateGroups(d.a[:2])
 		d.RunFor(5 * time.Minute)

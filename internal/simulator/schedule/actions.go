@@ -118,7 +118,7 @@ func (r *run) changeClockRate() {
 
 // isRemovable reports whether host may disappear. Until the cluster is founded
 // every machine must stay, because init needs all seeds.
-func (r *run) isRemovable(host *simulator.Host) bool { return host != r.anchor && r.isFounded }
+func (r *run) isRemovable(host *simulator.Host) bool { return host != r.permanentSeed && r.isFounded }
 
 func (r *run) destroyHost(host *simulator.Host) {
 	if r.isRemovable(host) {
@@ -157,7 +157,7 @@ func (r *run) breakDisk() {
 }
 
 func (r *run) wipeDisk() {
-	if host := r.drawHost(); host != r.anchor {
+	if host := r.drawHost(); host != r.permanentSeed {
 		host.WipeDisk()
 		r.hasLostHosts = true
 		r.scheduleUndo(host.Destroy)

@@ -65,8 +65,8 @@ func (r *run) hasUnfinishedRecovery() bool {
 // runOperatorCommands does what a healed cluster cannot do by itself. It never
 // runs recover unless hosts have vanished: orderly departures must keep every quorum.
 func (r *run) runOperatorCommands() {
-	if r.anchor.Node.State() == node.Waiting {
-		r.anchor.Init()
+	if r.permanentSeed.Node.State() == node.Waiting {
+		r.permanentSeed.Init()
 	}
 	for _, host := range r.Hosts {
 		switch {

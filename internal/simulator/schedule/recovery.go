@@ -71,7 +71,7 @@ func (r *run) requireIdleCluster() {
 }
 
 func (r *run) isHealthy() bool {
-	return !r.hasUnfinishedRecovery() && r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.anchor)
+	return !r.hasUnfinishedRecovery() && r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.permanentSeed)
 }
 
 // rollBackDisk boots one host from an image taken during the faults, and asks it
@@ -80,7 +80,7 @@ func (r *run) isHealthy() bool {
 func (r *run) rollBackDisk() bool {
 	host := r.drawHost()
 	image, found := r.images[host]
-	if !found || host == r.anchor {
+	if !found || host == r.permanentSeed {
 		return false
 	}
 	host.RestoreDisk(image)

@@ -30,10 +30,10 @@ type Result struct {
 type run struct {
 	*simulator.Cluster
 	profile
-	// anchor is a seed that keeps its disk, so that the cluster survives, every
+	// permanentSeed is a seed that keeps its disk, so that the cluster survives, every
 	// joiner can find it, and repeating init is legitimate.
-	anchor *simulator.Host
-	// isFounded is true once the anchor durably belongs to the cluster.
+	permanentSeed *simulator.Host
+	// isFounded is true once permanentSeed durably belongs to the cluster.
 	isFounded bool
 	// focus is the host on which the last awaited protocol event happened, if any.
 	focus *simulator.Host
@@ -75,10 +75,10 @@ func (r *run) createHosts() {
 		}
 		r.configureHost(r.AddHost(site))
 	}
-	r.anchor = r.Hosts[0]
+	r.permanentSeed = r.Hosts[0]
 	if !r.hasFaultyBootstrap {
 		r.Bootstrap()
-		r.anchor.AllocateNext().Wait()
+		r.permanentSeed.AllocateNext().Wait()
 	}
 }
 
@@ -93,9 +93,9 @@ func (r *run) injectFaults() {
 		r.InterceptMessage = r.disturbMessage
 	}
 	for range r.actionCount {
-		r.isFounded = r.isFounded || r.anchor.CountContainers() > 0 || r.anchor.IsServing() && r.anchor.Disk.CountUnsynced() == 0
+		r.isFounded = r.isFounded || r.permanentSeed.CountContainers() > 0 || r.permanentSeed.IsServing() && r.permanentSeed.Disk.CountUnsynced() == 0
 		next := drawElement(r, r.actions)
-		r.anchor.Counters.Increment(next.name)
+		r.permanentSeed.Counters.Increment(next.name)
 		next.apply(r)
 		r.focus = nil
 		switch draw := r.Random.Float64(); {

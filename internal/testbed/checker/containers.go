@@ -91,7 +91,7 @@ func (t *containerTracker) applyAllocation(state *containerState, r *request) {
 	}
 	if isGranted && !state.isHolding && !state.hasPendingRelease {
 		state.isHolding, state.holdingIndex = true, len(t.holdings)
-		t.holdings = append(t.holdings, holding{Interval{r.Until, t.host.getHorizon()}, r.Address, t.host, r.container})
+		t.holdings = append(t.holdings, holding{Interval{r.Until, t.host.getEndTime()}, r.Address, t.host, r.container})
 	}
 }
 

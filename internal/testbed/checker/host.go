@@ -153,8 +153,8 @@ func (h *host) getIdentity() string {
 	return h.identities[len(h.identities)-1]
 }
 
-// getHorizon returns the time after which nothing is known to run on the host.
-func (h *host) getHorizon() history.Microseconds {
+// getEndTime returns the time after which nothing is known to run on the host.
+func (h *host) getEndTime() history.Microseconds {
 	return min(h.getDestructionTime(), h.shard.progress)
 }
 
@@ -164,7 +164,7 @@ func (h *host) getDestructionTime() history.Microseconds {
 
 // wasDown reports whether the daemon was stopped at any time in period.
 func (h *host) wasDown(period Interval) bool {
-	return h.down.overlaps(period) || h.shard.outages.overlaps(period) || period.Until >= h.getHorizon()
+	return h.down.overlaps(period) || h.shard.outages.overlaps(period) || period.Until >= h.getEndTime()
 }
 
 // wasServing reports whether the daemon ran and served throughout period.

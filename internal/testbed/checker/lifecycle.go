@@ -67,7 +67,7 @@ func (r *run) checkReclaims(verdict *Verdict) {
 		if h.hasDeparted() {
 			departedCount++
 		}
-		if h.leave.Message != "" && h.getHorizon() == never {
+		if h.leave.Message != "" && h.getEndTime() == never {
 			verdict.addViolation("leave: %q could not leave, even with all links up: %q", h.Name, h.leave.Message)
 		}
 	}

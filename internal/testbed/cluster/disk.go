@@ -13,7 +13,7 @@ func (h *Host) Erase() error {
 }
 
 // WipeDisk empties the data directory. The daemon may be running.
-func (h *Host) WipeDisk() error { return emptyDirectory(h.DataDirectory) }
+func (h *Host) WipeDisk() error { return clearDirectory(h.DataDirectory) }
 
 // SnapshotDisk copies the data directory file by file, as a backup would.
 func (h *Host) SnapshotDisk() error { return ReplaceDirectory(h.snapshotDirectory, h.DataDirectory) }
@@ -25,7 +25,7 @@ func (h *Host) RestoreDisk() error { return ReplaceDirectory(h.DataDirectory, h.
 // regular files under source. A daemon may be using either directory, so files
 // that vanish are skipped and files that appear are overwritten.
 func ReplaceDirectory(destination, source string) error {
-	if err := emptyDirectory(destination); err != nil {
+	if err := clearDirectory(destination); err != nil {
 		return err
 	}
 	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -47,7 +47,7 @@ func copyFile(destination, source string) error {
 	return errors.Join(os.MkdirAll(filepath.Dir(destination), 0o700), os.WriteFile(destination, content, 0o600))
 }
 
-func emptyDirectory(directory string) error {
+func clearDirectory(directory string) error {
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -87,7 +87,7 @@ func (v *validator) validateEvent(event Event) error {
 // because a host or site may join while the partition is in force.
 func ValidateGroups(groups [][]string) error {
 	if len(groups) < 2 {
-		return fmt.Errorf(`partition needs at least 2 "groups", got %d: unlisted hosts reach everyone`, len(groups))
+		return fmt.Errorf(`partition needs at least 2 "groups", got %d: unlisted hosts reach all hosts`, len(groups))
 	}
 	groupIndexes := map[string]int{}
 	for index, group := range groups {

@@ -16,12 +16,12 @@ import (
 // synchronize and for the resulting rounds to finish.
 const settleTime = 12 * time.Second
 
-// director is a script that makes every transfer itself, because all supply
+// transferDriver is a script that makes every transfer itself, because all supply
 // messages are dropped, and that can stop a round of site "a" before its decision.
 //
 // These scripts also run against mutants. They assert outcomes only at the end,
 // so that a removed rule shows as a violation and not as an unexpected step.
-type director struct {
+type transferDriver struct {
 	*script
 	a, b []*host
 	// shouldDrop, if not nil, selects membership messages to drop.
@@ -31,10 +31,10 @@ type director struct {
 	isStalled  bool
 }
 
-// runDirected bootstraps sites "a" and "b" with the given sizes and runs steps.
-func runDirected(t *testing.T, firstSiteSize, secondSiteSize int, steps func(*director)) {
+// runWithTransferDriver bootstraps sites "a" and "b" with the given sizes and runs steps.
+func runWithTransferDriver(t *testing.T, firstSiteSize, secondSiteSize int, steps func(*transferDriver)) {
 	runScript(t, simulator.Options{}, func(s *script) {
-		d := &director{script: s, a: s.AddHosts("a", firstSiteSize), b: s.AddHosts("b", secondSiteSize), epochLimit: math.MaxUint32}
+		d := &transferDriver{script: s, a: s.AddHosts("a", firstSiteSize), b: s.AddHosts("b", secondSiteSize), epochLimit: math.MaxUint32}
 		s.InterceptMessage = d.filterMessage
 		s.Bootstrap()
 		s.RunFor(settleTime)
@@ -43,7 +43,7 @@ func runDirected(t *testing.T, firstSiteSize, secondSiteSize int, steps func(*di
 	})
 }
 
-func (d *director) filterMessage(message *simulator.Message) {
+func (d *transferDriver) filterMessage(message *simulator.Message) {
 	switch {
 	case message.Kind >= messaging.SupplyKinds, d.shouldDrop != nil && d.shouldDrop(message):
 	case message.Type == "acceptance" && getEpochNumber(message.To) >= d.epochLimit:
@@ -65,16 +65,16 @@ func getEpochNumber(observer *host) uint32 {
 
 // stallRoundAfter runs until the voters have accepted the successor of epoch
 // number. Its value is then fixed, but no host learns it until resumeRounds.
-func (d *director) stallRoundAfter(number uint32) {
+func (d *transferDriver) stallRoundAfter(number uint32) {
 	d.epochLimit, d.isStalled = number, false
 	d.waitUntil("a round proposes", func() bool { return d.isStalled })
 	d.RunFor(100 * time.Millisecond)
 }
 
-func (d *director) resumeRounds() { d.epochLimit = math.MaxUint32 }
+func (d *transferDriver) resumeRounds() { d.epochLimit = math.MaxUint32 }
 
 // separateGroups replaces all cuts: each group reaches only itself, and so do the other hosts.
-func (d *director) separateGroups(groups ...[]*host) {
+func (d *transferDriver) separateGroups(groups ...[]*host) {
 	d.ReplaceCuts(func() {
 		for _, group := range groups {
 			d.Isolate(group...)
@@ -83,7 +83,7 @@ func (d *director) separateGroups(groups ...[]*host) {
 	d.RunFor(settleTime)
 }
 
-func (d *director) dropMessagesFrom(sender *host) {
+func (d *transferDriver) dropMessagesFrom(sender *host) {
 	d.shouldDrop = func(message *simulator.Message) bool { return message.From == sender }
 }
 
@@ -94,12 +94,12 @@ func selectSpan(owner *host, index uint32) block.Span {
 }
 
 // transferSpan starts a grant or an export, and reports whether the donor's rules allowed it.
-func (d *director) transferSpan(donor, recipient *host, span block.Span) bool {
+func (d *transferDriver) transferSpan(donor, recipient *host, span block.Span) bool {
 	description, _ := recipient.Node.Ownership.DescribeSelf()
 	return d.transferSpanTo(donor, description, span)
 }
 
-func (d *director) transferSpanTo(donor *host, recipient ownership.Recipient, span block.Span) (isAllowed bool) {
+func (d *transferDriver) transferSpanTo(donor *host, recipient ownership.Recipient, span block.Span) (isAllowed bool) {
 	donor.RunOnLoop("transfer", func() {
 		isAllowed = donor.Node.Ownership.Transfer([]block.Span{span}, recipient, func(ring.Records) {}) == span.Count()
 	})
@@ -107,14 +107,14 @@ func (d *director) transferSpanTo(donor *host, recipient ownership.Recipient, sp
 }
 
 // waitForExports returns before the completed exports have left donor.
-func (d *director) waitForExports(donor *host) {
+func (d *transferDriver) waitForExports(donor *host) {
 	d.waitUntil("the exports complete", func() bool { return len(donor.Node.Membership.PendingExports()) == 0 })
 }
 
-// reclaimHost destroys victim, declares that on operator, and lets the rounds run.
-func (d *director) reclaimHost(operator, victim *host) {
-	id := victim.ID()
-	victim.Destroy()
+// reclaimHost destroys target, declares that on operator, and lets the rounds run.
+func (d *transferDriver) reclaimHost(operator, target *host) {
+	id := target.ID()
+	target.Destroy()
 	d.declareDestroyed(operator, id)
 	d.RunFor(settleTime)
 }
