@@ -14,7 +14,7 @@ func TestManyJoinersShareFewFloodsAndRounds(t *testing.T) {
 	cluster.AddHosts("a", 100)
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(2*time.Second, cluster.ExplainStrandedSpace)
-	require.Less(t, countEvents(cluster, "admission_flooded"), 20)
+	require.Less(t, cluster.CountFloods("writeRequest"), 20)
 	require.Less(t, countEvents(cluster, "epoch_decided"), 6)
 }
 

@@ -22,15 +22,15 @@ func TestFailedRoundsDoNotSlowReclaimAfterHealing(t *testing.T) {
 // Every message waits for up to 3 s, as on a machine without spare CPU.
 func TestMassJoinFinishesWhenMessagesAreSlow(t *testing.T) {
 	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 3)
-	floodCount := 0
+	noticeCount := 0
 	cluster.InterceptMessage = func(message *simulator.Message) {
 		if message.To == cluster.Hosts[0] && message.Type == "notice" {
-			floodCount++
+			noticeCount++
 		}
 		cluster.AfterFunc(time.Duration(cluster.Random.Int64N(int64(3*time.Second))), message.Deliver)
 	}
 	joiners := cluster.AddHosts("a", 100)
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
-	require.Less(t, floodCount+countEvents(cluster, "admission_flooded"), len(joiners))
+	require.Less(t, noticeCount+cluster.CountFloods("writeRequest"), len(joiners))
 }

@@ -27,8 +27,19 @@ type Message struct {
 type sentMessage struct {
 	from     *Host
 	bodyType reflect.Type
+	isFlood  bool
 	// state is nil for a kind that is not causal.
 	state *replicaState
+}
+
+// CountFloods returns the number of broadcasts and multicasts so far whose Message.Type is messageType.
+func (c *Cluster) CountFloods(messageType string) (count int) {
+	for _, sent := range c.messages {
+		if sent.isFlood && sent.bodyType.Name() == messageType {
+			count++
+		}
+	}
+	return count
 }
 
 // replicaState is an immutable copy of a replica.
@@ -68,7 +79,8 @@ func (i *interceptor) Broadcast(scope messaging.Scope, kind messaging.Kind, body
 func (i *interceptor) recordMessage(destination any, kind messaging.Kind, body any) []byte {
 	c := i.host.cluster
 	index := len(c.messages)
-	sent := sentMessage{from: i.host, bodyType: reflect.Indirect(reflect.ValueOf(body)).Type()}
+	_, isUnicast := destination.(hostid.Node)
+	sent := sentMessage{from: i.host, bodyType: reflect.Indirect(reflect.ValueOf(body)).Type(), isFlood: !isUnicast}
 	if kind.IsCausal() {
 		sent.state = i.host.captureState()
 	}
