@@ -19,3 +19,7 @@ A quarantine is stored as a span and a version, like a pending export. Neither n
 ## The barrier must precede the observers
 
 The first version merged an authored record and then raised the log barrier. The replica's observers run inside the merge, and one that sends a causal message flushes gossip, so the record could leave before its fsync. `Replica.WriteRecords` raises the barrier first. This was found by reading the code, not by a failing run.
+
+## The end of a quarantine is not a new adoption
+
+The first version applied the adoption rule again when a quarantine ended. If the donor had left in the meantime, the range went to the pool while a local container held one of its addresses, and the takeover made that address free on another host. A code review found it, and `TestEndedQuarantineDoesNotPoolAnAdoptedGrant` reproduced the pooling. A quarantine now records whether the range was adopted. Exempting only held addresses from pooling needs no new field, but would leave them neither adopted nor reclaimable.

@@ -40,7 +40,7 @@ func (o *Ownership) handleIdentityChange() {
 // identity may use. It scans the whole ring.
 func (o *Ownership) reconcileAll() {
 	o.self = o.member.Self()
-	o.quarantines = slices.DeleteFunc(o.quarantines, o.hasEnded)
+	o.endQuarantines(o.hasEnded)
 	var owned ring.Records
 	if !o.self.IsZero() {
 		owned = o.state.Ring().ListOwnedRanges(o.self)

@@ -31,6 +31,8 @@ type quarantine struct {
 	Span       block.Span   `cbor:"1,keyasint"`
 	Version    ring.Version `cbor:"2,keyasint"`
 	OtherOwner hostid.ID    `cbor:"3,keyasint"`
+	// WasAdopted means that the host adopted its own record before it saw the other.
+	WasAdopted bool `cbor:"4,keyasint,omitempty"`
 }
 
 // remoteHolder is a container on another host with the address of a local one.
@@ -52,6 +54,7 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 		default:
 			continue
 		}
+		added.WasAdopted = o.wasAdopted(added)
 		if slices.Contains(o.quarantines, added) {
 			continue
 		}
@@ -60,6 +63,33 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 			"addresses", o.state.Block().FormatSpan(added.Span), "other_owner", added.OtherOwner)
 		o.environment.Log.AppendDurable(entryQuarantine, codec.Encode(added))
 		o.quarantines = append(o.quarantines, added)
+	}
+}
+
+// wasAdopted reports whether addresses of added are adopted, or were until an earlier quarantine.
+func (o *Ownership) wasAdopted(added quarantine) bool {
+	return o.local.CountOwned(added.Span) > 0 || slices.ContainsFunc(o.quarantines, func(earlier quarantine) bool {
+		return earlier.WasAdopted && earlier.Version == added.Version && !earlier.Span.Intersect(added.Span).IsEmpty()
+	})
+}
+
+// endQuarantines removes the quarantines for which shouldEnd is true, and resumes the
+// adoptions that they interrupted. mayAdopt does not apply again: it would pool the
+// addresses of running containers if the donor has since become ineligible.
+func (o *Ownership) endQuarantines(shouldEnd func(quarantine) bool) {
+	previous := slices.Clone(o.quarantines)
+	o.quarantines = slices.DeleteFunc(o.quarantines, shouldEnd)
+	for _, ended := range previous {
+		if !ended.WasAdopted || !shouldEnd(ended) || !o.mayWrite() {
+			continue
+		}
+		for record := range o.state.Ring().Ranges(ended.Span) {
+			if record.Owner == o.self && record.Version == ended.Version {
+				for span := range o.selectUsable(record).Spans() {
+					o.adoptSpan(span)
+				}
+			}
+		}
 	}
 }
 
@@ -88,8 +118,10 @@ func (o *Ownership) hasEnded(current quarantine) bool {
 // ClearQuarantine is the operator's declaration that no other host uses the
 // quarantined addresses. It returns the number of alarms that it has ended.
 func (o *Ownership) ClearQuarantine() int {
-	clearedCount := len(slices.DeleteFunc(o.quarantines, o.hasEnded))
-	o.quarantines = nil
+	o.endQuarantines(o.hasEnded)
+	clearedCount := len(o.quarantines)
+	// The adoptions precede the entry, so that a crash in between keeps the quarantines.
+	o.endQuarantines(func(quarantine) bool { return true })
 	o.environment.Log.AppendDurable(entryClearQuarantine, nil)
 	o.reconcileAll()
 	return clearedCount

@@ -104,3 +104,36 @@ func TestFencedIdentityLosesEverythingAndNewIdentityKeepsReturnedAddress(t *test
 	require.Zero(t, f.local.Counts().Free)
 	require.Empty(t, f.ListConflicts())
 }
+
+// A takeover of the pooled range would give the address of "web" to another container.
+func TestEndedQuarantineDoesNotPoolAnAdoptedGrant(t *testing.T) {
+	for name, endQuarantine := range map[string]func(*fixture){
+		"cleared": func(f *fixture) { f.ClearQuarantine() },
+		"retired": func(f *fixture) { f.storeEpoch(8, 4, newMember(peerID, epoch.Active)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.member.setSelf(peerID)
+			donorID := hostid.ID{Domain: peerID.Domain, Epoch: 1, Node: 99}
+			members := []*epoch.Member{newMember(selfID, epoch.Active), newMember(peerID, epoch.Active), newMember(donorID, epoch.Active)}
+			f.storeEpoch(6, 4, members...)
+			f.receiveGossip(newRecord(10, 20, 1, 1, peerID, donorID))
+			f.claimAddress("web", 16)
+			for range 2 {
+				f.receiveGossip(newRecord(15, 20, 1, 1, selfID, donorID))
+			}
+			require.Len(t, f.ListConflicts(), 2, "one quarantine and one container")
+			f.storeEpoch(7, 4, members[:2]...)
+			f = f.restartFromLog()
+			quarantinedCount := len(f.entries)
+
+			endQuarantine(f)
+			require.Equal(t, peerID, f.state.Ring().Lookup(16).Owner)
+			f.requireAdopted(10, 20)
+			for entryCount := quarantinedCount; entryCount <= len(f.entries); entryCount++ {
+				restarted := startFixture(t, *f.member, f.entries[:entryCount:entryCount])
+				require.Equal(t, peerID, restarted.state.Ring().Lookup(16).Owner, "after %d entries", entryCount)
+			}
+		})
+	}
+}
