@@ -93,6 +93,6 @@ func (app *application) newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&request.Destroyed, "destroyed", nil, "every host that is gone for good with its containers, as `HOST,...`")
-	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that no daemon unknown to the fleet is running (required)")
+	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that no host unknown to the fleet runs a daemon or containers (required)")
 	return command
 }

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/hostid"
 	"ringlet/internal/paxos"
+	"ringlet/internal/ring"
 )
 
 // RecoveryGap is the number of epochs and generations that a recovery skips for
@@ -26,7 +27,10 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 // ComputeRecovered returns the successor of e that a recovery commits. It
 // retires nobody and takes nothing over, and its poll needs only its own voters.
 func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
-	next := e.computeTable(poll)
+	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
+	extended := *poll
+	extended.Admissions = slices.Concat(poll.Admissions, inferAdmissions(merged))
+	next := e.computeTable(&extended)
 	gap := RecoveryGap * uint32(ballot.Counter-e.Recovery.Ballot.Counter)
 	next.Number, next.Generation = next.Number+gap, next.Generation+gap
 	for index, member := range next.Members {
@@ -39,9 +43,22 @@ func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
 		return !hasAnswered
 	})
 	next.Voters = next.selectVoters(poll)
-	_, next.Records = applyExports(poll.Checkpoint, poll.Exports)
+	next.Records = exports
 	next.NeedsFollowUp = true
 	return next
+}
+
+// inferAdmissions returns a first admission, without a description, for each host
+// that owns a range. The lost voters may have held the only record of the real
+// one, and the host's containers may run while its daemon does not.
+func inferAdmissions(merged *ring.Ring) []Admission {
+	var admissions []Admission
+	for _, owner := range merged.ListOwners() {
+		if !owner.IsPool() {
+			admissions = append(admissions, Admission{&Member{ID: owner}, owner.Epoch})
+		}
+	}
+	return admissions
 }
 
 // assumeAdmission raises a row's LastEligible to number. The lost voters may

@@ -40,7 +40,8 @@ type hookState struct {
 func (d *domain) scheduleFenceHook() {
 	var suspended []*epoch.Member
 	if newest := d.getNewestEpoch(); d.fenceHook != nil && (d.isVoter() || newest.HasState(d.Self(), epoch.Active)) {
-		suspended = listMembersInState(newest, epoch.Suspended)
+		// A row that a recovery has inferred names no machine, which an inventory could report as deleted.
+		suspended = slices.DeleteFunc(listMembersInState(newest, epoch.Suspended), func(member *epoch.Member) bool { return member.Name == "" })
 	}
 	if !slices.Equal(suspended, d.hook.suspended) {
 		d.hook.suspended, d.hook.callCount = suspended, 0

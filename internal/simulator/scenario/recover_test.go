@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/epoch"
+	"ringlet/internal/hostid"
 	"ringlet/internal/simulator"
 )
 
@@ -78,5 +80,37 @@ func TestConcurrentRecoveriesAgree(t *testing.T) {
 			survivor.Recover(listIDs(d.a[2:]...)...)
 		}
 		d.waitForTakeover(d.a[0], d.a[2].ID())
+	})
+}
+
+// The voters are destroyed after they admit a host and before a round records
+// it. During the recovery its daemon is stopped, but its containers run.
+func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		joiner, span := d.AddHost("a"), selectSpan(d.b[0], 0)
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		destroyHosts(d.a...)
+		d.shouldDrop = nil
+		d.True(d.transferSpan(d.b[0], joiner, span))
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
+		id := joiner.ID()
+		joiner.Crash()
+		for _, survivor := range d.b {
+			survivor.Node.Membership.SetFenceHook(func(members []*epoch.Member, done func([]hostid.ID)) {
+				for _, member := range members {
+					d.NotEmpty(member.Name, "the fence hook was asked about %s", member.ID)
+				}
+				done(nil)
+			})
+		}
+
+		d.NoError(d.b[0].Recover(listIDs(d.a...)...).Wait().Err)
+		d.RunFor(settleTime)
+		joiner.Start()
+		d.waitForTakeover(d.b[0], d.a[0].ID())
+		d.Equal(id, joiner.ID())
+		d.True(hasAdopted(joiner, span))
 	})
 }

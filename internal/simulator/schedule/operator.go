@@ -82,6 +82,18 @@ func (r *run) runOperatorCommands() {
 			r.startRecovery(host)
 		} else if !r.Options.HasFenceHook {
 			r.declareEvidence(host)
+		} else {
+			r.reclaimUnnamedMembers(host)
+		}
+	}
+}
+
+// reclaimUnnamedMembers declares the destroyed hosts whose rows a recovery has
+// inferred from the ring. The fence hook is not asked about them.
+func (r *run) reclaimUnnamedMembers(host *simulator.Host) {
+	for _, report := range host.Node.Membership.ListUnreachableHosts() {
+		if report.Name == "" && r.HasEvidence(report.ID) {
+			host.Reclaim(true, report.ID)
 		}
 	}
 }
