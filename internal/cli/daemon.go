@@ -48,7 +48,9 @@ func (app *application) newDaemonCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger, err := values.newLogger(command.ErrOrStderr())
+			logWriter := newLogWriter(command.ErrOrStderr())
+			defer logWriter.Close()
+			logger, err := values.newLogger(logWriter)
 			if err != nil {
 				return err
 			}

@@ -2,7 +2,14 @@
 // disk. journal/local-path.md has the measurements.
 package tuning
 
-import "sync"
+import (
+	"sync"
+
+	"ringlet/internal/fdtable"
+)
+
+// descriptorCount covers the limits on local connections and on peer links.
+const descriptorCount = 8192
 
 var once sync.Once
 
@@ -11,5 +18,6 @@ func TuneRuntime() {
 	once.Do(func() {
 		throttleSystemMonitor()
 		go releaseUnusedMemory()
+		go func() { _ = fdtable.ReserveSlots(descriptorCount) }() // After a failure the table grows on demand.
 	})
 }

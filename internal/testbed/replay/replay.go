@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlet/internal/fdtable"
 	"ringlet/internal/testbed/cluster"
 	"ringlet/internal/testbed/history"
 	"ringlet/internal/testbed/network"
@@ -93,6 +94,7 @@ func NewDriver(config Config, source trace.Source) (*Driver, error) {
 		config: config, header: header, source: source, cluster: daemons,
 		hostsByName: map[string]*hostDriver{}, stopDigestPolling: func() {},
 	}
+	_ = fdtable.ReserveSlots(1 << 15) // After a failure the table grows on demand, which shows as driver lag.
 	for range max(1, runtime.GOMAXPROCS(0)/processorsPerEventLoop) {
 		loop, err := startEventLoop(&d.clock)
 		if err != nil {

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/rs/zerolog/diode"
+)
+
+// maxQueuedLogLines limits the lines that wait for a slow log destination.
+const maxQueuedLogLines = 1024
+
+// newLogWriter returns a writer that never blocks, so that a stalled disk or pipe
+// behind output cannot stall the event loop. Close writes the queued lines.
+func newLogWriter(output io.Writer) io.WriteCloser {
+	// The wrapper hides output's own Close method from the diode.
+	return diode.NewWriter(struct{ io.Writer }{output}, maxQueuedLogLines, 0, func(droppedCount int) {
+		_, _ = fmt.Fprintf(output, "ringlet: dropped %d log lines because the log destination is too slow\n", droppedCount)
+	})
+}
