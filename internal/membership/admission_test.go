@@ -10,7 +10,7 @@ import (
 )
 
 func TestManyJoinersShareFewFloodsAndRounds(t *testing.T) {
-	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16", IsLarge: true}, 60)
+	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 60)
 	cluster.AddHosts("a", 100)
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(2*time.Second, cluster.ExplainStrandedSpace)

@@ -33,6 +33,7 @@ type sentMessage struct {
 }
 
 // CountFloods returns the number of broadcasts and multicasts so far whose Message.Type is messageType.
+// It is always 0 with Options.IsLarge, which records no messages.
 func (c *Cluster) CountFloods(messageType string) (count int) {
 	for _, sent := range c.messages {
 		if sent.isFlood && sent.bodyType.Name() == messageType {
