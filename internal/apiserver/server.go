@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"ringlet/internal/api"
 )
@@ -34,12 +35,13 @@ type Server struct {
 	// routes is indexed by path, then by method.
 	routes             map[string]map[string]Handler
 	maxConnectionCount int
+	largeBodyPaths     []string
+	largeBodies        *semaphore.Weighted
 }
 
-// New returns a server without routes that accepts up to maxConnectionCount
-// connections, and bodies of up to maxBodyBytes.
-func New(logger *slog.Logger, maxConnectionCount, maxBodyBytes int) *Server {
-	s := &Server{routes: make(map[string]map[string]Handler), maxConnectionCount: maxConnectionCount}
+// New returns a server without routes that accepts up to maxConnectionCount connections.
+func New(logger *slog.Logger, maxConnectionCount int) *Server {
+	s := &Server{routes: make(map[string]map[string]Handler), maxConnectionCount: maxConnectionCount, largeBodies: semaphore.NewWeighted(maxLargeBodyCount)}
 	s.http = fasthttp.Server{
 		Handler:                      s.serveRequest,
 		ErrorHandler:                 reportMalformedRequest,
@@ -54,12 +56,8 @@ func New(logger *slog.Logger, maxConnectionCount, maxBodyBytes int) *Server {
 		NoDefaultContentType:         true,
 		DisablePreParseMultipartForm: true,
 		CloseOnShutdown:              true,
-		HeaderReceived: func(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
-			if isAllocationTarget(header.RequestURI()) {
-				return fasthttp.RequestConfig{MaxRequestBodySize: api.MaxAllocationBodyBytes}
-			}
-			return fasthttp.RequestConfig{MaxRequestBodySize: maxBodyBytes}
-		},
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           maxSmallBodyBytes, // With streaming, this limits only the read-ahead.
 	}
 	return s
 }
@@ -99,7 +97,7 @@ func (s *Server) serveRequest(request *fasthttp.RequestCtx) {
 	case handler == nil:
 		writeError(&request.Response, api.NewError(api.InvalidRequest, "path %q does not support method %q", path, request.Method()))
 	default:
-		if err := handler(request); err != nil {
+		if err := s.serveWithBody(request, path, handler); err != nil {
 			writeError(&request.Response, api.ConvertError(err))
 		}
 	}
@@ -110,9 +108,6 @@ func reportMalformedRequest(request *fasthttp.RequestCtx, err error) {
 	if _, isTooLong := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLong {
 		failure = api.NewError(api.InvalidRequest, "the request line and headers exceed %d bytes; an allocation ID has at most %d bytes",
 			api.MaxHeaderBytes, api.MaxIDBytes)
-	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		failure = api.NewError(api.InvalidRequest, "the body is too large; the limit is %d bytes for an allocation and %d bytes otherwise",
-			api.MaxAllocationBodyBytes, api.MaxBodyBytes)
 	}
 	writeError(&request.Response, failure)
 }

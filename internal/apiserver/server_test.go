@@ -56,7 +56,7 @@ func (*memoryConnection) SetReadDeadline(time.Time) error    { return nil }
 func (*memoryConnection) SetWriteDeadline(time.Time) error   { return nil }
 
 func newTestServer(maxConnectionCount int) (*Server, *recordingService) {
-	server, service := New(slog.New(slog.DiscardHandler), maxConnectionCount, api.MaxBodyBytes), &recordingService{}
+	server, service := New(slog.New(slog.DiscardHandler), maxConnectionCount), &recordingService{}
 	server.AddAllocationRoutes(service)
 	return server, service
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func (d *Daemon) newLocalServer() *apiserver.Server {
-	server := apiserver.New(d.logger, api.MaxConnectionCount, api.MaxBodyBytes)
+	server := apiserver.New(d.logger, api.MaxConnectionCount)
+	server.AllowLargeBodies(api.ReclaimPath, api.RecoverPath)
 	server.AddAllocationRoutes(d)
 	for path, handler := range map[string]apiserver.Handler{
 		api.StatusPath:        newQueryHandler(d, (*instance).buildStatus),

@@ -8,14 +8,11 @@ import (
 	"ringlet/internal/node"
 )
 
-// Limits of the --metrics-listen server, which is unauthenticated.
-const (
-	maxMonitoringConnectionCount = 64
-	maxMonitoringBodyBytes       = 1 << 10
-)
+// maxMonitoringConnectionCount limits the --metrics-listen server, which is unauthenticated.
+const maxMonitoringConnectionCount = 64
 
 func (d *Daemon) newMonitoringServer() *apiserver.Server {
-	server := apiserver.New(d.logger, maxMonitoringConnectionCount, maxMonitoringBodyBytes)
+	server := apiserver.New(d.logger, maxMonitoringConnectionCount)
 	d.addMonitoringRoutes(server)
 	return server
 }

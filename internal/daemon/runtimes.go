@@ -63,6 +63,7 @@ func (d *Daemon) addRuntimesRoutes(server *apiserver.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodGet, reconcile.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, reconcile.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
+	server.AllowLargeBodies(reconcile.ReleasesPath)
 }
 
 func (i *instance) applyPendingReleases(api.Empty) (api.Empty, error) {
