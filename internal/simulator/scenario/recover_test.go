@@ -114,3 +114,29 @@ func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
 		d.True(hasAdopted(joiner, span))
 	})
 }
+
+// M13: of the hosts in a recovery's census, only a voter knows of an export, as a
+// stored write. The recipient is in no epoch yet, and its daemon is stopped.
+func TestM13FrozenVoterReportsStoredExport(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		voter, donor, span := d.a[0], d.a[2], selectSpan(d.a[2], 0)
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		recipient := d.AddHost("b")
+		d.waitUntil("the recipient is admitted", recipient.IsServing)
+		d.True(d.transferSpan(donor, recipient, span))
+		d.waitForExports(donor)
+		d.Isolate(donor, recipient)
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
+		d.Equal(span.Count(), recipient.AllocateMany(span.Count()))
+		recipient.Crash()
+		destroyHosts(d.a[1:]...)
+		d.separateGroups()
+
+		d.NoError(voter.Recover(listIDs(d.a[1:]...)...).Wait().Err)
+		d.shouldDrop = nil
+		d.waitForTakeover(voter, donor.ID())
+		recipient.Start()
+		d.RunFor(settleTime)
+		d.True(hasAdopted(recipient, span))
+	})
+}
