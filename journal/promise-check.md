@@ -1,0 +1,98 @@
+# The independent promise check
+
+A model that wrote neither the product nor the testbed listed the promises, recorded the clients' histories under faults, and checked each history twice: with the testbed, and with a throwaway Python checker that shares no code with it. Both report a duplicate and a loss that were planted in a history. The promises come from the requirements, the README and the pages on safety, storage, space, membership and the API. The last commit checked was 442f889 for traces and 082df16 for the API; the run on 12 machines used 4c152cb.
+
+No run had a duplicate or a lost allocation. Promise 4 fails while fsync takes about a second, and the latency target is missed under faults.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| Uniqueness | Overlap of holdings, in every history | Holds |
+| Durability | Listings after each restart and power loss; repeated allocations | Holds |
+| Local speed, even when cut off | Latency from scheduled arrival | An isolated host answered 16 of 16 starts within 9 ms. The fleet target is **missed** under faults. |
+| A refusal takes under 2 s and is never needless | Durations; samples of free counts | Holds with fsync under 35 ms. **Fails** with fsync near 1 s. |
+| No address is invented or reserved | Block bounds; the final owner of each held address | Holds |
+| Convergence within 30 s | Digests after each heal; final rings | Holds. One heal took up to 4.8 s under load, against a target of 3 s. |
+| No rule depends on a clock | Two sites' clocks moved by a day, in opposite directions | Holds |
+| Space returns within 30 s of evidence, also in a split | Final ring; 87 departures on 12 machines | All returned; at most 15.8 s for the 36 timed. 36 and 39 s with slow fsync. |
+| One host can use the whole block | `drain` | Three hosts in turn got all 1,021 addresses |
+| The cluster outlives its seeds; a site can join in a split | `seeds`, `newsite` | Holds |
+| The mirror replaces a wiped or restored data directory | `disk` | Holds |
+| Without a mirror, such a host takes a new identity and nothing is reissued | `diskloss` | Holds. A repeated allocation then gets a new address. |
+| Paths, fields, status codes and exit codes | curl and the CLI | As specified. `recover`, `adopt-state` and `reset` were not run. |
+| Before `init`, or with another key or block: `not_ready` with the cause | curl | Holds, in 1.2 s |
+| A live host cannot be declared destroyed; `leave` refuses with allocations | CLI | Holds |
+| Connections and bodies are limited | Floods against one test daemon | One fault, fixed |
+
+Left to the authors' tests: corrupt files, full disks, cloned directories, recovery, conflict alarms, the container runtimes, migration, a 24-hour split and the performance targets.
+
+## Twelve machines
+
+120 daemons on 12 two-core machines in three sites, with round trips of 30, 55 and 80 ms through tunnels. The block was 70% full. 74 hosts left and 74 joined in 180 s. One run.
+
+| Seconds | Fault |
+|---|---|
+| 20-38 | All sites split; site c loses power during the split |
+| 42-145 | Site b's clocks are a day ahead, and site c's a day behind |
+| 46-65 | A one-way split, then a and c reach each other only through b |
+| 67-79 | Site b is paused |
+| 82-97 | A cut through site a flaps three times |
+| 106, 116 | Site b loses power during a burst of 14 × 500 starts in 4 s, and again |
+| 128 | Every machine loses power |
+| About 170 | One machine is destroyed |
+
+Power loss drops unsynced writes. There were 218 daemon reboots, 0 duplicates among 62,798 addresses, 0 losses in 133,223 checks and 0 refusals. The second checker agrees with no allowance for clock skew; 5,274 reuses were on another host. The destroyed machine's last 20 s or so were not recorded.
+
+27% of the starts in the worst window were late (655 of 2,419; p99 416 ms), and 223 waited for a peer. That window holds the end of the burst and site b's reboots. The cause was not isolated.
+
+## Hard traces
+
+3 to 40 hosts on a /22 to a /26, for about 55 s. Except in `drain` and `foreign`, the offered load fills 50% to 90% of the block, containers live 5 s on average, and half of the starts go to one host that changes every 3 s.
+
+| Trace | Faults |
+|---|---|
+| `drain` | Three hosts in turn take and release every address |
+| `pair` | Two hosts are cut off together, and one is destroyed |
+| `foreign` | A host that reaches only other sites takes 69% of the block |
+| `newsite` | A new site joins on both sides of a split |
+| `seeds` | All nine founders are replaced, through a split |
+| `flap` | Random two-way, one-way and partial splits of 0.2 to 4 s |
+| `disk`, `diskloss` | Wipes and restores with kills and pauses; in `diskloss`, followed by reboots |
+| `tiny`, `chaos` | Flapping with kills, pauses and reboots, on 3 and 17 hosts |
+
+| Conditions | Runs | Slowest fsync | Slowest refusal | Needless refusals | Failed runs |
+|---|---|---|---|---|---|
+| Shared disk, load average 160 to 300 | 10 | 0.85 to 2.2 s | 3.93 s | 81 | 8 |
+| One idle two-core machine each | 11 | 25 ms | 1.96 s | 0 | 0 |
+| tmpfs, load average 55 to 100 | 20 | 34 ms | 1.58 s | 0 | 0 |
+
+The later rows used later builds and faster disks. They do not show that the failures of the first are fixed.
+
+## Faults
+
+**Open: late and needless refusals on a stalled machine.** A grant needs an fsync on the donor, and an export more on the voters, so near 1 s each they outlast the request's deadline. Replies then also came later than 2 s; disk and CPU starvation were not separated. In `foreign`, all 25 refusals fell in a period with fsyncs of up to 1.3 s.
+
+**Open: `leave` reports a missing quorum when the voters are only slow.** In `seeds`, the median fsync was 0.36 to 0.54 s for 34 s. Two hosts could not leave with all links up, and the message suggested `ringlet recover`. They kept their space. Rounds completed as the disk recovered.
+
+**Fixed: request bodies could exhaust memory.** 57 unfinished 8 MB bodies on the local socket took a daemon to 520 MB, because only the size of each was limited. With 082df16, 100 of them take it to 66 MB.
+
+3,500 to 6,000 idle, half-open or garbage connections to the peer and metrics ports left the daemon under 23 MB and failed no allocation. 6,000 idle connections to the local socket exceed its documented limit, and new callers are refused until some close. Only the socket's owner can do that.
+
+## False alarms
+
+- The second checker reported 7 duplicates. Each was a release sent in the microsecond of its allocation's reply, which floating-point sums had reordered. It now adds integers.
+- It reported a changed address after a restore and a reboot, because it dated the loss of state from the next status reply and not from the reboot.
+- It reported different final rings in five runs. Hosts return fragments for 15 s after the last release, and the testbed reads the rings as soon as one digest has been common. With 20 idle seconds appended, the same five traces end with identical rings.
+
+## The testbed's three corrections
+
+See [the testbed's journal](testbed.md#what-the-checker-got-wrong). None touches the uniqueness check.
+
+| Correction | As strict as before? |
+|---|---|
+| A donor that was empty in between | Yes. The old bound was no proof. Both trust the daemon's `free_count`, so space that a daemon wrongly withholds from that count is invisible; `drain` covers that case. |
+| A wipe during an unfinished reboot | Nearly. It also excuses the short time between the creation of the mirror and the first `serving` reply. |
+| A suspended host in a split site | No. The requirements allow the category, but one unreachable member of the site is enough for the excuse, because the history does not name the voters. A host that fails to rejoin on the majority side of a cut would pass until the heal. |
+
+Two other gaps: after a wipe under a running daemon, a later reboot is excused even if the daemon had long since repaired its directory; and a host whose `leave` failed counts as down until its next start, so its refusals go unchecked. The second checker has no such gap for wipes: it excuses a loss only if the identity changed.
