@@ -15,7 +15,7 @@ The method and final tables are in [docs/local-performance.md](../docs/local-per
 | Device requests at 500/s | Data block, flush, and the inode block when the 4 ms clock has changed the modification time: 2.5 | 3.0 | 2.5 |
 | Context switches at 500/s | One for the request and one per device request: 3.5 | 9.7, 10.2, 10.3 | 7.0, 7.2, 7.2 |
 | CPU at 500/s | | 343, 406, 403 µs | 258, 308, 291 µs |
-| CNI ADD | 2.4 ms process + 0.5 ms for a request to a sleeping daemon: 1.2 × empty | not measured | 1.55, 1.58, 1.63 × |
+| CNI ADD | A minimal client: 1.3 to 1.45 × empty | not measured | 1.55, 1.58, 1.63 × |
 
 The single caller's median did not improve on 32 cores. On two cores it went from 449, 367 and 370 µs to 338, 350 and 336, which is 1.2 to 1.5 times the floor there.
 
@@ -84,9 +84,34 @@ These two sets did not alternate. In the second, p99 with 64 callers on the larg
 | `GOMAXPROCS=8` | 48.8, 46.9, 43.7 thousand/s against 55.2, 50.8, 48.8 |
 | No HTTP deadlines, on the guess that their timers wake threads | No difference in latency, CPU or switches |
 
+### A second attempt at the single caller
+
+`strace` shows ten system calls on a request's path: read, log write, fdatasync, read-back, two mirror writes, rename, two statx and write. Go's poller adds two futex wake-ups before them. Each set had six alternating runs on a second machine. We list the three with the least steal time; the second set had some in all six.
+
+| Variant | One caller, p50 µs | 64 callers, thousands/s |
+|---|---|---|
+| Unchanged | 323, 311, 300 | 50.9, 49.0, 45.5 |
+| `sync_file_range`, then the mirror and the checks, then fdatasync | 323, 334, 314 | 55.9, 49.8, 47.7 |
+| The only active connection waits in `poll`, not in Go's poller | 345, 374, 353 | 53.2, 48.7, 41.8 |
+| Both | 329, 343, 311 | 51.7, 53.4, 40.0 |
+| Unchanged, second set | 334, 354, 366 | |
+| Rename relative to a directory descriptor | 345, 340, 399 | |
+| No mirror and no statx (unsafe, an upper bound) | 328, 347, 387 | |
+| No rename (unsafe, an upper bound) | 317, 336, 374 | |
+
+None was kept. The first set's code is in commit 14c5d27, removed in 4edfbcf. Early writeback may add a few percent of throughput, but its checks miss a deletion during the sync. Even without the rename, the daemon stayed about 70 µs or more above the minimal durable server, so the guess that the commit's extra calls explain the gap was wrong. The benchmark's own HTTP and JSON client is inside that gap; we did not time it separately.
+
+### Long tables
+
+`ringlet ranges` took 568, 571 and 599 ms against a mock server with a prepared reply of 100,000 ranges, so most of its time is in the command. Reusing the printer's buffers gave 454, 554 and 545 ms. `GOGC=400` in addition gave 489, 517 and 558 ms, and was not kept.
+
+### Unfinished bodies
+
+One hundred unfinished 7 MB bodies made the daemon 843 MB resident, because fasthttp buffered up to 8 MiB for each connection. Its header callback can set a limit per path, but has no matching call at the end of a request, so it cannot count bodies. The server now streams them: three paths accept more than 4 KiB, two requests at a time. One caller's median was 320, 343 and 298 µs before, and 319, 302 and 333 µs after.
+
 ## What remains
 
 - **One caller** is about 80 µs above the minimal durable server, and 20 to 35 µs above the target. In a profile, 72% of the daemon's time is in the kernel, and the marker's rename is the largest avoidable part, at 10%, or about 25 µs. Renaming after the reply would let a restored copy hide an acknowledged allocation, so the rename stays.
 - **64 callers** are limited by one socket read, write and wake-up per request, not by the disk. A single epoll loop that batches them was not built: a stalled fdatasync would then also block refusals and `status`.
-- **CNI** has about 0.1 ms between its floor and its target. The plugin's 90 extra page faults and its initialization exceed that, and [plugin-startup.md](plugin-startup.md) found no large source. We did not change the plugin.
-- **`gc`, `allocations` and `ranges`** are linear in their output, at 7 to 15 µs a row. They are the slowest commands, and were not optimized.
+- **CNI** has a floor above its target; see [plugin-startup.md](plugin-startup.md).
+- **`gc`, `allocations` and `ranges`** are linear in their output, at 7 to 15 µs a row. They are the slowest commands.

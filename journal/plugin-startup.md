@@ -54,4 +54,14 @@ Each gain is against the row above. The last three rows were measured on repeate
 
 Page faults, as the median of 21 executions, depend less on load: 318 for the empty executable, 345 for the floor, 410 for the first plugin and 395 with the two kept changes. The 50 above the floor are spread over first uses of heap size classes and data pages, with no single large source.
 
+## On an idle machine
+
+`make benchmark BENCHMARK_FLAGS='--suites plugin'` times the floor beside the plugin. In eight runs without steal time, the floor took 1.31 to 1.45 times the empty executable, and the plugin 0.55 to 0.75 ms more. So no change to the plugin alone can reach 1.25 there. Three more variants were built from temporary patches, and none was kept. Each cell has the three of six alternating runs with the least steal time.
+
+| Variant | Unchanged (ms) | Changed (ms) |
+|---|---|---|
+| Prefault 128 KiB of heap with one `MADV_POPULATE_WRITE` | 3.94, 4.16, 4.09 | 4.01, 4.15, 4.05 |
+| No lock file (unsafe, an upper bound) | 3.94, 4.16, 4.09 | 4.22, 4.00, 4.17 |
+| Busy-wait for the reply | 4.84, 4.29, 4.90 | 6.67, 5.26, 5.60 |
+
 `go test ./test/containers -run '^$' -bench PluginProcess` repeats the comparison with the empty executable.
