@@ -140,3 +140,29 @@ func TestM13FrozenVoterReportsStoredExport(t *testing.T) {
 		d.True(hasAdopted(recipient, span))
 	})
 }
+
+// M13: a stopped host has a grant that no running host has seen. Only a surviving
+// voter's stored write, which its promise freezes and reports, shows that the host exists.
+func TestM13StoredAdmissionSurvivesRecovery(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		donor, joiner, span := d.a[2], d.AddHost("a"), selectSpan(d.a[2], 0)
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.RunFor(time.Second)
+		d.Isolate(donor, joiner)
+		d.True(d.transferSpan(donor, joiner, span))
+		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
+		joiner.CutPower()
+		destroyHosts(d.a[1:]...)
+		d.shouldDrop = nil
+		d.RunFor(settleTime)
+
+		d.NoError(d.b[0].Recover(listIDs(d.a[1:]...)...).Wait().Err)
+		d.RunFor(settleTime)
+		d.Heal()
+		joiner.Start()
+		d.waitForTakeover(d.b[0], donor.ID())
+		d.True(hasAdopted(joiner, span))
+	})
+}
