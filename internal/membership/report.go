@@ -101,6 +101,6 @@ func (m *Membership) explainMissingQuorum(newest *epoch.Epoch) string {
 			newest.Site, newest.Domain)
 	}
 	return fmt.Sprintf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host; "+
-		"restore connectivity to that site, or run `ringlet recover` if those voters are gone for good",
+		"retry if they are overloaded, restore connectivity to that site, or run `ringlet recover` if those voters are gone for good",
 		len(newest.Voters), newest.Site, newest.Domain)
 }

@@ -28,6 +28,7 @@ type roundReason string
 
 const (
 	reasonFollowUp   roundReason = "follow_up"
+	reasonUndecided  roundReason = "undecided"
 	reasonRequest    roundReason = "request"
 	reasonEvidence   roundReason = "evidence"
 	reasonAdmission  roundReason = "admission"
@@ -74,6 +75,8 @@ func (d *domain) findRoundReason() roundReason {
 		return reasonRequest
 	case len(d.scheduler.evidence) > 0:
 		return reasonEvidence
+	case d.holdsUndecidedValue():
+		return reasonUndecided
 	case d.holdsUnrecordedAdmission():
 		return reasonAdmission
 	case hasUnblockedMember(newest):
@@ -85,6 +88,12 @@ func (d *domain) findRoundReason() roundReason {
 	default:
 		return ""
 	}
+}
+
+// holdsUndecidedValue reports whether this voter has accepted a successor of the
+// newest epoch. The reason for that round may have expired since.
+func (d *domain) holdsUndecidedValue() bool {
+	return d.voter.vote.Header == createHeader(d.getNewestEpoch()) && d.voter.vote.Acceptor.Accepted != paxos.Ballot{}
 }
 
 func (d *domain) holdsUnrecordedAdmission() bool {

@@ -102,7 +102,7 @@ func (s *Supply) listDonorTiers(need shortage, expectedCount int) (tiers []donor
 }
 
 // drawDonor draws from tier with a probability proportional to the square of the
-// expected grant. The request bounds that grant, so the richest host does not
+// expected grant. The request bounds that grant, so the largest offer does not
 // attract every request.
 func (s *Supply) drawDonor(tier donorTier, need shortage) (selected donor, found bool) {
 	now, backoff := s.environment.Now(), unresponsiveBackoff

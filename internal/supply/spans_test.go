@@ -34,14 +34,14 @@ func TestCutPartIsAlignedAndNextToTheRecipient(t *testing.T) {
 }
 
 func TestShareIsBounded(t *testing.T) {
-	rich, poor := offer{SpareCount: 920, ReadyCount: 1000, FreeCount: 1000}, offer{ReadyCount: 10, FreeCount: 40}
-	require.Equal(t, 100, rich.computeShare(spareAddresses, 100, 0))
-	require.Equal(t, 500, rich.computeShare(spareAddresses, 1000, 0))
-	require.Equal(t, 920, rich.computeShare(spareAddresses, 100_000, 0))
-	require.Zero(t, poor.computeShare(spareAddresses, 20, 0))
-	require.Equal(t, 5, poor.computeShare(reserveAddresses, 20, 1))
-	require.Equal(t, 10, poor.computeShare(reserveAddresses, 20, 15))
-	require.Equal(t, 30, poor.computeShare(delayedAddresses, 30, 30))
+	large, small := offer{SpareCount: 920, ReadyCount: 1000, FreeCount: 1000}, offer{ReadyCount: 10, FreeCount: 40}
+	require.Equal(t, 100, large.computeShare(spareAddresses, 100, 0))
+	require.Equal(t, 500, large.computeShare(spareAddresses, 1000, 0))
+	require.Equal(t, 920, large.computeShare(spareAddresses, 100_000, 0))
+	require.Zero(t, small.computeShare(spareAddresses, 20, 0))
+	require.Equal(t, 5, small.computeShare(reserveAddresses, 20, 1))
+	require.Equal(t, 10, small.computeShare(reserveAddresses, 20, 15))
+	require.Equal(t, 30, small.computeShare(delayedAddresses, 30, 30))
 }
 
 func TestDemandDoesNotDependOnTheSamplingInterval(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build fixture
+
 package compatibility_test
 
 import (
@@ -33,9 +35,7 @@ var fixtureName = flag.String("fixture", "", "the `name` of a new directory in t
 // TestGenerateFixture saves a cluster whose logs hold every entry kind except a
 // quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log tail.
 func TestGenerateFixture(t *testing.T) {
-	if *fixtureName == "" {
-		t.Skip("needs -fixture NAME")
-	}
+	require.NotEmpty(t, *fixtureName, "pass -fixture NAME")
 	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "c-1")
 	survivors, founder, reclaimed, soleVoter := hosts[:3], hosts[0], hosts[3], hosts[4]
 	for _, host := range hosts {

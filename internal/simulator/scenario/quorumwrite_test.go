@@ -137,9 +137,8 @@ func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
 		d.shouldDrop = nil
 		d.waitForExports(donor)
 		d.separateGroups([]*host{donor, recipient})
+		donor.Destroy()
 		d.resumeRounds()
-		// The first declaration has expired. A second one completes the accepted round.
-		d.reclaimHost(d.a[0], donor)
 		d.waitForTakeover(d.a[0], donor.ID())
 		d.RunFor(time.Second)
 		d.Equal(recipient.ID(), d.a[0].Node.Replica.Ring().Lookup(span.First).Owner)
