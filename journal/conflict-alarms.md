@@ -22,4 +22,4 @@ The first version merged an authored record and then raised the log barrier. The
 
 ## The end of a quarantine is not a new adoption
 
-The first version applied the adoption rule again when a quarantine ended. If the donor had left in the meantime, the range went to the pool while a local container held one of its addresses, and the takeover made that address free on another host. A code review found it, and `TestEndedQuarantineDoesNotPoolAnAdoptedGrant` reproduced the pooling. A quarantine now records whether the range was adopted. Exempting only held addresses from pooling needs no new field, but would leave them neither adopted nor reclaimable.
+The first version applied the adoption rule again when a quarantine ended. If the donor had left in the meantime, the range went to the pool while a local container held one of its addresses, and the takeover made that address free on another host. Reading the code revealed it, and `TestEndedQuarantineDoesNotPoolAnAdoptedGrant` reproduced the pooling. A quarantine now records whether the range was adopted. Exempting only held addresses from pooling needs no new field, but would leave them neither adopted nor reclaimable.

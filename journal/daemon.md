@@ -6,7 +6,7 @@ An allocation must be durable within 10 ms while the same process merges rings o
 
 ## The request path avoids the event loop
 
-A request calls the allocator and syncs the log on its connection's goroutine. Only a request without local space is posted to the event loop. Its caller stops waiting after 1.9 s even if the loop is blocked, and an allocation that completes later is rolled back. A test blocks the loop and checks that both an allocation and a refusal still return. Sending every request through the loop was not built: it would put each merge in the allocation's tail.
+A request calls the allocator and syncs the log on its connection's goroutine. Only a request without local space is posted to the event loop. Its caller stops waiting after 1.7 s (1.9 s at first) even if the loop is blocked, and an allocation that completes later is rolled back. A test blocks the loop and checks that both an allocation and a refusal still return. Sending every request through the loop was not built: it would put each merge in the allocation's tail.
 
 Three faults were found by reading, before any run. Each now has a test that fails without the fix.
 

@@ -31,7 +31,7 @@ The second row was a wrong guess. Whether an old epoch had been cleared depended
 
 ## A flaw in `recover`
 
-The specification said that a promise drops the domain's stored quorum writes, and the code dropped the exports. Working out what the recovery model had to contain gave this execution:
+The original rule said that a promise drops the domain's stored quorum writes, and the code dropped the exports. Working out what the recovery model had to contain gave this execution:
 
 1. A domain has lost the majority of its *previous* voters. Rounds are impossible, but quorum writes complete.
 2. `recover` takes its census. Host J starts just afterwards, so the operator's confirmation was true.

@@ -18,7 +18,7 @@ All figures are **simulated**: `BenchmarkGossip` in `internal/overlay`, with 900
 | Both, but a duplicate received from a neighbour does not cancel the push to it | 1.46 s | 188 | 15.4 |
 | No pushes: summaries every 400 ms, and pulls | 1.87 s | 397 | 57.6 |
 
-**Wrong guess.** I expected about 1 s from the fixed interval, assuming random phases. But a leading-edge throttle synchronizes the fleet: the first change reaches every host within milliseconds, all flush together from then on, and each hop costs a whole interval. Neighbours also send each other the same record at the same instant, which is why randomizing saved a quarter of the bytes too.
+**Wrong guess.** We expected about 1 s from the fixed interval, assuming random phases. But a leading-edge throttle synchronizes the fleet: the first change reaches every host within milliseconds, all flush together from then on, and each hop costs a whole interval. Neighbours also send each other the same record at the same instant, which is why randomizing saved a quarter of the bytes too.
 
 Flushing a host's own grants early was not taken: it gains 0.2 s, and would make a donor's frame rate follow its grant rate in a burst, on the hosts whose CPU is on the latency path. The gateway interval has a cost in small fleets: with 90 hosts, of which up to 24 are gateways, a burst sends 26 frames per host and second.
 

@@ -63,7 +63,7 @@ The first version used the seeds only on a host without links. Scenario tests fo
 
 ## Congestion collapse
 
-**Wrong guess.** I assumed that overload makes handshakes slow but rarely makes them fail, and the simulator, which has no CPU, could not contradict me. With 1,800 real daemons on 32 cores, links and handshakes timed out, every host took that for a cut and searched, and the search sustained the overload: 780,000 sockets and 18,000 dials a second.
+**Wrong guess.** We assumed that overload makes handshakes slow but rarely makes them fail, and the simulator, which has no CPU, could not contradict that. With 1,800 real daemons on 32 cores, links and handshakes timed out, every host took that for a cut and searched, and the search sustained the overload: 780,000 sockets and 18,000 dials a second.
 
 The fix (`e639e3e`) separates the two cases by whether the peer's kernel accepted the connection. Only silent machines widen a search, each slow handshake halves its concurrency, and a relay without a route drops a reply instead of dialing. These went in together and were not measured separately. A similar run, with a less full block, then peaked at 144,000 sockets and settled near 55,000 sockets and 3,000 dials a second. **That machine still did not recover** from a deploy burst within five minutes. A profile showed about 10% in TLS and most of the rest in the Go scheduler, with 56 daemons per core.
 

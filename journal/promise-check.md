@@ -1,6 +1,6 @@
 # The independent promise check
 
-A model that wrote neither the product nor the testbed listed the promises, recorded the clients' histories under faults, and checked each history twice: with the testbed, and with a throwaway Python checker that shares no code with it. Both report a duplicate and a loss that were planted in a history. The promises come from the requirements, the README and the pages on safety, storage, space, membership and the API. The last commit checked was 442f889 for traces and 082df16 for the API; the run on 12 machines used 4c152cb.
+A model that wrote neither the product nor the testbed listed the promises, recorded the clients' histories under faults, and checked each history twice: with the testbed, and with a throwaway Python checker that shares no code with it. Both report a duplicate and a loss that were planted in a history. The promises come from the project's goals, the README and the pages on safety, storage, space, membership and the API. The last commit checked was 442f889 for traces and 082df16 for the API; the run on 12 machines used 4c152cb.
 
 No run had a duplicate or a lost allocation. Promise 4 fails while fsync takes about a second, and the latency target is missed under faults.
 
@@ -20,16 +20,16 @@ No run had a duplicate or a lost allocation. Promise 4 fails while fsync takes a
 | The cluster outlives its seeds; a site can join in a split | `seeds`, `newsite` | Holds |
 | The mirror replaces a wiped or restored data directory | `disk` | Holds |
 | Without a mirror, such a host takes a new identity and nothing is reissued | `diskloss` | Holds. A repeated allocation then gets a new address. |
-| Paths, fields, status codes and exit codes | curl and the CLI | As specified. `recover`, `adopt-state` and `reset` were not run. |
+| Paths, fields, status codes and exit codes | curl and the CLI | As documented. `recover`, `adopt-state` and `reset` were not run. |
 | Before `init`, or with another key or block: `not_ready` with the cause | curl | Holds, in 1.2 s |
 | A live host cannot be declared destroyed; `leave` refuses with allocations | CLI | Holds |
 | Connections and bodies are limited | Floods against one test daemon | One fault, fixed |
 
-Left to the authors' tests: corrupt files, full disks, cloned directories, recovery, conflict alarms, the container runtimes, migration, a 24-hour split and the performance targets.
+Left to the test suite: corrupt files, full disks, cloned directories, recovery, conflict alarms, the container runtimes, migration, a 24-hour split and the performance targets.
 
 ## Twelve machines
 
-120 daemons on 12 two-core machines in three sites, with round trips of 30, 55 and 80 ms through tunnels. The block was 70% full. 74 hosts left and 74 joined in 180 s. One run.
+120 daemons on 12 two-core machines in three sites, with emulated round trips of 30, 55 and 80 ms. The block was 70% full. 74 hosts left and 74 joined in 180 s. One run.
 
 | Seconds | Fault |
 |---|---|
@@ -93,6 +93,6 @@ See [the testbed's journal](testbed.md#what-the-checker-got-wrong). None touches
 |---|---|
 | A donor that was empty in between | Yes. The old bound was no proof. Both trust the daemon's `free_count`, so space that a daemon wrongly withholds from that count is invisible; `drain` covers that case. |
 | A wipe during an unfinished reboot | Nearly. It also excuses the short time between the creation of the mirror and the first `serving` reply. |
-| A suspended host in a split site | No. The requirements allow the category, but one unreachable member of the site is enough for the excuse, because the history does not name the voters. A host that fails to rejoin on the majority side of a cut would pass until the heal. |
+| A suspended host in a split site | No. The refusal promise exempts the category, but one unreachable member of the site is enough for the excuse, because the history does not name the voters. A host that fails to rejoin on the majority side of a cut would pass until the heal. |
 
 Two other gaps: after a wipe under a running daemon, a later reboot is excused even if the daemon had long since repaired its directory; and a host whose `leave` failed counts as down until its next start, so its refusals go unchecked. The second checker has no such gap for wipes: it excuses a loss only if the identity changed.

@@ -30,6 +30,6 @@ The original rule drops a frozen domain's quorum writes. The formal model showed
 
 ## A stopped host without a row
 
-A code review found a duplicate that the operator's confirmation did not exclude. The voters admit a host and are destroyed before a round records it. It still receives space and allocates. If its daemon is stopped during the recovery, "no unknown daemon is running" is true, yet the skipped epoch numbers made its identity look retired, and the next round took over the addresses of its containers. `TestRecoveryKeepsTheSpaceOfAnUnrecordedHost` reproduced it.
+Reading the code revealed a duplicate that the operator's confirmation did not exclude. The voters admit a host and are destroyed before a round records it. It still receives space and allocates. If its daemon is stopped during the recovery, "no unknown daemon is running" is true, yet the skipped epoch numbers made its identity look retired, and the next round took over the addresses of its containers. `TestRecoveryKeepsTheSpaceOfAnUnrecordedHost` reproduced it.
 
 A recovered epoch now has a suspended row for every owner in the merged ring that is neither listed nor retired. Refusing the recovery until that host answers was not built, because the operator cannot name a host that has no row. The cost is one more `reclaim` if the host was destroyed with its site. A host whose ranges no running host has seen remains undetectable, so the confirmation now covers containers too.

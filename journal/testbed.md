@@ -1,6 +1,6 @@
 # The testbed: load generator and history checker
 
-The testbed and its checker were written by a model that did not write the product, from the requirements and the public interfaces. Figures below come from one 32-core VM that was running other builds and benchmarks throughout (load average 40 to 400), unless stated otherwise. They compare alternatives; they are not the product's figures.
+The testbed and its checker were written by a model that did not write the product, from the promises and the public interfaces. Figures below come from one 32-core VM that was running other builds and benchmarks throughout (load average 40 to 400), unless stated otherwise. They compare alternatives; they are not the product's figures.
 
 ## The load generator was measuring itself
 
@@ -45,7 +45,7 @@ The checker reports only what a history proves. Fault runs at 90% fill exposed t
 
 - **A donor that was empty in between.** The proof of a needless refusal used only the samples on each side of the 2 s. A donor had 11 free addresses before and 7 after, with an unchanged grant counter, but 0 in the samples between. The bound now uses every consecutive pair, from both ends.
 - **A wipe during an unfinished reboot.** With fsync taking 20 s, a daemon had not recreated its runtime directory when its disk was wiped. The checker called its allocations lost, although no copy existed.
-- **A suspended host in a split site.** It may not ask for space until it is admitted again. The requirements count such refusals separately. The checker does so only if the daemon gave that reason and the history shows a site without a certain quorum.
+- **A suspended host in a split site.** It may not ask for space until it is admitted again. The refusal promise exempts such a host. The checker counts its refusals separately only if the daemon gave that reason and the history shows a site without a certain quorum.
 
 The same runs showed refusals that remain violations: with fsync taking up to 0.7 s, a restarted host with 10 to 19 free addresses granted none for about 6 s while others refused (`bench faults --hosts 30 --fill 0.9`, seeds 6 and 8). The cause is not known. The same seeds showed none on tmpfs, or on the disk once it was idle; those reruns used later builds, so they do not show that the fault is fixed.
 
