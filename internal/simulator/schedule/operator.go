@@ -51,7 +51,8 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 func (r *run) startRecovery(coordinator *simulator.Host) {
 	call := coordinator.Recover(r.listEvidence(coordinator)...)
 	if r.isHealed {
-		r.recoveries = nil
+		// A call that is still running may freeze a domain again after this one succeeds.
+		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[membership.RecoverResult]) bool { return earlier.IsDone })
 	}
 	r.recoveries = append(r.recoveries, call)
 }
