@@ -165,3 +165,6 @@ func (h *idealHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 func (h *idealHost) Subscribe(observer messaging.Observer) { h.observer = observer }
 
 func (h *idealHost) Neighbors() []messaging.Peer { return []messaging.Peer{h.site.hosts[0].peer} }
+
+// DrawFloodDelay returns 0, because the ideal network has no capacity limit.
+func (h *idealHost) DrawFloodDelay() time.Duration { return 0 }
