@@ -34,13 +34,14 @@ type Call[Result any] struct {
 	HandleReply func()
 
 	host      *Host
+	node      *node.Node
 	name      string
 	startedAt time.Duration
 }
 
 // startCall runs serve on the host's loop.
 func startCall[Result any](h *Host, name string, serve func(*Call[Result])) *Call[Result] {
-	call := &Call[Result]{host: h, name: name, startedAt: h.cluster.Now()}
+	call := &Call[Result]{host: h, node: h.Node, name: name, startedAt: h.cluster.Now()}
 	if h.cluster.isTracing() {
 		h.Tracef("request: %s", name)
 	}
@@ -50,6 +51,11 @@ func startCall[Result any](h *Host, name string, serve func(*Call[Result])) *Cal
 		h.cluster.AfterFunc(0, func() { call.sendReply(call.Result, ErrNotRunning) })
 	}
 	return call
+}
+
+// IsRunning reports whether the call has no reply yet and its daemon can still send one.
+func (c *Call[Result]) IsRunning() bool {
+	return !c.IsDone && c.host.IsRunning() && c.host.Node == c.node
 }
 
 func (c *Call[Result]) sendReply(result Result, err error) {

@@ -51,12 +51,8 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 func (r *run) startRecovery(coordinator *simulator.Host) {
 	call := coordinator.Recover(r.listEvidence(coordinator)...)
 	if r.isHealed {
-		if !r.hasRecoveredAfterHeal {
-			// A call from the fault phase never completes if its daemon has crashed.
-			r.recoveries, r.hasRecoveredAfterHeal = nil, true
-		}
 		// A call that is still running may freeze a domain again after this one succeeds.
-		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[membership.RecoverResult]) bool { return earlier.IsDone })
+		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[membership.RecoverResult]) bool { return !earlier.IsRunning() })
 	}
 	r.recoveries = append(r.recoveries, call)
 }

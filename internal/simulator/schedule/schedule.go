@@ -38,12 +38,11 @@ type run struct {
 	// focus is the host on which the last awaited protocol event happened, if any.
 	focus *simulator.Host
 	// hasLostHosts is true once a host has vanished without leaving.
-	hasLostHosts          bool
-	traps                 []*messageTrap
-	recoveries            []*simulator.Call[membership.RecoverResult]
-	hasRecoveredAfterHeal bool
-	isHealed              bool
-	images                map[*simulator.Host]disk.Image
+	hasLostHosts bool
+	traps        []*messageTrap
+	recoveries   []*simulator.Call[membership.RecoverResult]
+	isHealed     bool
+	images       map[*simulator.Host]disk.Image
 }
 
 // Run runs the schedule of seed. trace may be nil.
