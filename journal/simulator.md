@@ -69,3 +69,9 @@ M7, fencing and retiring in one round, is detected only with evidence that is sl
 | Complete nodes, 180 hosts, the same 50 departures an hour | Kept as `--complete`, since it covers the overlay and the supply. |
 
 In the ideal run the ring grew from 1,802 to 2,752 ranges. That is a property of its fixed transfer policy, which returns no fragments. With the real supply the 180-host ring stayed between 300 and 381 ranges after the first day.
+
+## The operator's record of `recover` calls
+
+A campaign of 1,008,000 schedules had one liveness failure, seed 2487029. Two `recover` calls overlapped. The older one froze the domain again after the newer had succeeded, then failed with an error that says to run `recover` again. The simulated operator had forgotten that call, and so never did.
+
+The first repair kept every call without a reply, and failed 0.3% of all seeds: a call whose daemon has crashed never gets one. The second dropped only calls from before the heal, and failed seeds 2393340 and 2106552; in the first of those the daemon left the cluster during its call. The operator now keeps a call exactly while its daemon runs. No check changed, and none of these failures was a safety violation.
