@@ -96,3 +96,42 @@ See [the testbed's journal](testbed.md#what-the-checker-got-wrong). None touches
 | A suspended host in a split site | No. The refusal promise exempts the category, but one unreachable member of the site is enough for the excuse, because the history does not name the voters. A host that fails to rejoin on the majority side of a cut would pass until the heal. |
 
 Two other gaps: after a wipe under a running daemon, a later reboot is excused even if the daemon had long since repaired its directory; and a host whose `leave` failed counts as down until its next start, so its refusals go unchecked. The second checker has no such gap for wipes: it excuses a loss only if the identity changed.
+
+## The final check
+
+Another model, which wrote none of the code, checked commit 7395e7d. Each column is one run of 1,800 daemons on virtual machines, with the same three sites and emulated round trips as above. Their traffic is tunnelled, and their processors may differ in speed by a factor of 2. Neither run had a duplicate or a loss. Both **missed** the target of 0.1% late starts.
+
+| | 100 four-core machines | 800 one-core machines |
+|---|---|---|
+| Load | Seed 71, 70% full, 180 s, 200 × 500 starts in 4 s, 15 departures | Seed 72, 20% full, 40 s, 1 departure |
+| Faults | Those of the twelve machines; one machine destroyed at about 150 s | A split of all sites; power loss on 6 machines |
+| Daemon reboots | 2,306 | 12 |
+| Duplicates | 0 among 929,136 | 0 among 240,251 |
+| Losses | 0 in 1,781,329 checks | 0 in 211,328 checks |
+| Refusals | 2, after a reboot; none needless; slowest 1.83 s | 0 |
+| Leaked addresses | 0 | 0 |
+| Latency p50, p99, p99.9 | 1.6, 26, 327 ms | 1.5, 5.6, 11.6 ms |
+| Bare fdatasync p99, p99.9 | 6.7, 22 ms | 3.3, 6.3 ms |
+| Late starts | **2.80%** of 172,981; **3.62%** in the burst | **0.15%** of 26,796 |
+| Worst 10 s window | **10 of 10**, around the power loss on every machine | **0.27%** |
+| Waited for a peer | 0.19%; none on the bursting hosts in the burst | None |
+| Cold start | 3.9 s | 23.1 s |
+| Convergence after a heal (target 3 s, limit 30 s) | 1.4, **11.4** and **3.4** s | **19.6** s |
+
+On 100 machines, 46,085 starts whose own daemon was down or paused are excluded from the latency figures. Site b was paused for 12 s from 2 s into the slowest heal. Two more heals showed no common digest in the 2 s before the next partition.
+
+The run on 800 machines was cut from a planned 60 s for lack of time. Its cold start and heal do not measure the product alone: the command that launched the daemons returned 30 s after the scheduled `init`, and the split took 14 s to apply and 25 s to remove. That also delayed the power loss until after the load, so it tested only a reboot without writes in flight.
+
+The ten hard traces passed both checkers with a new seed, on tmpfs, four at a time: 896 refusals, none needless, the slowest in 1.51 s. The two open faults under slow fsync were not retested.
+
+### One loss reported by the second checker
+
+On 100 machines it reported one lost address. The container's release was scheduled at 127.31 s and queued behind its allocation, which was answered at 127.63 s, as the machine lost power. The history has the release at its scheduled time, with an unknown outcome. The checker sorted it before the allocation's reply and so ignored it. An address may be absent after a release of unknown outcome. The correction reorders that one record, and the history then passes. The history of 800 machines passes without it.
+
+### The simulated operator
+
+On 7395e7d the campaign failed 1,980 of 605,806 schedules; each of 99 machines stopped at its twentieth failure. All were the same liveness report, and none was a safety violation. That commit made the simulated operator keep every `recover` call without a reply. A call whose daemon has crashed never gets one, so the cluster never counted as healthy.
+
+Dropping only the calls made before the heal left 2 failures in about 450,000 schedules (seeds 2106552 and 2393340). aff4d70 drops a call once its daemon can no longer reply; with it these two seeds pass, as do 2000007, 2000406 and the original 2487029.
+
+The check is as strict as before. The safety checks, the limit on operator visits and the conditions on stranded space and quorums are unchanged, and the newest `recover` must still succeed. The operator now also repeats `recover` after an overlapping call has failed, so the campaign does not show that one successful call suffices when calls overlap. The message "a domain has no quorum" is misleading: it is also printed for an unfinished `recover`.
