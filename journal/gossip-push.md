@@ -4,7 +4,7 @@
 
 Every host has to learn every grant, within 3 s and 10 kB/s. A deploy burst makes about 2,000 grants in a second, and tests run 1,800 daemons on 32 cores, so frames per host matter more than bytes.
 
-All figures are **simulated**: `BenchmarkGossip` in `internal/overlay`, with 900 + 600 + 300 hosts, 80 ms round trips between sites, and 50 grants a second on random hosts for 10 s. Each is the worst of three random seeds; virtual time makes alternation unnecessary. Bytes include framing and TLS records, not heartbeats. Convergence is from the last grant to the last host.
+All figures are **simulated**: `BenchmarkGossip` in `internal/protocol/overlay`, with 900 + 600 + 300 hosts, 80 ms round trips between sites, and 50 grants a second on random hosts for 10 s. Each is the worst of three random seeds; virtual time makes alternation unnecessary. Bytes include framing and TLS records, not heartbeats. Convergence is from the last grant to the last host.
 
 ## What each change gained
 

@@ -4,7 +4,7 @@
 
 An admission or an export must reach 11 of 21 voters. The first version flooded both through the site, because a flood works over any path and needs no new connection. But it costs a frame on every link. A profile of an import and a count for the fragmentation benchmark (37,000 single exports) showed that exports were the limit on scale.
 
-All figures are simulated: `go test ./internal/membership -run x -bench Fleet -benchtime 3x`, 1,800 hosts in sites of 900, 600 and 300, seeds 1 to 3. Runs are deterministic, so their order does not matter. Traffic is the mean for the whole fleet until 5 s after the operation, gossip of the result included. Latency is the worst of the three seeds. The simulator charges no CPU time, so it flatters floods and handshakes.
+All figures are simulated: `go test ./internal/protocol/membership -run x -bench Fleet -benchtime 3x`, 1,800 hosts in sites of 900, 600 and 300, seeds 1 to 3. Runs are deterministic, so their order does not matter. Traffic is the mean for the whole fleet until 5 s after the operation, gossip of the result included. Latency is the worst of the three seeds. The simulator charges no CPU time, so it flatters floods and handshakes.
 
 ## Exports
 

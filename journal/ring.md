@@ -12,7 +12,7 @@ The hash is a sum of `hash(register) × (hash(end) − hash(first))`. It telesco
 
 The kind of a record (grant, export, takeover, coalesce, pool) is not stored. It follows from the counter, the owner and the author.
 
-`go test ./internal/ring -bench .`, 100,000 ranges, a busy 32-core machine:
+`go test ./internal/core/ring -bench .`, 100,000 ranges, a busy 32-core machine:
 
 | Operation | Time |
 |---|---|

@@ -3,10 +3,10 @@ STORAGE_FUZZ_TIME ?= 1m
 .PHONY: bench-storage fuzz-storage
 
 bench-storage: ## Time the write-ahead log on the disk that holds TMPDIR
-	go test ./internal/storage -run '^$$' -bench . -count 3
+	go test ./internal/platform/storage -run '^$$' -bench . -count 3
 
 fuzz-storage: ## Fuzz the parsers of the state file and the mirror
-	go test ./internal/storage -run '^$$' -fuzz FuzzParseMirror -fuzztime $(STORAGE_FUZZ_TIME)
+	go test ./internal/platform/storage -run '^$$' -fuzz FuzzParseMirror -fuzztime $(STORAGE_FUZZ_TIME)
 	for target in FuzzParse FuzzDamagedFile FuzzVisitEntries; do \
-		go test ./internal/storage/logformat -run '^$$' -fuzz $$target -fuzztime $(STORAGE_FUZZ_TIME) || exit; \
+		go test ./internal/platform/storage/logformat -run '^$$' -fuzz $$target -fuzztime $(STORAGE_FUZZ_TIME) || exit; \
 	done

@@ -43,7 +43,8 @@ write_completion fish fish/vendor_completions.d/ringlet.fish
 install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/ringlet.service
 install -D -m 644 -t "$root/usr/share/ringlet" packaging/ringlet.toml packaging/10-pods.conflist packaging/prometheus/alerts.yml
 install -m 755 -t "$root/usr/share/ringlet" packaging/fence-hook.sh
-install -D -m 644 -t "$root/usr/share/doc/ringlet" docs/*.md
+install -D -m 644 -t "$root/usr/share/doc/ringlet" README.md CHANGELOG.md
+cp -R --no-preserve=mode docs "$root/usr/share/doc/ringlet/"
 
 name=ringlet_${version}_$architecture
 mkdir -p "$output_directory"

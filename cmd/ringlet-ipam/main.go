@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"ringlet/internal/cni/plugin"
+	"ringlet/internal/runtime/cni/plugin"
 )
 
 func main() {

@@ -8,7 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"ringlet/internal/testbed/commands"
+	"ringlet/internal/testing/testbed/commands"
 )
 
 func main() {

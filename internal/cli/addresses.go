@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {

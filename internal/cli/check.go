@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 )
 
 const progressInterval = 500 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 )
 
 // version is set by a release build, with -ldflags "-X ringlet/internal/cli.version=...".

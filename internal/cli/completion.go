@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 )
 
 // Shell completion offers nothing, and reports no error, if the daemon does not answer.

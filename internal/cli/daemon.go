@@ -19,10 +19,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ringlet/internal/block"
+	"ringlet/internal/core/block"
 	"ringlet/internal/daemon"
-	"ringlet/internal/fencehook"
-	"ringlet/internal/node"
+	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/protocol/node"
 )
 
 // daemonFlags holds the daemon's configuration, and the flags that need parsing first.

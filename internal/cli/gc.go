@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/daemon"
-	"ringlet/internal/reconcile"
+	"ringlet/internal/runtime/gc"
 )
 
 type gcFlags struct {
@@ -45,36 +45,36 @@ func (app *application) runGC(ctx context.Context, values *gcFlags) error {
 	if err != nil {
 		return err
 	}
-	if list, isList := source.(reconcile.ListSource); isList && list.File != os.Stdin {
+	if list, isList := source.(gc.ListSource); isList && list.File != os.Stdin {
 		defer list.File.Close()
 	}
-	store := reconcile.RemoteStore{Client: app.newClient()}
-	report, err := reconcile.CollectGarbage(ctx, store, source, reconcile.Options{MinAge: values.MinAge, DryRun: values.isDryRun})
+	store := gc.RemoteStore{Client: app.newClient()}
+	report, err := gc.CollectGarbage(ctx, store, source, gc.Options{MinAge: values.MinAge, DryRun: values.isDryRun})
 	if err != nil {
 		return err
 	}
 	return app.printResult(report, func(text *printer) { printGCReport(text, report) })
 }
 
-func (f *gcFlags) openSource() (source reconcile.Source, err error) {
+func (f *gcFlags) openSource() (source gc.Source, err error) {
 	networks := splitList(f.Networks)
 	if (f.Runtime == "") == (f.listPath == "") {
 		return nil, errors.New("gc requires either --runtime or --list; see `ringlet gc --help`")
 	}
 	if f.Runtime != "" {
-		if source, err = reconcile.NewRuntimeSource(f.Runtime, f.SocketPath, networks); err != nil {
+		if source, err = gc.NewRuntimeSource(f.Runtime, f.SocketPath, networks); err != nil {
 			return nil, fmt.Errorf("--runtime and --network: %w", err)
 		}
 		return source, nil
 	}
-	list := reconcile.ListSource{File: os.Stdin, Networks: networks, AllowAll: f.allowAll}
+	list := gc.ListSource{File: os.Stdin, Networks: networks, AllowAll: f.allowAll}
 	if f.listPath != "-" {
 		list.File, err = os.Open(f.listPath)
 	}
 	return list, err
 }
 
-func printGCReport(text *printer, report reconcile.Report) {
+func printGCReport(text *printer, report gc.Report) {
 	for _, candidate := range report.Released {
 		text.printRow(candidate.Address, candidate.ID)
 	}

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
-	"ringlet/internal/importer"
-	"ringlet/internal/node"
+	"ringlet/internal/api/client"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/importer"
 )
 
 type importFlags struct {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
-	"ringlet/internal/clusterkey"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon"
+	"ringlet/internal/platform/clusterkey"
 )
 
 func (app *application) newKeygenCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 )
 
 // fleetWatchInterval limits how often `routes --all --watch` makes the daemon scan its whole ring.

@@ -5,7 +5,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ringlet/internal/daemon"
-	"ringlet/internal/reconcile"
+	"ringlet/internal/runtime/gc"
 )
 
 const gcRuntimeUsage = "release the addresses of containers that this `runtime` no longer lists: "
@@ -17,14 +17,14 @@ func addRuntimesFlags(flags *pflag.FlagSet, config *daemon.RuntimesConfig) {
 	flags.StringVar(&config.Docker.NamespaceDirectory, "docker-netns-dir", "/run/docker/netns", "`directory` of Docker's network namespaces")
 	flags.StringVar(&config.GC.Runtime, "gc-runtime", "auto", gcRuntimeUsage+"auto, none, cri, docker or podman")
 	addGCFlags(flags, "gc-", &config.GC)
-	flags.DurationVar(&config.GC.Interval, "gc-interval", reconcile.DefaultInterval, "time between garbage collections")
+	flags.DurationVar(&config.GC.Interval, "gc-interval", gc.DefaultInterval, "time between garbage collections")
 }
 
 // addGCFlags adds the flags that the daemon and the gc command share.
 func addGCFlags(flags *pflag.FlagSet, prefix string, config *daemon.GCConfig) {
 	flags.StringVar(&config.SocketPath, prefix+"socket", "", "`path` of the runtime's API socket (default: that of containerd, Docker or Podman)")
 	flags.StringSliceVar(&config.Networks, prefix+"network", nil, "`name` of a CNI network to collect, which no other runtime uses; repeatable")
-	flags.DurationVar(&config.MinAge, prefix+"min-age", reconcile.DefaultMinAge, "keep more recent allocations, whose containers may still be starting")
+	flags.DurationVar(&config.MinAge, prefix+"min-age", gc.DefaultMinAge, "keep more recent allocations, whose containers may still be starting")
 }
 
 func (app *application) newRuntimesCommands() []*cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/daemon"
-	"ringlet/internal/storage"
+	"ringlet/internal/platform/storage"
 )
 
 func (app *application) newAdoptStateCommand() *cobra.Command {

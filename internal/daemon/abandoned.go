@@ -14,8 +14,8 @@ import (
 	"sync"
 
 	"ringlet/internal/api"
-	"ringlet/internal/hostid"
-	"ringlet/internal/view"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/view"
 )
 
 const abandonedFileName = "abandoned-allocations.json"

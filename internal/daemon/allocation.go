@@ -5,12 +5,12 @@ import (
 	"net/netip"
 	"time"
 
-	"ringlet/internal/allocator"
 	"ringlet/internal/api"
-	"ringlet/internal/block"
-	"ringlet/internal/node"
-	"ringlet/internal/storage"
-	"ringlet/internal/supply"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/supply"
 )
 
 // deadlineMargin is how long after a request's deadline its caller stops waiting

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 )
 

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"ringlet/internal/api"
-	"ringlet/internal/audit"
-	"ringlet/internal/view"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/view"
 )
 
 // describeSelf runs on the event loop.

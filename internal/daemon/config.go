@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/block"
-	"ringlet/internal/fencehook"
-	"ringlet/internal/storage"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/platform/storage"
 )
 
 // Limits on the configuration.

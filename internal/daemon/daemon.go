@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 
 	"ringlet/internal/api"
-	"ringlet/internal/apiserver"
-	"ringlet/internal/clusterkey"
+	"ringlet/internal/api/server"
 	"ringlet/internal/daemon/tuning"
-	"ringlet/internal/storage"
+	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/storage"
 )
 
 // Daemon owns the sockets, which outlive a change of identity, and the current instance.
@@ -141,7 +141,7 @@ func (d *Daemon) abandonInstance(stale *instance) error {
 
 func (d *Daemon) startServers() error {
 	// The open store has locked the runtime directory, so an existing socket is stale.
-	listener, err := apiserver.ListenUnix(api.GetSocketPath(d.config.Storage.RuntimeDirectory))
+	listener, err := server.ListenUnix(api.GetSocketPath(d.config.Storage.RuntimeDirectory))
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (d *Daemon) startServers() error {
 	return nil
 }
 
-func (d *Daemon) startServer(server *apiserver.Server, listener net.Listener) {
+func (d *Daemon) startServer(server *server.Server, listener net.Listener) {
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	d.stopServers = append(d.stopServers, func() {

@@ -14,12 +14,12 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
-	"ringlet/internal/clusterkey"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/fencehook"
-	"ringlet/internal/storage"
+	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/platform/storage"
 )
 
 func TestSecondDaemonLeavesTheSocketOfTheFirst(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/storage"
-	"ringlet/internal/storage/crashfs"
-	"ringlet/internal/storage/filesystem"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/testing/crashfs"
 )
 
 // failingDisk fails every sync of a file while isFailing is true.

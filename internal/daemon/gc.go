@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/netns"
-	"ringlet/internal/reconcile"
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/runtime/gc"
 )
 
 const minGCInterval = time.Second
@@ -24,7 +24,7 @@ type GCConfig struct {
 }
 
 // collector runs one garbage collection and returns the released allocations.
-type collector func() ([]reconcile.Candidate, error)
+type collector func() ([]gc.Candidate, error)
 
 func (i *instance) startGC() error {
 	config := i.config.Runtimes.GC
@@ -36,7 +36,7 @@ func (i *instance) startGC() error {
 		return errors.New("--gc-socket and --gc-network require --gc-runtime cri, docker or podman")
 	case config.Runtime == "" && config.Interval == 0:
 		// The zero GCConfig selects the defaults.
-		config.Interval, config.MinAge = reconcile.DefaultInterval, reconcile.DefaultMinAge
+		config.Interval, config.MinAge = gc.DefaultInterval, gc.DefaultMinAge
 	case config.Interval < minGCInterval:
 		return fmt.Errorf("--gc-interval is %s, expected at least %s", config.Interval, minGCInterval)
 	case config.MinAge < 0:
@@ -45,12 +45,12 @@ func (i *instance) startGC() error {
 	if isAutomatic {
 		return i.startDetector(config)
 	}
-	source, err := reconcile.NewRuntimeSource(config.Runtime, config.SocketPath, config.Networks)
+	source, err := gc.NewRuntimeSource(config.Runtime, config.SocketPath, config.Networks)
 	if err != nil {
 		return fmt.Errorf("--gc-runtime and --gc-network: %w", err)
 	}
-	i.scheduleCollector(config.Interval, func() ([]reconcile.Candidate, error) {
-		report, err := reconcile.CollectGarbage(i.lifetime, i.runtimes.gcStore, source, reconcile.Options{MinAge: config.MinAge})
+	i.scheduleCollector(config.Interval, func() ([]gc.Candidate, error) {
+		report, err := gc.CollectGarbage(i.lifetime, i.runtimes.gcStore, source, gc.Options{MinAge: config.MinAge})
 		return report.Released, err
 	})
 	return nil
@@ -62,11 +62,11 @@ func (i *instance) startDetector(config GCConfig) error {
 	if err != nil {
 		return err
 	}
-	detector := reconcile.NewDetector(i.runtimes.gcStore, reconcile.DetectorConfig{
+	detector := gc.NewDetector(i.runtimes.gcStore, gc.DetectorConfig{
 		RunDirectory: filepath.Dir(runtimeDirectory), DataDirectory: i.config.Storage.DataDirectory,
 		Interval: config.Interval, MinAge: config.MinAge, ListConfiguredAddresses: netns.ListProcessAddresses,
 	}, i.logger)
-	i.scheduleCollector(min(config.Interval, reconcile.ObservationInterval), func() ([]reconcile.Candidate, error) {
+	i.scheduleCollector(min(config.Interval, gc.ObservationInterval), func() ([]gc.Candidate, error) {
 		return detector.CollectIfDue(i.lifetime, time.Now())
 	})
 	return nil
@@ -87,7 +87,7 @@ func (i *instance) scheduleCollector(interval time.Duration, collectGarbage coll
 	})
 }
 
-func (i *instance) recordCollection(released []reconcile.Candidate, err error) {
+func (i *instance) recordCollection(released []gc.Candidate, err error) {
 	if err != nil && i.lifetime.Err() == nil {
 		i.logger.Warn("garbage collection failed", "error", err)
 		i.loop.Post(func() { i.environment.Counters.Increment("gc.failed") })
@@ -97,10 +97,10 @@ func (i *instance) recordCollection(released []reconcile.Candidate, err error) {
 	}
 }
 
-func (i *instance) listGCCandidates(api.Empty) (reconcile.Batch, error) {
+func (i *instance) listGCCandidates(api.Empty) (gc.Batch, error) {
 	return i.runtimes.gcStore.ListCandidates(i.lifetime)
 }
 
-func (i *instance) releaseGCCandidates(batch reconcile.Batch) (reconcile.Batch, error) {
+func (i *instance) releaseGCCandidates(batch gc.Batch) (gc.Batch, error) {
 	return i.runtimes.gcStore.ReleaseUnchanged(i.lifetime, batch)
 }

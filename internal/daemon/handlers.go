@@ -4,16 +4,16 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
-	"ringlet/internal/apiserver"
-	"ringlet/internal/ring"
-	"ringlet/internal/view"
+	"ringlet/internal/api/server"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/view"
 )
 
-func (d *Daemon) newLocalServer() *apiserver.Server {
-	server := apiserver.New(d.logger, api.MaxConnectionCount)
-	server.AllowLargeBodies(api.ReclaimPath, api.RecoverPath)
-	server.AddAllocationRoutes(d)
-	for path, handler := range map[string]apiserver.Handler{
+func (d *Daemon) newLocalServer() *server.Server {
+	localServer := server.New(d.logger, api.MaxConnectionCount)
+	localServer.AllowLargeBodies(api.ReclaimPath, api.RecoverPath)
+	localServer.AddAllocationRoutes(d)
+	for path, handler := range map[string]server.Handler{
 		api.StatusPath:        newQueryHandler(d, (*instance).buildStatus),
 		api.OverviewPath:      newQueryHandler(d, (*instance).buildOverview),
 		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
@@ -22,9 +22,9 @@ func (d *Daemon) newLocalServer() *apiserver.Server {
 		api.RoutesPath:        d.serveRoutes,
 		api.ProfilePath:       serveProfile,
 	} {
-		server.AddRoute(fasthttp.MethodGet, path, handler)
+		localServer.AddRoute(fasthttp.MethodGet, path, handler)
 	}
-	for path, handler := range map[string]apiserver.Handler{
+	for path, handler := range map[string]server.Handler{
 		api.InitPath:           newOperationHandler(d, (*instance).initCluster),
 		api.LeavePath:          newOperationHandler(d, (*instance).leaveCluster),
 		api.ReclaimPath:        newOperationHandler(d, (*instance).reclaimHosts),
@@ -37,15 +37,15 @@ func (d *Daemon) newLocalServer() *apiserver.Server {
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
 		api.KeysReloadPath:     d.serveKeyReload,
 	} {
-		server.AddRoute(fasthttp.MethodPost, path, handler)
+		localServer.AddRoute(fasthttp.MethodPost, path, handler)
 	}
-	d.addMonitoringRoutes(server)
-	d.addRuntimesRoutes(server)
-	return server
+	d.addMonitoringRoutes(localServer)
+	d.addRuntimesRoutes(localServer)
+	return localServer
 }
 
 // newQueryHandler replies with the result of read, which runs on the event loop.
-func newQueryHandler[Reply any](d *Daemon, read func(*instance) Reply) apiserver.Handler {
+func newQueryHandler[Reply any](d *Daemon, read func(*instance) Reply) server.Handler {
 	return newOperationHandler(d, func(i *instance, _ api.Empty) (Reply, error) {
 		return queryLoop(i, func() Reply { return read(i) })
 	})
@@ -53,17 +53,17 @@ func newQueryHandler[Reply any](d *Daemon, read func(*instance) Reply) apiserver
 
 // newOperationHandler replies with the result of operation, which receives the
 // current instance and the decoded body on the connection's goroutine.
-func newOperationHandler[Body, Reply any](d *Daemon, operation func(*instance, Body) (Reply, error)) apiserver.Handler {
+func newOperationHandler[Body, Reply any](d *Daemon, operation func(*instance, Body) (Reply, error)) server.Handler {
 	return func(request *fasthttp.RequestCtx) error {
 		var body Body
-		if err := apiserver.ReadJSON(request, &body); err != nil {
+		if err := server.ReadJSON(request, &body); err != nil {
 			return err
 		}
 		reply, err := operation(d.current.Load(), body)
 		if err != nil {
 			return err
 		}
-		return apiserver.WriteJSON(request, reply)
+		return server.WriteJSON(request, reply)
 	}
 }
 
@@ -71,7 +71,7 @@ func (d *Daemon) serveRing(request *fasthttp.RequestCtx) error {
 	i := d.current.Load()
 	snapshot, err := queryLoop(i, func() *ring.Ring { return i.node.Replica.Ring().Clone() })
 	if err == nil {
-		apiserver.StreamJSONList(request, "ranges", view.IterateRanges(d.config.Block, snapshot))
+		server.StreamJSONList(request, "ranges", view.IterateRanges(d.config.Block, snapshot))
 	}
 	return err
 }
@@ -82,7 +82,7 @@ func (d *Daemon) serveRoutes(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return apiserver.WriteJSON(request, routes)
+	return server.WriteJSON(request, routes)
 }
 
 func (d *Daemon) serveKeyReload(request *fasthttp.RequestCtx) error {
@@ -90,5 +90,5 @@ func (d *Daemon) serveKeyReload(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return apiserver.WriteJSON(request, api.KeyList{Fingerprints: ListFingerprints(keys)})
+	return server.WriteJSON(request, api.KeyList{Fingerprints: ListFingerprints(keys)})
 }

@@ -14,13 +14,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"ringlet/internal/api"
-	"ringlet/internal/audit"
-	"ringlet/internal/clusterkey"
-	"ringlet/internal/env"
-	"ringlet/internal/eventloop"
-	"ringlet/internal/node"
-	"ringlet/internal/storage"
-	"ringlet/internal/transport"
+	"ringlet/internal/core/env"
+	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/transport"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/node"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.

@@ -11,7 +11,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"ringlet/internal/api"
-	"ringlet/internal/node"
+	"ringlet/internal/protocol/node"
 )
 
 // lateThreshold is the promised latency of an allocation.

@@ -4,20 +4,20 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
-	"ringlet/internal/apiserver"
-	"ringlet/internal/node"
+	"ringlet/internal/api/server"
+	"ringlet/internal/protocol/node"
 )
 
 // maxMonitoringConnectionCount limits the --metrics-listen server, which is unauthenticated.
 const maxMonitoringConnectionCount = 64
 
-func (d *Daemon) newMonitoringServer() *apiserver.Server {
-	server := apiserver.New(d.logger, maxMonitoringConnectionCount)
+func (d *Daemon) newMonitoringServer() *server.Server {
+	server := server.New(d.logger, maxMonitoringConnectionCount)
 	d.addMonitoringRoutes(server)
 	return server
 }
 
-func (d *Daemon) addMonitoringRoutes(server *apiserver.Server) {
+func (d *Daemon) addMonitoringRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodGet, "/metrics", d.serveMetrics)
 	server.AddRoute(fasthttp.MethodGet, "/healthz", newQueryHandler(d, func(*instance) api.Empty { return api.Empty{} }))
 	server.AddRoute(fasthttp.MethodGet, "/readyz", newOperationHandler(d, (*instance).checkReadiness))

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"net/netip"
 
-	"ringlet/internal/allocator"
-	"ringlet/internal/block"
-	"ringlet/internal/env"
-	"ringlet/internal/eventloop"
-	"ringlet/internal/storage"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/storage"
 )
 
 // AdoptState is storage.AdoptState. If the daemon has run since the move, it

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/epoch"
-	"ringlet/internal/fencehook"
-	"ringlet/internal/hostid"
-	"ringlet/internal/membership"
-	"ringlet/internal/view"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/view"
 )
 
 const leaveRetryDelay = time.Second

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/replica"
-	"ringlet/internal/view"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/view"
 )
 
 // watchTimeout is when a request for changed routes returns the unchanged ones.

@@ -7,15 +7,15 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"ringlet/internal/allocator"
 	"ringlet/internal/api"
-	"ringlet/internal/apiserver"
-	"ringlet/internal/block"
-	"ringlet/internal/cni"
-	"ringlet/internal/cni/spool"
-	"ringlet/internal/netns"
-	"ringlet/internal/reconcile"
-	"ringlet/internal/release"
+	"ringlet/internal/api/server"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/cni/spool"
+	"ringlet/internal/runtime/gc"
+	"ringlet/internal/runtime/release"
 )
 
 // RuntimesConfig configures the integration with container runtimes.
@@ -27,14 +27,14 @@ type RuntimesConfig struct {
 // runtimes is the state of the runtime integration of one instance.
 type runtimes struct {
 	releaser   *release.Releaser
-	gcStore    *reconcile.LocalStore
+	gcStore    *gc.LocalStore
 	stopDocker func()
 }
 
 // startRuntimes runs after the state is restored and before the instance serves requests.
 func (i *instance) startRuntimes() (err error) {
 	host := runtimeHost{i}
-	i.runtimes.gcStore = reconcile.NewLocalStore(host, i.logger)
+	i.runtimes.gcStore = gc.NewLocalStore(host, i.logger)
 	i.runtimes.releaser = release.Open(host, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.logger)
 	// A failing disk must not prevent the start: entries stay pending and are retried.
 	if err := i.runtimes.releaser.ApplyPending(); err != nil {
@@ -57,13 +57,13 @@ func (i *instance) stopRuntimes() {
 	}
 }
 
-func (d *Daemon) addRuntimesRoutes(server *apiserver.Server) {
+func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.SkipCancelledAllocations(cni.IDPrefix)
 	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, newOperationHandler(d, (*instance).applyPendingReleases))
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
-	server.AddRoute(fasthttp.MethodGet, reconcile.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
-	server.AddRoute(fasthttp.MethodPost, reconcile.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
-	server.AllowLargeBodies(reconcile.ReleasesPath)
+	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
+	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
+	server.AllowLargeBodies(gc.ReleasesPath)
 }
 
 func (i *instance) applyPendingReleases(api.Empty) (api.Empty, error) {

@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"ringlet/internal/apiserver"
-	"ringlet/internal/docker"
+	"ringlet/internal/api/server"
+	"ringlet/internal/runtime/docker"
 )
 
 const dockerRequestTimeout = 10 * time.Second
@@ -68,5 +68,5 @@ func listenForDocker(path string) (net.Listener, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	return apiserver.ListenUnix(path)
+	return server.ListenUnix(path)
 }

@@ -6,22 +6,22 @@ import (
 	"ringlet/internal/api"
 )
 
-// Allocate implements apiserver.AllocationService.
+// Allocate implements server.AllocationService.
 func (d *Daemon) Allocate(id string, requested netip.Addr) (api.Allocation, error) {
 	return d.current.Load().allocate(id, requested)
 }
 
-// Release implements apiserver.AllocationService.
+// Release implements server.AllocationService.
 func (d *Daemon) Release(id string) error {
 	return d.current.Load().release(id)
 }
 
-// GetAllocation implements apiserver.AllocationService.
+// GetAllocation implements server.AllocationService.
 func (d *Daemon) GetAllocation(id string) (api.Allocation, error) {
 	return d.current.Load().getAllocation(id)
 }
 
-// ListAllocations implements apiserver.AllocationService.
+// ListAllocations implements server.AllocationService.
 func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 	return d.current.Load().listAllocations()
 }

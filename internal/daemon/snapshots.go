@@ -3,7 +3,7 @@ package daemon
 import (
 	"golang.org/x/time/rate"
 
-	"ringlet/internal/storage"
+	"ringlet/internal/platform/storage"
 )
 
 // serveSnapshotRequests shortens the log, and recovers from a failed disk: the

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/storage"
-	"ringlet/internal/view"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/view"
 )
 
 // rejectionRetention is how long the overview lists a refused inbound connection.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/node"
-	"ringlet/internal/storage"
-	"ringlet/internal/supply"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/supply"
 )
 
 const verificationPollInterval = 5 * time.Millisecond

@@ -1,4 +1,4 @@
-/* A member of the domain: internal/ownership, and the sender's side of quorum writes. */
+/* A member of the domain: internal/protocol/ownership, and the sender's side of quorum writes. */
 
 #define SELF hosts[self]
 #define IS_RUNNING (SELF.phase == PENDING || SELF.phase == ADMITTED)

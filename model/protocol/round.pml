@@ -1,5 +1,5 @@
 /*
- * The coordinator of the round that Paxos decides: internal/epoch. It starts
+ * The coordinator of the round that Paxos decides: internal/core/epoch. It starts
  * each round with an empty ring. A competing round that loses only spreads
  * epochs and published records, as gossip does.
  */

@@ -1,5 +1,5 @@
 /*
- * `ringlet recover` for one domain and one address: internal/membership/recover.go
+ * `ringlet recover` for one domain and one address: internal/protocol/membership/recover.go
  * and promise.go. docs/safety.md lists the abstractions. A file in
  * ../configurations sets these parameters and includes this file:
  *

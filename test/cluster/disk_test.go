@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testbed/cluster"
+	"ringlet/internal/testing/testbed/cluster"
 )
 
 // diskFaults are applied after a snapshot and later allocations.

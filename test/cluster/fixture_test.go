@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testbed/cluster"
-	"ringlet/internal/testbed/localapi"
-	"ringlet/internal/testbed/network"
-	"ringlet/internal/testbed/trace"
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/network"
+	"ringlet/internal/testing/testbed/trace"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"ringlet/internal/testbed/network"
+	"ringlet/internal/testing/testbed/network"
 )
 
 // binaryDirectoryVariable passes the built executables into the network namespace.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"ringlet/internal/testbed/cluster"
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 // S7: hosts that start before `init`, or cut off from the cluster, refuse and

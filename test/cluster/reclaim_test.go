@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 // S1: the same reclaim goes to every host at once, on both sides of a split.

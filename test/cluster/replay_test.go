@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testbed/checker"
-	"ringlet/internal/testbed/network"
+	"ringlet/internal/testing/testbed/checker"
+	"ringlet/internal/testing/testbed/network"
 )
 
 // newCommand prepares commandLine, whose first word is a built executable.

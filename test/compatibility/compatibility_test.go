@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/testbed/network"
+	"ringlet/internal/testing/testbed/network"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/client"
-	"ringlet/internal/cni/spool"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/storage/logformat"
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/runtime/cni/spool"
 )
 
 const (

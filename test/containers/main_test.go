@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/netns/netnstest"
+	"ringlet/internal/platform/netns/netnstest"
 )
 
 const (

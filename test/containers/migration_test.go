@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/netns/netnstest"
+	"ringlet/internal/platform/netns/netnstest"
 )
 
 func TestMigrationFromHostLocalWithBridge(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/netns/netnstest"
+	"ringlet/internal/platform/netns/netnstest"
 )
 
 func TestBridgePlugin(t *testing.T) {

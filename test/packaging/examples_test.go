@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"ringlet/internal/netns/netnstest"
+	"ringlet/internal/platform/netns/netnstest"
 )
 
 func TestAlertRulesUseExportedSeries(t *testing.T) {

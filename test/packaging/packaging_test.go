@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/netns/netnstest"
+	"ringlet/internal/platform/netns/netnstest"
 )
 
 func getSourcePath(t *testing.T, name string) string {

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/testbed/cluster"
-	"ringlet/internal/testbed/network"
-	"ringlet/internal/testbed/trace"
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/network"
+	"ringlet/internal/testing/testbed/trace"
 )
 
 const setupTimeout = time.Minute

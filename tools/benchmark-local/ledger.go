@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 var lastContainerNumber atomic.Uint64

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 func TestLedgerRejectsWrongReplies(t *testing.T) {

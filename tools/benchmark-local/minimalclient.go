@@ -7,7 +7,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 // minimalClient is an addressClient that runs the minimal-client executable.

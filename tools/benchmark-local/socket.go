@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringlet/internal/testbed/localapi"
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 const (

@@ -3,8 +3,8 @@ package main
 import (
 	"time"
 
-	"ringlet/internal/testbed/trace"
-	"ringlet/internal/testbed/workload"
+	"ringlet/internal/testing/testbed/trace"
+	"ringlet/internal/testing/testbed/workload"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"os"
 	"time"
 
-	"ringlet/internal/testbed/workload"
+	"ringlet/internal/testing/testbed/workload"
 )
 
 // weekDeployInterval is the time between two deploy bursts of the week preset.

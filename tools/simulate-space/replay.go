@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"time"
 
-	"ringlet/internal/allocator"
-	"ringlet/internal/block"
-	"ringlet/internal/simulator"
-	"ringlet/internal/testbed/trace"
-	"ringlet/internal/testbed/workload"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/testbed/trace"
+	"ringlet/internal/testing/testbed/workload"
 )
 
 // host is a simulated host with its name in the trace.

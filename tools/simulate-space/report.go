@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/block"
-	"ringlet/internal/env"
-	"ringlet/internal/simulator"
-	"ringlet/internal/simulator/network"
-	"ringlet/internal/testbed/trace"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/network"
+	"ringlet/internal/testing/testbed/trace"
 )
 
 const (

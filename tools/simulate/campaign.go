@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringlet/internal/simulator/schedule"
+	"ringlet/internal/testing/simulator/schedule"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringlet/internal/simulator/fleet"
+	"ringlet/internal/testing/simulator/fleet"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"ringlet/internal/simulator/mutation"
+	"ringlet/internal/testing/simulator/mutation"
 )
 
 func newMutateCommand() *cobra.Command {

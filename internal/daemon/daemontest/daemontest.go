@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/block"
-	"ringlet/internal/client"
-	"ringlet/internal/clusterkey"
+	"ringlet/internal/api/client"
+	"ringlet/internal/core/block"
 	"ringlet/internal/daemon"
-	"ringlet/internal/node"
-	"ringlet/internal/storage"
+	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/node"
 )
 
 // waitTimeout is generous, because tests assert outcomes and not speed.

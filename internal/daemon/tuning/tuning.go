@@ -5,7 +5,7 @@ package tuning
 import (
 	"sync"
 
-	"ringlet/internal/fdtable"
+	"ringlet/internal/platform/fdtable"
 )
 
 // descriptorCount covers the limits on local connections and on peer links.

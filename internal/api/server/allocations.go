@@ -1,0 +1,92 @@
+package server
+
+import (
+	"bytes"
+	"net/netip"
+	"net/url"
+
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api"
+)
+
+// AllocationService is the durable store behind the allocation routes. Its
+// methods run concurrently, on the goroutines of the connections.
+type AllocationService interface {
+	// Allocate assigns requested to id, or any address if requested is zero.
+	Allocate(id string, requested netip.Addr) (api.Allocation, error)
+	Release(id string) error
+	GetAllocation(id string) (api.Allocation, error)
+	ListAllocations() (api.AllocationList, error)
+}
+
+// AddAllocationRoutes registers the routes under api.AllocationsPath.
+func (s *Server) AddAllocationRoutes(service AllocationService) {
+	for method, handle := range map[string]func(*fasthttp.RequestCtx, AllocationService, string) error{
+		fasthttp.MethodPut:    PutAllocation,
+		fasthttp.MethodGet:    getAllocation,
+		fasthttp.MethodDelete: deleteAllocation,
+	} {
+		s.AddRoute(method, api.AllocationPrefix, func(request *fasthttp.RequestCtx) error {
+			id, err := parseID(request.Request.Header.RequestURI()[len(api.AllocationPrefix):])
+			if err != nil {
+				return err
+			}
+			return handle(request, service, id)
+		})
+	}
+	s.AddRoute(fasthttp.MethodGet, api.AllocationsPath, func(request *fasthttp.RequestCtx) error {
+		list, err := service.ListAllocations()
+		if err != nil {
+			return err
+		}
+		return WriteJSON(request, list)
+	})
+}
+
+func isAllocationTarget(target []byte) bool {
+	return bytes.HasPrefix(target, []byte(api.AllocationPrefix))
+}
+
+func parseID(encoded []byte) (string, error) {
+	if bytes.ContainsAny(encoded, "?#") {
+		return "", api.NewError(api.InvalidRequest, "an allocation path takes no query or fragment; write \"?\" as %%3F and \"#\" as %%23 in an ID")
+	}
+	id, err := url.PathUnescape(string(encoded))
+	if err != nil {
+		return "", api.NewError(api.InvalidRequest, "the allocation ID is not percent-encoded: %v", err)
+	}
+	return id, api.ValidateID(id)
+}
+
+// PutAllocation serves an api.AllocationRequest for id, which must be valid.
+func PutAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
+	var body api.AllocationRequest
+	if err := ReadJSON(request, &body); err != nil {
+		return err
+	}
+	var requested netip.Addr
+	if body.Address != nil {
+		if requested = *body.Address; !requested.IsValid() {
+			return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
+		}
+	}
+	allocation, err := service.Allocate(id, requested)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(request, &allocation)
+}
+
+func getAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
+	allocation, err := service.GetAllocation(id)
+	if err != nil {
+		return err
+	}
+	return WriteJSON(request, &allocation)
+}
+
+func deleteAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
+	request.SetStatusCode(fasthttp.StatusNoContent)
+	return service.Release(id)
+}

@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api"
+)
+
+const (
+	// maxSocketPathBytes is the size of sockaddr_un.sun_path, less its terminator.
+	maxSocketPathBytes = 107
+	acceptRetryDelay   = 10 * time.Millisecond
+)
+
+// ListenUnix creates a socket that only its owner can use. It replaces a socket
+// that is already at path, so the caller must hold a lock that excludes other daemons.
+func ListenUnix(path string) (net.Listener, error) {
+	if len(path) > maxSocketPathBytes {
+		return nil, fmt.Errorf("socket path %q has %d bytes, and Linux allows %d; use a shorter --runtime-dir", path, len(path), maxSocketPathBytes)
+	}
+	if existing, err := os.Lstat(path); err == nil {
+		if existing.Mode().Type() != fs.ModeSocket {
+			return nil, fmt.Errorf("%s exists and is not a socket; remove it", path)
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	// Linux creates the file with the mode that the descriptor has at bind, so
+	// there is no instant at which another user can connect.
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		var modeErr error
+		controlErr := socket.Control(func(descriptor uintptr) { modeErr = syscall.Fchmod(int(descriptor), 0o600) })
+		return errors.Join(controlErr, modeErr)
+	}}
+	return config.Listen(context.Background(), "unix", path)
+}
+
+// limitedListener refuses the connections over its server's limit, and survives
+// a shortage of file descriptors.
+type limitedListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return nil, err
+		case err != nil:
+			time.Sleep(acceptRetryDelay)
+		case int(l.server.http.GetOpenConnectionsCount()) >= l.server.maxConnectionCount:
+			l.refuseConnection(connection)
+		default:
+			return connection, nil
+		}
+	}
+}
+
+// refuseConnection does not block, because the reply fits in an empty socket buffer.
+func (l limitedListener) refuseConnection(connection net.Conn) {
+	var response fasthttp.Response
+	response.SetConnectionClose()
+	writeError(&response, api.NewError(api.NotReady, "the daemon has reached its limit of %d connections; close idle connections and retry",
+		l.server.maxConnectionCount))
+	_, _ = response.WriteTo(connection)
+	_ = connection.Close()
+}

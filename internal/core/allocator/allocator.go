@@ -1,0 +1,258 @@
+// Package allocator assigns the addresses that a host has adopted to containers.
+//
+// It is the only protocol component that is safe for concurrent use. Requests
+// call it directly, under its own mutex, so gossip, merges and snapshots on the
+// event loop never delay an allocation. It appends to the log without waiting:
+// the caller syncs the returned sequence number before it replies.
+package allocator
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+)
+
+// Errors of Allocate, Claim and Rename.
+var (
+	// ErrNotReady means that the Mode forbids the request.
+	ErrNotReady = errors.New("the host is not ready to allocate")
+	// ErrNoSpace means that the host has no free address.
+	ErrNoSpace = errors.New("the host has no free address")
+	// ErrNotOwned means that the host has not adopted the requested address.
+	ErrNotOwned = errors.New("the host does not own the address")
+	// ErrAddressInUse means that another ID holds the requested address.
+	ErrAddressInUse = errors.New("the address is in use")
+	// ErrIDInUse means that the ID already holds a different address.
+	ErrIDInUse = errors.New("the ID already holds another address")
+	// ErrReserved means that the requested address is never allocated.
+	ErrReserved = errors.New("the address is reserved or excluded")
+	// ErrNotFound means that the ID holds no address, or has another Revision.
+	ErrNotFound = errors.New("the ID holds no address")
+)
+
+// Mode selects the new allocations that are allowed. Repeated requests, lookups
+// and releases work in every mode.
+type Mode uint8
+
+// The modes.
+const (
+	// Closed allows no new allocation.
+	Closed Mode = iota
+	// ClaimsOnly allows only requests for specific addresses.
+	ClaimsOnly
+	// Open allows all requests.
+	Open
+)
+
+// Allocation is one address held by one container.
+type Allocation struct {
+	ID     string
+	Offset block.Offset
+	// Sequence must be durable in the log before the allocation is reported.
+	Sequence uint64
+	// Revision changes whenever the allocation is requested again. It is unique
+	// within a process.
+	Revision uint64
+	// RequestedAt is the loop time of the latest request, or of the restart.
+	RequestedAt time.Duration
+	// IsNew is true only in the result of the call that created the allocation.
+	IsNew bool
+}
+
+// Allocator holds a host's adopted addresses and its allocations.
+type Allocator struct {
+	block      block.Block
+	reuseDelay time.Duration
+	loop       env.Loop
+	log        env.Appender
+
+	mutex    sync.Mutex
+	mode     Mode
+	byID     map[string]*Allocation
+	byOffset map[block.Offset]*Allocation
+	// owned holds the adopted addresses, and held the allocated ones. held is a
+	// subset of owned unless Revoke has been called.
+	owned, held  block.Set
+	free         freeList
+	lastSequence uint64
+	lastRevision uint64
+	// announced holds the addresses of AnnounceDelayed, which apply until announcedUntil.
+	announced      block.Set
+	announcedUntil time.Duration
+	releasedAt     time.Duration
+	createdCount   uint64
+	watch          watch
+	buffer         []byte
+}
+
+// New returns a Closed allocator without addresses. A released address is not
+// reused for reuseDelay while any other address is free.
+func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env.Appender) *Allocator {
+	return &Allocator{
+		block:      addresses,
+		reuseDelay: reuseDelay,
+		loop:       loop,
+		log:        log,
+		byID:       make(map[string]*Allocation),
+		byOffset:   make(map[block.Offset]*Allocation),
+	}
+}
+
+// Mode returns the mode.
+func (a *Allocator) Mode() Mode {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.mode
+}
+
+// SetMode changes the mode.
+func (a *Allocator) SetMode(mode Mode) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.mode = mode
+}
+
+// CloseIfEmpty atomically selects Closed if there are no allocations. It
+// returns the allocation count.
+func (a *Allocator) CloseIfEmpty() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.byID) == 0 {
+		a.mode = Closed
+	}
+	return len(a.byID)
+}
+
+// Allocate returns the address that id holds, assigning one if it holds none:
+// the lowest whose reuse delay has ended, or else the least recently released.
+func (a *Allocator) Allocate(id string) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if existing := a.byID[id]; existing != nil {
+		return a.markRequested(existing), nil
+	}
+	if a.mode != Open {
+		return Allocation{}, ErrNotReady
+	}
+	offset, found := a.free.selectNext(a.loop.Now())
+	if !found {
+		return Allocation{}, ErrNoSpace
+	}
+	return a.createAllocation(id, offset), nil
+}
+
+// Claim assigns the address at offset to id. It ignores the reuse delay.
+func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	existing, holder := a.byID[id], a.byOffset[offset]
+	switch {
+	case existing != nil && existing == holder:
+		return a.markRequested(existing), nil
+	case a.block.IsReserved(offset):
+		return Allocation{}, fmt.Errorf("%w: %s", ErrReserved, a.block.ToAddress(offset))
+	case holder != nil:
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrAddressInUse, holder.ID, a.block.ToAddress(offset))
+	case existing != nil:
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, id, a.block.ToAddress(existing.Offset))
+	case a.mode == Closed:
+		return Allocation{}, ErrNotReady
+	case !a.owned.Contains(offset):
+		return Allocation{}, ErrNotOwned
+	}
+	return a.createAllocation(id, offset), nil
+}
+
+// Release frees the address that id holds, if any. It returns the sequence
+// number to sync before replying; for an unknown id that covers a concurrent
+// release of the same id.
+func (a *Allocator) Release(id string) (sequence uint64, released bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	existing := a.byID[id]
+	if existing != nil {
+		a.releaseAllocation(existing)
+	}
+	return a.lastSequence, existing != nil
+}
+
+// ReleaseIfUnchanged is Release, unless id has been requested again since the
+// caller read revision. Garbage collection uses it, as does the rollback of an
+// allocation whose sync failed.
+func (a *Allocator) ReleaseIfUnchanged(id string, revision uint64) (sequence uint64, released bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	existing := a.byID[id]
+	if existing == nil || existing.Revision != revision {
+		return a.lastSequence, false
+	}
+	a.releaseAllocation(existing)
+	return a.lastSequence, true
+}
+
+// Rename atomically moves the address of id to newID, unless id has been
+// requested again since the caller read revision.
+func (a *Allocator) Rename(id string, revision uint64, newID string) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	existing := a.byID[id]
+	if existing == nil || existing.Revision != revision {
+		return Allocation{}, fmt.Errorf("%w: %q at revision %d", ErrNotFound, id, revision)
+	}
+	if other := a.byID[newID]; other != nil {
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, newID, a.block.ToAddress(other.Offset))
+	}
+	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], newID, existing.Offset))
+	return a.applyAssign(newID, existing.Offset), nil
+}
+
+func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation {
+	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
+	result := a.applyAssign(id, offset)
+	result.IsNew = true
+	a.createdCount++
+	a.checkWatch()
+	return result
+}
+
+func (a *Allocator) releaseAllocation(allocation *Allocation) {
+	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
+	a.applyRelease(allocation.Offset)
+	a.checkWatch()
+}
+
+// applyAssign makes id the holder of offset, replacing any previous holder.
+func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
+	if previous := a.byOffset[offset]; previous != nil {
+		delete(a.byID, previous.ID)
+	}
+	allocation := &Allocation{ID: id, Offset: offset, Sequence: a.lastSequence}
+	a.byID[id], a.byOffset[offset] = allocation, allocation
+	a.held.Add(offset)
+	a.free.removeOffset(offset)
+	return a.markRequested(allocation)
+}
+
+// applyRelease removes the holder of offset, if any, and starts its reuse delay.
+func (a *Allocator) applyRelease(offset block.Offset) {
+	if allocation := a.byOffset[offset]; allocation != nil {
+		delete(a.byID, allocation.ID)
+		delete(a.byOffset, offset)
+		a.held.Remove(offset)
+	}
+	if a.owned.Contains(offset) {
+		a.releasedAt = a.loop.Now()
+		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)
+	}
+}
+
+func (a *Allocator) markRequested(allocation *Allocation) Allocation {
+	a.lastRevision++
+	allocation.Revision = a.lastRevision
+	allocation.RequestedAt = a.loop.Now()
+	return *allocation
+}

@@ -1,0 +1,78 @@
+package allocator
+
+import (
+	"container/list"
+	"time"
+
+	"ringlet/internal/core/block"
+)
+
+// freeList holds the owned, unreserved addresses that no container holds.
+type freeList struct {
+	// ready holds the addresses whose reuse delay has ended, delayed the others.
+	ready, delayed block.Set
+	// queue holds a delayedAddress for each member of delayed, oldest first.
+	queue    list.List
+	elements map[block.Offset]*list.Element
+}
+
+type delayedAddress struct {
+	offset  block.Offset
+	readyAt time.Duration
+}
+
+func (f *freeList) count() int { return f.ready.Count() + f.queue.Len() }
+
+func (f *freeList) addDelayed(offset block.Offset, readyAt time.Duration) {
+	f.removeOffset(offset)
+	if f.elements == nil {
+		f.elements = make(map[block.Offset]*list.Element)
+	}
+	f.delayed.Add(offset)
+	f.elements[offset] = f.queue.PushBack(delayedAddress{offset, readyAt})
+}
+
+func (f *freeList) removeOffset(offset block.Offset) {
+	f.ready.Remove(offset)
+	if f.delayed.CheckedRemove(offset) {
+		f.queue.Remove(f.elements[offset])
+		delete(f.elements, offset)
+	}
+}
+
+func (f *freeList) removeSpan(span block.Span) {
+	f.ready.RemoveSpan(span)
+	var affected block.Set
+	affected.AddSpan(span)
+	affected.And(&f.delayed.Bitmap)
+	for _, offset := range affected.ToArray() {
+		f.removeOffset(offset)
+	}
+}
+
+// expireDelays moves the addresses whose reuse delay has ended at now to ready.
+func (f *freeList) expireDelays(now time.Duration) {
+	for oldest, found := f.getOldest(); found && oldest.readyAt <= now; oldest, found = f.getOldest() {
+		f.removeOffset(oldest.offset)
+		f.ready.Add(oldest.offset)
+	}
+}
+
+// selectNext returns the address to allocate. Lowest-first packs long-lived
+// containers together, which keeps the ring small.
+func (f *freeList) selectNext(now time.Duration) (block.Offset, bool) {
+	f.expireDelays(now)
+	if !f.ready.IsEmpty() {
+		return f.ready.Minimum(), true
+	}
+	oldest, found := f.getOldest()
+	return oldest.offset, found
+}
+
+func (f *freeList) getOldest() (delayedAddress, bool) {
+	if f.queue.Len() == 0 {
+		return delayedAddress{}, false
+	}
+	oldest, found := f.queue.Front().Value.(delayedAddress)
+	return oldest, found
+}

@@ -1,0 +1,103 @@
+package allocator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+)
+
+// Log entries. An offset is 4 bytes, little-endian.
+const (
+	// entryAssign is an offset followed by the bytes of the ID that holds it.
+	entryAssign = env.AllocatorEntries + iota
+	// entryRelease is an offset that starts its reuse delay.
+	entryRelease
+	// entryAdopt is the first and end offsets of an adopted span.
+	entryAdopt
+	// entryDisown is the first and end offsets of a span that was given up.
+	entryDisown
+)
+
+const offsetBytes = 4
+
+func encodeOffset(buffer []byte, offset block.Offset) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, offset)
+}
+
+func encodeAssignment(buffer []byte, id string, offset block.Offset) []byte {
+	return append(encodeOffset(buffer, offset), id...)
+}
+
+func encodeSpan(buffer []byte, span block.Span) []byte {
+	return encodeOffset(encodeOffset(buffer, span.First), span.End)
+}
+
+func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
+	a.buffer = payload
+	a.lastSequence = a.log.Append(kind, payload)
+}
+
+// Restore replays one log entry. The log holds no times, so every replayed
+// release starts a full reuse delay.
+func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= a.block.Size() {
+		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.block.Prefix)
+	}
+	offset, rest := binary.LittleEndian.Uint32(payload), payload[offsetBytes:]
+	switch {
+	case kind == entryAssign && a.byID[string(rest)] == nil:
+		a.applyAssign(string(rest), offset)
+	case kind == entryRelease && len(rest) == 0:
+		a.applyRelease(offset)
+	case (kind == entryAdopt || kind == entryDisown) && len(rest) == offsetBytes:
+		span := block.NewSpan(offset, binary.LittleEndian.Uint32(rest))
+		if err := span.Validate(a.block.Size()); err != nil {
+			return fmt.Errorf("allocator: entry kind %#x: %w", kind, err)
+		}
+		if kind == entryAdopt {
+			a.applyAdopt(span)
+		} else {
+			a.applyDisown(span)
+		}
+	default:
+		return fmt.Errorf("allocator: invalid entry of kind %#x and %d bytes", kind, len(payload))
+	}
+	return nil
+}
+
+// Snapshot is a copy of the allocator's durable state.
+type Snapshot struct {
+	owned       []block.Span
+	delayed     []block.Offset
+	allocations []Allocation
+}
+
+// CaptureSnapshot copies the allocator's state. It calls markCut while no
+// allocation can be appended, so that the copy matches that position in the log.
+func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	markCut()
+	a.free.expireDelays(a.loop.Now())
+	return Snapshot{slices.Collect(a.owned.Spans()), a.free.delayed.ToArray(), a.copyAllocations()}
+}
+
+// EmitEntries emits the log entries that reproduce the snapshot.
+func (s Snapshot) EmitEntries(emit env.Emit) {
+	buffer := make([]byte, 0, 512)
+	for _, span := range s.owned {
+		emit(entryAdopt, encodeSpan(buffer, span))
+	}
+	for _, offset := range s.delayed {
+		emit(entryRelease, encodeOffset(buffer, offset))
+	}
+	sortByOffset(s.allocations)
+	for _, allocation := range s.allocations {
+		emit(entryAssign, encodeAssignment(buffer, allocation.ID, allocation.Offset))
+	}
+}

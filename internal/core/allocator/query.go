@@ -1,0 +1,65 @@
+package allocator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ringlet/internal/core/block"
+)
+
+// LookupID returns the allocation of id.
+func (a *Allocator) LookupID(id string) (Allocation, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return copyAllocation(a.byID[id])
+}
+
+// LookupOffset returns the allocation that holds the address at offset.
+func (a *Allocator) LookupOffset(offset block.Offset) (Allocation, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return copyAllocation(a.byOffset[offset])
+}
+
+// ListAllocations returns all allocations, sorted by offset, and the sequence
+// number to sync before reporting them.
+func (a *Allocator) ListAllocations() (allocations []Allocation, sequence uint64) {
+	a.mutex.Lock()
+	allocations, sequence = a.copyAllocations(), a.lastSequence
+	a.mutex.Unlock()
+	sortByOffset(allocations)
+	return allocations, sequence
+}
+
+// ListUnowned returns, sorted by offset, the allocations whose address has been
+// revoked and not adopted again.
+func (a *Allocator) ListUnowned() []Allocation {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var allocations []Allocation
+	for offset := range roaring.Values(roaring.AndNot(&a.held.Bitmap, &a.owned.Bitmap)) {
+		allocations = append(allocations, *a.byOffset[offset])
+	}
+	return allocations
+}
+
+func (a *Allocator) copyAllocations() []Allocation {
+	allocations := make([]Allocation, 0, len(a.byOffset))
+	for _, allocation := range a.byOffset {
+		allocations = append(allocations, *allocation)
+	}
+	return allocations
+}
+
+func copyAllocation(allocation *Allocation) (Allocation, bool) {
+	if allocation == nil {
+		return Allocation{}, false
+	}
+	return *allocation, true
+}
+
+func sortByOffset(allocations []Allocation) {
+	slices.SortFunc(allocations, func(left, right Allocation) int { return cmp.Compare(left.Offset, right.Offset) })
+}

@@ -1,0 +1,165 @@
+package allocator
+
+import (
+	"time"
+
+	"ringlet/internal/core/block"
+)
+
+// Adopt logs that the host owns span and makes its addresses available, except
+// those that are reserved, held or already owned. Any allocation from span
+// follows this entry in the log, so syncing the allocation syncs the adoption.
+func (a *Allocator) Adopt(span block.Span) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.appendEntry(entryAdopt, encodeSpan(a.buffer[:0], span))
+	a.applyAdopt(span)
+	a.checkWatch()
+}
+
+// AnnounceDelayed records that offsets are in their reuse delay on another host.
+// Those that are adopted within one reuse delay start a new one. Announcements
+// are not durable.
+func (a *Allocator) AnnounceDelayed(offsets []block.Offset) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.loop.Now() >= a.announcedUntil {
+		a.announced.Clear()
+	}
+	a.announced.AddMany(offsets)
+	a.announcedUntil = a.loop.Now() + a.reuseDelay
+}
+
+// delayAnnounced starts the reuse delay of the announced addresses in adopted.
+func (a *Allocator) delayAnnounced(adopted *block.Set) {
+	if a.announced.IsEmpty() || a.loop.Now() >= a.announcedUntil {
+		return
+	}
+	affected := adopted.Copy()
+	affected.And(&a.announced.Bitmap)
+	a.announced.AndNot(&affected.Bitmap)
+	for _, offset := range affected.ToArray() {
+		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
+	}
+}
+
+// Relinquish gives up span, before a grant. It returns false and changes nothing
+// unless the host owns all of span and no container holds any of it; a
+// concurrent allocation may have taken an address since the caller chose span.
+func (a *Allocator) Relinquish(span block.Span) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.owned.CountInSpan(span) != span.Count() || a.held.CountInSpan(span) > 0 {
+		return false
+	}
+	a.disownSpan(span)
+	return true
+}
+
+// Revoke gives up span unconditionally, after a conflict or a fence. Its
+// allocations remain and appear in ListUnowned; releasing one frees nothing.
+func (a *Allocator) Revoke(span block.Span) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.owned.CountInSpan(span) > 0 {
+		a.disownSpan(span)
+	}
+}
+
+func (a *Allocator) disownSpan(span block.Span) {
+	a.appendEntry(entryDisown, encodeSpan(a.buffer[:0], span))
+	a.applyDisown(span)
+	a.checkWatch()
+}
+
+func (a *Allocator) applyAdopt(span block.Span) {
+	var added block.Set
+	added.AddSpan(span)
+	added.AndNot(&a.owned.Bitmap)
+	added.AndNot(&a.held.Bitmap)
+	for _, reserved := range a.block.Reserved {
+		added.RemoveSpan(reserved)
+	}
+	a.free.ready.Or(&added.Bitmap)
+	a.delayAnnounced(&added)
+	a.owned.AddSpan(span)
+}
+
+func (a *Allocator) applyDisown(span block.Span) {
+	a.owned.RemoveSpan(span)
+	a.free.removeSpan(span)
+}
+
+// Space is a copy of the allocator's address sets at one instant.
+type Space struct {
+	// Owned holds the adopted addresses, reserved ones included.
+	Owned *block.Set
+	// Held holds the allocated addresses.
+	Held *block.Set
+	// Ready holds the free addresses whose reuse delay has ended.
+	Ready *block.Set
+	// Delayed holds the other free addresses.
+	Delayed *block.Set
+}
+
+// CopySpace returns the current address sets.
+func (a *Allocator) CopySpace() Space {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.free.expireDelays(a.loop.Now())
+	return Space{a.owned.Copy(), a.held.Copy(), a.free.ready.Copy(), a.free.delayed.Copy()}
+}
+
+// CountOwned returns how many addresses of span the host has adopted.
+func (a *Allocator) CountOwned(span block.Span) int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.owned.CountInSpan(span)
+}
+
+// Counts summarizes the allocator.
+type Counts struct {
+	// Owned includes reserved addresses.
+	Owned, Free, Held int
+	// Created is the number of allocations made since the process started.
+	Created uint64
+}
+
+// Counts returns the current counts.
+func (a *Allocator) Counts() Counts {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return Counts{a.owned.Count(), a.free.count(), len(a.byID), a.createdCount}
+}
+
+// LastReleaseTime returns the loop time at which a release, or its replay from
+// the log, last freed an address.
+func (a *Allocator) LastReleaseTime() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.releasedAt
+}
+
+type watch struct {
+	minFree, maxFree int
+	callback         func()
+}
+
+// WatchFreeCount posts callback to the event loop, once, as soon as the free
+// count is below minFree or above maxFree. It replaces the previous watch.
+func (a *Allocator) WatchFreeCount(minFree, maxFree int, callback func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.watch = watch{minFree, maxFree, callback}
+	a.checkWatch()
+}
+
+func (a *Allocator) checkWatch() {
+	if a.watch.callback == nil {
+		return
+	}
+	if freeCount := a.free.count(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
+		a.loop.Post(a.watch.callback)
+		a.watch.callback = nil
+	}
+}

@@ -1,0 +1,65 @@
+package epoch
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// Admission is the quorum write by which a new or suspended host becomes
+// eligible under Epoch.
+type Admission struct {
+	Member *Member `cbor:"1,keyasint"`
+	Epoch  uint32  `cbor:"2,keyasint"`
+}
+
+// Validate returns an error if a decoded admission is malformed.
+func (a Admission) Validate() error {
+	if err := a.Member.Validate(); err != nil {
+		return fmt.Errorf("admission: %w", err)
+	}
+	if a.Epoch < a.Member.ID.Epoch {
+		return fmt.Errorf("admission of %s: epoch %d precedes the identity", a.Member.ID, a.Epoch)
+	}
+	return nil
+}
+
+// HasRecorded reports whether e already reflects admission, or has no use for it.
+func (e *Epoch) HasRecorded(admission Admission) bool {
+	member := e.FindMember(admission.Member.ID)
+	if member == nil {
+		return e.IsRetired(admission.Member.ID)
+	}
+	return e.GetInterval(member).LastEligible >= admission.Epoch
+}
+
+// Responder is what a host says about itself in its answer to a poll.
+type Responder struct {
+	// Description is set if the host's row is absent or out of date. For an
+	// absent row it counts as a reported first admission.
+	Description *Member `cbor:"1,keyasint,omitempty"`
+	// IsLeaving asks not to be selected as a voter or as the owner of a takeover.
+	IsLeaving bool `cbor:"2,keyasint,omitempty"`
+}
+
+// PollResult is the input to the computation of the next epoch.
+type PollResult struct {
+	// Responders holds the hosts, of any domain, that answered.
+	Responders map[hostid.ID]Responder
+	// Evidence holds the hosts against which the coordinator held evidence before it polled.
+	Evidence map[hostid.ID]bool
+	// Admissions and Exports are the reported quorum writes.
+	Admissions []Admission
+	Exports    ring.Records
+	// Checkpoint includes the ring of every responder. It is not modified.
+	Checkpoint *ring.Ring
+	// Epochs holds the newest epoch of each domain.
+	Epochs []*Epoch
+}
+
+func (p *PollResult) listResponders() []hostid.ID {
+	return slices.SortedFunc(maps.Keys(p.Responders), hostid.ID.Compare)
+}

@@ -1,0 +1,128 @@
+// Package messaging is the interface between the overlay and the protocols that
+// run on it.
+//
+// Delivery is best effort: a message may be lost, delayed, duplicated or
+// reordered. It is also causal for every kind whose IsCausal is true: when the
+// handler runs, the local replica (genesis, ring, epochs and flags) includes
+// everything that the sender's replica held when it sent the message. This is
+// how a poll carries its epoch, an answer its ring, a Paxos value its
+// checkpoint, and an export the records that it supersedes.
+package messaging
+
+import (
+	"time"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/hostid"
+)
+
+// MaxPayloadBytes limits the encoded body of one message.
+const MaxPayloadBytes = 3 << 20
+
+// Kind identifies the body format of a message. Values are part of the wire format.
+type Kind uint8
+
+// The first message kind of each protocol. A protocol owns 32 consecutive kinds.
+const (
+	MembershipKinds Kind = 0x20
+	SupplyKinds     Kind = 0x40
+	AuditKinds      Kind = 0x60
+)
+
+// IsCausal reports whether messages of this kind need causal delivery.
+func (k Kind) IsCausal() bool { return k < SupplyKinds }
+
+// Scope selects the hosts that relay a flood.
+type Scope uint8
+
+// Flood scopes.
+const (
+	// Site floods use only links between hosts of the sender's site.
+	Site Scope = iota + 1
+	// Fleet floods reach every host that is connected by any path.
+	Fleet
+)
+
+// Peer describes a host as it describes itself.
+type Peer struct {
+	Node     hostid.Node `cbor:"1,keyasint,omitempty"`
+	Name     string      `cbor:"2,keyasint,omitempty"`
+	Site     string      `cbor:"3,keyasint,omitempty"`
+	Endpoint string      `cbor:"4,keyasint,omitempty"`
+	// MachineID identifies the machine to the fence hook.
+	MachineID string `cbor:"5,keyasint,omitempty"`
+	// Incarnation identifies one run of the daemon. It is random and never zero.
+	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// SeedResult is the outcome of contacting one configured seed.
+type SeedResult struct {
+	Endpoint string
+	// Peer is the host that answered, which may be the local host.
+	Peer Peer
+	// HasCluster is true if that host already belongs to a cluster.
+	HasCluster bool
+	// Err is set if the seed did not answer or refused the connection.
+	Err error
+}
+
+// Handler processes the payload of one message. It returns an error, and changes
+// nothing, if the payload is malformed.
+type Handler func(from hostid.Node, payload []byte) error
+
+// Observer receives overlay events. Any field may be nil.
+type Observer struct {
+	// Connected reports that a link to peer is established and that the local
+	// replica includes all that the peer's held when the link opened.
+	Connected func(peer Peer)
+	// Synchronized reports, once per link of any purpose, that the local replica
+	// includes a state of the peer's that has a genesis. On a link that opened
+	// before init it therefore follows Connected.
+	Synchronized func(peer Peer)
+	// Unreachable reports that a dial to a member has failed. It repeats while
+	// dials fail. The overlay redials failed links, and every unfenced member is
+	// dialed by a few hosts, so those hosts report a member that goes away.
+	Unreachable func(node hostid.Node)
+}
+
+// Network sends messages between hosts. Handlers and observers never run inside
+// a Network call. Bodies are encoded with package codec before the call returns.
+type Network interface {
+	// Send delivers a message to one host, which may be the local host, by the
+	// cheapest means: a link, the reverse path of a recent message from that
+	// host, or a new connection.
+	Send(to hostid.Node, kind Kind, body any)
+	// Multicast floods a message and delivers it to the listed hosts, which may
+	// include the local host. It succeeds over any path within scope.
+	Multicast(scope Scope, to []hostid.Node, kind Kind, body any)
+	// Broadcast floods a message and delivers it to every host within scope,
+	// the local host included.
+	Broadcast(scope Scope, kind Kind, body any)
+	// DrawFloodDelay returns 0 while the fleet's floods are within their budget.
+	// Otherwise it returns a random time for which to postpone a flood that many
+	// hosts may want to send at once, before asking again.
+	DrawFloodDelay() time.Duration
+	// SetHandler registers the handler for a kind. Unknown kinds are dropped.
+	SetHandler(kind Kind, handler Handler)
+	// Subscribe registers an observer.
+	Subscribe(observer Observer)
+	// Neighbors returns the peers with an established gossip link, sorted by
+	// Node. The caller must not modify the result.
+	Neighbors() []Peer
+	// CloseLinks closes every link whose peer is not yet known or fails keep, and
+	// discards the frames in flight on it. Later links are unaffected.
+	CloseLinks(keep func(Peer) bool)
+	// ProbeSeeds contacts every configured seed and calls done exactly once.
+	ProbeSeeds(done func([]SeedResult))
+}
+
+// Register sets a handler that receives the decoded body of a kind.
+func Register[Body any](network Network, kind Kind, handle func(from hostid.Node, body *Body) error) {
+	network.SetHandler(kind, func(from hostid.Node, payload []byte) error {
+		var body Body
+		if err := codec.Decode(payload, &body); err != nil {
+			return err
+		}
+		return handle(from, &body)
+	})
+}

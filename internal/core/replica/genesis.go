@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+)
+
+// ClusterID is random and never zero.
+type ClusterID uint64
+
+// String returns the ID as 16 hexadecimal digits.
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Genesis is the immutable part of the first state that init decides.
+type Genesis struct {
+	Cluster ClusterID   `cbor:"1,keyasint"`
+	Block   block.Block `cbor:"2,keyasint"`
+	// NeedsImport restricts all hosts to claims until ImportComplete is set.
+	NeedsImport bool `cbor:"3,keyasint,omitempty"`
+}
+
+// CheckGenesis returns an error if the host cannot belong to the cluster of genesis.
+func (r *Replica) CheckGenesis(genesis *Genesis) error {
+	switch {
+	case genesis == nil || genesis.Cluster == 0:
+		return errors.New("the genesis has no cluster ID")
+	case r.genesis != nil && r.genesis.Cluster != genesis.Cluster:
+		return fmt.Errorf("this host belongs to cluster %s, not to cluster %s", r.genesis.Cluster, genesis.Cluster)
+	case !r.block.Equal(genesis.Block):
+		return fmt.Errorf("this host is configured with [%s], but cluster %s has [%s]; correct --cidr, --gateway and --exclude",
+			r.block, genesis.Cluster, genesis.Block)
+	}
+	return nil
+}
+
+// StoreGenesis makes the host a part of the cluster, durably.
+func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
+	if err := r.CheckGenesis(genesis); err != nil || r.genesis != nil {
+		return err
+	}
+	r.genesis = genesis
+	r.log.AppendDurable(entryGenesis, codec.Encode(genesis))
+	r.notifyObservers(Change{Source: source, Genesis: genesis})
+	return nil
+}

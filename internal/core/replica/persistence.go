@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/ring"
+)
+
+// Log entries. entryRecords holds encoded ring.Records; the others hold CBOR.
+const (
+	entryGenesis = env.ReplicaEntries + iota
+	entryRecords
+	entryEpoch
+	entryDelta
+	entryFlags
+)
+
+// Restore replays one log entry. It notifies no observer.
+func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
+	switch kind {
+	case entryGenesis:
+		return r.restoreGenesis(payload)
+	case entryRecords:
+		return r.restoreRecords(payload)
+	case entryEpoch:
+		return r.restoreEpoch(payload)
+	case entryDelta:
+		return r.restoreDelta(payload)
+	case entryFlags:
+		return codec.Decode(payload, &r.flags)
+	default:
+		return fmt.Errorf("replica: unknown entry kind %#x", kind)
+	}
+}
+
+func (r *Replica) restoreGenesis(payload []byte) error {
+	if err := codec.Decode(payload, &r.genesis); err != nil {
+		return err
+	}
+	return r.CheckGenesis(r.genesis)
+}
+
+func (r *Replica) restoreRecords(payload []byte) error {
+	var records ring.Records
+	if err := records.UnmarshalBinary(payload); err != nil {
+		return err
+	}
+	if err := records.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	r.ring.Load(records)
+	return nil
+}
+
+func (r *Replica) restoreEpoch(payload []byte) error {
+	var next epoch.Epoch
+	if err := codec.Decode(payload, &next); err != nil {
+		return err
+	}
+	if err := next.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	r.applyEpoch(&next)
+	return nil
+}
+
+func (r *Replica) restoreDelta(payload []byte) error {
+	var delta epoch.Delta
+	if err := codec.Decode(payload, &delta); err != nil {
+		return err
+	}
+	previous := r.Epoch(delta.Domain)
+	if previous == nil || previous.Number+1 != delta.Number {
+		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
+	}
+	next, err := previous.ApplyDelta(&delta, r.block.Size())
+	if err != nil {
+		return err
+	}
+	r.applyEpoch(next)
+	return nil
+}
+
+// EmitSnapshot emits the replica's state.
+func (r *Replica) EmitSnapshot(emit env.Emit) {
+	if r.genesis == nil {
+		return
+	}
+	emit(entryGenesis, codec.Encode(r.genesis))
+	emit(entryFlags, codec.Encode(r.flags))
+	var batch ring.Records
+	for record := range r.ring.Ranges(r.ring.Span()) {
+		if batch = append(batch, record); len(batch) == snapshotBatchSize {
+			emit(entryRecords, batch.Encode())
+			batch = batch[:0]
+		}
+	}
+	emit(entryRecords, batch.Encode())
+	for _, newest := range r.epochs {
+		emit(entryEpoch, codec.Encode(newest))
+	}
+}
+
+// snapshotBatchSize is below ring.BatchSize, because peak memory during a
+// snapshot and a restart matters more than the size of the file.
+const snapshotBatchSize = 4096

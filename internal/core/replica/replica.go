@@ -1,0 +1,234 @@
+// Package replica holds the state that gossip spreads to every host: the
+// cluster's genesis, the ring, the newest epoch of each domain, and the cluster
+// flags. Every part only grows, so replicas converge whatever the order of updates.
+//
+// Each change is appended to the log without raising the barrier. A component
+// that answers a poll or votes raises the barrier itself, which
+// makes the whole replica durable with it.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// MaxDomainCount limits the number of domains in a cluster.
+const MaxDomainCount = 1024
+
+// Local is the source of a change that did not arrive over a link.
+const Local env.LinkID = 0
+
+var (
+	// ErrNoGenesis means that an update arrived before the genesis.
+	ErrNoGenesis = errors.New("replica: the host belongs to no cluster yet")
+	// ErrMissingBase means that a delta skips epochs that the replica lacks.
+	ErrMissingBase = errors.New("replica: the delta's base epoch is missing")
+)
+
+// Flags is a set of cluster-wide conditions. A flag is never cleared.
+type Flags uint32
+
+// ImportComplete declares that all pre-existing allocations have been claimed.
+const ImportComplete Flags = 1
+
+// Change describes one update. Exactly one of Genesis, Epoch, Flags and
+// MergeResult is set, except that an Epoch comes with the MergeResult of its records.
+type Change struct {
+	// Source is the link that delivered the update, or Local.
+	Source  env.LinkID
+	Genesis *Genesis
+	// Epoch replaced Previous, which is nil for a new domain. Delta is set if
+	// their numbers are consecutive.
+	Epoch, Previous *epoch.Epoch
+	Delta           *epoch.Delta
+	Flags           Flags
+	ring.MergeResult
+}
+
+// Replica is one host's copy of the replicated state.
+type Replica struct {
+	block     block.Block
+	log       *env.Log
+	genesis   *Genesis
+	ring      *ring.Ring
+	epochs    []*epoch.Epoch
+	flags     Flags
+	observers []func(Change)
+}
+
+// New returns an empty replica for a host that is configured with addresses.
+func New(addresses block.Block, log *env.Log) *Replica {
+	return &Replica{block: addresses, log: log, ring: ring.New(addresses.Size())}
+}
+
+// Subscribe registers an observer, which runs inside the call that made the
+// change, in subscription order. An observer may update the replica, so later
+// observers can see changes out of order and must read the current state.
+func (r *Replica) Subscribe(observer func(Change)) { r.observers = append(r.observers, observer) }
+
+// Block returns the configured block, which equals that of the genesis.
+func (r *Replica) Block() block.Block { return r.block }
+
+// Genesis returns the genesis, or nil if the host belongs to no cluster.
+func (r *Replica) Genesis() *Genesis { return r.genesis }
+
+// Ring returns the ring. The caller must not merge into it.
+func (r *Replica) Ring() *ring.Ring { return r.ring }
+
+// Flags returns the cluster flags.
+func (r *Replica) Flags() Flags { return r.flags }
+
+// IsImporting reports whether the cluster still waits for ImportComplete.
+func (r *Replica) IsImporting() bool {
+	return r.genesis != nil && r.genesis.NeedsImport && r.flags&ImportComplete == 0
+}
+
+// Epochs returns the newest epoch of each domain, sorted by domain. The result
+// is immutable.
+func (r *Replica) Epochs() []*epoch.Epoch { return r.epochs }
+
+// CountMembers returns the number of members in the newest epochs of all domains.
+func (r *Replica) CountMembers() int {
+	count := 0
+	for _, newest := range r.epochs {
+		count += len(newest.Members)
+	}
+	return count
+}
+
+// HasMember reports whether any domain lists an identity of node.
+func (r *Replica) HasMember(node hostid.Node) bool {
+	return slices.ContainsFunc(r.epochs, func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(node)) > 0 })
+}
+
+// Epoch returns the newest epoch of domain, or nil.
+func (r *Replica) Epoch(domain hostid.Domain) *epoch.Epoch {
+	if index, found := r.findDomain(domain); found {
+		return r.epochs[index]
+	}
+	return nil
+}
+
+func (r *Replica) findDomain(domain hostid.Domain) (int, bool) {
+	return slices.BinarySearchFunc(r.epochs, domain, func(candidate *epoch.Epoch, domain hostid.Domain) int {
+		return cmp.Compare(candidate.Domain, domain)
+	})
+}
+
+// MergeRecords validates records and joins them into the ring.
+func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
+	return r.mergeRecords(records, source, r.log.Append)
+}
+
+// WriteRecords is MergeRecords for records that this host authors. It raises the
+// barrier before any observer runs, so no frame reveals them before their fsync.
+func (r *Replica) WriteRecords(records ring.Records) error {
+	return r.mergeRecords(records, Local, r.log.AppendDurable)
+}
+
+func (r *Replica) mergeRecords(records ring.Records, source env.LinkID, appendEntry env.Emit) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	if err := records.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	result := r.ring.Merge(records...)
+	for batch := range slices.Chunk(result.Changed, ring.BatchSize) {
+		appendEntry(entryRecords, batch.Encode())
+	}
+	if len(result.Changed) > 0 || len(result.Conflicts) > 0 {
+		r.notifyObservers(Change{Source: source, MergeResult: result})
+	}
+	return nil
+}
+
+// StoreEpoch stores a decided epoch, unless the replica has one at least as new.
+// One log entry holds both the epoch and its records.
+func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	previous := r.Epoch(next.Domain)
+	if previous != nil && previous.Number >= next.Number {
+		return nil
+	}
+	if previous == nil && len(r.epochs) >= MaxDomainCount {
+		return fmt.Errorf("replica: domain %s exceeds the limit of %d domains", next.Domain, MaxDomainCount)
+	}
+	if err := next.Validate(r.block.Size()); err != nil {
+		return err
+	}
+	change := Change{Source: source, Epoch: next, Previous: previous}
+	if previous != nil && previous.Number+1 == next.Number {
+		change.Delta = previous.ComputeDelta(next)
+	}
+	r.commitEpoch(change)
+	return nil
+}
+
+// StoreDelta is StoreEpoch for the epoch that delta produces.
+func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
+	previous := r.Epoch(delta.Domain)
+	if previous != nil && previous.Number >= delta.Number {
+		return nil
+	}
+	if previous == nil || previous.Number+1 != delta.Number {
+		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
+	}
+	next, err := previous.ApplyDelta(delta, r.block.Size())
+	if err != nil {
+		return err
+	}
+	r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
+	return nil
+}
+
+func (r *Replica) commitEpoch(change Change) {
+	if change.Delta != nil {
+		r.log.Append(entryDelta, codec.Encode(change.Delta))
+	} else {
+		r.log.Append(entryEpoch, codec.Encode(change.Epoch))
+	}
+	change.MergeResult = r.applyEpoch(change.Epoch)
+	r.notifyObservers(change)
+}
+
+func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
+	index, found := r.findDomain(next.Domain)
+	r.epochs = slices.Clone(r.epochs)
+	if found {
+		r.epochs[index] = next
+	} else {
+		r.epochs = slices.Insert(r.epochs, index, next)
+	}
+	return r.ring.Merge(next.Records...)
+}
+
+// SetFlags adds flags to the cluster flags.
+func (r *Replica) SetFlags(flags Flags, source env.LinkID) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	if flags&^r.flags != 0 {
+		r.flags |= flags
+		r.log.AppendDurable(entryFlags, codec.Encode(r.flags))
+		r.notifyObservers(Change{Source: source, Flags: r.flags})
+	}
+	return nil
+}
+
+func (r *Replica) notifyObservers(change Change) {
+	for _, observer := range r.observers {
+		observer(change)
+	}
+}

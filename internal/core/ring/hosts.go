@@ -1,0 +1,75 @@
+package ring
+
+import (
+	"maps"
+	"slices"
+
+	"ringlet/internal/core/hostid"
+)
+
+// minCompactionSize is the least table size that triggers a compaction.
+const minCompactionSize = 4096
+
+// hostTable interns identities, so that an entry takes 24 bytes. Index 0 is the
+// zero identity.
+type hostTable struct {
+	slots          []hostSlot
+	indexes        map[hostid.ID]uint32
+	compactionSize int
+}
+
+type hostSlot struct {
+	id         hostid.ID
+	hash       uint64
+	ownedCount uint32
+}
+
+func newHostTable(unownedCount uint32) hostTable {
+	return hostTable{
+		slots:          []hostSlot{{ownedCount: unownedCount}},
+		indexes:        map[hostid.ID]uint32{{}: 0},
+		compactionSize: minCompactionSize,
+	}
+}
+
+func (t *hostTable) clone() hostTable {
+	return hostTable{slices.Clone(t.slots), maps.Clone(t.indexes), t.compactionSize}
+}
+
+func (t *hostTable) internID(id hostid.ID) uint32 {
+	index, found := t.indexes[id]
+	if !found {
+		index = uint32(len(t.slots))
+		t.indexes[id] = index
+		t.slots = append(t.slots, hostSlot{id: id, hash: hashID(id)})
+	}
+	return index
+}
+
+func (t *hostTable) pack(register Register) packedRegister {
+	return packedRegister{register.Version, t.internID(register.Owner), t.internID(register.Author), register.AuthorEpoch}
+}
+
+func (t *hostTable) unpack(packed packedRegister) Register {
+	return Register{packed.version, t.slots[packed.owner].id, t.slots[packed.author].id, packed.authorEpoch}
+}
+
+func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compactionSize }
+
+// compactHosts drops the identities that no entry refers to. Without it the
+// table would grow with every host that ever joined.
+func (r *Ring) compactHosts() {
+	previous := r.hosts
+	r.hosts = newHostTable(0)
+	for _, current := range r.buckets {
+		for index := range current.entries {
+			packed := &current.entries[index].packedRegister
+			*packed = r.hosts.pack(previous.unpack(*packed))
+		}
+	}
+	for index := range r.hosts.slots {
+		slot := &r.hosts.slots[index]
+		slot.ownedCount = previous.slots[previous.indexes[slot.id]].ownedCount
+	}
+	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
+}

@@ -1,0 +1,104 @@
+package ring
+
+import (
+	"iter"
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+)
+
+// Span returns the span of all addresses.
+func (r *Ring) Span() block.Span { return block.NewSpan(0, r.size) }
+
+// MaxGeneration returns the highest generation of any register.
+func (r *Ring) MaxGeneration() uint32 { return r.maxGeneration }
+
+// Lookup returns the register of one address.
+func (r *Ring) Lookup(offset block.Offset) Register {
+	current, index := r.findEntry(offset)
+	return r.hosts.unpack(current.entries[index].packedRegister)
+}
+
+// Ranges iterates in ascending order over the maximal ranges of equal registers,
+// clipped to span and to the ring. It skips addresses that no record has
+// covered. The ring must not change during the iteration.
+func (r *Ring) Ranges(span block.Span) iter.Seq[Record] {
+	return r.filterRanges(span.Intersect(r.Span()), func(owner uint32) bool { return owner != 0 })
+}
+
+// ListOwnedRanges returns the maximal ranges that owner owns, in ascending order.
+// It scans the whole ring.
+func (r *Ring) ListOwnedRanges(owner hostid.ID) Records {
+	if r.CountOwned(owner) == 0 {
+		return nil
+	}
+	ownerIndex := r.hosts.indexes[owner]
+	return slices.Collect(r.filterRanges(r.Span(), func(owner uint32) bool { return owner == ownerIndex }))
+}
+
+func (r *Ring) filterRanges(span block.Span, includesOwner func(owner uint32) bool) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		if span.IsEmpty() {
+			return
+		}
+		firstBucket, firstIndex := r.findEntry(span.First)
+		pending := entry{span.First, firstBucket.entries[firstIndex].packedRegister}
+		yieldPending := func(end block.Offset) bool {
+			return !includesOwner(pending.owner) ||
+				yield(Record{block.NewSpan(pending.first, end), r.hosts.unpack(pending.packedRegister)})
+		}
+		for _, current := range r.buckets[span.First/BucketSize : (span.End-1)/BucketSize+1] {
+			for _, next := range current.entries[firstIndex:] {
+				if next.first >= span.End {
+					break
+				}
+				if next.packedRegister != pending.packedRegister {
+					if !yieldPending(next.first) {
+						return
+					}
+					pending = next
+				}
+			}
+			firstIndex = 0
+		}
+		yieldPending(span.End)
+	}
+}
+
+// CountRanges returns the number of maximal ranges of equal registers.
+func (r *Ring) CountRanges() int {
+	count := 0
+	for index, current := range r.buckets {
+		count += len(current.entries)
+		if index > 0 {
+			previous := r.buckets[index-1].entries
+			if previous[len(previous)-1].packedRegister == current.entries[0].packedRegister {
+				count--
+			}
+		}
+	}
+	return count
+}
+
+// CountOwned returns the number of addresses that owner owns, in constant time.
+// For the zero identity it counts the addresses that no record has covered.
+func (r *Ring) CountOwned(owner hostid.ID) int {
+	index, found := r.hosts.indexes[owner]
+	if !found {
+		return 0
+	}
+	return int(r.hosts.slots[index].ownedCount)
+}
+
+// ListOwners returns, sorted, the identities that own at least one address.
+func (r *Ring) ListOwners() []hostid.ID {
+	var owners []hostid.ID
+	for _, slot := range r.hosts.slots[1:] {
+		if slot.ownedCount > 0 {
+			owners = append(owners, slot.id)
+		}
+	}
+	slices.SortFunc(owners, hostid.ID.Compare)
+	return owners
+}

@@ -1,0 +1,180 @@
+// Package ring implements the ownership map: one register per address, stored
+// as ranges. Merge keeps the greater register of each address, so it is
+// commutative, associative and idempotent, and every replica has exactly one
+// owner per address whichever records it has received.
+package ring
+
+import (
+	"slices"
+
+	"ringlet/internal/core/block"
+)
+
+// BucketSize is the number of addresses in one storage bucket. A merge costs
+// time in proportion to the buckets that it covers, not to the ring's size.
+const BucketSize = 256
+
+// Ring is one replica of the ownership map. It is not safe for concurrent use.
+// An address that no record has covered has the zero Register.
+type Ring struct {
+	size          uint32
+	buckets       []bucket
+	hosts         hostTable
+	digest        uint64
+	maxGeneration uint32
+}
+
+// bucket holds the entries of BucketSize aligned addresses. The first entry
+// starts at the bucket's first address, and adjacent entries differ.
+type bucket struct {
+	entries []entry
+	hash    uint64
+}
+
+// entry covers the addresses from first to the next entry or the bucket's end.
+type entry struct {
+	first block.Offset
+	packedRegister
+}
+
+// packedRegister is a Register with identities replaced by hostTable indexes.
+type packedRegister struct {
+	version       Version
+	owner, author uint32
+	authorEpoch   uint32
+}
+
+// Conflict reports two different registers with equal versions.
+type Conflict struct {
+	Span          block.Span
+	Winner, Loser Register
+}
+
+// MergeResult describes the effect of a merge.
+type MergeResult struct {
+	// Changed holds the parts of the merged records that replaced a register.
+	Changed Records
+	// Conflicts is empty unless an assumption of the fault model was violated.
+	Conflicts []Conflict
+}
+
+// New returns a ring of size addresses without records.
+func New(size uint32) *Ring {
+	bucketCount := (size + BucketSize - 1) / BucketSize
+	r := &Ring{size: size, buckets: make([]bucket, bucketCount), hosts: newHostTable(size)}
+	entries := make([]entry, bucketCount)
+	for index := range r.buckets {
+		entries[index].first = uint32(index) * BucketSize
+		r.buckets[index].entries = entries[index : index+1 : index+1]
+	}
+	return r
+}
+
+// Clone returns an independent copy.
+func (r *Ring) Clone() *Ring {
+	clone := *r
+	clone.hosts = r.hosts.clone()
+	clone.buckets = slices.Clone(r.buckets)
+	for index := range clone.buckets {
+		clone.buckets[index].entries = slices.Clone(r.buckets[index].entries)
+	}
+	return &clone
+}
+
+// Merge joins records into the ring. They must have passed Records.Validate.
+func (r *Ring) Merge(records ...Record) MergeResult {
+	var result MergeResult
+	r.mergeRecords(records, &result)
+	return result
+}
+
+// Load is Merge without the cost of a result, for replaying a log.
+func (r *Ring) Load(records Records) { r.mergeRecords(records, nil) }
+
+// mergeRecords and mergeRecord describe their effect in result, unless it is nil.
+func (r *Ring) mergeRecords(records Records, result *MergeResult) {
+	for index := range records {
+		r.mergeRecord(&records[index], result)
+	}
+	if r.hosts.needsCompaction() {
+		r.compactHosts()
+	}
+}
+
+func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
+	for offset := record.First; offset < record.End; {
+		current, index := r.findEntry(offset)
+		span := block.NewSpan(offset, min(record.End, r.getEntryEnd(current, index)))
+		offset = span.End
+		order := record.Version.Compare(current.entries[index].version)
+		if order == 0 {
+			existing := r.hosts.unpack(current.entries[index].packedRegister)
+			if existing == record.Register {
+				continue
+			}
+			conflict := Conflict{span, existing, record.Register}
+			if order = record.Compare(existing); order > 0 {
+				conflict.Winner, conflict.Loser = conflict.Loser, conflict.Winner
+			}
+			if result != nil {
+				result.Conflicts = append(result.Conflicts, conflict)
+			}
+		}
+		if order > 0 {
+			r.overwriteSpan(current, index, span, record.Register)
+			if result != nil {
+				result.Changed = result.Changed.appendJoined(Record{span, record.Register})
+			}
+		}
+	}
+}
+
+// overwriteSpan sets the register of span, which lies inside target.entries[index].
+func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, register Register) {
+	previous := target.entries[index]
+	packed := r.hosts.pack(register)
+
+	hashDelta := (r.hosts.hashRegister(packed) - r.hosts.hashRegister(previous.packedRegister)) * hashSpan(span)
+	target.hash += hashDelta
+	r.digest += hashDelta
+	r.hosts.slots[previous.owner].ownedCount -= uint32(span.Count())
+	r.hosts.slots[packed.owner].ownedCount += uint32(span.Count())
+	r.maxGeneration = max(r.maxGeneration, register.Version.Generation)
+
+	replacement := make([]entry, 0, 3)
+	if previous.first < span.First {
+		replacement = append(replacement, previous, entry{span.First, packed})
+	} else if index == 0 || target.entries[index-1].packedRegister != packed {
+		replacement = append(replacement, entry{span.First, packed})
+	}
+	replacedEnd := index + 1
+	if span.End < r.getEntryEnd(target, index) {
+		replacement = append(replacement, entry{span.End, previous.packedRegister})
+	} else if replacedEnd < len(target.entries) && target.entries[replacedEnd].packedRegister == packed {
+		replacedEnd++
+	}
+	if length := len(target.entries) + len(replacement) - (replacedEnd - index); length > cap(target.entries) {
+		// slices.Replace would double the capacity, and entries are most of a daemon's heap.
+		target.entries = append(slices.Grow([]entry(nil), length+length/4), target.entries...)
+	}
+	target.entries = slices.Replace(target.entries, index, replacedEnd, replacement...)
+}
+
+// findEntry returns the bucket and the index of the entry that cover offset.
+func (r *Ring) findEntry(offset block.Offset) (*bucket, int) {
+	target := &r.buckets[offset/BucketSize]
+	index, found := slices.BinarySearchFunc(target.entries, offset, func(candidate entry, offset block.Offset) int {
+		return int(candidate.first) - int(offset)
+	})
+	if !found {
+		index--
+	}
+	return target, index
+}
+
+func (r *Ring) getEntryEnd(target *bucket, index int) block.Offset {
+	if index+1 < len(target.entries) {
+		return target.entries[index+1].first
+	}
+	return min(r.size, target.entries[0].first+BucketSize)
+}

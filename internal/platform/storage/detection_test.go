@@ -1,0 +1,277 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/storage/logformat"
+)
+
+// directoryFaults are the ways to lose or roll back a data directory. Each script
+// runs after "cp -a data backup" and further acknowledged entries.
+var directoryFaults = []struct {
+	name, script string
+	cause        Cause
+}{
+	{"directory deleted", "rm -r data", CauseMissing},
+	{"files deleted", "rm data/*", CauseMissing},
+	{"state file deleted", "rm data/state.log", CauseCorrupt},
+	{"state file emptied", ": > data/state.log", CauseCorrupt},
+	{"marker deleted", "rm data/marker-*", CauseMoved},
+	{"directory replaced", "rm -r data; cp -a backup data", CauseMoved},
+	{"directory swapped", "mv data old; mv backup data", CauseMoved},
+	{"files replaced", "rm data/*; cp -a backup/. data", CauseMoved},
+	{"files overwritten", "cp -a backup/. data", CauseStale},
+	{"files overwritten and others deleted", "rm data/marker-*; cp -a backup/. data", CauseMoved},
+	{"state file replaced by rename", "mv backup/state.log data", CauseStale},
+}
+
+// S10: the data directory is deleted or rolled back while containers run. U6, U7
+// and U9: the same without a mirror must never yield the old identity's entries.
+func TestS10U6U7U9LostOrRolledBackDataDirectory(t *testing.T) {
+	for _, fault := range directoryFaults {
+		requireEmptyStore := func(host *testHost) {
+			if fault.cause == CauseMissing {
+				host.openStore(Fresh)
+				return
+			}
+			recovery := host.openStore(StateSetAside)
+			require.Equal(host.t, fault.cause, recovery.Cause, recovery.Reason)
+			require.FileExists(host.t, filepath.Join(recovery.Path, reasonFileName))
+		}
+		for name, run := range map[string]func(*testHost){
+			"while stopped": func(host *testHost) {
+				killStore(host.store)
+				host.runScript(fault.script)
+				host.openStore(RestoredFromMirror)
+			},
+			"while stopped then reboot": func(host *testHost) {
+				host.rebootMachine()
+				host.runScript(fault.script)
+				requireEmptyStore(host)
+			},
+			"while running then kill": func(host *testHost) {
+				host.runScript(fault.script)
+				killStore(host.store)
+				host.openStore(RestoredFromMirror)
+			},
+			"while running then reboot": func(host *testHost) {
+				host.runScript(fault.script)
+				host.rebootMachine()
+				requireEmptyStore(host)
+			},
+			"while running then write": func(host *testHost) {
+				host.runScript(fault.script)
+			},
+			"while running then close and reboot": func(host *testHost) {
+				host.runScript(fault.script)
+				require.NoError(host.t, host.store.Close())
+				host.rebootMachine()
+				host.openStore(IntactWithoutMirror)
+			},
+			"while running then snapshot and reboot": func(host *testHost) {
+				host.runScript(fault.script)
+				require.NoError(host.t, beginSnapshotOf(host.store, host.expected).Commit())
+				host.rebootMachine()
+				host.openStore(IntactWithoutMirror)
+			},
+		} {
+			t.Run(fault.name+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				host := startHost(t)
+				host.runScript("cp -a data backup")
+				host.saveEntries(1)
+				run(host)
+				host.saveEntries(1)
+				host.rebootMachine()
+				host.openStore(IntactWithoutMirror)
+			})
+		}
+	}
+}
+
+// S9: a data directory is cloned and both copies run. Only the original keeps
+// the state.
+func TestS9CloneIsSetAside(t *testing.T) {
+	for name, script := range map[string]string{
+		"copy":             "cp -a data data2",
+		"hard links":       "cp -al data data2",
+		"copy with mirror": "cp -a data data2; cp -a run run2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := startHost(t)
+			original.runScript(script)
+			clone := &testHost{t: t, options: original.options}
+			clone.options.DataDirectory += "2"
+			clone.options.RuntimeDirectory += "2"
+			require.Equal(t, CauseMoved, clone.openStore(StateSetAside).Cause)
+			clone.saveEntries(1)
+
+			original.saveEntries(1)
+			killStore(original.store)
+			original.openStore(Intact)
+		})
+	}
+}
+
+// S9: a directory that was moved away keeps its inodes, while the mirror restores
+// the same state at the old path.
+func TestS9MovedDirectoryIsSetAside(t *testing.T) {
+	host := startHost(t)
+	host.runScript("mv data data2")
+	host.saveEntries(1)
+	host.options.DataDirectory += "2"
+	host.options.RuntimeDirectory += "2"
+	require.Contains(t, host.openStore(StateSetAside).Reason, "another path")
+}
+
+// S9: a cloned disk image keeps every inode, so only the machine differs.
+func TestS9MachineIdentity(t *testing.T) {
+	for name, test := range map[string]struct {
+		machine MachineIdentity
+		outcome Outcome
+	}{
+		"other DMI UUID":                {MachineIdentity{"uuid-2", "machine-1", "boot-2"}, StateSetAside},
+		"other machine ID":              {MachineIdentity{"uuid-1", "machine-2", "boot-2"}, StateSetAside},
+		"no DMI UUID, other machine ID": {MachineIdentity{"", "machine-2", "boot-2"}, StateSetAside},
+		"no DMI UUID":                   {MachineIdentity{"", "machine-1", "boot-1"}, Intact},
+		"no identifiers":                {MachineIdentity{"", "", "boot-2"}, IntactWithoutMirror},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := startHost(t)
+			killStore(host.store)
+			host.options.Machine = test.machine
+			host.openStore(test.outcome)
+		})
+	}
+}
+
+// U6: a filesystem snapshot rolls back the marker's name and keeps its inode.
+// Only the mirror or a peer can detect that.
+func TestU6FilesystemSnapshotRollback(t *testing.T) {
+	const rollbackScript = `cp backup/state.log data; mv data/marker-* "data/$(basename backup/marker-*)"`
+	host := startHost(t)
+	host.runScript("cp -a data backup")
+	require.NoError(t, host.store.SyncPromise(host.appendEntry()))
+	killStore(host.store)
+	host.runScript(rollbackScript)
+	require.Equal(t, CauseStale, host.openStore(RestoredFromMirror).Cause)
+
+	host.rebootMachine()
+	host.runScript(rollbackScript)
+	host.expected = host.expected[:3]
+	host.openStore(IntactWithoutMirror)
+}
+
+func TestOrdinaryOperationsKeepState(t *testing.T) {
+	host := startHost(t)
+	for _, script := range []string{
+		"chmod -R g+rX .",
+		`chown -R "$(id -u):$(id -g)" .`,
+		"touch data/* data/unrelated; mkdir -p data/lost+found",
+		"rm -rf backup; cp -al data backup",
+		"mv data renamed; mv renamed data",
+	} {
+		host.runScript(script)
+		host.saveEntries(1)
+		require.NoError(t, host.store.Close())
+		host.runScript(script)
+		host.openStore(Intact)
+		host.rebootMachine()
+		host.runScript(script)
+		host.openStore(IntactWithoutMirror)
+	}
+	killStore(host.store)
+	host.runScript("ln -s data data-link")
+	host.options.DataDirectory += "-link/"
+	host.openStore(Intact)
+}
+
+func TestInvalidMirrorIsNeverRestored(t *testing.T) {
+	for name, invalidate := range map[string]func(*testHost){
+		"earlier boot": func(host *testHost) { host.options.Machine.BootID = "boot-2" },
+		"copy":         func(host *testHost) { host.runScript("mv run old; cp -a old run") },
+		"truncated at a frame boundary": func(host *testHost) {
+			frameSize := logformat.FrameOverhead + len(logformat.AppendEntry(nil, testKind, []byte(host.expected[2])))
+			editFile(host.t, host.getMirrorPath(), func(data []byte) []byte { return data[:len(data)-frameSize] })
+		},
+		"bit flip": func(host *testHost) {
+			editFile(host.t, host.getMirrorPath(), func(data []byte) []byte { data[len(data)-3] ^= 1; return data })
+		},
+	} {
+		for script, outcome := range map[string]Outcome{"true": IntactWithoutMirror, "rm -r data": Fresh} {
+			t.Run(name+"/"+string(outcome), func(t *testing.T) {
+				host := startHost(t)
+				killStore(host.store)
+				invalidate(host)
+				host.runScript(script)
+				host.openStore(outcome)
+			})
+		}
+	}
+}
+
+func TestMirrorOfAnotherDataDirectoryIsIgnored(t *testing.T) {
+	first := startHost(t)
+	killStore(first.store)
+	second := &testHost{t: t, options: first.options}
+	second.options.DataDirectory += "2"
+	second.openStore(Fresh)
+	second.saveEntries(9)
+	killStore(second.store)
+	first.openStore(IntactWithoutMirror)
+}
+
+func TestMirrorOlderThanDataDirectoryIsIgnored(t *testing.T) {
+	for script, outcome := range map[string]Outcome{
+		"true":               IntactWithoutMirror,
+		": > data/state.log": StateSetAside,
+		"rm data/marker-*":   StateSetAside,
+	} {
+		host := startHost(t)
+		killStore(host.store)
+		firstOptions := host.options
+		host.options.RuntimeDirectory += "2"
+		host.openStore(IntactWithoutMirror)
+		host.saveEntries(1)
+		killStore(host.store)
+		host.options = firstOptions
+		host.runScript(script)
+		host.openStore(outcome)
+	}
+}
+
+func TestRollbackOfBothDirectoriesIsDetected(t *testing.T) {
+	host := startHost(t)
+	host.runScript("mkdir backup; cp -a data run backup")
+	host.saveEntries(1)
+	killStore(host.store)
+	host.runScript("cp -a backup/. .")
+	require.Equal(t, CauseStale, host.openStore(StateSetAside).Cause)
+}
+
+func TestRestoreFromMirrorKeepsForeignState(t *testing.T) {
+	host, other := startHost(t), startHost(t)
+	killStore(host.store)
+	killStore(other.store)
+	require.NoError(t, os.RemoveAll(host.options.DataDirectory))
+	require.NoError(t, os.Rename(other.options.DataDirectory, host.options.DataDirectory))
+	require.FileExists(t, filepath.Join(host.openStore(RestoredFromMirror).Path, stateFileName))
+}
+
+func TestUnknownVersionStopsOpen(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	setVersion := func(version uint32) {
+		editFile(t, host.getStatePath(), func(data []byte) []byte { copy(data, logformat.EncodePrefix(version)); return data })
+	}
+	setVersion(logformat.Version + 1)
+	_, _, err := Open(host.options)
+	require.ErrorIs(t, err, ErrUnknownVersion)
+	require.ErrorIs(t, AdoptState(host.options), ErrUnknownVersion)
+	setVersion(logformat.Version)
+	host.openStore(Intact)
+}

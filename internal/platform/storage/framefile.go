@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+
+	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/platform/storage/logformat"
+)
+
+// maxRetainedBufferSize bounds the buffers that are kept for reuse, so that one
+// large batch does not raise the resident size permanently.
+const maxRetainedBufferSize = 32 << 10
+
+// frameFile appends frames to a state file or a mirror. It never syncs.
+type frameFile struct {
+	file filesystem.File
+	// temporaryPath is the file's name from creation until installation.
+	temporaryPath string
+	fileID        filesystem.FileID
+	header        logformat.Header
+	// base is the file offset of the header. Other offsets are relative to it.
+	base            int
+	end             int
+	lastFrameOffset int
+	lastFrameHeader [logformat.FrameHeaderSize]byte
+	buffer          []byte
+}
+
+// createFrameFile writes header, with a new salt, and snapshot to a temporary
+// file in directory, starting at offset base.
+func (d *directories) createFrameFile(directory string, base int, header logformat.Header, snapshot logformat.Frame) (*frameFile, error) {
+	header.Salt = rand.Uint64()
+	path := filepath.Join(directory, fmt.Sprintf(temporaryNameFormat, header.Salt))
+	file, err := d.fileSystem.CreateFile(path)
+	if err != nil {
+		return nil, err
+	}
+	created := &frameFile{file: file, temporaryPath: path, header: header, base: base, end: logformat.HeaderSize}
+	created.fileID, err = d.fileSystem.ReadFileID(path)
+	if err == nil {
+		_, err = file.WriteAt(logformat.EncodeHeader(header), int64(base))
+	}
+	if err == nil {
+		err = created.writeFrame(snapshot)
+	}
+	if err != nil {
+		d.discardFile(created)
+		return nil, err
+	}
+	return created, nil
+}
+
+// discardFile closes discarded, and deletes it unless it has been installed.
+func (d *directories) discardFile(discarded *frameFile) {
+	closeHandle(discarded.file)
+	if err := d.removeIfPresent(discarded.temporaryPath); err != nil {
+		d.logger.Warn("a temporary file remains until the next start", "error", err)
+	}
+}
+
+func (f *frameFile) writeFrame(frame logformat.Frame) error {
+	encoded := logformat.AppendFrame(f.buffer, frame, f.header.Salt, f.end)
+	f.buffer = recycleBuffer(encoded)
+	if _, err := f.file.WriteAt(encoded, int64(f.base+f.end)); err != nil {
+		return err
+	}
+	f.lastFrameOffset = f.end
+	copy(f.lastFrameHeader[:], encoded)
+	f.end += len(encoded)
+	return nil
+}
+
+// recycleBuffer returns buffer emptied, or nil if it is too large to keep.
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBufferSize {
+		return nil
+	}
+	return buffer[:0]
+}

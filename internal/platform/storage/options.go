@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"ringlet/internal/platform/storage/filesystem"
+)
+
+// Options configures Open, AdoptState and Reset.
+type Options struct {
+	// DataDirectory holds the durable state. It is created if it is missing.
+	DataDirectory string
+	// RuntimeDirectory holds the mirror, in its subdirectory "mirror". It is
+	// created if it is missing, and should be on tmpfs.
+	RuntimeDirectory string
+	// FileSystem defaults to filesystem.OS.
+	FileSystem filesystem.FileSystem
+	// Machine defaults to the result of ReadMachineIdentity.
+	Machine MachineIdentity
+	// Logger defaults to discarding all records.
+	Logger *slog.Logger
+	// CheckAbandon is used only by AdoptState, before a state that was set aside
+	// replaces the current one. It can replay the current state, and returns an
+	// error if that state is still needed. If CheckAbandon is nil, only a state
+	// without entries is replaced.
+	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+
+	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
+	// they copy the files thousands of times.
+	paddingSize int
+	// lockTimeout defaults to defaultLockTimeout.
+	lockTimeout time.Duration
+}
+
+// MachineIdentity identifies a machine and its current boot.
+type MachineIdentity struct {
+	// HardwareUUID is the DMI product UUID, or empty if it is unavailable.
+	HardwareUUID string
+	// MachineID is the content of /etc/machine-id, or empty if it is unavailable.
+	MachineID string
+	// BootID changes at every boot.
+	BootID string
+}
+
+// ReadMachineIdentity returns the identity of this machine.
+func ReadMachineIdentity() (MachineIdentity, error) {
+	bootID, err := readIdentifier("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return MachineIdentity{}, fmt.Errorf("read the boot ID: %w", err)
+	}
+	// Both are optional: only root can read the UUID, many virtual machines have
+	// none, and containers often have no machine ID.
+	hardwareUUID, _ := readIdentifier("/sys/class/dmi/id/product_uuid")
+	machineID, _ := readIdentifier("/etc/machine-id")
+	return MachineIdentity{HardwareUUID: hardwareUUID, MachineID: machineID, BootID: bootID}, nil
+}
+
+func readIdentifier(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	return strings.ToLower(strings.TrimSpace(string(data))), err
+}
+
+func (options *Options) applyDefaults() (err error) {
+	if options.DataDirectory == "" || options.RuntimeDirectory == "" {
+		return errors.New("the data directory and the runtime directory must both be set")
+	}
+	if options.FileSystem == nil {
+		options.FileSystem = filesystem.OS{}
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Machine == (MachineIdentity{}) {
+		options.Machine, err = ReadMachineIdentity()
+	}
+	return err
+}

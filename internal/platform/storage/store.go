@@ -1,0 +1,191 @@
+// Package storage keeps a host's durable state: a write-ahead log with group
+// commit, snapshots, a mirror in the runtime directory, and local detection of
+// state that was wiped, corrupted, copied or rolled back.
+//
+// The state is a sequence of entries, each a kind and an opaque payload. A
+// snapshot is a shorter sequence that replaces all entries before a cut. After a
+// crash, Replay yields a prefix of the appended entries that includes every
+// entry for which Sync has returned nil. docs/storage.md has the fault model.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ringlet/internal/platform/storage/logformat"
+)
+
+// MaxPayloadSize is the limit for the payload of one entry.
+const MaxPayloadSize = 16 << 20
+
+var (
+	// ErrClosed is returned after Close or SetAside.
+	ErrClosed = errors.New("storage: the store is closed")
+	// ErrLocked reports that another process uses the data or runtime directory.
+	ErrLocked = errors.New("the directory is in use by another ringlet process; stop that process first")
+	// ErrUnknownVersion reports state in a format that this executable cannot read.
+	ErrUnknownVersion = logformat.ErrUnknownVersion
+)
+
+// Store is an open state. Its methods are safe for concurrent use.
+//
+// The lock order is commitMutex, promiseMutex, writerToken, mutex.
+type Store struct {
+	// durableSequence is the last sequence that may be acknowledged.
+	durableSequence atomic.Uint64
+	// promisedSequence is the last sequence that the marker durably holds.
+	promisedSequence atomic.Uint64
+	// appendedBytes is the total size of all payloads, as a measure of load.
+	appendedBytes atomic.Uint64
+
+	// commitMutex serializes Snapshot.Commit and Close.
+	commitMutex sync.Mutex
+	// promiseMutex lets concurrent SyncPromise calls share a directory sync.
+	promiseMutex sync.Mutex
+	// writerToken is a semaphore that guards writer. Sync waits for it and for
+	// flushDone in one select.
+	writerToken chan struct{}
+	writer      *writer
+
+	snapshotRequests chan struct{}
+	idleRequests     chan struct{}
+
+	// mutex guards the fields below, and is never held during I/O.
+	mutex sync.Mutex
+	// recovered holds the entries that Open read, until Replay.
+	recovered    []byte
+	isReplayed   bool
+	lastSequence uint64
+	// pending holds the entries that no flush has taken yet.
+	pending     []byte
+	spareBuffer []byte
+	// flushDone, if not nil, is closed at the end of the next flush to start.
+	flushDone chan struct{}
+	// failure is the result of Err.
+	failure                error
+	isClosed               bool
+	isMaintenanceScheduled bool
+	needsCompaction        bool
+	// snapshot is the snapshot between BeginSnapshot and the end of Commit.
+	snapshot *Snapshot
+	// retryTimer is not nil during the back-off after a failed snapshot.
+	retryTimer *time.Timer
+}
+
+// Replay calls visit for each entry that Open recovered, in order, and returns
+// the first error. It can be called once. All payloads share one allocation, so
+// visit should copy what it keeps.
+func (s *Store) Replay(visit func(kind uint8, payload []byte) error) error {
+	s.mutex.Lock()
+	entries, isReplayed := s.recovered, s.isReplayed
+	s.recovered, s.isReplayed = nil, true
+	s.mutex.Unlock()
+	if isReplayed {
+		return errors.New("storage: Replay was already called")
+	}
+	return logformat.VisitEntries(entries, visit)
+}
+
+// Append copies an entry into memory and returns its sequence, which is greater
+// than 0. It never waits for I/O. A payload over MaxPayloadSize fails the store.
+func (s *Store) Append(kind uint8, payload []byte) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastSequence++
+	if err := checkPayloadSize(kind, payload); err != nil {
+		s.snapshot = nil // Its tail would lack this entry.
+		s.recordFailureLocked(err)
+	}
+	if s.snapshot != nil {
+		s.snapshot.tail = logformat.AppendEntry(s.snapshot.tail, kind, payload)
+	}
+	// A failed store buffers nothing: the snapshot that ends the failure either
+	// covers this entry or has it in its tail.
+	if s.failure == nil {
+		s.pending = logformat.AppendEntry(s.pending, kind, payload)
+		s.appendedBytes.Add(uint64(len(payload)))
+		s.scheduleMaintenanceLocked(len(s.pending) >= urgentThresholds.flushSize, len(s.pending) >= idleThresholds.flushSize)
+	}
+	return s.lastSequence
+}
+
+func checkPayloadSize(kind uint8, payload []byte) error {
+	if len(payload) > MaxPayloadSize {
+		return fmt.Errorf("an entry of kind %d has %d bytes, over the limit of %d", kind, len(payload), MaxPayloadSize)
+	}
+	return nil
+}
+
+// Err returns the write or sync error that failed the store, or nil. While it
+// is not nil, Sync fails for every sequence that is not yet durable. A
+// successful Snapshot.Commit clears it. After Close it is ErrClosed.
+func (s *Store) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure
+}
+
+// recordFailure fails the store and returns the result of Err.
+func (s *Store) recordFailure(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordFailureLocked(cause)
+	return s.failure
+}
+
+func (s *Store) recordFailureLocked(cause error) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.dataDirectory, cause)
+		s.pending = nil
+	}
+	s.requestSnapshotLocked()
+}
+
+// Close makes all appended entries durable and releases the directories. It
+// waits for a running Snapshot.Commit. Further calls return nil.
+func (s *Store) Close() error {
+	err := s.shutDown(func() error {
+		if err := s.flushPending(); err != nil {
+			return err
+		}
+		return s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
+	})
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// SetAside closes the store and moves its state to a subdirectory of the data
+// directory, with reason. The next Open reports Fresh.
+func (s *Store) SetAside(reason string) error {
+	return s.shutDown(func() error {
+		_, err := s.writer.abandonState(CauseStale, reason)
+		return err
+	})
+}
+
+// shutDown runs finish with exclusive use of the writer, then closes the store.
+func (s *Store) shutDown(finish func() error) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	s.acquireWriter()
+	defer s.releaseWriter()
+	if errors.Is(s.Err(), ErrClosed) {
+		return ErrClosed
+	}
+	err := finish()
+	s.writer.closeFiles()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed, s.failure = true, ErrClosed
+	s.pending, s.snapshot = nil, nil
+	if s.retryTimer != nil {
+		s.retryTimer.Stop()
+	}
+	return err
+}

@@ -1,0 +1,76 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/core/env"
+)
+
+// openSockets returns a listener on address and a dialer with the same source address.
+func openSockets(address string) (net.Listener, net.Dialer, error) {
+	// Accepted sockets inherit the listener's options. Heartbeats replace TCP keep-alive.
+	listenConfig := net.ListenConfig{KeepAlive: -1, Control: setSocketOptions}
+	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, net.Dialer{}, err
+	}
+	dialer := net.Dialer{KeepAlive: -1}
+	if local, ok := listener.Addr().(*net.TCPAddr); ok && !local.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+	}
+	return listener, dialer, nil
+}
+
+// dialSocket connects to endpoint within env.DialTimeout. Dialer.Timeout would also
+// fail a connection that the kernel completed while this process had no processor,
+// and the overlay would take an overloaded machine for a cut.
+func dialSocket(ctx context.Context, dialer net.Dialer, endpoint string) (net.Conn, error) {
+	var pending atomic.Pointer[syscall.RawConn]
+	dialer.Control = func(network, address string, socket syscall.RawConn) error {
+		pending.Store(&socket)
+		return setSocketOptions(network, address, socket)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(env.DialTimeout, func() {
+		if socket := pending.Load(); socket == nil || !isConnected(*socket) {
+			cancel(os.ErrDeadlineExceeded)
+		}
+	})
+	defer timer.Stop()
+	socket, err := dialer.DialContext(ctx, "tcp", endpoint)
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("dial tcp %s: %w", endpoint, context.Cause(ctx))
+	}
+	return socket, err
+}
+
+func isConnected(socket syscall.RawConn) bool {
+	var peerErr error
+	controlErr := socket.Control(func(descriptor uintptr) { _, peerErr = unix.Getpeername(int(descriptor)) })
+	return controlErr == nil && peerErr == nil
+}
+
+func setSocketOptions(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	controlErr := socket.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			// Without this limit, TCP's exponential retransmission back-off would
+			// delay convergence after a split by up to the length of the split.
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(env.AcknowledgementTimeout.Milliseconds())),
+			// Binding a source address must not reserve a port for all destinations.
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+		)
+	})
+	return errors.Join(controlErr, optionErr)
+}

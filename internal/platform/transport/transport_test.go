@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/platform/clusterkey"
+)
+
+const eventTimeout = 30 * time.Second
+
+type linkEvent struct {
+	link  env.LinkID
+	isUp  bool
+	frame []byte
+	cause error
+}
+
+// testHost uses the test's goroutine as its event loop: posted callbacks run
+// inside receiveEvent.
+type testHost struct {
+	env.Loop
+	*Transport
+	t            *testing.T
+	callbacks    chan func()
+	events       []linkEvent
+	lastAccepted env.LinkID
+}
+
+func (h *testHost) Post(callback func()) { h.callbacks <- callback }
+
+func (h *testHost) HandleDialAccepted(link env.LinkID) { h.lastAccepted = link }
+
+func (h *testHost) HandleLinkUp(link env.LinkID, _ bool) {
+	h.events = append(h.events, linkEvent{link: link, isUp: true})
+}
+
+func (h *testHost) HandleFrame(link env.LinkID, frame []byte) {
+	h.events = append(h.events, linkEvent{link: link, frame: frame})
+}
+
+func (h *testHost) HandleLinkDown(link env.LinkID, cause error) {
+	h.events = append(h.events, linkEvent{link: link, cause: cause})
+}
+
+func (h *testHost) receiveEvent() linkEvent {
+	h.t.Helper()
+	for len(h.events) == 0 {
+		select {
+		case callback := <-h.callbacks:
+			callback()
+		case <-time.After(eventTimeout):
+			h.t.Fatalf("no link event within %s", eventTimeout)
+		}
+	}
+	event := h.events[0]
+	h.events = h.events[1:]
+	return event
+}
+
+func startHost(t *testing.T, address string, syncLog func(uint64) error, keys ...clusterkey.Key) *testHost {
+	host := &testHost{t: t, callbacks: make(chan func(), 4096)}
+	var err error
+	host.Transport, err = Listen(Config{ListenAddress: address + ":0", Keys: keys, Loop: host, SyncLog: syncLog})
+	require.NoError(t, err)
+	host.Start(host, func(env.LinkID) string { return "east" })
+	t.Cleanup(host.Shutdown)
+	return host
+}
+
+func skipSync(uint64) error { return nil }
+
+func connectHosts(t *testing.T, client, server *testHost) (outbound, inbound env.LinkID) {
+	t.Helper()
+	outbound = client.Dial(server.Address().String())
+	require.Equal(t, linkEvent{link: outbound, isUp: true}, client.receiveEvent())
+	require.Equal(t, outbound, client.lastAccepted)
+	event := server.receiveEvent()
+	require.True(t, event.isUp)
+	return outbound, event.link
+}
+
+var oldKey, newKey = clusterkey.Key{1}, clusterkey.Key{2}
+
+func TestFramesArriveInOrderBeforeClose(t *testing.T) {
+	client, server := startHost(t, "127.0.0.2", skipSync, oldKey), startHost(t, "127.0.0.3", skipSync, oldKey)
+	outbound, inbound := connectHosts(t, client, server)
+	require.Contains(t, server.findLink(inbound).session.Load().RemoteAddr().String(), "127.0.0.2:")
+	frames := [][]byte{[]byte("first"), bytes.Repeat([]byte{7}, env.MaxFrameBytes), []byte("last")}
+	for _, frame := range frames {
+		client.Send(outbound, frame, 0)
+	}
+	client.Close(outbound)
+	for _, expected := range frames {
+		require.True(t, bytes.Equal(expected, server.receiveEvent().frame))
+	}
+	require.ErrorIs(t, server.receiveEvent().cause, io.EOF)
+	traffic := server.Traffic()
+	require.Greater(t, traffic.BytesReceived, uint64(env.MaxFrameBytes))
+	require.Equal(t, map[string]uint64{"east": traffic.BytesSent}, traffic.BytesSentBySite)
+}
+
+func TestFrameNeverLeavesIfItsBarrierFails(t *testing.T) {
+	errDisk := errors.New("disk failed")
+	client := startHost(t, "127.0.0.1", func(barrier uint64) error {
+		if barrier > 0 {
+			return errDisk
+		}
+		return nil
+	}, oldKey)
+	server := startHost(t, "127.0.0.1", skipSync, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	client.Send(outbound, []byte("grant"), 5)
+	client.Send(outbound, []byte("later"), 0)
+	require.ErrorIs(t, client.receiveEvent().cause, errDisk)
+	require.Error(t, server.receiveEvent().cause)
+}
+
+func TestEitherEndRefusesAnUnknownKey(t *testing.T) {
+	for _, clientKeys := range []clusterkey.Keyring{{newKey}, {newKey, oldKey}} {
+		client, server := startHost(t, "127.0.0.1", skipSync, clientKeys...), startHost(t, "127.0.0.1", skipSync, oldKey)
+		client.Dial(server.Address().String())
+		event := client.receiveEvent()
+		if len(clientKeys) == 2 {
+			event = client.receiveEvent() // The client accepts the server before it is refused.
+		}
+		require.ErrorIs(t, event.cause, clusterkey.ErrUnknownKey)
+		require.Empty(t, server.callbacks)
+	}
+}
+
+func TestRotationKeepsLinksUntilTheirKeyIsRemoved(t *testing.T) {
+	client, server := startHost(t, "127.0.0.1", skipSync, oldKey, newKey), startHost(t, "127.0.0.1", skipSync, newKey, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	require.NoError(t, client.SetKeys(clusterkey.Keyring{newKey}))
+	client.Send(outbound, []byte("frame"), 0)
+	require.Equal(t, "frame", string(server.receiveEvent().frame))
+	require.NoError(t, server.SetKeys(clusterkey.Keyring{newKey}))
+	require.ErrorIs(t, server.receiveEvent().cause, clusterkey.ErrUnknownKey)
+	require.Error(t, client.receiveEvent().cause)
+	connectHosts(t, client, server)
+}
+
+func TestOversizedFrameFailsTheLink(t *testing.T) {
+	server := startHost(t, "127.0.0.1", skipSync, oldKey)
+	session, err := tls.Dial("tcp", server.Address().String(), server.tlsConfig.Load())
+	require.NoError(t, err)
+	defer session.Close()
+	_, err = session.Write(binary.AppendUvarint(nil, 1<<40))
+	require.NoError(t, err)
+	require.True(t, server.receiveEvent().isUp)
+	require.ErrorContains(t, server.receiveEvent().cause, "the limit is")
+}
+
+func TestPeerThatNeverReadsFailsTheLink(t *testing.T) {
+	client, server := startHost(t, "127.0.0.1", skipSync, oldKey), startHost(t, "127.0.0.1", skipSync, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	frame := make([]byte, 1<<20)
+	for range 100 {
+		client.Send(outbound, frame, 0)
+	}
+	require.ErrorContains(t, client.receiveEvent().cause, "reads too slowly")
+}
+
+func TestIdleConnectionsDoNotExcludeAPeer(t *testing.T) {
+	client, server := startHost(t, "127.0.0.1", skipSync, oldKey), startHost(t, "127.0.0.1", skipSync, oldKey)
+	for range 3 * maxHandshakeCount {
+		socket, err := net.Dial("tcp", server.Address().String())
+		require.NoError(t, err)
+		defer socket.Close()
+	}
+	connectHosts(t, client, server)
+	require.Less(t, server.CountLinks(), 2*maxHandshakeCount)
+}

@@ -1,0 +1,183 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/view"
+)
+
+const (
+	maxCheckCount = 4
+	lastPass      = 3
+	// passInterval puts the first and last passes further apart than the time in
+	// which a connected fleet converges.
+	passInterval = 1500 * time.Millisecond
+	// maxHolderCount limits the holders that are recorded per address.
+	maxHolderCount = 8
+)
+
+// check audits a fleet that keeps changing. Hosts report at different times, so
+// an address that moves between two reports, or a record in transit, looks like
+// a fault. The first pass therefore only collects suspects. A duplicate is
+// confirmed if the same holders report it in the second and in the third pass,
+// since all of them then held it between the passes. A disagreement is confirmed
+// if the hashes of a segment differ by the same amount in every pass: ring hashes
+// are sums, so a record that both hosts have merged leaves the difference unchanged.
+//
+// Memory is a few bitmaps of the block and one hash list per differing host,
+// whatever the number of allocations.
+type check struct {
+	*Auditor
+	done   func(api.CheckResult, error)
+	result api.CheckResult
+	pass   int
+	survey *survey
+
+	answered, unreached, alarmed targetSet
+	// held and claimed are the unions of the first pass's sets. heldTwice and
+	// claimedTwice are the addresses that occur in more than one.
+	held, claimed, heldTwice, claimedTwice block.Set
+	suspects                               []block.Offset
+	// holders has a key for each suspect. previousHolders is that of the preceding pass.
+	holders, previousHolders map[block.Offset][]api.Holder
+	// differences holds, per segment, a host's hash minus the local one. An element
+	// is 0 once any pass has shown another value.
+	differences map[hostid.Node][]uint32
+}
+
+// Check audits the fleet for duplicates and disagreement, and calls done once.
+func (a *Auditor) Check(done func(api.CheckResult, error)) {
+	err := a.admitOperation()
+	if a.checkCount >= maxCheckCount {
+		err = api.NewError(api.NotReady, "the host already runs %d checks; retry when one has ended", maxCheckCount)
+	}
+	if err != nil {
+		done(api.CheckResult{}, err)
+		return
+	}
+	a.checkCount++
+	a.latestCheck = &check{
+		Auditor: a, done: done, answered: targetSet{}, unreached: targetSet{}, alarmed: targetSet{}, differences: map[hostid.Node][]uint32{},
+	}
+	a.latestCheck.startPass(a.listTargets())
+}
+
+// GetProgress describes the most recently started check.
+func (a *Auditor) GetProgress() api.CheckProgress {
+	c := a.latestCheck
+	if c == nil {
+		return api.CheckProgress{}
+	}
+	answeredCount := len(c.survey.hasAnswered)
+	return api.CheckProgress{Pass: c.pass, AnsweredCount: answeredCount, HostCount: answeredCount + len(c.survey.pending)}
+}
+
+func (c *check) startPass(targets targetSet) {
+	c.pass++
+	c.previousHolders, c.holders = c.holders, make(map[block.Offset][]api.Holder, len(c.suspects))
+	for _, offset := range c.suspects {
+		c.holders[offset] = nil
+	}
+	c.survey = c.surveyFleet(surveyRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects}, targets, c.receiveReport, c.finishPass)
+}
+
+func (c *check) receiveReport(from hostid.Node, answer *report) {
+	c.compareHashes(from, answer.Hashes)
+	if c.pass > 1 {
+		c.recordHolders(answer)
+		return
+	}
+	c.answered[from] = answer.describeHost()
+	if answer.HasConflicts {
+		c.alarmed[from] = answer.describeHost()
+	}
+	c.result.AllocationCount += answer.held.Count()
+	accumulateSet(&c.held, &c.heldTwice, &answer.held)
+	accumulateSet(&c.claimed, &c.claimedTwice, &answer.claimed)
+}
+
+func accumulateSet(union, repeated, added *block.Set) {
+	repeated.Or(roaring.And(&union.Bitmap, &added.Bitmap))
+	union.Or(&added.Bitmap)
+}
+
+func (c *check) compareHashes(from hostid.Node, hashes []uint32) {
+	previous := c.differences[from]
+	if c.pass > 1 && previous == nil {
+		return
+	}
+	for index, localHash := range c.hashSegments() {
+		if hashes[index] -= localHash; previous != nil && previous[index] != hashes[index] {
+			hashes[index] = 0
+		}
+	}
+	if slices.Max(hashes) == 0 {
+		delete(c.differences, from)
+	} else {
+		c.differences[from] = hashes
+	}
+}
+
+func (c *check) recordHolders(answer *report) {
+	for _, held := range answer.Holdings {
+		holder := api.Holder{Host: answer.describeHost(), AllocationID: held.AllocationID}
+		holders, isSuspect := c.holders[held.Offset]
+		if isSuspect && len(holders) < maxHolderCount && (c.pass < lastPass || slices.Contains(c.previousHolders[held.Offset], holder)) {
+			c.holders[held.Offset] = append(holders, holder)
+		}
+	}
+}
+
+func (c *check) finishPass(unreached targetSet) {
+	for node, host := range unreached {
+		c.unreached[node] = host
+		delete(c.answered, node)
+		delete(c.differences, node)
+	}
+	if c.pass == 1 {
+		c.selectSuspects()
+	} else {
+		c.suspects = slices.DeleteFunc(c.suspects, func(offset block.Offset) bool { return len(c.holders[offset]) < 2 })
+	}
+	if c.pass < lastPass && len(c.suspects)+len(c.differences) > 0 {
+		c.environment.AfterFunc(passInterval, func() { c.startPass(c.answered) })
+		return
+	}
+	c.checkCount--
+	if c.latestCheck == c {
+		c.latestCheck = nil
+	}
+	c.done(c.buildResult(), nil)
+}
+
+// selectSuspects prefers addresses that two containers hold to those that two hosts merely own.
+func (c *check) selectSuspects() {
+	for _, candidates := range []*roaring.Bitmap{&c.heldTwice.Bitmap, roaring.AndNot(&c.claimedTwice.Bitmap, &c.heldTwice.Bitmap)} {
+		for iterator := candidates.Iterator(); iterator.HasNext() && len(c.suspects) < MaxSuspectCount; {
+			c.suspects = append(c.suspects, iterator.Next())
+		}
+	}
+	c.result.UnexaminedCount = max(0, c.claimedTwice.Count()-len(c.suspects))
+}
+
+func (c *check) buildResult() api.CheckResult {
+	result := c.result
+	result.AnsweredCount, result.Duplicates = len(c.answered), []api.Duplicate{}
+	for _, offset := range c.suspects {
+		holders := c.holders[offset]
+		slices.SortFunc(holders, func(left, right api.Holder) int { return view.CompareHosts(left.Host, right.Host) })
+		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Block().ToAddress(offset), Holders: holders})
+	}
+	disagreeing := maps.Clone(c.answered)
+	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
+	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
+	result.HasPassed = len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(c.unreached) == 0
+	return result
+}

@@ -1,0 +1,140 @@
+package audit
+
+import (
+	"fmt"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+)
+
+// Limits on what a peer may ask.
+const (
+	// MaxSuspectCount limits the addresses whose holders one survey asks for.
+	MaxSuspectCount       = 1024
+	maxReportDelay        = 3 * time.Second
+	maxDelayedReportCount = 64
+)
+
+// segmentCount is the number of parts of the ring that are compared separately.
+const segmentCount = 64
+
+type surveyRequest struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// MaxDelay spreads the reports of a large fleet over time.
+	MaxDelay    time.Duration  `cbor:"2,keyasint,omitempty"`
+	NeedsSets   bool           `cbor:"3,keyasint,omitempty"`
+	NeedsHashes bool           `cbor:"4,keyasint,omitempty"`
+	Offsets     []block.Offset `cbor:"5,keyasint,omitempty"`
+}
+
+type report struct {
+	SurveyID     uint64 `cbor:"1,keyasint"`
+	HostID       string `cbor:"2,keyasint,omitempty"`
+	Name         string `cbor:"3,keyasint,omitempty"`
+	Site         string `cbor:"4,keyasint,omitempty"`
+	HasImported  bool   `cbor:"5,keyasint,omitempty"`
+	HasConflicts bool   `cbor:"6,keyasint,omitempty"`
+	// Held and Claimed are Roaring bitmaps. Claimed is the owned and the held addresses.
+	Held    []byte `cbor:"7,keyasint,omitempty"`
+	Claimed []byte `cbor:"8,keyasint,omitempty"`
+	// Hashes has one element per segment of the ring.
+	Hashes []uint32 `cbor:"9,keyasint,omitempty"`
+	// Holdings covers those of the request's Offsets that the host owns or holds.
+	Holdings []holding `cbor:"10,keyasint,omitempty"`
+
+	// held and claimed are the decoded bitmaps.
+	held, claimed block.Set
+}
+
+type holding struct {
+	Offset block.Offset `cbor:"1,keyasint"`
+	// AllocationID is empty for a free address.
+	AllocationID string `cbor:"2,keyasint,omitempty"`
+}
+
+func (r *report) describeHost() api.Host { return api.Host{ID: r.HostID, Name: r.Name, Site: r.Site} }
+
+func (a *Auditor) handleSurvey(from hostid.Node, request *surveyRequest) error {
+	if len(request.Offsets) > MaxSuspectCount || request.MaxDelay < 0 || request.MaxDelay > maxReportDelay {
+		return fmt.Errorf("audit: a survey has %d offsets and a delay of %s; the limits are %d and %s",
+			len(request.Offsets), request.MaxDelay, MaxSuspectCount, maxReportDelay)
+	}
+	if a.delayedReportCount >= maxDelayedReportCount {
+		a.environment.Counters.Increment("audit.surveys_dropped")
+		return nil // The sender retries.
+	}
+	a.delayedReportCount++
+	a.environment.AfterFunc(time.Duration(a.environment.Random.Int64N(int64(request.MaxDelay)+1)), func() {
+		a.delayedReportCount--
+		a.network.Send(from, kindReport, a.buildReport(request))
+	})
+	return nil
+}
+
+func (a *Auditor) buildReport(request *surveyRequest) *report {
+	self := a.describeSelf()
+	answer := &report{
+		SurveyID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
+		HasImported: self.HasImported, HasConflicts: self.HasConflicts,
+	}
+	space := a.local.CopySpace()
+	if request.NeedsSets {
+		claimed := space.Owned.Copy()
+		claimed.Or(&space.Held.Bitmap)
+		answer.Held, answer.Claimed = encodeSet(space.Held), encodeSet(claimed)
+	}
+	if request.NeedsHashes {
+		answer.Hashes = a.hashSegments()
+	}
+	for _, offset := range request.Offsets {
+		if allocation, isHeld := a.local.LookupOffset(offset); isHeld || space.Owned.Contains(offset) {
+			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID})
+		}
+	}
+	return answer
+}
+
+func (a *Auditor) hashSegments() []uint32 {
+	size := a.state.Block().Size()
+	hashes := make([]uint32, segmentCount)
+	for index := range uint32(segmentCount) {
+		hashes[index] = uint32(a.state.Ring().Hash(block.NewSpan(size*index/segmentCount, size*(index+1)/segmentCount)))
+	}
+	return hashes
+}
+
+// decodeFields checks the report against its request, and decodes its bitmaps.
+func (r *report) decodeFields(request *surveyRequest, blockSize uint32) error {
+	if request.NeedsHashes && len(r.Hashes) != segmentCount || len(r.Holdings) > len(request.Offsets) {
+		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its survey", len(r.Hashes), len(r.Holdings))
+	}
+	if !request.NeedsSets {
+		return nil
+	}
+	if err := decodeSet(r.Held, &r.held, blockSize); err != nil {
+		return err
+	}
+	return decodeSet(r.Claimed, &r.claimed, blockSize)
+}
+
+func encodeSet(set *block.Set) []byte {
+	set.RunOptimize()
+	encoded, _ := set.ToBytes() // Writing to memory cannot fail.
+	return encoded
+}
+
+func decodeSet(encoded []byte, set *block.Set, blockSize uint32) error {
+	err := set.UnmarshalBinary(encoded)
+	if err == nil {
+		err = set.Validate()
+	}
+	if err != nil {
+		return fmt.Errorf("audit: invalid bitmap: %w", err)
+	}
+	if !set.IsEmpty() && set.Maximum() >= blockSize {
+		return fmt.Errorf("audit: offset %d is outside a block of %d addresses", set.Maximum(), blockSize)
+	}
+	return nil
+}

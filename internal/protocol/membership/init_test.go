@@ -1,0 +1,68 @@
+package membership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestConcurrentInitFoundsOneClusterOfAllWaitingHosts(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	cluster.AddHosts("a", 6)
+	cluster.AddHosts("b", 4)
+	cluster.RunFor(time.Second)
+	var calls []*simulator.Call[membership.InitResult]
+	for _, host := range cluster.Hosts {
+		calls = append(calls, host.Init(), host.Init())
+	}
+	for _, call := range calls {
+		require.NoError(t, call.Wait().Err)
+		require.Equal(t, calls[0].Result.Cluster, call.Result.Cluster)
+	}
+	cluster.RequireWithin(time.Second, cluster.ExplainStrandedSpace)
+	for _, host := range cluster.Hosts {
+		require.EqualValues(t, epoch.FounderEpoch, host.ID().Epoch)
+	}
+	require.Equal(t, membership.InitResult{Cluster: calls[0].Result.Cluster, MemberCount: 10}, cluster.Hosts[0].Init().Wait().Result)
+}
+
+func TestInitNamesSeedThatDoesNotAnswer(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	cluster.RunFor(time.Second)
+	hosts[2].CutPower()
+	require.ErrorContains(t, hosts[0].Init().Wait().Err, hosts[2].Config.Endpoint)
+	require.Equal(t, node.Waiting, hosts[0].Node.State())
+}
+
+func TestSingleHostSurvivesCrashAfterEachEntryOfInit(t *testing.T) {
+	for survivorCount := 0; ; survivorCount++ {
+		cluster := simulator.NewForTest(t, simulator.Options{SyncLatency: time.Second})
+		host := cluster.AddHost("a")
+		host.Config.Seeds = []string{}
+		cluster.RunFor(5 * time.Second)
+		host.Init()
+		require.True(t, cluster.RunUntil(time.Second, host.IsServing))
+		if survivorCount > host.Disk.CountUnsynced() {
+			require.Greater(t, survivorCount, 4, "the votes, the genesis, the epoch and the identity are separate entries")
+			return
+		}
+		host.CrashKeeping(survivorCount)
+		host.Start()
+		require.NoError(t, host.Init().Wait().Err)
+		cluster.RequireWithin(time.Second, cluster.ExplainStrandedSpace)
+	}
+}
+
+func TestInitWithImportIsRefusedByClusterWithoutOne(t *testing.T) {
+	_, sites := createCluster(t, simulator.Options{}, 1)
+	var actual error
+	sites[0][0].Node.Membership.Init(membership.InitOptions{NeedsImport: true}, func(_ membership.InitResult, err error) { actual = err })
+	require.ErrorContains(t, actual, "without an import")
+}

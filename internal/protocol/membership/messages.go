@@ -1,0 +1,309 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/ring"
+)
+
+// Message kinds. Values are part of the wire format.
+const (
+	kindWriteRequest = messaging.MembershipKinds + iota
+	kindWriteAcknowledgement
+	kindPoll
+	kindAnswer
+	kindProposal
+	kindAcceptance
+	kindNotice
+	kindResume
+	kindDomainRequest
+	kindProbe
+	kindProbeAnswer
+	kindInitPoll
+	kindInitAnswer
+	kindInitProposal
+	kindInitAcceptance
+	kindHeartbeat
+	kindSplitReport
+)
+
+func (m *Membership) registerHandlers() {
+	registerHandler(m, kindWriteRequest, m.handleWriteRequest)
+	registerHandler(m, kindWriteAcknowledgement, m.handleWriteAcknowledgement)
+	registerHandler(m, kindPoll, m.handlePoll)
+	registerHandler(m, kindAnswer, m.handleAnswer)
+	registerHandler(m, kindProposal, m.handleProposal)
+	registerHandler(m, kindAcceptance, m.handleAcceptance)
+	registerHandler(m, kindHeartbeat, m.handleHeartbeat)
+	registerHandler(m, kindSplitReport, m.handleSplitReport)
+	registerHandler(m, kindNotice, m.handleNotice)
+	registerHandler(m, kindResume, m.handleResume)
+	registerHandler(m, kindDomainRequest, m.handleDomainRequest)
+	registerHandler(m, kindProbe, m.handleProbe)
+	registerHandler(m, kindProbeAnswer, m.handleProbeAnswer)
+	registerHandler(m, kindInitPoll, m.handleInitPoll)
+	registerHandler(m, kindInitAnswer, m.handleInitAnswer)
+	registerHandler(m, kindInitProposal, m.handleInitProposal)
+	registerHandler(m, kindInitAcceptance, m.handleInitAcceptance)
+}
+
+// validator is implemented by the messages that can be malformed after decoding.
+type validator interface {
+	validate(from hostid.Node, blockSize uint32) error
+}
+
+func registerHandler[Body any](m *Membership, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
+	messaging.Register(m.network, kind, func(from hostid.Node, body *Body) error {
+		if !m.isRunning() {
+			return nil
+		}
+		if message, ok := any(body).(validator); ok {
+			if err := message.validate(from, m.replica.Block().Size()); err != nil {
+				return fmt.Errorf("%T from node %s: %w", body, from, err)
+			}
+		}
+		return handle(from, body)
+	})
+}
+
+// header names the epoch under which a message was sent.
+type header struct {
+	_      struct{} `cbor:",toarray"`
+	Domain hostid.Domain
+	Epoch  uint32
+}
+
+func createHeader(newest *epoch.Epoch) header {
+	return header{Domain: newest.Domain, Epoch: newest.Number}
+}
+
+// quorumWrite is one admission or one batch of exports.
+type quorumWrite struct {
+	// Token is random and identifies the write in acknowledgements.
+	Token     uint64        `cbor:"1,keyasint"`
+	Admission *epoch.Member `cbor:"2,keyasint,omitempty"`
+	Exports   ring.Records  `cbor:"3,keyasint,omitzero"`
+}
+
+// storedWrite is a quorumWrite that a voter holds.
+type storedWrite struct {
+	Header header      `cbor:"1,keyasint"`
+	Write  quorumWrite `cbor:"2,keyasint"`
+}
+
+func (w storedWrite) getAdmission() epoch.Admission {
+	return epoch.Admission{Member: w.Write.Admission, Epoch: w.Header.Epoch}
+}
+
+func validateWrites(writes []storedWrite, blockSize uint32) error {
+	for _, stored := range writes {
+		if stored.Write.Admission != nil {
+			if err := stored.getAdmission().Validate(); err != nil {
+				return err
+			}
+		}
+		if err := stored.Write.Exports.Validate(blockSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type writeRequest struct {
+	Header header        `cbor:"1,keyasint"`
+	Sender hostid.ID     `cbor:"2,keyasint"`
+	Writes []quorumWrite `cbor:"3,keyasint"`
+	// IsStalled, here and in other floods, means that the sender is backing off. See resumer.
+	IsStalled bool `cbor:"4,keyasint,omitempty"`
+	// NeedsRelay asks the receiving voter to pass the request on to the others.
+	NeedsRelay bool `cbor:"5,keyasint,omitempty"`
+}
+
+func (r *writeRequest) validate(_ hostid.Node, blockSize uint32) error {
+	if r.Sender.Node == 0 || r.Sender.Domain != r.Header.Domain {
+		return fmt.Errorf("sender %s is not a host of domain %s", r.Sender, r.Header.Domain)
+	}
+	for _, write := range r.Writes {
+		if err := validateWrites([]storedWrite{{r.Header, write}}, blockSize); err != nil {
+			return err
+		}
+		if write.Admission != nil && write.Admission.ID != r.Sender {
+			return fmt.Errorf("sender %s requests the admission of %s", r.Sender, write.Admission.ID)
+		}
+		for index, record := range write.Exports {
+			if record.Author != r.Sender || record.Kind() != ring.Export {
+				return fmt.Errorf("record %d is not an export by sender %s", index, r.Sender)
+			}
+		}
+	}
+	return nil
+}
+
+// writeAcknowledgement has no tokens if it only delivers a newer epoch.
+type writeAcknowledgement struct {
+	Header header   `cbor:"1,keyasint"`
+	Tokens []uint64 `cbor:"2,keyasint,omitempty"`
+	// Voter has stored the writes of Sender. Another voter may relay the message.
+	Voter  hostid.Node `cbor:"3,keyasint"`
+	Sender hostid.Node `cbor:"4,keyasint"`
+}
+
+// poll starts a round. It is also the prepare request of Paxos.
+type poll struct {
+	Header header       `cbor:"1,keyasint"`
+	Ballot paxos.Ballot `cbor:"2,keyasint"`
+	// IsDirect asks every receiver, of any domain, to answer without delay.
+	IsDirect  bool `cbor:"3,keyasint,omitempty"`
+	IsStalled bool `cbor:"4,keyasint,omitempty"`
+}
+
+// heartbeat tells the voters that a round is still running.
+type heartbeat struct {
+	Header header       `cbor:"1,keyasint"`
+	Ballot paxos.Ballot `cbor:"2,keyasint"`
+}
+
+// introduction is what a host says about itself. ID is zero if it has no identity.
+type introduction struct {
+	ID        hostid.ID       `cbor:"1,keyasint,omitzero"`
+	Responder epoch.Responder `cbor:"2,keyasint,omitzero"`
+}
+
+func (i introduction) validate(from hostid.Node) error {
+	if !i.ID.IsZero() && (i.ID.Node != from || i.ID.Domain == 0) {
+		return fmt.Errorf("%s is not an identity of that node", i.ID)
+	}
+	description := i.Responder.Description
+	if description == nil {
+		return nil
+	}
+	if description.ID != i.ID {
+		return fmt.Errorf("host %s describes host %s", i.ID, description.ID)
+	}
+	return description.Validate()
+}
+
+type answer struct {
+	Header header        `cbor:"1,keyasint"`
+	Ballot paxos.Ballot  `cbor:"2,keyasint"`
+	Host   introduction  `cbor:"3,keyasint"`
+	Writes []storedWrite `cbor:"4,keyasint,omitempty"`
+	// Vote is set by the voters of the polled epoch.
+	Vote *paxos.Acceptor `cbor:"5,keyasint,omitempty"`
+	// Abandoned is the host's evidence against its own earlier identities.
+	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
+}
+
+func (a *answer) validate(from hostid.Node, blockSize uint32) error {
+	for _, id := range a.Abandoned {
+		if id.Node != from {
+			return fmt.Errorf("abandoned %s is not an identity of that node", id)
+		}
+	}
+	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
+}
+
+// proposal is the accept request of Paxos. Value is an encoded epoch.Delta in a
+// round, and an encoded firstState in init.
+type proposal struct {
+	Header header       `cbor:"1,keyasint,omitzero"`
+	Ballot paxos.Ballot `cbor:"2,keyasint"`
+	Value  []byte       `cbor:"3,keyasint"`
+}
+
+// acceptance answers a proposal, which was accepted if Promised equals Ballot.
+type acceptance struct {
+	Header   header       `cbor:"1,keyasint,omitzero"`
+	Ballot   paxos.Ballot `cbor:"2,keyasint"`
+	Promised paxos.Ballot `cbor:"3,keyasint"`
+}
+
+// notice gives the voters a reason for a round.
+type notice struct {
+	Header     header      `cbor:"1,keyasint"`
+	NeedsRound bool        `cbor:"2,keyasint,omitempty"`
+	Evidence   []hostid.ID `cbor:"3,keyasint,omitempty"`
+	IsStalled  bool        `cbor:"4,keyasint,omitempty"`
+}
+
+// splitReport says whether any voter of a remote domain answers.
+type splitReport struct {
+	Domain        hostid.Domain `cbor:"1,keyasint"`
+	IsUnreachable bool          `cbor:"2,keyasint,omitempty"`
+}
+
+// resume tells stalled hosts that a new link exists.
+type resume struct{}
+
+// domainRequest asks any member to found a domain for Site.
+type domainRequest struct {
+	Site      string `cbor:"1,keyasint"`
+	IsStalled bool   `cbor:"2,keyasint,omitempty"`
+}
+
+func (r *domainRequest) validate(hostid.Node, uint32) error { return validateSite(r.Site) }
+
+func validateSite(site string) error {
+	if len(site) > epoch.MaxFieldBytes {
+		return fmt.Errorf("a site of %d bytes exceeds the limit of %d", len(site), epoch.MaxFieldBytes)
+	}
+	return nil
+}
+
+// probe asks hosts whether they are running. With Freeze it also asks for a recovery's promise.
+type probe struct {
+	Token  uint64         `cbor:"1,keyasint"`
+	Freeze *freezeRequest `cbor:"2,keyasint,omitempty"`
+}
+
+type freezeRequest struct {
+	Ballot    paxos.Ballot    `cbor:"1,keyasint"`
+	Domains   []hostid.Domain `cbor:"2,keyasint"`
+	Destroyed []hostid.ID     `cbor:"3,keyasint,omitempty"`
+	// Incarnations lists the processes that take part in the recovery.
+	Incarnations []uint64 `cbor:"4,keyasint"`
+}
+
+type probeAnswer struct {
+	Token       uint64       `cbor:"1,keyasint"`
+	Host        introduction `cbor:"2,keyasint"`
+	Incarnation uint64       `cbor:"3,keyasint"`
+	// Promised is the highest recovery ballot that the host has promised.
+	Promised paxos.Ballot    `cbor:"4,keyasint,omitzero"`
+	Frozen   []hostid.Domain `cbor:"5,keyasint,omitempty"`
+	// Writes holds the quorum writes that the host stores for the frozen domains.
+	Writes []storedWrite `cbor:"6,keyasint,omitempty"`
+}
+
+func (a *probeAnswer) validate(from hostid.Node, blockSize uint32) error {
+	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
+}
+
+// initPoll finds the waiting hosts, and is the prepare request to Acceptors.
+type initPoll struct {
+	Ballot    paxos.Ballot  `cbor:"1,keyasint"`
+	Block     block.Block   `cbor:"2,keyasint"`
+	Acceptors []hostid.Node `cbor:"3,keyasint"`
+}
+
+type initAnswer struct {
+	Ballot paxos.Ballot    `cbor:"1,keyasint"`
+	Peer   messaging.Peer  `cbor:"2,keyasint"`
+	Vote   *paxos.Acceptor `cbor:"3,keyasint,omitempty"`
+	// OtherBlock describes the host's block if it differs from the polled one.
+	OtherBlock string `cbor:"4,keyasint,omitempty"`
+}
+
+func (a *initAnswer) validate(from hostid.Node, _ uint32) error {
+	if a.Peer.Node != from {
+		return fmt.Errorf("the answer describes node %s", a.Peer.Node)
+	}
+	anyIdentity := hostid.ID{Domain: 1, Node: from}
+	return errors.Join(validateSite(a.Peer.Site), describePeer(a.Peer, anyIdentity).Validate())
+}

@@ -1,0 +1,89 @@
+package membership
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/paxos"
+)
+
+// Log entries, all CBOR. Values are part of the on-disk format.
+const (
+	entryIdentity = env.MembershipEntries + iota
+	entryExport
+	entryExportEnd
+	entryStoredWrite
+	entryVote
+	entryInitVote
+	entryRecoveryPromise
+)
+
+func (m *Membership) appendDurable(kind env.EntryKind, value any) {
+	m.environment.Log.AppendDurable(kind, codec.Encode(value))
+}
+
+// Restore replays one log entry, before Start.
+func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
+	switch kind {
+	case entryIdentity:
+		return restoreEntry(payload, func(value identity) { m.identity = value })
+	case entryExport, entryStoredWrite:
+		return m.restoreWrite(kind, payload)
+	case entryExportEnd:
+		return restoreEntry(payload, m.removeExport)
+	case entryVote:
+		return restoreEntry(payload, func(value vote) { m.getDomain(value.Header.Domain).voter.vote = value })
+	case entryInitVote:
+		return restoreEntry(payload, func(value paxos.Acceptor) { m.bootstrap.vote = value })
+	case entryRecoveryPromise:
+		return restoreEntry(payload, func(value recoveryPromise) { m.promise = value })
+	default:
+		return fmt.Errorf("membership: unknown entry kind %#x", kind)
+	}
+}
+
+func restoreEntry[Value any](payload []byte, apply func(Value)) error {
+	var value Value
+	if err := codec.Decode(payload, &value); err != nil {
+		return err
+	}
+	apply(value)
+	return nil
+}
+
+func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
+	var stored storedWrite
+	if err := codec.Decode(payload, &stored); err != nil {
+		return err
+	}
+	if err := validateWrites([]storedWrite{stored}, m.replica.Block().Size()); err != nil {
+		return fmt.Errorf("membership: %w", err)
+	}
+	if kind == entryExport {
+		m.exports.pending = append(m.exports.pending, &pendingExport{pendingWrite: pendingWrite{write: stored.Write}})
+	} else {
+		voter := &m.getDomain(stored.Header.Domain).voter
+		voter.writes = append(voter.writes, stored)
+	}
+	return nil
+}
+
+// EmitSnapshot emits the durable state.
+func (m *Membership) EmitSnapshot(emit env.Emit) {
+	emit(entryIdentity, codec.Encode(m.identity))
+	emit(entryInitVote, codec.Encode(m.bootstrap.vote))
+	emit(entryRecoveryPromise, codec.Encode(m.promise))
+	for _, export := range m.exports.pending {
+		emit(entryExport, codec.Encode(storedWrite{Write: export.write}))
+	}
+	for _, newest := range m.replica.Epochs() {
+		voter := m.getDomain(newest.Domain).voter
+		if voter.vote.Header == createHeader(newest) {
+			emit(entryVote, codec.Encode(voter.vote))
+		}
+		for _, stored := range voter.writes {
+			emit(entryStoredWrite, codec.Encode(stored))
+		}
+	}
+}

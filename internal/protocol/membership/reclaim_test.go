@@ -1,0 +1,119 @@
+package membership_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestReportsNameWhatIsMissing(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 5, 3)
+	blocker, remote := sites[0][3], sites[1][0]
+	blocker.Pause()
+	dead := destroyHosts(sites[0][4])[0]
+	cluster.RunFor(20 * time.Second)
+
+	report := remote.Reclaim(false, dead).Wait().Result[0]
+	require.Equal(t, membership.NeedsEvidence, report.Missing)
+	require.Positive(t, report.OwnedCount)
+	require.Contains(t, remote.Node.Membership.ListUnreachableHosts(), report)
+
+	cluster.IsolateSite("b")
+	report = remote.Reclaim(true, dead).Wait().Result[0]
+	require.Equal(t, membership.NeedsQuorum, report.Missing)
+	require.True(t, report.IsRefused)
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.True(t, getEpoch(sites[0][0]).HasState(dead, epoch.Suspended), "a refused declaration is not queued")
+
+	report = remote.Reclaim(true, dead).Wait().Result[0]
+	require.False(t, report.IsRefused)
+	require.Equal(t, membership.NeedsBlockers, report.Missing)
+	require.Len(t, report.Blockers, 1)
+	require.Equal(t, blocker.ID(), report.Blockers[0].ID)
+
+	blocker.Resume()
+	cluster.RequireWithin(10*time.Second, cluster.ExplainStrandedSpace)
+	require.Equal(t, "retired", remote.Reclaim(true, dead).Wait().Result[0].State)
+	require.Empty(t, remote.Node.Membership.ListUnreachableHosts())
+}
+
+func TestHostThatMissesProbeRefutesEvidenceInPoll(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 5)
+	alive := sites[0][4]
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.To != alive || message.Type != "probe" {
+			message.Deliver()
+		}
+	}
+	report := sites[0][0].Reclaim(true, alive.ID()).Wait().Result[0]
+	require.True(t, report.IsRefused)
+	require.Contains(t, report.Explanation, "alive")
+	require.Equal(t, 1, countEvents(cluster, "evidence_refuted"))
+	cluster.Isolate(alive)
+	cluster.RunFor(time.Minute)
+	require.True(t, getEpoch(sites[0][0]).HasState(alive.ID(), epoch.Suspended), "no voter has kept the refuted evidence")
+}
+
+func TestReclaimResolvesNames(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 7)
+	runReclaim := func(targets ...string) (reports []membership.HostReport, err error) {
+		isDone := false
+		sites[0][0].Node.Membership.Reclaim(targets, true, func(result []membership.HostReport, cause error) {
+			reports, err, isDone = result, cause, true
+		})
+		require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
+		return reports, err
+	}
+	dead, wiped := destroyHosts(sites[0][6])[0], sites[0][5].ID()
+	_, err := runReclaim("a-6", "a-66")
+	require.ErrorContains(t, err, `"a-66"`)
+	for range 2 {
+		reports, err := runReclaim(" A-6\r", strings.ToUpper(dead.String()))
+		require.NoError(t, err)
+		require.Len(t, reports, 1)
+		require.Equal(t, "retired", reports[0].State)
+	}
+	sites[0][5].WipeDisk()
+	cluster.RunFor(10 * time.Second)
+	_, err = runReclaim("a-5")
+	require.ErrorContains(t, err, "ambiguous")
+	require.ErrorContains(t, err, wiped.String())
+}
+
+func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 6)
+	voters := listVoters(cluster, sites[0][0])
+	dead := destroyHosts(voters[5])[0]
+	voters[4].Node.Membership.SetFenceHook(func(hosts []*epoch.Member, done func([]hostid.ID)) {
+		require.Len(t, hosts, 1)
+		done([]hostid.ID{dead, voters[0].ID()})
+	})
+	cluster.RequireWithin(45*time.Second, cluster.ExplainStrandedSpace)
+	require.Equal(t, 1, countEvents(cluster, "fence_hook_evidence"), "a host that the hook was not asked about is ignored")
+}
+
+func TestEveryHostReportsUnreachableSite(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 12, 4)
+	cluster.IsolateSite("b")
+	for _, duration := range []time.Duration{30 * time.Second, 5 * time.Minute} {
+		cluster.RunFor(duration)
+		for _, host := range sites[0] {
+			reports := host.Node.Membership.ListUnreachableHosts()
+			require.Len(t, reports, 4)
+			require.Equal(t, membership.NeedsQuorum, reports[0].Missing)
+		}
+	}
+	cluster.Heal()
+	cluster.RunFor(20 * time.Second)
+	for _, host := range sites[0] {
+		require.Empty(t, host.Node.Membership.ListUnreachableHosts())
+	}
+}

@@ -1,0 +1,52 @@
+package membership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/simulator"
+)
+
+// The first epoch still names the founder as the owner of a share that it has granted since.
+func TestFounderRestoredFromBeforeInitAdoptsNothing(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	cluster.RunFor(time.Second)
+	image := hosts[2].Disk.CopyImage()
+	cluster.Bootstrap()
+	cluster.RequireFullAllocation(hosts[0])
+	hosts[2].RestoreDisk(image)
+	restored := hosts[2].Node.Membership
+	cluster.RunFor(time.Second)
+	require.Contains(t, restored.StaleReason(), "a record")
+}
+
+func TestAnswerThatLogLacksProvesStateStale(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 5)
+	host := sites[0][4]
+	image := host.Disk.CopyImage()
+	sites[0][3].CutPower()
+	cluster.RunFor(10 * time.Second)
+	host.RestoreDisk(image)
+	restored := host.Node.Membership
+	cluster.RunFor(time.Second)
+	require.Contains(t, restored.StaleReason(), "an answer")
+}
+
+func TestCoalescedGrantThatLogLacksProvesStateStale(t *testing.T) {
+	cluster, sites := createCluster(t, simulator.Options{}, 3)
+	// The first voter owns the first share, next to that of the second.
+	voters := listVoters(cluster, sites[0][0])
+	recipient, donor := voters[0], voters[1]
+	require.NoError(t, donor.Allocate("web").Wait().Err)
+	image := donor.Disk.CopyImage()
+	donor.Release("web").Wait()
+	cluster.RequireFullAllocation(recipient)
+	cluster.RunFor(time.Minute)
+	donor.RestoreDisk(image)
+	restored := donor.Node.Membership
+	cluster.RunFor(time.Second)
+	require.Contains(t, restored.StaleReason(), "through a grant")
+}

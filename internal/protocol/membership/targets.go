@@ -1,0 +1,100 @@
+package membership
+
+import (
+	"fmt"
+	"strings"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+)
+
+const (
+	// MaxTargetCount limits the hosts that one Reclaim or Recover names.
+	MaxTargetCount = epoch.MaxMemberCount
+	// maxRecentlyRetiredCount limits the retired members that can still be named.
+	maxRecentlyRetiredCount = 256
+	// maxListedCount limits the hosts that one message lists.
+	maxListedCount = 20
+)
+
+func (m *Membership) recordRetired(change replica.Change) {
+	if change.Previous == nil || change.Delta != nil && len(change.Delta.Removed) == 0 {
+		return
+	}
+	candidates := change.Previous.Members
+	if change.Delta != nil {
+		candidates = nil
+		for _, index := range change.Delta.Removed {
+			candidates = append(candidates, change.Previous.Members[index])
+		}
+	}
+	for _, member := range candidates {
+		if change.Epoch.IsRetired(member.ID) {
+			m.recentlyRetired = append(m.recentlyRetired, member)
+		}
+	}
+	m.recentlyRetired = m.recentlyRetired[max(0, len(m.recentlyRetired)-maxRecentlyRetiredCount):]
+}
+
+// resolveTargets returns the distinct hosts that an operator has named.
+func (m *Membership) resolveTargets(targets []string) ([]*epoch.Member, error) {
+	if len(targets) > MaxTargetCount {
+		return nil, fmt.Errorf("%d hosts exceed the limit of %d for one command", len(targets), MaxTargetCount)
+	}
+	currentByName, retiredByName := make(map[string][]*epoch.Member), make(map[string][]*epoch.Member)
+	for _, newest := range m.replica.Epochs() {
+		for _, member := range newest.Members {
+			currentByName[normalizeName(member.Name)] = append(currentByName[normalizeName(member.Name)], member)
+		}
+	}
+	for _, member := range m.recentlyRetired {
+		retiredByName[normalizeName(member.Name)] = []*epoch.Member{member}
+	}
+	var members []*epoch.Member
+	isResolved := make(map[hostid.ID]bool)
+	for _, target := range targets {
+		matches := currentByName[normalizeName(target)]
+		if id, err := hostid.Parse(target); err == nil {
+			matches = m.resolveIdentity(id)
+		} else if len(matches) == 0 {
+			matches = retiredByName[normalizeName(target)]
+		}
+		switch {
+		case len(matches) == 0:
+			return nil, fmt.Errorf("no member has the name or identity %q; a host whose space was reclaimed is no longer a member, see `ringlet members`", target)
+		case len(matches) > 1:
+			return nil, fmt.Errorf("the name %q is ambiguous; use one of the identities of %s", target, formatMembers(matches))
+		case !isResolved[matches[0].ID]:
+			isResolved[matches[0].ID] = true
+			members = append(members, matches[0])
+		}
+	}
+	return members, nil
+}
+
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
+func (m *Membership) resolveIdentity(id hostid.ID) []*epoch.Member {
+	switch newest := m.replica.Epoch(id.Domain); {
+	case newest == nil || id.IsPool():
+		return nil
+	case newest.IsRetired(id):
+		return []*epoch.Member{{ID: id}}
+	case newest.FindMember(id) == nil:
+		return nil
+	default:
+		return []*epoch.Member{newest.FindMember(id)}
+	}
+}
+
+func formatMembers(members []*epoch.Member) string {
+	var names []string
+	for _, member := range members[:min(len(members), maxListedCount)] {
+		names = append(names, member.String())
+	}
+	if len(members) > maxListedCount {
+		names = append(names, fmt.Sprintf("and %d more", len(members)-maxListedCount))
+	}
+	return strings.Join(names, ", ")
+}

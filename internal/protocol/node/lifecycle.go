@@ -1,0 +1,199 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// verificationTimeout is how long a rebooted host waits for a peer that could
+// prove its state stale. A host that is cut off serves after it.
+const verificationTimeout = time.Second
+
+// verifierCount is the number of members whose replicas end the verification
+// early. The first one may have been down or cut off itself.
+const verifierCount = 2
+
+// State is the host's stage in its life cycle.
+type State string
+
+// The states.
+const (
+	// Waiting means that the host knows no cluster.
+	Waiting State = "waiting"
+	// Joining means that the host has no admitted identity.
+	Joining State = "joining"
+	// Verifying means that the host has rebooted and is asking its peers whether its state is stale.
+	Verifying State = "verifying"
+	// Importing means that the cluster accepts only claims.
+	Importing State = "importing"
+	// Serving means that the host has joined, with or without free space.
+	Serving State = "serving"
+	// Leaving means that Leave has been called.
+	Leaving State = "leaving"
+	// Stale means that a peer has proved the state to be an old copy.
+	Stale State = "stale"
+)
+
+// ErrHasAllocations is the error of Leave while containers hold addresses.
+var ErrHasAllocations = errors.New("the host still has allocations")
+
+type lifecycle struct {
+	isVerifying, isLeaving, isStale bool
+	verifiers                       []hostid.Node
+	// deferred holds the requests that wait for the host to become ready.
+	deferred []*deferredRequest
+}
+
+// startLifecycle verifies state that may be an old copy, even if it lists no
+// other member: the copy may predate init, or the first join.
+func (n *Node) startLifecycle(mayBeStale bool) {
+	if mayBeStale {
+		// A host whose state is known to be current loses a range only through another host's fault.
+		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
+		n.isVerifying = true
+		n.environment.AfterFunc(verificationTimeout, n.endVerification)
+		n.Overlay.Subscribe(messaging.Observer{Synchronized: n.recordVerifier})
+	}
+	n.Membership.Subscribe(n.applyState)
+	n.Replica.Subscribe(func(change replica.Change) {
+		if change.Flags != 0 {
+			n.applyState()
+		}
+	})
+	n.applyState()
+}
+
+// recordVerifier ends the verification once enough members have shown their
+// replicas. A host that is still joining may not have the whole ring yet.
+func (n *Node) recordVerifier(peer messaging.Peer) {
+	if !n.isVerifying || slices.Contains(n.verifiers, peer.Node) || !n.Replica.HasMember(peer.Node) {
+		return
+	}
+	if n.verifiers = append(n.verifiers, peer.Node); len(n.verifiers) >= min(verifierCount, n.CountMembers()-1) {
+		n.endVerification()
+	}
+}
+
+func (n *Node) endVerification() {
+	if n.isVerifying {
+		n.isVerifying = false
+		n.applyState()
+	}
+}
+
+// CountMembers returns the number of members in the newest epochs of all domains.
+func (n *Node) CountMembers() int { return n.Replica.CountMembers() }
+
+// State returns the current state.
+func (n *Node) State() State {
+	switch {
+	case n.Membership.StaleReason() != "":
+		return Stale
+	case n.isLeaving || n.Membership.HasLeft():
+		return Leaving
+	case n.Replica.Genesis() == nil:
+		return Waiting
+	case n.Membership.Self().IsZero():
+		return Joining
+	case n.isVerifying:
+		return Verifying
+	case n.Replica.IsImporting():
+		return Importing
+	default:
+		return Serving
+	}
+}
+
+// ExplainState says why the host is not Serving, and the next step. It is empty
+// for a host that is Serving.
+func (n *Node) ExplainState() string {
+	switch n.State() {
+	case Stale:
+		return "the data directory is an old copy (" + n.Membership.StaleReason() + "); the host is rejoining under a new identity, retry shortly"
+	case Leaving:
+		return "the host is leaving the cluster; start the container on another host"
+	case Waiting, Joining:
+		if problems := n.Overlay.ExplainProblems(); problems != "" {
+			return n.Membership.ExplainNotReady() + "; " + problems
+		}
+		return n.Membership.ExplainNotReady()
+	case Verifying:
+		return "the host has rebooted and is comparing its state with its peers; retry in one second"
+	case Importing:
+		return "the cluster is importing existing allocations; run `ringlet import --finish` once every host has imported"
+	default:
+		return ""
+	}
+}
+
+// applyState sets the allocator's mode from the current state.
+func (n *Node) applyState() {
+	state := n.State()
+	switch state {
+	case Serving:
+		n.Allocator.SetMode(allocator.Open)
+	case Importing:
+		n.Allocator.SetMode(allocator.ClaimsOnly)
+	default:
+		n.Allocator.SetMode(allocator.Closed)
+	}
+	if len(n.deferred) > 0 && !isTransient(state) {
+		n.environment.Post(n.retryDeferred)
+	}
+	if state == Stale && !n.isStale {
+		n.isStale = true
+		n.config.HandleStale(n.Membership.StaleReason())
+	}
+}
+
+// FinishImport declares, for the whole cluster, that the import is complete.
+func (n *Node) FinishImport() error {
+	return n.Replica.SetFlags(replica.ImportComplete, replica.Local)
+}
+
+// Leave grants the host's space to its peers and ends its identity. It calls
+// done once. After an error, a host that has not yet marked itself left serves again.
+func (n *Node) Leave(done func(error)) {
+	if n.isLeaving {
+		done(errors.New("another leave is in progress"))
+		return
+	}
+	if n.State() == Verifying {
+		done(errors.New(n.ExplainState()))
+		return
+	}
+	if count := n.Allocator.CloseIfEmpty(); count > 0 {
+		done(fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count))
+		return
+	}
+	if err := n.Membership.CheckLeave(); err != nil {
+		n.applyState()
+		done(err)
+		return
+	}
+	n.isLeaving = true
+	finishLeave := func(err error) {
+		n.isLeaving = false
+		if err != nil {
+			if !n.Membership.HasLeft() {
+				n.Supply.CancelDrain()
+			}
+			n.applyState()
+		}
+		done(err)
+	}
+	n.Supply.Drain(func(err error) {
+		if err != nil {
+			finishLeave(err)
+			return
+		}
+		n.Membership.Leave(finishLeave)
+	})
+}

@@ -1,0 +1,118 @@
+// Package node assembles the protocol components of one host. It does no I/O:
+// the daemon and the simulator both drive it through package env.
+//
+// A driver calls New, then Restore for each log entry, then Start. After that it
+// passes link events to Overlay, and serves a request by calling Allocator from
+// any goroutine; if that fails, it posts Enqueue to the event loop.
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/overlay"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/supply"
+)
+
+// DefaultReuseDelay is how long a released address stays unused by default,
+// while other addresses are free.
+const DefaultReuseDelay = 30 * time.Second
+
+// Config is the configuration of one host.
+type Config struct {
+	Name, Site string
+	// Endpoint is the HOST:PORT that peers dial.
+	Endpoint   string
+	MachineID  string
+	Seeds      []string
+	Block      block.Block
+	ReuseDelay time.Duration
+	// HandleStale is called once, on the loop, when a peer proves that the
+	// restored state is an old copy. The allocator is already closed. The driver
+	// must stop this node, set its state aside and start an empty one.
+	HandleStale func(reason string)
+	// WrapNetwork, if not nil, decorates the network that membership and supply use.
+	WrapNetwork func(messaging.Network) messaging.Network
+}
+
+// Node is one host. Only Allocator may be used outside the event loop.
+type Node struct {
+	Allocator  *allocator.Allocator
+	Replica    *replica.Replica
+	Overlay    *overlay.Overlay
+	Membership *membership.Membership
+	Ownership  *ownership.Ownership
+	Supply     *supply.Supply
+
+	config      Config
+	environment *env.Environment
+	stored      storedNode
+	incarnation uint64
+	lifecycle
+}
+
+// New returns a node with empty state that is idle until Start.
+func New(config Config, environment *env.Environment, transport env.Transport) *Node {
+	n := &Node{config: config, environment: environment, incarnation: environment.Random.Uint64() | 1}
+	// Construction order is subscription order: the overlay queues a change for
+	// gossip before any component can send a message that depends on it, and
+	// membership evaluates an epoch before ownership adopts under it.
+	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
+	n.Replica = replica.New(config.Block, environment.Log)
+	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
+	var network messaging.Network = n.Overlay
+	if config.WrapNetwork != nil {
+		network = config.WrapNetwork(network)
+	}
+	n.Membership = membership.New(environment, network, n.Replica)
+	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
+	n.Supply = supply.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
+	return n
+}
+
+// Start begins to take part in the cluster. afterReboot means that the restored
+// state could not be compared with a runtime mirror, so the host asks its peers
+// whether the state is stale before it serves.
+func (n *Node) Start(afterReboot bool) error {
+	// A host belongs to its domain for life, but may change site until it joins.
+	if n.Replica.Genesis() != nil && n.stored.Site != n.config.Site {
+		return fmt.Errorf("the data directory belongs to site %q, but --site is %q; to move the host, run `ringlet leave` in its old site first",
+			n.stored.Site, n.config.Site)
+	}
+	mayBeStale := afterReboot && n.stored.Node != 0
+	if n.stored.Node == 0 || n.stored.Site != n.config.Site {
+		for n.stored.Node == 0 {
+			n.stored.Node = hostid.Node(n.environment.Random.Uint64())
+		}
+		n.stored.Site = n.config.Site
+		n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
+	}
+	self := n.Peer()
+	n.Overlay.Start(self)
+	n.Membership.Start(self)
+	n.Ownership.Start()
+	n.Supply.Start(self)
+	n.startLifecycle(mayBeStale)
+	return nil
+}
+
+// Peer describes the local host.
+func (n *Node) Peer() messaging.Peer {
+	return messaging.Peer{
+		Node:        n.stored.Node,
+		Name:        n.config.Name,
+		Site:        n.config.Site,
+		Endpoint:    n.config.Endpoint,
+		MachineID:   n.config.MachineID,
+		Incarnation: n.incarnation,
+	}
+}

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestRebootedHostServesAfterVerificationOrItsTimeout(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHosts("a", 4)[3]
+	cluster.Bootstrap()
+	require.NoError(t, host.AllocateNext().Wait().Err)
+
+	host.Reboot()
+	require.Equal(t, node.Verifying, host.Node.State())
+	connected := host.AllocateNext().Wait()
+	require.NoError(t, connected.Err)
+	require.Less(t, connected.Latency, 100*time.Millisecond)
+
+	cluster.Isolate(host)
+	host.Reboot()
+	isolated := host.AllocateNext().Wait()
+	require.NoError(t, isolated.Err)
+	require.InDelta(t, 1.0, isolated.Latency.Seconds(), 0.1)
+
+	host.Crash()
+	host.Start()
+	require.Equal(t, node.Serving, host.Node.State(), "a restart in the same boot needs no verification")
+}
+
+func TestWaitingHostRefusesInTimeAndNamesUnreachableSeed(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{SeedHostCount: 1})
+	hosts := cluster.AddHosts("a", 2)
+	cluster.Isolate(hosts[1])
+	cluster.RunFor(3 * time.Second)
+	call := hosts[1].AllocateNext().Wait()
+	require.ErrorIs(t, call.Err, allocator.ErrNotReady)
+	require.ErrorContains(t, call.Err, hosts[0].Config.Endpoint)
+	require.Less(t, call.Latency, 2*time.Second)
+}
+
+func TestImportingClusterAcceptsOnlyClaims(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 2)
+	cluster.RunFor(time.Second)
+	hosts[0].Node.Membership.Init(membership.InitOptions{NeedsImport: true}, func(_ membership.InitResult, err error) { require.NoError(t, err) })
+	cluster.RunFor(2 * time.Second)
+	require.Equal(t, node.Importing, hosts[1].Node.State())
+	require.ErrorIs(t, hosts[1].AllocateNext().Wait().Err, allocator.ErrNotReady)
+	require.NoError(t, hosts[1].Claim(10).Wait().Err)
+
+	require.NoError(t, hosts[0].Node.FinishImport())
+	cluster.RequireConvergence(5 * time.Second)
+	require.NoError(t, hosts[1].AllocateNext().Wait().Err)
+}
+
+func TestLeaveIsRefusedWhileAllocationsRemain(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHosts("a", 3)[2]
+	cluster.Bootstrap()
+	require.NoError(t, host.AllocateNext().Wait().Err)
+	require.ErrorIs(t, host.Leave().Wait().Err, node.ErrHasAllocations)
+	require.NoError(t, host.AllocateNext().Wait().Err)
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+)
+
+// entryNode holds a storedNode as CBOR.
+const entryNode = env.NodeEntries
+
+type storedNode struct {
+	Node hostid.Node `cbor:"1,keyasint"`
+	Site string      `cbor:"2,keyasint"`
+}
+
+// Restore replays one log entry. It does not retain payload.
+func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
+	if kind == entryNode {
+		return codec.Decode(payload, &n.stored)
+	}
+	switch kind & env.ComponentMask {
+	case env.AllocatorEntries:
+		return n.Allocator.Restore(kind, payload)
+	case env.ReplicaEntries:
+		return n.Replica.Restore(kind, payload)
+	case env.MembershipEntries:
+		return n.Membership.Restore(kind, payload)
+	case env.OwnershipEntries:
+		return n.Ownership.Restore(kind, payload)
+	default:
+		return fmt.Errorf("unknown log entry kind %#x; a later release may have written this data directory", kind)
+	}
+}
+
+// EmitSnapshot emits entries that replace the log up to the instant at which it
+// calls markCut. markCut runs before the first emit and must not block.
+func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
+	allocations := n.Allocator.CaptureSnapshot(markCut)
+	emit(entryNode, codec.Encode(n.stored))
+	// The genesis precedes the allocator's entries, so that a changed --cidr is
+	// reported as such before any offset is checked against it.
+	n.Replica.EmitSnapshot(emit)
+	allocations.EmitEntries(emit)
+	n.Membership.EmitSnapshot(emit)
+	n.Ownership.EmitSnapshot(emit)
+}

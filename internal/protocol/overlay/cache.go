@@ -1,0 +1,42 @@
+package overlay
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+)
+
+// expiringCache is a map that needs no timer to stay bounded. An entry lasts for
+// lifetime, or until at least capacity other keys have been stored after it.
+type expiringCache[Key comparable, Value any] struct {
+	clock    env.Loop
+	lifetime time.Duration
+	capacity int
+
+	current, previous map[Key]cacheEntry[Value]
+	rotatedAt         time.Duration
+}
+
+type cacheEntry[Value any] struct {
+	value    Value
+	storedAt time.Duration
+}
+
+func (c *expiringCache[Key, Value]) get(key Key) (value Value, found bool) {
+	entry, found := c.current[key]
+	if !found {
+		entry, found = c.previous[key]
+	}
+	if !found || c.clock.Now()-entry.storedAt >= c.lifetime {
+		return value, false
+	}
+	return entry.value, true
+}
+
+func (c *expiringCache[Key, Value]) put(key Key, value Value) {
+	now := c.clock.Now()
+	if c.current == nil || len(c.current) >= c.capacity || now-c.rotatedAt >= c.lifetime {
+		c.previous, c.current, c.rotatedAt = c.current, make(map[Key]cacheEntry[Value]), now
+	}
+	c.current[key] = cacheEntry[Value]{value, now}
+}

@@ -1,0 +1,137 @@
+package overlay
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+)
+
+// The unfenced members of a site lie on cycleCount circles, each at a position
+// that is a hash of its Node. Every member links to its successor on each. The
+// union is a random regular graph, so its diameter is logarithmic, and a join or
+// a departure moves only the links next to it.
+const (
+	cycleCount = 3
+	// gatewayCount is the number of links that a site dials to each other site.
+	gatewayCount = 2
+)
+
+// walk lists the members of one site in the order of one cycle, from a position.
+type walk struct {
+	epochs     []*epoch.Epoch
+	site       string
+	cycleIndex int
+	start      uint64
+	excluded   hostid.Node
+	// successors holds the members within radius of start. A walk rarely passes
+	// its first member, so it sorts more of the site only on demand.
+	successors []successor
+	radius     uint64
+}
+
+type successor struct {
+	*epoch.Member
+	distance uint64
+}
+
+// plan holds the walks of one host under one set of epochs.
+type plan struct {
+	// member is the host's own row, or nil if it is fenced or in no member table.
+	member *epoch.Member
+	// local has one walk per cycle, from the host's own position.
+	local []*walk
+	// remote has the walks through other sites. Each is followed by the host that
+	// precedes its start on the local site's cycle of the same index.
+	remote []*walk
+}
+
+func buildPlan(epochs []*epoch.Epoch, self messaging.Peer) *plan {
+	result := &plan{}
+	localCount, remoteCount := 1, 1
+	if member := findMember(epochs, self.Node); member != nil && member.State != epoch.Fenced {
+		result.member, localCount, remoteCount = member, cycleCount, gatewayCount
+	}
+	newWalk := func(site string, cycleIndex int) *walk {
+		return &walk{epochs: epochs, site: site, cycleIndex: cycleIndex, start: computePosition(self.Node, cycleIndex), excluded: self.Node}
+	}
+	for cycleIndex := range localCount {
+		result.local = append(result.local, newWalk(self.Site, cycleIndex))
+	}
+	isPlanned := map[string]bool{self.Site: true}
+	for _, newest := range epochs {
+		if isPlanned[newest.Site] {
+			continue
+		}
+		isPlanned[newest.Site] = true
+		for cycleIndex := range remoteCount {
+			remote := newWalk(newest.Site, cycleIndex)
+			if result.member != nil {
+				remote.start = xxh3.HashStringSeed(self.Site+"\x00"+newest.Site, uint64(cycleIndex))
+			}
+			result.remote = append(result.remote, remote)
+		}
+	}
+	return result
+}
+
+// computePosition is part of the wire format: all hosts must agree on the cycles.
+func computePosition(node hostid.Node, cycleIndex int) uint64 {
+	var buffer [8]byte
+	binary.LittleEndian.PutUint64(buffer[:], uint64(node))
+	return xxh3.HashSeed(buffer[:], uint64(cycleIndex))
+}
+
+// iterateSuccessors yields each member with its rank, nearest first.
+func (w *walk) iterateSuccessors() iter.Seq2[int, successor] {
+	return func(yield func(int, successor) bool) {
+		for rank := 0; ; rank++ {
+			for rank == len(w.successors) && w.radius < math.MaxUint64 {
+				w.extendRadius()
+			}
+			if rank == len(w.successors) || !yield(rank, w.successors[rank]) {
+				return
+			}
+		}
+	}
+}
+
+// extendRadius covers 1/256 of the cycle, then 1/16, then all of it.
+func (w *walk) extendRadius() {
+	w.radius = max(math.MaxUint64>>8, w.radius<<4|0xf)
+	w.successors = w.successors[:0]
+	for _, newest := range w.epochs {
+		if newest.Site != w.site {
+			continue
+		}
+		for _, member := range newest.Members {
+			node := member.ID.Node
+			distance := computePosition(node, w.cycleIndex) - w.start
+			if distance <= w.radius && member.State != epoch.Fenced && node != w.excluded && findMember(w.epochs, node) == member {
+				w.successors = append(w.successors, successor{member, distance})
+			}
+		}
+	}
+	slices.SortFunc(w.successors, func(a, b successor) int { return cmp.Compare(a.distance, b.distance) })
+}
+
+// findMember returns the row of node, or nil. If node has had several
+// identities, it prefers one that is not fenced, and then the latest.
+func findMember(epochs []*epoch.Epoch, node hostid.Node) *epoch.Member {
+	var result *epoch.Member
+	for _, newest := range epochs {
+		for _, member := range newest.ListNodeMembers(node) {
+			if result == nil || result.State == epoch.Fenced || member.State != epoch.Fenced {
+				result = member
+			}
+		}
+	}
+	return result
+}

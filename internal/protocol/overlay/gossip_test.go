@@ -1,0 +1,104 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
+)
+
+const fleetCIDR = "10.32.0.0/12"
+
+func TestJoinerFetchesStateOnce(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 10)
+	f.writeRecords(f.hosts[5], 20_000)
+	spread := f.measureTraffic(func() { f.runFor(settleTime) })
+	assert.True(t, f.isConverged())
+
+	joiner := f.addHost("a")
+	f.startHosts(joiner)
+	connectedCount := 0
+	joiner.Subscribe(messaging.Observer{Connected: func(messaging.Peer) {
+		connectedCount++
+		assert.True(t, f.isConverged(), "Connected must follow the transfer")
+	}})
+	join := f.measureTraffic(func() { f.runFor(settleTime) })
+	ringBytes := countEncodedBytes(joiner)
+	assert.GreaterOrEqual(t, connectedCount, seedLinkCount)
+	assert.InEpsilon(t, ringBytes, int(join.Bytes), 0.1)
+	assert.InEpsilon(t, 9*ringBytes, int(spread.Bytes), 0.1, "a large change must reach each host once")
+}
+
+func countEncodedBytes(holder *host) int {
+	var records ring.Records = slices.Collect(holder.state.Ring().Ranges(holder.state.Ring().Span()))
+	return len(records.Encode())
+}
+
+func TestReconnectCostFollowsDifference(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 2)
+	f.writeRecords(f.hosts[0], 100_000)
+	f.runFor(settleTime)
+	for _, expected := range []struct{ recordCount, maxBytes int }{{0, 1500}, {1, 3000}, {100, 80_000}} {
+		f.partitionHosts(f.hosts[:1])
+		f.runFor(detectionTime)
+		f.writeRecords(f.hosts[0], expected.recordCount)
+		f.runFor(time.Second)
+		comparisonCount := f.counters["overlay.ring_comparisons"]
+		f.healNetwork()
+		traffic := f.measureTraffic(func() { f.runFor(settleTime) })
+		assert.True(t, f.isConverged())
+		assert.Less(t, int(traffic.Bytes), expected.maxBytes)
+		assert.EqualValues(t, min(1, expected.recordCount), f.counters["overlay.ring_comparisons"]-comparisonCount,
+			"only the host that is behind may compare rings")
+	}
+}
+
+func TestMissedEpochsTravelAsDeltas(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 500, 1)
+	f.partitionHosts(f.hosts[500:])
+	f.runFor(detectionTime)
+	f.killHosts(f.hosts[500])
+	for range 5 {
+		f.admitHosts(f.hosts[0], f.hosts[0])
+	}
+	f.healNetwork()
+	f.runFor(settleTime)
+	before := f.network.Path("a", "b").Sent
+	f.startHosts(f.hosts[500])
+	f.runUntil(time.Second, "convergence", f.isConverged)
+	assert.Less(t, int(f.network.Path("a", "b").Sent.Subtract(before).Bytes), 3000)
+}
+
+func TestChangeInIdleFleetIsPushedAtOnce(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 200)
+	f.writeRecords(f.hosts[0], 1)
+	f.runFor(20 * siteDelay)
+	assert.True(t, f.isConverged())
+}
+
+func TestPushesStayWithinBudgets(t *testing.T) {
+	t.Parallel()
+	const hostCount, loadSeconds = 90, 10
+	f := startCluster(t, 1, fleetCIDR, 45, 30, 15)
+	before := f.network.Path("a", "b").Sent.Bytes + f.network.Path("b", "a").Sent.Bytes
+	steady := f.measureTraffic(func() { f.runGrants(50, loadSeconds*time.Second) })
+	assert.Less(t, int(steady.Bytes)/hostCount/loadSeconds, 10_000)
+	assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes+f.network.Path("b", "a").Sent.Bytes-before)/loadSeconds, 20_000)
+
+	const burstDuration = 2 * time.Second
+	maxFrameCount := 0
+	for _, current := range f.hosts {
+		maxFrameCount += len(current.Neighbors()) * int(1+burstDuration/current.selectRecordPushInterval())
+	}
+	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
+	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")
+	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)
+}

@@ -1,0 +1,118 @@
+// Package overlay keeps a bounded set of links, gossips the replica over them,
+// and routes messages. It is deterministic and runs on the event loop.
+//
+//	links     wire.go, link.go, handshake.go, problems.go
+//	gossip    push.go, pull.go, epochs.go, package ringdiff
+//	messages  routing.go, direct.go
+//	topology  topology.go, cycle.go, sweep.go, seeds.go, probe.go
+//
+// # Causal delivery
+//
+// Reclaim is safe only if a causal message is handled after everything that its
+// sender's replica held. Links are FIFO, and every hop keeps two rules:
+//
+//  1. Before a causal message, the sender describes its whole replica on that
+//     link: by a summary, followed by a push of each later change (flushLink).
+//  2. The receiver neither handles nor relays the message until it has pulled
+//     all that the preceding summaries describe and applied the preceding pushes.
+//     If it cannot apply an update, it closes the link and drops the message.
+package overlay
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// longAgo precedes every value of env.Loop.Now by more than any interval.
+const longAgo time.Duration = -1 << 62
+
+// Overlay implements messaging.Network and env.DialHandler.
+type Overlay struct {
+	environment *env.Environment
+	transport   env.Transport
+	state       *replica.Replica
+	self        messaging.Peer
+	observers   []messaging.Observer
+
+	links    linkTable
+	problems problemLog
+	pushes   pushQueue
+	pulls    pullQueue
+	deltas   deltaHistory
+	router   router
+	topology topology
+	seeds    []*seed
+}
+
+var (
+	_ messaging.Network = (*Overlay)(nil)
+	_ env.DialHandler   = (*Overlay)(nil)
+)
+
+// New subscribes to state and returns an overlay that is idle until Start. It
+// must be the first subscriber, so that a change is queued for gossip before any
+// component sends a message that depends on it.
+func New(environment *env.Environment, transport env.Transport, state *replica.Replica, seeds []string) *Overlay {
+	o := &Overlay{environment: environment, transport: transport, state: state}
+	o.links = linkTable{byID: make(map[env.LinkID]*link), expiry: env.NewTask(environment, o.expireLinks)}
+	o.pushes = pushQueue{task: env.NewTask(environment, o.flushAllLinks), flushedAt: longAgo}
+	o.pulls = pullQueue{task: env.NewTask(environment, o.startPulls)}
+	o.router = newRouter(environment)
+	o.topology = topology{task: env.NewTask(environment, o.maintainTopology), maintainedAt: longAgo}
+	for _, endpoint := range seeds {
+		o.seeds = append(o.seeds, &seed{endpoint: endpoint})
+	}
+	state.Subscribe(o.handleChange)
+	return o
+}
+
+// Start begins to dial, as self.
+func (o *Overlay) Start(self messaging.Peer) {
+	o.self = self
+	o.startSeeds()
+	o.scheduleMaintenance()
+}
+
+// Subscribe implements messaging.Network.
+func (o *Overlay) Subscribe(observer messaging.Observer) { o.observers = append(o.observers, observer) }
+
+// Neighbors implements messaging.Network.
+func (o *Overlay) Neighbors() []messaging.Peer { return o.links.neighbors }
+
+// CountLinks returns the numbers of gossip links and of on-demand links.
+func (o *Overlay) CountLinks() (gossipCount, directCount int) {
+	return len(o.links.gossip), len(o.links.direct)
+}
+
+// LinkSite returns the site of a link's peer, or "" before the handshake.
+func (o *Overlay) LinkSite(id env.LinkID) string {
+	if l := o.links.byID[id]; l != nil {
+		return l.peer.Site
+	}
+	return ""
+}
+
+func (o *Overlay) handleChange(change replica.Change) {
+	o.pulls.recordDigest(o.state.Ring().Digest())
+	o.queueChange(change)
+	if change.Genesis != nil {
+		o.refuseForeignLinks()
+	}
+	if change.Epoch != nil {
+		o.topology.plan = nil
+		o.scheduleMaintenance()
+	}
+}
+
+// getCluster returns the ID of the host's cluster, or 0.
+func (o *Overlay) getCluster() replica.ClusterID {
+	if genesis := o.state.Genesis(); genesis != nil {
+		return genesis.Cluster
+	}
+	return 0
+}
+
+func (o *Overlay) countEvent(name string) { o.environment.Counters.Increment(name) }

@@ -1,0 +1,122 @@
+package overlay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ringlet/internal/platform/clusterkey"
+)
+
+const (
+	maxProblemCount = 16
+	// maxExplainedCount limits the problems that ExplainProblems describes.
+	maxExplainedCount = 3
+	// problemLifetime is how long a problem is listed after it last occurred. In
+	// that time each is logged once, and at most maxProblemCount are logged.
+	problemLifetime = time.Minute
+)
+
+// Problem is a recent refusal, by either side, or a failure to reach a seed.
+type Problem struct {
+	Endpoint  string
+	Message   string
+	IsRefusal bool
+	// Age is the time since the problem last occurred.
+	Age time.Duration
+}
+
+// refusalError means that a peer was reached but is incompatible or sent an invalid frame.
+type refusalError struct{ error }
+
+func isRefusal(err error) bool {
+	return errors.As(err, new(refusalError)) || errors.Is(err, clusterkey.ErrUnknownKey)
+}
+
+type problemEntry struct {
+	Problem
+	occurredAt, loggedAt time.Duration
+}
+
+// problemLog holds the latest problem of each endpoint, oldest first.
+type problemLog struct {
+	entries []problemEntry
+	// loggedCount counts the log lines since windowStart.
+	loggedCount int
+	windowStart time.Duration
+}
+
+// remove deletes and returns the entry of endpoint, or returns the zero entry.
+func (p *problemLog) remove(endpoint string) problemEntry {
+	for index, entry := range p.entries {
+		if entry.Endpoint == endpoint {
+			p.entries = slices.Delete(p.entries, index, index+1)
+			return entry
+		}
+	}
+	return problemEntry{}
+}
+
+func (o *Overlay) recordProblem(endpoint string, cause error) {
+	problems, now := &o.problems, o.environment.Now()
+	problem := Problem{Endpoint: cmp.Or(endpoint, "an unknown endpoint"), Message: cause.Error(), IsRefusal: isRefusal(cause)}
+	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: longAgo}
+	if previous := problems.remove(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
+		entry.loggedAt = previous.loggedAt
+	}
+	if now-problems.windowStart >= problemLifetime {
+		problems.windowStart, problems.loggedCount = now, 0
+	}
+	if now-entry.loggedAt >= problemLifetime && problems.loggedCount < maxProblemCount {
+		entry.loggedAt = now
+		problems.loggedCount++
+		if problem.IsRefusal {
+			o.environment.Logger.Error("link refused", "endpoint", problem.Endpoint, "reason", problem.Message)
+		} else {
+			o.environment.Logger.Warn("seed unreachable", "endpoint", problem.Endpoint, "reason", problem.Message)
+		}
+	}
+	if len(problems.entries) == maxProblemCount {
+		problems.entries = slices.Delete(problems.entries, 0, 1)
+	}
+	problems.entries = append(problems.entries, entry)
+}
+
+// ListProblems returns the problems of the last minute, one per endpoint:
+// refusals first, and within each group the most recent first.
+func (o *Overlay) ListProblems() []Problem {
+	var refusals, failures []Problem
+	for _, entry := range slices.Backward(o.problems.entries) {
+		if entry.Age = o.environment.Now() - entry.occurredAt; entry.Age >= problemLifetime {
+			break
+		}
+		if entry.IsRefusal {
+			refusals = append(refusals, entry.Problem)
+		} else {
+			failures = append(failures, entry.Problem)
+		}
+	}
+	return append(refusals, failures...)
+}
+
+// ExplainProblems describes the first few of ListProblems in one line. It is
+// empty if there are none.
+func (o *Overlay) ExplainProblems() string {
+	problems := o.ListProblems()
+	var descriptions []string
+	for _, problem := range problems[:min(len(problems), maxExplainedCount)] {
+		descriptions = append(descriptions, problem.String())
+	}
+	return strings.Join(descriptions, "; ")
+}
+
+// String describes the problem for an operator.
+func (p Problem) String() string {
+	if p.IsRefusal {
+		return fmt.Sprintf("the link with %s was refused: %s", p.Endpoint, p.Message)
+	}
+	return fmt.Sprintf("seed %s is unreachable: %s", p.Endpoint, p.Message)
+}

@@ -1,0 +1,133 @@
+package overlay
+
+import (
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/ringdiff"
+)
+
+// The wire versions that this release speaks. Two hosts link if their ranges
+// overlap. A new optional field needs no new version; a new frame type does.
+const (
+	minWireVersion = 1
+	maxWireVersion = 1
+)
+
+// A frame is one frameType byte followed by a CBOR body.
+type frameType = byte
+
+const (
+	frameHello frameType = iota + 1
+	frameClose
+	frameSummary
+	framePush
+	frameQuery
+	frameAnswer
+	frameMessage
+)
+
+func encodeFrame(kind frameType, body any) []byte {
+	return append([]byte{kind}, codec.Encode(body)...)
+}
+
+// purpose is why a link was dialed.
+type purpose uint8
+
+const (
+	// purposeMember is a gossip link from a member to a successor.
+	purposeMember purpose = iota + 1
+	// purposeJoiner is a gossip link from a host in no member table to a member.
+	purposeJoiner
+	// purposeSeed is a gossip link to a seed, or to a host that a seed redirected to.
+	purposeSeed
+	// purposeDirect is an on-demand link that carries only unicast messages.
+	purposeDirect
+	// purposeProbe ends after the handshake.
+	purposeProbe
+)
+
+func (p purpose) isGossip() bool { return purposeMember <= p && p <= purposeSeed }
+
+// hello is the first frame in each direction. The dialer sends first.
+type hello struct {
+	MinVersion uint32            `cbor:"1,keyasint"`
+	MaxVersion uint32            `cbor:"2,keyasint"`
+	Peer       messaging.Peer    `cbor:"3,keyasint"`
+	Block      block.Block       `cbor:"4,keyasint"`
+	Cluster    replica.ClusterID `cbor:"5,keyasint,omitempty"`
+
+	// Purpose, ExpectedNode (0 for any) and DialID are set by the dialer.
+	Purpose      purpose     `cbor:"6,keyasint,omitempty"`
+	ExpectedNode hostid.Node `cbor:"7,keyasint,omitempty"`
+	DialID       env.LinkID  `cbor:"8,keyasint,omitempty"`
+
+	// IsFull means that the acceptor has no capacity for the link. Redirect is
+	// then the endpoint to try instead, if there is one.
+	IsFull   bool   `cbor:"9,keyasint,omitempty"`
+	Redirect string `cbor:"10,keyasint,omitempty"`
+}
+
+// closeNotice ends a link on purpose. Without an Error it is no failure.
+type closeNotice struct {
+	Error string `cbor:"1,keyasint,omitempty"`
+}
+
+// summary describes the sender's whole replica. The receiver pulls what it lacks.
+type summary struct {
+	Cluster replica.ClusterID `cbor:"1,keyasint,omitempty"`
+	Flags   replica.Flags     `cbor:"2,keyasint,omitempty"`
+	Epochs  epochNumbers      `cbor:"3,keyasint,omitempty"`
+	Digest  uint64            `cbor:"4,keyasint,omitempty"`
+}
+
+// epochNumbers holds the number of each domain's newest epoch.
+type epochNumbers map[hostid.Domain]uint32
+
+// epochUpdate is an encoded epoch.Delta or epoch.Epoch. The header lets a
+// receiver skip a duplicate without decoding Body.
+type epochUpdate struct {
+	Domain  hostid.Domain `cbor:"1,keyasint"`
+	Number  uint32        `cbor:"2,keyasint"`
+	IsDelta bool          `cbor:"3,keyasint,omitempty"`
+	Body    []byte        `cbor:"4,keyasint"`
+}
+
+// push holds the sender's changes since its previous push or summary.
+type push struct {
+	Epochs  []epochUpdate `cbor:"1,keyasint,omitempty"`
+	Records ring.Records  `cbor:"2,keyasint,omitzero"`
+}
+
+// query is one step of a pull. A link has at most one unanswered query per direction.
+type query struct {
+	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs.
+	NeedsEpochs bool                   `cbor:"1,keyasint,omitempty"`
+	Epochs      epochNumbers           `cbor:"2,keyasint,omitempty"`
+	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
+}
+
+// answer is the reply to a query.
+type answer struct {
+	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
+	Epochs  []epochUpdate    `cbor:"2,keyasint,omitempty"`
+	Ring    ringdiff.Answer  `cbor:"3,keyasint"`
+}
+
+// message is a unicast or flooded message of a protocol above the overlay.
+type message struct {
+	Origin hostid.Node `cbor:"1,keyasint"`
+	// Sequence increases with each message of Origin, from a random value at each start.
+	Sequence uint64         `cbor:"2,keyasint"`
+	Kind     messaging.Kind `cbor:"3,keyasint"`
+	// Scope is 0 for a unicast, which has exactly one target.
+	Scope messaging.Scope `cbor:"4,keyasint,omitempty"`
+	// Targets is empty for a broadcast.
+	Targets  []hostid.Node `cbor:"5,keyasint,omitempty"`
+	HopCount uint8         `cbor:"6,keyasint,omitempty"`
+	Payload  []byte        `cbor:"7,keyasint"`
+}

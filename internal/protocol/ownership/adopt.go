@@ -1,0 +1,112 @@
+package ownership
+
+import (
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+)
+
+func (o *Ownership) handleChange(change replica.Change) {
+	o.recordConflicts(change.Conflicts)
+	if !o.isStarted {
+		return
+	}
+	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
+	if isFirstOwnEpoch || len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0) {
+		o.reconcileAll()
+		return
+	}
+	var affected ring.Records
+	for _, record := range change.Changed {
+		if record.Owner == o.self || o.adopted.CountInSpan(record.Span) > 0 {
+			// An earlier observer may have superseded record already.
+			affected = slices.AppendSeq(affected, o.state.Ring().Ranges(record.Span))
+		}
+	}
+	if len(affected) > 0 && o.reconcileRanges(affected) {
+		o.notifyObservers()
+	}
+}
+
+func (o *Ownership) handleIdentityChange() {
+	if o.isStarted && o.self != o.member.Self() {
+		o.reconcileAll()
+	}
+}
+
+// reconcileAll makes the adopted addresses equal to those that the current
+// identity may use. It scans the whole ring.
+func (o *Ownership) reconcileAll() {
+	o.self = o.member.Self()
+	o.endQuarantines(o.hasEnded)
+	var owned ring.Records
+	if !o.self.IsZero() {
+		owned = o.state.Ring().ListOwnedRanges(o.self)
+	}
+	unusable := o.adopted.Copy()
+	for _, record := range owned {
+		unusable.AndNot(&o.selectUsable(record).Bitmap)
+	}
+	for span := range unusable.Spans() {
+		o.revokeSpan(span)
+	}
+	o.reconcileRanges(owned)
+	o.notifyObservers()
+}
+
+// reconcileRanges adopts, refuses or revokes the addresses of ranges, which are
+// current in the ring. It reports whether the adopted addresses have changed.
+func (o *Ownership) reconcileRanges(ranges ring.Records) (hasChanged bool) {
+	var pooled ring.Records
+	for _, record := range ranges {
+		adoptedCount := o.adopted.CountInSpan(record.Span)
+		if record.Owner != o.self && adoptedCount > 0 {
+			o.environment.Counters.Increment("ownership.ranges_lost")
+			o.environment.Logger.Error("the ring gives adopted addresses to another host",
+				"addresses", o.state.Block().FormatSpan(record.Span), "owner", record.Owner, "author", record.Author)
+			o.revokeSpan(record.Span)
+			hasChanged = true
+		}
+		if record.Owner != o.self || adoptedCount == record.Count() || !o.mayWrite() {
+			continue
+		}
+		candidates := o.selectUsable(record)
+		candidates.AndNot(&o.adopted.Bitmap)
+		for span := range candidates.Spans() {
+			if o.mayAdopt(record.Register) {
+				o.adoptSpan(span)
+				hasChanged = true
+			} else {
+				o.environment.Counters.Increment("ownership.grants_pooled")
+				pooled = append(pooled, o.buildPoolRecord(span, record.Version))
+			}
+		}
+	}
+	o.writeRecords(pooled)
+	return hasChanged
+}
+
+// selectUsable returns the addresses of record that are neither exported nor quarantined.
+func (o *Ownership) selectUsable(record ring.Record) *block.Set {
+	var usable block.Set
+	usable.AddSpan(record.Span)
+	o.removeExported(&usable, record.Version)
+	o.removeQuarantined(&usable, record.Version)
+	return &usable
+}
+
+func (o *Ownership) adoptSpan(span block.Span) {
+	o.environment.Counters.Increment("ownership.ranges_adopted")
+	o.local.Adopt(span)
+	o.adopted.AddSpan(span)
+}
+
+func (o *Ownership) revokeSpan(span block.Span) {
+	o.environment.Counters.Increment("ownership.ranges_revoked")
+	o.local.Revoke(span)
+	o.adopted.RemoveSpan(span)
+	// The cause precedes the barrier, and Start repeats the revocation from it.
+	o.environment.Log.RaiseBarrier()
+}

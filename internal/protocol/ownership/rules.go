@@ -1,0 +1,73 @@
+package ownership
+
+import (
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// This file holds the safety rules, one in each function.
+
+// isDonorEligible is the rule that a suspended host is admitted again before it
+// transfers space. Otherwise no epoch would link it to its recipient.
+func (o *Ownership) isDonorEligible() bool {
+	return o.member.IsEligible()
+}
+
+// isRecipientEligible is the rule that a grant names only a host that is
+// eligible under the donor's newest epoch.
+func (o *Ownership) isRecipientEligible(recipient Recipient) bool {
+	return o.state.Epoch(o.self.Domain).IsEligible(recipient.ID, recipient.EligibleEpoch)
+}
+
+// mayAdopt is the rule that a grant is adopted only if its author is eligible
+// under the newest local epoch. Otherwise a round may already have recorded this
+// host's answer, and take the range over from the author.
+func (o *Ownership) mayAdopt(register ring.Register) bool {
+	return register.Kind() != ring.Grant || o.state.Epoch(o.self.Domain).IsEligible(register.Author, register.AuthorEpoch)
+}
+
+// buildPoolRecord is the rule that a refused grant goes to the pool at its own
+// version. With a neighbor's version it could supersede a takeover.
+func (o *Ownership) buildPoolRecord(span block.Span, refused ring.Version) ring.Record {
+	return ring.Record{Span: span, Register: ring.Register{Version: refused.Next(), Owner: hostid.NewPoolID(o.self.Domain), Author: o.self}}
+}
+
+// mayShareRecord is the generation cap: a write raises an address's generation
+// only up to that of the newest epoch of the writer's domain, so the takeover
+// that follows the writer's destruction supersedes all of its records.
+func (o *Ownership) mayShareRecord(left, right ring.Version) bool {
+	return left.Generation == right.Generation || max(left.Generation, right.Generation) <= o.state.Epoch(o.self.Domain).Generation
+}
+
+// removeExported is the rule that a donor never adopts an exported range again.
+// The ring names the donor until the export's quorum write completes.
+func (o *Ownership) removeExported(candidates *block.Set, version ring.Version) {
+	for _, export := range o.member.PendingExports() {
+		if version.Compare(export.Version) <= 0 {
+			candidates.RemoveSpan(export.Span)
+		}
+	}
+}
+
+// relinquishSpan is the rule that a donor stops using free addresses before it
+// writes their record. It returns false if a container holds one of them.
+func (o *Ownership) relinquishSpan(span block.Span) bool {
+	if !o.local.Relinquish(span) {
+		return false
+	}
+	o.adopted.RemoveSpan(span)
+	return true
+}
+
+// mayReceiveFrom is the rule that a host accepts no record from a host that a
+// recovery has excluded.
+func (o *Ownership) mayReceiveFrom(sender hostid.Node) bool {
+	return o.member.AcceptsFrom(sender)
+}
+
+// mayWrite is the rule that a host adopts and writes only under an admitted
+// identity, and never from a state that is known to be an old copy.
+func (o *Ownership) mayWrite() bool {
+	return !o.self.IsZero() && o.self == o.member.Self() && o.member.StaleReason() == "" && o.state.Epoch(o.self.Domain) != nil
+}

@@ -1,0 +1,142 @@
+package ownership
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// Recipient is a host that has asked for space or agreed to take it.
+type Recipient struct {
+	_  struct{} `cbor:",toarray"`
+	ID hostid.ID
+	// EligibleEpoch is the highest epoch under which the host is eligible.
+	EligibleEpoch uint32
+}
+
+// DescribeSelf returns the local host as a recipient. It returns false while the
+// host may neither ask for space nor transfer it.
+func (o *Ownership) DescribeSelf() (Recipient, bool) {
+	return Recipient{ID: o.self, EligibleEpoch: o.member.EligibleEpoch()}, o.mayWrite() && o.isDonorEligible()
+}
+
+// CanTransferTo reports whether the rules allow a transfer to recipient now.
+func (o *Ownership) CanTransferTo(recipient Recipient) bool {
+	newest := o.state.Epoch(recipient.ID.Domain)
+	if !o.mayWrite() || !o.isDonorEligible() || newest == nil || recipient.ID.Node == 0 || recipient.ID.Node == o.self.Node {
+		return false
+	}
+	if recipient.ID.Domain == o.self.Domain {
+		return o.isRecipientEligible(recipient)
+	}
+	// An export to a dead host is safe, but its range is unusable until a takeover.
+	return !newest.IsFencedOrRetired(recipient.ID)
+}
+
+// Transfer grants or exports the disjoint spans to recipient, and returns the
+// number of addresses that it has given up. It skips any part of a span that is
+// not adopted and free. Unless the result is 0, it calls done once the records
+// may be sent: at once for a grant, and after the quorum write for an export.
+func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(ring.Records)) int {
+	if !o.CanTransferTo(recipient) {
+		o.environment.Counters.Increment("ownership.transfers_forbidden")
+		return 0
+	}
+	isExport := recipient.ID.Domain != o.self.Domain
+	register := ring.Register{Owner: recipient.ID, Author: o.self}
+	if !isExport {
+		register.AuthorEpoch = o.member.EligibleEpoch()
+	}
+	var records ring.Records
+	addressCount := 0
+	for _, span := range spans {
+		for _, planned := range o.planWrites(span) {
+			if !o.relinquishSpan(planned.span) {
+				o.environment.Counters.Increment("ownership.spans_taken_before_transfer")
+				continue
+			}
+			register.Version = planned.highest.Next()
+			records = append(records, ring.Record{Span: planned.span, Register: register})
+			addressCount += planned.span.Count()
+		}
+	}
+	switch {
+	case len(records) == 0:
+	case isExport:
+		o.environment.Counters.Increment("ownership.exports_written")
+		o.member.Export(records, func() { done(records) })
+	default:
+		o.environment.Counters.Increment("ownership.grants_written")
+		o.writeRecords(records)
+		done(records)
+	}
+	return addressCount
+}
+
+// Coalesce rewrites adjacent adopted ranges as single records. It returns false
+// if the generation cap has kept some apart, which a later epoch may change.
+func (o *Ownership) Coalesce() (isComplete bool) {
+	if !o.mayWrite() {
+		return false
+	}
+	isComplete = true
+	var records ring.Records
+	for span := range o.adopted.Spans() {
+		writes := o.planWrites(span)
+		isComplete = isComplete && len(writes) == 1
+		for _, planned := range writes {
+			if planned.rangeCount > 1 {
+				o.environment.Counters.Increment("ownership.coalesces_written")
+				register := ring.Register{Version: planned.highest.Next(), Owner: o.self, Author: o.self}
+				records = append(records, ring.Record{Span: planned.span, Register: register})
+			}
+		}
+	}
+	o.writeRecords(records)
+	return isComplete
+}
+
+// plannedWrite is a run of adjacent owned ranges that one record may replace.
+type plannedWrite struct {
+	span       block.Span
+	highest    ring.Version
+	rangeCount int
+}
+
+// planWrites divides the owned addresses of span into the longest runs that the
+// generation cap allows.
+func (o *Ownership) planWrites(span block.Span) []plannedWrite {
+	var writes []plannedWrite
+	for record := range o.state.Ring().Ranges(span) {
+		if record.Owner != o.self {
+			continue
+		}
+		if len(writes) > 0 && writes[len(writes)-1].span.End == record.First {
+			last := &writes[len(writes)-1]
+			if o.mayShareRecord(last.highest, record.Version) {
+				last.span.End = record.End
+				last.rangeCount++
+				if record.Version.Compare(last.highest) > 0 {
+					last.highest = record.Version
+				}
+				continue
+			}
+			o.environment.Counters.Increment("ownership.writes_split_by_generation_cap")
+		}
+		writes = append(writes, plannedWrite{record.Span, record.Version, 1})
+	}
+	return writes
+}
+
+// writeRecords merges records that this host has authored. They are durable
+// before any later frame leaves the host.
+func (o *Ownership) writeRecords(records ring.Records) {
+	if len(records) == 0 {
+		return
+	}
+	if err := o.state.WriteRecords(records); err != nil {
+		panic(fmt.Sprintf("ownership: the replica rejected authored records: %v", err))
+	}
+}

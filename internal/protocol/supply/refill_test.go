@@ -1,0 +1,167 @@
+package supply_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/supply"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestBurstIsRefilledBeforeAnyStartWaits(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/20", 12)
+	for _, host := range cluster.Hosts[:2] {
+		fillSlowly(t, cluster, host, 99)
+	}
+	startBurst(t, cluster, cluster.Hosts[:2]...)
+	counters := cluster.SumCounters()
+	require.Zero(t, counters["supply.requests_waited"])
+	require.LessOrEqual(t, counters["supply.grants_sent"], uint64(10))
+	for _, host := range cluster.Hosts {
+		require.GreaterOrEqual(t, countFree(host), 48, "%s gave up its reserve", host)
+	}
+	for _, host := range cluster.Hosts[:2] {
+		require.Less(t, countFree(host), 350, "%s took more than it needs", host)
+	}
+	requireQuiescence(t, cluster)
+}
+
+func TestBurstHedgesPausedDonors(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/19", 12)
+	fillSlowly(t, cluster, cluster.Hosts[0], 99)
+	for _, host := range cluster.Hosts[6:] {
+		host.Pause()
+	}
+	require.Less(t, startBurst(t, cluster, cluster.Hosts[0]), 10*time.Millisecond)
+	require.Positive(t, cluster.SumCounters()["supply.requests_hedged"])
+}
+
+func TestOneHostAllocatesTheWholeBlock(t *testing.T) {
+	for name, concurrency := range map[string]int{"sequential": 1, "concurrent": 64} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, "10.32.0.0/19", 6, 4, 2)
+			host := cluster.Hosts[7]
+			allocateRemainder(t, cluster, host, concurrency)
+			refused := host.AllocateNext().Wait()
+			require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
+			require.LessOrEqual(t, refused.Latency, supply.RequestTimeout)
+			requireQuiescence(t, cluster)
+
+			// Addresses in their reuse delay are usable too, once there are no others.
+			for _, id := range host.ListContainers()[:300] {
+				host.Release(id)
+			}
+			cluster.RequireFullAllocation(cluster.Hosts[0])
+		})
+	}
+}
+
+// U15: an exhausted host without a reachable donor refuses instead of waiting forever.
+func TestU15IsolatedHostRefusesWithinOneSecond(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/24", 3, 3)
+	host := cluster.Hosts[0]
+	cluster.Isolate(host)
+	require.Equal(t, countFree(host), host.AllocateMany(countFree(host)))
+	for range 10 {
+		refused := host.AllocateNext().Wait()
+		require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
+		require.Less(t, refused.Latency, time.Second)
+	}
+	cluster.Heal()
+	cluster.RunFor(settleTime)
+	require.Positive(t, countFree(host), "the host must refill without a further request")
+}
+
+func TestFindsTheOnlyReachableDonorJustAfterACut(t *testing.T) {
+	for _, donorIndex := range []int{1, 7, 13, 19} {
+		cluster := startCluster(t, "10.32.0.0/22", 20, 3)
+		host, donor := cluster.Hosts[0], cluster.Hosts[donorIndex]
+		cluster.Isolate(host, donor)
+		expectedCount := countFree(host) + countFree(donor)
+		require.Equal(t, expectedCount, host.AllocateMany(expectedCount+1))
+	}
+}
+
+func TestWantFindsSpaceThatHintsHide(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/24", 10, 10)
+	holder := cluster.Hosts[19]
+	cluster.RequireFullAllocation(holder)
+	cluster.RunFor(settleTime)
+	dropMessages(cluster, func(message *simulator.Message) bool { return message.Type == "hintList" })
+	for _, id := range holder.ListContainers()[:15] {
+		holder.Release(id)
+	}
+	cluster.RunFor(time.Minute)
+	initialWantCount := cluster.SumCounters()["supply.wants_sent"]
+	var calls []*simulator.Call[block.Offset]
+	for _, host := range cluster.Hosts[:15] {
+		calls = append(calls, host.AllocateNext())
+		cluster.RunFor(10 * time.Millisecond)
+	}
+	for _, call := range calls {
+		require.NoError(t, call.Wait().Err)
+	}
+	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["supply.wants_sent"]-initialWantCount, "15 hosts must share their wants")
+}
+
+// S17: a released address is not granted while another host has an unused one.
+func TestS17GrantsDelayedAddressesLast(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/24", 2, 1)
+	requester, releaser := cluster.Hosts[0], cluster.Hosts[1]
+	require.Equal(t, 60, releaser.AllocateMany(60))
+	delayed := releaser.Node.Allocator.CopySpace().Held
+	releaser.ReleaseAll()
+	cluster.RunFor(2 * time.Second)
+	for remainingCount := cluster.CountUnusedAddresses(); remainingCount > 0; remainingCount-- {
+		call := requester.AllocateNext().Wait()
+		require.NoError(t, call.Err)
+		require.Equal(t, remainingCount <= 60, delayed.Contains(call.Result), "%d addresses remain", remainingCount)
+	}
+}
+
+func TestLostAndDuplicatedMessagesCauseNoRefusal(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/22", 4, 2)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		deliveryCount := 1
+		if !message.Kind.IsCausal() {
+			deliveryCount = []int{0, 1, 1, 1, 1, 1, 1, 2}[cluster.Random.IntN(8)]
+		}
+		for range deliveryCount {
+			message.Deliver()
+		}
+	}
+	cluster.RequireFullAllocation(cluster.Hosts[0])
+}
+
+func TestDonorWithoutQuorumStopsExporting(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/22", 5, 3)
+	donor, requester := cluster.Hosts[0], cluster.Hosts[5]
+	for _, host := range cluster.Hosts[1:5] {
+		host.CutPower()
+	}
+	for requester.AllocateNext().Wait().Err == nil {
+	}
+	freeCount := countFree(donor)
+	require.Zero(t, requester.AllocateMany(100))
+	require.Positive(t, freeCount)
+	require.Equal(t, freeCount, countFree(donor))
+}
+
+func TestJoinerGetsSpaceBeforeItsFirstRequest(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/20", 3)
+	joiners := []*simulator.Host{cluster.AddHost("a"), cluster.AddHost("new-site")}
+	cluster.RunFor(settleTime)
+	for _, joiner := range joiners {
+		require.GreaterOrEqual(t, countFree(joiner), 64)
+	}
+}
+
+func TestSlowDisksCauseNoRefusal(t *testing.T) {
+	for seed := range uint64(6) {
+		require.Zero(t, fillOnSlowDisks(t, seed+1, 800*time.Millisecond), "seed %d", seed+1)
+	}
+}

@@ -1,0 +1,83 @@
+package view
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringlet/internal/api"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/node"
+)
+
+// BuildStatus returns the fields of api.Status that the node determines.
+func BuildStatus(host *node.Node) api.Status {
+	self, counts, ownership := host.Peer(), host.Allocator.Counts(), host.Replica.Ring()
+	status := api.Status{
+		State: string(host.State()), Explanation: host.ExplainState(),
+		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix,
+		RingDigest: fmt.Sprintf("%016x", ownership.Digest()),
+		OwnedCount: counts.Owned, FreeCount: counts.Free, AllocationCount: counts.Held,
+		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
+	}
+	if id := host.Membership.Self(); !id.IsZero() {
+		status.HostID = id.String()
+	}
+	if genesis := host.Replica.Genesis(); genesis != nil {
+		status.ClusterID, status.RangeCount = genesis.Cluster.String(), ownership.CountRanges()
+	}
+	return status
+}
+
+// BuildOverview extends status with the node's knowledge of the fleet.
+func BuildOverview(host *node.Node, status api.Status) api.Overview {
+	unreachable := host.Membership.ListUnreachableHosts()
+	overview := api.Overview{
+		Status: status, Sites: summarizeSites(host, unreachable), UnreachableHosts: ConvertHostReports(unreachable),
+		PeerProblems: []api.PeerProblem{}, Conflicts: []api.Conflict{}, Notices: []string{},
+	}
+	for _, problem := range host.Overlay.ListProblems() {
+		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})
+	}
+	for _, conflict := range host.Ownership.ListConflicts() {
+		overview.Conflicts = append(overview.Conflicts, api.Conflict{
+			Addresses: host.Replica.Block().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
+		})
+	}
+	return overview
+}
+
+func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.Site {
+	byName := map[string]*api.Site{}
+	getSite := func(name string) *api.Site {
+		if byName[name] == nil {
+			byName[name] = &api.Site{Name: name}
+		}
+		return byName[name]
+	}
+	for _, newest := range host.Replica.Epochs() {
+		getSite(newest.Site).MemberCount += len(newest.Members)
+	}
+	for _, report := range unreachable {
+		site := getSite(report.Site)
+		site.UnreachableCount++
+		site.StrandedCount += report.OwnedCount
+	}
+	for _, owner := range host.Replica.Ring().ListOwners() {
+		if newest := host.Replica.Epoch(owner.Domain); newest != nil {
+			site, ownedCount := getSite(newest.Site), host.Replica.Ring().CountOwned(owner)
+			site.OwnedCount += ownedCount
+			if owner.IsPool() || newest.IsRetired(owner) {
+				site.StrandedCount += ownedCount
+			}
+		}
+	}
+	for _, space := range host.Supply.ListSiteSpace() {
+		getSite(space.Site).FreeEstimate = space.FreeCount
+	}
+	sites := make([]api.Site, 0, len(byName))
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		sites = append(sites, *byName[name])
+	}
+	return sites
+}

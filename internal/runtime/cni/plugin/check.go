@@ -1,0 +1,63 @@
+package plugin
+
+import (
+	"slices"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/runtime/cni/spool"
+)
+
+// checkAttachment answers CHECK.
+func (c *invocation) checkAttachment() error {
+	id, err := c.getAllocationID()
+	if err != nil {
+		return err
+	}
+	previousResult, err := getField(c.config, fastjson.TypeObject, "prevResult")
+	if err != nil {
+		return err
+	}
+	if spool.Locate(c.runtimeDirectory).Contains(id) {
+		return newError(codeCheckFailed, "%q has been deleted", id)
+	}
+	allocation, err := c.callDaemon("GET", formatAllocationPath(id), "")
+	if err != nil {
+		return err
+	}
+	prefix, err := decodePrefix(allocation)
+	if err != nil || previousResult == nil {
+		return err
+	}
+	isAllocated := func(entry *fastjson.Value) bool { return string(entry.GetStringBytes("address")) == prefix.String() }
+	if !slices.ContainsFunc(previousResult.GetArray("ips"), isAllocated) {
+		return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, prefix)
+	}
+	return nil
+}
+
+// checkStatus answers STATUS. Unreachable peers alone never fail it.
+func (c *invocation) checkStatus() error {
+	status, err := c.callDaemon("GET", "/v1/status", "")
+	if err != nil {
+		return newError(codeNotAvailable, "%v", err)
+	}
+	if state := string(status.GetStringBytes("state")); state != "serving" {
+		return newError(codeNotAvailable, "the ringlet daemon's state is %q: %s", state, status.GetStringBytes("explanation"))
+	}
+	if message := status.GetStringBytes("storage_error"); len(message) > 0 {
+		return newError(codeNotAvailable, "%s", message)
+	}
+	if status.GetInt("free_count") == 0 && (status.GetInt("neighbor_count") == 0 || c.isBlockFull()) {
+		return newError(codeNotAvailable, "neither this host nor a reachable one has a free address; run `ringlet status`")
+	}
+	return nil
+}
+
+// isBlockFull reports whether every site is known to have no free address.
+func (c *invocation) isBlockFull() bool {
+	overview, err := c.callDaemon("GET", "/v1/overview", "")
+	return err == nil && !slices.ContainsFunc(overview.GetArray("sites"), func(site *fastjson.Value) bool {
+		return !site.Exists("free_estimate") || site.GetInt("free_estimate") > 0
+	})
+}

@@ -1,0 +1,123 @@
+package plugin
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fastjson"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/runtime/cni/spool"
+)
+
+const (
+	socketName      = "ringlet.sock"
+	allocationsPath = "/v1/allocations"
+	// requestTimeout exceeds the daemon's deadline of 2 s, so it expires only if
+	// the daemon is paused or its disk has stalled.
+	requestTimeout = 20 * time.Second
+	// deleteTimeout is shorter, because DEL succeeds without a reply.
+	deleteTimeout = 5 * time.Second
+	// maxReplyBytes allows a list of a million allocations.
+	maxReplyBytes = 256 << 20
+)
+
+// notifyDaemon returns once the daemon has applied the spool.
+func (c *invocation) notifyDaemon() error {
+	_, err := c.callDaemon("POST", spool.NotificationPath, "")
+	return err
+}
+
+// callDaemon sends one request to the local API and returns the body of its reply.
+func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
+	socketPath := filepath.Join(c.runtimeDirectory, socketName)
+	reply, err := exchangeMessages(socketPath, method+" "+path+" HTTP/1.0\r\nHost: ringlet\r\nContent-Length: "+strconv.Itoa(len(body))+"\r\n\r\n"+body, c.timeout)
+	if errors.Is(err, unix.EAGAIN) {
+		return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s", socketPath, c.timeout)
+	} else if err != nil {
+		return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct ipam.runtimeDir", socketPath, err)
+	}
+	return parseReply(reply)
+}
+
+// exchangeMessages writes request and returns the reply, which HTTP/1.0 never chunks.
+func exchangeMessages(socketPath, request string, timeout time.Duration) ([]byte, error) {
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	socket := os.NewFile(uintptr(descriptor), "socket")
+	defer socket.Close()
+	timeval := unix.NsecToTimeval(timeout.Nanoseconds())
+	for _, option := range []int{unix.SO_SNDTIMEO, unix.SO_RCVTIMEO} {
+		if err := unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, option, &timeval); err != nil {
+			return nil, err
+		}
+	}
+	if err := retryInterrupted(func() error { return unix.Connect(descriptor, &unix.SockaddrUnix{Name: socketPath}) }); err != nil {
+		return nil, err
+	}
+	if _, err := socket.WriteString(request); err != nil {
+		return nil, err
+	}
+	return readReply(io.LimitReader(socket, maxReplyBytes))
+}
+
+// readReply returns as soon as the body has its Content-Length, which is sooner
+// than the daemon closes the connection.
+func readReply(reader io.Reader) ([]byte, error) {
+	var reply []byte
+	for !isReplyComplete(reply) {
+		reply = slices.Grow(reply, bytes.MinRead)
+		count, err := reader.Read(reply[len(reply):cap(reply)])
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		reply = reply[:len(reply)+count]
+	}
+	return reply, nil
+}
+
+func isReplyComplete(reply []byte) bool {
+	header, content, hasHeader := bytes.Cut(reply, []byte("\r\n\r\n"))
+	_, lengthText, _ := bytes.Cut(header, []byte("\r\nContent-Length: "))
+	lengthText, _, _ = bytes.Cut(lengthText, []byte("\r\n"))
+	length, err := strconv.Atoi(string(lengthText))
+	return hasHeader && err == nil && len(content) >= length
+}
+
+func parseReply(reply []byte) (*fastjson.Value, error) {
+	header, content, _ := bytes.Cut(reply, []byte("\r\n\r\n"))
+	body, err := fastjson.ParseBytes(content)
+	if err != nil {
+		return nil, newError(codeTryAgainLater, "the ringlet daemon's reply is incomplete or malformed: %.100q", reply)
+	}
+	if _, status, _ := bytes.Cut(header, []byte(" ")); bytes.HasPrefix(status, []byte("200")) {
+		return body, nil
+	}
+	apiCode := string(body.GetStringBytes("code"))
+	return nil, newError(translateErrorCode(apiCode), "%s: %s", apiCode, body.GetStringBytes("message"))
+}
+
+func translateErrorCode(apiCode string) int {
+	switch apiCode {
+	case "invalid_request":
+		return codeInvalidConfig
+	case "address_in_use":
+		return codeAddressInUse
+	case "not_found":
+		return codeCheckFailed
+	case "storage_failed":
+		return codeIOFailure
+	default:
+		return codeTryAgainLater
+	}
+}

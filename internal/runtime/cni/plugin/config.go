@@ -1,0 +1,93 @@
+package plugin
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/runtime/cni"
+)
+
+const (
+	defaultRuntimeDirectory = "/run/ringlet"
+	// maxConfigBytes allows a GC request with about 150,000 valid attachments.
+	maxConfigBytes = 16 << 20
+	byteOrderMark  = "\ufeff"
+)
+
+// loadConfig reads the fields that every command needs. The others are validated
+// by the commands that use them, so that DEL succeeds after an ADD that they failed.
+func (c *invocation) loadConfig(input io.Reader) (err error) {
+	if c.config, err = parseConfig(input); err != nil {
+		return err
+	}
+	version, err := getString(c.config, "cniVersion")
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(supportedVersions, version) {
+		return newError(codeIncompatibleVersion, "cniVersion is %q, expected one of %s", version, strings.Join(supportedVersions, ", "))
+	}
+	c.version = version
+	if c.network, err = getString(c.config, "name"); err != nil {
+		return err
+	}
+	if err := cni.ValidateName(c.network); err != nil {
+		return newError(codeInvalidConfig, "network name: %v", err)
+	}
+	directory, err := getString(c.config, "ipam", "runtimeDir")
+	if err != nil {
+		return err
+	}
+	if c.runtimeDirectory = cmp.Or(directory, defaultRuntimeDirectory); !filepath.IsAbs(c.runtimeDirectory) {
+		return newError(codeInvalidConfig, "ipam.runtimeDir is %q, expected an absolute path", directory)
+	}
+	return nil
+}
+
+func parseConfig(input io.Reader) (*fastjson.Value, error) {
+	content, err := readText(input, "the network configuration")
+	if err != nil {
+		return nil, err
+	}
+	// The parser alone accepts malformed numbers and escapes.
+	config, err := fastjson.ParseBytes(content)
+	if err == nil {
+		err = fastjson.ValidateBytes(content)
+	}
+	if err == nil {
+		_, err = config.Object()
+	}
+	if err != nil {
+		return nil, newError(codeDecodingFailure, "the network configuration is not a JSON object: %.300v", err)
+	}
+	return config, nil
+}
+
+// readText returns up to maxConfigBytes of input, without a byte order mark.
+func readText(input io.Reader, description string) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(input, maxConfigBytes+1))
+	if err != nil {
+		return nil, newError(codeIOFailure, "read %s: %v", description, err)
+	}
+	if len(content) > maxConfigBytes {
+		return nil, newError(codeInvalidConfig, "%s exceeds %d bytes", description, maxConfigBytes)
+	}
+	return bytes.TrimPrefix(content, []byte(byteOrderMark)), nil
+}
+
+// rejectUnknownFields fails on a member of object that would otherwise be
+// ignored, such as a misspelled name or the subnet of a host-local configuration.
+func rejectUnknownFields(object *fastjson.Value, path string, known ...string) (err error) {
+	object.GetObject().Visit(func(key []byte, value *fastjson.Value) {
+		if !slices.ContainsFunc(known, func(name string) bool { return strings.EqualFold(name, string(key)) }) {
+			err = newError(codeUnsupportedField, "unsupported field %q: %.100s in %s, expected one of %s", key, value.MarshalTo(nil), path, strings.Join(known, ", "))
+		}
+	})
+	return err
+}

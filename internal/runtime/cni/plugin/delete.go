@@ -1,0 +1,105 @@
+package plugin
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/runtime/cni/spool"
+)
+
+// maxPendingReleases limits the spool while the daemon is down.
+const maxPendingReleases = 16384
+
+// deleteAttachment answers DEL. It succeeds once the release is in the spool,
+// whether or not the daemon is running.
+func (c *invocation) deleteAttachment() error {
+	id, err := c.getAllocationID()
+	if err != nil {
+		return err
+	}
+	entry := spool.Entry{ID: id}
+	if path := c.getenv("CNI_NETNS"); filepath.IsAbs(path) {
+		if entry.Namespace, err = netns.Resolve(path); err != nil && !errors.Is(err, netns.ErrNotVisible) {
+			return err
+		}
+	}
+	lock, err := c.lockAttachment(id)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := c.checkSpoolCapacity(id); err != nil {
+		return err
+	}
+	daemonErr := c.removeUnobservableAddress(&entry)
+	if err := c.spoolRelease(entry); err != nil {
+		return err
+	}
+	if daemonErr != nil || c.notifyDaemon() != nil {
+		return c.deferRelease(entry)
+	}
+	return nil
+}
+
+// checkSpoolCapacity runs before the write, because the daemon may apply an entry at any time after it.
+func (c *invocation) checkSpoolCapacity(id string) error {
+	pending := spool.Locate(c.runtimeDirectory)
+	paths, err := pending.ListPaths()
+	if len(paths) >= maxPendingReleases && !pending.Contains(id) && c.notifyDaemon() != nil {
+		return newError(codeTryAgainLater, "%q holds the limit of %d pending releases; start the ringlet daemon", pending, maxPendingReleases)
+	}
+	return err
+}
+
+// removeUnobservableAddress takes the address off its interface if the daemon
+// cannot inspect the namespace, and then clears entry.Namespace. Otherwise the
+// address stays, because ptp reads it later to delete its masquerading rules.
+// An error means that the daemon did not reply.
+func (c *invocation) removeUnobservableAddress(entry *spool.Entry) error {
+	if entry.Namespace.Path == "" {
+		return nil
+	}
+	request := fmt.Sprintf(`{"path":%s,"inode":%d}`, c.encodeString(entry.Namespace.Path), entry.Namespace.Inode)
+	if reply, err := c.callDaemon("POST", spool.InspectionPath, request); err != nil || reply.GetBool("can_inspect") {
+		return err
+	}
+	allocation, err := c.callDaemon("GET", formatAllocationPath(entry.ID), "")
+	if getErrorCode(err) == codeCheckFailed {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	prefix, err := decodePrefix(allocation)
+	if err == nil && entry.Namespace.RemoveAddress(prefix.Addr()) == nil {
+		entry.Namespace = netns.Reference{}
+	}
+	return err
+}
+
+// spoolRelease writes entry, unless it would replace one that names a namespace
+// with one that does not.
+func (c *invocation) spoolRelease(entry spool.Entry) error {
+	pending := spool.Locate(c.runtimeDirectory)
+	if entry.Namespace.Path == "" && pending.Contains(entry.ID) {
+		return nil
+	}
+	return pending.Write(entry)
+}
+
+// deferRelease leaves entry for the daemon to apply later, also after a reboot.
+func (c *invocation) deferRelease(entry spool.Entry) error {
+	pending := spool.Locate(c.runtimeDirectory)
+	durable := spool.LocateDurable(c.runtimeDirectory)
+	// The link to the durable spool is missing if the daemon has not run since the boot.
+	if err := durable.WriteDurably(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !pending.Contains(entry.ID) {
+		// The daemon has applied the entry in the meantime.
+		return durable.Remove(entry.ID)
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package plugin implements the CNI IPAM plugin, for specification versions
+// 0.3.0 to 1.1.0.
+//
+// Process start-up dominates the latency of ADD, so the package does not link
+// net, net/http, encoding/json or the CNI project's skel package, and the
+// executable is static even when cgo is available. See journal/plugin-startup.md.
+package plugin
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/runtime/cni"
+)
+
+// supportedVersions is sorted from oldest to newest.
+var supportedVersions = []string{"0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"}
+
+// invocation is one execution of the plugin.
+type invocation struct {
+	getenv func(name string) string
+	output io.Writer
+	// timeout limits the wait for each reply of the daemon.
+	timeout time.Duration
+	// arena builds the JSON output.
+	arena fastjson.Arena
+
+	config           *fastjson.Value
+	version          string
+	network          string
+	runtimeDirectory string
+}
+
+// Run executes the command in CNI_COMMAND on the network configuration in input.
+// It writes the result or the error to output and returns the exit status.
+func Run(getenv func(name string) string, input io.Reader, output io.Writer) int {
+	call := invocation{getenv: getenv, output: output, timeout: requestTimeout, version: supportedVersions[len(supportedVersions)-1]}
+	exitStatus := 0
+	result, err := call.runCommand(input)
+	if err != nil {
+		result, exitStatus = call.encodeError(err), 1
+	}
+	if result != nil {
+		result.Set("cniVersion", call.arena.NewString(call.version))
+		if _, err := output.Write(append(result.MarshalTo(nil), '\n')); err != nil {
+			return 1
+		}
+	}
+	return exitStatus
+}
+
+func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
+	command := c.getenv("CNI_COMMAND")
+	var result *fastjson.Value
+	var run func() error
+	minVersion := supportedVersions[0]
+	switch command {
+	case "VERSION":
+		return c.listVersions(input), nil
+	case "ADD":
+		result = c.arena.NewObject()
+		run = func() error { return c.addAttachment(result) }
+	case "DEL":
+		run, c.timeout = c.deleteAttachment, deleteTimeout
+	case "CHECK":
+		run, minVersion = c.checkAttachment, "0.4.0"
+	case "STATUS":
+		run, minVersion = c.checkStatus, "1.1.0"
+	case "GC":
+		run, minVersion = c.collectGarbage, "1.1.0"
+	default:
+		return nil, newError(codeInvalidEnvironment,
+			"CNI_COMMAND is %q, expected ADD, DEL, CHECK, STATUS, GC or VERSION: ringlet-ipam is a CNI plugin, run by a container runtime", command)
+	}
+	if err := c.loadConfig(input); err != nil {
+		return nil, err
+	}
+	if c.isVersionBefore(minVersion) {
+		return nil, newError(codeIncompatibleVersion, "%s requires cniVersion %s or later, got %s", command, minVersion, c.version)
+	}
+	return result, run()
+}
+
+// listVersions answers VERSION, which must succeed for any input.
+func (c *invocation) listVersions(input io.Reader) *fastjson.Value {
+	_ = c.loadConfig(input) // Only sets c.version, if the input has a supported one.
+	result := c.arena.NewObject()
+	result.Set("supportedVersions", c.encodeStrings(supportedVersions))
+	return result
+}
+
+func (c *invocation) isVersionBefore(version string) bool {
+	return slices.Index(supportedVersions, c.version) < slices.Index(supportedVersions, version)
+}
+
+// getAllocationID returns the ID of the attachment that the environment names.
+func (c *invocation) getAllocationID() (string, error) {
+	attachment := cni.Attachment{Network: c.network, ContainerID: c.getenv("CNI_CONTAINERID"), Interface: c.getenv("CNI_IFNAME")}
+	if err := cni.ValidateName(attachment.ContainerID); err != nil {
+		return "", newError(codeInvalidEnvironment, "CNI_CONTAINERID: %v", err)
+	}
+	if err := cni.ValidateInterface(attachment.Interface); err != nil {
+		return "", newError(codeInvalidEnvironment, "CNI_IFNAME: %v", err)
+	}
+	return attachment.AllocationID(), nil
+}
+
+// formatAllocationPath returns the API path of id, percent-encoded.
+func formatAllocationPath(id string) string {
+	const unreserved = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~"
+	path := []byte(allocationsPath + "/")
+	for _, character := range []byte(id) {
+		if strings.IndexByte(unreserved, character) >= 0 {
+			path = append(path, character)
+		} else {
+			path = fmt.Appendf(path, "%%%02X", character)
+		}
+	}
+	return string(path)
+}

@@ -1,0 +1,167 @@
+package docker
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/runtime/release"
+	"ringlet/internal/runtime/release/releasetest"
+)
+
+const (
+	endpointOptions = `{"com.docker.network.endpoint.macaddress":"02:42:00:00:00:01"}`
+	gatewayOptions  = `{"RequestAddressType":"com.docker.network.gateway"}`
+	replayOptions   = `null`
+)
+
+type reply struct{ PoolID, Pool, Address, Err string }
+
+type fixture struct {
+	*Driver
+	t    *testing.T
+	host *releasetest.Host
+}
+
+func newFixture(t *testing.T) fixture {
+	host := releasetest.NewHost(t)
+	releaser := release.Open(host, t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler))
+	return fixture{Driver: NewDriver(host, releaser, t.TempDir()), t: t, host: host}
+}
+
+func (f fixture) sendCall(method, body string) (result reply) {
+	recorder := httptest.NewRecorder()
+	f.NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/IpamDriver."+method, strings.NewReader(body)))
+	require.NoError(f.t, json.Unmarshal(recorder.Body.Bytes(), &result))
+	require.Equal(f.t, result.Err == "", recorder.Code == http.StatusOK)
+	return result
+}
+
+func (f fixture) sendAddressCall(method, address, options string) reply {
+	return f.sendCall(method, fmt.Sprintf(`{"PoolID":"ringlet/10.32.0.0/24","Address":%q,"Options":%s}`, address, options))
+}
+
+func (f fixture) countHeldAfter(duration time.Duration) int {
+	f.host.AdvanceClock(duration)
+	require.NoError(f.t, f.releaser.ApplyPending())
+	return len(f.host.ListIDs())
+}
+
+func TestEqualPoolRequestsReturnOneID(t *testing.T) {
+	f := newFixture(t)
+	expected := reply{PoolID: "ringlet/10.32.0.0/24", Pool: "10.32.0.0/24"}
+	require.Equal(t, expected, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`))
+	for range maxUnnamedPoolCount {
+		require.Equal(t, expected, f.sendCall("RequestPool", `{}`))
+	}
+	require.Contains(t, f.sendCall("RequestPool", `{}`).Err, "--subnet 10.32.0.0/24")
+	f.sendCall("ReleasePool", `{}`)
+	require.Equal(t, expected, f.sendCall("RequestPool", `{}`))
+}
+
+func TestInvalidCallsChangeNothing(t *testing.T) {
+	f := newFixture(t)
+	for _, testCase := range []struct{ method, body, expected string }{
+		{"RequestPool", `{"V6":true}`, "IPv4"},
+		{"RequestPool", `{"Pool":"10.1.0.0/24"}`, "expected the cluster's block 10.32.0.0/24"},
+		{"RequestPool", `{"SubPool":"10.32.0.0/28"}`, "--ip-range"},
+		{"RequestAddress", `{"PoolID":"other"}`, "PoolID"},
+		{"RequestAddress", ``, "PoolID"},
+		{"RequestAddress", `{`, "malformed"},
+		{"RequestAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"10.1.0.1"}`, "not an address in"},
+		{"ReleaseAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"text"}`, "not an address in"},
+	} {
+		require.Contains(t, f.sendCall(testCase.method, testCase.body).Err, testCase.expected)
+	}
+	require.Empty(t, f.host.ListIDs())
+}
+
+func TestGatewayIsSharedAndNeverAllocated(t *testing.T) {
+	f := newFixture(t)
+	for _, address := range []string{"", "10.32.0.1"} {
+		require.Equal(t, reply{Address: "10.32.0.1/24"}, f.sendAddressCall("RequestAddress", address, gatewayOptions))
+	}
+	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.9", gatewayOptions).Err, "10.32.0.1")
+	require.Empty(t, f.sendAddressCall("ReleaseAddress", "10.32.0.1", "null").Err)
+	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.1", endpointOptions).Err, "reserved")
+	require.Empty(t, f.host.ListIDs())
+}
+
+func TestReplayIsDistinguishedFromAStaticClaim(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+	require.Equal(t, "10.32.0.3/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address, "equal MAC addresses are not one endpoint")
+	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "10.32.0.2", replayOptions).Address)
+	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.2", endpointOptions).Err, "in use")
+	require.Contains(t, f.sendAddressCall("RequestAddress", f.host.MustAllocate(t, "other"), replayOptions).Err, "in use")
+	require.Equal(t, "10.32.0.9/24", f.sendAddressCall("RequestAddress", "10.32.0.9", replayOptions).Address)
+	require.Len(t, f.host.ListIDs(), 4)
+}
+
+func TestReleaseIgnoresOtherOrigins(t *testing.T) {
+	f := newFixture(t)
+	require.Empty(t, f.sendAddressCall("ReleaseAddress", f.host.MustAllocate(t, "cni/pods/web/eth0"), "null").Err)
+	require.Equal(t, 1, f.countHeldAfter(time.Hour))
+}
+
+// S17: a late release arrives after reuse, even before the successor has configured the address.
+func TestLateReleaseFreesNothingOfItsSuccessor(t *testing.T) {
+	f := newFixture(t)
+	namespace := netnstest.Create(t, f.namespaceDirectory, "successor")
+	address := f.sendAddressCall("RequestAddress", "", endpointOptions).Address
+	require.Empty(t, f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null").Err)
+	require.True(t, f.host.IsDurable())
+	require.Equal(t, 1, f.countHeldAfter(time.Second))
+	namespace.AddInterface(address)
+	require.Equal(t, 1, f.countHeldAfter(time.Hour))
+	namespace.DeleteInterface()
+	require.Zero(t, f.countHeldAfter(0))
+}
+
+// S17: a late release arrives while the successor takes minutes to configure the address.
+func TestLateReleaseWaitsForASlowSuccessor(t *testing.T) {
+	for name, freePredecessor := range map[string]func(fixture){
+		"garbage collection": func(f fixture) { f.host.Allocator().Release(f.host.ListIDs()[0]) },
+		"lost response": func(f fixture) {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			body := strings.NewReader(`{"PoolID":"ringlet/10.32.0.0/24","Address":"10.32.0.2"}`)
+			f.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/IpamDriver.ReleaseAddress", body))
+		},
+	} {
+		f := newFixture(t)
+		address := f.sendAddressCall("RequestAddress", "", endpointOptions).Address
+		freePredecessor(f)
+		require.Zero(t, f.countHeldAfter(configurationDelay), name)
+
+		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+		require.Equal(t, 1, f.countHeldAfter(release.MaxConfigurationDelay-time.Second), name)
+		require.Zero(t, f.countHeldAfter(time.Second), name)
+
+		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+		require.Zero(t, f.countHeldAfter(configurationDelay), "%s: the next release is unambiguous", name)
+	}
+}
+
+func TestRestartDoesNotShortenAHold(t *testing.T) {
+	f := newFixture(t)
+	runtimeDirectory, dataDirectory, logger := t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)
+	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
+	f.sendAddressCall("RequestAddress", "", endpointOptions)
+	f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
+	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
+	require.Equal(t, 1, f.countHeldAfter(time.Minute))
+	f.releaser = release.Open(f.host, t.TempDir(), dataDirectory, logger)
+	require.Zero(t, f.countHeldAfter(0), "no container start survives a reboot")
+}

@@ -1,0 +1,103 @@
+package gc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// listPodmanIDs returns the ID of every container, running or not.
+func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) {
+	return listObjectIDs(ctx, socket, "/v3.0.0/libpod/containers/json?all=true")
+}
+
+// dockerNetwork is the part of a network's description that names addresses.
+type dockerNetwork struct {
+	IPAM struct {
+		Config []struct{ AuxiliaryAddresses map[string]string }
+	}
+	// Containers also has the endpoints that belong to no container.
+	Containers map[string]struct{ IPv4Address string }
+}
+
+// listDockerAddresses returns the endpoint and auxiliary addresses of every network.
+func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.Addr]bool, error) {
+	ids, err := listObjectIDs(ctx, socket, "/networks")
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		return nil, errors.New("/networks is empty, but Docker always has predefined networks")
+	}
+	isListed := make(map[netip.Addr]bool)
+	for _, id := range ids {
+		var network dockerNetwork
+		if err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &network); err != nil {
+			return nil, err
+		}
+		if err := network.addAddresses(isListed); err != nil {
+			return nil, fmt.Errorf("network %q: %w", id, err)
+		}
+	}
+	return isListed, nil
+}
+
+func (n dockerNetwork) addAddresses(isListed map[netip.Addr]bool) error {
+	if n.Containers == nil {
+		return errors.New("the field Containers is missing")
+	}
+	var texts []string
+	for _, config := range n.IPAM.Config {
+		texts = slices.AppendSeq(texts, maps.Values(config.AuxiliaryAddresses))
+	}
+	for _, endpoint := range n.Containers {
+		if text, _, _ := strings.Cut(endpoint.IPv4Address, "/"); text != "" {
+			texts = append(texts, text)
+		}
+	}
+	for _, text := range texts {
+		address, err := netip.ParseAddr(text)
+		if err != nil {
+			return err
+		}
+		isListed[address] = true
+	}
+	return nil
+}
+
+func listObjectIDs(ctx context.Context, socket runtimeSocket, path string) ([]string, error) {
+	var objects []struct{ ID string }
+	if err := getJSON(ctx, socket, path, &objects); err != nil {
+		return nil, err
+	}
+	if objects == nil {
+		return nil, fmt.Errorf("%s returned null, expected an array", path)
+	}
+	ids := make([]string, len(objects))
+	for index, object := range objects {
+		ids[index] = object.ID
+	}
+	return ids, nil
+}
+
+func getJSON(ctx context.Context, socket runtimeSocket, path string, result any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+path, nil)
+	if err != nil {
+		return err
+	}
+	body, _, err := socket.sendRequest(request, nil)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, result); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}

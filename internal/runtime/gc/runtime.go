@@ -1,0 +1,125 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/docker"
+)
+
+const (
+	listTimeout = time.Minute
+	// runtimeIDLength is the number of hexadecimal digits in a container ID.
+	runtimeIDLength = 64
+)
+
+// NewRuntimeSource returns the source for runtime, which is cri, docker or
+// podman. An empty socketPath selects the runtime's default. networks names the
+// CNI networks that only this runtime uses.
+func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, error) {
+	socket := runtimeSocket(strings.TrimPrefix(socketPath, "unix://"))
+	source := containerSource{networks: networks}
+	switch strings.ToLower(runtime) {
+	case "docker":
+		if len(networks) > 0 {
+			return nil, errors.New("the runtime docker does not use CNI networks, so name none")
+		}
+		return dockerSource{socket: cmp.Or(socket, "/run/docker.sock")}, nil
+	case "cri":
+		source.socket, source.listIDs = cmp.Or(socket, "/run/containerd/containerd.sock"), listSandboxIDs
+	case "podman":
+		source.socket, source.listIDs = cmp.Or(socket, "/run/podman/podman.sock"), listPodmanIDs
+	default:
+		return nil, fmt.Errorf("the runtime is %q, expected cri, docker or podman", runtime)
+	}
+	if len(networks) == 0 {
+		return nil, fmt.Errorf("the runtime %s requires the name of a CNI network that only it uses", runtime)
+	}
+	return source, nil
+}
+
+// containerSource is a runtime that uses CNI.
+type containerSource struct {
+	socket runtimeSocket
+	// networks is empty to cover every network.
+	networks []string
+	listIDs  func(context.Context, runtimeSocket) ([]string, error)
+}
+
+// Covers omits container IDs of another form, such as those of ctr, Nomad and
+// Buildah, which the runtime never lists.
+func (s containerSource) Covers(id string) bool {
+	attachment, isAttachment := cni.ParseAllocationID(id)
+	return isAttachment && (len(s.networks) == 0 || slices.Contains(s.networks, attachment.Network)) && isRuntimeID(attachment.ContainerID)
+}
+
+func (s containerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
+	ids, err := s.listIDs(ctx, s.socket)
+	if err != nil {
+		return LiveSet{}, fmt.Errorf("list the containers at %s: %w", s.socket, err)
+	}
+	isListed := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		if err := cni.ValidateName(id); err != nil {
+			return LiveSet{}, fmt.Errorf("%s listed an invalid container ID: %w", s.socket, err)
+		}
+		isListed[id] = true
+	}
+	return LiveSet{Contains: func(candidate Candidate) bool {
+		attachment, _ := cni.ParseAllocationID(candidate.ID)
+		return isListed[attachment.ContainerID]
+	}}, nil
+}
+
+func isRuntimeID(id string) bool {
+	return len(id) == runtimeIDLength && strings.Trim(id, "0123456789abcdef") == ""
+}
+
+// dockerSource matches by address, since Docker sends the driver no container ID.
+type dockerSource struct {
+	socket runtimeSocket
+}
+
+func (dockerSource) Covers(id string) bool { return strings.HasPrefix(id, docker.IDPrefix) }
+
+func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
+	isListed, err := listDockerAddresses(ctx, s.socket)
+	if err != nil {
+		return LiveSet{}, fmt.Errorf("list the endpoints at %s: %w", s.socket, err)
+	}
+	return LiveSet{Contains: func(candidate Candidate) bool { return isListed[candidate.Address] }}, nil
+}
+
+// runtimeSocket is the path of a runtime's API socket.
+type runtimeSocket string
+
+// sendRequest returns the body of a 200 response, and its headers merged with its trailers.
+func (s runtimeSocket) sendRequest(request *http.Request, protocols *http.Protocols) ([]byte, http.Header, error) {
+	transport := &http.Transport{
+		Protocols:         protocols,
+		DisableKeepAlives: true,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", string(s))
+		},
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: listTimeout}).Do(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer response.Body.Close()
+	body, err := readLimited(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s returned %s: %.200q", request.URL.Path, response.Status, body)
+	}
+	maps.Copy(response.Header, response.Trailer)
+	return body, response.Header, err
+}

@@ -1,0 +1,106 @@
+package mutation
+
+// returnEarly makes the function that starts with signature return result.
+func returnEarly(file, signature, result string) Edit {
+	return Edit{file, signature + " {", signature + " { return " + result + ";"}
+}
+
+func removeRule(name string, edits ...Edit) Mutation { return Mutation{Name: name, Edits: edits} }
+
+func removeLivenessRule(name string, edits ...Edit) Mutation {
+	return Mutation{Name: name, AffectsLiveness: true, Edits: edits}
+}
+
+// Mutations lists every rule removal. A name that starts with a label has a
+// scripted test with that label in package scenario.
+var Mutations = []Mutation{
+	removeLivenessRule("M1-every-silent-host-blocks",
+		Edit{"core/epoch/retirement.go", "!union.Overlaps(interval)", "!union.Overlaps(interval) && member.State == Active"}),
+	removeRule("M2-adopt-from-suspended-donor",
+		returnEarly("protocol/ownership/rules.go", "mayAdopt(register ring.Register) bool",
+			"register.Kind() != ring.Grant || !o.state.Epoch(o.self.Domain).IsFencedOrRetired(register.Author)")),
+	removeRule("M3-adopt-before-admission",
+		Edit{"protocol/membership/identity.go", "if m.identity.Phase != phaseAdmitted {", "if !m.hasIdentity() {"},
+		Edit{"protocol/membership/identity.go", "RequestedEpoch: newest.Number,", "RequestedEpoch: newest.Number, AdmittedEpoch: newest.Number,"},
+		Edit{"protocol/membership/identity.go", "m.setPhase(phasePending)", "m.setPhase(phasePending); m.notifyObservers()"}),
+	removeRule("M3-retry-first-admission",
+		returnEarly("protocol/membership/identity.go", "abandonOutdatedIdentity(newest *epoch.Epoch)", "")),
+	removeRule("M4-pool-at-neighbor-version",
+		Edit{"protocol/ownership/adopt.go", "\to.writeRecords(pooled)",
+			`for i := range pooled { for _, other := range pooled {
+				if other.Version.Compare(pooled[i].Version) > 0 { pooled[i].Version = other.Version } } }
+			o.writeRecords(pooled)`}),
+	removeRule("M5-no-generation-cap",
+		returnEarly("protocol/ownership/rules.go", "mayShareRecord(left, right ring.Version) bool", "true")),
+	removeRule("M6-write-to-minority",
+		Edit{"protocol/membership/write.go", "newest.Voters.IsMajority(w.acknowledged)", "true"}),
+	removeRule("M6-cancel-export",
+		Edit{"protocol/membership/export.go", "resendExports() {", "resendExports() { if m.exports.retry.attemptCount > 0 { m.dropExports(); return };"}),
+	removeRule("M6-readopt-export",
+		returnEarly("protocol/ownership/rules.go", "removeExported(candidates *block.Set, version ring.Version)", "")),
+	removeRule("M6-count-across-epochs",
+		returnEarly("protocol/membership/write.go", "isForOtherEpoch(newest *epoch.Epoch) bool", "false")),
+	removeRule("M7-fence-and-retire-at-once",
+		Edit{"core/epoch/retirement.go", "!polled.HasState(member.ID, Fenced)", "member.State != Fenced"}),
+	removeRule("M8-poll-only-current-voters",
+		returnEarly("core/epoch/voters.go", "IsPollQuorum(nodes paxos.NodeSet) bool", "e.Voters.IsMajority(nodes)")),
+	removeRule("M8-report-only-current-writes",
+		returnEarly("protocol/membership/voter.go", "isReportable(held storedWrite, polled *epoch.Epoch) bool", "held.Header.Epoch >= polled.Number")),
+	removeRule("M9-accept-without-checkpoint",
+		// The fifth membership kind is the proposal.
+		Edit{"protocol/overlay/routing.go", "if kind.IsCausal() || ", "if !l.hasSummary || kind.IsCausal() && kind != messaging.MembershipKinds+4 || "}),
+	removeLivenessRule("M10-any-answer-refutes",
+		returnEarly("protocol/membership/notice.go", "canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool", "newest.HasState(id, epoch.Suspended)")),
+	removeLivenessRule("M11-no-round-for-ranges",
+		returnEarly("protocol/membership/scheduler.go", "hasReclaimableRange() bool", "false")),
+	removeLivenessRule("M12-leave-when-replaced",
+		Edit{"protocol/membership/leave.go", "!newest.IsRecentVoter(m.self.Node)", "!newest.Voters.Contains(m.self.Node)"},
+		Edit{"protocol/membership/leave.go", "m.hasEnded(m.identity.ID) && m.canLeave()", "true"}),
+	removeRule("M13-accept-from-excluded",
+		returnEarly("protocol/ownership/rules.go", "mayReceiveFrom(sender hostid.Node) bool", "true")),
+	removeRule("M13-no-freeze",
+		returnEarly("protocol/membership/promise.go", "isFrozen(newest *epoch.Epoch) bool", "false")),
+
+	removeRule("send-before-barrier",
+		Edit{"protocol/overlay/link.go", "o.environment.Log.Barrier()", "0"}),
+	removeRule("grant-without-barrier",
+		Edit{"core/replica/replica.go", "Local, r.log.AppendDurable)", "Local, r.log.Append)"}),
+	removeRule("vote-without-log",
+		Edit{"protocol/membership/voter.go", "d.appendDurable(entryVote, d.voter.vote)", "d.environment.Log.RaiseBarrier()"}),
+	removeRule("quorum-write-without-log",
+		Edit{"protocol/membership/voter.go", "d.appendDurable(entryStoredWrite, stored)", ""}),
+	removeRule("reply-before-sync",
+		Edit{"core/allocator/allocator.go", "Sequence: a.lastSequence", "Sequence: 0"}),
+	removeRule("no-causal-flush",
+		Edit{"protocol/overlay/routing.go", "if kind.IsCausal() || ", "if !l.hasSummary || "}),
+	removeRule("no-causal-hold",
+		Edit{"protocol/overlay/routing.go", "m.Kind.IsCausal() && incomplete != nil", "false"}),
+	removeRule("grant-without-relinquish",
+		returnEarly("protocol/ownership/rules.go", "relinquishSpan(span block.Span) bool", "true")),
+	removeRule("grant-to-suspended-host",
+		returnEarly("protocol/ownership/rules.go", "isRecipientEligible(recipient Recipient) bool", "true")),
+	removeRule("no-blockers",
+		returnEarly("core/epoch/member.go", "Overlaps(other Interval) bool", "false")),
+	removeRule("intervals-exclude-ends",
+		returnEarly("core/epoch/member.go", "Overlaps(other Interval) bool", "i.LastAnswered < other.LastEligible && other.LastAnswered < i.LastEligible")),
+	removeRule("admission-keeps-interval",
+		Edit{"core/epoch/successor.go", "admittedUnder[member.ID])", "0*admittedUnder[member.ID])"}),
+	removeRule("silence-is-evidence",
+		Edit{"core/epoch/successor.go", "case hasEvidence:", "case hasEvidence || state == Suspended:"}),
+	removeRule("retired-after-one-epoch",
+		Edit{"core/epoch/epoch.go", "uint64(id.Epoch)+2", "uint64(id.Epoch)+1"}),
+	removeRule("generation-ignores-checkpoint",
+		returnEarly("core/epoch/successor.go", "computeNextGeneration(poll *PollResult) uint32", "e.Generation + 1")),
+	removeRule("takeover-ignores-exports",
+		returnEarly("core/epoch/takeover.go", "exports ring.Records) (*ring.Ring, ring.Records)", "checkpoint, nil")),
+	removeRule("half-is-a-majority",
+		Edit{"core/epoch/voters.go", "}) > len(v)", "}) >= len(v)"}),
+	removeRule("paxos-ignores-accepted-value",
+		returnEarly("core/paxos/proposer.go", "HasValue() bool", "false")),
+	removeRule("paxos-ignores-promise",
+		Edit{"core/paxos/acceptor.go", "ballot.Compare(a.Promised) < 0", "false"}),
+	removeRule("init-without-every-seed",
+		returnEarly("protocol/membership/init.go", "includesEveryAcceptor(nodes paxos.NodeSet) bool", "len(nodes) > 0")),
+	removeRule("serve-before-verification",
+		Edit{"protocol/node/lifecycle.go", "n.isVerifying = true", ""}),
+}

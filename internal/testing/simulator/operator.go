@@ -1,0 +1,82 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/membership"
+)
+
+// fenceHookLatency is the run time of the simulated fence hook.
+const fenceHookLatency = 50 * time.Millisecond
+
+// sendDurableReply replies once the log's barrier is durable, as the daemon does.
+func (c *Call[Result]) sendDurableReply(result Result, err error) {
+	c.host.Disk.Sync(c.host.log.Barrier(), func(syncErr error) { c.sendReply(result, errors.Join(err, syncErr)) })
+}
+
+// Init runs `ringlet init`.
+func (h *Host) Init() *Call[membership.InitResult] {
+	return startCall(h, "init", func(call *Call[membership.InitResult]) {
+		h.Node.Membership.Init(membership.InitOptions{}, call.sendDurableReply)
+	})
+}
+
+// Leave runs `ringlet leave`. After a success the machine is destroyed.
+func (h *Host) Leave() *Call[struct{}] {
+	return startCall(h, "leave", func(call *Call[struct{}]) {
+		h.Node.Leave(func(err error) {
+			call.sendDurableReply(struct{}{}, err)
+			h.Disk.Sync(h.log.Barrier(), func(syncErr error) {
+				if err == nil && syncErr == nil {
+					h.cluster.AfterFunc(0, h.Crash)
+					h.cluster.AfterFunc(0, h.Destroy)
+				}
+			})
+		})
+	})
+}
+
+// Reclaim runs `ringlet reclaim`, with --destroyed if isDestroyed.
+func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membership.HostReport] {
+	name := fmt.Sprintf("reclaim %s, destroyed %t", h.cluster.formatValue(targets), isDestroyed)
+	return startCall(h, name, func(call *Call[[]membership.HostReport]) {
+		h.Node.Membership.Reclaim(formatIDs(targets), isDestroyed, call.sendDurableReply)
+	})
+}
+
+// Recover runs `ringlet recover` with evidence for destroyedIDs.
+func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[membership.RecoverResult] {
+	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[membership.RecoverResult]) {
+		h.Node.Membership.Recover(membership.RecoverOptions{Destroyed: formatIDs(destroyedIDs)}, call.sendDurableReply)
+	})
+}
+
+// HasEvidence reports whether the inventory lists the host of id as destroyed.
+func (c *Cluster) HasEvidence(id hostid.ID) bool {
+	host := c.byNode[id.Node]
+	// A rollback to before the first start ends a node without destroying its host.
+	isReplaced := host.Node != nil && host.Node.Peer().Node != id.Node
+	return isReplaced || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
+}
+
+func (h *Host) runFenceHook(members []*epoch.Member, done func([]hostid.ID)) {
+	var destroyedIDs []hostid.ID
+	for _, member := range members {
+		if h.cluster.HasEvidence(member.ID) {
+			destroyedIDs = append(destroyedIDs, member.ID)
+		}
+	}
+	h.loop.PostAfter(fenceHookLatency, func() { done(destroyedIDs) })
+}
+
+func formatIDs(ids []hostid.ID) []string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = id.String()
+	}
+	return texts
+}

@@ -1,0 +1,135 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/membership"
+)
+
+func (d *transferDriver) requireBlocker(operator, target, expected *host) {
+	report := d.getReport(operator, false, target.ID())
+	d.Equal(membership.NeedsBlockers, report.Missing)
+	d.Len(report.Blockers, 1)
+	d.Equal(expected.ID(), report.Blockers[0].ID)
+}
+
+// grantAndDestroy cuts donor and recipient off together, grants a span, and
+// reclaims the donor. It reports whether the recipient has the span.
+func (d *transferDriver) grantAndDestroy(donor, recipient *host) bool {
+	d.separateGroups([]*host{donor, recipient})
+	d.resumeRounds()
+	span := selectSpan(donor, 0)
+	d.transferSpan(donor, recipient, span)
+	d.RunFor(promisedTimeout)
+	recipient.Claim(span.First).Wait()
+	d.reclaimHost(d.a[0], donor)
+	return hasAdopted(recipient, span)
+}
+
+// S3, U5: a grant reaches only its recipient, then the donor is destroyed while
+// the recipient is cut off and allocating.
+func TestS3U5UnreportedGrantBlocksTheTakeover(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		d.True(d.grantAndDestroy(d.a[3], d.a[4]))
+		d.requireBlocker(d.a[0], d.a[3], d.a[4])
+	})
+}
+
+// S3: the recipient answers the poll that suspends the donor, and only then gets
+// the grant, so that their intervals share just one end.
+func TestS3GrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		donor, recipient := d.a[3], d.a[4]
+		d.Isolate(donor)
+		d.stallRoundAfter(1)
+		d.True(d.grantAndDestroy(donor, recipient))
+		d.requireBlocker(d.a[0], donor, recipient)
+	})
+}
+
+// S3: the recipient was suspended long ago, and is admitted again without answering a poll.
+func TestS3GrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		donor, recipient := d.a[3], d.a[4]
+		d.separateGroups([]*host{recipient})
+		number := getEpochNumber(donor)
+		d.Heal()
+		d.waitUntil("the recipient is admitted", func() bool { return recipient.Node.Membership.EligibleEpoch() >= number })
+		d.True(d.grantAndDestroy(donor, recipient))
+		d.requireBlocker(d.a[0], donor, recipient)
+	})
+}
+
+// S3: the recipient is suspended, so no epoch would link it to the donor.
+func TestS3SuspendedHostGetsNoGrant(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		d.separateGroups(d.a[4:])
+		d.False(d.grantAndDestroy(d.a[3], d.a[4]))
+		d.Zero(countOwned(d.a[0], d.a[3].ID()))
+	})
+}
+
+// M2: a suspended donor's grant arrives after the recipient has answered later polls.
+func TestM2GrantOfASuspendedDonorIsPooled(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		donor, recipient, span := d.a[3], d.a[4], selectSpan(d.a[3], 0)
+		d.separateGroups([]*host{donor})
+		d.True(d.transferSpan(donor, recipient, span))
+		d.separateGroups([]*host{donor, recipient})
+		d.reclaimHost(d.a[0], donor)
+		d.Zero(countOwned(d.a[0], donor.ID()))
+		d.True(recipient.Node.Replica.Ring().Lookup(span.First).Owner.IsPool())
+	})
+}
+
+// createMixedGenerations leaves owner cut off with site "b", and returns a span
+// of it whose second half has a generation far above any that site "a" knows.
+func (d *transferDriver) createMixedGenerations(owner *host) block.Span {
+	low, high, target := selectSpan(owner, 0), selectSpan(owner, 1), d.b[3]
+	d.True(d.transferSpan(owner, target, high))
+	d.RunFor(time.Second)
+	d.separateGroups(append(slices.Clone(d.b), owner))
+	for range 4 {
+		target.Crash()
+		d.RunFor(settleTime)
+		target.Start()
+		d.RunFor(settleTime)
+	}
+	d.reclaimHost(d.b[0], target)
+	newOwner := d.FindHost(owner.Node.Replica.Ring().Lookup(high.First).Owner.Node)
+	d.True(d.transferSpan(newOwner, owner, high))
+	d.waitUntil("the export returns", func() bool { return hasAdopted(owner, high) })
+	return block.NewSpan(low.First, high.End)
+}
+
+// M4: two adjacent grants of very different generations are refused, and the older one is then taken over.
+func TestM4PooledGrantsKeepTheirOwnVersions(t *testing.T) {
+	runWithTransferDriver(t, 5, 4, func(d *transferDriver) {
+		donor, recipient := d.a[3], d.a[4]
+		span := d.createMixedGenerations(donor)
+		d.Isolate(donor)
+		d.True(d.transferSpan(donor, recipient, span))
+		d.separateGroups([]*host{donor, recipient}, d.b)
+		d.reclaimHost(d.a[0], donor)
+		pooled := slices.Collect(recipient.Node.Replica.Ring().Ranges(span))
+		d.Len(pooled, 2)
+		d.True(pooled[0].Owner.IsPool() && pooled[1].Owner.IsPool())
+	})
+}
+
+// M5: a host coalesces next to a range with another domain's high generation, and is then taken over.
+func TestM5CoalescingCannotOutrankATakeover(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		owner := d.a[3]
+		span := d.createMixedGenerations(owner)
+		var isComplete bool
+		owner.RunOnLoop("coalesce", func() { isComplete = owner.Node.Ownership.Coalesce() })
+		d.RunFor(time.Second)
+		d.reclaimHost(d.a[0], owner)
+		d.False(isComplete)
+		d.Less(d.a[0].Node.Replica.Ring().MaxGeneration(), d.b[0].Node.Replica.Ring().Lookup(span.End-1).Version.Generation)
+	})
+}

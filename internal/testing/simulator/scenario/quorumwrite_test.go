@@ -1,0 +1,172 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/testing/simulator"
+)
+
+// S3: an export reaches only its recipient in another site. The donor is
+// destroyed, and its voters reboot, while the recipient is cut off and allocating.
+func TestS3UnreportedExportSurvivesTheTakeover(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
+		d.True(d.transferSpan(donor, recipient, span))
+		d.waitForExports(donor)
+		d.Isolate(donor, recipient)
+		for _, voter := range d.a[:3] {
+			voter.Reboot()
+		}
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
+		d.NoError(recipient.Claim(span.First).Wait().Err)
+		d.reclaimHost(d.a[0], donor)
+		d.Zero(countOwned(d.a[0], donor.ID()))
+		d.Equal(recipient.ID(), d.a[0].Node.Replica.Ring().Lookup(span.First).Owner)
+	})
+}
+
+// addUnadmittedHost adds a host to site "a" that has the replica, but whose messages are dropped.
+func (d *transferDriver) addUnadmittedHost() *host {
+	joiner := d.AddHost("a")
+	d.dropMessagesFrom(joiner)
+	d.RunFor(time.Second)
+	return joiner
+}
+
+// M3: an export names a host whose first admission never completes.
+func TestM3NothingIsAdoptedBeforeAdmission(t *testing.T) {
+	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
+		joiner, span := d.addUnadmittedHost(), selectSpan(d.b[0], 0)
+		id := hostid.ID{Domain: d.a[0].ID().Domain, Epoch: 1, Node: joiner.Node.Peer().Node}
+		d.True(d.transferSpanTo(d.b[0], ownership.Recipient{ID: id, EligibleEpoch: 1}, span))
+		d.waitUntil("the export arrives", func() bool { return countOwned(joiner, id) > 0 })
+		d.separateGroups([]*host{joiner}, d.a[3:])
+		d.waitForTakeover(d.a[0], id)
+		d.False(hasAdopted(joiner, span))
+	})
+}
+
+// M3: a first admission that began under epoch 1 gets through only after the poll of epoch 2.
+func TestM3LateAdmissionTakesANewIdentity(t *testing.T) {
+	runWithTransferDriver(t, 4, 0, func(d *transferDriver) {
+		joiner, span := d.addUnadmittedHost(), selectSpan(d.a[0], 0)
+		d.Isolate(d.a[3])
+		d.stallRoundAfter(2)
+		d.shouldDrop = nil
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.True(d.transferSpan(d.a[0], joiner, span))
+		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Isolate(joiner)
+		d.resumeRounds()
+		d.RunFor(promisedTimeout)
+		d.EqualValues(2, joiner.ID().Epoch)
+		d.NotNil(getEpoch(d.a[0], joiner.ID()).FindMember(joiner.ID()))
+	})
+}
+
+// startMinorityExport cuts a donor off with its recipient, so that only the donor stores its export.
+func (d *transferDriver) startMinorityExport() (donor, recipient *host, span block.Span) {
+	donor, recipient, span = d.a[3], d.b[3], selectSpan(d.a[3], 0)
+	d.Isolate(donor, recipient)
+	d.True(d.transferSpan(donor, recipient, span))
+	return donor, recipient, span
+}
+
+// M6: only a minority stores an export, and the donor is destroyed.
+func TestM6MinorityExportStaysUnpublished(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		donor, recipient, span := d.startMinorityExport()
+		d.RunFor(settleTime)
+		d.reclaimHost(d.a[0], donor)
+		d.False(hasAdopted(recipient, span))
+	})
+}
+
+// M6: an export stalls, the donor reboots, and a later round finds the stored write.
+func TestM6StalledExportIsNeverCancelled(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		donor, recipient, span := d.startMinorityExport()
+		d.RunFor(time.Minute)
+		donor.Reboot()
+		claim := donor.Claim(span.First).Wait()
+		d.separateGroups()
+		d.shouldDrop = nil
+		d.RunFor(promisedTimeout)
+		d.Error(claim.Err)
+		d.True(hasAdopted(recipient, span))
+	})
+}
+
+// M6: one of three voters stores an export under epoch 1, and another under a much later epoch.
+func TestM6AcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
+		earlyVoter, donor, recipient, span := d.a[1], d.a[2], d.b[3], selectSpan(d.a[2], 0)
+		d.shouldDrop = func(message *simulator.Message) bool {
+			return message.Type == "writeRequest" && message.From == donor && (message.To != earlyVoter || getEpochNumber(donor) > 1)
+		}
+		d.True(d.transferSpan(donor, recipient, span))
+		d.RunFor(time.Second)
+		d.separateGroups([]*host{earlyVoter})
+		d.separateGroups()
+		d.shouldDrop = nil
+		d.separateGroups([]*host{donor, recipient})
+		d.RunFor(promisedTimeout)
+		d.reclaimHost(d.a[0], donor)
+		d.False(hasAdopted(recipient, span))
+	})
+}
+
+// M7: an export completes after the poll of the round that fences its donor. The
+// evidence is premature: the donor's daemon runs until the export has arrived.
+func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
+		donor.ExcludeFromLedger()
+		d.dropMessagesFrom(donor)
+		d.True(d.transferSpan(donor, recipient, span))
+		d.separateGroups([]*host{donor})
+		d.separateGroups()
+		d.a[0].Reclaim(true, donor.ID())
+		d.stallRoundAfter(getEpochNumber(donor))
+		d.shouldDrop = nil
+		d.waitForExports(donor)
+		d.separateGroups([]*host{donor, recipient})
+		donor.Destroy()
+		d.resumeRounds()
+		d.waitForTakeover(d.a[0], donor.ID())
+		d.RunFor(time.Second)
+		d.Equal(recipient.ID(), d.a[0].Node.Replica.Ring().Lookup(span.First).Owner)
+	})
+}
+
+// M8: an admission completes under epoch 1, after its poll. The majority of epoch
+// 2's voters that is then left has not stored it.
+func TestM8PollNeedsThePreviousVoters(t *testing.T) {
+	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
+		uninformed, span := d.a[:2], selectSpan(d.a[0], 0)
+		d.Isolate(d.a[3:]...)
+		d.stallRoundAfter(1)
+		d.shouldDrop = func(message *simulator.Message) bool {
+			return message.Type == "writeRequest" && slices.Contains(uninformed, message.To)
+		}
+		d.separateGroups()
+		joiner := d.AddHost("a")
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.True(d.transferSpan(d.a[0], joiner, span))
+		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Isolate(joiner)
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" && getEpochNumber(message.To) > 1 }
+		d.resumeRounds()
+		d.RunFor(promisedTimeout)
+		d.separateGroups(uninformed, []*host{joiner})
+		d.shouldDrop = nil
+		d.RunFor(time.Minute)
+		d.EqualValues(2, getEpochNumber(d.a[0]))
+	})
+}

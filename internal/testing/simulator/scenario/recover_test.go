@@ -1,0 +1,168 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/testing/simulator"
+)
+
+func destroyHosts(hosts ...*host) {
+	for _, target := range hosts {
+		target.Destroy()
+	}
+}
+
+// M13: a whole site is destroyed, and the message with its last export is
+// handled only after a recovery, by a recipient that is then cut off.
+func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
+		donor, recipient, offset := d.a[2], d.b[3], selectSpan(d.a[2], 1).First
+		var delayed *simulator.Message
+		d.InterceptMessage = func(message *simulator.Message) {
+			switch message.Type {
+			case "claimRequest":
+				// Gossip sends this grant at once, and therefore delays the export.
+				d.AfterFunc(0, func() { d.transferSpan(donor, d.a[0], selectSpan(donor, 0)) })
+				d.AfterFunc(time.Millisecond, message.Deliver)
+			case "recordList":
+				delayed = message
+			default:
+				d.filterMessage(message)
+			}
+		}
+		recipient.Claim(offset)
+		d.waitUntil("the export is sent", func() bool { return delayed != nil })
+		destroyHosts(d.a...)
+		d.RunFor(settleTime)
+		d.Equal(donor.ID(), recipient.Node.Replica.Ring().Lookup(offset).Owner)
+		d.NoError(d.b[0].Recover(listIDs(d.a...)...).Wait().Err)
+		d.Isolate(recipient)
+		delayed.Deliver()
+		d.waitForTakeover(d.b[0], donor.ID())
+		d.RunFor(time.Second)
+		d.Equal(donor.ID(), recipient.Node.Replica.Ring().Lookup(offset).Owner)
+	})
+}
+
+// M13: the recipient of a lost site's export passes it on to a third site, and
+// is destroyed before that second export has reached any ring but its own.
+func TestM13OnwardExportSurvivesRecovery(t *testing.T) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
+		donor, relay, recipient, span := d.a[2], d.b[3], d.AddHosts("c", 3)[0], selectSpan(d.a[2], 0)
+		d.RunFor(settleTime)
+		d.True(d.transferSpan(donor, relay, span))
+		d.waitForExports(donor)
+		d.Isolate(donor, relay)
+		destroyHosts(d.a[:2]...)
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(relay, span) })
+		donor.Destroy()
+		d.True(d.transferSpan(relay, recipient, span))
+		d.Heal()
+		d.waitForExports(relay)
+		relay.Destroy()
+		d.RunFor(settleTime)
+		d.NoError(d.b[0].Recover(append(listIDs(d.a...), relay.ID())...).Wait().Err)
+		d.waitForTakeover(recipient, donor.ID())
+		d.waitForTakeover(recipient, relay.ID())
+		d.True(hasAdopted(recipient, span))
+	})
+}
+
+// Every survivor of a lost quorum runs recover at the same time.
+func TestConcurrentRecoveriesAgree(t *testing.T) {
+	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
+		destroyHosts(d.a[2:]...)
+		d.RunFor(settleTime)
+		for _, survivor := range d.FilterHosts((*host).IsRunning) {
+			survivor.Recover(listIDs(d.a[2:]...)...)
+		}
+		d.waitForTakeover(d.a[0], d.a[2].ID())
+	})
+}
+
+// The voters are destroyed after they admit a host and before a round records
+// it. During the recovery its daemon is stopped, but its containers run.
+func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		joiner, span := d.AddHost("a"), selectSpan(d.b[0], 0)
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		destroyHosts(d.a...)
+		d.shouldDrop = nil
+		d.True(d.transferSpan(d.b[0], joiner, span))
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
+		id := joiner.ID()
+		joiner.Crash()
+		for _, survivor := range d.b {
+			survivor.Node.Membership.SetFenceHook(func(members []*epoch.Member, done func([]hostid.ID)) {
+				for _, member := range members {
+					d.NotEmpty(member.Name, "the fence hook was asked about %s", member.ID)
+				}
+				done(nil)
+			})
+		}
+
+		d.NoError(d.b[0].Recover(listIDs(d.a...)...).Wait().Err)
+		d.RunFor(settleTime)
+		joiner.Start()
+		d.waitForTakeover(d.b[0], d.a[0].ID())
+		d.Equal(id, joiner.ID())
+		d.True(hasAdopted(joiner, span))
+	})
+}
+
+// M13: of the hosts in a recovery's census, only a voter knows of an export, as a
+// stored write. The recipient is in no epoch yet, and its daemon is stopped.
+func TestM13FrozenVoterReportsStoredExport(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		voter, donor, span := d.a[0], d.a[2], selectSpan(d.a[2], 0)
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		recipient := d.AddHost("b")
+		d.waitUntil("the recipient is admitted", recipient.IsServing)
+		d.True(d.transferSpan(donor, recipient, span))
+		d.waitForExports(donor)
+		d.Isolate(donor, recipient)
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
+		d.Equal(span.Count(), recipient.AllocateMany(span.Count()))
+		recipient.Crash()
+		destroyHosts(d.a[1:]...)
+		d.separateGroups()
+
+		d.NoError(voter.Recover(listIDs(d.a[1:]...)...).Wait().Err)
+		d.shouldDrop = nil
+		d.waitForTakeover(voter, donor.ID())
+		recipient.Start()
+		d.RunFor(settleTime)
+		d.True(hasAdopted(recipient, span))
+	})
+}
+
+// M13: a stopped host has a grant that no running host has seen. Only a surviving
+// voter's stored write, which its promise freezes and reports, shows that the host exists.
+func TestM13StoredAdmissionSurvivesRecovery(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		donor, joiner, span := d.a[2], d.AddHost("a"), selectSpan(d.a[2], 0)
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.RunFor(time.Second)
+		d.Isolate(donor, joiner)
+		d.True(d.transferSpan(donor, joiner, span))
+		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
+		joiner.CutPower()
+		destroyHosts(d.a[1:]...)
+		d.shouldDrop = nil
+		d.RunFor(settleTime)
+
+		d.NoError(d.b[0].Recover(listIDs(d.a[1:]...)...).Wait().Err)
+		d.RunFor(settleTime)
+		d.Heal()
+		joiner.Start()
+		d.waitForTakeover(d.b[0], donor.ID())
+		d.True(hasAdopted(joiner, span))
+	})
+}

@@ -1,0 +1,68 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"ringlet/internal/testing/simulator"
+)
+
+const (
+	maxHostCount    = 12
+	maxMessageDelay = 20 * time.Second
+)
+
+// profile holds what is constant during one schedule.
+type profile struct {
+	options   simulator.Options
+	sites     []string
+	hostCount int
+	// actions repeats each enabled action in proportion to its weight.
+	actions     []action
+	actionCount int
+	// maxGap is the longest time between two actions.
+	maxGap time.Duration
+	// triggerRate is the share of actions that directly follow a protocol event.
+	triggerRate      float64
+	messageFaultRate float64
+	// hasFaultyBootstrap means that init runs concurrently, among the faults.
+	hasFaultyBootstrap bool
+	hasSlowDisks       bool
+}
+
+func drawProfile(seed uint64) profile {
+	random := rand.New(rand.NewPCG(seed, 1))
+	p := profile{
+		options: simulator.Options{
+			Seed:           seed,
+			CIDR:           drawChoice(random, "10.32.0.0/29", "10.32.0.0/28", "10.32.0.0/28", "10.32.0.0/27", "10.32.0.0/27", "10.32.0.0/26"),
+			SeedHostCount:  drawChoice(random, 1, 2, 3),
+			SiteDelay:      drawChoice(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+			InterSiteDelay: drawChoice(random, 5*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
+			HasFenceHook:   random.IntN(2) == 0,
+			EvidenceDelay:  drawChoice(random, 0, 0, 2*time.Second, 10*time.Second),
+		},
+		sites:              []string{"a", "b", "c"}[:drawChoice(random, 1, 2, 2, 3)],
+		hostCount:          drawChoice(random, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 3+random.IntN(maxHostCount-2)),
+		actionCount:        6 + random.IntN(drawChoice(random, 15, 15, 25, 50)),
+		maxGap:             drawChoice(random, 300*time.Millisecond, 3*time.Second, 3*time.Second, 10*time.Second),
+		triggerRate:        drawChoice(random, 0, 0.2, 0.5),
+		messageFaultRate:   drawChoice(random, 0, 0, 0.02, 0.1, 0.3),
+		hasFaultyBootstrap: random.IntN(8) == 0,
+		hasSlowDisks:       random.IntN(3) == 0,
+	}
+	for _, candidate := range allActions {
+		weight := candidate.weight * drawChoice(random, 0, 0, 1, 3)
+		if candidate.name == burstAction || candidate.name == initAction && p.hasFaultyBootstrap {
+			weight = max(weight, 8)
+		}
+		for range weight {
+			p.actions = append(p.actions, candidate)
+		}
+	}
+	return p
+}
+
+func drawChoice[Choice any](random *rand.Rand, choices ...Choice) Choice {
+	return choices[random.IntN(len(choices))]
+}

@@ -1,0 +1,306 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/trace"
+)
+
+// listViolations returns each violation as "verdict/kind".
+func listViolations(report *Report) string {
+	var violations []string
+	for _, verdict := range report.Verdicts {
+		for _, example := range verdict.Examples {
+			violations = append(violations, verdict.Name+"/"+strings.TrimSuffix(strings.Fields(example)[0], ":"))
+		}
+	}
+	return strings.Join(violations, " ")
+}
+
+func checkHistory(t *testing.T, build func(*historyBuilder)) *Report {
+	b := newHistoryBuilder("x", "y")
+	build(b)
+	b.addFinalState()
+	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
+	require.NoError(t, err)
+	return report
+}
+
+type historyCase struct {
+	name, expected string
+	build          func(*historyBuilder)
+}
+
+func runCases(t *testing.T, cases []historyCase) {
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			report := checkHistory(t, c.build)
+			require.Equal(t, c.expected, listViolations(report))
+			require.Equal(t, c.expected == "", report.HasPassed)
+		})
+	}
+}
+
+func TestUniqueness(t *testing.T) {
+	runCases(t, []historyCase{
+		{"overlap on two hosts", "uniqueness/duplicate", func(b *historyBuilder) {
+			b.addHolding("x", "first", 1, 5, 9)
+			b.addHolding("y", "second", 4.99, 6, 9)
+		}},
+		{"overlap on one host", "uniqueness/duplicate", func(b *historyBuilder) {
+			b.addHolding("x", "first", 1, 5, 9)
+			b.addHolding("x", "second", 2, 3, 9)
+		}},
+		{"containers outlive a killed daemon", "uniqueness/duplicate", func(b *historyBuilder) {
+			b.addHolding("x", "first", 1, 50, 9)
+			b.addFault(trace.Kill, "x", 2)
+			b.addHolding("y", "second", 3, 4, 9)
+			b.addFault(trace.Restart, "x", 5)
+			b.addServing("x", 6)
+		}},
+		{"reuse after a release without a reply", "", func(b *historyBuilder) {
+			b.addAllocation("x", "first", 1, 9)
+			b.addFault(trace.Restart, "x", 2)
+			b.addRequest(trace.Release, "x", "first", 2, localapi.ConnectionLost)
+			b.addServing("x", 2.5)
+			b.addHolding("x", "second", 3, 4, 9)
+		}},
+		{"reuse after the host was destroyed", "", func(b *historyBuilder) {
+			b.addAllocation("x", "first", 1, 9)
+			b.addFault(trace.Destroy, "x", 2)
+			b.addHolding("y", "second", 30, 40, 9)
+			delete(b.digests, "x")
+			b.finalRanges[0].Owner = "id-y"
+		}},
+	})
+}
+
+func TestDurability(t *testing.T) {
+	runCases(t, []historyCase{
+		{"kept", "", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addAllocation("x", "web", 2, 9)
+			b.addToFinalListing("x", "web", 9)
+		}},
+		{"absent from the final listing", "durability/lost", func(b *historyBuilder) { b.addAllocation("x", "web", 1, 9) }},
+		{"absent after a restart, released later", "durability/lost", func(b *historyBuilder) {
+			b.addHolding("x", "web", 1, 9, 9)
+			b.addRecord(history.Listing, "x", 5, history.Detail{})
+		}},
+		{"repeat returns another address", "durability/changed", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addHolding("x", "web", 2, 3, 10)
+		}},
+		{"wiped disk with the runtime directory intact", "durability/lost", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addFault(trace.WipeDisk, "x", 2)
+			b.addFault(trace.Restart, "x", 3)
+			b.addServing("x", 4)
+			b.addFault(trace.Reboot, "x", 5)
+			b.addServing("x", 6)
+		}},
+		{"wipe before a reboot has completed leaves no copy", "", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addFault(trace.Reboot, "x", 2)
+			b.addFault(trace.WipeDisk, "x", 3)
+			b.addFault(trace.Restart, "x", 4)
+			b.addServing("x", 5)
+		}},
+		{"wiped disk and reboot leave no copy", "", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 9)
+			b.addFault(trace.WipeDisk, "x", 2)
+			b.addFault(trace.Reboot, "x", 3)
+			b.addServing("x", 4)
+		}},
+	})
+}
+
+func TestRefusal(t *testing.T) {
+	runCases(t, []historyCase{
+		{"reachable donor had space", "refusal/needless", func(b *historyBuilder) { b.addRefusal(1, 0) }},
+		{"donor had no space", "", func(b *historyBuilder) { b.addRefusal(0, 0) }},
+		{"donor may have granted its space", "", func(b *historyBuilder) { b.addRefusal(5, 1) }},
+		{"donor used its last address between the samples", "", func(b *historyBuilder) {
+			b.addRefusal(1, 0)
+			b.addHolding("y", "brief", 9, 9.5, 200)
+		}},
+		{"donor was empty in a sample within the 2 s", "", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.addSample("y", 9, 0, 0)
+		}},
+		{"donor was paused", "", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.addFault(trace.Pause, "y", 8.5)
+			b.addFault(trace.Resume, "y", 8.6)
+		}},
+		{"one-way partition within 2 s", "", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.addSplit(1, 8.5, true)
+		}},
+		{"partition healed earlier", "refusal/needless", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.addSplit(1, 7.5, false)
+		}},
+		{"suspended host that reaches its whole site", "refusal/needless", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.records[len(b.records)-2].Message = "not admitted"
+		}},
+		{"after the deadline", "refusal/slow", func(b *historyBuilder) {
+			b.addRequest(trace.Allocate, "x", "web", 1, localapi.NoSpace).Duration = toOffset(2.1)
+		}},
+		{"reserved addresses", "refusal/invented refusal/invented refusal/invented", func(b *historyBuilder) {
+			for _, octet := range []byte{0, 1, 2, 254, 255} {
+				b.addHolding("x", fmt.Sprint(octet), 1, 2, octet)
+			}
+		}},
+		{"address of another host's range", "refusal/unowned", func(b *historyBuilder) {
+			b.addAllocation("x", "web", 1, 200)
+			b.addToFinalListing("x", "web", 200)
+		}},
+	})
+}
+
+func TestSuspendedHostWithoutQuorumCountsAsUnadmitted(t *testing.T) {
+	b := newHistoryBuilder("x", "y", "z")
+	b.addRefusal(5, 0)
+	b.records[len(b.records)-2].Message = "not admitted"
+	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z"}}})
+	b.addFault(trace.Heal, "", 20)
+	b.addFinalState()
+	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
+	require.NoError(t, err)
+	require.Empty(t, listViolations(report))
+	require.Equal(t, 1, report.Refusals.Unadmitted)
+}
+
+func TestConvergence(t *testing.T) {
+	runCases(t, []historyCase{
+		{"final digests differ", "convergence/disagreement", func(b *historyBuilder) { b.digests["y"] = "other" }},
+		{"agreement 35 s after the heal", "convergence/disagreement", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addDigest("x", 10.1, "new")
+			b.addDigest("y", 10.1, "old")
+			b.addDigest("y", 45, "new")
+		}},
+		{"changing rings with a lasting difference", "convergence/disagreement", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addRing("x", 41, buildRing(100))
+			b.addRing("y", 41, buildRing(150))
+			b.addRing("x", 47, buildRing(99))
+			b.addRing("y", 47, buildRing(151))
+		}},
+		{"changing rings with a difference in transit", "", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addRing("x", 41, buildRing(100))
+			b.addRing("y", 41, buildRing(101))
+			b.addRing("x", 47, buildRing(101))
+			b.addRing("y", 47, buildRing(102))
+		}},
+		{"gap", "convergence/coverage", func(b *historyBuilder) { b.finalRanges[0].Last = buildAddress(126) }},
+		{"overlap", "convergence/coverage", func(b *historyBuilder) { b.finalRanges[0].Last = buildAddress(128) }},
+		{"unowned tail", "convergence/coverage", func(b *historyBuilder) { b.finalRanges = b.finalRanges[:1] }},
+		{"equal digests of different rings", "convergence/digest", func(b *historyBuilder) {
+			b.addRing("x", 50, buildRing(100)).Status.RingDigest = "same"
+			b.addRing("y", 50, buildRing(101)).Status.RingDigest = "same"
+		}},
+	})
+}
+
+func TestConvergenceTimeIsThatOfTheLastHost(t *testing.T) {
+	report := checkHistory(t, func(b *historyBuilder) {
+		b.addSplit(1, 10, false)
+		b.addDigest("x", 10.1, "left")
+		b.addDigest("y", 10.1, "right")
+		b.addDigest("x", 11, "merged")
+		b.addDigest("y", 12.5, "merged")
+	})
+	require.InDelta(t, 2.5, report.Heals[0].Duration.Seconds(), 0.01)
+}
+
+func TestSpaceReturnAndHealth(t *testing.T) {
+	runCases(t, []historyCase{
+		{"listed after its release", "space_return/leak", func(b *historyBuilder) {
+			b.addHolding("x", "web", 1, 2, 9)
+			b.addToFinalListing("x", "web", 9)
+		}},
+		{"listed after an allocation without a reply", "", func(b *historyBuilder) {
+			b.addRequest(trace.Allocate, "x", "web", 1, localapi.ConnectionLost)
+			b.addFault(trace.Restart, "x", 1)
+			b.addServing("x", 2)
+			b.addToFinalListing("x", "web", 9)
+		}},
+		{"host that left still owns space", "space_return/stranded", func(b *historyBuilder) {
+			b.addFault(trace.Leave, "x", 2)
+			delete(b.digests, "x")
+		}},
+		{"crash", "daemon_health/crash", func(b *historyBuilder) { b.addFault(history.Crash, "x", 2) }},
+		{"connection closed by a running daemon", "daemon_health/reply", func(b *historyBuilder) {
+			b.addRequest(trace.Allocate, "x", "web", 1, localapi.ConnectionLost)
+		}},
+	})
+}
+
+func TestLateShareUsesWorstWindowAndScheduledTime(t *testing.T) {
+	report := checkHistory(t, func(b *historyBuilder) {
+		b.run.Trace.MeasureFrom = 10_000
+		for second := range 60 {
+			container := fmt.Sprint(second)
+			if record := b.addAllocation("x", container, float64(second), 9); second < 10 || second == 30 || second == 35 {
+				record.Lag = 9500
+			}
+			b.addRequest(trace.Release, "x", container, float64(second)+0.5, localapi.OK)
+		}
+		b.addFault(trace.Pause, "y", 20)
+		b.addRequest(trace.Allocate, "y", "web", 21, localapi.Timeout)
+		b.addFault(trace.Resume, "y", 40)
+	})
+	require.Equal(t, 50, report.Latency.Overall.StartCount)
+	require.Equal(t, 1, report.Latency.HostDownCount)
+	require.InDelta(t, 0.2, report.Latency.WorstWindow.LateShare, 1e-9)
+	require.Equal(t, 2, report.Latency.WorstWindow.LateByLagCount)
+	require.Equal(t, Miss, report.FindVerdict(LocalSpeed).Result)
+	require.True(t, report.HasPassed)
+}
+
+func TestShards(t *testing.T) {
+	const destroyAt20 = `{"at_unix_ms": 1800000020000, "op": "destroy", "machines": [0]}`
+	for _, c := range []struct {
+		name, expected, faults string
+		releasedAt, reusedAt   float64
+		isTruncated            bool
+	}{
+		{name: "overlap within the skew", releasedAt: 5, reusedAt: 4.95},
+		{name: "overlap beyond the skew", releasedAt: 5, reusedAt: 4.8, expected: "uniqueness/duplicate"},
+		{name: "reuse after destruction", reusedAt: 30, isTruncated: true, faults: destroyAt20},
+		{name: "release may be in the lost tail", reusedAt: 12, isTruncated: true, faults: destroyAt20},
+		{name: "reuse before the lost tail", reusedAt: 5, isTruncated: true, faults: destroyAt20, expected: "uniqueness/duplicate"},
+		{name: "truncated without cause", reusedAt: 30, isTruncated: true, expected: "daemon_health/incomplete"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			first, second := newHistoryBuilder("x"), newHistoryBuilder("y")
+			first.run.MachineCount, second.run.MachineCount, second.run.MachineIndex = 2, 2, 1
+			if c.isTruncated {
+				first.addAllocation("x", "first", 1, 9)
+				first.addFault(history.Progress, "", 10)
+			} else {
+				first.addHolding("x", "first", 1, c.releasedAt, 9)
+				first.addFinalState()
+			}
+			second.addHolding("y", "second", c.reusedAt, 50, 9)
+			second.addFinalState()
+			faults, err := ReadExternalFaults(strings.NewReader(c.faults))
+			require.NoError(t, err)
+
+			report, err := CheckFiles([]string{first.writeFile(t), second.writeFile(t)}, Options{ClockSkew: 100 * time.Millisecond, ExternalFaults: faults})
+			require.NoError(t, err)
+			require.Equal(t, c.expected, listViolations(report))
+		})
+	}
+}

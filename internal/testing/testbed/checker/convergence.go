@@ -1,0 +1,146 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"ringlet/internal/testing/testbed/history"
+)
+
+// HealReport describes convergence after one heal.
+type HealReport struct {
+	At history.Microseconds `json:"at_us"`
+	// IsObserved is false if no digest was seen on every host before the deadline
+	// or the next partition. Under load the ring keeps changing, so that alone is
+	// no violation, and Duration is an upper bound.
+	IsObserved bool                 `json:"observed"`
+	Duration   history.Microseconds `json:"duration_us"`
+}
+
+// checkConvergence checks agreement after each heal and at the end of the run.
+func (r *run) checkConvergence(heals *[]HealReport) *Verdict {
+	verdict := newVerdict(Convergence)
+	var slowest history.Microseconds
+	observedCount := 0
+	for index, partition := range r.partitions {
+		if partition.heal.Op == "" {
+			continue
+		}
+		connected := Interval{partition.heal.At, r.end}
+		if index+1 < len(r.partitions) {
+			connected.Until = r.partitions[index+1].From
+		}
+		heal := r.checkHeal(verdict, partition.heal, connected)
+		*heals = append(*heals, heal)
+		if heal.IsObserved {
+			observedCount++
+			slowest = max(slowest, heal.Duration)
+		}
+	}
+	r.checkFinalAgreement(verdict)
+	r.checkRings(verdict)
+	verdict.Summary = "all hosts finally agree on one ring with one owner per address"
+	if verdict.Result == Fail {
+		verdict.Summary = fmt.Sprintf("%d violations", verdict.ViolationCount)
+	}
+	if len(*heals) > 0 {
+		verdict.Summary += fmt.Sprintf("; agreement seen after %d of %d heals, slowest %.2f s (limit %v)",
+			observedCount, len(*heals), slowest.Seconds(), history.ConvergenceDeadline)
+	}
+	return verdict
+}
+
+func (r *run) checkHeal(verdict *Verdict, heal history.Record, connected Interval) HealReport {
+	deadline := heal.Done() + history.ConvergenceDeadline
+	agreedAt := r.findAgreement(func(*host) history.Microseconds { return connected.From })
+	if agreedAt <= min(deadline, connected.Until) {
+		return HealReport{At: heal.At, IsObserved: true, Duration: max(0, agreedAt-heal.Sent())}
+	}
+	if deadline <= connected.Until && !r.checkDigestDisagreement(verdict, Interval{connected.From, deadline}) {
+		r.checkRingDisagreement(verdict, connected)
+	}
+	return HealReport{At: heal.At}
+}
+
+func (r *run) checkFinalAgreement(verdict *Verdict) {
+	settled := Interval{-never, never}
+	for _, s := range r.shards {
+		if s.endedAt != never {
+			settled = Interval{max(settled.From, s.settledAt), min(settled.Until, s.endedAt)}
+		}
+	}
+	if !slices.ContainsFunc(r.hosts, (*host).isRemaining) || r.checkDigestDisagreement(verdict, settled) {
+		return
+	}
+	agreedAt := r.findAgreement(func(h *host) history.Microseconds { return h.shard.settledAt })
+	if agreedAt > settled.From+history.ConvergenceDeadline {
+		verdict.addViolation("disagreement: no digest was seen on every host within %v of the end of the trace", history.ConvergenceDeadline)
+	}
+}
+
+// listDigests returns the observations of h from start on. A driver that polls
+// continuously records only changes, so its last earlier one still holds.
+func (h *host) listDigests(start history.Microseconds) []digestObservation {
+	index := sort.Search(len(h.digests), func(index int) bool { return h.digests[index].From >= start })
+	if h.shard.IsPollingContinuously {
+		index = max(0, index-1)
+	}
+	return h.digests[index:]
+}
+
+// findAgreement returns the earliest time by which one digest had been seen on
+// every host that served without interruption since getStart, or never.
+func (r *run) findAgreement(getStart func(*host) history.Microseconds) history.Microseconds {
+	firstSeen := map[string]map[*host]history.Microseconds{}
+	for _, h := range r.hosts {
+		for _, observation := range slices.Backward(h.listDigests(getStart(h))) {
+			seenAt := max(observation.Until, getStart(h))
+			if !h.wasServing(Interval{getStart(h), seenAt}) {
+				continue
+			}
+			if firstSeen[observation.digest] == nil {
+				firstSeen[observation.digest] = map[*host]history.Microseconds{}
+			}
+			firstSeen[observation.digest][h] = seenAt
+		}
+	}
+	earliest := never
+	for _, seenAtByHost := range firstSeen {
+		latest := -never
+		for _, seenAt := range seenAtByHost {
+			latest = max(latest, seenAt)
+		}
+		isMissing := func(h *host) bool {
+			_, isSeen := seenAtByHost[h]
+			return !isSeen && h.wasServing(Interval{getStart(h), max(latest, getStart(h))})
+		}
+		if latest < earliest && !slices.ContainsFunc(r.hosts, isMissing) {
+			earliest = latest
+		}
+	}
+	return earliest
+}
+
+// checkDigestDisagreement looks for two hosts that served throughout period and,
+// at its end, had each kept a different digest for StableDisagreement.
+func (r *run) checkDigestDisagreement(verdict *Verdict, period Interval) (isFound bool) {
+	var reference *host
+	var referenceDigest string
+	for _, h := range r.hosts {
+		observations := h.listDigests(min(period.From, h.shard.settledAt))
+		count := sort.Search(len(observations), func(index int) bool { return observations[index].From > period.Until })
+		if count == 0 || observations[count-1].Until > period.Until-history.StableDisagreement || !h.wasServing(period) {
+			continue
+		}
+		digest := observations[count-1].digest
+		if reference == nil {
+			reference, referenceDigest = h, digest
+		} else if digest != referenceDigest {
+			verdict.addViolation("disagreement: at %v, with all links up since %v, %q still has digest %s and %q has %s",
+				period.Until, period.From, reference.Name, referenceDigest, h.Name, digest)
+			return true
+		}
+	}
+	return false
+}

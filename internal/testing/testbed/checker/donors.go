@@ -1,0 +1,161 @@
+package checker
+
+import (
+	"slices"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+const (
+	// needlessWindow is how long a donor must have had free space.
+	needlessWindow = 2 * history.Second
+	// Refusals within one donorBucket share one search, over the union of their windows.
+	donorBucket = 50 * history.Millisecond
+	// minVoterCount is the size below which a site borrows voters from others.
+	minVoterCount = 3
+)
+
+// donor is a host that provably had freeCount free addresses during a window.
+type donor struct {
+	host      *host
+	freeCount int
+	canGrant  bool
+}
+
+type requestKind struct {
+	host      *host
+	isRelease bool
+}
+
+// requestTimes holds, sorted, the send and reply times of the requests of one
+// kind that may have taken effect.
+type requestTimes struct{ sent, done []history.Microseconds }
+
+// donorFinder finds the proof that a refusal was needless.
+type donorFinder struct {
+	run            *run
+	timesByKind    map[requestKind]requestTimes
+	donorsByBucket map[history.Microseconds][]donor
+	results        map[donorQuery]donor
+}
+
+type donorQuery struct {
+	recipient *host
+	bucket    history.Microseconds
+}
+
+func newDonorFinder(r *run) *donorFinder {
+	return &donorFinder{r, map[requestKind]requestTimes{}, map[history.Microseconds][]donor{}, map[donorQuery]donor{}}
+}
+
+// findDonor returns a host that recipient could reach, and that had free space,
+// throughout needlessWindow before refusedAt. It prefers one that could grant.
+func (f *donorFinder) findDonor(recipient *host, refusedAt history.Microseconds) donor {
+	query := donorQuery{recipient, refusedAt - refusedAt%donorBucket}
+	best, isCached := f.results[query]
+	window := Interval{query.bucket - needlessWindow - f.run.skew, query.bucket + donorBucket + f.run.skew}
+	if isCached || !recipient.wasServing(window) {
+		return best
+	}
+	for _, candidate := range f.listDonors(query.bucket, window) {
+		if !f.run.wereConnected(recipient, candidate.host, window) {
+			continue
+		}
+		best = candidate
+		if best.canGrant = candidate.host.Site == recipient.Site || f.hadQuorum(candidate.host, window); best.canGrant {
+			break
+		}
+	}
+	f.results[query] = best
+	return best
+}
+
+func (f *donorFinder) listDonors(bucket history.Microseconds, window Interval) []donor {
+	donors, isCached := f.donorsByBucket[bucket]
+	if !isCached {
+		for _, h := range f.run.hosts {
+			if freeCount := f.boundFreeCount(h, window); freeCount > 0 {
+				donors = append(donors, donor{host: h, freeCount: freeCount})
+			}
+		}
+		f.donorsByBucket[bucket] = donors
+	}
+	return donors
+}
+
+// boundFreeCount returns a lower bound on the free count of h throughout
+// window, which consecutive samples must cover.
+func (f *donorFinder) boundFreeCount(h *host, window Interval) int {
+	samples := h.listSamplesAround(window)
+	if len(samples) == 0 || !h.wasServing(Interval{samples[0].From, samples[len(samples)-1].Until}) {
+		return 0
+	}
+	bound := samples[0].freeCount
+	for index, after := range samples[1:] {
+		before := samples[index]
+		if after.grantCount != before.grantCount || after.ownedCount != before.ownedCount {
+			return 0
+		}
+		// No space moved, so only the host's own requests changed the count. The
+		// bound from the later sample also covers space set aside for an export.
+		bound = min(bound,
+			before.freeCount-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
+			after.freeCount-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))
+	}
+	return bound
+}
+
+// countRequests counts the requests of kind that may have taken effect in period.
+func (f *donorFinder) countRequests(kind requestKind, period Interval) int {
+	times, isCached := f.timesByKind[kind]
+	if !isCached {
+		for _, r := range kind.host.requests {
+			if r.isRelease == kind.isRelease && (r.Outcome == localapi.OK || r.Outcome.IsIndeterminate()) {
+				done := r.Until
+				if r.Outcome == localapi.Timeout {
+					done = never
+				}
+				times.sent, times.done = append(times.sent, r.From), append(times.done, done)
+			}
+		}
+		slices.Sort(times.sent)
+		slices.Sort(times.done)
+		f.timesByKind[kind] = times
+	}
+	sentCount, _ := slices.BinarySearch(times.sent, period.Until+1)
+	doneCount, _ := slices.BinarySearch(times.done, period.From)
+	return sentCount - doneCount
+}
+
+// hadQuorum reports whether exporter could reach a majority of its site's
+// voters, which a grant to another site needs. The history does not name the
+// voters, so exporter must reach every host that may be one.
+func (f *donorFinder) hadQuorum(exporter *host, window Interval) bool {
+	var members, all []*host
+	for _, h := range f.run.hosts {
+		hasLeft := h.leave.Op != "" && h.leave.Message == "" && h.leave.Done() < window.From
+		if h.starting[0].Until < window.From && !hasLeft && h.reclaimedAt > window.From {
+			all = append(all, h)
+			if h.Site == exporter.Site {
+				members = append(members, h)
+			}
+		}
+	}
+	if len(members) < minVoterCount {
+		members = all
+	}
+	downCount := 0
+	for _, member := range members {
+		if member.wasDown(window) {
+			downCount++
+		} else if !f.run.wereConnected(exporter, member, window) {
+			return false
+		}
+	}
+	return !mayBeMajority(downCount, len(members))
+}
+
+// mayBeMajority reports whether losing lostCount of a site's memberCount hosts
+// may leave no majority of its voters, of which it has at most 21.
+func mayBeMajority(lostCount, memberCount int) bool { return 2*lostCount >= min(memberCount, 21) }

@@ -1,0 +1,201 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sort"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/topology"
+	"ringlet/internal/testing/testbed/trace"
+)
+
+// request is an allocation or a release. Its Interval runs from send to reply.
+type request struct {
+	Interval
+	localapi.Reply
+	container                        string
+	scheduled                        history.Microseconds
+	claimed                          netip.Addr
+	isRelease, isQueued, isSynthetic bool
+	// isRepeat marks an allocation for a container that already held an address.
+	isRepeat bool
+}
+
+// sample was true at some instant of its Interval.
+type sample struct {
+	Interval
+	freeCount, ownedCount, rangeCount int
+	grantCount                        int64
+}
+
+type digestObservation struct {
+	Interval
+	digest string
+}
+
+// host is one machine's life, from founding or joining until departure.
+type host struct {
+	topology.Host
+	shard *shard
+
+	requests                   []request // in order for each container
+	samples                    []sample
+	digests                    []digestObservation
+	listings, resources, rings []history.Record
+	failures                   []history.Record // crashes and failed starts
+	identities                 []string
+
+	// down covers the times when the daemon was killed or paused. starting covers
+	// the times from a start until the daemon was seen to serve.
+	down, starting intervalSet
+	lastStart      history.Record
+	// startDurations are the times until serving, by the op that started the daemon.
+	startDurations map[trace.Op][]float64
+	// damagedAt is the last wipe or restore that the daemon may not have repaired.
+	damagedAt history.Microseconds
+	// isRuntimeStateMissing is set from a reboot until the daemon serves again.
+	isRuntimeStateMissing bool
+	// stateLosses are the faults that removed the last intact copy of the state.
+	stateLosses intervalSet
+
+	leave                    history.Record // the last attempt
+	destroyedAt, reclaimedAt history.Microseconds
+}
+
+func newHost(location topology.Host, owner *shard) *host {
+	return &host{
+		Host: location, shard: owner,
+		starting: intervalSet{{-never, never}}, lastStart: history.Record{At: -never}, startDurations: map[trace.Op][]float64{},
+		damagedAt: never, destroyedAt: never, reclaimedAt: never,
+	}
+}
+
+func (h *host) applyFault(record history.Record) error {
+	switch record.Op {
+	case trace.Kill, trace.Pause:
+		h.down.openInterval(record.At)
+	case history.Crash:
+		h.down.openInterval(record.At)
+		h.failures = append(h.failures, record)
+	case trace.Resume:
+		h.down.closeInterval(record.Done())
+	case trace.Join, trace.Restart, trace.Reboot:
+		h.applyStart(record)
+	case trace.WipeDisk, trace.RestoreDisk:
+		h.damagedAt = record.Done()
+		h.detectStateLoss(record)
+	case trace.Leave:
+		h.down.openInterval(record.At)
+		h.leave = record
+	case trace.Destroy:
+		h.down.openInterval(record.At)
+		h.destroyedAt = record.At
+	case trace.SnapshotDisk:
+	default:
+		return fmt.Errorf("unknown op %q", record.Op)
+	}
+	return nil
+}
+
+func (h *host) applyStart(record history.Record) {
+	h.down.openInterval(record.At)
+	h.starting.openInterval(record.At)
+	h.lastStart = record
+	if record.Op == trace.Reboot {
+		h.isRuntimeStateMissing = true
+		h.detectStateLoss(record)
+	}
+	if record.Message != "" {
+		h.failures = append(h.failures, record)
+		return
+	}
+	h.down.closeInterval(record.Done())
+}
+
+func (h *host) detectStateLoss(fault history.Record) {
+	if h.damagedAt != never && h.isRuntimeStateMissing {
+		h.stateLosses = append(h.stateLosses, Interval{fault.At, fault.Done()})
+	}
+}
+
+func (h *host) applyServing(record history.Record) {
+	if !record.Status.IsServing() || record.At < h.lastStart.Done() {
+		return
+	}
+	if h.getIdentity() != record.Status.HostID {
+		h.identities = append(h.identities, record.Status.HostID)
+	}
+	if h.starting.isOpen() {
+		h.starting.closeInterval(record.Done())
+		op := h.lastStart.Op
+		h.startDurations[op] = append(h.startDurations[op], (record.Done() - h.lastStart.Sent()).Milliseconds())
+	}
+	h.isRuntimeStateMissing = false
+	if h.damagedAt <= h.lastStart.Sent() {
+		h.damagedAt = never
+	}
+}
+
+func (h *host) sortObservations() {
+	slices.SortStableFunc(h.samples, func(first, second sample) int { return cmp.Compare(first.From, second.From) })
+	slices.SortStableFunc(h.digests, func(first, second digestObservation) int { return cmp.Compare(first.From, second.From) })
+}
+
+// getIdentity returns the newest identity, or "" if the host never served.
+func (h *host) getIdentity() string {
+	if len(h.identities) == 0 {
+		return ""
+	}
+	return h.identities[len(h.identities)-1]
+}
+
+// getEndTime returns the time after which nothing is known to run on the host.
+func (h *host) getEndTime() history.Microseconds {
+	return min(h.getDestructionTime(), h.shard.progress)
+}
+
+func (h *host) getDestructionTime() history.Microseconds {
+	return min(h.destroyedAt, h.shard.destroyedAt)
+}
+
+// wasDown reports whether the daemon was stopped at any time in period.
+func (h *host) wasDown(period Interval) bool {
+	return h.down.overlaps(period) || h.shard.outages.overlaps(period) || period.Until >= h.getEndTime()
+}
+
+// wasServing reports whether the daemon ran and served throughout period.
+func (h *host) wasServing(period Interval) bool {
+	return !h.wasDown(period) && !h.starting.overlaps(period)
+}
+
+func (h *host) hasDeparted() bool { return h.leave.Op != "" || h.getDestructionTime() != never }
+
+// isRemaining reports whether the host should be serving at the end of the run.
+func (h *host) isRemaining() bool { return !h.hasDeparted() && h.shard.endedAt != never }
+
+// findFinalListing returns the listing that was taken once the run had settled.
+func (h *host) findFinalListing() (history.Record, bool) {
+	if len(h.listings) == 0 {
+		return history.Record{}, false
+	}
+	last := h.listings[len(h.listings)-1]
+	return last, last.At >= h.shard.settledAt
+}
+
+// listSamplesAround returns the samples from the last before period to the
+// first after it, or nil if either is missing.
+func (h *host) listSamplesAround(period Interval) []sample {
+	beforeIndex := sort.Search(len(h.samples), func(index int) bool { return h.samples[index].From > period.From }) - 1
+	for beforeIndex >= 0 && h.samples[beforeIndex].Until > period.From {
+		beforeIndex--
+	}
+	afterIndex := sort.Search(len(h.samples), func(index int) bool { return h.samples[index].From >= period.Until })
+	if beforeIndex < 0 || afterIndex == len(h.samples) {
+		return nil
+	}
+	return h.samples[beforeIndex : afterIndex+1]
+}

@@ -1,0 +1,172 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+const (
+	// LateThreshold is the time within which a start must have a durable address.
+	LateThreshold = 10 * history.Millisecond
+	// LateShareTarget applies to the worst window of lateWindow.
+	LateShareTarget = 0.001
+	lateWindow      = 10 * history.Second
+	lateWindowStep  = 100 * history.Millisecond
+	// maxTimelinePointCount keeps a long run's timeline and plot small.
+	maxTimelinePointCount = 400
+	minTimelineStep       = 250 * history.Millisecond
+)
+
+// StartStatistics describe the container starts that were scheduled in a period.
+type StartStatistics struct {
+	From       history.Microseconds `json:"from_us"`
+	StartCount int                  `json:"start_count"`
+	// LateCount includes FailedCount, the starts that got no address at all.
+	LateCount   int     `json:"late_count"`
+	FailedCount int     `json:"failed_count"`
+	WaitedCount int     `json:"waited_count"`
+	LateShare   float64 `json:"late_share"`
+	WaitedShare float64 `json:"waited_share"`
+	// Milliseconds run from the scheduled arrival to the reply.
+	Milliseconds Distribution `json:"latency_ms"`
+	// LagMilliseconds is the part by which the driver itself sent late.
+	// LateByLagCount starts were late only because of it.
+	LagMilliseconds Distribution `json:"driver_lag_ms"`
+	LateByLagCount  int          `json:"late_by_driver_lag_count"`
+}
+
+// LatencyReport covers the measured phase. It excludes repeated allocations, and
+// the HostDownCount starts whose own daemon was killed or paused.
+type LatencyReport struct {
+	Overall       StartStatistics `json:"overall"`
+	WorstWindow   StartStatistics `json:"worst_window"`
+	HostDownCount int             `json:"host_down_count"`
+	// SyncMilliseconds are the times of the concurrent fdatasync probe.
+	SyncMilliseconds Distribution      `json:"disk_probe_ms"`
+	Timeline         []StartStatistics `json:"timeline"`
+}
+
+// startList is sorted by scheduled time.
+type startList []*request
+
+func (r *request) isLate() bool {
+	return r.Outcome != localapi.OK || r.Until-r.scheduled > LateThreshold
+}
+
+// listStarts needs the isRepeat marks of checkContainers.
+func (r *run) listStarts(hosts []*host) (starts startList, hostDownCount int) {
+	measureFrom := history.FromTraceTime(r.header.MeasureFrom)
+	for _, h := range hosts {
+		for index := range h.requests {
+			switch start := &h.requests[index]; {
+			case start.isRelease || start.isRepeat || start.isSynthetic || start.scheduled < measureFrom:
+			case h.wasDown(Interval{start.scheduled, start.Until}):
+				hostDownCount++
+			default:
+				starts = append(starts, start)
+			}
+		}
+	}
+	slices.SortFunc(starts, func(first, second *request) int { return cmp.Compare(first.scheduled, second.scheduled) })
+	return starts, hostDownCount
+}
+
+func (s startList) countBefore(at history.Microseconds) int {
+	return sort.Search(len(s), func(index int) bool { return s[index].scheduled >= at })
+}
+
+// summarizePeriod covers the starts scheduled in [from, from+duration).
+func (s startList) summarizePeriod(from, duration history.Microseconds) StartStatistics {
+	starts := s[s.countBefore(from):s.countBefore(from+duration)]
+	statistics := StartStatistics{From: from, StartCount: len(starts)}
+	var latencies, lags []float64
+	for _, start := range starts {
+		latencies = append(latencies, (start.Until - start.scheduled).Milliseconds())
+		if !start.isQueued {
+			lags = append(lags, (start.From - start.scheduled).Milliseconds())
+		}
+		if start.Waited {
+			statistics.WaitedCount++
+		}
+		if !start.isLate() {
+			continue
+		}
+		statistics.LateCount++
+		if start.Outcome != localapi.OK {
+			statistics.FailedCount++
+		} else if !start.isQueued && start.Until-start.From <= LateThreshold {
+			statistics.LateByLagCount++
+		}
+	}
+	statistics.LateShare = computeShare(statistics.LateCount, len(starts))
+	statistics.WaitedShare = computeShare(statistics.WaitedCount, len(starts))
+	statistics.Milliseconds, statistics.LagMilliseconds = summarizeValues(latencies), summarizeValues(lags)
+	return statistics
+}
+
+// findWorstWindow returns the start of the window with the highest late share.
+// Windows stay within the starts' span, unless that is shorter than one window.
+func (s startList) findWorstWindow() history.Microseconds {
+	lateCounts := make([]int, len(s)+1) // prefix sums
+	for index, start := range s {
+		lateCounts[index+1] = lateCounts[index]
+		if start.isLate() {
+			lateCounts[index+1]++
+		}
+	}
+	worstFrom, worstShare := s[0].scheduled, 0.0
+	for from := worstFrom; from+lateWindow-lateWindowStep <= s[len(s)-1].scheduled; from += lateWindowStep {
+		first, end := s.countBefore(from), s.countBefore(from+lateWindow)
+		if share := computeShare(lateCounts[end]-lateCounts[first], end-first); share > worstShare {
+			worstFrom, worstShare = from, share
+		}
+	}
+	return worstFrom
+}
+
+func (r *run) measureLatency() LatencyReport {
+	starts, hostDownCount := r.listStarts(r.hosts)
+	report := LatencyReport{HostDownCount: hostDownCount}
+	if len(starts) == 0 {
+		return report
+	}
+	span := Interval{starts[0].scheduled, starts[len(starts)-1].scheduled}
+	report.Overall = starts.summarizePeriod(span.From, never)
+	report.WorstWindow = starts.summarizePeriod(starts.findWorstWindow(), lateWindow)
+	report.SyncMilliseconds = r.summarizeSyncTimes(span)
+	step := max(minTimelineStep, (span.Until-span.From)/maxTimelinePointCount)
+	for from := span.From; from <= span.Until; from += step {
+		report.Timeline = append(report.Timeline, starts.summarizePeriod(from, step))
+	}
+	return report
+}
+
+func (r *run) summarizeSyncTimes(period Interval) Distribution {
+	var values []float64
+	for _, probe := range r.diskProbes {
+		if period.overlaps(Interval{probe.At, probe.Done()}) {
+			for _, syncTime := range probe.SyncTimes {
+				values = append(values, syncTime.Milliseconds())
+			}
+		}
+	}
+	return summarizeValues(values)
+}
+
+func checkLocalSpeed(latency LatencyReport, shouldFail bool) *Verdict {
+	verdict, worst := newVerdict(LocalSpeed), latency.WorstWindow
+	verdict.Summary = fmt.Sprintf("late-start share %.4f%% in the worst 10 s window: %d of %d starts had no address within %v (target %.1f%%)",
+		100*worst.LateShare, worst.LateCount, worst.StartCount, LateThreshold, 100*LateShareTarget)
+	if worst.LateShare > LateShareTarget {
+		verdict.Result, verdict.ViolationCount = Miss, worst.LateCount
+		if shouldFail {
+			verdict.Result = Fail
+		}
+	}
+	return verdict
+}

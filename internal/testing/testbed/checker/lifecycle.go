@@ -1,0 +1,156 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/trace"
+)
+
+// voterReplacementTime is how long a site may need to replace destroyed voters.
+const voterReplacementTime = 30 * history.Second
+
+// LifecycleReport times the starts and departures of hosts.
+type LifecycleReport struct {
+	// ColdStart runs from the launch of the first daemon until all serve.
+	// InitToServing is its part after `ringlet init` began.
+	ColdStart     history.Microseconds `json:"cold_start_us"`
+	InitToServing history.Microseconds `json:"init_to_serving_us"`
+	// These run from the launch of one daemon until it serves.
+	RestartMilliseconds Distribution `json:"restart_ms"`
+	RebootMilliseconds  Distribution `json:"reboot_ms"`
+	JoinMilliseconds    Distribution `json:"join_ms"`
+	LeaveMilliseconds   Distribution `json:"leave_ms"`
+	// ReclaimMilliseconds runs from the destruction of a host until it owns nothing.
+	ReclaimMilliseconds Distribution `json:"reclaim_ms"`
+}
+
+func (r *run) measureLifecycle() (report LifecycleReport) {
+	for _, s := range r.shards {
+		report.ColdStart = max(report.ColdStart, s.coldStart.Done()-s.coldStart.At)
+		report.InitToServing = max(report.InitToServing, s.coldStart.Duration)
+	}
+	durations := map[trace.Op][]float64{}
+	for _, h := range r.hosts {
+		for op, values := range h.startDurations {
+			durations[op] = append(durations[op], values...)
+		}
+		if h.leave.Op != "" {
+			durations[trace.Leave] = append(durations[trace.Leave], h.leave.Duration.Milliseconds())
+		}
+		if h.reclaimedAt != never {
+			durations[trace.Destroy] = append(durations[trace.Destroy], (h.reclaimedAt - h.destroyedAt).Milliseconds())
+		}
+	}
+	report.RestartMilliseconds = summarizeValues(durations[trace.Restart])
+	report.RebootMilliseconds = summarizeValues(durations[trace.Reboot])
+	report.JoinMilliseconds = summarizeValues(durations[trace.Join])
+	report.LeaveMilliseconds = summarizeValues(durations[trace.Leave])
+	report.ReclaimMilliseconds = summarizeValues(durations[trace.Destroy])
+	return report
+}
+
+// checkReclaims verifies that no departed host owns a range of the final ring.
+func (r *run) checkReclaims(verdict *Verdict) {
+	leakCount, departedCount, blockedCount := verdict.ViolationCount, 0, 0
+	hostsByIdentity := map[string]*host{}
+	var ranges []localapi.Range
+	for _, h := range r.hosts {
+		for _, identity := range h.identities {
+			hostsByIdentity[identity] = h
+		}
+		if ranges == nil {
+			ranges = r.findFinalRanges(h)
+		}
+		if h.hasDeparted() {
+			departedCount++
+		}
+		if h.leave.Message != "" && h.getEndTime() == never {
+			verdict.addViolation("leave: %q could not leave, even with all links up: %q", h.Name, h.leave.Message)
+		}
+	}
+	isChecked := map[string]bool{}
+	for _, owned := range ranges {
+		owner := hostsByIdentity[owned.Owner]
+		switch {
+		case isChecked[owned.Owner] || (owner != nil && !owner.hasDeparted()):
+		case r.mayBlockReclaim(owner):
+			blockedCount++
+		case owner == nil:
+			verdict.addViolation("stranded: %s-%s finally belongs to %s, which is no remaining host", owned.First, owned.Last, owned.Owner)
+		default:
+			verdict.addViolation("stranded: %s-%s finally belongs to the departed host %q (%s)", owned.First, owned.Last, owner.Name, owned.Owner)
+		}
+		isChecked[owned.Owner] = true
+	}
+	verdict.Summary = fmt.Sprintf("%d leaked addresses; of %d departed hosts, %d still own space without cause and %d wait for evidence or a quorum",
+		leakCount, departedCount, verdict.ViolationCount-leakCount, blockedCount)
+}
+
+// mayBlockReclaim reports whether it may be unsafe to reclaim the space of
+// departed, which is nil for an unknown owner: its site has an identity that
+// vanished without evidence, or may have lost most of its voters at once.
+func (r *run) mayBlockReclaim(departed *host) bool {
+	memberCount := 0
+	var destructionTimes []history.Microseconds
+	for _, h := range r.hosts {
+		if departed != nil && h.Site != departed.Site {
+			continue
+		}
+		if len(h.stateLosses) > 0 && h.getDestructionTime() == never {
+			return true
+		}
+		if h.startDurations[trace.Join] == nil {
+			memberCount++
+		}
+		if h.getDestructionTime() != never {
+			destructionTimes = append(destructionTimes, h.getDestructionTime())
+		}
+	}
+	slices.Sort(destructionTimes)
+	for index, at := range destructionTimes {
+		endIndex, _ := slices.BinarySearch(destructionTimes, at+voterReplacementTime)
+		if mayBeMajority(endIndex-index, memberCount) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkDaemonHealth reports crashes, replies that violate the API, and gaps in
+// the history that would leave the other checks without evidence.
+func (r *run) checkDaemonHealth() *Verdict {
+	verdict := newVerdict(DaemonHealth)
+	for index := range r.shards[0].MachineCount {
+		if s := r.findShard(index); !r.isMachineDestroyed[index] && (s == nil || s.endedAt == never) {
+			verdict.addViolation("incomplete: the history of machine %d is missing or has no end record, and no fault destroyed that machine", index)
+		}
+	}
+	for _, h := range r.hosts {
+		for _, failure := range h.failures {
+			verdict.addViolation("%s of %q at %v: %q", failure.Op, h.Name, failure.At, failure.Message)
+		}
+		if len(h.resources) > 0 {
+			for _, conflict := range h.resources[len(h.resources)-1].Status.Conflicts {
+				verdict.addViolation("conflict: %q raises the alarm %q", h.Name, conflict.Message)
+			}
+		}
+		if _, hasListing := h.findFinalListing(); h.isRemaining() && (h.starting.isOpen() || !hasListing) {
+			verdict.addViolation("unavailable: %q does not serve at the end of the run", h.Name)
+		}
+		if len(h.identities) > 1+len(h.stateLosses) {
+			verdict.addViolation("identity: %q served as %q, but lost its state only %d times", h.Name, h.identities, len(h.stateLosses))
+		}
+		for _, sent := range h.requests {
+			isTransportFailure := sent.Outcome == localapi.NotSent || sent.Outcome == localapi.ConnectionLost || sent.Outcome == localapi.Timeout
+			isExplained := isTransportFailure && (len(h.failures) > 0 || h.wasDown(sent.Interval))
+			if sent.Outcome != localapi.OK && !isRefusal(sent.Outcome) && !isExplained {
+				verdict.addViolation("reply: container %q on the running host %q got %s at %v: %q", sent.container, h.Name, sent.Outcome, sent.Until, sent.Message)
+			}
+		}
+	}
+	verdict.Summary = fmt.Sprintf("%d crashes, failed starts, alarms, invalid replies or gaps in the history", verdict.ViolationCount)
+	return verdict
+}

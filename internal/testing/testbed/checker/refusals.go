@@ -1,0 +1,127 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+const refusalDeadline = 2 * history.Second
+
+// RefusalCounts classify the refused allocations, warm-up included.
+type RefusalCounts struct {
+	// Needless: a running, mutually reachable host provably had free space
+	// throughout the preceding 2 s.
+	Needless int `json:"needless"`
+	// WithoutQuorum: such a host existed only in another site, which was itself
+	// split or mostly down, so that it may have been unable to export space.
+	WithoutQuorum int `json:"without_quorum"`
+	// WithoutDonor: the samples prove no such host.
+	WithoutDonor int `json:"without_donor"`
+	// Unadmitted: the host had not yet joined, had just restarted, or was
+	// suspended and cut off from its site's voters.
+	Unadmitted int `json:"unadmitted"`
+	// Claims asked for a specific address.
+	Claims int `json:"claims"`
+	// StorageFailed: the daemon could not write to its disk.
+	StorageFailed int          `json:"storage_failed"`
+	Milliseconds  Distribution `json:"duration_ms"`
+}
+
+// checkRefusals checks that each refusal was prompt and necessary, and that no
+// address was invented.
+func (r *run) checkRefusals(counts *RefusalCounts) *Verdict {
+	verdict := newVerdict(Refusal)
+	donors := newDonorFinder(r)
+	var durations []float64
+	for _, h := range r.hosts {
+		for _, allocation := range h.requests {
+			if allocation.isRelease {
+				continue
+			}
+			if allocation.Outcome == localapi.OK {
+				r.checkAddress(verdict, h, allocation)
+			}
+			isRefused := isRefusal(allocation.Outcome)
+			if (!isRefused && allocation.Outcome != localapi.Timeout) || h.wasDown(allocation.Interval) {
+				continue
+			}
+			duration := allocation.Until - allocation.From
+			if duration > refusalDeadline {
+				verdict.addViolation("slow: container %q on %q got %s after %v, at %v", allocation.container, h.Name, allocation.Outcome, duration, allocation.Until)
+			}
+			if isRefused {
+				durations = append(durations, duration.Milliseconds())
+				classifyRefusal(verdict, counts, donors, h, allocation)
+			}
+		}
+	}
+	r.checkOwnership(verdict)
+	counts.Milliseconds = summarizeValues(durations)
+	verdict.Summary = fmt.Sprintf("%d refusals, %d needless, slowest %.0f ms (limit %v)",
+		len(durations), counts.Needless, counts.Milliseconds.Max, refusalDeadline)
+	return verdict
+}
+
+func isRefusal(outcome localapi.Outcome) bool {
+	return outcome == localapi.NoSpace || outcome == localapi.NotReady || outcome == localapi.AddressInUse || outcome == localapi.StorageFailed
+}
+
+func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinder, h *host, refused request) {
+	switch {
+	case refused.Outcome == localapi.StorageFailed:
+		counts.StorageFailed++
+	case refused.claimed.IsValid():
+		counts.Claims++
+	case h.starting.overlaps(refused.Interval) || cannotBeReadmitted(donors, h, refused):
+		counts.Unadmitted++
+	default:
+		switch found := donors.findDonor(h, refused.Until); {
+		case found.host == nil:
+			counts.WithoutDonor++
+		case !found.canGrant:
+			counts.WithoutQuorum++
+		default:
+			counts.Needless++
+			verdict.addViolation("needless: container %q on %q got %s at %v, while the reachable host %q had at least %d free addresses: %q",
+				refused.container, h.Name, refused.Outcome, refused.Until, found.host.Name, found.freeCount, refused.Message)
+		}
+	}
+}
+
+// cannotBeReadmitted reports whether h refused because it is suspended, and the
+// history confirms that it may have had no majority of its site's voters.
+func cannotBeReadmitted(donors *donorFinder, h *host, refused request) bool {
+	return strings.Contains(refused.Message, "admitted") && !donors.hadQuorum(h, Interval{refused.Until - needlessWindow, refused.Until})
+}
+
+// checkAddress rejects addresses outside the block, reserved ones, and a claim
+// that returned another address.
+func (r *run) checkAddress(verdict *Verdict, h *host, granted request) {
+	block, address := r.header.CIDR, granted.Address
+	// The network address and the gateway come first, and the broadcast address last.
+	if !block.Contains(address.Prev().Prev()) || !block.Contains(address.Next()) {
+		verdict.addViolation("invented: container %q on %q got %s, which is not a usable address of %s", granted.container, h.Name, address, block)
+	} else if granted.claimed.IsValid() && granted.claimed != address && !granted.isRepeat {
+		verdict.addViolation("invented: container %q on %q claimed %s and got %s", granted.container, h.Name, granted.claimed, address)
+	}
+}
+
+// checkOwnership verifies that each host finally owns the addresses that it holds.
+func (r *run) checkOwnership(verdict *Verdict) {
+	for _, h := range r.hosts {
+		listing, exists := h.findFinalListing()
+		ranges := r.findFinalRanges(h)
+		if !exists || ranges == nil {
+			continue
+		}
+		for _, allocation := range listing.Allocations {
+			if owner := findOwner(ranges, allocation.Address); owner != h.getIdentity() {
+				verdict.addViolation("unowned: %q (%s) holds %s for container %q, but its ring gives that address to %s",
+					h.Name, h.getIdentity(), allocation.Address, allocation.ID, owner)
+			}
+		}
+	}
+}

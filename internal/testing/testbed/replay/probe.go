@@ -1,0 +1,57 @@
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/testbed/history"
+)
+
+const (
+	probeInterval = 10 * time.Millisecond
+	// multiMachineProbeInterval keeps shards small.
+	multiMachineProbeInterval = 200 * time.Millisecond
+	probeBatchSize            = 25
+	probeWriteBytes           = 64
+)
+
+// probeDisk times a small write and fdatasync beside the data directories,
+// throughout the run. No daemon on that disk can answer faster.
+func (d *Driver) probeDisk() {
+	if err := d.recordSyncTimes(); err != nil {
+		d.config.Logf("the disk probe has stopped: %v", err)
+	}
+}
+
+func (d *Driver) recordSyncTimes() (err error) {
+	file, err := os.CreateTemp(d.cluster.DataRoot(), "disk-probe-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
+	interval := probeInterval
+	if d.config.Cluster.IsMultiMachine() {
+		interval = multiMachineProbeInterval
+	}
+	content := make([]byte, probeWriteBytes)
+	for d.ctx.Err() == nil {
+		record := history.Record{Op: history.DiskProbe, At: d.clock.now(), Detail: &history.Detail{}}
+		for len(record.SyncTimes) < probeBatchSize && sleepFor(d.ctx, interval) {
+			start := d.clock.now()
+			if _, err := file.WriteAt(content, 0); err != nil {
+				return err
+			}
+			if err := unix.Fdatasync(int(file.Fd())); err != nil {
+				return fmt.Errorf("fdatasync %s: %w", file.Name(), err)
+			}
+			record.SyncTimes = append(record.SyncTimes, d.clock.now()-start)
+		}
+		record.Duration = d.clock.now() - record.At
+		d.writer.Append(record)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package replay
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+const reclaimPollInterval = 500 * time.Millisecond
+
+// awaitReclaim adds a destroyed host to those that watchReclaims looks for.
+func (d *Driver) awaitReclaim(destroyed *cluster.Host) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.unreclaimed = append(d.unreclaimed, destroyed)
+}
+
+func (d *Driver) listUnreclaimed() []*cluster.Host {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Clone(d.unreclaimed)
+}
+
+// watchReclaims records when each destroyed host stops owning ranges, in the
+// view of a host of its own site.
+func (d *Driver) watchReclaims() {
+	for delay := reclaimPollInterval; sleepFor(d.ctx, delay); {
+		start := time.Now()
+		ringsBySite := map[string][]localapi.Range{}
+		for _, destroyed := range d.listUnreclaimed() {
+			if ringsBySite[destroyed.Site] == nil {
+				ringsBySite[destroyed.Site] = d.fetchRing(destroyed.Site)
+			}
+			ring, identities := ringsBySite[destroyed.Site], destroyed.Identities()
+			isOwner := slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(identities, owned.Owner) })
+			if len(ring) == 0 || isOwner {
+				continue
+			}
+			d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: d.clock.now()})
+			d.mutex.Lock()
+			d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *cluster.Host) bool { return host == destroyed })
+			d.mutex.Unlock()
+		}
+		// Reading a large ring loads the daemon, so it gets 10% of the time at most.
+		delay = max(reclaimPollInterval, min(10*time.Since(start), 10*reclaimPollInterval))
+	}
+}
+
+// fetchRing returns the ring of a running host, of site if possible, or nil.
+func (d *Driver) fetchRing(site string) []localapi.Range {
+	for _, isAnySiteAccepted := range []bool{false, true} {
+		for _, host := range d.listHosts() {
+			if host.getState() != running {
+				continue
+			}
+			if daemon := host.daemon.Load(); isAnySiteAccepted || daemon.Site == site {
+				if ring, err := daemon.GetRing(); err == nil && len(ring) > 0 {
+					return ring
+				}
+			}
+		}
+	}
+	return nil
+}

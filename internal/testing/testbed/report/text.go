@@ -1,0 +1,151 @@
+// Package report renders a checker's report as text and as an SVG plot.
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringlet/internal/testing/testbed/checker"
+)
+
+// stallMilliseconds is a quarter of the time within which a daemon must answer.
+const stallMilliseconds = 500
+
+type textBuilder struct{ text []byte }
+
+func (b *textBuilder) addLine(format string, arguments ...any) {
+	b.text = append(fmt.Appendf(b.text, format, arguments...), '\n')
+}
+
+func (b *textBuilder) addRow(label, format string, arguments ...any) {
+	b.addLine("  %-28s %s", label, fmt.Sprintf(format, arguments...))
+}
+
+// addDistribution omits an empty distribution.
+func (b *textBuilder) addDistribution(label string, values checker.Distribution) {
+	if values.Count > 0 {
+		b.addRow(label, "p50 %.2f  p99 %.2f  p99.9 %.2f  max %.2f  mean %.2f  n=%d",
+			values.P50, values.P99, values.P999, values.Max, values.Mean, values.Count)
+	}
+}
+
+// FormatText returns the measurements of result, followed by its verdicts.
+func FormatText(result *checker.Report) string {
+	var b textBuilder
+	b.addLine("Run: %d founding hosts on %d machine(s), block %s, network mode %s", result.FounderCount, result.MachineCount, result.CIDR, result.NetworkMode)
+	b.addRow("operations", "%s", formatMap("%s %d", result.OpCounts))
+	if result.MachineCount > 1 {
+		b.addRow("clock skew allowance", "%v", result.ClockSkew)
+	}
+	b.addLatency(result.Latency)
+	b.addRefusals(result.Refusals)
+	for _, burst := range result.Bursts {
+		b.addBurst(burst)
+	}
+	b.addLifecycle(result)
+	b.addResources(result.Resources)
+	b.addVerdicts(result)
+	return string(b.text)
+}
+
+func formatMap[Value any](entryFormat string, values map[string]Value) string {
+	var entries []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		entries = append(entries, fmt.Sprintf(entryFormat, key, values[key]))
+	}
+	return strings.Join(entries, ", ")
+}
+
+func (b *textBuilder) addStarts(label string, starts checker.StartStatistics) {
+	b.addRow(label, "%d starts, %.4f%% late (%d, of which %d failed and %d by driver lag), %.4f%% waited for a peer",
+		starts.StartCount, 100*starts.LateShare, starts.LateCount, starts.FailedCount, starts.LateByLagCount, 100*starts.WaitedShare)
+	b.addDistribution("  latency, ms", starts.Milliseconds)
+	b.addDistribution("  driver lag, ms", starts.LagMilliseconds)
+}
+
+func (b *textBuilder) addLatency(latency checker.LatencyReport) {
+	b.addLine("\nContainer starts, timed from scheduled arrival")
+	b.addStarts("measured phase", latency.Overall)
+	if latency.WorstWindow.LateCount > 0 {
+		b.addStarts(fmt.Sprintf("worst window, from %.1f s", latency.WorstWindow.From.Seconds()), latency.WorstWindow)
+	}
+	b.addDistribution("fdatasync probe, ms", latency.SyncMilliseconds)
+	b.addRow("own daemon killed or paused", "%d starts, not counted above", latency.HostDownCount)
+}
+
+func (b *textBuilder) addRefusals(counts checker.RefusalCounts) {
+	if counts.Milliseconds.Count > 0 {
+		b.addRow("refusals", "%d needless, %d without a proven donor, %d without a donor's quorum, %d by unadmitted hosts, %d claims, %d storage failures",
+			counts.Needless, counts.WithoutDonor, counts.WithoutQuorum, counts.Unadmitted, counts.Claims, counts.StorageFailed)
+		b.addDistribution("  time to refuse, ms", counts.Milliseconds)
+	}
+}
+
+func (b *textBuilder) addBurst(burst checker.BurstReport) {
+	b.addLine("\nBurst from %.1f s to %.1f s", burst.From.Seconds(), burst.Until.Seconds())
+	b.addRow("hosts", "%d, of which %d had fewer than %d free addresses", burst.HostCount, burst.QualifiedHostCount, burst.FreeLimit)
+	b.addDistribution("free addresses before", burst.FreeBefore)
+	b.addDistribution("free addresses after", burst.FreeAfter)
+	b.addStarts("on these hosts", burst.Starts)
+	b.addDistribution("fdatasync probe, ms", burst.SyncMilliseconds)
+	b.addRow("donors", "%d, with a mean of %.1f grants; the busiest, %q, made %.0f",
+		burst.GrantsPerDonor.Count, burst.GrantsPerDonor.Mean, burst.BusiestDonor, burst.GrantsPerDonor.Max)
+	b.addRow("ranges", "%d before, %d after", burst.RangeCountBefore, burst.RangeCountAfter)
+}
+
+func (b *textBuilder) addLifecycle(result *checker.Report) {
+	lifecycle := result.Lifecycle
+	b.addLine("\nCluster")
+	b.addRow("cold start", "%.2f s, of which %.2f s after init", lifecycle.ColdStart.Seconds(), lifecycle.InitToServing.Seconds())
+	b.addDistribution("restart to serving, ms", lifecycle.RestartMilliseconds)
+	b.addDistribution("reboot to serving, ms", lifecycle.RebootMilliseconds)
+	b.addDistribution("join to serving, ms", lifecycle.JoinMilliseconds)
+	b.addDistribution("leave, ms", lifecycle.LeaveMilliseconds)
+	b.addDistribution("destroy to reclaim, ms", lifecycle.ReclaimMilliseconds)
+	for _, heal := range result.Heals {
+		label := fmt.Sprintf("heal at %.1f s", heal.At.Seconds())
+		if heal.IsObserved {
+			b.addRow(label, "every host had the same ring within %.2f s", heal.Duration.Seconds())
+		} else {
+			b.addRow(label, "no digest was seen on every host before the deadline or the next partition")
+		}
+	}
+}
+
+func (b *textBuilder) addResources(resources checker.ResourceReport) {
+	b.addLine("\nResources in the measured phase")
+	b.addRow("ranges", "%d before, %d after", resources.RangeCountBefore, resources.RangeCountAfter)
+	b.addDistribution("sent per host, B/s", resources.BytesPerSecond)
+	if len(resources.BytesPerSecondBySitePair) > 0 {
+		b.addRow("sent per site pair, B/s", "%s", formatMap("%s %.0f", resources.BytesPerSecondBySitePair))
+	}
+	b.addDistribution("resident per daemon, MB", resources.ResidentMegabytes)
+	b.addDistribution("CPU per daemon, % of a core", resources.CPUPercent)
+}
+
+func (b *textBuilder) addVerdicts(result *checker.Report) {
+	b.addLine("\nVerdicts")
+	for _, verdict := range result.Verdicts {
+		b.addLine("  %s  %-14s %s", strings.ToUpper(string(verdict.Result)), verdict.Name, verdict.Summary)
+		for _, example := range verdict.Examples {
+			b.addLine("          %s", example)
+		}
+		if verdict.Result == checker.Miss {
+			b.explainMiss(result.Latency)
+		}
+	}
+	latency := result.Latency
+	if max(latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max) > stallMilliseconds {
+		b.addLine("The machine stalled: fdatasync took up to %.0f ms and the driver lagged by up to %.0f ms. That alone can cause missed deadlines.",
+			latency.SyncMilliseconds.Max, latency.Overall.LagMilliseconds.Max)
+	}
+}
+
+func (b *textBuilder) explainMiss(latency checker.LatencyReport) {
+	window := latency.WorstWindow
+	b.addLine("          MISS is a missed latency target, which a busy machine can cause. It does not fail the run.")
+	b.addLine("          In that window %d starts waited for a peer and %d were late only by driver lag (up to %.1f ms). In the run, a bare fdatasync took up to %.1f ms.",
+		window.WaitedCount, window.LateByLagCount, window.LagMilliseconds.Max, latency.SyncMilliseconds.Max)
+}

@@ -1,0 +1,136 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"ringlet/internal/testing/testbed/trace"
+)
+
+const (
+	// repeatShare of the starts is followed by a repeated allocate of a running
+	// container, which must return the same address.
+	repeatShare = 0.01
+	// releaseRateFactor lets releases catch up with starts, which holds the
+	// population about 10 containers above its target.
+	releaseRateFactor = 1.1
+	// claimCostFactor slows the claims, each of which needs a grant.
+	claimCostFactor = 8
+)
+
+type container struct {
+	host   *host
+	serial int
+}
+
+// population is the set of running containers.
+type population struct {
+	// steady is in order of start. fragments hold the claimed addresses.
+	steady, fragments []container
+	targetCount       int
+	startCount        int
+}
+
+func (g *Generator) emitRequest(op trace.Op, subject container, address netip.Addr) {
+	g.emitEvent(trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address})
+}
+
+func (g *Generator) startContainer(target *host, address netip.Addr) container {
+	g.startCount++
+	started := container{target, g.startCount}
+	g.emitRequest(trace.Allocate, started, address)
+	return started
+}
+
+func (g *Generator) releaseContainer(ended container) {
+	g.emitRequest(trace.Release, ended, netip.Addr{})
+}
+
+func (g *Generator) startSteadyContainer() {
+	g.steady = append(g.steady, g.startContainer(g.drawHostByDemand(), netip.Addr{}))
+}
+
+// scheduleWarmUp fragments and fills the block, and returns when that ends.
+func (g *Generator) scheduleWarmUp() (end time.Duration) {
+	p := g.parameters
+	usableCount, claimCount := countUsableAddresses(g.header.CIDR), p.scaleCount(p.FragmentCount)
+	perSecond := p.scaleValue(p.WarmUpPerSecond)
+	claimDuration := toDuration(claimCostFactor * float64(claimCount) / perSecond)
+	slots := g.random.Perm(claimCount)
+	firstUsable := binary.BigEndian.Uint32(g.header.CIDR.Addr().AsSlice()) + 2
+	g.scheduleSeries(0, claimDuration, claimCount, func(index int) {
+		var address [4]byte
+		binary.BigEndian.PutUint32(address[:], firstUsable+uint32(slots[index]*usableCount/claimCount))
+		// init divides the block evenly among the founders, in order of site. A claim
+		// from another site would be an export, which needs a quorum write.
+		claimant := g.drawSiteHost(g.hosts[slots[index]*len(g.hosts)/claimCount].Site)
+		g.fragments = append(g.fragments, g.startContainer(claimant, netip.AddrFrom4(address)))
+	})
+
+	g.targetCount = max(0, int(p.Fill*float64(usableCount))-claimCount)
+	fillDuration := toDuration(float64(g.targetCount) / perSecond)
+	g.scheduleSeries(claimDuration, fillDuration, g.targetCount, func(int) { g.startSteadyContainer() })
+	return claimDuration + fillDuration
+}
+
+func (g *Generator) scheduleSteadyLoad(start time.Duration) {
+	perSecond := g.parameters.scaleValue(g.parameters.StartsPerMinute) / 60
+	scheduleUnlessQuiet := func(rateFactor float64, run func()) {
+		g.schedulePoisson(start, perSecond*rateFactor, func() {
+			if g.now >= g.quietUntil {
+				run()
+			}
+		})
+	}
+	scheduleUnlessQuiet(1, g.startSteadyContainer)
+	scheduleUnlessQuiet(repeatShare, func() {
+		if len(g.steady) > 0 {
+			g.emitRequest(trace.Allocate, g.steady[g.random.IntN(len(g.steady))], netip.Addr{})
+		}
+	})
+	scheduleUnlessQuiet(releaseRateFactor, func() {
+		if len(g.steady) > g.targetCount {
+			index := len(g.steady) - g.drawAgeRank()
+			g.releaseContainer(g.steady[index])
+			g.steady = slices.Delete(g.steady, index, index+1)
+		}
+	})
+}
+
+// drawAgeRank picks the container that ends next; rank 1 is the youngest. Each
+// power of two is equally likely, so the hazard rate falls as 1/age, and
+// lifetimes are heavy-tailed.
+func (g *Generator) drawAgeRank() int {
+	lowest := 1 << g.random.IntN(bits.Len(uint(len(g.steady))))
+	return lowest + g.random.IntN(min(lowest, len(g.steady)-lowest+1))
+}
+
+// scheduleFragmentReleases uses the first third of the measured phase.
+func (g *Generator) scheduleFragmentReleases() {
+	if !g.parameters.ShouldReleaseFragments {
+		return
+	}
+	g.scheduleSeries(g.measureFrom, g.parameters.Duration/3, g.parameters.scaleCount(g.parameters.FragmentCount), func(int) {
+		if len(g.fragments) > 0 {
+			g.releaseContainer(g.fragments[0])
+			g.fragments = g.fragments[1:]
+		}
+	})
+}
+
+// removeContainers takes the containers of departing out of the population.
+func (p *population) removeContainers(departing *host) (removed []container) {
+	for _, containers := range []*[]container{&p.steady, &p.fragments} {
+		*containers = slices.DeleteFunc(*containers, func(candidate container) bool {
+			if candidate.host == departing {
+				removed = append(removed, candidate)
+			}
+			return candidate.host == departing
+		})
+	}
+	return removed
+}

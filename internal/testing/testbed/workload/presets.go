@@ -1,0 +1,107 @@
+package workload
+
+import (
+	"time"
+
+	"ringlet/internal/testing/testbed/trace"
+)
+
+// Preset is a named workload.
+type Preset struct {
+	Name        string
+	Description string
+	Parameters  Parameters
+}
+
+// NewFleetParameters returns the steady workload of the reference fleet.
+func NewFleetParameters() Parameters {
+	return Parameters{
+		Seed:                1,
+		HostCount:           FleetHostCount,
+		SiteWeights:         []float64{3, 2, 1},
+		Fill:                0.5,
+		Duration:            time.Minute,
+		StartsPerMinute:     40_000,
+		WarmUpPerSecond:     18_000,
+		RestTime:            5 * time.Second,
+		DeparturesPerHour:   50,
+		SplitDuration:       20 * time.Second,
+		BurstHostCount:      200,
+		BurstContainerCount: 500,
+		BurstFreeLimit:      100,
+		DonorFaultCount:     180,
+	}
+}
+
+// NewDemoParameters returns a short run that two cores can sustain.
+func NewDemoParameters() Parameters {
+	p := NewFleetParameters()
+	p.HostCount, p.Duration, p.RestTime = 12, 15*time.Second, time.Second
+	p.StartsPerMinute, p.WarmUpPerSecond, p.DeparturesPerHour = 1_800_000, 150_000, 0
+	p.Splits, p.SplitDuration, p.QuietAfterHeal = []string{SplitSites}, 8*time.Second, time.Second
+	p.KillCount = 1
+	return p
+}
+
+// ListPresets returns the benchmarks.
+func ListPresets() []Preset {
+	var presets []Preset
+	addPreset := func(name, description string, changes ...func(*Parameters)) {
+		parameters := NewFleetParameters()
+		for _, change := range changes {
+			change(&parameters)
+		}
+		presets = append(presets, Preset{name, description, parameters})
+	}
+	withBurst := func(duration time.Duration) func(*Parameters) {
+		return func(p *Parameters) { p.BurstDuration, p.Duration = duration, 40*time.Second }
+	}
+	withDonorFault := func(op trace.Op) func(*Parameters) {
+		return func(p *Parameters) { p.DonorFault = string(op) }
+	}
+	withSplit := func(p *Parameters) { p.Splits = []string{SplitSites} }
+	withFragments := func(p *Parameters) { p.FragmentCount, p.Fill = 60_000, 0.3 }
+	withoutLoad := func(p *Parameters) {
+		p.StartsPerMinute, p.DeparturesPerHour, p.Fill, p.RestTime = 0, 0, 0, 30*time.Second
+	}
+
+	addPreset("fleet", "steady load with host churn")
+	addPreset("fleet-split", "steady load through a split between the sites", withSplit)
+	addPreset("idle", "cold start, then no load", withoutLoad)
+	addPreset("herd-1s", "200 hosts start 500 containers each in 1 s", withBurst(time.Second))
+	addPreset("herd-10s", "200 hosts start 500 containers each in 10 s", withBurst(10*time.Second))
+	addPreset("herd-1s-split", "herd-1s during a split", withBurst(time.Second), withSplit)
+	addPreset("herd-10s-split", "herd-10s during a split", withBurst(10*time.Second), withSplit)
+	addPreset("herd-donors-paused", "herd-1s with the likely donors paused at the peak", withBurst(time.Second), withDonorFault(trace.Pause))
+	addPreset("herd-donors-killed", "herd-1s with the likely donors killed at the peak", withBurst(time.Second), withDonorFault(trace.Kill))
+	addPreset("fragmented", "steady load and restarts on a ring of over 100,000 ranges", withFragments, func(p *Parameters) { p.KillCount = 5 })
+	addPreset("fragmented-idle", "no load on a ring of over 100,000 ranges", withFragments, withoutLoad)
+	addPreset("defragment", "the containers that fragmented the ring end", withFragments, func(p *Parameters) {
+		p.ShouldReleaseFragments, p.Duration = true, 3*time.Minute
+	})
+	addPreset("churn", "an hour's departures and joins in 2 minutes, through two splits", func(p *Parameters) {
+		p.Duration, p.DeparturesPerHour = 2*time.Minute, 1500
+		p.Splits, p.SplitDuration = []string{SplitSites, SplitIsolate}, 45*time.Second
+	})
+	addPreset("convergence", "a site split, a cut through a site and a one-way split", func(p *Parameters) {
+		p.Duration, p.QuietAfterHeal, p.Fill, p.DeparturesPerHour = 90*time.Second, 8*time.Second, 0.7, 600
+		p.Splits = []string{SplitSites, SplitCut, SplitOneWay}
+	})
+	addPreset("long-split", "a split of 10 minutes", withSplit, func(p *Parameters) {
+		p.Duration, p.SplitDuration, p.QuietAfterHeal = 11*time.Minute, 10*time.Minute, 8*time.Second
+	})
+	addPreset("hot-site", "the smallest site has 70% of the demand and is cut off", func(p *Parameters) {
+		p.HotSiteShare, p.Fill, p.Splits, p.SplitDuration = 0.7, 0.3, []string{SplitIsolate}, 40*time.Second
+	})
+	addPreset("fill-95", "a block that is 95% full", func(p *Parameters) { p.Fill = 0.95 })
+	addPreset("fill-100", "a full block, with refusals", func(p *Parameters) { p.Fill, p.DeparturesPerHour = 1, 0 })
+	addPreset("rate-400k", "400,000 starts a minute", func(p *Parameters) { p.StartsPerMinute = 400_000 })
+	addPreset("hosts-5000", "5,000 hosts", func(p *Parameters) { p.HostCount, p.Fill, p.WarmUpPerSecond = 5000, 0.3, 6000 })
+	addPreset("faults", "a burst and every kind of fault, on 100 hosts", func(p *Parameters) {
+		p.HostCount, p.Fill, p.StartsPerMinute, p.WarmUpPerSecond = 100, 0.7, 400_000, 90_000
+		p.Splits, p.SplitDuration = []string{SplitCut, SplitOneWay, SplitSites, SplitPartial, SplitRandom}, 7*time.Second
+		p.BurstDuration, p.DeparturesPerHour = time.Second, 360
+		p.KillCount, p.PauseCount, p.RebootCount, p.DiskFaultCount = 20, 10, 10, 10
+	})
+	return presets
+}
