@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 // MaxPayloadBytes limits the encoded body of one message.
@@ -53,6 +54,14 @@ type Peer struct {
 	MachineID string `cbor:"5,keyasint,omitempty"`
 	// Incarnation identifies one run of the daemon. It is random and never zero.
 	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
+	// MaxVersion is the highest cluster version that the daemon supports. A daemon
+	// of replica.Version1 sends none, and drops the message kinds of later versions.
+	MaxVersion replica.Version `cbor:"7,keyasint,omitempty"`
+}
+
+// Supports reports whether the peer's daemon supports version.
+func (p Peer) Supports(version replica.Version) bool {
+	return version <= max(p.MaxVersion, replica.Version1)
 }
 
 // SeedResult is the outcome of contacting one configured seed.

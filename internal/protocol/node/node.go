@@ -114,5 +114,6 @@ func (n *Node) Peer() messaging.Peer {
 		Endpoint:    n.config.Endpoint,
 		MachineID:   n.config.MachineID,
 		Incarnation: n.incarnation,
+		MaxVersion:  replica.MaxVersion,
 	}
 }
