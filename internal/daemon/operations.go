@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/view"
 )
@@ -16,7 +17,7 @@ const leaveRetryDelay = time.Second
 
 func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) {
 	return runOperation(i, func(done func(api.InitResult, error)) {
-		i.node.Membership.Init(membership.InitOptions{NeedsImport: request.NeedsImport}, func(result membership.InitResult, err error) {
+		i.node.Founder.Init(bootstrap.InitOptions{NeedsImport: request.NeedsImport}, func(result bootstrap.InitResult, err error) {
 			if err == nil && request.NeedsImport && !i.node.Replica.Genesis().NeedsImport {
 				err = errors.New("the cluster was founded without --import and already hands out addresses; `ringlet import` still works, and reports any that are taken")
 			}

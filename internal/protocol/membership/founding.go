@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"math"
 	"time"
 
 	"ringlet/internal/core/epoch"
@@ -52,13 +51,9 @@ func (m *Membership) foundDomain(site string) {
 		return
 	}
 	voters := []hostid.ID{m.Self()}
-	if m.storeDecidedEpoch(epoch.NewFirst(m.drawDomainID(), site, nil, voters)) == nil {
+	if m.storeDecidedEpoch(epoch.NewFirst(hostid.DrawDomain(m.environment.Random), site, nil, voters)) == nil {
 		m.countEvent("domain_founded")
 	}
-}
-
-func (m *Membership) drawDomainID() hostid.Domain {
-	return hostid.Domain(1 + m.environment.Random.Uint32N(math.MaxUint32))
 }
 
 // storeDecidedEpoch stores an epoch that this host has decided.

@@ -1,5 +1,5 @@
 // Package membership runs one host's part of the protocol that decides each
-// domain's epochs: bootstrap, admission, exports, rounds, evidence, leave and
+// domain's epochs: admission, exports, rounds, evidence, leave and
 // recovery. Package epoch holds the rules that compute an epoch, and
 // docs/membership.md describes the protocol.
 //
@@ -34,7 +34,6 @@ type Membership struct {
 	identity   identity
 	rangeWatch rangeWatch
 	promise    recoveryPromise
-	bootstrap  bootstrap
 	admission  admissionState
 	exports    exportState
 	resumer    resumer
@@ -58,7 +57,6 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 		probes:    make(map[uint64]*probeRun),
 	}
 	m.resumer.task = m.newTask(m.broadcastResume)
-	m.bootstrap.task = m.newTask(m.handleInitTimeout)
 	m.admission.retry = m.newRetry(admissionRetryDelay, m.requestAdmission)
 	m.exports.retry = m.newRetry(exportRetryDelay, m.resendExports)
 	m.registerHandlers()
@@ -74,11 +72,10 @@ func (m *Membership) Start(self messaging.Peer) {
 		return
 	}
 	// A crash may have kept an update of the replica and lost the reaction to it.
-	m.completeBootstrap()
 	m.completeExports()
 	m.handleEveryEpoch()
 	if m.isOnlyMember() {
-		m.markSynchronized()
+		m.MarkSynchronized()
 	}
 }
 
@@ -107,10 +104,6 @@ func (m *Membership) handleChange(change replica.Change) {
 	}
 	if !m.isRunning() || m.detectStaleRecords(change) || m.detectLostRanges(change) {
 		return
-	}
-	if change.Genesis != nil {
-		// The cluster's epochs arrive later in the same event.
-		m.environment.Post(m.completeBootstrap)
 	}
 	if len(change.Changed) > 0 {
 		m.completeExports()
@@ -156,11 +149,12 @@ func (m *Membership) handleConnected(peer messaging.Peer) {
 
 func (m *Membership) handleSynchronized(messaging.Peer) {
 	m.confirmLostRanges()
-	m.markSynchronized()
+	m.MarkSynchronized()
 }
 
-// markSynchronized lets a host that has never had an identity take one.
-func (m *Membership) markSynchronized() {
+// MarkSynchronized lets a host that has never had an identity take one. The caller
+// knows that the replica includes the cluster's current state.
+func (m *Membership) MarkSynchronized() {
 	wasSynchronized := m.isSynchronized
 	m.isSynchronized = true
 	if !wasSynchronized && m.identity.Phase == phaseNone {

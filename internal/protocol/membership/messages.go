@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -25,10 +24,10 @@ const (
 	kindDomainRequest
 	kindProbe
 	kindProbeAnswer
-	kindInitPoll
-	kindInitAnswer
-	kindInitProposal
-	kindInitAcceptance
+	_ // Package bootstrap uses these four.
+	_
+	_
+	_
 	kindHeartbeat
 	kindSplitReport
 )
@@ -47,10 +46,6 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, kindDomainRequest, m.handleDomainRequest)
 	registerHandler(m, kindProbe, m.handleProbe)
 	registerHandler(m, kindProbeAnswer, m.handleProbeAnswer)
-	registerHandler(m, kindInitPoll, m.handleInitPoll)
-	registerHandler(m, kindInitAnswer, m.handleInitAnswer)
-	registerHandler(m, kindInitProposal, m.handleInitProposal)
-	registerHandler(m, kindInitAcceptance, m.handleInitAcceptance)
 }
 
 // validator is implemented by the messages that can be malformed after decoding.
@@ -209,8 +204,7 @@ func (a *answer) validate(from hostid.Node, blockSize uint32) error {
 	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
 }
 
-// proposal is the accept request of Paxos. Value is an encoded epoch.Delta in a
-// round, and an encoded firstState in init.
+// proposal is the accept request of Paxos. Value is an encoded epoch.Delta.
 type proposal struct {
 	Header header       `cbor:"1,keyasint,omitzero"`
 	Ballot paxos.Ballot `cbor:"2,keyasint"`
@@ -283,27 +277,4 @@ type probeAnswer struct {
 
 func (a *probeAnswer) validate(from hostid.Node, blockSize uint32) error {
 	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
-}
-
-// initPoll finds the waiting hosts, and is the prepare request to Acceptors.
-type initPoll struct {
-	Ballot    paxos.Ballot  `cbor:"1,keyasint"`
-	Block     block.Block   `cbor:"2,keyasint"`
-	Acceptors []hostid.Node `cbor:"3,keyasint"`
-}
-
-type initAnswer struct {
-	Ballot paxos.Ballot    `cbor:"1,keyasint"`
-	Peer   messaging.Peer  `cbor:"2,keyasint"`
-	Vote   *paxos.Acceptor `cbor:"3,keyasint,omitempty"`
-	// OtherBlock describes the host's block if it differs from the polled one.
-	OtherBlock string `cbor:"4,keyasint,omitempty"`
-}
-
-func (a *initAnswer) validate(from hostid.Node, _ uint32) error {
-	if a.Peer.Node != from {
-		return fmt.Errorf("the answer describes node %s", a.Peer.Node)
-	}
-	anyIdentity := hostid.ID{Domain: 1, Node: from}
-	return errors.Join(validateSite(a.Peer.Site), describePeer(a.Peer, anyIdentity).Validate())
 }

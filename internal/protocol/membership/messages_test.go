@@ -58,10 +58,6 @@ func FuzzMessage(f *testing.F) {
 		kindDomainRequest:        domainRequest{Site: "b"},
 		kindProbe:                probe{1, &freezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
 		kindProbeAnswer:          probeAnswer{Host: host, Writes: writes},
-		kindInitPoll:             initPoll{ballot, h.replica.Block(), []hostid.Node{1}},
-		kindInitAnswer:           initAnswer{Ballot: ballot, Peer: messaging.Peer{Node: peerID.Node}},
-		kindInitProposal:         proposal{Value: codec.Encode(firstState{h.replica.Genesis(), h.replica.Epochs()})},
-		kindInitAcceptance:       acceptance{Ballot: ballot},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))
 	}
@@ -81,17 +77,5 @@ func FuzzMessage(f *testing.F) {
 			require.Less(t, h.scheduler.StepCount(), uint64(1000), "the host must not loop")
 		}
 		newMockHost(t, h.entries...)
-	})
-}
-
-func FuzzFirstState(f *testing.F) {
-	h := newMockHost(f)
-	f.Add(codec.Encode(firstState{h.replica.Genesis(), h.replica.Epochs()}))
-	f.Add(codec.Encode(firstState{nil, []*epoch.Epoch{nil}}))
-	f.Fuzz(func(t *testing.T, value []byte) {
-		h := newMockHost(t)
-		if entryCount := len(h.entries); h.storeFirstState(value) != nil {
-			require.Len(t, h.entries, entryCount)
-		}
 	})
 }

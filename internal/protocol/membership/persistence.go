@@ -5,7 +5,6 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/paxos"
 )
 
 // Log entries, all CBOR. Values are part of the on-disk format.
@@ -15,7 +14,7 @@ const (
 	entryExportEnd
 	entryStoredWrite
 	entryVote
-	entryInitVote
+	_ // bootstrap.EntryInitVote
 	entryRecoveryPromise
 )
 
@@ -34,8 +33,6 @@ func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
 		return restoreEntry(payload, m.removeExport)
 	case entryVote:
 		return restoreEntry(payload, func(value vote) { m.getDomain(value.Header.Domain).voter.vote = value })
-	case entryInitVote:
-		return restoreEntry(payload, func(value paxos.Acceptor) { m.bootstrap.vote = value })
 	case entryRecoveryPromise:
 		return restoreEntry(payload, func(value recoveryPromise) { m.promise = value })
 	default:
@@ -72,7 +69,6 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 // EmitSnapshot emits the durable state.
 func (m *Membership) EmitSnapshot(emit env.Emit) {
 	emit(entryIdentity, codec.Encode(m.identity))
-	emit(entryInitVote, codec.Encode(m.bootstrap.vote))
 	emit(entryRecoveryPromise, codec.Encode(m.promise))
 	for _, export := range m.exports.pending {
 		emit(entryExport, codec.Encode(storedWrite{Write: export.write}))

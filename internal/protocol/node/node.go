@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
@@ -36,6 +37,8 @@ type Config struct {
 	Seeds      []string
 	Block      block.Block
 	ReuseDelay time.Duration
+	// FoundingVersion limits the version of a cluster that this host founds. Zero means replica.MaxVersion.
+	FoundingVersion replica.Version
 	// HandleStale is called once, on the loop, when a peer proves that the
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
@@ -49,6 +52,7 @@ type Node struct {
 	Allocator  *allocator.Allocator
 	Replica    *replica.Replica
 	Overlay    *overlay.Overlay
+	Founder    *bootstrap.Founder
 	Membership *membership.Membership
 	Ownership  *ownership.Ownership
 	Supply     *supply.Supply
@@ -74,6 +78,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		network = config.WrapNetwork(network)
 	}
 	n.Membership = membership.New(environment, network, n.Replica)
+	n.Founder = bootstrap.New(bootstrap.Config{Version: config.FoundingVersion, HandleFounded: n.Membership.MarkSynchronized}, environment, network, n.Replica)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	n.Supply = supply.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
 	return n
@@ -98,6 +103,7 @@ func (n *Node) Start(afterReboot bool) error {
 	}
 	self := n.Peer()
 	n.Overlay.Start(self)
+	n.Founder.Start(self)
 	n.Membership.Start(self)
 	n.Ownership.Start()
 	n.Supply.Start(self)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator"
 )
@@ -50,7 +50,7 @@ func TestImportingClusterAcceptsOnlyClaims(t *testing.T) {
 	cluster := simulator.NewForTest(t, simulator.Options{})
 	hosts := cluster.AddHosts("a", 2)
 	cluster.RunFor(time.Second)
-	hosts[0].Node.Membership.Init(membership.InitOptions{NeedsImport: true}, func(_ membership.InitResult, err error) { require.NoError(t, err) })
+	hosts[0].Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { require.NoError(t, err) })
 	cluster.RunFor(2 * time.Second)
 	require.Equal(t, node.Importing, hosts[1].Node.State())
 	require.ErrorIs(t, hosts[1].AllocateNext().Wait().Err, allocator.ErrNotReady)

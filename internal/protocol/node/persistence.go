@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/bootstrap"
 )
 
 // entryNode holds a storedNode as CBOR.
@@ -18,8 +19,11 @@ type storedNode struct {
 
 // Restore replays one log entry. It does not retain payload.
 func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
-	if kind == entryNode {
+	switch kind {
+	case entryNode:
 		return codec.Decode(payload, &n.stored)
+	case bootstrap.EntryInitVote:
+		return n.Founder.Restore(payload)
 	}
 	switch kind & env.ComponentMask {
 	case env.AllocatorEntries:
@@ -44,6 +48,7 @@ func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
 	// reported as such before any offset is checked against it.
 	n.Replica.EmitSnapshot(emit)
 	allocations.EmitEntries(emit)
+	n.Founder.EmitSnapshot(emit)
 	n.Membership.EmitSnapshot(emit)
 	n.Ownership.EmitSnapshot(emit)
 }

@@ -10,7 +10,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -18,7 +18,7 @@ import (
 func startImportingCluster(t testing.TB, cidr string, siteSizes ...int) *simulator.Cluster {
 	cluster := newCluster(t, cidr, siteSizes...)
 	cluster.RunFor(time.Second)
-	cluster.Hosts[0].Node.Membership.Init(membership.InitOptions{NeedsImport: true}, func(_ membership.InitResult, err error) { require.NoError(t, err) })
+	cluster.Hosts[0].Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { require.NoError(t, err) })
 	cluster.RunFor(2 * settleTime)
 	return cluster
 }

@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/network"
@@ -39,6 +40,8 @@ type Options struct {
 	SiteDelay, InterSiteDelay time.Duration
 	// SyncLatency is the duration of one fsync. The default is 300 µs.
 	SyncLatency time.Duration
+	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.
+	FoundingVersion replica.Version
 	// HasFenceHook gives each host a hook that reports destroyed hosts, from
 	// EvidenceDelay after their destruction.
 	HasFenceHook  bool
@@ -115,7 +118,7 @@ func (c *Cluster) AddHost(site string) *Host {
 	}
 	return c.addHostOnMachine(c.Network.AddMachine(endpoint, site), node.Config{
 		Name: name, Site: site, Endpoint: endpoint, MachineID: "machine-" + name,
-		Block: c.Block, ReuseDelay: node.DefaultReuseDelay,
+		Block: c.Block, ReuseDelay: node.DefaultReuseDelay, FoundingVersion: c.Options.FoundingVersion,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/membership"
 )
 
@@ -19,9 +20,9 @@ func (c *Call[Result]) sendDurableReply(result Result, err error) {
 }
 
 // Init runs `ringlet init`.
-func (h *Host) Init() *Call[membership.InitResult] {
-	return startCall(h, "init", func(call *Call[membership.InitResult]) {
-		h.Node.Membership.Init(membership.InitOptions{}, call.sendDurableReply)
+func (h *Host) Init() *Call[bootstrap.InitResult] {
+	return startCall(h, "init", func(call *Call[bootstrap.InitResult]) {
+		h.Node.Founder.Init(bootstrap.InitOptions{}, call.sendDurableReply)
 	})
 }
 

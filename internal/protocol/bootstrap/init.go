@@ -1,4 +1,4 @@
-package membership
+package bootstrap
 
 import (
 	"fmt"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/codec"
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
@@ -41,14 +40,6 @@ type InitResult struct {
 	MemberCount int
 }
 
-// bootstrap is the host's state in the Paxos instance that decides the first state.
-type bootstrap struct {
-	vote          paxos.Acceptor
-	highestBallot paxos.Ballot
-	task          *env.Task
-	run           *initRun
-}
-
 // initRun serves the concurrent calls of Init on this host.
 type initRun struct {
 	calls    []initCall
@@ -70,28 +61,28 @@ type initCall struct {
 }
 
 // Init founds a cluster and calls done once. It is safe to repeat.
-func (m *Membership) Init(options InitOptions, done func(InitResult, error)) {
-	if run := m.bootstrap.run; run != nil {
+func (f *Founder) Init(options InitOptions, done func(InitResult, error)) {
+	if run := f.run; run != nil {
 		run.calls = append(run.calls, initCall{options, done})
 		return
 	}
 	run := &initRun{
-		calls: []initCall{{options, done}}, deadline: m.environment.Now() + initTimeout,
-		acceptors: map[hostid.Node]string{m.self.Node: m.self.Endpoint},
+		calls: []initCall{{options, done}}, deadline: f.environment.Now() + initTimeout,
+		acceptors: map[hostid.Node]string{f.self.Node: f.self.Endpoint},
 	}
-	m.bootstrap.run = run
-	if m.replica.Genesis() != nil {
-		m.finishInit(nil)
+	f.run = run
+	if f.replica.Genesis() != nil {
+		f.finishInit(nil)
 		return
 	}
-	m.network.ProbeSeeds(func(seeds []messaging.SeedResult) {
-		if m.bootstrap.run == run {
-			m.handleSeedResults(run, seeds)
+	f.network.ProbeSeeds(func(seeds []messaging.SeedResult) {
+		if f.run == run {
+			f.handleSeedResults(run, seeds)
 		}
 	})
 }
 
-func (m *Membership) handleSeedResults(run *initRun, seeds []messaging.SeedResult) {
+func (f *Founder) handleSeedResults(run *initRun, seeds []messaging.SeedResult) {
 	var failures []string
 	for _, seed := range seeds {
 		if seed.Err != nil {
@@ -103,19 +94,19 @@ func (m *Membership) handleSeedResults(run *initRun, seeds []messaging.SeedResul
 	// A seed of a cluster never votes, so the attempts only wait for its genesis.
 	hasCluster := slices.ContainsFunc(seeds, func(seed messaging.SeedResult) bool { return seed.Err == nil && seed.HasCluster })
 	if len(failures) > 0 && !hasCluster {
-		m.finishInit(fmt.Errorf("init needs an answer from every --join seed; start or correct these and retry: %s", strings.Join(failures, "; ")))
+		f.finishInit(fmt.Errorf("init needs an answer from every --join seed; start or correct these and retry: %s", strings.Join(failures, "; ")))
 		return
 	}
-	m.startInitAttempt(run)
+	f.startInitAttempt(run)
 }
 
-func (m *Membership) startInitAttempt(run *initRun) {
-	ballot := paxos.Max(m.bootstrap.highestBallot, m.bootstrap.vote.Promised).Next(m.environment.Random)
-	m.bootstrap.highestBallot = ballot
+func (f *Founder) startInitAttempt(run *initRun) {
+	ballot := paxos.Max(f.highestBallot, f.vote.Promised).Next(f.environment.Random)
+	f.highestBallot = ballot
 	run.attemptCount++
 	run.proposer, run.value, run.founders = paxos.NewProposer(ballot, run.includesEveryAcceptor), nil, map[hostid.Node]messaging.Peer{}
-	m.network.Broadcast(messaging.Fleet, kindInitPoll, initPoll{ballot, m.replica.Block(), slices.Sorted(maps.Keys(run.acceptors))})
-	m.awaitInitReplies(run)
+	f.network.Broadcast(messaging.Fleet, kindInitPoll, initPoll{ballot, f.replica.Block(), slices.Sorted(maps.Keys(run.acceptors))})
+	f.awaitInitReplies(run)
 }
 
 func (r *initRun) includesEveryAcceptor(nodes paxos.NodeSet) bool {
@@ -127,111 +118,114 @@ func (r *initRun) includesEveryAcceptor(nodes paxos.NodeSet) bool {
 	return true
 }
 
-func (m *Membership) awaitInitReplies(run *initRun) {
-	m.bootstrap.task.Reschedule(m.environment.AddJitter(initReplyTimeout * time.Duration(run.attemptCount)))
+func (f *Founder) awaitInitReplies(run *initRun) {
+	f.task.Reschedule(f.environment.AddJitter(initReplyTimeout * time.Duration(run.attemptCount)))
 }
 
 // recordInitBallot reports whether ballot is the highest, and if so ends a lower attempt of this host.
-func (m *Membership) recordInitBallot(ballot paxos.Ballot) bool {
-	if ballot.Compare(m.bootstrap.highestBallot) > 0 {
-		m.bootstrap.highestBallot = ballot
-		if run := m.bootstrap.run; run != nil && run.attemptCount > 0 {
-			m.countEvent("init_preempted")
+func (f *Founder) recordInitBallot(ballot paxos.Ballot) bool {
+	if ballot.Compare(f.highestBallot) > 0 {
+		f.highestBallot = ballot
+		if run := f.run; run != nil && run.attemptCount > 0 {
+			f.countEvent("init_preempted")
 			run.proposer = nil
-			m.awaitInitReplies(run)
+			f.awaitInitReplies(run)
 		}
 	}
-	return ballot == m.bootstrap.highestBallot
+	return ballot == f.highestBallot
 }
 
-func (m *Membership) findInitRun(ballot paxos.Ballot) *initRun {
-	if run := m.bootstrap.run; run != nil && run.proposer != nil && run.proposer.Ballot() == ballot && m.replica.Genesis() == nil {
+func (f *Founder) findInitRun(ballot paxos.Ballot) *initRun {
+	if run := f.run; run != nil && run.proposer != nil && run.proposer.Ballot() == ballot && f.replica.Genesis() == nil {
 		return run
 	}
 	return nil
 }
 
-func (m *Membership) handleInitAnswer(from hostid.Node, message *initAnswer) error {
-	run := m.findInitRun(message.Ballot)
+func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error {
+	if err := message.validate(from); err != nil {
+		return err
+	}
+	run := f.findInitRun(message.Ballot)
 	switch {
 	case run == nil || run.value != nil:
 	case message.OtherBlock != "":
 		if endpoint, isAcceptor := run.acceptors[from]; isAcceptor {
-			m.finishInit(fmt.Errorf("seed %s is configured with [%s], but this host with [%s]; correct --cidr, --gateway and --exclude",
-				endpoint, message.OtherBlock, m.replica.Block()))
+			f.finishInit(fmt.Errorf("seed %s is configured with [%s], but this host with [%s]; correct --cidr, --gateway and --exclude",
+				endpoint, message.OtherBlock, f.replica.Block()))
 		}
 	case message.Vote != nil && !run.proposer.RecordPromise(from, *message.Vote):
-		m.recordInitBallot(message.Vote.Promised)
+		f.recordInitBallot(message.Vote.Promised)
 	default:
 		run.founders[from] = message.Peer
 		if run.proposer.IsPrepared() {
-			m.bootstrap.task.Reschedule(min(founderTimeout+founderTimeoutPerHost*time.Duration(len(run.founders)), initReplyTimeout))
+			f.task.Reschedule(min(founderTimeout+founderTimeoutPerHost*time.Duration(len(run.founders)), initReplyTimeout))
 		}
 	}
 	return nil
 }
 
-func (m *Membership) handleInitTimeout() {
-	switch run := m.bootstrap.run; {
+func (f *Founder) handleInitTimeout() {
+	switch run := f.run; {
 	case run.proposer != nil && run.value == nil && run.proposer.IsPrepared():
-		m.proposeFirstState(run)
-	case m.environment.Now() < run.deadline:
-		m.startInitAttempt(run)
+		f.proposeFirstState(run)
+	case f.environment.Now() < run.deadline:
+		f.startInitAttempt(run)
 	default:
-		m.finishInit(fmt.Errorf("not all of the seeds %s have voted within %s; check that they are reachable, and run `ringlet init` again",
+		f.finishInit(fmt.Errorf("not all of the seeds %s have voted within %s; check that they are reachable, and run `ringlet init` again",
 			strings.Join(slices.Sorted(maps.Values(run.acceptors)), ", "), initTimeout))
 	}
 }
 
-func (m *Membership) proposeFirstState(run *initRun) {
+func (f *Founder) proposeFirstState(run *initRun) {
 	run.value = run.proposer.SelectValue(func() []byte {
 		var peers []messaging.Peer
 		for _, node := range slices.Sorted(maps.Keys(run.founders)) {
 			peers = append(peers, run.founders[node])
 		}
-		return codec.Encode(m.createFirstState(run.calls[0].options, peers))
+		return codec.Encode(f.createFirstState(run.calls[0].options, peers))
 	})
 	for _, node := range slices.Sorted(maps.Keys(run.acceptors)) {
-		m.network.Send(node, kindInitProposal, proposal{Ballot: run.proposer.Ballot(), Value: run.value})
+		f.network.Send(node, kindInitProposal, proposal{Ballot: run.proposer.Ballot(), Value: run.value})
 	}
-	m.awaitInitReplies(run)
+	f.awaitInitReplies(run)
 }
 
-func (m *Membership) handleInitAcceptance(from hostid.Node, message *acceptance) error {
-	run := m.findInitRun(message.Ballot)
+func (f *Founder) handleInitAcceptance(from hostid.Node, message *acceptance) error {
+	run := f.findInitRun(message.Ballot)
 	switch {
 	case run == nil || run.value == nil:
 	case message.Promised != message.Ballot:
-		m.recordInitBallot(message.Promised)
+		f.recordInitBallot(message.Promised)
 	case run.proposer.RecordAcceptance(from):
-		m.countEvent("cluster_founded")
+		f.countEvent("cluster_founded")
 		run.isDecided = true
-		err := m.storeFirstState(run.value)
+		err := f.storeFirstState(run.value)
 		if err == nil {
-			m.markSynchronized()
+			f.config.HandleFounded()
 		}
-		m.finishInit(err)
+		f.finishInit(err)
 	}
 	return nil
 }
 
 // finishInit answers the pending calls. If err is nil, the host has a genesis.
-func (m *Membership) finishInit(err error) {
-	run, genesis := m.bootstrap.run, m.replica.Genesis()
+func (f *Founder) finishInit(err error) {
+	run, genesis := f.run, f.replica.Genesis()
 	if run == nil {
 		return
 	}
-	m.bootstrap.run = nil
-	m.bootstrap.task.Cancel()
+	f.run = nil
+	f.task.Cancel()
 	for _, call := range run.calls {
 		switch {
 		case err != nil:
-			m.countEvent("init_refused")
+			f.countEvent("init_refused")
 			call.done(InitResult{}, err)
 		case call.options.NeedsImport && !genesis.NeedsImport:
 			call.done(InitResult{}, fmt.Errorf("cluster %s was founded without an import, and its hosts may already allocate", genesis.Cluster))
 		default:
-			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, MemberCount: m.replica.CountMembers()}, nil)
+			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, MemberCount: f.replica.CountMembers()}, nil)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package membership_test
+package bootstrap_test
 
 import (
 	"testing"
@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator"
 )
@@ -17,7 +18,7 @@ func TestConcurrentInitFoundsOneClusterOfAllWaitingHosts(t *testing.T) {
 	cluster.AddHosts("a", 6)
 	cluster.AddHosts("b", 4)
 	cluster.RunFor(time.Second)
-	var calls []*simulator.Call[membership.InitResult]
+	var calls []*simulator.Call[bootstrap.InitResult]
 	for _, host := range cluster.Hosts {
 		calls = append(calls, host.Init(), host.Init())
 	}
@@ -29,7 +30,7 @@ func TestConcurrentInitFoundsOneClusterOfAllWaitingHosts(t *testing.T) {
 	for _, host := range cluster.Hosts {
 		require.EqualValues(t, epoch.FounderEpoch, host.ID().Epoch)
 	}
-	require.Equal(t, membership.InitResult{Cluster: calls[0].Result.Cluster, MemberCount: 10}, cluster.Hosts[0].Init().Wait().Result)
+	require.Equal(t, bootstrap.InitResult{Cluster: calls[0].Result.Cluster, MemberCount: 10}, cluster.Hosts[0].Init().Wait().Result)
 }
 
 func TestInitNamesSeedThatDoesNotAnswer(t *testing.T) {
@@ -61,8 +62,21 @@ func TestSingleHostSurvivesCrashAfterEachEntryOfInit(t *testing.T) {
 }
 
 func TestInitWithImportIsRefusedByClusterWithoutOne(t *testing.T) {
-	_, sites := createCluster(t, simulator.Options{}, 1)
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHost("a")
+	cluster.Bootstrap()
 	var actual error
-	sites[0][0].Node.Membership.Init(membership.InitOptions{NeedsImport: true}, func(_ membership.InitResult, err error) { actual = err })
+	host.Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { actual = err })
 	require.ErrorContains(t, actual, "without an import")
+}
+
+func TestClusterStartsAtFoundingVersion(t *testing.T) {
+	for configured, expected := range map[replica.Version]replica.Version{0: replica.MaxVersion, replica.Version1: replica.Version1} {
+		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: configured})
+		cluster.AddHosts("a", 4)
+		cluster.Bootstrap()
+		for _, host := range cluster.Hosts {
+			require.Equal(t, expected, host.Node.Replica.Version())
+		}
+	}
 }

@@ -1,8 +1,9 @@
-package membership
+package bootstrap
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -26,10 +27,12 @@ const (
 type firstState struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint"`
 	Epochs  []*epoch.Epoch   `cbor:"2,keyasint"`
+	// Version is the first cluster version. It is zero if a daemon of Version1 proposed the value.
+	Version replica.Version `cbor:"3,keyasint,omitempty"`
 }
 
 // createFirstState founds one domain for each site of peers and divides the block among them.
-func (m *Membership) createFirstState(options InitOptions, peers []messaging.Peer) firstState {
+func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) firstState {
 	domains := make(map[string]hostid.Domain)
 	founders := make(map[string][]*epoch.Member)
 	var ids []hostid.ID
@@ -40,47 +43,62 @@ func (m *Membership) createFirstState(options InitOptions, peers []messaging.Pee
 			break
 		}
 		for domains[peer.Site] == 0 {
-			if id := m.drawDomainID(); !slices.Contains(slices.Collect(maps.Values(domains)), id) {
+			if id := hostid.DrawDomain(f.environment.Random); !slices.Contains(slices.Collect(maps.Values(domains)), id) {
 				domains[peer.Site] = id
 			}
 		}
 		id := hostid.ID{Domain: domains[peer.Site], Epoch: epoch.FounderEpoch, Node: peer.Node}
-		founders[peer.Site], ids = append(founders[peer.Site], describePeer(peer, id)), append(ids, id)
+		founders[peer.Site], ids = append(founders[peer.Site], describeFounder(peer, id)), append(ids, id)
 	}
 	state := firstState{Genesis: &replica.Genesis{
-		Cluster: replica.ClusterID(1 + m.environment.Random.Uint64N(math.MaxUint64)),
-		Block:   m.replica.Block(), NeedsImport: options.NeedsImport,
-	}}
+		Cluster: replica.ClusterID(1 + f.environment.Random.Uint64N(math.MaxUint64)),
+		Block:   f.replica.Block(), NeedsImport: options.NeedsImport,
+	}, Version: cmp.Or(f.config.Version, replica.MaxVersion)}
+	for _, peer := range peers {
+		state.Version = min(state.Version, max(peer.MaxVersion, replica.Version1))
+	}
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
 		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
 	}
-	epoch.DivideBlock(m.replica.Block(), state.Epochs)
+	epoch.DivideBlock(f.replica.Block(), state.Epochs)
 	return state
 }
 
-func (m *Membership) decodeFirstState(value []byte) (firstState, error) {
+func (f *Founder) decodeFirstState(value []byte) (firstState, error) {
 	var state firstState
 	err := codec.Decode(value, &state)
-	err = cmp.Or(err, m.replica.CheckGenesis(state.Genesis))
+	err = cmp.Or(err, f.replica.CheckGenesis(state.Genesis))
 	if len(state.Epochs) == 0 {
 		err = cmp.Or(err, errors.New("the first state has no domain"))
 	}
+	if state.Version > replica.MaxVersion {
+		err = cmp.Or(err, fmt.Errorf("cluster version %d exceeds the supported version %d", state.Version, replica.MaxVersion))
+	}
 	for _, first := range state.Epochs {
-		err = cmp.Or(err, first.Validate(m.replica.Block().Size()))
+		err = cmp.Or(err, first.Validate(f.replica.Block().Size()))
 	}
 	return state, err
 }
 
 // storeFirstState stores a decided value. It changes nothing if the replica
 // already has it, and fails if the host belongs to another cluster.
-func (m *Membership) storeFirstState(value []byte) error {
-	state, err := m.decodeFirstState(value)
+func (f *Founder) storeFirstState(value []byte) error {
+	state, err := f.decodeFirstState(value)
 	if err != nil {
 		return err
 	}
-	err = m.replica.StoreGenesis(state.Genesis, replica.Local)
+	err = f.replica.StoreGenesis(state.Genesis, replica.Local)
+	if err == nil && state.Version > replica.Version1 {
+		err = f.replica.RaiseVersion(state.Version)
+	}
 	for _, first := range state.Epochs {
-		err = cmp.Or(err, m.storeDecidedEpoch(first))
+		if err == nil {
+			err = f.replica.StoreEpoch(first, replica.Local)
+		}
 	}
 	return err
+}
+
+func describeFounder(peer messaging.Peer, id hostid.ID) *epoch.Member {
+	return &epoch.Member{ID: id, Name: peer.Name, Endpoint: peer.Endpoint, MachineID: peer.MachineID}
 }

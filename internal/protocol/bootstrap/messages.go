@@ -1,0 +1,56 @@
+package bootstrap
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+)
+
+// Message kinds. Values are part of the wire format.
+const (
+	kindInitPoll = messaging.MembershipKinds + 11 + iota
+	kindInitAnswer
+	kindInitProposal
+	kindInitAcceptance
+)
+
+// initPoll finds the waiting hosts, and is the prepare request to Acceptors.
+type initPoll struct {
+	Ballot    paxos.Ballot  `cbor:"1,keyasint"`
+	Block     block.Block   `cbor:"2,keyasint"`
+	Acceptors []hostid.Node `cbor:"3,keyasint"`
+}
+
+type initAnswer struct {
+	Ballot paxos.Ballot    `cbor:"1,keyasint"`
+	Peer   messaging.Peer  `cbor:"2,keyasint"`
+	Vote   *paxos.Acceptor `cbor:"3,keyasint,omitempty"`
+	// OtherBlock describes the host's block if it differs from the polled one.
+	OtherBlock string `cbor:"4,keyasint,omitempty"`
+}
+
+func (a *initAnswer) validate(from hostid.Node) error {
+	if a.Peer.Node != from {
+		return fmt.Errorf("the init answer of node %s describes node %s", from, a.Peer.Node)
+	}
+	if len(a.Peer.Site) > epoch.MaxFieldBytes {
+		return fmt.Errorf("a site of %d bytes exceeds the limit of %d", len(a.Peer.Site), epoch.MaxFieldBytes)
+	}
+	return describeFounder(a.Peer, hostid.ID{Domain: 1, Node: from}).Validate()
+}
+
+// proposal is the accept request of Paxos. Value is an encoded firstState.
+type proposal struct {
+	Ballot paxos.Ballot `cbor:"2,keyasint"`
+	Value  []byte       `cbor:"3,keyasint"`
+}
+
+// acceptance answers a proposal, which was accepted if Promised equals Ballot.
+type acceptance struct {
+	Ballot   paxos.Ballot `cbor:"2,keyasint"`
+	Promised paxos.Ballot `cbor:"3,keyasint"`
+}
