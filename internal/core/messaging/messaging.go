@@ -92,15 +92,42 @@ type Observer struct {
 	// dials fail. The overlay redials failed links, and every unfenced member is
 	// dialed by a few hosts, so those hosts report a member that goes away.
 	Unreachable func(node hostid.Node)
+	// LinkChanged reports that the result of Network.FindLinkedPeer for node may
+	// have changed, whichever host dialed.
+	LinkChanged func(node hostid.Node)
+}
+
+// MaxStandingLinkCount limits the standing links that one host dials. A host
+// accepts four times as many.
+const MaxStandingLinkCount = 128
+
+// StandingLinks keeps connections open for messages that must not wait for a
+// dial. A standing link carries no gossip, and the non-causal messages on it
+// start no ring comparison.
+type StandingLinks interface {
+	// KeepLinks replaces the set of members to which the host keeps a link. Entries
+	// after MaxStandingLinkCount are ignored. A failed link is redialed with a
+	// back-off from 50 ms to 1 s, or to 8 s if the peer's machine accepts the
+	// connection. A gossip link, or a standing link that the peer dialed, serves as well.
+	KeepLinks(nodes []hostid.Node)
+	// FindLinkedPeer returns node's description if a standing link or a gossip link
+	// to it is established, in either direction. Network.Send then uses that link
+	// for non-causal kinds, and does not dial.
+	FindLinkedPeer(node hostid.Node) (peer Peer, isLinked bool)
 }
 
 // Network sends messages between hosts. Handlers and observers never run inside
 // a Network call. Bodies are encoded with package codec before the call returns.
 type Network interface {
+	StandingLinks
 	// Send delivers a message to one host, which may be the local host, by the
 	// cheapest means: a link, the reverse path of a recent message from that
 	// host, or a new connection.
 	Send(to hostid.Node, kind Kind, body any)
+	// SendUnsynced delivers a message of a non-causal kind to another member
+	// without waiting for the local log, so body must promise nothing. Each call
+	// costs a connection. It is for a host whose storage has failed or hangs.
+	SendUnsynced(to hostid.Node, kind Kind, body any)
 	// Multicast floods a message and delivers it to the listed hosts, which may
 	// include the local host. It succeeds over any path within scope.
 	Multicast(scope Scope, to []hostid.Node, kind Kind, body any)

@@ -39,6 +39,9 @@ func (o *Overlay) buildHello() hello {
 func (o *Overlay) sendDialerHello(l *link) {
 	request := o.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID = l.purpose, l.peer.Node, l.dialID
+	if l.purpose == purposeStanding {
+		request.Purpose, request.IsStanding = purposeDirect, true
+	}
 	l.announcedCluster = request.Cluster
 	o.sendFrame(l, encodeFrame(frameHello, request))
 }
@@ -85,7 +88,9 @@ func (o *Overlay) acceptLink(l *link, request *hello) error {
 		o.closeLink(l, nil)
 		return nil
 	}
-	l.purpose = request.Purpose
+	if l.purpose = request.Purpose; request.IsStanding {
+		l.purpose = purposeStanding
+	}
 	o.establishLink(l, request)
 	return nil
 }
@@ -148,6 +153,9 @@ func (o *Overlay) refuseForeignLinks() {
 // purposeSeed to one of the hosts that occupy its capacity, so these links form
 // a tree of logarithmic depth below each seed.
 func (o *Overlay) checkCapacity(request *hello) (isFull bool, redirect string) {
+	if request.IsStanding {
+		return o.standing.isFull(), ""
+	}
 	if !request.Purpose.isGossip() || o.links.findGossipLink(request.Peer.Node) != nil {
 		return false, ""
 	}
@@ -171,9 +179,12 @@ func (o *Overlay) establishLink(l *link, remote *hello) {
 	l.peer, l.peerCluster = remote.Peer, remote.Cluster
 	if l.purpose.isGossip() {
 		o.addGossipLink(l)
+	} else if l.purpose == purposeStanding {
+		o.standing.addLink(l)
 	} else if l.isInbound {
 		o.addDirectLink(l)
 	}
+	o.reportLinkChange(l)
 }
 
 func (o *Overlay) addGossipLink(l *link) {

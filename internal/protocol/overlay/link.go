@@ -51,6 +51,8 @@ type link struct {
 	isSurplus bool
 	closeAt   time.Duration
 
+	// isUnsynced marks the link of one SendUnsynced call, whose frames ignore the log's barrier.
+	isUnsynced bool
 	// unsent holds the messages that wait for a direct link to connect.
 	unsent messageQueue
 	pushState
@@ -122,8 +124,12 @@ func (l *link) reportDialResult(reply *hello, err error) {
 }
 
 func (o *Overlay) sendFrame(l *link, frame []byte) {
+	var barrier uint64
+	if !l.isUnsynced {
+		barrier = o.environment.Log.Barrier()
+	}
 	if !l.isClosed {
-		o.transport.Send(l.id, frame, o.environment.Log.Barrier())
+		o.transport.Send(l.id, frame, barrier)
 	}
 }
 
@@ -154,6 +160,9 @@ func (o *Overlay) HandleLinkUp(id env.LinkID, inbound bool) {
 		l.isUp = true
 		o.sendDialerHello(l)
 		o.sendUnsent(l)
+		if l.isUnsynced {
+			o.releaseLink(l)
+		}
 	}
 }
 
@@ -267,6 +276,8 @@ func (o *Overlay) removeLink(l *link, cause error) {
 		o.links.setGossipLinks(filterLinks(o.links.gossip, isOther))
 		o.handleNeighborLoss(l.peer.Node, cause)
 	}
+	o.standing.removeLink(l)
+	o.reportLinkChange(l)
 	if cause != nil {
 		l.reportDialResult(nil, cause)
 	}

@@ -19,9 +19,11 @@
 package overlay
 
 import (
+	"cmp"
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
@@ -44,6 +46,7 @@ type Overlay struct {
 	deltas   deltaHistory
 	router   router
 	topology topology
+	standing *standingLinks
 	seeds    []*seed
 }
 
@@ -61,6 +64,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.pushes = pushQueue{task: env.NewTask(environment, o.flushAllLinks), flushedAt: longAgo}
 	o.pulls = pullQueue{task: env.NewTask(environment, o.startPulls)}
 	o.router = newRouter(environment)
+	o.standing = newStandingLinks(environment, state, o)
 	o.topology = topology{task: env.NewTask(environment, o.maintainTopology), maintainedAt: longAgo}
 	for _, endpoint := range seeds {
 		o.seeds = append(o.seeds, &seed{endpoint: endpoint})
@@ -82,9 +86,37 @@ func (o *Overlay) Subscribe(observer messaging.Observer) { o.observers = append(
 // Neighbors implements messaging.Network.
 func (o *Overlay) Neighbors() []messaging.Peer { return o.links.neighbors }
 
+// KeepLinks implements messaging.Network.
+func (o *Overlay) KeepLinks(nodes []hostid.Node) { o.standing.setTargets(o.self.Node, nodes) }
+
+// FindLinkedPeer implements messaging.Network.
+func (o *Overlay) FindLinkedPeer(node hostid.Node) (messaging.Peer, bool) {
+	if l := o.findLastingLink(node); l != nil {
+		return l.peer, true
+	}
+	return messaging.Peer{}, false
+}
+
+// findLastingLink returns the established gossip link or standing link to node, or nil.
+func (o *Overlay) findLastingLink(node hostid.Node) *link {
+	return cmp.Or(o.links.findGossipLink(node), findLink(o.standing.links, node))
+}
+
+func (o *Overlay) reportLinkChange(l *link) {
+	if !l.isEstablished || !l.purpose.isGossip() && l.purpose != purposeStanding {
+		return
+	}
+	o.standing.scheduleMaintenance()
+	for _, observer := range o.observers {
+		if observer.LinkChanged != nil {
+			o.environment.Post(func() { observer.LinkChanged(l.peer.Node) })
+		}
+	}
+}
+
 // CountLinks returns the numbers of gossip links and of on-demand links.
 func (o *Overlay) CountLinks() (gossipCount, directCount int) {
-	return len(o.links.gossip), len(o.links.direct)
+	return len(o.links.gossip), len(o.links.direct) + len(o.standing.links)
 }
 
 // LinkSite returns the site of a link's peer, or "" before the handshake.
@@ -102,6 +134,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 		o.refuseForeignLinks()
 	}
 	if change.Epoch != nil {
+		o.standing.scheduleMaintenance()
 		o.topology.plan = nil
 		o.scheduleMaintenance()
 	}

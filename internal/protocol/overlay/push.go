@@ -146,7 +146,7 @@ func (o *Overlay) flushAllLinks() {
 // flushLink ensures that the frames sent on l describe the whole local replica.
 func (o *Overlay) flushLink(l *link) {
 	switch {
-	case !l.hasSummary, l.purpose == purposeDirect && l.summaryVersion != o.pushes.version:
+	case !l.hasSummary, !l.purpose.isGossip() && l.summaryVersion != o.pushes.version:
 		o.sendSummary(l)
 	case l.purpose.isGossip():
 		o.sendPush(l)

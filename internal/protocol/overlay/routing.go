@@ -103,6 +103,17 @@ func (o *Overlay) Send(to hostid.Node, kind messaging.Kind, body any) {
 	o.originateMessage(&message{Kind: kind, Targets: []hostid.Node{to}}, body)
 }
 
+// SendUnsynced implements messaging.Network. Frames on an open link may be queued
+// behind a barrier, so the message gets a link of its own.
+func (o *Overlay) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
+	if member := findMember(o.state.Epochs(), to); member != nil && !kind.IsCausal() {
+		o.router.sequence++
+		l := o.dialLink(member.Endpoint, to, purposeDirect, nil)
+		l.isUnsynced = true
+		o.queueMessage(&l.unsent, &message{Origin: o.self.Node, Sequence: o.router.sequence, Kind: kind, Targets: []hostid.Node{to}, Payload: codec.Encode(body)})
+	}
+}
+
 // Multicast implements messaging.Network.
 func (o *Overlay) Multicast(scope messaging.Scope, to []hostid.Node, kind messaging.Kind, body any) {
 	if len(to) > 0 {
@@ -210,7 +221,7 @@ func (o *Overlay) forwardMessage(source *link, m *message) {
 }
 
 func (o *Overlay) forwardUnicast(source *link, m *message) {
-	switch l := o.selectNextHop(source, m.Targets[0]); {
+	switch l := o.selectNextHop(source, m.Targets[0], m.Kind); {
 	case l == nil:
 		o.countEvent("overlay.messages_without_route")
 	case l.isUp:
@@ -221,9 +232,10 @@ func (o *Overlay) forwardUnicast(source *link, m *message) {
 }
 
 // selectNextHop returns the cheapest link toward target, which may be a new dial, or nil.
-func (o *Overlay) selectNextHop(source *link, target hostid.Node) *link {
-	adjacent := cmp.Or(o.links.findGossipLink(target), findLink(o.links.direct, target))
-	if adjacent != nil && adjacent.isUp {
+func (o *Overlay) selectNextHop(source *link, target hostid.Node, kind messaging.Kind) *link {
+	adjacent := cmp.Or(o.findLastingLink(target), findLink(o.links.direct, target))
+	// A causal message costs a ring comparison on any link but a gossip link.
+	if adjacent != nil && adjacent.isUp && (adjacent.purpose != purposeStanding || !kind.IsCausal()) {
 		return adjacent
 	}
 	if known, found := o.router.routes.get(target); found && (source != nil || o.environment.Now()-known.learnedAt < routeLifetime) {

@@ -49,6 +49,9 @@ const (
 	purposeDirect
 	// purposeProbe ends after the handshake.
 	purposeProbe
+	// purposeStanding is a link of messaging.StandingLinks. On the wire it is
+	// purposeDirect with hello.IsStanding, which a daemon of replica.Version1 accepts.
+	purposeStanding
 )
 
 func (p purpose) isGossip() bool { return purposeMember <= p && p <= purposeSeed }
@@ -70,6 +73,9 @@ type hello struct {
 	// then the endpoint to try instead, if there is one.
 	IsFull   bool   `cbor:"9,keyasint,omitempty"`
 	Redirect string `cbor:"10,keyasint,omitempty"`
+
+	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
+	IsStanding bool `cbor:"20,keyasint,omitempty"`
 }
 
 // closeNotice ends a link on purpose. Without an Error it is no failure.
