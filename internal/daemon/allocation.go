@@ -3,139 +3,66 @@ package daemon
 import (
 	"errors"
 	"net/netip"
-	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/storage"
-	"ringlet/internal/protocol/node"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/request"
 )
 
-// deadlineMargin is how long after a request's deadline its caller stops waiting
-// for the event loop. With supply.RequestTimeout it stays under 2 s.
-const deadlineMargin = 100 * time.Millisecond
-
-// allocate durably assigns requested to id, or any address if requested is zero.
-// With free space it runs entirely on the caller's goroutine.
-func (i *instance) allocate(id string, requested netip.Addr) (reply api.Allocation, err error) {
-	arrival := i.loop.Now()
-	defer func() { i.metrics.recordAllocation(i.loop.Now()-arrival, reply.Waited, err) }()
-	request := supply.Request{ID: id, IsClaim: requested.IsValid(), Deadline: arrival + supply.RequestTimeout}
-	if request.IsClaim {
-		if request.Offset, err = i.convertAddress(requested); err != nil {
-			return api.Allocation{}, err
-		}
-	}
-	hasWaited := !isClosed(i.verified)
-	if err := i.awaitVerification(); err != nil {
-		return api.Allocation{}, err
-	}
-	var allocation allocator.Allocation
-	if request.IsClaim {
-		allocation, err = i.node.Allocator.Claim(id, request.Offset)
-	} else {
-		allocation, err = i.node.Allocator.Allocate(id)
-	}
-	if node.NeedsEnqueue(err) {
-		hasWaited = true
-		allocation, err = i.awaitSupply(request, err)
-	}
-	if err != nil {
-		return api.Allocation{}, convertAllocatorError(err)
-	}
-	if err := i.syncLog(allocation.Sequence); err != nil {
-		i.rollBackAllocation(allocation)
-		return api.Allocation{}, err
-	}
-	reply = i.describeAllocation(allocation)
-	reply.Waited = hasWaited
-	return reply, nil
+// Allocate implements server.AllocationService.
+func (d *Daemon) Allocate(id string, requested netip.Addr, caller server.Caller) (api.Allocation, error) {
+	return d.current.Load().allocateAddress(id, requested, caller)
 }
 
-// awaitSupply queues a request that the allocator refused with localErr. It
-// returns localErr if the event loop misses the request's deadline.
-func (i *instance) awaitSupply(request supply.Request, localErr error) (allocator.Allocation, error) {
-	if err := i.store.Err(); err != nil {
-		return allocator.Allocation{}, convertStorageError(err)
-	}
-	type outcome struct {
-		allocation allocator.Allocation
-		err        error
-	}
-	// finished is unbuffered, so that an allocation is either received or rolled back.
-	finished, cancelled := make(chan outcome), make(chan struct{})
-	defer close(cancelled)
-	request.Done = func(allocation allocator.Allocation, err error) {
-		go func() {
-			select {
-			case finished <- outcome{allocation, err}:
-			case <-cancelled:
-				i.rollBackAllocation(allocation)
-			}
-		}()
-	}
-	i.loop.Post(func() {
-		if !isClosed(cancelled) {
-			i.node.Enqueue(request)
-		}
-	})
-	select {
-	case result := <-finished:
-		return result.allocation, result.err
-	case <-i.loop.Stopped():
-		return allocator.Allocation{}, errInstanceStopped
-	case <-time.After(request.Deadline + deadlineMargin - i.loop.Now()):
-		return allocator.Allocation{}, api.NewError(convertAllocatorError(localErr).Code,
-			"%v, and it is too busy to ask its peers within %s; check the host's load and retry", localErr, supply.RequestTimeout)
-	}
+// Release implements server.AllocationService.
+func (d *Daemon) Release(id string, caller server.Caller) error {
+	return convertRequestError(d.current.Load().requests.Release(id, caller))
 }
 
-// rollBackAllocation releases an allocation that its creator was not told about,
-// unless another request has returned it since.
-func (i *instance) rollBackAllocation(allocation allocator.Allocation) {
-	if allocation.IsNew {
-		i.node.Allocator.ReleaseIfUnchanged(allocation.ID, allocation.Revision)
-	}
-}
-
-// release durably frees the address of id. If the sync fails, the release
-// remains in memory and is saved when the disk recovers, so nothing leaks.
-func (i *instance) release(id string) (err error) {
-	defer func() { i.metrics.recordRelease(err) }()
-	if isClosed(i.stale) {
-		return errInstanceStopped
-	}
-	i.abandoned.removeAllocation(id)
-	sequence, _ := i.node.Allocator.Release(id)
-	return i.syncLog(sequence)
-}
-
-func (i *instance) getAllocation(id string) (api.Allocation, error) {
-	if err := i.awaitVerification(); err != nil {
-		return api.Allocation{}, err
-	}
-	allocation, found := i.node.Allocator.LookupID(id)
-	if !found {
+// GetAllocation implements server.AllocationService.
+func (d *Daemon) GetAllocation(id string) (api.Allocation, error) {
+	i := d.current.Load()
+	allocations, err := i.requests.Lookup(request.SelectID(id))
+	switch {
+	case err != nil:
+		return api.Allocation{}, convertRequestError(err)
+	case len(allocations) == 0:
 		return api.Allocation{}, api.NewError(api.NotFound, "%q holds no address on this host", id)
 	}
-	return i.describeAllocation(allocation), i.syncLog(allocation.Sequence)
+	return i.describeAllocation(allocations[0]), nil
 }
 
-func (i *instance) listAllocations() (api.AllocationList, error) {
-	if err := i.awaitVerification(); err != nil {
-		return api.AllocationList{}, err
-	}
-	allocations, sequence := i.node.Allocator.ListAllocations()
+// ListAllocations implements server.AllocationService.
+func (d *Daemon) ListAllocations() (api.AllocationList, error) {
+	i := d.current.Load()
+	allocations, err := i.requests.Lookup(request.SelectAll)
 	list := api.AllocationList{Allocations: make([]api.Allocation, len(allocations))}
 	for index, allocation := range allocations {
 		list.Allocations[index] = i.describeAllocation(allocation)
 	}
-	return list, i.syncLog(sequence)
+	return list, convertRequestError(err)
 }
 
-func (i *instance) syncLog(sequence uint64) error { return convertStorageError(i.store.Sync(sequence)) }
+// allocateAddress durably assigns requested to id, or any address if requested is zero.
+func (i *instance) allocateAddress(id string, requested netip.Addr, caller request.Caller) (reply api.Allocation, err error) {
+	allocation := request.Allocation{ID: id, IsClaim: requested.IsValid(), Caller: caller}
+	if allocation.IsClaim {
+		if allocation.Offset, err = i.convertAddress(requested); err != nil {
+			i.metrics.recordAllocation(0, false, err)
+			return reply, err
+		}
+	}
+	result, err := i.requests.Allocate(allocation)
+	if err != nil {
+		return reply, convertRequestError(err)
+	}
+	reply = i.describeAllocation(result.Allocation)
+	reply.Waited = result.HasWaited
+	return reply, nil
+}
 
 func (i *instance) describeAllocation(allocation allocator.Allocation) api.Allocation {
 	addresses := &i.config.Block
@@ -150,14 +77,18 @@ func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {
 	return offset, nil
 }
 
-func convertAllocatorError(err error) *api.Error {
+// convertRequestError gives an error of package request its API code.
+func convertRequestError(err error) error {
+	if err == nil {
+		return nil
+	}
 	failure := api.ConvertError(err)
 	switch {
 	case errors.Is(err, allocator.ErrAddressInUse), errors.Is(err, allocator.ErrIDInUse):
 		failure.Code = api.AddressInUse
 	case errors.Is(err, allocator.ErrNoSpace), errors.Is(err, allocator.ErrNotOwned):
 		failure.Code = api.NoSpace
-	case errors.Is(err, allocator.ErrNotReady):
+	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrAbandoned):
 		failure.Code = api.NotReady
 	case errors.Is(err, allocator.ErrReserved):
 		failure.Code = api.InvalidRequest

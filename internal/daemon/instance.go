@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/platform/transport"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/request"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.
@@ -40,6 +41,7 @@ type instance struct {
 	transport   *transport.Transport
 	endpoint    string
 	node        *node.Node
+	requests    *request.Service
 	auditor     *audit.Auditor
 	abandoned   *abandonedList
 	routeWatch  routeWatch
@@ -137,6 +139,7 @@ func (i *instance) startNode(needsVerification bool) error {
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
+	i.requests = i.newRequestService()
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err
 	}

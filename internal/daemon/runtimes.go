@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/netns"
-	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
@@ -58,7 +57,6 @@ func (i *instance) stopRuntimes() {
 }
 
 func (d *Daemon) addRuntimesRoutes(server *server.Server) {
-	server.SkipCancelledAllocations(cni.IDPrefix)
 	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, newOperationHandler(d, (*instance).applyPendingReleases))
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
@@ -95,13 +93,10 @@ func (h runtimeHost) RecordRelease(id string) {
 
 // Sync fails on a stale instance, so that its successor applies the spool again.
 func (h runtimeHost) Sync(sequence uint64) error {
-	if isClosed(h.stale) {
-		return errInstanceStopped
-	}
-	return h.syncLog(sequence)
+	return convertRequestError(h.requests.Commit(func(*allocator.Allocator) (uint64, error) { return sequence, nil }))
 }
 
 func (h runtimeHost) AllocateAddress(id string, requested netip.Addr) (netip.Addr, error) {
-	allocation, err := h.allocate(id, requested)
+	allocation, err := h.allocateAddress(id, requested, nil)
 	return allocation.Address, err
 }

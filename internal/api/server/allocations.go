@@ -14,8 +14,8 @@ import (
 // methods run concurrently, on the goroutines of the connections.
 type AllocationService interface {
 	// Allocate assigns requested to id, or any address if requested is zero.
-	Allocate(id string, requested netip.Addr) (api.Allocation, error)
-	Release(id string) error
+	Allocate(id string, requested netip.Addr, caller Caller) (api.Allocation, error)
+	Release(id string, caller Caller) error
 	GetAllocation(id string) (api.Allocation, error)
 	ListAllocations() (api.AllocationList, error)
 }
@@ -23,7 +23,7 @@ type AllocationService interface {
 // AddAllocationRoutes registers the routes under api.AllocationsPath.
 func (s *Server) AddAllocationRoutes(service AllocationService) {
 	for method, handle := range map[string]func(*fasthttp.RequestCtx, AllocationService, string) error{
-		fasthttp.MethodPut:    PutAllocation,
+		fasthttp.MethodPut:    putAllocation,
 		fasthttp.MethodGet:    getAllocation,
 		fasthttp.MethodDelete: deleteAllocation,
 	} {
@@ -59,8 +59,8 @@ func parseID(encoded []byte) (string, error) {
 	return id, api.ValidateID(id)
 }
 
-// PutAllocation serves an api.AllocationRequest for id, which must be valid.
-func PutAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
+// putAllocation serves an api.AllocationRequest for id, which must be valid.
+func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
 	var body api.AllocationRequest
 	if err := ReadJSON(request, &body); err != nil {
 		return err
@@ -71,7 +71,7 @@ func PutAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 			return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
 		}
 	}
-	allocation, err := service.Allocate(id, requested)
+	allocation, err := service.Allocate(id, requested, Caller{request.Conn()})
 	if err != nil {
 		return err
 	}
@@ -88,5 +88,5 @@ func getAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 
 func deleteAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
 	request.SetStatusCode(fasthttp.StatusNoContent)
-	return service.Release(id)
+	return service.Release(id, Caller{request.Conn()})
 }

@@ -25,12 +25,12 @@ import (
 // recordingService records the ID of each call that would change state.
 type recordingService struct{ changedIDs []string }
 
-func (s *recordingService) Allocate(id string, requested netip.Addr) (api.Allocation, error) {
+func (s *recordingService) Allocate(id string, requested netip.Addr, _ Caller) (api.Allocation, error) {
 	s.changedIDs = append(s.changedIDs, id)
 	return api.Allocation{ID: id, Address: requested}, nil
 }
 
-func (s *recordingService) Release(id string) error {
+func (s *recordingService) Release(id string, _ Caller) error {
 	s.changedIDs = append(s.changedIDs, id)
 	return nil
 }

@@ -144,6 +144,7 @@ func (n *Node) applyState() {
 	default:
 		n.Allocator.SetMode(allocator.Closed)
 	}
+	n.publishState(state)
 	if len(n.deferred) > 0 && !isTransient(state) {
 		n.environment.Post(n.retryDeferred)
 	}

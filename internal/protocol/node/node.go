@@ -2,8 +2,7 @@
 // the daemon and the simulator both drive it through package env.
 //
 // A driver calls New, then Restore for each log entry, then Start. After that it
-// passes link events to Overlay, and serves a request by calling Allocator from
-// any goroutine; if that fails, it posts Enqueue to the event loop.
+// passes link events to Overlay, and serves requests through package request.
 package node
 
 import (
@@ -61,6 +60,7 @@ type Node struct {
 	environment *env.Environment
 	stored      storedNode
 	incarnation uint64
+	published   publishedState
 	lifecycle
 }
 

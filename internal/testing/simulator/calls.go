@@ -7,10 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/request"
 )
 
 // ReplyTimeout is the promised limit for serving or refusing an allocation.
@@ -82,7 +81,7 @@ func (c *Call[Result]) Wait() *Call[Result] {
 
 // Allocate requests an address for the container id.
 func (h *Host) Allocate(id string) *Call[block.Offset] {
-	return h.requestAddress(supply.Request{ID: id})
+	return h.requestAddress(request.Allocation{ID: id})
 }
 
 // AllocateNext is Allocate for a new container with a generated ID.
@@ -90,7 +89,7 @@ func (h *Host) AllocateNext() *Call[block.Offset] { return h.Allocate(h.generate
 
 // Claim requests the address at offset for a new container with a generated ID.
 func (h *Host) Claim(offset block.Offset) *Call[block.Offset] {
-	return h.requestAddress(supply.Request{ID: h.generateID(), IsClaim: true, Offset: offset})
+	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, Offset: offset})
 }
 
 // AllocateMany starts count containers at once, waits for all replies, and
@@ -113,8 +112,7 @@ func (h *Host) Release(id string) *Call[bool] {
 	delete(h.containers, id)
 	requestNumber := h.beginRequest(id)
 	return startCall(h, "release "+id, func(call *Call[bool]) {
-		sequence, wasHeld := h.Node.Allocator.Release(id)
-		h.Disk.Sync(sequence, func(err error) {
+		h.requests.Release(id, nil, func(wasHeld bool, err error) {
 			if h.endRequest(id, requestNumber) && err == nil {
 				h.released[id] = true
 			}
@@ -154,52 +152,26 @@ func (h *Host) endRequest(id string, requestNumber int) bool {
 	return isNewest
 }
 
-// requestAddress drives the node as the daemon's request handler does.
-func (h *Host) requestAddress(request supply.Request) *Call[block.Offset] {
-	delete(h.released, request.ID)
-	requestNumber := h.beginRequest(request.ID)
-	return startCall(h, "allocate "+request.ID, func(call *Call[block.Offset]) {
-		request.Deadline = h.loop.Now() + supply.RequestTimeout
-		request.Done = func(allocation allocator.Allocation, refusal error) {
-			h.Disk.Sync(allocation.Sequence, func(syncErr error) {
-				if syncErr != nil && allocation.IsNew {
-					h.Node.Allocator.ReleaseIfUnchanged(allocation.ID, allocation.Revision)
-				}
-				err := errors.Join(refusal, syncErr)
-				if h.endRequest(request.ID, requestNumber) && err == nil {
-					h.recordContainer(request.ID, allocation.Offset)
-				}
-				call.sendReply(allocation.Offset, err)
-			})
-		}
-		if allocation, err := h.callAllocator(request); node.NeedsEnqueue(err) {
-			h.enqueueRequest(request)
-		} else {
-			request.Done(allocation, err)
-		}
+// requestAddress checks the promised time limit, unless the process is paused meanwhile.
+func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset] {
+	id := allocation.ID
+	delete(h.released, id)
+	requestNumber := h.beginRequest(id)
+	return startCall(h, "allocate "+id, func(call *Call[block.Offset]) {
+		pauseCount := h.pauseCount
+		timeout := h.loop.AfterFunc(ReplyTimeout, func() {
+			if h.pauseCount == pauseCount {
+				h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, id, ReplyTimeout)
+			}
+		})
+		h.requests.Allocate(allocation, func(result request.Result, err error) {
+			timeout.Stop()
+			if h.endRequest(id, requestNumber) && err == nil {
+				h.recordContainer(id, result.Offset)
+			}
+			call.sendReply(result.Offset, err)
+		})
 	})
-}
-
-// enqueueRequest checks the promised time limit, unless the process is paused meanwhile.
-func (h *Host) enqueueRequest(request supply.Request) {
-	pauseCount, done := h.pauseCount, request.Done
-	timeout := h.loop.AfterFunc(ReplyTimeout, func() {
-		if h.pauseCount == pauseCount {
-			h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, request.ID, ReplyTimeout)
-		}
-	})
-	request.Done = func(allocation allocator.Allocation, err error) {
-		timeout.Stop()
-		done(allocation, err)
-	}
-	h.Node.Enqueue(request)
-}
-
-func (h *Host) callAllocator(request supply.Request) (allocator.Allocation, error) {
-	if request.IsClaim {
-		return h.Node.Allocator.Claim(request.ID, request.Offset)
-	}
-	return h.Node.Allocator.Allocate(request.ID)
 }
 
 // RunOnLoop calls callback in an event of the daemon, and runs the simulation until it has.

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/disk"
 	"ringlet/internal/testing/simulator/network"
@@ -43,6 +44,7 @@ type Host struct {
 	state       hostState
 	loop        *clock.Loop
 	transport   *network.Transport
+	requests    *request.Path
 	log         *env.Log
 	pauseCount  int
 	hasRebooted bool
@@ -124,6 +126,7 @@ func (h *Host) Start() {
 		Logger:   h.newLogger(),
 		Counters: h.Counters,
 	}, h.transport)
+	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})
 	h.transport.Handler = h.Node.Overlay
 	h.Node.Replica.Subscribe(h.observeChange)
 	if c.Options.HasFenceHook {

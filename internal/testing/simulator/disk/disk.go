@@ -15,6 +15,9 @@ import (
 // ErrFailed is the result of a sync on a full or failing disk.
 var ErrFailed = errors.New("simulated disk: the write or the fsync failed")
 
+// ErrTimeout is the result of a sync that has not finished at a request's deadline.
+var ErrTimeout = errors.New("simulated disk: the fsync did not finish in time")
+
 // minCompactionBytes is the least log size that triggers a snapshot.
 const minCompactionBytes = 256 << 10
 
@@ -113,6 +116,14 @@ func (d *Disk) finishSync(target uint64) {
 	for _, next := range waiters {
 		d.Sync(next.sequence, next.done)
 	}
+}
+
+// Err returns ErrFailed from a failed sync until the snapshot that repairs the log.
+func (d *Disk) Err() error {
+	if d.hasFailed {
+		return ErrFailed
+	}
+	return nil
 }
 
 // IsBroken reports whether the device fails writes.

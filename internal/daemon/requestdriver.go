@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"time"
+
+	"ringlet/internal/protocol/request"
+)
+
+// requestDriver runs package request on the callers' goroutines, and counts its
+// results. It implements request.Driver and request.Observer.
+type requestDriver struct{ instance *instance }
+
+func (i *instance) newRequestService() *request.Service {
+	driver := requestDriver{i}
+	return request.NewService(request.NewPath(i.node, driver), driver)
+}
+
+func (d requestDriver) Now() time.Duration { return d.instance.loop.Now() }
+
+func (d requestDriver) CheckStorage() error { return convertStorageError(d.instance.store.Err()) }
+
+func (d requestDriver) Sync(sequence uint64, _ time.Duration, done func(error)) {
+	done(convertStorageError(d.instance.store.Sync(sequence)))
+}
+
+func (d requestDriver) Await(deadline time.Duration, start func(finish func()), done func(error)) {
+	loop, finished := d.instance.loop, make(chan struct{})
+	loop.Post(func() {
+		if loop.Now() < deadline {
+			start(func() { close(finished) })
+		}
+	})
+	var err error
+	select {
+	case <-finished:
+	case <-loop.Stopped():
+		err = errInstanceStopped
+	case <-time.After(deadline - loop.Now()):
+		if !isClosed(finished) {
+			err = request.ErrLoopTimeout
+		}
+	}
+	done(err)
+}
+
+func (d requestDriver) RecordAllocation(duration time.Duration, hasWaited bool, err error) {
+	d.instance.metrics.recordAllocation(duration, hasWaited, convertRequestError(err))
+}
+
+func (d requestDriver) RecordRelease(id string, err error) {
+	if err == nil {
+		d.instance.abandoned.removeAllocation(id)
+	}
+	d.instance.metrics.recordRelease(err)
+}

@@ -1,0 +1,125 @@
+package request
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/supply"
+)
+
+// Allocation asks for an address for ID.
+type Allocation struct {
+	ID string
+	// IsClaim selects the specific address at Offset.
+	IsClaim bool
+	Offset  block.Offset
+	// Caller may be nil.
+	Caller Caller
+}
+
+// Result is the answer to an Allocation.
+type Result struct {
+	allocator.Allocation
+	// HasWaited means that the request waited for verification, admission or a peer.
+	// It is also set with an error.
+	HasWaited bool
+}
+
+// allocationCall is one running Allocate.
+type allocationCall struct {
+	Allocation
+	path              *Path
+	arrival, deadline time.Duration
+	hasWaited         bool
+	done              func(Result, error)
+}
+
+// Allocate durably assigns an address. With free space it never waits for the event loop.
+func (p *Path) Allocate(request Allocation, done func(Result, error)) {
+	arrival := p.driver.Now()
+	call := &allocationCall{Allocation: request, path: p, arrival: arrival, deadline: arrival + Timeout, hasWaited: p.node.IsVerifying(), done: done}
+	p.rollback.beginRequest(request.ID)
+	p.awaitVerification(call.deadline, call.assignAddress)
+}
+
+func (c *allocationCall) assignAddress(err error) {
+	var allocation allocator.Allocation
+	switch {
+	case err != nil:
+		c.finishCall(allocation, err)
+		return
+	case isDisconnected(c.Caller):
+		err = ErrAbandoned
+	case c.IsClaim:
+		allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
+	default:
+		allocation, err = c.path.node.Allocator.Allocate(c.ID)
+	}
+	if node.NeedsEnqueue(err) {
+		c.awaitSpace(err)
+	} else {
+		c.syncAllocation(allocation, err)
+	}
+}
+
+// awaitSpace queues a request that the allocator refused with localErr.
+func (c *allocationCall) awaitSpace(localErr error) {
+	p := c.path
+	if err := p.driver.CheckStorage(); err != nil {
+		c.finishCall(allocator.Allocation{}, err)
+		return
+	}
+	c.hasWaited = true
+	queued := supply.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Deadline: c.arrival + supply.RequestTimeout}
+	var allocation allocator.Allocation
+	var refusal error
+	p.driver.Await(c.deadline-syncMargin, func(finish func()) {
+		// The queued request counts separately, because it can outlive the call.
+		p.rollback.beginRequest(c.ID)
+		queued.Done = func(assigned allocator.Allocation, err error) {
+			allocation, refusal = assigned, err
+			p.rollback.endRequest(c.ID, assigned, false)
+			finish()
+		}
+		p.node.Enqueue(queued)
+	}, func(err error) {
+		switch {
+		case errors.Is(err, ErrLoopTimeout):
+			c.finishCall(allocator.Allocation{}, fmt.Errorf("%w, and %w", localErr, err))
+		case err != nil:
+			c.finishCall(allocator.Allocation{}, err)
+		case refusal != nil:
+			// No request for space leaves a host whose disk has failed, so its peers are not the cause.
+			c.finishCall(allocator.Allocation{}, cmp.Or(p.driver.CheckStorage(), refusal))
+		default:
+			c.syncAllocation(allocation, nil)
+		}
+	})
+}
+
+func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err error) {
+	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {
+		if err == nil && isDisconnected(c.Caller) {
+			err = ErrAbandoned
+		}
+		c.finishCall(allocation, err)
+	})
+}
+
+func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) {
+	rollbackSequence := c.path.rollback.endRequest(c.ID, allocation, err == nil)
+	switch {
+	case err == nil:
+		c.done(Result{allocation, c.hasWaited}, nil)
+	case errors.Is(err, ErrAbandoned):
+		// The allocation may be durable, so a crash would leak it unless its rollback is too.
+		c.path.syncResult(rollbackSequence, err, c.deadline, func(err error) { c.done(Result{HasWaited: c.hasWaited}, err) })
+	default:
+		c.done(Result{HasWaited: c.hasWaited}, err)
+	}
+}

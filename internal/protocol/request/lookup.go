@@ -1,0 +1,56 @@
+package request
+
+import (
+	"slices"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+)
+
+// Selector reads allocations, and returns the sequence number that makes the answer durable.
+type Selector func(*allocator.Allocator) (allocations []allocator.Allocation, sequence uint64)
+
+// SelectAll selects every allocation, sorted by offset.
+func SelectAll(local *allocator.Allocator) ([]allocator.Allocation, uint64) {
+	return local.ListAllocations()
+}
+
+// SelectID selects the allocation of id.
+func SelectID(id string) Selector {
+	return func(local *allocator.Allocator) ([]allocator.Allocation, uint64) {
+		return selectIfFound(local.LookupID(id))
+	}
+}
+
+// SelectOffset selects the allocation that holds the address at offset.
+func SelectOffset(offset block.Offset) Selector {
+	return func(local *allocator.Allocator) ([]allocator.Allocation, uint64) {
+		return selectIfFound(local.LookupOffset(offset))
+	}
+}
+
+func selectIfFound(allocation allocator.Allocation, found bool) ([]allocator.Allocation, uint64) {
+	if !found {
+		return nil, 0
+	}
+	return []allocator.Allocation{allocation}, allocation.Sequence
+}
+
+// Lookup returns the selected allocations. They are durable, and no rollback ends them.
+func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error)) {
+	deadline := p.computeDeadline()
+	p.awaitVerification(deadline, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		allocations, sequence := selector(p.node.Allocator)
+		p.syncResult(sequence, nil, deadline, func(err error) {
+			if err != nil {
+				done(nil, err)
+				return
+			}
+			done(slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !p.rollback.markReported(allocation) }), nil)
+		})
+	})
+}

@@ -1,0 +1,36 @@
+package request
+
+import "ringlet/internal/core/allocator"
+
+// Release durably frees the address of id, if it holds one. caller may be nil.
+func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err error)) {
+	var wasHeld bool
+	p.Commit(func(local *allocator.Allocator) (sequence uint64, err error) {
+		for {
+			// A caller disconnects before it sends its next request. So that request is
+			// either noticed here, or changes the revision after the lookup.
+			allocation, found := local.LookupID(id)
+			if isDisconnected(caller) {
+				return 0, ErrAbandoned
+			}
+			if sequence, wasHeld = local.ReleaseIfUnchanged(id, allocation.Revision); wasHeld || !found {
+				return sequence, nil
+			}
+		}
+	}, func(err error) { done(wasHeld, err) })
+}
+
+// ReleaseUnchanged durably frees those of allocations whose ID still has the same
+// Revision, with one sync, and returns them.
+func (p *Path) ReleaseUnchanged(allocations []allocator.Allocation, done func(released []allocator.Allocation, err error)) {
+	var released []allocator.Allocation
+	p.Commit(func(local *allocator.Allocator) (sequence uint64, err error) {
+		for _, allocation := range allocations {
+			var isReleased bool
+			if sequence, isReleased = local.ReleaseIfUnchanged(allocation.ID, allocation.Revision); isReleased {
+				released = append(released, allocation)
+			}
+		}
+		return sequence, nil
+	}, func(err error) { done(released, err) })
+}

@@ -1,0 +1,70 @@
+package request
+
+import (
+	"sync"
+
+	"ringlet/internal/core/allocator"
+)
+
+// rollbackTable releases each new allocation that no caller was told about, once
+// the last running request for its ID has ended.
+type rollbackTable struct {
+	local *allocator.Allocator
+	mutex sync.Mutex
+	byID  map[string]rollbackEntry
+}
+
+// rollbackEntry describes the running requests of one ID. An allocation's Sequence
+// distinguishes it from earlier and later ones of the same ID.
+type rollbackEntry struct {
+	requestCount                      int
+	createdSequence, reportedSequence uint64
+}
+
+func (t *rollbackTable) beginRequest(id string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.byID[id]
+	entry.requestCount++
+	t.byID[id] = entry
+}
+
+// endRequest ends a request that obtained allocation, which may be zero. It returns
+// the sequence number of the rollback, or 0 if there was none.
+func (t *rollbackTable) endRequest(id string, allocation allocator.Allocation, isReported bool) (sequence uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.byID[id]
+	if allocation.IsNew {
+		entry.createdSequence = max(entry.createdSequence, allocation.Sequence)
+	}
+	if isReported {
+		entry.reportedSequence = max(entry.reportedSequence, allocation.Sequence)
+	}
+	if entry.requestCount--; entry.requestCount > 0 {
+		t.byID[id] = entry
+		return 0
+	}
+	delete(t.byID, id)
+	if entry.createdSequence > entry.reportedSequence {
+		if current, found := t.local.LookupID(id); found && current.Sequence == entry.createdSequence {
+			sequence, _ = t.local.ReleaseIfUnchanged(id, current.Revision)
+		}
+	}
+	return sequence
+}
+
+// markReported protects an allocation that a lookup is about to report from its
+// rollback. It returns false if the allocation no longer exists.
+func (t *rollbackTable) markReported(allocation allocator.Allocation) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current, found := t.local.LookupID(allocation.ID); !found || current.Sequence != allocation.Sequence {
+		return false
+	}
+	if entry, isRunning := t.byID[allocation.ID]; isRunning {
+		entry.reportedSequence = max(entry.reportedSequence, allocation.Sequence)
+		t.byID[allocation.ID] = entry
+	}
+	return true
+}
