@@ -37,19 +37,24 @@ func runMutations(ctx context.Context, names []string, options mutation.Options)
 	if err != nil {
 		return err
 	}
-	control, err := mutation.Mutation{Name: "none", AffectsLiveness: true}.Detect(ctx, options)
-	if err != nil {
-		return err
-	}
-	if control.IsDetected() {
-		return fmt.Errorf("the unmodified code fails: %s", cmp.Or(control.Scripted, control.Random))
-	}
+	mutations := slices.DeleteFunc(slices.Clone(mutation.Mutations), func(known mutation.Mutation) bool {
+		return len(names) > 0 && !slices.Contains(names, known.Name)
+	})
 	var group errgroup.Group
 	group.SetLimit(1 + runtime.GOMAXPROCS(0)/3)
-	for _, selected := range mutation.Mutations {
-		if len(names) > 0 && !slices.Contains(names, selected.Name) {
-			continue
-		}
+	for _, control := range mutation.ListControls(mutations) {
+		group.Go(func() error {
+			detection, err := control.Detect(ctx, options)
+			if err == nil && detection.IsDetected() {
+				err = fmt.Errorf("the unmodified code fails: %s", cmp.Or(detection.Scripted, detection.Random))
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, selected := range mutations {
 		group.Go(func() error {
 			detection, err := selected.Detect(ctx, options)
 			if err == nil && !detection.IsDetected() {

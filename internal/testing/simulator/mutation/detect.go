@@ -43,6 +43,10 @@ func (m Mutation) Detect(ctx context.Context, options Options) (detection Detect
 	if err != nil {
 		return detection, err
 	}
+	if m.Test != (Test{}) {
+		detection.Scripted, err = m.Test.findFailure(ctx, options.ModuleDirectory, overlayPath)
+		return detection, err
+	}
 	buildAndRun := func(buildCommand []string, packagePath string, arguments ...string) (string, error) {
 		program := filepath.Join(directory, filepath.Base(packagePath))
 		build := exec.CommandContext(ctx, "go", append(buildCommand, "-ldflags=-s -w", "-overlay", overlayPath, "-o", program, packagePath)...)

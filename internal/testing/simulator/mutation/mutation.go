@@ -1,6 +1,7 @@
-// Package mutation shows that the simulator can detect the absence of each safety
+// Package mutation shows that the tests can detect the absence of each safety
 // rule. It removes one rule at a time from the shipped source, through the Go
-// tool's -overlay flag, and demands that a simulation reports a violation.
+// tool's -overlay flag, and demands that a simulation reports a violation, or that
+// the tests that the mutation names fail.
 package mutation
 
 import (
@@ -17,7 +18,9 @@ type Mutation struct {
 	// AffectsLiveness means that the rule protects liveness. For any other rule,
 	// only the violation of a safety property counts as detection.
 	AffectsLiveness bool
-	Edits           []Edit
+	// Test, if not zero, must detect the mutation instead of a simulation.
+	Test  Test
+	Edits []Edit
 }
 
 // Edit replaces the only occurrence of Old in File, a path below internal/.
