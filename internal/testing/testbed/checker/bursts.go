@@ -17,7 +17,10 @@ type BurstReport struct {
 	// FreeAfter shows whether the bursting hosts took more than they needed.
 	FreeAfter Distribution `json:"free_after"`
 	// Starts covers only the bursting hosts.
-	Starts           StartStatistics `json:"starts"`
+	Starts StartStatistics `json:"starts"`
+	// SyncFloor and MemoryFloor cover the repetitions against the floor servers.
+	SyncFloor        StartStatistics `json:"sync_floor"`
+	MemoryFloor      StartStatistics `json:"memory_floor"`
 	SyncMilliseconds Distribution    `json:"disk_probe_ms"`
 	// GrantsPerDonor covers the hosts that made at least one grant.
 	GrantsPerDonor   Distribution `json:"grants_per_donor"`
@@ -57,7 +60,17 @@ func (r *run) measureRecipients(report *BurstReport, burst trace.Burst) {
 	}
 	starts, _ := r.listStarts(hosts)
 	report.HostCount, report.Starts = len(hosts), starts.summarizePeriod(report.From, report.Until-report.From)
+	report.SyncFloor, report.MemoryFloor = summarizeFloor(hosts, trace.SyncFloor), summarizeFloor(hosts, trace.MemoryFloor)
 	report.FreeBefore, report.FreeAfter = summarizeValues(freeBefore), summarizeValues(freeAfter)
+}
+
+// summarizeFloor relies on each host taking part in one burst at most.
+func summarizeFloor(hosts []*host, op trace.Op) StartStatistics {
+	var starts startList
+	for _, h := range hosts {
+		starts = append(starts, h.floorRequests[op]...)
+	}
+	return starts.sortByTime().summarizePeriod(0, never)
 }
 
 func (r *run) measureDonors(report *BurstReport) {

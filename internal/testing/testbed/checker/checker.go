@@ -79,14 +79,17 @@ type Report struct {
 	// OpCounts counts the requests and faults, warm-up included.
 	OpCounts map[string]int `json:"op_counts"`
 
-	Latency     LatencyReport   `json:"latency"`
-	Refusals    RefusalCounts   `json:"refusals"`
-	Heals       []HealReport    `json:"heals"`
-	Bursts      []BurstReport   `json:"bursts"`
-	Lifecycle   LifecycleReport `json:"lifecycle"`
-	Resources   ResourceReport  `json:"resources"`
-	Partitions  []Interval      `json:"partitions"`
-	RangeCounts []RangeCount    `json:"range_counts"`
+	Latency LatencyReport `json:"latency"`
+	Supply  SupplyReport  `json:"supply"`
+	// PropagationMilliseconds covers the ring records that no partition delayed.
+	PropagationMilliseconds Distribution    `json:"propagation_ms"`
+	Refusals                RefusalCounts   `json:"refusals"`
+	Heals                   []HealReport    `json:"heals"`
+	Bursts                  []BurstReport   `json:"bursts"`
+	Lifecycle               LifecycleReport `json:"lifecycle"`
+	Resources               ResourceReport  `json:"resources"`
+	Partitions              []Interval      `json:"partitions"`
+	RangeCounts             []RangeCount    `json:"range_counts"`
 }
 
 // FindVerdict returns the verdict called name, which must be a name of this package.
@@ -125,6 +128,8 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Bursts = r.measureBursts()
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
+	report.Supply = r.measureSupply(holdings, report.Resources.Counters)
+	report.PropagationMilliseconds = r.measurePropagation(report.Heals)
 	report.RangeCounts = r.listRangeCounts()
 	for _, partition := range r.partitions {
 		report.Partitions = append(report.Partitions, Interval{partition.From, min(partition.Until, r.end)})

@@ -27,6 +27,10 @@ func listViolations(report *Report) string {
 func checkHistory(t *testing.T, build func(*historyBuilder)) *Report {
 	b := newHistoryBuilder("x", "y")
 	build(b)
+	return b.check(t)
+}
+
+func (b *historyBuilder) check(t *testing.T) *Report {
 	b.addFinalState()
 	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
 	require.NoError(t, err)
@@ -168,16 +172,84 @@ func TestRefusal(t *testing.T) {
 }
 
 func TestSuspendedHostWithoutQuorumCountsAsUnadmitted(t *testing.T) {
+	b := newHistoryBuilder("x", "y", "z", "w")
+	b.addRefusal(5, 0)
+	b.records[len(b.records)-2].Message = "not admitted"
+	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z", "w"}}})
+	b.addFault(trace.Heal, "", 20)
+	report := b.check(t)
+	require.Empty(t, listViolations(report))
+	require.Equal(t, 1, report.Refusals.Unadmitted)
+}
+
+func TestUnreachableMinorityExcusesNoSuspendedHost(t *testing.T) {
 	b := newHistoryBuilder("x", "y", "z")
 	b.addRefusal(5, 0)
 	b.records[len(b.records)-2].Message = "not admitted"
 	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z"}}})
 	b.addFault(trace.Heal, "", 20)
-	b.addFinalState()
-	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
-	require.NoError(t, err)
-	require.Empty(t, listViolations(report))
-	require.Equal(t, 1, report.Refusals.Unadmitted)
+	require.Equal(t, "refusal/needless", listViolations(b.check(t)))
+}
+
+func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
+	for leftAt, expected := range map[float64]string{10: "", 60: "space_return/stranded"} {
+		b := newHistoryBuilder("x", "y", "z")
+		b.addFault(trace.WipeDisk, "z", 2)
+		b.addFault(trace.Reboot, "z", 3)
+		b.addServing("z", 4)
+		b.addFault(trace.Leave, "x", leftAt)
+		delete(b.digests, "x")
+		require.Equal(t, expected, listViolations(b.check(t)))
+	}
+}
+
+func TestContainerIsCheckedAfterTimedOutRequests(t *testing.T) {
+	sendWhilePaused := func(b *historyBuilder, op trace.Op) {
+		b.addFault(trace.Pause, "x", 1)
+		b.addRequest(op, "x", "web", 2, localapi.Timeout)
+		b.addFault(trace.Resume, "x", 3)
+	}
+	runCases(t, []historyCase{
+		{"an old release frees a later allocation", "durability/lost", func(b *historyBuilder) {
+			sendWhilePaused(b, trace.Release)
+			b.addAllocation("x", "web", 4, 9)
+		}},
+		{"an old allocation follows a later release", "space_return/leak", func(b *historyBuilder) {
+			sendWhilePaused(b, trace.Allocate)
+			b.addRequest(trace.Release, "x", "web", 4, localapi.OK)
+			b.addToFinalListing("x", "web", 9)
+		}},
+	})
+}
+
+func TestSupplyReport(t *testing.T) {
+	supply := checkHistory(t, func(b *historyBuilder) {
+		for octet := range byte(240) {
+			b.addHolding("x", fmt.Sprint(octet), 1+float64(octet)/100, 10, 2+octet)
+		}
+		b.addRequest(trace.Allocate, "y", "refused", 5, localapi.NoSpace)
+		b.addHolding("y", "early", 20, 21, 2)
+		b.addHolding("y", "late", 41, 42, 3)
+		b.finalRanges = buildRing(126)
+	}).Supply
+	require.InDelta(t, 240.0/256, supply.PeakFill, 0.005)
+	require.Equal(t, []int{0, 1}, []int{supply.Bands[0].StarvedCount, supply.Bands[1].StarvedCount})
+	require.Equal(t, 1, supply.EarlyReuseCount)
+	require.InDelta(t, 7, supply.CIDRsPerHost.Max, 0)
+}
+
+func TestRecordsAreTimedFromTheirCreationOrTheHeal(t *testing.T) {
+	report := checkHistory(t, func(b *historyBuilder) {
+		b.addSplit(5, 10, false)
+		b.addRecord(history.Propagation, "", 99, history.Detail{Arrivals: []history.Arrival{
+			{Offset: 1, First: toOffset(1), Last: toOffset(1.1)}, {Offset: 2, First: toOffset(6), Last: toOffset(6)},
+		}})
+		b.addRecord(history.Propagation, "", 99, history.Detail{Arrivals: []history.Arrival{
+			{Offset: 1, First: toOffset(1.2), Last: toOffset(1.3)}, {Offset: 2, First: toOffset(10.2), Last: toOffset(10.7)},
+		}})
+	})
+	require.InDelta(t, 300, report.PropagationMilliseconds.Max, 1)
+	require.InDelta(t, 0.7, report.Heals[0].RecordDuration.Seconds(), 0.01)
 }
 
 func TestConvergence(t *testing.T) {

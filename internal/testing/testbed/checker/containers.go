@@ -23,8 +23,6 @@ type containerState struct {
 	isHolding    bool
 	// mayBeAllocated is false once the daemon certainly holds nothing for it.
 	mayBeAllocated bool
-	// A request that timed out may take effect at any later time.
-	hasPendingAllocation, hasPendingRelease bool
 }
 
 // containerTracker replays the requests of one host.
@@ -63,7 +61,6 @@ func (t *containerTracker) applyRequest(r *request) {
 	if r.isRelease {
 		t.endHolding(&state, r.From)
 		state.mayBeAllocated = state.mayBeAllocated && r.Outcome != localapi.OK
-		state.hasPendingRelease = state.hasPendingRelease || r.Outcome == localapi.Timeout
 	} else {
 		t.applyAllocation(&state, r)
 	}
@@ -81,7 +78,6 @@ func (t *containerTracker) applyAllocation(state *containerState, r *request) {
 	r.isRepeat = state.isHolding
 	isGranted := r.Outcome == localapi.OK
 	state.mayBeAllocated = state.mayBeAllocated || isGranted || r.Outcome.IsIndeterminate()
-	state.hasPendingAllocation = state.hasPendingAllocation || r.Outcome == localapi.Timeout
 	if state.isHolding && (isGranted || r.Outcome == localapi.NoSpace) {
 		held := t.holdings[state.holdingIndex]
 		t.confirmHolding(held, r.Address, r.Until, "a repeated allocation")
@@ -89,7 +85,7 @@ func (t *containerTracker) applyAllocation(state *containerState, r *request) {
 			t.endHolding(state, r.From)
 		}
 	}
-	if isGranted && !state.isHolding && !state.hasPendingRelease {
+	if isGranted && !state.isHolding {
 		state.isHolding, state.holdingIndex = true, len(t.holdings)
 		t.holdings = append(t.holdings, holding{Interval{r.Until, t.host.getEndTime()}, r.Address, t.host, r.container})
 	}
@@ -134,7 +130,7 @@ func (t *containerTracker) checkLeaks(verdict *Verdict) {
 		state, wasRequested := t.states[allocation.ID]
 		// A driver that loses power may have sent a filler request without recording it.
 		mayBeUnrecorded := !wasRequested && len(t.host.shard.outages) > 0
-		if !state.mayBeAllocated && !state.hasPendingAllocation && !mayBeUnrecorded {
+		if !state.mayBeAllocated && !mayBeUnrecorded {
 			verdict.addViolation("leak: %q still holds %s for container %q, which was released or never given an address",
 				t.host.Name, allocation.Address, allocation.ID)
 		}

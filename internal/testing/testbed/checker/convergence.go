@@ -16,6 +16,10 @@ type HealReport struct {
 	// no violation, and Duration is an upper bound.
 	IsObserved bool                 `json:"observed"`
 	Duration   history.Microseconds `json:"duration_us"`
+	// RecordCount timed records were created before the heal, and reached their last
+	// host after it. The last did so RecordDuration after the heal.
+	RecordCount    int                  `json:"record_count"`
+	RecordDuration history.Microseconds `json:"record_duration_us"`
 }
 
 // checkConvergence checks agreement after each heal and at the end of the run.

@@ -130,7 +130,7 @@ func (f *donorFinder) countRequests(kind requestKind, period Interval) int {
 
 // hadQuorum reports whether exporter could reach a majority of its site's
 // voters, which a grant to another site needs. The history does not name the
-// voters, so exporter must reach every host that may be one.
+// voters, so every host that exporter could not reach counts as one, if it may be.
 func (f *donorFinder) hadQuorum(exporter *host, window Interval) bool {
 	var members, all []*host
 	for _, h := range f.run.hosts {
@@ -142,18 +142,17 @@ func (f *donorFinder) hadQuorum(exporter *host, window Interval) bool {
 			}
 		}
 	}
+	memberCount := max(len(members), min(len(all), minVoterCount))
 	if len(members) < minVoterCount {
 		members = all
 	}
-	downCount := 0
+	lostCount := 0
 	for _, member := range members {
-		if member.wasDown(window) {
-			downCount++
-		} else if !f.run.wereConnected(exporter, member, window) {
-			return false
+		if member.wasDown(window) || !f.run.wereConnected(exporter, member, window) {
+			lostCount++
 		}
 	}
-	return !mayBeMajority(downCount, len(members))
+	return !mayBeMajority(lostCount, memberCount)
 }
 
 // mayBeMajority reports whether losing lostCount of a site's memberCount hosts

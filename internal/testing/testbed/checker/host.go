@@ -43,6 +43,7 @@ type host struct {
 	shard *shard
 
 	requests                   []request // in order for each container
+	floorRequests              map[trace.Op]startList
 	samples                    []sample
 	digests                    []digestObservation
 	listings, resources, rings []history.Record
@@ -68,7 +69,7 @@ type host struct {
 
 func newHost(location topology.Host, owner *shard) *host {
 	return &host{
-		Host: location, shard: owner,
+		Host: location, shard: owner, floorRequests: map[trace.Op]startList{},
 		starting: intervalSet{{-never, never}}, lastStart: history.Record{At: -never}, startDurations: map[trace.Op][]float64{},
 		damagedAt: never, destroyedAt: never, reclaimedAt: never,
 	}
@@ -83,7 +84,7 @@ func (h *host) applyFault(record history.Record) error {
 		h.failures = append(h.failures, record)
 	case trace.Resume:
 		h.down.closeInterval(record.Done())
-	case trace.Join, trace.Restart, trace.Reboot:
+	case trace.Join, trace.Restart, trace.Reboot, trace.Upgrade:
 		h.applyStart(record)
 	case trace.WipeDisk, trace.RestoreDisk:
 		h.damagedAt = record.Done()
@@ -94,6 +95,10 @@ func (h *host) applyFault(record history.Record) error {
 	case trace.Destroy:
 		h.down.openInterval(record.At)
 		h.destroyedAt = record.At
+	case trace.Command:
+		if record.Message != "" {
+			h.failures = append(h.failures, record)
+		}
 	case trace.SnapshotDisk:
 	default:
 		return fmt.Errorf("unknown op %q", record.Op)

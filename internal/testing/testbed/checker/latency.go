@@ -27,11 +27,14 @@ type StartStatistics struct {
 	From       history.Microseconds `json:"from_us"`
 	StartCount int                  `json:"start_count"`
 	// LateCount includes FailedCount, the starts that got no address at all.
-	LateCount   int     `json:"late_count"`
-	FailedCount int     `json:"failed_count"`
-	WaitedCount int     `json:"waited_count"`
-	LateShare   float64 `json:"late_share"`
-	WaitedShare float64 `json:"waited_share"`
+	LateCount   int `json:"late_count"`
+	FailedCount int `json:"failed_count"`
+	WaitedCount int `json:"waited_count"`
+	// StarvedCount starts were refused, or were late and had waited for a peer.
+	StarvedCount int     `json:"starved_count"`
+	StarvedShare float64 `json:"starved_share"`
+	LateShare    float64 `json:"late_share"`
+	WaitedShare  float64 `json:"waited_share"`
 	// Milliseconds run from the scheduled arrival to the reply.
 	Milliseconds Distribution `json:"latency_ms"`
 	// LagMilliseconds is the part by which the driver itself sent late.
@@ -72,8 +75,12 @@ func (r *run) listStarts(hosts []*host) (starts startList, hostDownCount int) {
 			}
 		}
 	}
-	slices.SortFunc(starts, func(first, second *request) int { return cmp.Compare(first.scheduled, second.scheduled) })
-	return starts, hostDownCount
+	return starts.sortByTime(), hostDownCount
+}
+
+func (s startList) sortByTime() startList {
+	slices.SortFunc(s, func(first, second *request) int { return cmp.Compare(first.scheduled, second.scheduled) })
+	return s
 }
 
 func (s startList) countBefore(at history.Microseconds) int {
@@ -97,6 +104,9 @@ func (s startList) summarizePeriod(from, duration history.Microseconds) StartSta
 			continue
 		}
 		statistics.LateCount++
+		if start.Waited || start.Outcome != localapi.OK {
+			statistics.StarvedCount++
+		}
 		if start.Outcome != localapi.OK {
 			statistics.FailedCount++
 		} else if !start.isQueued && start.Until-start.From <= LateThreshold {
@@ -104,6 +114,7 @@ func (s startList) summarizePeriod(from, duration history.Microseconds) StartSta
 		}
 	}
 	statistics.LateShare = computeShare(statistics.LateCount, len(starts))
+	statistics.StarvedShare = computeShare(statistics.StarvedCount, len(starts))
 	statistics.WaitedShare = computeShare(statistics.WaitedCount, len(starts))
 	statistics.Milliseconds, statistics.LagMilliseconds = summarizeValues(latencies), summarizeValues(lags)
 	return statistics

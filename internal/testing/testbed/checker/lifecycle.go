@@ -12,6 +12,10 @@ import (
 // voterReplacementTime is how long a site may need to replace destroyed voters.
 const voterReplacementTime = 30 * history.Second
 
+// suspensionTime is how long a site may need to suspend a silent member. Two
+// members that fall silent further apart cannot block each other's reclaim.
+const suspensionTime = 15 * history.Second
+
 // LifecycleReport times the starts and departures of hosts.
 type LifecycleReport struct {
 	// ColdStart runs from the launch of the first daemon until all serve.
@@ -44,7 +48,7 @@ func (r *run) measureLifecycle() (report LifecycleReport) {
 			durations[trace.Destroy] = append(durations[trace.Destroy], (h.reclaimedAt - h.destroyedAt).Milliseconds())
 		}
 	}
-	report.RestartMilliseconds = summarizeValues(durations[trace.Restart])
+	report.RestartMilliseconds = summarizeValues(slices.Concat(durations[trace.Restart], durations[trace.Upgrade]))
 	report.RebootMilliseconds = summarizeValues(durations[trace.Reboot])
 	report.JoinMilliseconds = summarizeValues(durations[trace.Join])
 	report.LeaveMilliseconds = summarizeValues(durations[trace.Leave])
@@ -90,8 +94,9 @@ func (r *run) checkReclaims(verdict *Verdict) {
 }
 
 // mayBlockReclaim reports whether it may be unsafe to reclaim the space of
-// departed, which is nil for an unknown owner: its site has an identity that
-// vanished without evidence, or may have lost most of its voters at once.
+// departed, which is nil for an unknown owner: an identity of its site vanished
+// without evidence at about the same time, or its site may have lost most of its
+// voters at once.
 func (r *run) mayBlockReclaim(departed *host) bool {
 	memberCount := 0
 	var destructionTimes []history.Microseconds
@@ -99,7 +104,7 @@ func (r *run) mayBlockReclaim(departed *host) bool {
 		if departed != nil && h.Site != departed.Site {
 			continue
 		}
-		if len(h.stateLosses) > 0 && h.getDestructionTime() == never {
+		if h.getDestructionTime() == never && r.mayBeBlockedByStateLoss(departed, h) {
 			return true
 		}
 		if h.startDurations[trace.Join] == nil {
@@ -117,6 +122,40 @@ func (r *run) mayBlockReclaim(departed *host) bool {
 		}
 	}
 	return false
+}
+
+// mayBeBlockedByStateLoss reports whether an identity that h lost may be linked
+// to departed, or may itself be the unknown owner if departed is nil.
+func (r *run) mayBeBlockedByStateLoss(departed, h *host) bool {
+	if departed == nil {
+		return len(h.stateLosses) > 0 && len(h.identities) <= len(h.stateLosses)
+	}
+	departedAt := departed.getDestructionTime()
+	if departed.leave.Op != "" {
+		departedAt = min(departedAt, departed.leave.At)
+	}
+	departure := r.extendSilence(departed, Interval{departedAt, departedAt})
+	return slices.ContainsFunc(h.stateLosses, func(loss Interval) bool { return r.extendSilence(h, loss).overlaps(departure) })
+}
+
+// extendSilence widens period by the adjoining times in which h may have missed
+// its site's rounds, and by the time that the site needs to notice.
+func (r *run) extendSilence(h *host, period Interval) Interval {
+	period.Until += suspensionTime
+	silences := slices.Concat(h.down, h.shard.outages)
+	for _, partition := range r.partitions {
+		silences = append(silences, partition.Interval)
+	}
+	extended := period
+	for _, silence := range silences {
+		if silence.overlaps(period) && silence.Until != never {
+			extended.Until = max(extended.Until, silence.Until+suspensionTime)
+		}
+		if silence.overlaps(period) {
+			extended.From = min(extended.From, silence.From)
+		}
+	}
+	return extended
 }
 
 // checkDaemonHealth reports crashes, replies that violate the API, and gaps in

@@ -33,9 +33,11 @@ type run struct {
 	networkFaults []history.Record
 	partitions    []partitionPeriod
 	diskProbes    []history.Record
-	rangesByHash  map[string][]localapi.Range
-	hashByDigest  map[string]string
-	opCounts      map[string]int
+	// propagations run from each ring record's creation to its arrival at the last host.
+	propagations map[recordKey]Interval
+	rangesByHash map[string][]localapi.Range
+	hashByDigest map[string]string
+	opCounts     map[string]int
 	// isMachineDestroyed also covers machines whose shard was lost with them.
 	isMachineDestroyed map[int]bool
 }
@@ -47,6 +49,7 @@ func loadRun(paths []string, options Options) (*run, error) {
 	r := &run{
 		hostsByName: map[string]*host{}, rangesByHash: map[string][]localapi.Range{},
 		hashByDigest: map[string]string{}, opCounts: map[string]int{}, isMachineDestroyed: map[int]bool{},
+		propagations: map[recordKey]Interval{},
 	}
 	for _, path := range paths {
 		if err := history.ReadFile(path, r.addRecord); err != nil {
@@ -123,6 +126,8 @@ func (r *run) addRecord(record history.Record) error {
 		current.settledAt = record.At
 	case history.End:
 		current.endedAt, current.progress = record.At, never
+	case history.Propagation:
+		r.addArrivals(record.Arrivals)
 	case history.DiskProbe:
 		r.diskProbes = append(r.diskProbes, record)
 	case trace.Partition, trace.Heal:
@@ -156,6 +161,8 @@ func (r *run) addHostRecord(record history.Record) error {
 			Interval: period, Reply: record.Reply, container: record.Container, scheduled: record.At, claimed: record.Claimed,
 			isRelease: record.Op == trace.Release, isQueued: record.IsQueued, isSynthetic: record.IsSynthetic,
 		})
+	case trace.SyncFloor, trace.MemoryFloor:
+		h.floorRequests[record.Op] = append(h.floorRequests[record.Op], &request{Interval: period, Reply: record.Reply, scheduled: record.At, isQueued: record.IsQueued})
 	case history.Sample:
 		if status := record.Status; status.IsServing() {
 			h.samples = append(h.samples, sample{period, status.FreeCount, status.OwnedCount, status.RangeCount, record.GrantCount})

@@ -171,7 +171,11 @@ func (c *Cluster) MarkDestroyed(name string, identities ...string) error {
 // RunRinglet runs the ringlet executable and returns its standard output. The
 // error of a failed command includes both of its output streams.
 func (c *Cluster) RunRinglet(ctx context.Context, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(ctx, c.config.RingletPath, arguments...).Output()
+	return runExecutable(ctx, c.config.RingletPath, arguments)
+}
+
+func runExecutable(ctx context.Context, path string, arguments []string) (string, error) {
+	output, err := exec.CommandContext(ctx, path, arguments...).Output()
 	if exitErr, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = fmt.Errorf("ringlet %s: %w: %s%s", arguments[0], err, output, exitErr.Stderr)
 	}

@@ -28,7 +28,9 @@ type Config struct {
 
 	// RingletPath defaults to ringlet beside this executable, then on PATH.
 	RingletPath string
-	// TestbedPath runs the fence hook. It defaults to this executable.
+	// OldRingletPath, if set, is what each founder runs until Host.Upgrade.
+	OldRingletPath string
+	// TestbedPath runs the fence hook and the floor servers. It defaults to this executable.
 	TestbedPath string
 	// DaemonArguments and DaemonEnvironment are appended to each daemon's own.
 	DaemonArguments   []string
@@ -47,6 +49,8 @@ type Config struct {
 	Machines     []topology.Machine
 	MachineIndex int
 	BasePort     uint16
+	// DedicatedHosts run on the dedicated ones of Machines.
+	DedicatedHosts []string
 }
 
 // IsMultiMachine reports whether other processes run some of the hosts.

@@ -38,6 +38,7 @@ type Host struct {
 	cluster           *Cluster
 	snapshotDirectory string
 	process           atomic.Pointer[process] // nil until the first Start
+	isOld             atomic.Bool
 
 	mutex      sync.Mutex
 	identities []string
@@ -77,7 +78,7 @@ func (h *Host) Start(ctx context.Context) error {
 		return err
 	}
 	config := &h.cluster.config
-	arguments := []string{config.RingletPath, "daemon"}
+	arguments := []string{h.getExecutable(), "daemon"}
 	for name, value := range h.Flags {
 		arguments = append(arguments, "--"+name+"="+value)
 	}
@@ -91,6 +92,16 @@ func (h *Host) Start(ctx context.Context) error {
 	h.process.Store(started)
 	return h.waitForStatus(ctx, "answering", func(localapi.Status) bool { return true })
 }
+
+func (h *Host) getExecutable() string {
+	if h.isOld.Load() {
+		return h.cluster.config.OldRingletPath
+	}
+	return h.cluster.config.RingletPath
+}
+
+// Upgrade selects Config.RingletPath for the next Start and for all commands.
+func (h *Host) Upgrade() { h.isOld.Store(false) }
 
 // WaitUntilServing waits until the host has joined its cluster.
 func (h *Host) WaitUntilServing(ctx context.Context) error {
@@ -161,7 +172,7 @@ func (h *Host) ReadLogTail() string {
 
 // RunCommand runs a ringlet client command against this host.
 func (h *Host) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return h.cluster.RunRinglet(ctx, slices.Concat(arguments, []string{"--runtime-dir", h.RuntimeDirectory})...)
+	return runExecutable(ctx, h.getExecutable(), slices.Concat(arguments, []string{"--runtime-dir", h.RuntimeDirectory}))
 }
 
 // Kill sends SIGKILL to the daemon, if it runs, and waits for its exit.

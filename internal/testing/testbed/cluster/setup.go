@@ -79,7 +79,7 @@ func (c *Cluster) createKey() error {
 }
 
 func (c *Cluster) createNetwork() (err error) {
-	layout := topology.Layout{Machines: c.config.Machines, BasePort: c.config.BasePort}
+	layout := topology.Layout{Machines: c.config.Machines, BasePort: c.config.BasePort, DedicatedHosts: c.config.DedicatedHosts}
 	if !c.config.IsMultiMachine() {
 		loopbackLayout, reservation, err := network.ReserveLoopbackLayout()
 		if err != nil {
@@ -106,5 +106,9 @@ func (c *Cluster) addFounders() (err error) {
 			return err
 		}
 	}
-	return c.registerHosts(c.topology.SelectSeeds(), c.topology.Hosts()...)
+	err = c.registerHosts(c.topology.SelectSeeds(), c.topology.Hosts()...)
+	for _, founder := range c.Hosts() {
+		founder.isOld.Store(c.config.OldRingletPath != "")
+	}
+	return err
 }

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 
 	"github.com/spf13/cobra"
 
+	"ringlet/internal/platform/fdtable"
 	"ringlet/internal/testing/testbed/fence"
+	"ringlet/internal/testing/testbed/floor"
 )
 
 // exitStatus is an error whose cause has already been printed.
@@ -32,7 +35,7 @@ func Execute(ctx context.Context, arguments []string, input io.Reader, output, d
 		SilenceErrors: true,
 	}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newDemoCommand(), newGenerateCommand(), newReplayCommand(), newBenchCommand(), newCheckCommand(), newFenceHookCommand())
+	root.AddCommand(newDemoCommand(), newGenerateCommand(), newReplayCommand(), newBenchCommand(), newCheckCommand(), newFenceHookCommand(), newFloorCommand())
 	root.SetArgs(arguments)
 	root.SetIn(input)
 	root.SetOut(output)
@@ -52,6 +55,23 @@ func newFenceHookCommand() *cobra.Command {
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return fence.RunHook(arguments[0], command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}
+
+func newFloorCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    floor.Command + " SOCKET LOG_FILE",
+		Short:  "Serve as a latency floor; an empty LOG_FILE saves nothing",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			_ = fdtable.ReserveSlots(1024) // After a failure the table grows on demand.
+			listener, err := net.Listen("unix", arguments[0])
+			if err != nil {
+				return err
+			}
+			return floor.Serve(listener, arguments[1])
 		},
 	}
 }

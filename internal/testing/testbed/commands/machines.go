@@ -27,12 +27,14 @@ const (
 type machineOptions struct {
 	addresses        []string
 	sites            []string
+	dedicatedSites   []string
 	startUnixSeconds int64
 }
 
 func (o *machineOptions) addFlags(flags *pflag.FlagSet, config *replay.Config) {
 	flags.StringSliceVar(&o.addresses, "machines", nil, "multi-machine: the machines' addresses or names, or one pattern in which %d is the index")
 	flags.StringSliceVar(&o.sites, "machine-sites", nil, "multi-machine: the machines' sites in order, each SITE or SITE:COUNT")
+	flags.StringSliceVar(&o.dedicatedSites, "dedicated-sites", nil, "multi-machine: like --machine-sites, for further machines that each run one bursting host")
 	flags.IntVar(&config.Cluster.MachineIndex, "machine-index", -1, "multi-machine: the index of this machine, from 0")
 	flags.Uint16Var(&config.Cluster.BasePort, "base-port", 7000, "multi-machine: the first port; each host uses two")
 	flags.StringVar(&config.Cluster.KeyFile, "key-file", "", "multi-machine: the cluster key `FILE`, the same on every machine")
@@ -68,13 +70,15 @@ func (o *machineOptions) applyToConfig(ctx context.Context, config *replay.Confi
 }
 
 func (o *machineOptions) resolveMachines(ctx context.Context) ([]topology.Machine, error) {
-	sites, err := expandSites(o.sites)
-	if err != nil {
+	sharedSites, sharedErr := expandSites(o.sites)
+	dedicatedSites, dedicatedErr := expandSites(o.dedicatedSites)
+	if err := errors.Join(sharedErr, dedicatedErr); err != nil {
 		return nil, err
 	}
+	sites := slices.Concat(sharedSites, dedicatedSites)
 	isPattern := len(o.addresses) == 1 && strings.Contains(o.addresses[0], "%")
-	if len(sites) == 0 || (!isPattern && len(sites) != len(o.addresses)) {
-		return nil, fmt.Errorf("--machine-sites covers %d machines, and --machines lists %d", len(sites), len(o.addresses))
+	if len(sharedSites) == 0 || (!isPattern && len(sites) != len(o.addresses)) {
+		return nil, fmt.Errorf("--machine-sites and --dedicated-sites cover %d machines, and --machines lists %d", len(sites), len(o.addresses))
 	}
 	machines := make([]topology.Machine, len(sites))
 	isUsed := map[netip.Addr]bool{}
@@ -93,7 +97,7 @@ func (o *machineOptions) resolveMachines(ctx context.Context) ([]topology.Machin
 		if isUsed[address] {
 			return nil, fmt.Errorf("machine %d has the address %s of an earlier machine", index, address)
 		}
-		machines[index], isUsed[address] = topology.Machine{Address: address, Site: site}, true
+		machines[index], isUsed[address] = topology.Machine{Address: address, Site: site, IsDedicated: index >= len(sharedSites)}, true
 	}
 	return machines, nil
 }
@@ -107,7 +111,7 @@ func expandSites(entries []string) (sites []string, err error) {
 			count, err = strconv.Atoi(strings.TrimSpace(countText))
 		}
 		if err != nil || count < 1 || count > maxMachineCount-len(sites) {
-			return nil, fmt.Errorf("--machine-sites entry %q: expected SITE or SITE:COUNT, with at most %d machines in all", entry, maxMachineCount)
+			return nil, fmt.Errorf("list of machines has the entry %q: expected SITE or SITE:COUNT, with at most %d machines in all", entry, maxMachineCount)
 		}
 		sites = append(sites, slices.Repeat([]string{strings.TrimSpace(site)}, count)...)
 	}

@@ -59,6 +59,8 @@ const (
 	Listing trace.Op = "listing"
 	// Ring holds a host's final digest, its RingHash and, for some hosts, Ranges.
 	Ring trace.Op = "ring"
+	// Propagation holds the Arrivals of one machine.
+	Propagation trace.Op = "propagation"
 	// Reclaimed is when the destroyed Host was first seen to own no range.
 	Reclaimed trace.Op = "reclaimed"
 	// Crash is an exit of a daemon that the testbed did not cause.
@@ -99,6 +101,16 @@ type Usage struct {
 	CPUTime       Microseconds `json:"cpu_us"`
 }
 
+// Arrival describes one ring record, by its first offset and its version.
+type Arrival struct {
+	Offset  uint32 `json:"o"`
+	Version uint64 `json:"v"`
+	// First is when the first host of the machine had the record. Last is when the
+	// last had it or a later one, or the end of the run if that never happened.
+	First Microseconds `json:"f"`
+	Last  Microseconds `json:"l"`
+}
+
 // Record is one line of a history. Records are in order of completion.
 type Record struct {
 	Op        trace.Op `json:"op"`
@@ -128,6 +140,8 @@ type Detail struct {
 	Groups      [][]string            `json:"groups,omitempty"`
 	OneWay      bool                  `json:"one_way,omitempty"`
 	Status      localapi.Status       `json:"status,omitzero"`
+	Arguments   []string              `json:"arguments,omitempty"`
+	Arrivals    []Arrival             `json:"arrivals,omitempty"`
 	GrantCount  int64                 `json:"grant_count,omitempty"`
 	Usage       Usage                 `json:"usage,omitzero"`
 	Allocations []localapi.Allocation `json:"allocations,omitempty"`

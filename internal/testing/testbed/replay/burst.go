@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -16,7 +17,9 @@ const (
 	burstSampleLead      = 200 * history.Millisecond
 	// burstSampleDelay lets the last request of a burst reach its deadline.
 	burstSampleDelay = 2 * history.Second
-	drainInterval    = 250 * time.Millisecond
+	// floorStartLead keeps the floor servers' own start out of the burst.
+	floorStartLead = 4 * history.Second
+	drainInterval  = 250 * time.Millisecond
 )
 
 // prepareBurst establishes and records the conditions of burst.
@@ -25,6 +28,11 @@ func (d *Driver) prepareBurst(burst trace.Burst) {
 	if burst.FreeLimit > 0 {
 		for _, host := range hosts {
 			d.observers.Go(func() { host.drainFreeSpace(burst) })
+		}
+	}
+	if burst.HasFloors {
+		for _, host := range hosts {
+			d.observers.Go(func() { host.runFloorServers(start - floorStartLead) })
 		}
 	}
 	if !d.clock.sleepUntil(d.ctx, start-burstPreparationLead) {
@@ -72,4 +80,24 @@ func (h *hostDriver) drainFreeSpace(burst trace.Burst) {
 			sleepFor(d.ctx, drainInterval/time.Duration(stepCount))
 		}
 	}
+}
+
+// runFloorServers runs the host's floor servers from startTime until the run ends.
+func (h *hostDriver) runFloorServers(startTime history.Microseconds) {
+	d := h.driver
+	if !d.clock.sleepUntil(d.ctx, startTime) {
+		return
+	}
+	for op, floorSender := range h.floors {
+		stopServer, err := h.daemon.Load().StartFloorServer(d.ctx, op)
+		if err != nil {
+			d.abort(err)
+			return
+		}
+		defer floorSender.closeIdleConnections(0)
+		defer floorSender.waitUntilIdle(context.Background())
+		defer stopServer()
+		floorSender.openConnections(burstConnectionsPerHost)
+	}
+	<-d.ctx.Done()
 }

@@ -36,7 +36,7 @@ func (c *connection) openSocket() error {
 	}
 	c.descriptor = descriptor
 	// A Unix socket connects or fails at once.
-	if err = unix.Connect(descriptor, &unix.SockaddrUnix{Name: c.sender.host.daemon.Load().SocketPath}); err == nil {
+	if err = unix.Connect(descriptor, &unix.SockaddrUnix{Name: c.sender.getSocketPath()}); err == nil {
 		err = c.sender.loop.watchConnection(c)
 	}
 	if err != nil {
@@ -57,7 +57,7 @@ func (c *connection) closeSocket() {
 func (c *connection) sendRequest(request history.Record) bool {
 	c.request, c.isBusy, c.waitTime = request, true, 0
 	c.request.Lag = c.sender.host.driver.clock.now() - request.At
-	if request.Op == trace.Allocate {
+	if request.Op != trace.Release {
 		c.buffer = localapi.AppendAllocation(c.buffer[:0], request.Container, request.Claimed)
 	} else {
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)
@@ -94,7 +94,7 @@ func (c *connection) receiveReply(decoder *localapi.Decoder) {
 		c.sender.completeRequest(c, localapi.Reply{Outcome: localapi.ConnectionLost})
 	default:
 		c.buffer = c.buffer[:len(c.buffer)+byteCount]
-		if reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op == trace.Allocate); isComplete {
+		if reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op != trace.Release); isComplete {
 			c.sender.completeRequest(c, reply)
 		}
 	}

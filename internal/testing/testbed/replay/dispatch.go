@@ -71,7 +71,7 @@ func (d *Driver) startReadAhead() *eventStream {
 // readEvents calls emit with every fault, and with the requests to local hosts.
 func (d *Driver) readEvents(emit func(scheduledEvent)) error {
 	// This topology runs ahead of the cluster's, and makes the same assignments.
-	future := topology.New(topology.Layout{Machines: d.config.Cluster.Machines})
+	future := topology.New(topology.Layout{Machines: d.config.Cluster.Machines, DedicatedHosts: d.config.Cluster.DedicatedHosts})
 	isLocal := map[string]bool{}
 	addHost := func(name, site string) error {
 		host, err := future.AddHost(name, site)
@@ -163,15 +163,21 @@ func (d *Driver) scheduleClusterChange(event scheduledEvent) (applied <-chan str
 
 // startTask does not wait for the result.
 func (t *hostTask) startTask() {
-	if t.Op.IsRequest() {
+	switch {
+	case t.Op.IsFloor():
+		t.host.floors[t.Op].submitRequest(t.toRequest())
+	case t.Op.IsRequest():
 		t.host.submitRequest(t.toRequest())
-		return
+	case t.Op == trace.Command:
+		command := *t
+		t.host.driver.commands.Go(func() { command.host.runCommand(command.scheduledEvent) })
+	default:
+		fault := *t
+		t.host.faults.addTask(func() {
+			<-fault.barrier
+			fault.host.applyFault(fault.scheduledEvent)
+		})
 	}
-	fault := *t
-	t.host.faults.addTask(func() {
-		<-fault.barrier
-		fault.host.applyFault(fault.scheduledEvent)
-	})
 }
 
 // applyClusterChange applies the part of event that every machine performs.

@@ -12,6 +12,8 @@ import (
 // faultTimeout limits a daemon's start, its admission and one `ringlet leave`.
 const faultTimeout = 40 * time.Second
 
+const commandRetryDelay = 500 * time.Millisecond
+
 // applyFault performs and records event. It runs as a task of h.faults.
 func (h *hostDriver) applyFault(event scheduledEvent) {
 	d := h.driver
@@ -20,10 +22,11 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
 	defer cancel()
+	h.hasHadFault.Store(true)
 	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Site: event.Site}}
 	sent := d.clock.now()
 	err := h.performFault(ctx, event)
-	isStart := event.Op == trace.Restart || event.Op == trace.Reboot || event.Op == trace.Join
+	isStart := event.Op == trace.Restart || event.Op == trace.Reboot || event.Op == trace.Join || event.Op == trace.Upgrade
 	if err != nil {
 		// A failed start or leave is the daemon's, and the checker judges it.
 		if !isStart && event.Op != trace.Leave {
@@ -37,6 +40,23 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 		h.setState(running)
 		d.observers.Go(h.verifyAfterStart)
 	}
+}
+
+// runCommand repeats the client command of event until it succeeds, and records it.
+func (h *hostDriver) runCommand(event scheduledEvent) {
+	d := h.driver
+	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
+	defer cancel()
+	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Arguments: event.Arguments}}
+	sent := d.clock.now()
+	_, err := h.daemon.Load().RunCommand(ctx, event.Arguments...)
+	for err != nil && sleepFor(ctx, commandRetryDelay) {
+		_, err = h.daemon.Load().RunCommand(ctx, event.Arguments...)
+	}
+	if err != nil {
+		record.Message = err.Error()
+	}
+	d.recordFault(record, sent)
 }
 
 // injectFault applies a fault that is not in the trace.
@@ -82,6 +102,10 @@ func (h *hostDriver) performFault(ctx context.Context, event scheduledEvent) err
 		return daemon.Kill()
 	case trace.Restart:
 		h.setState(stopped)
+		return daemon.Start(ctx)
+	case trace.Upgrade:
+		h.setState(stopped)
+		daemon.Upgrade()
 		return daemon.Start(ctx)
 	case trace.Reboot:
 		h.setState(stopped)

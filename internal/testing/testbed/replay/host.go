@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/trace"
 )
 
 // hostState is the state in which the driver expects a daemon to be.
@@ -29,8 +30,11 @@ type hostDriver struct {
 	name   string
 	daemon atomic.Pointer[cluster.Host] // nil until the host joins
 	sender *sender
+	// floors holds a sender for each floor op. It does not change.
+	floors map[trace.Op]*sender
 	// faults orders the host's faults, and the requests scheduled after them.
-	faults serialQueue
+	faults      serialQueue
+	hasHadFault atomic.Bool
 
 	mutex sync.Mutex
 	state hostState
@@ -42,7 +46,12 @@ func (d *Driver) getOrAddHost(name string) *hostDriver {
 	host := d.hostsByName[name]
 	if host == nil {
 		host = &hostDriver{driver: d, name: name}
-		host.sender = newSender(host, d.loops[len(d.hosts)%len(d.loops)])
+		loop := d.loops[len(d.hosts)%len(d.loops)]
+		host.sender = newSender(host, loop, func() string { return host.daemon.Load().SocketPath })
+		host.floors = map[trace.Op]*sender{}
+		for _, op := range []trace.Op{trace.SyncFloor, trace.MemoryFloor} {
+			host.floors[op] = newSender(host, loop, func() string { return host.daemon.Load().GetFloorSocketPath(op) })
+		}
 		d.hostsByName[name] = host
 		d.hosts = append(d.hosts, host)
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	// SettleTimeout limits the wait, after the trace, for destroyed hosts' space.
 	// A multi-machine run always waits this long.
 	SettleTimeout time.Duration
+	// TimesRecords records when each ring record reached the local hosts.
+	TimesRecords bool
 	// Logf reports progress, and LogFault each fault. Both are required.
 	Logf     func(format string, arguments ...any)
 	LogFault func(history.Record)
@@ -68,6 +70,8 @@ type Driver struct {
 	abort context.CancelCauseFunc
 	// observers counts the background goroutines that end with ctx.
 	observers sync.WaitGroup
+	// commands counts the client commands of the trace that have not ended.
+	commands sync.WaitGroup
 
 	// control orders the changes to the network and the topology. The two fields
 	// after it belong to its tasks.
@@ -85,6 +89,12 @@ type Driver struct {
 func NewDriver(config Config, source trace.Source) (*Driver, error) {
 	header := source.Header()
 	config.Cluster.CIDR, config.Cluster.Founders = header.CIDR, header.Hosts
+	for _, burst := range header.Bursts {
+		config.Cluster.DedicatedHosts = append(config.Cluster.DedicatedHosts, burst.Hosts...)
+	}
+	if config.TimesRecords {
+		config.Cluster.DaemonArguments = append(config.Cluster.DaemonArguments, "--log-level=debug", "--log-format=json")
+	}
 	daemons, err := cluster.New(config.Cluster)
 	if err != nil {
 		return nil, err
@@ -299,6 +309,7 @@ func (d *Driver) stopDaemons() error {
 		host.setState(stopped)
 	})
 	err := d.cluster.KillDaemons()
+	d.commands.Wait()
 	d.observers.Wait()
 	d.forEachHost(func(host *hostDriver) {
 		host.sender.waitUntilIdle(context.Background())

@@ -59,7 +59,7 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 			continue // this driver settles again
 		}
 		d.writer.Append(record)
-		if record.Op.IsRequest() {
+		if record.Op.IsRequest() && !record.Op.IsFloor() {
 			d.getOrAddHost(record.Host).sender.trackRequest(record)
 		}
 		if record.Op != trace.Leave || record.Message == "" {
@@ -92,6 +92,9 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 func (d *Driver) applyPastEvent(event scheduledEvent, isRecorded bool) {
 	isMembershipChange := event.Op == trace.Join || event.Op == trace.Leave || event.Op == trace.Destroy
 	switch {
+	case event.Op.IsFloor():
+	case event.Op == trace.Upgrade && event.isLocal:
+		d.cluster.FindHost(event.Host).Upgrade()
 	case event.Op.IsRequest() && !isRecorded:
 		// The request may have been sent just before the power loss.
 		host, request := d.getOrAddHost(event.Host), event.toRequest()
@@ -100,7 +103,7 @@ func (d *Driver) applyPastEvent(event scheduledEvent, isRecorded bool) {
 			host.sender.trackRequest(request)
 			d.writer.Append(request)
 		})
-	case !event.isLocal || (isMembershipChange && !isRecorded):
+	case !event.isLocal || ((isMembershipChange || event.Op == trace.Command) && !isRecorded):
 		task := d.prepareTask(event)
 		if <-task.barrier; task.host != nil {
 			task.startTask()

@@ -24,8 +24,9 @@ const (
 // for different containers, and in order for each container. No method blocks
 // on a socket.
 type sender struct {
-	host *hostDriver
-	loop *eventLoop
+	host          *hostDriver
+	loop          *eventLoop
+	getSocketPath func() string
 	// isInBurst keeps the connections that were opened for a burst.
 	isInBurst atomic.Bool
 
@@ -44,8 +45,11 @@ type inFlightRequest struct {
 	followers []history.Record // later requests for the same container
 }
 
-func newSender(host *hostDriver, loop *eventLoop) *sender {
-	return &sender{host: host, loop: loop, connections: map[*connection]bool{}, inFlight: map[string]inFlightRequest{}, isLive: map[string]bool{}}
+func newSender(host *hostDriver, loop *eventLoop, getSocketPath func() string) *sender {
+	return &sender{
+		host: host, loop: loop, getSocketPath: getSocketPath,
+		connections: map[*connection]bool{}, inFlight: map[string]inFlightRequest{}, isLive: map[string]bool{},
+	}
 }
 
 func (s *sender) submitRequest(request history.Record) {

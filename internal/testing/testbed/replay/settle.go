@@ -15,6 +15,7 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 	d.config.Logf("the trace has ended; waiting for convergence")
 	d.forEachHost((*hostDriver).recordResources)
 	d.undoFaults()
+	d.commands.Wait()
 	d.forEachHost((*hostDriver).recordSample)
 
 	timeout := history.ToMicroseconds(d.config.SettleTimeout)
@@ -32,6 +33,9 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 	}
 	d.forEachHost((*hostDriver).recordListing)
 	d.recordRings(poller.rangeCount, d.selectRangeBudget())
+	if d.config.TimesRecords {
+		d.recordArrivals()
+	}
 	if d.ctx.Err() == nil {
 		d.writer.Append(history.Record{Op: history.End, At: d.clock.now()})
 	}

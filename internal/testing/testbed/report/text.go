@@ -41,6 +41,7 @@ func FormatText(result *checker.Report) string {
 	}
 	b.addLatency(result.Latency)
 	b.addRefusals(result.Refusals)
+	b.addSupply(result.Supply)
 	for _, burst := range result.Bursts {
 		b.addBurst(burst)
 	}
@@ -59,8 +60,8 @@ func formatMap[Value any](entryFormat string, values map[string]Value) string {
 }
 
 func (b *textBuilder) addStarts(label string, starts checker.StartStatistics) {
-	b.addRow(label, "%d starts, %.4f%% late (%d, of which %d failed and %d by driver lag), %.4f%% waited for a peer",
-		starts.StartCount, 100*starts.LateShare, starts.LateCount, starts.FailedCount, starts.LateByLagCount, 100*starts.WaitedShare)
+	b.addRow(label, "%d starts, %.4f%% late (%d, of which %d failed and %d by driver lag), %.4f%% waited for a peer, %.4f%% starved",
+		starts.StartCount, 100*starts.LateShare, starts.LateCount, starts.FailedCount, starts.LateByLagCount, 100*starts.WaitedShare, 100*starts.StarvedShare)
 	b.addDistribution("  latency, ms", starts.Milliseconds)
 	b.addDistribution("  driver lag, ms", starts.LagMilliseconds)
 }
@@ -83,12 +84,27 @@ func (b *textBuilder) addRefusals(counts checker.RefusalCounts) {
 	}
 }
 
+func (b *textBuilder) addSupply(supply checker.SupplyReport) {
+	b.addLine("\nSpace, at most %.1f%% full", 100*supply.PeakFill)
+	for _, band := range supply.Bands {
+		b.addRow(fmt.Sprintf("from %.0f%% full", 100*band.MinFill), "%d starts, %.4f%% starved, %d refused",
+			band.StartCount, 100*band.StarvedShare, band.FailedCount)
+	}
+	b.addRow("grants", "%d, each for %.2f requests and %.2f dials", supply.GrantCount, supply.RequestsPerGrant, supply.DialsPerGrant)
+	b.addRow("reused within the delay", "%d addresses, %.2f%% of the starts", supply.EarlyReuseCount, 100*supply.EarlyReuseShare)
+	b.addDistribution("CIDRs per host, at the end", supply.CIDRsPerHost)
+}
+
 func (b *textBuilder) addBurst(burst checker.BurstReport) {
 	b.addLine("\nBurst from %.1f s to %.1f s", burst.From.Seconds(), burst.Until.Seconds())
 	b.addRow("hosts", "%d, of which %d had fewer than %d free addresses", burst.HostCount, burst.QualifiedHostCount, burst.FreeLimit)
 	b.addDistribution("free addresses before", burst.FreeBefore)
 	b.addDistribution("free addresses after", burst.FreeAfter)
 	b.addStarts("on these hosts", burst.Starts)
+	if burst.SyncFloor.StartCount > 0 {
+		b.addStarts("plain fdatasync floor", burst.SyncFloor)
+		b.addStarts("floor without a sync", burst.MemoryFloor)
+	}
 	b.addDistribution("fdatasync probe, ms", burst.SyncMilliseconds)
 	b.addRow("donors", "%d, with a mean of %.1f grants; the busiest, %q, made %.0f",
 		burst.GrantsPerDonor.Count, burst.GrantsPerDonor.Mean, burst.BusiestDonor, burst.GrantsPerDonor.Max)
@@ -104,9 +120,12 @@ func (b *textBuilder) addLifecycle(result *checker.Report) {
 	b.addDistribution("join to serving, ms", lifecycle.JoinMilliseconds)
 	b.addDistribution("leave, ms", lifecycle.LeaveMilliseconds)
 	b.addDistribution("destroy to reclaim, ms", lifecycle.ReclaimMilliseconds)
+	b.addDistribution("record to last host, ms", result.PropagationMilliseconds)
 	for _, heal := range result.Heals {
 		label := fmt.Sprintf("heal at %.1f s", heal.At.Seconds())
-		if heal.IsObserved {
+		if heal.RecordCount > 0 {
+			b.addRow(label, "the %d earlier records reached every host within %.2f s", heal.RecordCount, heal.RecordDuration.Seconds())
+		} else if heal.IsObserved {
 			b.addRow(label, "every host had the same ring within %.2f s", heal.Duration.Seconds())
 		} else {
 			b.addRow(label, "no digest was seen on every host before the deadline or the next partition")

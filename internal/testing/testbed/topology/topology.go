@@ -18,6 +18,8 @@ const seedsPerSite = 3
 type Machine struct {
 	Address netip.Addr
 	Site    string
+	// IsDedicated reserves the machine for one of Layout.DedicatedHosts.
+	IsDedicated bool
 }
 
 // Layout describes the available addresses.
@@ -28,6 +30,8 @@ type Layout struct {
 	Machines      []Machine
 	LoopbackOctet byte
 	BasePort      uint16
+	// DedicatedHosts each get a dedicated machine of their site, while one is empty.
+	DedicatedHosts []string
 	// IsProxied makes hosts advertise the port after their daemon's.
 	IsProxied bool
 }
@@ -80,7 +84,7 @@ func (t *Topology) AddHost(name, site string) (Host, error) {
 	address := netip.AddrFrom4([4]byte{127, t.layout.LoopbackOctet, byte(1 + host.Index/250), byte(1 + host.Index%250)})
 	port := int(t.layout.BasePort)
 	if len(t.layout.Machines) > 0 {
-		host.Machine = t.selectMachine(site)
+		host.Machine = t.selectMachine(name, site)
 		address = t.layout.Machines[host.Machine].Address
 		port += 2 * t.slotCounts[host.Machine]
 		t.slotCounts[host.Machine]++
@@ -101,13 +105,18 @@ func (t *Topology) AddHost(name, site string) (Host, error) {
 	return host, nil
 }
 
-// selectMachine returns the least loaded machine of site, or of all machines if
-// site has none.
-func (t *Topology) selectMachine(site string) int {
-	hasSite := slices.ContainsFunc(t.layout.Machines, func(machine Machine) bool { return machine.Site == site })
+// selectMachine returns a dedicated machine if the host gets one. Otherwise it
+// returns the least loaded shared machine of site, or of all sites if site has none.
+func (t *Topology) selectMachine(name, site string) int {
+	hasSite := slices.ContainsFunc(t.layout.Machines, func(machine Machine) bool { return machine.Site == site && !machine.IsDedicated })
+	isDedicated := slices.Contains(t.layout.DedicatedHosts, name)
 	best := -1
 	for index, machine := range t.layout.Machines {
-		if (machine.Site == site || !hasSite) && (best < 0 || t.slotCounts[index] < t.slotCounts[best]) {
+		if machine.IsDedicated {
+			if isDedicated && machine.Site == site && t.slotCounts[index] == 0 {
+				return index
+			}
+		} else if (machine.Site == site || !hasSite) && (best < 0 || t.slotCounts[index] < t.slotCounts[best]) {
 			best = index
 		}
 	}

@@ -18,7 +18,7 @@ func TestPartitionUsesMostSpecificEntry(t *testing.T) {
 
 func TestHostsSpreadOverMachinesOfTheirSite(t *testing.T) {
 	hosts := New(Layout{BasePort: 7000, IsProxied: true, Machines: []Machine{
-		{netip.MustParseAddr("127.0.0.2"), "a"}, {netip.MustParseAddr("127.0.0.3"), "a"}, {netip.MustParseAddr("127.0.0.4"), "b"},
+		{netip.MustParseAddr("127.0.0.2"), "a", false}, {netip.MustParseAddr("127.0.0.3"), "a", false}, {netip.MustParseAddr("127.0.0.4"), "b", false},
 	}})
 	for _, name := range []string{"a-1", "a-2", "a-3", "a-4", "b-1"} {
 		_, err := hosts.AddHost(name, name[:1])
@@ -27,4 +27,15 @@ func TestHostsSpreadOverMachinesOfTheirSite(t *testing.T) {
 	hosts.MarkDeparted("a-1")
 	require.Equal(t, []string{"127.0.0.3:7001", "127.0.0.2:7003", "127.0.0.3:7003", "127.0.0.4:7001"}, hosts.SelectSeeds())
 	require.Equal(t, [][]string{{"machine:1"}, {"machine:0", "machine:2"}}, hosts.AlignGroups([][]string{{"a-2", "a-3"}, {"a", "b"}}))
+}
+
+func TestDedicatedMachineRunsOneDedicatedHostOfItsSite(t *testing.T) {
+	hosts := New(Layout{DedicatedHosts: []string{"b-1", "a-2", "a-3"}, Machines: []Machine{{Site: "a", IsDedicated: true}, {Site: "a"}, {Site: "b"}}})
+	var machines []int
+	for _, name := range []string{"a-1", "b-1", "a-2", "a-3"} {
+		host, err := hosts.AddHost(name, name[:1])
+		require.NoError(t, err)
+		machines = append(machines, host.Machine)
+	}
+	require.Equal(t, []int{1, 2, 0, 1}, machines)
 }

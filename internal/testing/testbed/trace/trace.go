@@ -28,10 +28,21 @@ const (
 	Join         Op = "join"
 	Leave        Op = "leave"
 	Destroy      Op = "destroy"
+	// Upgrade restarts a daemon with the current executable.
+	Upgrade Op = "upgrade"
+	// Command runs a ringlet client command on a host, until it succeeds.
+	Command Op = "command"
+	// SyncFloor and MemoryFloor send a start to a minimal server beside the daemon,
+	// which replies after a group commit, or at once.
+	SyncFloor   Op = "sync_floor"
+	MemoryFloor Op = "memory_floor"
 )
 
 // IsRequest reports whether op is a client request rather than a fault.
-func (op Op) IsRequest() bool { return op == Allocate || op == Release }
+func (op Op) IsRequest() bool { return op == Allocate || op == Release || op.IsFloor() }
+
+// IsFloor reports whether op is a request to a floor server.
+func (op Op) IsFloor() bool { return op == SyncFloor || op == MemoryFloor }
 
 // IsNetworkFault reports whether op applies to the network rather than a host.
 func (op Op) IsNetworkFault() bool { return op == Partition || op == Heal }
@@ -65,6 +76,8 @@ type Burst struct {
 	// each of Hosts until it has fewer than FreeLimit free addresses.
 	DrainFrom Milliseconds `json:"drain_from_ms"`
 	FreeLimit int          `json:"free_limit"`
+	// HasFloors makes the driver start a floor server beside each of Hosts.
+	HasFloors bool `json:"floors,omitempty"`
 }
 
 // Header is the first line of a trace. Only CIDR and Hosts are required.
@@ -89,6 +102,8 @@ type Event struct {
 	Site    string     `json:"site,omitempty"`
 	Groups  [][]string `json:"groups,omitempty"`
 	OneWay  bool       `json:"one_way,omitempty"`
+	// Arguments are those of a command, such as ["cluster-version", "raise"].
+	Arguments []string `json:"arguments,omitempty"`
 }
 
 // Source streams a trace.

@@ -60,7 +60,11 @@ func (v *validator) validateEvent(event Event) error {
 		return ValidateGroups(event.Groups)
 	case Join:
 		return v.addHost(event.Host, event.Site)
-	case Allocate, Release:
+	case Command:
+		if len(event.Arguments) == 0 {
+			return fmt.Errorf(`op %q needs "arguments"`, event.Op)
+		}
+	case Allocate, Release, SyncFloor, MemoryFloor:
 		if event.Container == "" {
 			return fmt.Errorf(`op %q needs "container"`, event.Op)
 		}
@@ -70,7 +74,7 @@ func (v *validator) validateEvent(event Event) error {
 		if !v.hasSnapshot[event.Host] {
 			return fmt.Errorf("restore_disk of host %q has no earlier snapshot_disk", event.Host)
 		}
-	case Pause, Resume, Kill, Restart, Reboot, WipeDisk, Leave, Destroy:
+	case Pause, Resume, Kill, Restart, Reboot, WipeDisk, Leave, Destroy, Upgrade:
 	default:
 		return fmt.Errorf("unknown op %q", event.Op)
 	}

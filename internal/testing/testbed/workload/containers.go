@@ -51,7 +51,7 @@ func (g *Generator) releaseContainer(ended container) {
 }
 
 func (g *Generator) startSteadyContainer() {
-	g.steady = append(g.steady, g.startContainer(g.drawHostByDemand(), netip.Addr{}))
+	g.steady = append(g.steady, g.startContainer(g.drawStartHost(), netip.Addr{}))
 }
 
 // scheduleWarmUp fragments and fills the block, and returns when that ends.
@@ -92,13 +92,24 @@ func (g *Generator) scheduleSteadyLoad(start time.Duration) {
 			g.emitRequest(trace.Allocate, g.steady[g.random.IntN(len(g.steady))], netip.Addr{})
 		}
 	})
-	scheduleUnlessQuiet(releaseRateFactor, func() {
-		if len(g.steady) > g.targetCount {
-			index := len(g.steady) - g.drawAgeRank()
-			g.releaseContainer(g.steady[index])
-			g.steady = slices.Delete(g.steady, index, index+1)
+	scheduleUnlessQuiet(g.selectReleaseRateFactor(), func() {
+		if len(g.steady) > g.computeTargetCount() {
+			g.releaseSteadyContainer()
 		}
 	})
+}
+
+func (g *Generator) releaseSteadyContainer() {
+	lastIndex := len(g.steady) - 1
+	index := lastIndex
+	if g.parameters.StartHostShare > 0 {
+		randomIndex := g.random.IntN(len(g.steady))
+		g.steady[randomIndex], g.steady[lastIndex] = g.steady[lastIndex], g.steady[randomIndex]
+	} else {
+		index -= g.drawAgeRank() - 1
+	}
+	g.releaseContainer(g.steady[index])
+	g.steady = slices.Delete(g.steady, index, index+1)
 }
 
 // drawAgeRank picks the container that ends next; rank 1 is the youngest. Each

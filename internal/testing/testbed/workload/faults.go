@@ -108,6 +108,7 @@ func (g *Generator) replaceRandomHost(isDestroyed bool) {
 		return
 	}
 	g.hosts = slices.DeleteFunc(g.hosts, func(member *host) bool { return member == departing })
+	g.startHosts = slices.DeleteFunc(g.startHosts, func(member *host) bool { return member == departing })
 	g.indexDemands()
 	containers := g.removeContainers(departing)
 	if isDestroyed {

@@ -32,6 +32,8 @@ type fleet struct {
 	hosts             []*host
 	cumulativeDemands []int64
 	nameCounts        map[string]int // per site
+	// startHosts, if not empty, get all steady starts.
+	startHosts []*host
 }
 
 func (g *Generator) createFounders() {
@@ -112,8 +114,10 @@ func (f *fleet) listUnreservedHosts() []*host {
 }
 
 // reserveRandomHost returns nil if every host is reserved.
-func (g *Generator) reserveRandomHost() *host {
-	candidates := g.listUnreservedHosts()
+func (g *Generator) reserveRandomHost() *host { return g.reserveOneOf(g.listUnreservedHosts()) }
+
+// reserveOneOf returns nil if there are no candidates.
+func (g *Generator) reserveOneOf(candidates []*host) *host {
 	if len(candidates) == 0 {
 		return nil
 	}

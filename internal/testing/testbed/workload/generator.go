@@ -42,7 +42,9 @@ func NewGenerator(parameters Parameters) (*Generator, error) {
 	g.header.MeasureFrom, g.header.End = trace.ToMilliseconds(g.measureFrom), trace.ToMilliseconds(g.end)
 	g.scheduleSteadyLoad(warmUpEnd)
 	g.scheduleFragmentReleases()
-	g.scheduleBurst()
+	g.scheduleStartHosts(warmUpEnd)
+	g.scheduleBursts()
+	g.scheduleUpgrade()
 	g.scheduleSplits()
 	g.scheduleHostFaults()
 	return g, nil

@@ -20,9 +20,8 @@ import (
 const FleetHostCount = 1800
 
 const (
-	fleetAddressCount = 1 << 20
-	minPrefixLength   = 8
-	maxPrefixLength   = 29
+	minPrefixLength = 8
+	maxPrefixLength = 29
 )
 
 // The kinds of partition.
@@ -44,12 +43,21 @@ type Parameters struct {
 	HostCount int
 	// SiteWeights are the relative sizes of the sites, which are named a, b, c...
 	SiteWeights []float64
-	// CIDR defaults to the block that gives each host about as many addresses as
-	// a /12 gives the reference fleet.
-	CIDR netip.Prefix
+	// CIDR defaults to the block that gives each host about AddressesPerHost.
+	CIDR             netip.Prefix
+	AddressesPerHost int
 	// Fill is the share of the block that the warm-up allocates and the steady
 	// load maintains. At 1, demand exceeds the block by a few addresses.
 	Fill float64
+	// PeakFill, if positive, is the fill after 70% of Duration. The population moves
+	// linearly from Fill to PeakFill, and back at the same rate. It may exceed 1.
+	PeakFill float64
+	// StartHostShare, if positive, is the share of the hosts that gets all steady
+	// starts. They are drawn again every StartHostInterval, from StartSite if it
+	// is set. Containers of any age then end, so releases hit other hosts.
+	StartHostShare    float64
+	StartHostInterval time.Duration
+	StartSite         string
 	// HotSiteShare, if positive, is the last site's share of all containers.
 	HotSiteShare    float64
 	Duration        time.Duration
@@ -57,6 +65,10 @@ type Parameters struct {
 	WarmUpPerSecond float64 // scaled
 	// RestTime is an unmeasured period of steady load after the warm-up.
 	RestTime time.Duration
+
+	// UpgradeDuration, if positive, is the time in which each founder is upgraded,
+	// from the start of the measured phase. The cluster version is raised after it.
+	UpgradeDuration time.Duration
 
 	DeparturesPerHour float64 // each is followed by a join
 	KillCount         int
@@ -70,11 +82,15 @@ type Parameters struct {
 	// QuietAfterHeal suspends the steady load, so that convergence is timed exactly.
 	QuietAfterHeal time.Duration
 
-	// The burst is centred on the middle of Duration. BurstDuration 0 omits it.
+	// Each burst is centred on one of BurstCount equal parts of Duration, and ends
+	// its containers before the next begins. BurstDuration 0 omits them.
+	BurstCount          int
 	BurstDuration       time.Duration
 	BurstHostCount      int // scaled
 	BurstContainerCount int
 	BurstFreeLimit      int
+	// HasFloors repeats each burst against the floor servers.
+	HasFloors bool
 	// DonorFault is trace.Pause or trace.Kill. It hits the DonorFaultCount hosts
 	// with the fewest containers as the bursting hosts exhaust their space.
 	DonorFault      string
@@ -98,7 +114,7 @@ func (p Parameters) selectCIDR() netip.Prefix {
 		return p.CIDR.Masked()
 	}
 	// The factor 1.5 rounds to the nearest power of two.
-	hostBitCount := bits.Len(uint(1.5*p.scaleValue(fleetAddressCount))) - 1
+	hostBitCount := bits.Len(uint(1.5*float64(p.HostCount*p.AddressesPerHost))) - 1
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 32, 0, 0}), max(minPrefixLength, 32-hostBitCount)).Masked()
 }
 
@@ -116,6 +132,12 @@ func (p Parameters) validateRanges() error {
 	}
 	requireRange("hosts", float64(p.HostCount), float64(len(p.SiteWeights)), trace.MaxHostCount/2)
 	requireRange("fill", p.Fill, 0, 1)
+	requireRange("addresses-per-host", float64(p.AddressesPerHost), 4, 1<<16)
+	requireRange("peak-fill", p.PeakFill, 0, 2)
+	requireRange("start-host-share", p.StartHostShare, 0, 1)
+	requireRange("start-host-interval in seconds", p.StartHostInterval.Seconds(), 0.1, maxSeconds)
+	requireRange("upgrade-duration in seconds", p.UpgradeDuration.Seconds(), 0, maxSeconds)
+	requireRange("bursts", float64(p.BurstCount), 1, 1000)
 	requireRange("hot-site-share", p.HotSiteShare, 0, 0.99)
 	requireRange("warm-up-per-second", p.WarmUpPerSecond, 1, maxCount)
 	requireRange("starts-per-minute", p.StartsPerMinute, 0, maxCount)
@@ -123,7 +145,7 @@ func (p Parameters) validateRanges() error {
 	requireRange("duration in seconds", p.Duration.Seconds(), 0.001, maxSeconds)
 	requireRange("rest-time in seconds", p.RestTime.Seconds(), 0, maxSeconds)
 	requireRange("quiet-after-heal in seconds", p.QuietAfterHeal.Seconds(), 0, maxSeconds)
-	requireRange("burst-duration in seconds", p.BurstDuration.Seconds(), 0, p.Duration.Seconds())
+	requireRange("burst-duration in seconds", p.BurstDuration.Seconds(), 0, p.Duration.Seconds()/float64(p.BurstCount))
 	requireRange("burst-hosts", float64(p.BurstHostCount), 0, FleetHostCount)
 	requireRange("burst-containers", float64(p.BurstContainerCount), 0, 10_000)
 	requireRange("burst-free-limit", float64(p.BurstFreeLimit), 0, maxCount)
@@ -144,6 +166,9 @@ func (p Parameters) validateRanges() error {
 		if !slices.Contains(SplitKinds, kind) {
 			errs = append(errs, fmt.Errorf("splits has the kind %q, expected one of %q", kind, SplitKinds))
 		}
+	}
+	if p.StartSite != "" && (len(p.StartSite) != 1 || int(p.StartSite[0]-'a') >= len(p.SiteWeights)) {
+		errs = append(errs, fmt.Errorf("start-site is %q, expected one of the first %d letters", p.StartSite, len(p.SiteWeights)))
 	}
 	if len(p.Splits) > 0 {
 		requireRange("with splits, the number of site-weights", float64(len(p.SiteWeights)), 2, 26)

@@ -19,7 +19,10 @@ func NewFleetParameters() Parameters {
 		Seed:                1,
 		HostCount:           FleetHostCount,
 		SiteWeights:         []float64{3, 2, 1},
+		AddressesPerHost:    582,
 		Fill:                0.5,
+		StartHostInterval:   10 * time.Second,
+		BurstCount:          1,
 		Duration:            time.Minute,
 		StartsPerMinute:     40_000,
 		WarmUpPerSecond:     18_000,
@@ -64,6 +67,12 @@ func ListPresets() []Preset {
 	withoutLoad := func(p *Parameters) {
 		p.StartsPerMinute, p.DeparturesPerHour, p.Fill, p.RestTime = 0, 0, 0, 30*time.Second
 	}
+	withScarcity := func(peakFill float64) func(*Parameters) {
+		return func(p *Parameters) {
+			p.AddressesPerHost, p.Fill, p.PeakFill, p.StartHostShare = 146, 0.9, peakFill, 0.2
+			p.StartsPerMinute, p.WarmUpPerSecond = 60_000, 12_000
+		}
+	}
 
 	addPreset("fleet", "steady load with host churn")
 	addPreset("fleet-split", "steady load through a split between the sites", withSplit)
@@ -74,6 +83,16 @@ func ListPresets() []Preset {
 	addPreset("herd-10s-split", "herd-10s during a split", withBurst(10*time.Second), withSplit)
 	addPreset("herd-donors-paused", "herd-1s with the likely donors paused at the peak", withBurst(time.Second), withDonorFault(trace.Pause))
 	addPreset("herd-donors-killed", "herd-1s with the likely donors killed at the peak", withBurst(time.Second), withDonorFault(trace.Kill))
+	addPreset("scarcity", "90% to 97% full, with releases on other hosts than the starts", withScarcity(0.97))
+	addPreset("scarcity-overfull", "scarcity that briefly passes 100%", withScarcity(1.005))
+	addPreset("scarcity-one-site", "scarcity with all starts in the smallest site", withScarcity(0.97), func(p *Parameters) {
+		p.StartSite, p.StartHostShare = "c", 0.5
+	})
+	addPreset("deploys", "three successive deploys on different hosts at 80% full, with donors paused", withBurst(time.Second), withDonorFault(trace.Pause),
+		func(p *Parameters) { p.BurstCount, p.Fill = 3, 0.8 })
+	addPreset("upgrade", "a host-by-host upgrade from --old-ringlet through a burst and a split", withBurst(time.Second), withSplit, func(p *Parameters) {
+		p.Fill, p.UpgradeDuration, p.SplitDuration = 0.7, 30*time.Second, 6*time.Second
+	})
 	addPreset("fragmented", "steady load and restarts on a ring of over 100,000 ranges", withFragments, func(p *Parameters) { p.KillCount = 5 })
 	addPreset("fragmented-idle", "no load on a ring of over 100,000 ranges", withFragments, withoutLoad)
 	addPreset("defragment", "the containers that fragmented the ring end", withFragments, func(p *Parameters) {

@@ -96,3 +96,23 @@ func TestBurstHitsItsHostsWithinItsDuration(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{burst.Hosts[0]: 500, burst.Hosts[1]: 500}, counts)
 }
+
+func TestScarcityReachesItsPeakWithReleasesOnOtherHosts(t *testing.T) {
+	parameters := ListPresets()[slices.IndexFunc(ListPresets(), func(preset Preset) bool { return preset.Name == "scarcity" })].Parameters
+	parameters.HostCount, parameters.DeparturesPerHour, parameters.StartHostInterval = 113, 0, time.Hour
+	header, events := generateEvents(t, parameters)
+	isLive, peakCount := map[string]bool{}, 0
+	hostsByOp := map[trace.Op]map[string]bool{trace.Allocate: {}, trace.Release: {}}
+	for _, event := range events {
+		if event.At >= header.MeasureFrom && isLive[event.Container] == (event.Op == trace.Release) {
+			hostsByOp[event.Op][event.Host] = true
+		}
+		if isLive[event.Container] = true; event.Op == trace.Release {
+			delete(isLive, event.Container)
+		}
+		peakCount = max(peakCount, len(isLive))
+	}
+	require.InDelta(t, 0.97, float64(peakCount)/float64(countUsableAddresses(header.CIDR)), 0.005)
+	require.Len(t, hostsByOp[trace.Allocate], 23)
+	require.Greater(t, len(hostsByOp[trace.Release]), 100)
+}
