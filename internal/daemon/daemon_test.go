@@ -133,7 +133,7 @@ func TestMonitoringListenerServesOnlyMetricsAndHealth(t *testing.T) {
 	for _, expected := range []string{
 		"ringlet_serving 1", "ringlet_allocated_addresses 1", "ringlet_free_addresses 0", "ringlet_allocation_duration_seconds_count 2",
 		`ringlet_allocation_failures_total{code="address_in_use"} 1`, `ringlet_allocation_failures_total{code="no_space"} 0`,
-		`ringlet_site_owned_addresses{site="east \"1\""} 4`,
+		`ringlet_site_owned_addresses{ringlet_site="east \"1\""} 4`,
 	} {
 		require.Contains(t, metrics, expected+"\n")
 	}
