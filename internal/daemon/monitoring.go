@@ -42,7 +42,7 @@ func (d *Daemon) serveMetrics(request *fasthttp.RequestCtx) error {
 	overview, err := queryLoop(i, i.buildOverview)
 	if err == nil {
 		request.SetContentType("text/plain; version=0.0.4; charset=utf-8")
-		err = d.metrics.WriteText(request, &overview)
+		d.metrics.WriteText(request, &overview)
 	}
 	return err
 }

@@ -3,8 +3,6 @@ package daemon
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"ringlet/internal/api"
 	"ringlet/internal/daemon/metrics"
 )
@@ -15,35 +13,35 @@ const lateThreshold = 10 * time.Millisecond
 // requestMetrics counts local requests. It is safe for concurrent use.
 type requestMetrics struct {
 	*metrics.Registry
-	duration                  prometheus.Histogram
-	failures                  *prometheus.CounterVec
-	late, waited              prometheus.Counter
-	releases, releaseFailures prometheus.Counter
+	duration                  *metrics.Histogram
+	getFailureCounter         func(code string) *metrics.Counter
+	late, waited              *metrics.Counter
+	releases, releaseFailures *metrics.Counter
 }
 
 func newRequestMetrics() *requestMetrics {
-	registry := metrics.NewRegistry()
+	registry := new(metrics.Registry)
 	m := &requestMetrics{
 		Registry: registry,
 		duration: registry.NewHistogram("allocation_duration_seconds", "Time from parsing an allocation request to its durable result.",
 			0.00025, 0.0005, 0.001, 0.0025, 0.005, lateThreshold.Seconds(), 0.05, 0.25, 1, 2),
-		failures:        registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
-		late:            registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),
-		waited:          registry.NewCounter("allocations_waited_total", "Allocations that waited for admission or for a peer."),
-		releases:        registry.NewCounter("releases_total", "Release requests."),
-		releaseFailures: registry.NewCounter("release_failures_total", "Release requests that failed."),
+		getFailureCounter: registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
+		late:              registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),
+		waited:            registry.NewCounter("allocations_waited_total", "Allocations that waited for admission or for a peer."),
+		releases:          registry.NewCounter("releases_total", "Release requests."),
+		releaseFailures:   registry.NewCounter("release_failures_total", "Release requests that failed."),
 	}
 	// Prometheus sees the first increment only of a series that starts at zero.
 	for _, code := range []api.Code{api.InvalidRequest, api.AddressInUse, api.NoSpace, api.NotReady, api.StorageFailed} {
-		m.failures.WithLabelValues(string(code))
+		m.getFailureCounter(string(code))
 	}
 	return m
 }
 
 func (m *requestMetrics) recordAllocation(duration time.Duration, hasWaited bool, err error) {
-	m.duration.Observe(duration.Seconds())
+	m.duration.Update(duration.Seconds())
 	if err != nil {
-		m.failures.WithLabelValues(string(api.ConvertError(err).Code)).Inc()
+		m.getFailureCounter(string(api.ConvertError(err).Code)).Inc()
 	}
 	if err != nil || duration > lateThreshold {
 		m.late.Inc()

@@ -37,11 +37,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no peer, and can allocate only from its own space."
       - alert: RingletSiteUnreachable
-        expr: max by (site) (ringlet_site_unreachable_members / ringlet_site_members unless on (instance) ringlet_neighbors == 0) > 0.5
+        expr: max by (ringlet_site) (ringlet_site_unreachable_members / ringlet_site_members unless on (instance) ringlet_neighbors == 0) > 0.5
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Some hosts cannot reach most of site {{ $labels.site }}. `ringlet check` names the hosts that do not answer."
+          summary: "Some hosts cannot reach most of site {{ $labels.ringlet_site }}. `ringlet check` names the hosts that do not answer."
       - alert: RingletPeerRefused
         expr: ringlet_refused_peers > 0
         for: 10m
@@ -56,17 +56,17 @@ groups:
           summary: "{{ $value | humanizePercentage }} of allocations fail or take more than 10 ms."
       # Every host reports every site. The median ignores the view of a few isolated hosts.
       - alert: RingletSiteLowOnSpace
-        expr: quantile by (site) (0.5, ringlet_site_free_addresses / ringlet_site_owned_addresses) < 0.1
+        expr: quantile by (ringlet_site) (0.5, ringlet_site_free_addresses / ringlet_site_owned_addresses) < 0.1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of the space of site {{ $labels.site }} is free."
+          summary: "Only {{ $value | humanizePercentage }} of the space of site {{ $labels.ringlet_site }} is free."
       - alert: RingletStrandedSpace
-        expr: quantile by (site) (0.5, ringlet_site_stranded_addresses / ringlet_site_owned_addresses) > 0.05
+        expr: quantile by (ringlet_site) (0.5, ringlet_site_stranded_addresses / ringlet_site_owned_addresses) > 0.05
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "Unreachable hosts own {{ $value | humanizePercentage }} of the space of site {{ $labels.site }}. Reclaim those that are destroyed."
+          summary: "Unreachable hosts own {{ $value | humanizePercentage }} of the space of site {{ $labels.ringlet_site }}. Reclaim those that are destroyed."
       - alert: RingletGarbageCollectionFailing
         expr: increase(ringlet_events_total{event="gc.failed"}[10m]) > 0
         for: 30m

@@ -14,11 +14,11 @@ tests:
       - {series: 'ringlet_refused_peers', values: '0+0x70'}
       - {series: 'ringlet_allocations_late_total', values: '0+1x70'}
       - {series: 'ringlet_allocation_duration_seconds_count', values: '0+10000x70'}
-      - {series: 'ringlet_site_owned_addresses{site="a"}', values: '1000+0x70'}
-      - {series: 'ringlet_site_free_addresses{site="a"}', values: '110+0x70'}
-      - {series: 'ringlet_site_stranded_addresses{site="a"}', values: '40+0x70'}
-      - {series: 'ringlet_site_members{site="a",instance="b-1"}', values: '9+0x70'}
-      - {series: 'ringlet_site_unreachable_members{site="a",instance="b-1"}', values: '4+0x70'}
+      - {series: 'ringlet_site_owned_addresses{site="b",ringlet_site="a"}', values: '1000+0x70'}
+      - {series: 'ringlet_site_free_addresses{site="b",ringlet_site="a"}', values: '110+0x70'}
+      - {series: 'ringlet_site_stranded_addresses{site="b",ringlet_site="a"}', values: '40+0x70'}
+      - {series: 'ringlet_site_members{site="b",ringlet_site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_unreachable_members{site="b",ringlet_site="a",instance="b-1"}', values: '4+0x70'}
       - {series: 'ringlet_events_total{event="gc.failed"}', values: '1+0x70'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -37,11 +37,11 @@ tests:
       - {series: 'ringlet_refused_peers', values: '1+0x70'}
       - {series: 'ringlet_allocations_late_total', values: '0+20x70'}
       - {series: 'ringlet_allocation_duration_seconds_count', values: '0+10000x70'}
-      - {series: 'ringlet_site_owned_addresses{site="a"}', values: '1000+0x70'}
-      - {series: 'ringlet_site_free_addresses{site="a"}', values: '90+0x70'}
-      - {series: 'ringlet_site_stranded_addresses{site="a"}', values: '60+0x70'}
-      - {series: 'ringlet_site_members{site="a",instance="b-1"}', values: '9+0x70'}
-      - {series: 'ringlet_site_unreachable_members{site="a",instance="b-1"}', values: '5+0x70'}
+      - {series: 'ringlet_site_owned_addresses{site="b",ringlet_site="a"}', values: '1000+0x70'}
+      - {series: 'ringlet_site_free_addresses{site="b",ringlet_site="a"}', values: '90+0x70'}
+      - {series: 'ringlet_site_stranded_addresses{site="b",ringlet_site="a"}', values: '60+0x70'}
+      - {series: 'ringlet_site_members{site="b",ringlet_site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_unreachable_members{site="b",ringlet_site="a",instance="b-1"}', values: '5+0x70'}
       - {series: 'ringlet_events_total{event="gc.failed"}', values: '0+1x70'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -59,3 +59,18 @@ tests:
           - {labels: '{alertname="RingletStrandedSpace"}', value: 1}
           - {labels: '{alertname="RingletGarbageCollectionFailing"}', value: 1}
           - {labels: '{alertname="RingletSiteUnreachable"}', value: 1}
+  - name: a target label "site" does not redirect or silence the alerts about a site
+    interval: 1m
+    input_series:
+      - {series: 'ringlet_site_members{site="b",ringlet_site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_unreachable_members{site="b",ringlet_site="a",instance="b-1"}', values: '9+0x70'}
+      - {series: 'ringlet_site_owned_addresses{site="b",ringlet_site="a"}', values: '1000+0x70'}
+      - {series: 'ringlet_site_owned_addresses{site="b",ringlet_site="b"}', values: '1000+0x70'}
+      - {series: 'ringlet_site_free_addresses{site="b",ringlet_site="a"}', values: '10+0x70'}
+      - {series: 'ringlet_site_free_addresses{site="b",ringlet_site="b"}', values: '900+0x70'}
+    promql_expr_test:
+      - expr: count by (alertname, ringlet_site) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="RingletSiteUnreachable",ringlet_site="a"}', value: 1}
+          - {labels: '{alertname="RingletSiteLowOnSpace",ringlet_site="a"}', value: 1}

@@ -23,6 +23,13 @@ func TestAlertRulesUseExportedSeries(t *testing.T) {
 	}
 }
 
+func TestMetricsPassThePrometheusLinter(t *testing.T) {
+	netnstest.RequirePrograms(t, "promtool")
+	_, metrics, _ := strings.Cut(scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12")), "\r\n\r\n")
+	require.Regexp(t, "(?m)^process_resident_memory_bytes [1-9]", metrics)
+	runCommand(t, metrics, "promtool", "check", "metrics")
+}
+
 func TestAlertRulesFire(t *testing.T) {
 	netnstest.RequirePrograms(t, "promtool")
 	runCommand(t, "", "promtool", "test", "rules", getSourcePath(t, "packaging/prometheus/alerts_test.yml"))

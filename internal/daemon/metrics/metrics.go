@@ -5,24 +5,37 @@
 //	var _ = metrics.DefineGauge("members", "Hosts in the cluster.", func(o *api.Overview) int { return o.MemberCount })
 //
 // Code outside the event loop counts in a collector of the daemon's Registry.
+//
+// The package writes the HELP and TYPE lines itself, because its library has no
+// help texts, and the Prometheus client costs 4 MB of resident memory (journal/metrics.md).
 package metrics
 
 import (
+	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/common/expfmt"
+	"github.com/VictoriaMetrics/metrics"
 
 	"ringlet/internal/api"
 )
 
-const namespace = "ringlet"
+const prefix = "ringlet_"
 
-// Definition is a metric whose samples come from the overview of each scrape.
+// The collectors of a Registry. They are safe for concurrent use.
+type (
+	Counter   = metrics.Counter
+	Gauge     = metrics.Gauge
+	Histogram = metrics.PrometheusHistogram
+)
+
+// Definition is one metric with its help text.
 type Definition struct {
-	description *prometheus.Desc
-	valueType   prometheus.ValueType
-	listSamples func(overview *api.Overview, emit func(value float64, labelValues ...string))
+	name, kind, help string
+	writeSamples     func(io.Writer, *api.Overview)
 }
 
 // definitions changes only during package initialization.
@@ -32,7 +45,7 @@ type number interface{ ~int | ~uint64 | ~float64 }
 
 // DefineGauge defines a gauge without labels.
 func DefineGauge[N number](name, help string, getValue func(*api.Overview) N) *Definition {
-	return defineScalar(prometheus.GaugeValue, name, help, getValue)
+	return defineScalar("gauge", prefix+name, help, getValue)
 }
 
 // DefineFlag defines a gauge that is 1 while isSet reports true, and otherwise 0.
@@ -47,104 +60,88 @@ func DefineFlag(name, help string, isSet func(*api.Overview) bool) *Definition {
 
 // DefineCounter defines a counter without labels. name must end in "_total".
 func DefineCounter[N number](name, help string, getValue func(*api.Overview) N) *Definition {
-	return defineScalar(prometheus.CounterValue, name, help, getValue)
+	return defineScalar("counter", prefix+name, help, getValue)
 }
 
 // DefineLabeledGauge defines a gauge with one sample per value of label.
 func DefineLabeledGauge[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
-	return defineVector(prometheus.GaugeValue, name, help, label, getValues)
+	return defineVector("gauge", prefix+name, help, label, getValues)
 }
 
 // DefineLabeledCounter defines a counter with one sample per value of label.
 func DefineLabeledCounter[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
-	return defineVector(prometheus.CounterValue, name, help, label, getValues)
+	return defineVector("counter", prefix+name, help, label, getValues)
 }
 
-func defineScalar[N number](valueType prometheus.ValueType, name, help string, getValue func(*api.Overview) N) *Definition {
-	return define(valueType, name, help, nil, func(overview *api.Overview, emit func(float64, ...string)) {
-		emit(float64(getValue(overview)))
-	})
+func defineScalar[N number](kind, name, help string, getValue func(*api.Overview) N) *Definition {
+	return define(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
+		fmt.Fprintln(writer, name, getValue(overview))
+	}})
 }
 
-func defineVector[N number](valueType prometheus.ValueType, name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
-	return define(valueType, name, help, []string{label}, func(overview *api.Overview, emit func(float64, ...string)) {
-		for labelValue, value := range getValues(overview) {
-			emit(float64(value), labelValue)
+func defineVector[N number](kind, name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
+	return define(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
+		values := getValues(overview)
+		for _, labelValue := range slices.Sorted(maps.Keys(values)) {
+			fmt.Fprintln(writer, formatSeries(name, label, labelValue), values[labelValue])
 		}
-	})
+	}})
 }
 
-func define(valueType prometheus.ValueType, name, help string, labels []string, listSamples func(*api.Overview, func(float64, ...string))) *Definition {
-	definition := &Definition{prometheus.NewDesc(prometheus.BuildFQName(namespace, "", name), help, labels, nil), valueType, listSamples}
+func define(definition *Definition) *Definition {
 	definitions = append(definitions, definition)
 	return definition
 }
 
-// Registry holds the collectors of one daemon. It is safe for concurrent use.
-type Registry struct{ collectors *prometheus.Registry }
+var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-// NewRegistry returns a registry that has the standard process metrics.
-func NewRegistry() *Registry {
-	registry := &Registry{prometheus.NewRegistry()}
-	//nolint:staticcheck // Its replacement, package collectors, links database/sql and expvar.
-	register(registry, prometheus.NewProcessCollector(prometheus.ProcessCollectorOpts{}))
-	return registry
+func formatSeries(name, label, value string) string {
+	return fmt.Sprintf(`%s{%s="%s"}`, name, label, labelEscaper.Replace(value))
+}
+
+// Registry holds the collectors of one daemon. Its zero value is empty, and it is safe for concurrent use.
+type Registry struct {
+	mutex       sync.Mutex
+	definitions []*Definition
 }
 
 // NewCounter registers a counter. name must end in "_total".
-func (r *Registry) NewCounter(name, help string) prometheus.Counter {
-	return register(r, prometheus.NewCounter(prometheus.CounterOpts{Namespace: namespace, Name: name, Help: help}))
+func (r *Registry) NewCounter(name, help string) *Counter {
+	return r.register("counter", name, help).NewCounter(prefix + name)
 }
 
-// NewLabeledCounter registers a counter with one label.
-func (r *Registry) NewLabeledCounter(name, help, label string) *prometheus.CounterVec {
-	return register(r, prometheus.NewCounterVec(prometheus.CounterOpts{Namespace: namespace, Name: name, Help: help}, []string{label}))
+// NewLabeledCounter registers a counter with one label, and returns its series by label value.
+func (r *Registry) NewLabeledCounter(name, help, label string) (getCounter func(labelValue string) *Counter) {
+	set := r.register("counter", name, help)
+	return func(labelValue string) *Counter {
+		return set.GetOrCreateCounter(formatSeries(prefix+name, label, labelValue))
+	}
 }
 
 // NewGauge registers a gauge.
-func (r *Registry) NewGauge(name, help string) prometheus.Gauge {
-	return register(r, prometheus.NewGauge(prometheus.GaugeOpts{Namespace: namespace, Name: name, Help: help}))
+func (r *Registry) NewGauge(name, help string) *Gauge {
+	return r.register("gauge", name, help).NewGauge(prefix+name, nil)
 }
 
 // NewHistogram registers a histogram with the given upper bounds.
-func (r *Registry) NewHistogram(name, help string, buckets ...float64) prometheus.Histogram {
-	return register(r, prometheus.NewHistogram(prometheus.HistogramOpts{Namespace: namespace, Name: name, Help: help, Buckets: buckets}))
+func (r *Registry) NewHistogram(name, help string, buckets ...float64) *Histogram {
+	return r.register("histogram", name, help).NewPrometheusHistogramExt(prefix+name, buckets)
 }
 
-func register[C prometheus.Collector](registry *Registry, collector C) C {
-	registry.collectors.MustRegister(collector)
-	return collector
+func (r *Registry) register(kind, name, help string) *metrics.Set {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	set := metrics.NewSet()
+	r.definitions = append(r.definitions, &Definition{prefix + name, kind, help, func(writer io.Writer, _ *api.Overview) { set.WritePrometheus(writer) }})
+	return set
 }
 
-// WriteText writes the collectors, and the defined metrics of overview, in the Prometheus text format.
-func (r *Registry) WriteText(writer io.Writer, overview *api.Overview) error {
-	scrape := prometheus.NewRegistry()
-	scrape.MustRegister(overviewCollector{overview})
-	families, err := prometheus.Gatherers{r.collectors, scrape}.Gather()
-	if err != nil {
-		return err
-	}
-	for _, family := range families {
-		if _, err := expfmt.MetricFamilyToText(writer, family); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type overviewCollector struct{ overview *api.Overview }
-
-// Describe sends nothing, which makes the collector an unchecked one.
-func (overviewCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c overviewCollector) Collect(samples chan<- prometheus.Metric) {
-	for _, definition := range definitions {
-		definition.listSamples(c.overview, func(value float64, labelValues ...string) {
-			sample, err := prometheus.NewConstMetric(definition.description, definition.valueType, value, labelValues...)
-			if err != nil {
-				sample = prometheus.NewInvalidMetric(definition.description, err)
-			}
-			samples <- sample
-		})
+// WriteText writes the defined metrics of overview, and the collectors, in the Prometheus text format.
+func (r *Registry) WriteText(writer io.Writer, overview *api.Overview) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, definition := range slices.Concat(definitions, r.definitions) {
+		fmt.Fprintf(writer, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n", definition.name, definition.help, definition.kind)
+		definition.writeSamples(writer, overview)
 	}
 }
