@@ -5,16 +5,8 @@ import "ringlet/internal/platform/storage/logformat"
 // compactLog replaces the state file of a healthy store with one that starts at
 // snapshot. It holds writerToken only to copy the tail: the snapshot's write, its
 // sync, the rename and the deletion of the old file all overlap with Sync.
-func (s *Store) compactLog(snapshot *Snapshot) error {
+func (s *Store) compactLog(snapshot *Snapshot, predecessor *logFile) error {
 	w := s.writer
-	s.acquireWriter()
-	err := s.flushPending() // Also repairs a data directory that changed while idle.
-	predecessor := w.log
-	s.releaseWriter()
-	if err != nil {
-		return err
-	}
-
 	successor, err := w.createLogFile(predecessor.header, snapshot.state)
 	if err != nil {
 		return err
@@ -82,7 +74,7 @@ func (s *Store) installSuccessor(successor *logFile) error {
 	// The kernel reports a write-back error to only one of two concurrent syncs,
 	// so the result of a running flush must be known before the rename.
 	s.acquireWriter()
-	err := s.Err()
+	err := s.getFailure()
 	s.releaseWriter()
 	if err != nil {
 		return err

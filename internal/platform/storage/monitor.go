@@ -43,7 +43,7 @@ func (s *Store) PollDataDirectory(ctx context.Context) {
 func (s *Store) checkDataDirectory() {
 	s.acquireWriter()
 	defer s.releaseWriter()
-	if s.Err() != nil {
+	if s.getFailure() != nil {
 		return
 	}
 	if err := s.writer.commitFrame(logformat.Frame{Sequence: s.durableSequence.Load()}); err != nil {

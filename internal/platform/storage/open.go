@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -53,7 +54,10 @@ func Open(options Options) (*Store, Recovery, error) {
 		return nil, Recovery{}, fmt.Errorf("storage: %w", err)
 	}
 	store := &Store{
+		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
+		writerTimer:      operationTimer{origin: time.Now()},
+		markerSyncTimer:  operationTimer{origin: time.Now()},
 		writer:           w,
 		snapshotRequests: make(chan struct{}, 1),
 		recovered:        state.Entries,
@@ -64,6 +68,7 @@ func Open(options Options) (*Store, Recovery, error) {
 	store.durableSequence.Store(state.Sequence)
 	store.promisedSequence.Store(state.Sequence)
 	store.requestSnapshotLocked()
+	go store.serveFlushRequests()
 	return store, recovery, nil
 }
 

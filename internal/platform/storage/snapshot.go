@@ -89,8 +89,12 @@ func (snapshot *Snapshot) Commit() error {
 	err := snapshot.addError
 	if err == nil {
 		// Syncing the cut leaves only entries of the tail in Store.pending.
-		if s.Sync(snapshot.state.Sequence) == nil && s.Err() == nil {
-			err = s.compactLog(snapshot)
+		s.acquireWriter()
+		flushErr := s.flushPending() // Also repairs a data directory that changed while idle.
+		predecessor := s.writer.log
+		s.releaseWriter()
+		if flushErr == nil {
+			err = s.compactLog(snapshot, predecessor)
 		} else {
 			err = s.recoverFromFailure(snapshot)
 		}

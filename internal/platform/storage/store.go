@@ -5,7 +5,7 @@
 // The state is a sequence of entries, each a kind and an opaque payload. A
 // snapshot is a shorter sequence that replaces all entries before a cut. After a
 // crash, Replay yields a prefix of the appended entries that includes every
-// entry for which Sync has returned nil. docs/storage.md has the fault model.
+// entry for which Sync has returned nil. docs/internals/storage.md has the fault model.
 package storage
 
 import (
@@ -32,7 +32,7 @@ var (
 
 // Store is an open state. Its methods are safe for concurrent use.
 //
-// The lock order is commitMutex, promiseMutex, writerToken, mutex.
+// The lock order is commitMutex, writerToken, mutex.
 type Store struct {
 	// durableSequence is the last sequence that may be acknowledged.
 	durableSequence atomic.Uint64
@@ -43,13 +43,14 @@ type Store struct {
 
 	// commitMutex serializes Snapshot.Commit and Close.
 	commitMutex sync.Mutex
-	// promiseMutex lets concurrent SyncPromise calls share a directory sync.
-	promiseMutex sync.Mutex
-	// writerToken is a semaphore that guards writer. Sync waits for it and for
-	// flushDone in one select.
+	// writerToken is a semaphore that guards writer. It is held during I/O, so no caller of Sync takes it.
 	writerToken chan struct{}
 	writer      *writer
+	// writerTimer runs while writerToken is held, and markerSyncTimer during syncMarkerName.
+	writerTimer, markerSyncTimer operationTimer
 
+	// flushRequests is closed with the store, under mutex.
+	flushRequests    chan struct{}
 	snapshotRequests chan struct{}
 	idleRequests     chan struct{}
 
@@ -62,9 +63,10 @@ type Store struct {
 	// pending holds the entries that no flush has taken yet.
 	pending     []byte
 	spareBuffer []byte
-	// flushDone, if not nil, is closed at the end of the next flush to start.
-	flushDone chan struct{}
-	// failure is the result of Err.
+	// The channels are closed at the end of their operation, and are nil without waiters.
+	nextFlushDone, runningFlushDone, markerSyncDone chan struct{}
+	runningFlushSequence                            uint64
+	// failure is the error that only a snapshot clears.
 	failure                error
 	isClosed               bool
 	isMaintenanceScheduled bool
@@ -121,8 +123,17 @@ func checkPayloadSize(kind uint8, payload []byte) error {
 
 // Err returns the write or sync error that failed the store, or nil. While it
 // is not nil, Sync fails for every sequence that is not yet durable. A
-// successful Snapshot.Commit clears it. After Close it is ErrClosed.
+// successful Snapshot.Commit clears it. After Close it is ErrClosed. It wraps
+// ErrStalled from StallTimeout after the start of a disk operation until its end.
+// Err never waits for I/O.
 func (s *Store) Err() error {
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	return s.checkStall()
+}
+
+func (s *Store) getFailure() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.failure
@@ -174,7 +185,7 @@ func (s *Store) shutDown(finish func() error) error {
 	defer s.commitMutex.Unlock()
 	s.acquireWriter()
 	defer s.releaseWriter()
-	if errors.Is(s.Err(), ErrClosed) {
+	if errors.Is(s.getFailure(), ErrClosed) {
 		return ErrClosed
 	}
 	err := finish()
@@ -184,6 +195,7 @@ func (s *Store) shutDown(finish func() error) error {
 	defer s.mutex.Unlock()
 	s.isClosed, s.failure = true, ErrClosed
 	s.pending, s.snapshot = nil, nil
+	close(s.flushRequests)
 	if s.retryTimer != nil {
 		s.retryTimer.Stop()
 	}

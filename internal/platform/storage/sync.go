@@ -2,34 +2,35 @@ package storage
 
 import (
 	"fmt"
+	"time"
 
 	"ringlet/internal/platform/storage/logformat"
 )
 
-// Sync returns nil once all entries up to sequence are durable. If no flush is
-// running, the caller itself writes and syncs every buffered entry. Otherwise it
-// waits, and shares the next flush with the other waiting callers.
+// Sync is SyncBefore with a deadline of StallTimeout from now.
 func (s *Store) Sync(sequence uint64) error {
+	return s.SyncBefore(sequence, time.Now().Add(StallTimeout))
+}
+
+// SyncBefore returns nil once all entries up to sequence are durable. The caller
+// does no I/O itself: it shares a flush with all other waiting callers. It fails
+// with ErrStalled at deadline, or at once if the store is already stalled, and the
+// entries may then still become durable.
+func (s *Store) SyncBefore(sequence uint64, deadline time.Time) error {
 	for sequence > s.durableSequence.Load() {
 		flushDone, err := s.subscribeToFlush(sequence)
 		if flushDone == nil {
 			return err
 		}
-		select {
-		case <-flushDone:
-		case s.writerToken <- struct{}{}:
-			if sequence > s.durableSequence.Load() {
-				err = s.flushPending()
-			}
-			s.releaseWriter()
+		if err := s.waitForDisk(flushDone, deadline); err != nil && sequence > s.durableSequence.Load() {
 			return err
 		}
 	}
 	return nil
 }
 
-// subscribeToFlush returns a channel that is closed at the end of the next flush to
-// start. It returns no channel if sequence is durable or cannot become durable.
+// subscribeToFlush returns a channel that is closed at the end of the flush that
+// covers sequence. It returns no channel if sequence is durable or cannot become durable.
 func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -40,41 +41,90 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, er
 		return nil, s.failure
 	case sequence > s.lastSequence:
 		return nil, fmt.Errorf("storage: sequence %d is after the last appended sequence %d", sequence, s.lastSequence)
+	case s.runningFlushDone != nil && sequence <= s.runningFlushSequence:
+		return s.runningFlushDone, nil
+	case s.nextFlushDone == nil:
+		s.nextFlushDone = make(chan struct{})
+		select {
+		case s.flushRequests <- struct{}{}:
+		default:
+		}
 	}
-	if s.flushDone == nil {
-		s.flushDone = make(chan struct{})
+	return s.nextFlushDone, nil
+}
+
+// serveFlushRequests flushes for the callers of SyncBefore until the store is closed.
+func (s *Store) serveFlushRequests() {
+	for range s.flushRequests {
+		s.acquireWriter()
+		s.mutex.Lock()
+		hasWaiters := s.nextFlushDone != nil
+		s.mutex.Unlock()
+		if hasWaiters {
+			_ = s.flushPending() // The waiters read the error from s.failure.
+		}
+		s.releaseWriter()
 	}
-	return s.flushDone, nil
 }
 
 // SyncPromise is Sync for entries that are about to be revealed to peers. It also
 // makes the marker durable, so that a restored copy without these entries is
 // detected even if power fails first.
 func (s *Store) SyncPromise(sequence uint64) error {
-	if sequence <= s.promisedSequence.Load() {
-		return nil
-	}
-	if err := s.Sync(sequence); err != nil {
+	deadline := time.Now().Add(StallTimeout)
+	if err := s.SyncBefore(sequence, deadline); err != nil {
 		return err
 	}
-	s.promiseMutex.Lock()
-	defer s.promiseMutex.Unlock()
-	if sequence <= s.promisedSequence.Load() {
-		return nil
+	for sequence > s.promisedSequence.Load() {
+		syncDone, err := s.subscribeToMarkerSync()
+		if err == nil {
+			err = s.waitForDisk(syncDone, deadline)
+		}
+		if err != nil && sequence > s.promisedSequence.Load() {
+			return err
+		}
 	}
-	if err := s.Err(); err != nil {
-		return err
-	}
-	markerSequence := s.durableSequence.Load()
-	if err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory); err != nil {
-		return s.recordFailure(err)
-	}
-	s.promisedSequence.Store(markerSequence)
 	return nil
 }
 
-func (s *Store) acquireWriter() { s.writerToken <- struct{}{} }
-func (s *Store) releaseWriter() { <-s.writerToken }
+// subscribeToMarkerSync returns a channel that is closed at the end of the running
+// sync of the data directory, and starts one if there is none.
+func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.markerSyncDone == nil && s.failure == nil {
+		s.markerSyncDone = make(chan struct{})
+		go s.syncMarkerName()
+	}
+	return s.markerSyncDone, s.failure
+}
+
+func (s *Store) syncMarkerName() {
+	markerSequence := s.durableSequence.Load()
+	s.markerSyncTimer.start()
+	err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
+	s.markerSyncTimer.stop()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		s.promisedSequence.Store(markerSequence)
+	} else {
+		s.recordFailureLocked(err)
+	}
+	close(s.markerSyncDone)
+	s.markerSyncDone = nil
+}
+
+func (s *Store) acquireWriter() {
+	s.writerToken <- struct{}{}
+	s.writerTimer.start()
+}
+
+func (s *Store) releaseWriter() {
+	s.writerTimer.stop()
+	<-s.writerToken
+}
 
 // flushPending commits all buffered entries as one frame. The caller holds
 // writerToken.
@@ -82,9 +132,8 @@ func (s *Store) flushPending() error {
 	s.mutex.Lock()
 	frame := logformat.Frame{Sequence: s.lastSequence, Entries: s.pending}
 	s.pending, s.spareBuffer = s.spareBuffer, nil
-	// Later callers are not woken by this flush: the first receives writerToken.
-	flushDone, err := s.flushDone, s.failure
-	s.flushDone = nil
+	flushDone, err := s.nextFlushDone, s.failure
+	s.runningFlushDone, s.runningFlushSequence, s.nextFlushDone = flushDone, frame.Sequence, nil
 	s.mutex.Unlock()
 
 	if err == nil {
@@ -103,6 +152,7 @@ func (s *Store) flushPending() error {
 		s.recordFailureLocked(err)
 		err = s.failure
 	}
+	s.runningFlushDone = nil
 	s.mutex.Unlock()
 	if flushDone != nil {
 		close(flushDone)

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/crashfs"
+)
+
+// blockOperations makes every call of blocked in the data directory wait until resume is called.
+func (w *crashWorkload) blockOperations(blocked crashfs.Operation) (resume func()) {
+	resumed := make(chan struct{})
+	w.fileSystem.SetInterceptor(func(operation crashfs.Operation, path string) error {
+		if operation == blocked && !crashfs.IsVolatile(path) {
+			<-resumed
+		}
+		return nil
+	})
+	return func() { close(resumed); synctest.Wait() }
+}
+
+func TestBlockedOperationFailsCallersUntilItReturns(t *testing.T) {
+	for _, blocked := range []crashfs.Operation{crashfs.Write, crashfs.SyncData, crashfs.Rename, crashfs.SyncDirectory} {
+		t.Run(string(blocked), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				workload := startMemoryWorkload(t)
+				store, startTime := workload.store, time.Now()
+				resume := workload.blockOperations(blocked)
+				require.ErrorIs(t, workload.saveEntry(80, true), ErrStalled)
+				require.ErrorIs(t, store.Err(), ErrStalled)
+				require.ErrorContains(t, store.Err(), "/data")
+				require.ErrorIs(t, workload.saveEntry(80, true), ErrStalled)
+				require.Equal(t, StallTimeout, time.Since(startTime), "a stalled store must refuse at once")
+				require.NoError(t, store.Sync(1))
+
+				resume()
+				require.NoError(t, store.Err())
+				require.NoError(t, workload.saveEntry(80, true))
+				require.NoError(t, workload.checkCrash(1))
+			})
+		})
+	}
+}
+
+func TestDeadlineEndsOnlyItsOwnCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workload := startMemoryWorkload(t)
+		store, deadline := workload.store, time.Now().Add(StallTimeout/10)
+		resume := workload.blockOperations(crashfs.SyncData)
+		sequence, result := store.Append(testKind, nil), make(chan error, 1)
+		go func() { result <- store.Sync(sequence) }()
+		require.ErrorIs(t, store.SyncBefore(sequence, deadline), ErrStalled)
+		require.Zero(t, time.Since(deadline))
+		require.NoError(t, store.Err())
+		require.Empty(t, result)
+		resume()
+		require.NoError(t, <-result)
+	})
+}
