@@ -8,7 +8,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 )
 
 const verificationPollInterval = 5 * time.Millisecond
@@ -51,7 +51,7 @@ func (i *instance) awaitVerification() error {
 		select {
 		case <-i.verified:
 		case <-i.stale:
-		case <-time.After(supply.RequestTimeout):
+		case <-time.After(refill.RequestTimeout):
 			return api.NewError(api.NotReady, "the host has rebooted and is comparing its state with its peers; retry shortly")
 		}
 	}

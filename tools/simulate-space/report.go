@@ -77,7 +77,7 @@ func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
 		elapsed := r.parameters.Duration / time.Duration(r.sampleCount) * time.Duration(index)
 		r.cluster.AfterFunc(header.MeasureFrom.Duration()+elapsed, func() {
 			fmt.Fprintf(output, "%10v  %7d ranges  %6.2f per host  free:", elapsed.Round(time.Second), r.countRanges(), r.computeRangesPerHost())
-			for _, site := range r.hosts[0].Node.Supply.ListSiteSpace() {
+			for _, site := range r.hosts[0].Node.Refill.ListSiteSpace() {
 				fmt.Fprintf(output, " %s=%d", site.Site, site.FreeCount)
 			}
 			fmt.Fprintln(output)

@@ -184,13 +184,13 @@ func (n *Node) Leave(done func(error)) {
 		n.isLeaving = false
 		if err != nil {
 			if !n.Membership.HasLeft() {
-				n.Supply.CancelDrain()
+				n.Refill.CancelDrain()
 			}
 			n.applyState()
 		}
 		done(err)
 	}
-	n.Supply.Drain(func(err error) {
+	n.Refill.Drain(func(err error) {
 		if err != nil {
 			finishLeave(err)
 			return

@@ -20,7 +20,7 @@ import (
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 )
 
 // DefaultReuseDelay is how long a released address stays unused by default,
@@ -54,7 +54,7 @@ type Node struct {
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
 	Ownership  *ownership.Ownership
-	Supply     *supply.Supply
+	Refill     *refill.Supply
 
 	config      Config
 	environment *env.Environment
@@ -80,7 +80,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership = membership.New(environment, network, n.Replica)
 	n.Founder = bootstrap.New(bootstrap.Config{Version: config.FoundingVersion, HandleFounded: n.Membership.MarkSynchronized}, environment, network, n.Replica)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
-	n.Supply = supply.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
+	n.Refill = refill.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
 	return n
 }
 
@@ -106,7 +106,7 @@ func (n *Node) Start(afterReboot bool) error {
 	n.Founder.Start(self)
 	n.Membership.Start(self)
 	n.Ownership.Start()
-	n.Supply.Start(self)
+	n.Refill.Start(self)
 	n.startLifecycle(mayBeStale)
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/env"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 type deferredRequest struct {
-	supply.Request
+	refill.Request
 	timer env.Timer
 }
 
@@ -34,11 +34,11 @@ func NeedsEnqueue(err error) bool {
 }
 
 // Enqueue serves a request that has to wait for admission or for a peer's space.
-func (n *Node) Enqueue(request supply.Request) {
+func (n *Node) Enqueue(request refill.Request) {
 	state := n.State()
 	switch {
 	case state == Serving || state == Importing && request.IsClaim:
-		n.Supply.Enqueue(request)
+		n.Refill.Enqueue(request)
 	case isTransient(state) && len(n.deferred) < maxDeferredCount:
 		deferred := &deferredRequest{Request: request}
 		deferred.timer = n.environment.AfterFunc(min(deferralTimeout, request.Deadline-n.environment.Now()), func() {
@@ -60,6 +60,6 @@ func (n *Node) retryDeferred() {
 	}
 }
 
-func (n *Node) refuseRequest(request supply.Request) {
+func (n *Node) refuseRequest(request refill.Request) {
 	request.Done(allocator.Allocation{}, fmt.Errorf("%w: %s", allocator.ErrNotReady, n.ExplainState()))
 }

@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 )
 
 // Allocation asks for an address for ID.
@@ -75,7 +75,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := supply.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Deadline: c.arrival + supply.RequestTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Deadline: c.arrival + refill.RequestTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	p.driver.Await(c.deadline-syncMargin, func(finish func()) {

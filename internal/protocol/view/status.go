@@ -72,7 +72,7 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 			}
 		}
 	}
-	for _, space := range host.Supply.ListSiteSpace() {
+	for _, space := range host.Refill.ListSiteSpace() {
 		getSite(space.Site).FreeEstimate = space.FreeCount
 	}
 	sites := make([]api.Site, 0, len(byName))

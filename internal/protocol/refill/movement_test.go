@@ -1,4 +1,4 @@
-package supply_test
+package refill_test
 
 import (
 	"slices"
@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,7 +33,7 @@ func TestSiteWithMostDemandReceivesFreeSpace(t *testing.T) {
 	require.Greater(t, actualCounts["b"], 2800, "site b has a quarter of the hosts and all of the demand")
 	require.Greater(t, actualCounts["a"], 1900)
 	for _, host := range cluster.Hosts {
-		sites := host.Node.Supply.ListSiteSpace()
+		sites := host.Node.Refill.ListSiteSpace()
 		require.Len(t, sites, 2)
 		for _, site := range sites {
 			require.InEpsilon(t, actualCounts[site.Site], site.FreeCount, 0.17)
@@ -48,11 +48,11 @@ func TestRestartedHostContinuesItsHintVersions(t *testing.T) {
 		require.Equal(t, 60, host.AllocateMany(60))
 		cluster.RunFor(settleTime)
 	}
-	require.InDelta(t, 1021-180, cluster.Hosts[0].Node.Supply.ListSiteSpace()[0].FreeCount, 5)
+	require.InDelta(t, 1021-180, cluster.Hosts[0].Node.Refill.ListSiteSpace()[0].FreeCount, 5)
 	host.Reboot()
 	host.ReleaseAll()
 	cluster.RunFor(settleTime)
-	require.InDelta(t, 1021, cluster.Hosts[0].Node.Supply.ListSiteSpace()[0].FreeCount, 5)
+	require.InDelta(t, 1021, cluster.Hosts[0].Node.Refill.ListSiteSpace()[0].FreeCount, 5)
 }
 
 func TestRingShrinksOnlyAfterContainersEnd(t *testing.T) {
@@ -80,7 +80,7 @@ func TestS20ConcurrentDrainsLoseNoSpace(t *testing.T) {
 	cluster := startCluster(t, "10.32.0.0/24", 4, 1)
 	remaining, drainedCount := cluster.Hosts[4], 0
 	for _, host := range cluster.Hosts[:4] {
-		host.Node.Supply.Drain(func(err error) {
+		host.Node.Refill.Drain(func(err error) {
 			require.NoError(t, err)
 			drainedCount++
 		})
@@ -89,7 +89,7 @@ func TestS20ConcurrentDrainsLoseNoSpace(t *testing.T) {
 	require.Equal(t, 4, drainedCount)
 	require.Equal(t, 256, remaining.Node.Allocator.Counts().Owned)
 
-	cluster.Hosts[0].Node.Supply.CancelDrain()
+	cluster.Hosts[0].Node.Refill.CancelDrain()
 	cluster.RunFor(settleTime)
 	require.Positive(t, countFree(cluster.Hosts[0]))
 }
@@ -100,7 +100,7 @@ func TestS20IsolatedHostKeepsItsSpace(t *testing.T) {
 	host := cluster.Hosts[3]
 	freeCount := countFree(host)
 	cluster.Isolate(host)
-	require.ErrorIs(t, host.Leave().Wait().Err, supply.ErrNoRecipient)
+	require.ErrorIs(t, host.Leave().Wait().Err, refill.ErrNoRecipient)
 	require.Equal(t, freeCount, host.AllocateMany(freeCount))
 	host.ReleaseAll()
 	cluster.Heal()

@@ -1,4 +1,4 @@
-package supply_test
+package refill_test
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -48,7 +48,7 @@ func TestOneHostAllocatesTheWholeBlock(t *testing.T) {
 			allocateRemainder(t, cluster, host, concurrency)
 			refused := host.AllocateNext().Wait()
 			require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
-			require.LessOrEqual(t, refused.Latency, supply.RequestTimeout)
+			require.LessOrEqual(t, refused.Latency, refill.RequestTimeout)
 			requireQuiescence(t, cluster)
 
 			// Addresses in their reuse delay are usable too, once there are no others.

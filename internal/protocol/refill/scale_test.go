@@ -1,4 +1,4 @@
-package supply_test
+package refill_test
 
 import (
 	"errors"

@@ -1,4 +1,4 @@
-package supply_test
+package refill_test
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/supply"
+	"ringlet/internal/protocol/refill"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -18,7 +18,7 @@ func TestClaimsAreBatchedPerOwner(t *testing.T) {
 	for offset := block.Offset(2); offset < 2047; offset += 3 {
 		calls[offset] = cluster.Hosts[0].Claim(offset)
 	}
-	cluster.RunFor(supply.RequestTimeout)
+	cluster.RunFor(refill.RequestTimeout)
 	for offset, call := range calls {
 		require.NoError(t, call.Err)
 		require.Equal(t, offset, call.Result)
@@ -48,7 +48,7 @@ func TestConcurrentClaimsHaveOneWinnerThatTheErrorsName(t *testing.T) {
 	for _, host := range cluster.Hosts[1:] {
 		calls = append(calls, host.Claim(offset))
 	}
-	cluster.RunFor(supply.RequestTimeout)
+	cluster.RunFor(refill.RequestTimeout)
 	winners := cluster.FilterHosts(func(host *simulator.Host) bool { return host.CountContainers() > 0 })
 	require.Len(t, winners, 1)
 	for index, call := range calls {
@@ -67,7 +67,7 @@ func TestClaimFromUnreachableOwnerNamesIt(t *testing.T) {
 	call := cluster.Hosts[0].Claim(offset).Wait()
 	require.ErrorIs(t, call.Err, allocator.ErrNotOwned)
 	require.ErrorContains(t, call.Err, `"a-2"`)
-	require.LessOrEqual(t, call.Latency, supply.RequestTimeout)
+	require.LessOrEqual(t, call.Latency, refill.RequestTimeout)
 	cluster.Heal()
 	cluster.RunFor(settleTime)
 	require.NoError(t, cluster.Hosts[0].Claim(offset).Wait().Err)

@@ -9,7 +9,7 @@
 // (balance.go), to shrink the ring (compact.go) and before a leave (drain.go).
 //
 // Every timer follows from an event, so an idle host has none.
-package supply
+package refill
 
 import (
 	"math"
