@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 
 func TestAlertRulesUseExportedSeries(t *testing.T) {
 	metrics := scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12"))
-	selectors := regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")), -1)
+	selectors := listSelectors(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")))
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
 		require.Regexp(t, "(?m)^"+regexp.QuoteMeta(selector)+"[ {]", metrics)
@@ -68,4 +69,9 @@ func TestFenceHookReportsOnlyListedMachines(t *testing.T) {
 	require.Error(t, exec.Command(hook).Run(), "the list is missing")
 	require.NoError(t, os.WriteFile(listPath, []byte("\ufeffABC \r\n\r\nother\n"), 0o600))
 	require.Equal(t, "destroyed\n", runCommand(t, input, hook))
+}
+
+// listSelectors returns the series that the PromQL in text selects. ringlet_site is a label.
+func listSelectors(text string) []string {
+	return slices.DeleteFunc(regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(text, -1), func(name string) bool { return name == "ringlet_site" })
 }
