@@ -15,4 +15,4 @@ simulate-week:
 	go run ./tools/simulate week
 
 simulate-scale:
-	go run ./tools/simulate scale
+	for hosts in 1800 5000 10000; do go run ./tools/simulate-space -preset fleet-split -fill 0.3 -hosts $$hosts; done

@@ -48,7 +48,8 @@ func (r *replay) startDeploy() {
 		for range p.BurstContainerCount {
 			lifetime := time.Duration(min(float64(minDeployLifetime)/(1-random.Float64()), float64(p.Duration)))
 			r.cluster.AfterFunc(time.Duration(random.Int64N(int64(time.Second))), func() {
-				r.cluster.AfterFunc(lifetime, r.startContainer(target, true).releaseAddress)
+				started := r.startContainer(target, true)
+				r.cluster.AfterFunc(lifetime, func() { r.releaseAddress(started) })
 			})
 		}
 	}

@@ -1,7 +1,7 @@
 // Command simulate-space replays a workload of ringlet-testbed on the simulator,
-// and reports how free space moved: late starts, grants, ring size and traffic.
-// It runs all of the shipped protocol code in virtual time, where computation
-// takes no time.
+// and reports how free space moved: starved starts, grants, ring size and traffic.
+// It runs all of the shipped protocol code in virtual time, where only frames and
+// handshakes take processor time.
 //
 //	go run ./tools/simulate-space -preset week -hosts 113
 //	go run ./tools/simulate-space -preset herd-1s -hosts 450 -fill 0.7
@@ -25,6 +25,7 @@ type options struct {
 	// deployInterval, if positive, adds recurring bursts whose containers end again.
 	deployInterval time.Duration
 	syncLatency    time.Duration
+	cpuShare       float64
 	sampleCount    int
 	showsCounters  bool
 }
@@ -45,7 +46,8 @@ func runCommand(arguments []string, output io.Writer) error {
 	fill := flags.Float64("fill", 0, "share of the block in use (default: that of the preset)")
 	duration := flags.Duration("duration", 0, "length of the measured phase (default: that of the preset)")
 	flags.DurationVar(&selected.syncLatency, "fsync", 300*time.Microsecond, "duration of one fsync in the measured phase")
-	flags.IntVar(&selected.sampleCount, "samples", 14, "number of ring samples to print")
+	flags.Float64Var(&selected.cpuShare, "cpu", 1, "each host's share of a core in the measured phase; 0 makes computation free")
+	flags.IntVar(&selected.sampleCount, "samples", 14, "number of intervals to print")
 	flags.BoolVar(&selected.showsCounters, "counters", false, "print the protocol counters of the measured phase")
 	if err := flags.Parse(arguments); err != nil {
 		return err

@@ -11,7 +11,7 @@ func TestBurstDuringSplitWaitsForNoPeer(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, runCommand(strings.Fields("-preset herd-1s-split -hosts 28"), &output))
 	require.Contains(t, output.String(), "burst: hosts=4 hosts_below_free_limit=4 ")
-	require.Contains(t, output.String(), " late=0 late_percent=0.0000 waited=0 refused=0 ")
+	require.Contains(t, output.String(), " waited=0 refused=0 ")
 }
 
 func TestFullBlockHasNoNeedlessRefusal(t *testing.T) {

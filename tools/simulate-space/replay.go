@@ -56,10 +56,13 @@ func replayWorkload(selected options, output io.Writer) error {
 		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true,
 		SiteDelay: 500 * time.Microsecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
 	})
+	r.readyAt = make([]time.Duration, r.cluster.Block.Size())
 	for _, founder := range header.Hosts {
 		r.addHost(founder.Name, founder.Site)
 	}
+	r.setSiteDelays()
 	r.cluster.Bootstrap()
+	fmt.Fprintf(output, "cold start: seconds=%.2f\n", r.cluster.Now().Seconds())
 	r.cluster.RunFor(10 * time.Second)
 	r.origin = r.cluster.Now()
 	r.scheduleMeasurement(header, output)
@@ -78,7 +81,18 @@ func replayWorkload(selected options, output io.Writer) error {
 	}
 	r.advanceTo(header.End.Duration())
 	r.printReport(output)
+	r.cluster.Heal()
+	fmt.Fprintf(output, "convergence: seconds=%.2f\n", r.cluster.RequireConvergence(time.Minute).Seconds())
 	return nil
+}
+
+// setSiteDelays gives the first three sites round trips of 30, 55 and 80 ms.
+func (r *replay) setSiteDelays() {
+	sites := []string{"a", "b", "c"}
+	for index, delay := range []time.Duration{15 * time.Millisecond, 27500 * time.Microsecond, 40 * time.Millisecond} {
+		first, second := sites[index], sites[(index+1)%len(sites)]
+		r.cluster.Network.Path(first, second).Delay, r.cluster.Network.Path(second, first).Delay = delay, delay
+	}
 }
 
 func (r *replay) advanceTo(traceTime time.Duration) {
@@ -108,7 +122,7 @@ func (r *replay) applyEvent(event trace.Event) error {
 			r.containers[event.Container] = r.startContainer(target, r.isMeasuring && target.isResponsive())
 		}
 	case trace.Release:
-		r.containers[event.Container].releaseAddress()
+		r.releaseAddress(r.containers[event.Container])
 		delete(r.containers, event.Container)
 	case trace.Partition:
 		r.applyPartition(event)
@@ -170,9 +184,9 @@ func (r *replay) startContainer(target *host, isMeasured bool) *container {
 	// Like the daemon's request handlers, this bypasses the event loop while the
 	// host has space. It omits the fsync, which makes a week affordable.
 	if target.isResponsive() {
-		if _, err := target.Node.Allocator.Allocate(id); err == nil {
+		if allocation, err := target.Node.Allocator.Allocate(id); err == nil {
 			if isMeasured {
-				r.startCount++
+				r.recordStart(allocation.Offset, 0, nil)
 			}
 			return &container{host: target, id: id}
 		}
@@ -183,7 +197,7 @@ func (r *replay) startContainer(target *host, isMeasured bool) *container {
 func (r *replay) trackContainer(started *container, isMeasured bool) *container {
 	started.call.HandleReply = func() {
 		if isMeasured {
-			r.recordStart(started.call)
+			r.recordStart(started.call.Result, started.call.Latency, started.call.Err)
 		}
 		if errors.Is(started.call.Err, allocator.ErrNoSpace) {
 			r.recordRefusal()
@@ -193,7 +207,7 @@ func (r *replay) trackContainer(started *container, isMeasured bool) *container 
 			started.id = allocation.ID
 		}
 		if started.hasEnded {
-			started.releaseAddress()
+			r.releaseAddress(started)
 		}
 	}
 	return started
@@ -201,8 +215,11 @@ func (r *replay) trackContainer(started *container, isMeasured bool) *container 
 
 func (h *host) isResponsive() bool { return h.IsRunning() && !h.IsPaused() }
 
-func (c *container) releaseAddress() {
+func (r *replay) releaseAddress(c *container) {
 	c.hasEnded = true
+	if allocation, found := c.host.Node.Allocator.LookupID(c.id); found {
+		r.readyAt[allocation.Offset] = r.cluster.Now() + c.host.Config.ReuseDelay
+	}
 	switch {
 	case c.call == nil && c.host.isResponsive():
 		c.host.Node.Allocator.Release(c.id)

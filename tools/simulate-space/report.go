@@ -10,7 +10,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/testing/simulator"
-	"ringlet/internal/testing/simulator/network"
 	"ringlet/internal/testing/testbed/trace"
 )
 
@@ -19,29 +18,50 @@ const (
 	// A run of up to maxAuditedDuration samples all free counts every availabilityInterval.
 	availabilityInterval = 10 * time.Millisecond
 	maxAuditedDuration   = time.Hour
-	lateLatency          = 10 * time.Millisecond
+	starvedLatency       = 10 * time.Millisecond
 	// burstSettleTime lets gossip deliver the last grant of a burst.
 	burstSettleTime = 3 * time.Second
 )
 
+// startCounts classifies the starts of an interval.
+type startCounts struct {
+	total int
+	// starved counts the starts that waited over starvedLatency or were refused.
+	starved int
+	// reusedEarly counts the starts that got an address within its reuse delay.
+	reusedEarly int
+}
+
+func (c startCounts) String() string {
+	computePercent := func(count int) float64 { return 100 * float64(count) / float64(max(c.total, 1)) }
+	return fmt.Sprintf("count=%d starved=%d starved_percent=%.3f reused_early_percent=%.1f", c.total, c.starved, computePercent(c.starved), computePercent(c.reusedEarly))
+}
+
 // measurement holds the figures of the measured phase.
 type measurement struct {
-	isMeasuring                         bool
-	startedAt                           time.Duration
-	initialTraffic                      network.Traffic
-	initialCounters                     env.Counters
-	startCount, lateCount, refusalCount int
+	isMeasuring     bool
+	startedAt       time.Duration
+	initialCounters env.Counters
+	// readyAt holds, by offset, the virtual time at which the reuse delay ends.
+	readyAt                     []time.Duration
+	phaseStarts, intervalStarts startCounts
+	refusalCount                int
 	// suspectRefusalCount counts the refusals while some host, reachable or not, had space throughout refusalWindow.
 	suspectRefusalCount int
 	maxLatency          time.Duration
 	burstReports        []string
 }
 
-func (r *replay) recordStart(call *simulator.Call[block.Offset]) {
-	r.startCount++
-	r.maxLatency = max(r.maxLatency, call.Latency)
-	if call.Err != nil || call.Latency > lateLatency {
-		r.lateCount++
+func (r *replay) recordStart(offset block.Offset, latency time.Duration, err error) {
+	r.maxLatency = max(r.maxLatency, latency)
+	for _, counts := range []*startCounts{&r.phaseStarts, &r.intervalStarts} {
+		counts.total++
+		if err != nil || latency > starvedLatency {
+			counts.starved++
+		}
+		if err == nil && r.cluster.Now() < r.readyAt[offset] {
+			counts.reusedEarly++
+		}
 	}
 }
 
@@ -71,24 +91,37 @@ func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
 		for _, member := range r.hosts {
 			member.Disk.SyncLatency = r.syncLatency
 		}
-		r.initialTraffic, r.initialCounters = r.cluster.Network.Sent, r.cluster.SumCounters()
+		r.cluster.Network.ResetTraffic()
+		r.cluster.Network.CPUShare, r.initialCounters = r.cpuShare, r.cluster.SumCounters()
 	})
 	for index := 0; index <= r.sampleCount && r.sampleCount > 0; index++ {
 		elapsed := r.parameters.Duration / time.Duration(r.sampleCount) * time.Duration(index)
 		r.cluster.AfterFunc(header.MeasureFrom.Duration()+elapsed, func() {
-			fmt.Fprintf(output, "%10v  %7d ranges  %6.2f per host  free:", elapsed.Round(time.Second), r.countRanges(), r.computeRangesPerHost())
-			for _, site := range r.hosts[0].Node.Refill.ListSiteSpace() {
-				fmt.Fprintf(output, " %s=%d", site.Site, site.FreeCount)
-			}
-			fmt.Fprintln(output)
+			fmt.Fprintf(output, "%9v fill=%.3f %s starts: %v\n", elapsed.Round(time.Second), r.measureFill(), r.describeRing(), r.intervalStarts)
+			r.intervalStarts = startCounts{}
 		})
 	}
 }
 
+func (r *replay) measureFill() float64 {
+	heldCount := 0
+	for _, member := range r.hosts {
+		heldCount += member.Node.Allocator.Counts().Held
+	}
+	return float64(heldCount) / float64(r.cluster.Block.Size())
+}
+
 func (r *replay) countRanges() int { return r.hosts[0].Node.Replica.Ring().CountRanges() }
 
-func (r *replay) computeRangesPerHost() float64 {
-	return float64(r.countRanges()) / float64(len(r.hosts))
+// describeRing states the mean number of ranges and of CIDRs that a host owns.
+func (r *replay) describeRing() string {
+	cidrCount, hostCount := 0, float64(len(r.hosts))
+	for _, member := range r.hosts {
+		for span := range member.Node.Allocator.CopySpace().Owned.Spans() {
+			cidrCount += len(span.SplitAligned())
+		}
+	}
+	return fmt.Sprintf("ranges=%.2f cidrs=%.2f", float64(r.countRanges())/hostCount, float64(cidrCount)/hostCount)
 }
 
 func (r *replay) measureBurst(burst trace.Burst) {
@@ -122,15 +155,35 @@ func (r *replay) printReport(output io.Writer) {
 	for _, line := range r.burstReports {
 		fmt.Fprintln(output, line)
 	}
-	fmt.Fprintf(output, "starts: count=%d late=%d late_percent=%.4f waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n", r.startCount, r.lateCount,
-		100*float64(r.lateCount)/float64(max(r.startCount, 1)), counters["supply.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
-	traffic := r.cluster.Network.Sent.Subtract(r.initialTraffic)
-	hostSeconds := float64(len(r.hosts)) * (r.cluster.Now() - r.startedAt).Seconds()
-	fmt.Fprintf(output, "per host: ranges=%.2f bytes_per_second=%.0f frames_per_second=%.2f hint_frames_per_second=%.2f\n", r.computeRangesPerHost(),
-		float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds, float64(counters["supply.hint_messages_sent"])/hostSeconds)
+	fmt.Fprintf(output, "starts: %v waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n",
+		r.phaseStarts, counters["supply.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
+	traffic, grantCount := r.cluster.Network.Sent, counters["supply.grants_received"]
+	fmt.Fprintf(output, "grants: count=%d requests_per_grant=%.2f dials_per_grant=%.3f\n", grantCount,
+		float64(counters["supply.requests_sent"])/float64(max(grantCount, 1)), float64(traffic.Dials)/float64(max(grantCount, 1)))
+	seconds := (r.cluster.Now() - r.startedAt).Seconds()
+	hostSeconds := float64(len(r.hosts)) * seconds
+	fmt.Fprintf(output, "per host: %s bytes_per_second=%.0f frames_per_second=%.2f\n", r.describeRing(), float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds)
+	hostBytes, sitePairBytes := r.measureBusiestTraffic()
+	fmt.Fprintf(output, "busiest: host_bytes_per_second=%.0f site_pair_bytes_per_second=%.0f\n", float64(hostBytes)/seconds, float64(sitePairBytes)/seconds)
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		if r.showsCounters && counters[name] > 0 {
 			fmt.Fprintf(output, "%12d  %s\n", counters[name], name)
 		}
 	}
+}
+
+// measureBusiestTraffic returns the most bytes that one host, and one pair of sites, has sent.
+func (r *replay) measureBusiestTraffic() (hostBytes, sitePairBytes uint64) {
+	sites := map[string]bool{}
+	for _, member := range r.hosts {
+		hostBytes, sites[member.Config.Site] = max(hostBytes, member.Machine.Sent.Bytes), true
+	}
+	for first := range sites {
+		for second := range sites {
+			if first < second {
+				sitePairBytes = max(sitePairBytes, r.cluster.Network.Path(first, second).Sent.Bytes+r.cluster.Network.Path(second, first).Sent.Bytes)
+			}
+		}
+	}
+	return hostBytes, sitePairBytes
 }

@@ -22,32 +22,6 @@ func checkFleetFlags(hostCount int, duration time.Duration) error {
 	return nil
 }
 
-func newScaleCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scale", Short: "Measure simulated traffic and convergence time for large fleets", Args: cobra.NoArgs}
-	seed := command.Flags().Uint64("seed", 1, "seed")
-	hostCounts := command.Flags().IntSlice("hosts", []int{1800, 5000, 10000}, "fleet sizes")
-	duration := command.Flags().Duration("duration", 30*time.Second, "virtual duration of each phase")
-	command.RunE = func(*cobra.Command, []string) error {
-		for _, hostCount := range *hostCounts {
-			if err := checkFleetFlags(hostCount, *duration); err != nil {
-				return err
-			}
-			printScaleResult(hostCount, fleet.RunScale(*seed, hostCount, *duration))
-		}
-		return nil
-	}
-	return command
-}
-
-func printScaleResult(hostCount int, result fleet.ScaleResult) {
-	fmt.Printf("%d simulated hosts: cold start %.2f s, convergence after healing %.2f s, %d ranges; %d starts, %d late, %d refused\n",
-		hostCount, result.ColdStart.Seconds(), result.Convergence.Seconds(), result.RangeCount, result.StartCount, result.LateCount, result.RefusalCount)
-	for _, phase := range result.Phases {
-		fmt.Printf("  %-5s  mean host %6.0f B/s, %.2f dials/s; busiest host %7.0f B/s; busiest site pair %7.0f B/s\n",
-			phase.Name, phase.MeanHostRate, phase.MeanDialsPerSecond, phase.MaxHostRate, phase.MaxSitePairRate)
-	}
-}
-
 func newWeekCommand() *cobra.Command {
 	var options fleet.ChurnOptions
 	command := &cobra.Command{
@@ -58,7 +32,7 @@ func newWeekCommand() *cobra.Command {
 	command.Flags().IntVar(&options.HostCount, "hosts", 1800, "fleet size")
 	command.Flags().DurationVar(&options.Duration, "duration", 7*24*time.Hour, "virtual duration")
 	command.Flags().DurationVar(&options.SplitDuration, "split", 24*time.Hour, "virtual duration of the split")
-	command.Flags().BoolVar(&options.UsesCompleteNodes, "complete", false, "also run the overlay and the supply; practical up to about 200 hosts")
+	command.Flags().BoolVar(&options.UsesCompleteNodes, "complete", false, "also run the overlay and the refill; practical up to about 200 hosts")
 	return command
 }
 

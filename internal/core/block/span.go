@@ -1,6 +1,9 @@
 package block
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // Offset is an address, counted from the block's network address.
 type Offset = uint32
@@ -27,6 +30,17 @@ func (s Span) Contains(offset Offset) bool { return s.First <= offset && offset 
 // Intersect returns the addresses that are in both spans. The result may be empty.
 func (s Span) Intersect(other Span) Span {
 	return NewSpan(max(s.First, other.First), min(s.End, other.End))
+}
+
+// SplitAligned divides the span into the fewest spans that are each one CIDR, in ascending order.
+func (s Span) SplitAligned() []Span {
+	var parts []Span
+	for !s.IsEmpty() {
+		size := Offset(1) << min(bits.TrailingZeros32(s.First), bits.Len32(s.End-s.First)-1)
+		parts = append(parts, NewSpan(s.First, s.First+size))
+		s.First += size
+	}
+	return parts
 }
 
 // Validate returns an error if the span is empty or ends after blockSize.

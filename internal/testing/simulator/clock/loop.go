@@ -14,8 +14,11 @@ type Loop struct {
 	rate       float64
 	afterEvent func()
 
+	// busyUntil is the scheduler time at which the charged computation ends.
+	busyUntil time.Duration
+
 	isPaused, isStopped bool
-	// backlog holds the events that became due while the process was paused.
+	// backlog holds the events that became due while the process was paused or busy.
 	backlog []*Event
 }
 
@@ -59,6 +62,11 @@ func (l *Loop) Resume() {
 	l.scheduler.AfterFunc(0, l.drainBacklog)
 }
 
+// ChargeTime makes the loop busy for duration, which delays its following events.
+func (l *Loop) ChargeTime(duration time.Duration) {
+	l.busyUntil = max(l.busyUntil, l.scheduler.now) + duration
+}
+
 // Stop discards all pending and future events.
 func (l *Loop) Stop() { l.isStopped, l.backlog = true, nil }
 
@@ -67,6 +75,9 @@ func (l *Loop) dispatchEvent(event *Event) {
 	case l.isStopped:
 	case l.isPaused || len(l.backlog) > 0:
 		l.backlog = append(l.backlog, event)
+	case l.busyUntil > l.scheduler.now:
+		l.backlog = append(l.backlog, event)
+		l.drainBacklog()
 	default:
 		l.runEvent(event)
 	}
@@ -74,6 +85,10 @@ func (l *Loop) dispatchEvent(event *Event) {
 
 func (l *Loop) drainBacklog() {
 	if l.isPaused || len(l.backlog) == 0 {
+		return
+	}
+	if l.busyUntil > l.scheduler.now {
+		l.scheduler.AfterFunc(l.busyUntil-l.scheduler.now, l.drainBacklog)
 		return
 	}
 	event := l.backlog[0]

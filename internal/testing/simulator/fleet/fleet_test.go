@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// S21: a split with 50 departures and joins an hour, and one machine down without
+// A split with 50 departures and joins an hour, and one machine down without
 // evidence throughout. `make simulate-week` runs it with 1,800 hosts.
-func TestS21ChurnThroughASplitStaysLevel(t *testing.T) {
+func TestChurnThroughASplitStaysLevel(t *testing.T) {
 	for name, options := range map[string]ChurnOptions{
 		"ideal network":  {Seed: 1, HostCount: 60, Duration: 42 * time.Hour, SplitDuration: 24 * time.Hour},
 		"complete nodes": {Seed: 1, HostCount: 30, Duration: 3 * time.Hour, SplitDuration: 2 * time.Hour, UsesCompleteNodes: true},
@@ -27,13 +27,4 @@ func TestS21ChurnThroughASplitStaysLevel(t *testing.T) {
 			require.Greater(t, splitDepartureCount, maxBacklogCount, "the split is too short for a stalled reclaim to exceed the limit")
 		})
 	}
-}
-
-func TestScaleSimulationConverges(t *testing.T) {
-	t.Parallel()
-	result := RunScale(1, 60, 5*time.Second)
-	require.Positive(t, result.StartCount)
-	require.Zero(t, result.RefusalCount)
-	require.Less(t, result.Convergence, 3*time.Second)
-	require.Positive(t, result.Phases[1].MeanHostRate)
 }

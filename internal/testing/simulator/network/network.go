@@ -15,6 +15,13 @@ import (
 // FrameOverheadBytes is counted for each frame: its length prefix and one TLS record.
 const FrameOverheadBytes = 2 + 22
 
+// The processor time of one end of a link, as measured on real daemons.
+const (
+	frameCost     = 30 * time.Microsecond
+	byteCost      = 30 * time.Nanosecond
+	handshakeCost = time.Millisecond
+)
+
 // Traffic counts what was sent. It excludes heartbeats and TLS handshakes.
 type Traffic struct {
 	Frames, Bytes, Dials uint64
@@ -59,6 +66,9 @@ func (m *Machine) CountLinks() int {
 type Network struct {
 	// Sent is the total of all machines.
 	Sent Traffic
+	// CPUShare is the share of a core on which each process handles its frames and
+	// handshakes. With 0 they take no time.
+	CPUShare float64
 
 	scheduler                 *clock.Scheduler
 	random                    *rand.Rand

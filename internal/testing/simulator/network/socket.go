@@ -99,6 +99,7 @@ func (s *socket) transmitPacket(outgoing packet) {
 		return
 	}
 	if outgoing.kind == data {
+		s.chargeCPU(outgoing)
 		network.countTraffic(from, to, Traffic{Frames: 1, Bytes: uint64(len(outgoing.frame) + FrameOverheadBytes)})
 	}
 	if s.peer.isTerminated {
@@ -116,6 +117,7 @@ func (s *socket) receivePacket() {
 	}
 	received, handler := s.incoming[0], s.transport.Handler
 	s.incoming = slices.Delete(s.incoming, 0, 1)
+	s.chargeCPU(received)
 	switch received.kind {
 	case clientHello:
 		s.transmitPacket(packet{kind: serverFinished})
@@ -133,6 +135,17 @@ func (s *socket) receivePacket() {
 		}
 	case reset:
 		s.reportFailure(ErrReset)
+	}
+}
+
+// chargeCPU delays the process by the time that it takes to send or receive handled.
+func (s *socket) chargeCPU(handled packet) {
+	share, cost := s.transport.network.CPUShare, frameCost+time.Duration(len(handled.frame))*byteCost
+	if handled.kind == clientHello || handled.kind == serverFinished {
+		cost = handshakeCost
+	}
+	if share > 0 {
+		s.transport.loop.ChargeTime(time.Duration(float64(cost) / share))
 	}
 }
 
