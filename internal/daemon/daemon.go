@@ -145,27 +145,15 @@ func (d *Daemon) startServers() error {
 	if err != nil {
 		return err
 	}
-	d.startServer(d.newLocalServer(), listener)
+	d.stopServers = append(d.stopServers, d.newLocalServer().Start(listener))
 	if d.config.MetricsListen != "" {
 		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", d.config.MetricsListen)
 		if err != nil {
 			return fmt.Errorf("--metrics-listen %s: %w", d.config.MetricsListen, err)
 		}
-		d.startServer(d.newMonitoringServer(), listener)
+		d.stopServers = append(d.stopServers, d.newMonitoringServer().Start(listener))
 	}
 	return nil
-}
-
-func (d *Daemon) startServer(server *server.Server, listener net.Listener) {
-	result := make(chan error, 1)
-	go func() { result <- server.Serve(listener) }()
-	d.stopServers = append(d.stopServers, func() {
-		shutdownErr := server.Shutdown()
-		_ = listener.Close() // Shutdown does not know a listener that Serve has yet to register.
-		if err := errors.Join(shutdownErr, <-result); err != nil {
-			d.logger.Warn("the server did not stop cleanly", "address", listener.Addr().String(), "error", err)
-		}
-	})
 }
 
 // shutDown stops the servers and the instance. A non-empty setAsideReason makes

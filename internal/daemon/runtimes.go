@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/netns"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
@@ -96,7 +97,7 @@ func (h runtimeHost) Sync(sequence uint64) error {
 	return convertRequestError(h.requests.Commit(func(*allocator.Allocator) (uint64, error) { return sequence, nil }))
 }
 
-func (h runtimeHost) AllocateAddress(id string, requested netip.Addr) (netip.Addr, error) {
-	allocation, err := h.allocateAddress(id, requested, nil)
+func (h runtimeHost) AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
+	allocation, err := h.allocateAddress(id, requested, caller)
 	return allocation.Address, err
 }

@@ -1,20 +1,15 @@
 package daemon
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
-	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/api/server"
 	"ringlet/internal/runtime/docker"
 )
-
-const dockerRequestTimeout = 10 * time.Second
 
 // DockerConfig configures the Docker IPAM driver.
 type DockerConfig struct {
@@ -38,24 +33,9 @@ func (i *instance) startDockerDriver() error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler:     docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).NewHandler(),
-		ReadTimeout: dockerRequestTimeout,
-	}
-	// Requests are not idempotent, so none may race with the close of an idle connection.
-	server.SetKeepAlivesEnabled(false)
-	i.goroutines.Go(func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			i.logger.Error("the Docker driver stopped", "error", err)
-		}
-	})
-	i.runtimes.stopDocker = func() {
-		ctx, cancel := context.WithTimeout(context.Background(), dockerRequestTimeout)
-		defer cancel()
-		if err := server.Shutdown(ctx); err != nil {
-			i.logger.Warn("the Docker driver did not stop cleanly", "error", err)
-		}
-	}
+	pluginServer := server.New(i.logger, api.MaxConnectionCount)
+	docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).AddRoutes(pluginServer)
+	i.runtimes.stopDocker = pluginServer.Start(listener)
 	return nil
 }
 

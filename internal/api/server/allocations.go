@@ -71,7 +71,7 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 			return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
 		}
 	}
-	allocation, err := service.Allocate(id, requested, Caller{request.Conn()})
+	allocation, err := service.Allocate(id, requested, GetCaller(request))
 	if err != nil {
 		return err
 	}
@@ -88,5 +88,5 @@ func getAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 
 func deleteAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
 	request.SetStatusCode(fasthttp.StatusNoContent)
-	return service.Release(id, Caller{request.Conn()})
+	return service.Release(id, GetCaller(request))
 }

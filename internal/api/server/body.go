@@ -27,7 +27,7 @@ func (s *Server) serveWithBody(request *fasthttp.RequestCtx, path []byte, handle
 	length := request.Request.Header.ContentLength() // Negative for a chunked body.
 	stream := request.RequestBodyStream()
 	if stream == nil || length == 0 {
-		return handler(request)
+		return s.runHandler(request, path, handler)
 	}
 	maxBytes := maxSmallBodyBytes
 	if slices.Contains(s.largeBodyPaths, string(path)) {
@@ -56,5 +56,5 @@ func (s *Server) serveWithBody(request *fasthttp.RequestCtx, path []byte, handle
 	}
 	// Unlike fasthttp's own buffer, a raw body is not retained by an idle connection.
 	request.Request.SetBodyRaw(body)
-	return handler(request)
+	return s.runHandler(request, path, handler)
 }

@@ -44,7 +44,7 @@ func TestLargeBodiesAreLimitedInSizeAndCount(t *testing.T) {
 	openConnection := func() net.Conn {
 		clientEnd, serverEnd := net.Pipe()
 		t.Cleanup(func() { _ = clientEnd.Close() })
-		go func() { _ = server.http.ServeConn(serverEnd) }()
+		go func() { _ = server.http.ServeConn(server.connections.addConnection(serverEnd)) }()
 		return clientEnd
 	}
 	requireReply := func(connection net.Conn, input, expected string) {

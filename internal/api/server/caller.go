@@ -1,28 +1,26 @@
 package server
 
 import (
-	"net"
 	"syscall"
 
+	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
 )
 
 // Caller is the other end of a request's connection.
-type Caller struct{ connection net.Conn }
+type Caller struct{ raw syscall.RawConn }
+
+// GetCaller returns the caller of request.
+func GetCaller(request *fasthttp.RequestCtx) Caller { return Caller{request.Conn().(*connection).raw} }
 
 // IsDisconnected reports whether the caller has closed its connection. It is false
 // for one that has closed only its sending side.
 func (c Caller) IsDisconnected() bool {
-	socket, hasDescriptor := c.connection.(syscall.Conn)
-	if !hasDescriptor {
+	if c.raw == nil {
 		return false
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return true
-	}
 	descriptors := make([]unix.PollFd, 1)
-	err = raw.Control(func(descriptor uintptr) {
+	err := c.raw.Control(func(descriptor uintptr) {
 		descriptors[0].Fd = int32(descriptor)
 		_, _ = unix.Poll(descriptors, 0) // It can be interrupted only if there is no event.
 	})

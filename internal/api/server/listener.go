@@ -45,8 +45,8 @@ func ListenUnix(path string) (net.Listener, error) {
 	return config.Listen(context.Background(), "unix", path)
 }
 
-// limitedListener refuses the connections over its server's limit, and survives
-// a shortage of file descriptors.
+// limitedListener makes room for each connection by closing an idle one, when its
+// server is at its limit or the process is out of file descriptors.
 type limitedListener struct {
 	net.Listener
 	server *Server
@@ -54,16 +54,25 @@ type limitedListener struct {
 
 func (l limitedListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.Listener.Accept()
+		accepted, err := l.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return nil, err
 		case err != nil:
+			if errors.Is(err, syscall.EMFILE) {
+				l.server.connections.evictOldest()
+			}
 			time.Sleep(acceptRetryDelay)
-		case int(l.server.http.GetOpenConnectionsCount()) >= l.server.maxConnectionCount:
-			l.refuseConnection(connection)
 		default:
-			return connection, nil
+			added := l.server.connections.addConnection(accepted)
+			if added == nil {
+				l.refuseConnection(accepted)
+				continue
+			}
+			if l.server.acceptsEmptyHost {
+				added.input = &emptyHostReader{connection: accepted}
+			}
+			return added, nil
 		}
 	}
 }
@@ -72,8 +81,8 @@ func (l limitedListener) Accept() (net.Conn, error) {
 func (l limitedListener) refuseConnection(connection net.Conn) {
 	var response fasthttp.Response
 	response.SetConnectionClose()
-	writeError(&response, api.NewError(api.NotReady, "the daemon has reached its limit of %d connections; close idle connections and retry",
-		l.server.maxConnectionCount))
+	writeError(&response, api.NewError(api.NotReady, "the daemon has reached its limit of %d running requests; retry shortly",
+		l.server.connections.maxCount))
 	_, _ = response.WriteTo(connection)
 	_ = connection.Close()
 }

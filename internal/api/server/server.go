@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -24,24 +25,35 @@ const (
 	shutdownTimeout = 2500 * time.Millisecond
 	// writeBufferBytes holds the whole reply to a typical allocation.
 	writeBufferBytes = 1024
+	// maxQueryCount limits the running GET requests whose reply may be large. Others
+	// wait for up to queryQueueTimeout.
+	maxQueryCount     = 16
+	queryQueueTimeout = 1800 * time.Millisecond
 )
 
 // Handler serves one request. An error becomes the reply, by api.ConvertError.
 type Handler func(request *fasthttp.RequestCtx) error
 
-// Server routes requests. All routes must be added before Serve.
+// Server routes requests. All routes must be added before Start.
 type Server struct {
-	http fasthttp.Server
+	http   fasthttp.Server
+	logger *slog.Logger
 	// routes is indexed by path, then by method.
-	routes             map[string]map[string]Handler
-	maxConnectionCount int
-	largeBodyPaths     []string
-	largeBodies        *semaphore.Weighted
+	routes           map[string]map[string]Handler
+	connections      *connectionTable
+	acceptsEmptyHost bool
+	longQueryPaths   []string
+	queries          *semaphore.Weighted
+	largeBodyPaths   []string
+	largeBodies      *semaphore.Weighted
 }
 
 // New returns a server without routes that accepts up to maxConnectionCount connections.
 func New(logger *slog.Logger, maxConnectionCount int) *Server {
-	s := &Server{routes: make(map[string]map[string]Handler), maxConnectionCount: maxConnectionCount, largeBodies: semaphore.NewWeighted(maxLargeBodyCount)}
+	s := &Server{
+		logger: logger, routes: make(map[string]map[string]Handler), connections: newConnectionTable(maxConnectionCount),
+		largeBodies: semaphore.NewWeighted(maxLargeBodyCount), queries: semaphore.NewWeighted(maxQueryCount),
+	}
 	s.http = fasthttp.Server{
 		Handler:                      s.serveRequest,
 		ErrorHandler:                 reportMalformedRequest,
@@ -70,16 +82,25 @@ func (s *Server) AddRoute(method, path string, handler Handler) {
 	s.routes[path][method] = handler
 }
 
-// Serve handles the connections of listener until Shutdown.
-func (s *Server) Serve(listener net.Listener) error {
-	return s.http.Serve(limitedListener{listener, s})
+// AllowLongQueries exempts GET requests that wait for an event from maxQueryCount.
+func (s *Server) AllowLongQueries(paths ...string) {
+	s.longQueryPaths = append(s.longQueryPaths, paths...)
 }
 
-// Shutdown closes the listeners and waits up to shutdownTimeout for running requests.
-func (s *Server) Shutdown() error {
-	deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	return s.http.ShutdownWithContext(deadline)
+// Start serves the connections of listener. The returned function closes it, and
+// waits up to shutdownTimeout for running requests.
+func (s *Server) Start(listener net.Listener) (stop func()) {
+	result := make(chan error, 1)
+	go func() { result <- s.http.Serve(limitedListener{listener, s}) }()
+	return func() {
+		deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		shutdownErr := s.http.ShutdownWithContext(deadline)
+		_ = listener.Close() // Shutdown does not know a listener that Serve has yet to register.
+		if err := errors.Join(shutdownErr, <-result); err != nil {
+			s.logger.Warn("the server did not stop cleanly", "address", listener.Addr().String(), "error", err)
+		}
+	}
 }
 
 func (s *Server) serveRequest(request *fasthttp.RequestCtx) {
@@ -101,6 +122,38 @@ func (s *Server) serveRequest(request *fasthttp.RequestCtx) {
 			writeError(&request.Response, api.ConvertError(err))
 		}
 	}
+}
+
+// runHandler serves a request that has been read completely.
+func (s *Server) runHandler(request *fasthttp.RequestCtx, path []byte, handler Handler) error {
+	current := request.Conn().(*connection)
+	if !current.beginRequest() {
+		return net.ErrClosed
+	}
+	defer func() { current.endRequest(detachLargeBody(&request.Response)) }()
+	if request.IsGet() && !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
+		ctx, cancel := context.WithTimeout(context.Background(), queryQueueTimeout)
+		defer cancel()
+		if s.queries.Acquire(ctx, 1) != nil {
+			return api.NewError(api.NotReady, "the daemon has reached its limit of %d concurrent queries; retry shortly", maxQueryCount)
+		}
+		defer s.queries.Release(1)
+	}
+	return handler(request)
+}
+
+// detachLargeBody returns the memory that response holds. It takes a large buffer
+// from fasthttp, which would keep it for as long as the connection.
+func detachLargeBody(response *fasthttp.Response) (byteCount int) {
+	if response.IsBodyStream() {
+		return streamedReplyBytes
+	}
+	if len(response.Body()) <= maxSmallReplyBytes {
+		return 0
+	}
+	body := response.SwapBody(nil)
+	response.SetBodyRaw(body)
+	return cap(body)
 }
 
 func reportMalformedRequest(request *fasthttp.RequestCtx, err error) {

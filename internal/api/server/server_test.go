@@ -65,7 +65,7 @@ func serveInput(input string) (output *bufio.Reader, changedIDs []string) {
 	server, service := newTestServer(1)
 	pipe, _ := net.Pipe()
 	connection := &memoryConnection{Conn: pipe, input: strings.NewReader(input)}
-	_ = server.http.ServeConn(connection) // The reply reports a malformed request.
+	_ = server.http.ServeConn(server.connections.addConnection(connection)) // The reply reports a malformed request.
 	return bufio.NewReader(&connection.output), service.changedIDs
 }
 
@@ -160,21 +160,4 @@ func TestSocketIsForItsOwnerAndReplacesOnlyASocket(t *testing.T) {
 	require.ErrorContains(t, err, "is not a socket")
 	_, err = ListenUnix(strings.Repeat("a", maxSocketPathBytes+1))
 	require.ErrorContains(t, err, "shorter --runtime-dir")
-}
-
-func TestConnectionOverTheLimitIsRefused(t *testing.T) {
-	t.Chdir(t.TempDir())
-	listener, err := ListenUnix("socket")
-	require.NoError(t, err)
-	defer listener.Close()
-	server, _ := newTestServer(2)
-	go func() { _ = server.Serve(listener) }()
-	for _, expected := range []string{"allocations", "allocations", "limit of 2 connections"} {
-		connection, err := net.Dial("unix", "socket")
-		require.NoError(t, err)
-		defer connection.Close()
-		_, _ = io.WriteString(connection, formatRequest("GET", api.AllocationsPath, "")) // A refused connection may be closed already.
-		_, body := readResponse(t, bufio.NewReader(connection))
-		require.Contains(t, body, expected)
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/release"
 )
 
@@ -24,7 +25,6 @@ const (
 	addressSpace      = "ringlet"
 	requestTypeOption = "RequestAddressType"
 	gatewayType       = "com.docker.network.gateway"
-	macAddressOption  = "com.docker.network.endpoint.macaddress"
 	// maxUnnamedPoolCount limits the references to the pool that were requested
 	// without a subnet. If the pool overlaps a route, Docker repeats that request
 	// until it fails.
@@ -40,7 +40,7 @@ type Host interface {
 	release.Host
 	// AllocateAddress durably assigns requested to id, or any address if
 	// requested is the zero address.
-	AllocateAddress(id string, requested netip.Addr) (netip.Addr, error)
+	AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error)
 }
 
 // Driver serves the whole block as one pool.
@@ -70,7 +70,7 @@ func NewDriver(host Host, releaser *release.Releaser, namespaceDirectory string)
 
 func (d *Driver) getPoolID() string { return addressSpace + "/" + d.host.Block().Prefix.String() }
 
-func (d *Driver) requestPool(call request) (response, error) {
+func (d *Driver) requestPool(call methodCall) (response, error) {
 	pool := d.host.Block().Prefix.String()
 	switch {
 	case call.V6:
@@ -91,24 +91,24 @@ func (d *Driver) requestPool(call request) (response, error) {
 }
 
 // releasePool frees no address: every network shares the pool.
-func (d *Driver) releasePool(request) (response, error) {
+func (d *Driver) releasePool(methodCall) (response, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unnamedPoolCount = max(d.unnamedPoolCount-1, 0)
 	return response{}, nil
 }
 
-func (d *Driver) requestAddress(call request) (response, error) {
+func (d *Driver) requestAddress(call methodCall) (response, error) {
 	requested, err := d.parseAddress(call)
 	if err != nil {
 		return nil, err
 	}
-	address, err := d.assignAddress(requested, call.Options)
+	address, err := d.assignAddress(requested, call)
 	return response{"Address": netip.PrefixFrom(address, d.host.Block().Prefix.Bits())}, err
 }
 
-func (d *Driver) assignAddress(requested netip.Addr, options map[string]string) (netip.Addr, error) {
-	if options[requestTypeOption] == gatewayType {
+func (d *Driver) assignAddress(requested netip.Addr, call methodCall) (netip.Addr, error) {
+	if call.Options[requestTypeOption] == gatewayType {
 		gateway := d.host.Block().Gateway
 		if requested.IsValid() && requested != gateway {
 			return gateway, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", requested, gateway)
@@ -116,12 +116,8 @@ func (d *Driver) assignAddress(requested netip.Addr, options map[string]string) 
 		return gateway, nil
 	}
 	id := IDPrefix + rand.Text()
-	// A new endpoint has a MAC address. A replay after Docker's restart has none.
-	if holder := d.lookupHolder(requested); options[macAddressOption] == "" && strings.HasPrefix(holder.ID, IDPrefix) {
-		id = holder.ID
-	}
 	d.waitForHold(requested)
-	address, err := d.host.AllocateAddress(id, requested)
+	address, err := d.host.AllocateAddress(id, requested, call.caller)
 	if err == nil {
 		d.releases.expectRelease(address, id)
 	}
@@ -137,7 +133,7 @@ func (d *Driver) waitForHold(address netip.Addr) {
 }
 
 // releaseAddress ignores the gateway, a free address and an address of another origin.
-func (d *Driver) releaseAddress(call request) (response, error) {
+func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	address, err := d.parseAddress(call)
 	if err != nil {
 		return nil, err
@@ -150,14 +146,14 @@ func (d *Driver) releaseAddress(call request) (response, error) {
 		return response{}, nil
 	}
 	err = d.releaser.ReleaseWhenUnused(holder, d.namespaceDirectory, minAge)
-	if err != nil || call.isDisconnected() {
+	if err != nil || call.caller.IsDisconnected() {
 		d.releases.expectRelease(address, holder.ID)
 	}
 	return response{}, err
 }
 
 // parseAddress returns the zero address if call names none.
-func (d *Driver) parseAddress(call request) (netip.Addr, error) {
+func (d *Driver) parseAddress(call methodCall) (netip.Addr, error) {
 	if call.PoolID != d.getPoolID() {
 		return netip.Addr{}, fmt.Errorf("PoolID is %q, expected %q; create the network again", call.PoolID, d.getPoolID())
 	}

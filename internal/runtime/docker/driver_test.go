@@ -1,13 +1,9 @@
 package docker
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,12 +15,15 @@ import (
 )
 
 const (
-	endpointOptions = `{"com.docker.network.endpoint.macaddress":"02:42:00:00:00:01"}`
+	endpointOptions = `null`
 	gatewayOptions  = `{"RequestAddressType":"com.docker.network.gateway"}`
-	replayOptions   = `null`
 )
 
 type reply struct{ PoolID, Pool, Address, Err string }
+
+type caller struct{ isDisconnected bool }
+
+func (c caller) IsDisconnected() bool { return c.isDisconnected }
 
 type fixture struct {
 	*Driver
@@ -39,10 +38,17 @@ func newFixture(t *testing.T) fixture {
 }
 
 func (f fixture) sendCall(method, body string) (result reply) {
-	recorder := httptest.NewRecorder()
-	f.NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/IpamDriver."+method, strings.NewReader(body)))
-	require.NoError(f.t, json.Unmarshal(recorder.Body.Bytes(), &result))
-	require.Equal(f.t, result.Err == "", recorder.Code == http.StatusOK)
+	return f.sendCallFrom(caller{}, method, body)
+}
+
+func (f fixture) sendCallFrom(origin caller, method, body string) (result reply) {
+	response, err := f.listMethods()["IpamDriver."+method].decodeAndCall([]byte(body), origin)
+	if err != nil {
+		return reply{Err: err.Error()}
+	}
+	encoded, err := json.Marshal(response)
+	require.NoError(f.t, err)
+	require.NoError(f.t, json.Unmarshal(encoded, &result))
 	return result
 }
 
@@ -75,7 +81,8 @@ func TestInvalidCallsChangeNothing(t *testing.T) {
 		{"RequestPool", `{"Pool":"10.1.0.0/24"}`, "expected the cluster's block 10.32.0.0/24"},
 		{"RequestPool", `{"SubPool":"10.32.0.0/28"}`, "--ip-range"},
 		{"RequestAddress", `{"PoolID":"other"}`, "PoolID"},
-		{"RequestAddress", ``, "PoolID"},
+		{"RequestAddress", ``, "run the docker command again"},
+		{"RequestPool", ``, "run the docker command again"},
 		{"RequestAddress", `{`, "malformed"},
 		{"RequestAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"10.1.0.1"}`, "not an address in"},
 		{"ReleaseAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"text"}`, "not an address in"},
@@ -96,15 +103,14 @@ func TestGatewayIsSharedAndNeverAllocated(t *testing.T) {
 	require.Empty(t, f.host.ListIDs())
 }
 
-func TestReplayIsDistinguishedFromAStaticClaim(t *testing.T) {
+func TestHeldAddressIsNeverReturnedAgain(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
-	require.Equal(t, "10.32.0.3/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address, "equal MAC addresses are not one endpoint")
-	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "10.32.0.2", replayOptions).Address)
-	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.2", endpointOptions).Err, "in use")
-	require.Contains(t, f.sendAddressCall("RequestAddress", f.host.MustAllocate(t, "other"), replayOptions).Err, "in use")
-	require.Equal(t, "10.32.0.9/24", f.sendAddressCall("RequestAddress", "10.32.0.9", replayOptions).Address)
-	require.Len(t, f.host.ListIDs(), 4)
+	require.Equal(t, "10.32.0.9/24", f.sendAddressCall("RequestAddress", "10.32.0.9", endpointOptions).Address)
+	for _, address := range []string{"10.32.0.2", "10.32.0.9", f.host.MustAllocate(t, "other")} {
+		require.Contains(t, f.sendAddressCall("RequestAddress", address, endpointOptions).Err, "in use")
+	}
+	require.Len(t, f.host.ListIDs(), 3)
 }
 
 func TestReleaseIgnoresOtherOrigins(t *testing.T) {
@@ -132,10 +138,7 @@ func TestLateReleaseWaitsForASlowSuccessor(t *testing.T) {
 	for name, freePredecessor := range map[string]func(fixture){
 		"garbage collection": func(f fixture) { f.host.Allocator().Release(f.host.ListIDs()[0]) },
 		"lost response": func(f fixture) {
-			ctx, cancel := context.WithCancel(t.Context())
-			cancel()
-			body := strings.NewReader(`{"PoolID":"ringlet/10.32.0.0/24","Address":"10.32.0.2"}`)
-			f.NewHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/IpamDriver.ReleaseAddress", body))
+			f.sendCallFrom(caller{isDisconnected: true}, "ReleaseAddress", `{"PoolID":"ringlet/10.32.0.0/24","Address":"10.32.0.2"}`)
 		},
 	} {
 		f := newFixture(t)

@@ -4,68 +4,80 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
+
+	"github.com/valyala/fasthttp"
+
+	"ringlet/internal/api/server"
+	"ringlet/internal/protocol/request"
 )
 
-const maxRequestBytes = 64 << 10
+// errEmptyBody answers a retry: Docker has consumed the body in the first attempt.
+var errEmptyBody = errors.New("the ringlet daemon was stopped or too slow for Docker's first attempt, and Docker repeated the request without its content; run the docker command again")
 
-// request has the fields of every method's request.
-type request struct {
+// methodCall has the fields of every method's request.
+type methodCall struct {
 	Pool, SubPool   string
 	V6              bool
 	PoolID, Address string
 	Options         map[string]string
-	// isDisconnected reports whether Docker has stopped waiting for the response.
-	isDisconnected func() bool
+	caller          request.Caller
 }
 
 type response map[string]any
 
 // method handles one call of Docker's plugin protocol.
-type method func(call request) (response, error)
+type method struct {
+	// constant, if not nil, is the reply to any call.
+	constant response
+	handle   func(call methodCall) (response, error)
+}
 
-// NewHandler returns the handler of the plugin protocol. It uses net/http,
-// because fasthttp refuses the empty Host header that Docker 20.10 sends.
-func (d *Driver) NewHandler() http.Handler {
-	router := http.NewServeMux()
+// AddRoutes registers the methods of the plugin protocol.
+func (d *Driver) AddRoutes(target *server.Server) {
+	target.AcceptEmptyHost()
 	for name, handler := range d.listMethods() {
-		router.Handle("POST /"+name, handler)
+		target.AddRoute(fasthttp.MethodPost, "/"+name, handler.serveRequest)
 	}
-	return http.MaxBytesHandler(router, maxRequestBytes)
 }
 
 func (d *Driver) listMethods() map[string]method {
 	return map[string]method{
-		"Plugin.Activate":                    newConstantMethod(response{"Implements": []string{"IpamDriver"}}),
-		"IpamDriver.GetCapabilities":         newConstantMethod(response{"RequiresMACAddress": true, "RequiresRequestReplay": true}),
-		"IpamDriver.GetDefaultAddressSpaces": newConstantMethod(response{"LocalDefaultAddressSpace": addressSpace, "GlobalDefaultAddressSpace": addressSpace}),
-		"IpamDriver.RequestPool":             d.requestPool,
-		"IpamDriver.ReleasePool":             d.releasePool,
-		"IpamDriver.RequestAddress":          d.requestAddress,
-		"IpamDriver.ReleaseAddress":          d.releaseAddress,
+		"Plugin.Activate": {constant: response{"Implements": []string{"IpamDriver"}}},
+		// ipvlan refuses the MAC address that RequiresMACAddress makes Docker generate.
+		// Without it, a replayed request would look like a second claim of the address.
+		"IpamDriver.GetCapabilities":         {constant: response{"RequiresMACAddress": false, "RequiresRequestReplay": false}},
+		"IpamDriver.GetDefaultAddressSpaces": {constant: response{"LocalDefaultAddressSpace": addressSpace, "GlobalDefaultAddressSpace": addressSpace}},
+		"IpamDriver.RequestPool":             {handle: d.requestPool},
+		"IpamDriver.ReleasePool":             {handle: d.releasePool},
+		"IpamDriver.RequestAddress":          {handle: d.requestAddress},
+		"IpamDriver.ReleaseAddress":          {handle: d.releaseAddress},
 	}
 }
 
-func newConstantMethod(reply response) method {
-	return func(request) (response, error) { return reply, nil }
-}
-
-func (m method) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	writer.Header().Set("Content-Type", "application/vnd.docker.plugins.v1.2+json")
-	reply, err := m.decodeAndCall(httpRequest)
+func (m method) serveRequest(exchange *fasthttp.RequestCtx) error {
+	// Requests are not idempotent, so none may race with the close of an idle connection.
+	exchange.SetConnectionClose()
+	reply, err := m.decodeAndCall(exchange.PostBody(), server.GetCaller(exchange))
 	if err != nil {
 		// Docker's plugin client reads Err, and its IPAM client reads Error.
 		reply = response{"Err": err.Error(), "Error": err.Error()}
-		writer.WriteHeader(http.StatusInternalServerError)
+		exchange.SetStatusCode(fasthttp.StatusInternalServerError)
 	}
-	_ = json.NewEncoder(writer).Encode(reply) // It fails only if Docker has disconnected.
+	err = server.WriteJSON(exchange, reply)
+	exchange.SetContentType("application/vnd.docker.plugins.v1.2+json")
+	return err
 }
 
-func (m method) decodeAndCall(httpRequest *http.Request) (response, error) {
-	call := request{isDisconnected: func() bool { return httpRequest.Context().Err() != nil }}
-	if err := json.NewDecoder(httpRequest.Body).Decode(&call); err != nil && !errors.Is(err, io.EOF) {
+func (m method) decodeAndCall(body []byte, caller request.Caller) (response, error) {
+	if m.constant != nil {
+		return m.constant, nil
+	}
+	if len(body) == 0 {
+		return nil, errEmptyBody
+	}
+	call := methodCall{caller: caller}
+	if err := json.Unmarshal(body, &call); err != nil {
 		return nil, fmt.Errorf("malformed request: %w", err)
 	}
-	return m(call)
+	return m.handle(call)
 }

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/request"
 )
 
 // Host owns the whole block 10.32.0.0/24 and has no reuse delay.
@@ -67,7 +68,7 @@ func (h *Host) Sync(sequence uint64) error {
 func (h *Host) IsDurable() bool { return h.synced.Load() == h.appended.Load() }
 
 // AllocateAddress assigns requested to id, or any address if requested is the zero address.
-func (h *Host) AllocateAddress(id string, requested netip.Addr) (netip.Addr, error) {
+func (h *Host) AllocateAddress(id string, requested netip.Addr, _ request.Caller) (netip.Addr, error) {
 	var allocation allocator.Allocation
 	var err error
 	if offset, isClaim := h.addresses.ToOffset(requested); isClaim {
@@ -84,7 +85,7 @@ func (h *Host) AllocateAddress(id string, requested netip.Addr) (netip.Addr, err
 // MustAllocate returns the address of id, assigning one if necessary.
 func (h *Host) MustAllocate(t testing.TB, id string) string {
 	t.Helper()
-	address, err := h.AllocateAddress(id, netip.Addr{})
+	address, err := h.AllocateAddress(id, netip.Addr{}, nil)
 	require.NoError(t, err)
 	return address.String()
 }

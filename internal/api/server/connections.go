@@ -1,0 +1,165 @@
+package server
+
+import (
+	"cmp"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// maxSmallReplyBytes is the size of a reply that counts toward no limit.
+	maxSmallReplyBytes = 4 << 10
+	// maxUnreadBytes limits the larger replies that callers have yet to read. The
+	// newest is kept whatever its size.
+	maxUnreadBytes = 32 << 20
+	// streamedReplyBytes is the assumed memory of a streamed reply.
+	streamedReplyBytes = 2 << 20
+)
+
+// Values of connection.idleOrder that are no position in the order.
+const (
+	busy    = 0
+	evicted = -1
+)
+
+// connection is idle whenever the server waits for its caller: for a request, for
+// the rest of one, or to read a reply.
+type connection struct {
+	net.Conn
+	// input reads from Conn.
+	input io.Reader
+	table *connectionTable
+	// raw is nil if the connection has no descriptor.
+	raw syscall.RawConn
+	// idleOrder is greater for a connection that became idle later.
+	idleOrder atomic.Int64
+	// hasLargeReply is used only by the goroutine that serves the connection.
+	hasLargeReply bool
+}
+
+// connectionTable bounds the number of connections and the memory of their replies,
+// by closing those that have been idle for longest.
+type connectionTable struct {
+	maxCount      int
+	lastIdleOrder atomic.Int64
+
+	mutex sync.Mutex
+	open  map[*connection]struct{}
+	// unread holds the size of each large reply that is being written.
+	unread map[*connection]int
+}
+
+func newConnectionTable(maxCount int) *connectionTable {
+	return &connectionTable{maxCount: maxCount, open: make(map[*connection]struct{}), unread: make(map[*connection]int)}
+}
+
+// addConnection returns nil if the table is full of busy connections.
+func (t *connectionTable) addConnection(accepted net.Conn) *connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.open) >= t.maxCount && !t.evictOldestLocked() {
+		return nil
+	}
+	added := &connection{Conn: accepted, input: accepted, table: t}
+	if socket, hasDescriptor := accepted.(syscall.Conn); hasDescriptor {
+		added.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
+	}
+	added.idleOrder.Store(t.lastIdleOrder.Add(1))
+	t.open[added] = struct{}{}
+	return added
+}
+
+func (t *connectionTable) evictOldest() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.evictOldestLocked()
+}
+
+func (t *connectionTable) evictOldestLocked() bool {
+	for {
+		var oldest *connection
+		var oldestOrder int64
+		for candidate := range t.open {
+			if order := candidate.idleOrder.Load(); order > busy && (oldest == nil || order < oldestOrder) {
+				oldest, oldestOrder = candidate, order
+			}
+		}
+		if oldest == nil {
+			return false
+		}
+		if t.evictLocked(oldest, oldestOrder) {
+			return true
+		}
+	}
+}
+
+// evictLocked closes victim, unless it has begun a request since it had idleOrder.
+func (t *connectionTable) evictLocked(victim *connection, idleOrder int64) bool {
+	if idleOrder <= busy || !victim.idleOrder.CompareAndSwap(idleOrder, evicted) {
+		return false
+	}
+	delete(t.open, victim)
+	delete(t.unread, victim)
+	_ = victim.Conn.Close()
+	return true
+}
+
+func (t *connectionTable) addLargeReply(owner *connection, byteCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	totalBytes := byteCount
+	others := make([]*connection, 0, len(t.unread))
+	for other, otherBytes := range t.unread {
+		others, totalBytes = append(others, other), totalBytes+otherBytes
+	}
+	if totalBytes > maxUnreadBytes {
+		slices.SortFunc(others, func(left, right *connection) int { return cmp.Compare(left.idleOrder.Load(), right.idleOrder.Load()) })
+	}
+	for ; totalBytes > maxUnreadBytes && len(others) > 0; others = others[1:] {
+		totalBytes -= t.unread[others[0]]
+		t.evictLocked(others[0], others[0].idleOrder.Load())
+	}
+	t.unread[owner] = byteCount
+}
+
+// beginRequest returns false if the connection has been evicted.
+func (c *connection) beginRequest() bool {
+	c.releaseLargeReply()
+	order := c.idleOrder.Load()
+	return order != evicted && c.idleOrder.CompareAndSwap(order, busy)
+}
+
+// endRequest follows a successful beginRequest, and precedes the write of the reply.
+func (c *connection) endRequest(replyBytes int) {
+	c.idleOrder.Store(c.table.lastIdleOrder.Add(1))
+	if c.hasLargeReply = replyBytes > maxSmallReplyBytes; c.hasLargeReply {
+		c.table.addLargeReply(c, replyBytes)
+	}
+}
+
+func (c *connection) releaseLargeReply() {
+	if c.hasLargeReply {
+		c.hasLargeReply = false
+		c.table.mutex.Lock()
+		defer c.table.mutex.Unlock()
+		delete(c.table.unread, c)
+	}
+}
+
+// Read follows the write of the previous reply.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.releaseLargeReply()
+	return c.input.Read(buffer)
+}
+
+func (c *connection) Close() error {
+	c.table.mutex.Lock()
+	delete(c.table.open, c)
+	delete(c.table.unread, c)
+	c.table.mutex.Unlock()
+	return c.Conn.Close()
+}
