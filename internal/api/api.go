@@ -38,6 +38,7 @@ const (
 	ClearConflictsPath = "/v1/conflicts/clear"
 	ImportStatePath    = "/v1/import/state"
 	ImportFinishPath   = "/v1/import/finish"
+	ClusterVersionPath = "/v1/cluster-version"
 	KeysReloadPath     = "/v1/keys/reload"
 	ProfilePath        = "/debug/profile"
 )

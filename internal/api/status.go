@@ -17,6 +17,7 @@ type Status struct {
 	ClusterID       string            `json:"cluster_id"`
 	CIDR            netip.Prefix      `json:"cidr"`
 	Version         string            `json:"version"`
+	ClusterVersion  int               `json:"cluster_version"`
 	RingDigest      string            `json:"ring_digest"`
 	RangeCount      int               `json:"range_count"`
 	OwnedCount      int               `json:"owned_count"`

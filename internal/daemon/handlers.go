@@ -36,6 +36,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.ClearConflictsPath: newOperationHandler(d, (*instance).clearConflicts),
 		api.ImportStatePath:    newOperationHandler(d, (*instance).setImportState),
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
+		api.ClusterVersionPath: newOperationHandler(d, (*instance).serveClusterVersion),
 		api.KeysReloadPath:     d.serveKeyReload,
 	} {
 		localServer.AddRoute(fasthttp.MethodPost, path, handler)

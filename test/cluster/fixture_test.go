@@ -47,6 +47,10 @@ type container struct {
 // newFixture starts daemons without `ringlet init`. siteSizes are the sizes of
 // the sites a, b, c..., whose hosts are named a1, a2...
 func newFixture(t *testing.T, siteSizes ...int) *fixture {
+	return startDaemons(t, newConfig(t, siteSizes...))
+}
+
+func newConfig(t *testing.T, siteSizes ...int) cluster.Config {
 	config := cluster.Config{
 		CIDR:          netip.MustParsePrefix(blockCIDR),
 		NetworkMode:   network.ModeProxy,
@@ -63,6 +67,10 @@ func newFixture(t *testing.T, siteSizes ...int) *fixture {
 			config.Founders = append(config.Founders, trace.Host{Name: fmt.Sprint(site, index+1), Site: site})
 		}
 	}
+	return config
+}
+
+func startDaemons(t *testing.T, config cluster.Config) *fixture {
 	daemons, err := cluster.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -79,9 +87,12 @@ func newFixture(t *testing.T, siteSizes ...int) *fixture {
 }
 
 func startCluster(t *testing.T, siteSizes ...int) *fixture {
-	f := newFixture(t, siteSizes...)
-	require.NoError(t, f.RunInit(f.newContext()))
-	require.NoError(t, f.WaitUntilServing(f.newContext()))
+	return newFixture(t, siteSizes...).foundCluster()
+}
+
+func (f *fixture) foundCluster() *fixture {
+	require.NoError(f.t, f.RunInit(f.newContext()))
+	require.NoError(f.t, f.WaitUntilServing(f.newContext()))
 	f.waitForAgreement()
 	return f
 }
@@ -184,6 +195,14 @@ func (f *fixture) getStatus(host *cluster.Host) localapi.Status {
 
 func (f *fixture) waitUntil(check func(t *assert.CollectT)) {
 	require.EventuallyWithT(f.t, check, waitTimeout, pollInterval)
+}
+
+// waitForOutput repeats a client command until it prints expected.
+func (f *fixture) waitForOutput(host *cluster.Host, expected string, arguments ...string) {
+	f.waitUntil(func(t *assert.CollectT) {
+		output, err := host.RunCommand(f.t.Context(), arguments...)
+		require.Contains(t, fmt.Sprint(output, err), expected)
+	})
 }
 
 // waitForAgreement waits until all running hosts have the same ring digest.

@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 // Limits on what a peer may ask.
@@ -43,6 +44,8 @@ type report struct {
 	Hashes []uint32 `cbor:"9,keyasint,omitempty"`
 	// Holdings covers those of the request's Offsets that the host owns or holds.
 	Holdings []holding `cbor:"10,keyasint,omitempty"`
+	// MaxVersion is that of messaging.Peer.
+	MaxVersion replica.Version `cbor:"20,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -77,7 +80,7 @@ func (a *Auditor) buildReport(request *surveyRequest) *report {
 	self := a.describeSelf()
 	answer := &report{
 		SurveyID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
-		HasImported: self.HasImported, HasConflicts: self.HasConflicts,
+		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion,
 	}
 	space := a.local.CopySpace()
 	if request.NeedsSets {

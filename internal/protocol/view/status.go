@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/node"
 )
@@ -16,8 +17,9 @@ func BuildStatus(host *node.Node) api.Status {
 	status := api.Status{
 		State: string(host.State()), Explanation: host.ExplainState(),
 		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix,
-		RingDigest: fmt.Sprintf("%016x", ownership.Digest()),
-		OwnedCount: counts.Owned, FreeCount: counts.Free, AllocationCount: counts.Held,
+		ClusterVersion: int(host.Replica.Version()),
+		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
+		OwnedCount:     counts.Owned, FreeCount: counts.Free, AllocationCount: counts.Held,
 		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
 	}
 	if id := host.Membership.Self(); !id.IsZero() {
@@ -35,6 +37,10 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	overview := api.Overview{
 		Status: status, Sites: summarizeSites(host, unreachable), UnreachableHosts: ConvertHostReports(unreachable),
 		PeerProblems: []api.PeerProblem{}, Conflicts: []api.Conflict{}, Notices: []string{},
+	}
+	if host.Replica.Genesis() != nil && host.Replica.Version() < replica.MaxVersion {
+		overview.Notices = append(overview.Notices, fmt.Sprintf("the cluster version is %d, and this daemon supports %d; once every host is upgraded, run `ringlet cluster-version raise`",
+			host.Replica.Version(), replica.MaxVersion))
 	}
 	for _, problem := range host.Overlay.ListProblems() {
 		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/testing/prerequisite"
 	"ringlet/internal/testing/testbed/topology"
 )
 
@@ -35,8 +36,7 @@ func TestMain(m *testing.M) {
 // and a function that connects two of them.
 func startHosts(t *testing.T, mode Mode, siteDelay time.Duration) (Network, func(from, to string) (caller, callee net.Conn)) {
 	if mode == ModeNftables && !IsInNamespace() {
-		require.Empty(t, os.Getenv("CI"), "nftables is required in CI: %v", ProbeNftables())
-		t.Skipf("needs nft and network namespaces: %v", ProbeNftables())
+		prerequisite.ReportMissing(t, "needs nft and network namespaces: %v", ProbeNftables())
 	}
 	layout, reservation, err := ReserveLoopbackLayout()
 	require.NoError(t, err)

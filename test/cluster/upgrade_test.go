@@ -1,0 +1,94 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/prerequisite"
+	"ringlet/internal/testing/testbed/cluster"
+)
+
+// releasedCommit is the oldest release from which a fleet must upgrade host by host.
+const releasedCommit = "4aa8a3e"
+
+var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
+	directory := filepath.Join(os.Getenv(binaryDirectoryVariable), releasedCommit)
+	const script = `mkdir "$1" && git -C ../.. archive "$2" | tar -x -C "$1" && GOFLAGS= go build -C "$1" -trimpath ./cmd/ringlet`
+	if output, err := exec.Command("sh", "-c", script, "sh", directory, releasedCommit).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build commit %s: %w: %s", releasedCommit, err, output)
+	}
+	return filepath.Join(directory, "ringlet"), nil
+})
+
+func getReleasedExecutable(t *testing.T) string {
+	if err := exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run(); err != nil {
+		prerequisite.ReportMissing(t, "needs git, and commit %s in the history: %v", releasedCommit, err)
+	}
+	path, err := buildReleasedExecutable()
+	require.NoError(t, err)
+	return path
+}
+
+// startReleasedCluster is startCluster with the released executable on every host.
+func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
+	config := newConfig(t, siteSizes...)
+	config.OldRingletPath = getReleasedExecutable(t)
+	return startDaemons(t, config).foundCluster()
+}
+
+func (f *fixture) upgradeHost(host *cluster.Host) {
+	host.Upgrade()
+	f.startServing(host)
+}
+
+func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) {
+	t.Parallel()
+	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench upgrade --json --network proxy --work-dir work
+		--hosts 12 --addresses-per-host 85 --fill 0.8 --start-host-share 0.25 --start-host-interval 2s --starts-per-minute 400000
+		--warm-up-per-second 60000 --rest-time 1s --duration 20s --upgrade-duration 14s --split-duration 3s --burst-duration 0s
+		--departures-per-hour 0 --old-ringlet `+getReleasedExecutable(t)))
+	require.Equal(t, 12, report.OpCounts["upgrade"])
+	require.Equal(t, 1, report.OpCounts["command"])
+}
+
+func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []struct{ name, recipient string }{{"to an upgraded host", "a1"}, {"to an old host", "a2"}} {
+		t.Run(direction.name, func(t *testing.T) {
+			t.Parallel()
+			f := startReleasedCluster(t, 3, 3, 1)
+			for _, name := range []string{"a1", "a3", "b2", "c1"} {
+				f.upgradeHost(f.FindHost(name))
+			}
+			f.waitForAgreement()
+			f.startContainers(f.FindHost(direction.recipient), usableAddressCount)
+		})
+	}
+}
+
+func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 4)
+	upgraded, outdated := f.FindHost("a1"), f.FindHost("a4")
+	for _, host := range f.Hosts()[:3] {
+		f.upgradeHost(host)
+	}
+	f.waitForAgreement()
+	_, err := upgraded.RunCommand(f.newContext(), "cluster-version", "raise")
+	require.ErrorContains(t, err, "a4")
+	_, err = upgraded.RunCommand(f.newContext(), "cluster-version", "raise", "--force")
+	require.NoError(t, err)
+
+	f.waitForOutput(outdated, "upgrade", "status")
+	f.startContainers(outdated, 10)
+
+	f.upgradeHost(outdated)
+	f.waitForOutput(outdated, "The cluster version is 2.", "cluster-version")
+	f.startContainers(outdated, usableAddressCount-10)
+}
