@@ -80,13 +80,10 @@ type Allocator struct {
 	free         freeList
 	lastSequence uint64
 	lastRevision uint64
-	// announced holds the addresses of AnnounceDelayed, which apply until announcedUntil.
-	announced      block.Set
-	announcedUntil time.Duration
-	releasedAt     time.Duration
-	createdCount   uint64
-	watch          watch
-	buffer         []byte
+	releasedAt   time.Duration
+	createdCount uint64
+	watch        watch
+	buffer       []byte
 }
 
 // New returns a Closed allocator without addresses. A released address is not

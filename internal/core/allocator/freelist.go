@@ -32,6 +32,19 @@ func (f *freeList) addDelayed(offset block.Offset, readyAt time.Duration) {
 	f.elements[offset] = f.queue.PushBack(delayedAddress{offset, readyAt})
 }
 
+// insertDelayed moves the ready addresses in offsets to their position in queue.
+func (f *freeList) insertDelayed(offsets *block.Set, readyAt time.Duration) {
+	var successor *list.Element
+	for element := f.queue.Back(); element != nil && getDelayedAddress(element).readyAt > readyAt; element = element.Prev() {
+		successor = element
+	}
+	for _, offset := range offsets.ToArray() {
+		if f.addDelayed(offset, readyAt); successor != nil {
+			f.queue.MoveBefore(f.elements[offset], successor)
+		}
+	}
+}
+
 func (f *freeList) removeOffset(offset block.Offset) {
 	f.ready.Remove(offset)
 	if f.delayed.CheckedRemove(offset) {
@@ -73,6 +86,10 @@ func (f *freeList) getOldest() (delayedAddress, bool) {
 	if f.queue.Len() == 0 {
 		return delayedAddress{}, false
 	}
-	oldest, found := f.queue.Front().Value.(delayedAddress)
-	return oldest, found
+	return getDelayedAddress(f.queue.Front()), true
+}
+
+func getDelayedAddress(element *list.Element) delayedAddress {
+	address, _ := element.Value.(delayedAddress)
+	return address
 }

@@ -17,32 +17,6 @@ func (a *Allocator) Adopt(span block.Span) {
 	a.checkWatch()
 }
 
-// AnnounceDelayed records that offsets are in their reuse delay on another host.
-// Those that are adopted within one reuse delay start a new one. Announcements
-// are not durable.
-func (a *Allocator) AnnounceDelayed(offsets []block.Offset) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.loop.Now() >= a.announcedUntil {
-		a.announced.Clear()
-	}
-	a.announced.AddMany(offsets)
-	a.announcedUntil = a.loop.Now() + a.reuseDelay
-}
-
-// delayAnnounced starts the reuse delay of the announced addresses in adopted.
-func (a *Allocator) delayAnnounced(adopted *block.Set) {
-	if a.announced.IsEmpty() || a.loop.Now() >= a.announcedUntil {
-		return
-	}
-	affected := adopted.Copy()
-	affected.And(&a.announced.Bitmap)
-	a.announced.AndNot(&affected.Bitmap)
-	for _, offset := range affected.ToArray() {
-		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
-	}
-}
-
 // Relinquish gives up span, before a grant. It returns false and changes nothing
 // unless the host owns all of span and no container holds any of it; a
 // concurrent allocation may have taken an address since the caller chose span.
@@ -81,7 +55,6 @@ func (a *Allocator) applyAdopt(span block.Span) {
 		added.RemoveSpan(reserved)
 	}
 	a.free.ready.Or(&added.Bitmap)
-	a.delayAnnounced(&added)
 	a.owned.AddSpan(span)
 }
 
@@ -121,6 +94,8 @@ func (a *Allocator) CountOwned(span block.Span) int {
 type Counts struct {
 	// Owned includes reserved addresses.
 	Owned, Free, Held int
+	// Ready counts the free addresses whose reuse delay has ended.
+	Ready int
 	// Created is the number of allocations made since the process started.
 	Created uint64
 }
@@ -129,7 +104,8 @@ type Counts struct {
 func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return Counts{a.owned.Count(), a.free.count(), len(a.byID), a.createdCount}
+	a.free.expireDelays(a.loop.Now())
+	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Created: a.createdCount}
 }
 
 // LastReleaseTime returns the loop time at which a release, or its replay from

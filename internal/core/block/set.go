@@ -9,6 +9,15 @@ import (
 // Set is a set of offsets. The zero value is empty.
 type Set struct{ roaring.Bitmap }
 
+// NewSet returns the set of the offsets in spans.
+func NewSet(spans ...Span) *Set {
+	var set Set
+	for _, span := range spans {
+		set.AddSpan(span)
+	}
+	return &set
+}
+
 // AddSpan inserts every offset of span.
 func (s *Set) AddSpan(span Span) { s.AddRange(uint64(span.First), uint64(span.End)) }
 

@@ -99,35 +99,20 @@ func (s *Supply) proposeReturns() {
 	if !s.hasRecentRelease() {
 		return
 	}
-	space := s.local.CopySpace()
-	delayedByNode := make(map[hostid.Node][]block.Offset)
-	for _, selected := range s.selectFragments(space) {
-		node := selected.recipient.Node
-		delayedByNode[node] = append(delayedByNode[node], listDelayed(space, selected.span)...)
+	var nodes []hostid.Node
+	for _, selected := range s.selectFragments(s.local.CopySpace()) {
+		nodes = append(nodes, selected.recipient.Node)
 	}
-	if len(delayedByNode) > 0 {
-		s.startHandover(delayedByNode, func(recipients []ownership.Recipient) { s.returnFragments(recipients, delayedByNode) })
+	if len(nodes) > 0 {
+		s.startHandover(nodes, s.returnFragments)
 	}
 }
 
-func listDelayed(space allocator.Space, span block.Span) []block.Offset {
-	var delayed block.Set
-	delayed.AddSpan(span)
-	delayed.And(&space.Delayed.Bitmap)
-	return delayed.ToArray()
-}
-
-// returnFragments transfers the fragments that belong next to the ranges of
-// recipients, except those with a delayed address that announcedByNode lacks.
-func (s *Supply) returnFragments(recipients []ownership.Recipient, announcedByNode map[hostid.Node][]block.Offset) {
-	space := s.local.CopySpace()
+// returnFragments transfers the fragments that belong next to the ranges of recipients.
+func (s *Supply) returnFragments(recipients []ownership.Recipient) {
 	shares := make(map[hostid.ID][]block.Span)
-	for _, selected := range s.selectFragments(space) {
-		var announced block.Set
-		announced.AddMany(announcedByNode[selected.recipient.Node])
-		if announced.And(&space.Delayed.Bitmap); announced.CountInSpan(selected.span) == space.Delayed.CountInSpan(selected.span) {
-			shares[selected.recipient] = append(shares[selected.recipient], selected.span)
-		}
+	for _, selected := range s.selectFragments(s.local.CopySpace()) {
+		shares[selected.recipient] = append(shares[selected.recipient], selected.span)
 	}
 	if returnedCount := s.deliverShares(recipients, shares); returnedCount > 0 {
 		s.environment.Counters["supply.fragments_returned"] += uint64(returnedCount)
@@ -149,10 +134,8 @@ func (s *Supply) selectFragments(space allocator.Space) (fragments []fragment) {
 	spareCount := space.Ready.Count() + space.Delayed.Count() - 3*s.computeOwnRetainedCount()/2
 	exportableCount := s.countExportable()
 	batchSize := min(int(s.measureUnusedRate()/s.computeReturnCost()), s.compaction.returnCredit, maxSpanCount)
-	delayedCount := 0
 	for _, span := range unused {
-		delayedCount += space.Delayed.CountInSpan(span)
-		if span.Count() > spareCount || len(fragments) >= batchSize || delayedCount > maxAnnouncedCount {
+		if span.Count() > spareCount || len(fragments) >= batchSize {
 			break
 		}
 		if recipient, found := s.selectFragmentRecipient(span, span.Count() <= exportableCount); found {

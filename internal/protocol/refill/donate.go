@@ -45,12 +45,11 @@ func (s *Supply) canDonateTo(domain hostid.Domain) bool {
 // buildOffer returns what the host could give now, from space.
 func (s *Supply) buildOffer(space allocator.Space) offer {
 	s.observeDemand()
-	readyCount := space.Ready.Count()
-	freeCount := readyCount + space.Delayed.Count()
-	spareCount := min(readyCount, max(0, freeCount-s.computeOwnRetainedCount()))
+	freeCount := space.Ready.Count() + space.Delayed.Count()
+	spareCount := max(0, freeCount-s.computeOwnRetainedCount())
 	return offer{
 		Domain: s.member.Self().Domain, Node: s.self.Node,
-		SpareCount: uint32(spareCount), ReadyCount: uint32(readyCount), FreeCount: uint32(freeCount),
+		SpareCount: uint32(spareCount), ReadyCount: uint32(freeCount), FreeCount: uint32(freeCount),
 	}
 }
 
@@ -70,8 +69,8 @@ func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) err
 	if s.canDonateTo(recipient.ID.Domain) && s.owner.CanTransferTo(recipient) {
 		space := s.local.CopySpace()
 		available = s.buildOffer(space)
-		grantedCount := s.transferSpans(s.selectDonation(space, available, request), recipient, func(records ring.Records) {
-			s.sendSpaceReply(request, records, s.buildOffer(s.local.CopySpace()))
+		grantedCount := s.transferSpans(s.selectDonation(space, available, request), recipient, func(records ring.Records, delays []allocator.Delay) {
+			s.sendSpaceReply(request, records, delays, s.buildOffer(s.local.CopySpace()))
 		})
 		if grantedCount > int(available.SpareCount) {
 			s.countEvent("supply.reserves_given_up")
@@ -85,28 +84,24 @@ func (s *Supply) handleSpaceRequest(from hostid.Node, request *spaceRequest) err
 		s.countEvent("supply.refusals_sent")
 		available.SpareCount = 0
 	}
-	s.sendSpaceReply(request, nil, available)
+	s.sendSpaceReply(request, nil, nil, available)
 	return nil
 }
 
 func (s *Supply) selectDonation(space allocator.Space, available offer, request *spaceRequest) []block.Span {
-	source, candidates := spareAddresses, space.Ready
+	source := spareAddresses
 	if request.UrgentCount > 0 {
 		source = reserveAddresses
-	}
-	if request.AcceptsDelayed && available.ReadyCount == 0 && available.FreeCount > 0 {
-		s.countEvent("supply.delayed_addresses_requested")
-		source, candidates = delayedAddresses, space.Delayed
 	}
 	share := available.computeShare(source, int(request.Count), int(request.UrgentCount))
 	if request.IsBalancing {
 		share = min(share, s.countExportable())
 	}
-	return s.selectSpans(candidates, request, share)
+	return s.selectSpans(selectOldest(space, s.local.ListDelays(), max(share/2, min(share, int(request.UrgentCount)))), request, share)
 }
 
-func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, remaining offer) {
-	reply := spaceReply{ID: request.ID, Records: records, Remaining: remaining}
+func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, delays []allocator.Delay, remaining offer) {
+	reply := spaceReply{ID: request.ID, Records: records, Delays: delays, Remaining: remaining}
 	// A host of another site has no hints about the hosts of this one.
 	if len(records) == 0 || !s.isOwnDomain(request.Recipient.ID.Domain) {
 		tier := donorTier{donors: s.iterateDomainDonors(s.member.Self().Domain), class: reserveAddresses}
@@ -120,7 +115,7 @@ func (s *Supply) sendSpaceReply(request *spaceRequest, records ring.Records, rem
 }
 
 // transferSpans is Ownership.Transfer with this package's accounting.
-func (s *Supply) transferSpans(spans []block.Span, recipient ownership.Recipient, done func(ring.Records)) int {
+func (s *Supply) transferSpans(spans []block.Span, recipient ownership.Recipient, done func(ring.Records, []allocator.Delay)) int {
 	if len(spans) == 0 || !s.canDonateTo(recipient.ID.Domain) {
 		return 0
 	}
@@ -128,20 +123,21 @@ func (s *Supply) transferSpans(spans []block.Span, recipient ownership.Recipient
 	if isExport && len(s.member.PendingExports()) == 0 {
 		s.exportProgressAt = s.environment.Now()
 	}
+	delays := s.local.ListDelays()
 	return s.owner.Transfer(spans, recipient, func(records ring.Records) {
 		s.countEvent("supply.grants_sent")
 		if isExport {
 			s.countEvent("supply.exports_sent")
 			s.exportProgressAt = s.environment.Now()
 		}
-		done(records)
+		done(records, filterDelays(delays, records))
 	})
 }
 
 // deliverSpans transfers spans and sends their records to recipient in a message of their own.
 func (s *Supply) deliverSpans(spans []block.Span, recipient ownership.Recipient) int {
-	return s.transferSpans(spans, recipient, func(records ring.Records) {
+	return s.transferSpans(spans, recipient, func(records ring.Records, delays []allocator.Delay) {
 		// Gossip delivers any records beyond the limit.
-		s.network.Send(recipient.ID.Node, kindRecords, recordList{records[:min(len(records), ring.BatchSize)]})
+		s.network.Send(recipient.ID.Node, kindRecords, recordList{records[:min(len(records), ring.BatchSize)], delays})
 	})
 }

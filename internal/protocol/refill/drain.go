@@ -66,11 +66,7 @@ func (s *Supply) continueDrain(recipients []ownership.Recipient) {
 	ownedCount := s.local.Counts().Owned
 	if ownedCount > 0 && s.drain.roundCount < maxDrainRoundCount {
 		s.drain.roundCount++
-		delayed, delayedByNode := s.local.CopySpace().Delayed.ToArray(), make(map[hostid.Node][]block.Offset)
-		for _, node := range s.listDrainCandidates() {
-			delayedByNode[node] = delayed
-		}
-		s.startHandover(delayedByNode, s.continueDrain)
+		s.startHandover(s.listDrainCandidates(), s.continueDrain)
 		return
 	}
 	done := s.drain.done

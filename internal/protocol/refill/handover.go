@@ -1,8 +1,6 @@
 package refill
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,9 +13,6 @@ import (
 // consentTimeout is how long a handover waits for the last consent.
 const consentTimeout = 400 * time.Millisecond
 
-// maxAnnouncedCount limits handoverProposal.Delayed.
-const maxAnnouncedCount = 1 << 14
-
 // handover is a transfer that the donor starts. A recipient's consent shows that
 // it is reachable and not leaving, so the space stays usable. All its transfers
 // happen in one event, and so share one fsync and one quorum write.
@@ -28,17 +23,14 @@ type handover struct {
 	transfer     func([]ownership.Recipient)
 }
 
-// startHandover asks each node of delayedByNode for its consent, announcing the
-// addresses that it may receive during their reuse delay. It then calls transfer
-// with the nodes that have consented. It replaces any handover in progress.
-func (s *Supply) startHandover(delayedByNode map[hostid.Node][]block.Offset, transfer func([]ownership.Recipient)) {
-	delete(delayedByNode, s.self.Node)
-	nodes := slices.Sorted(maps.Keys(delayedByNode))
+// startHandover asks nodes for their consent, and then calls transfer with those
+// that have given it. It replaces any handover in progress.
+func (s *Supply) startHandover(nodes []hostid.Node, transfer func([]ownership.Recipient)) {
+	nodes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(nodes))), func(node hostid.Node) bool { return node == s.self.Node })
 	s.handover = handover{task: s.handover.task, awaitedNodes: nodes, transfer: transfer}
 	s.handover.task.Reschedule(consentTimeout)
 	for _, node := range nodes {
-		delayed := delayedByNode[node]
-		s.network.Send(node, kindHandoverProposal, handoverProposal{Delayed: delayed[:min(len(delayed), maxAnnouncedCount)]})
+		s.network.Send(node, kindHandoverProposal, handoverProposal{})
 	}
 }
 
@@ -48,15 +40,8 @@ func (s *Supply) finishHandover() {
 	finished.transfer(finished.recipients)
 }
 
-func (s *Supply) handleHandoverProposal(from hostid.Node, proposal *handoverProposal) error {
-	if err := checkLength("delayed addresses", len(proposal.Delayed), maxAnnouncedCount); err != nil {
-		return err
-	}
-	if len(proposal.Delayed) > 0 && slices.Max(proposal.Delayed) >= s.state.Block().Size() {
-		return fmt.Errorf("supply: a delayed offset is outside %s", s.state.Block().Prefix)
-	}
+func (s *Supply) handleHandoverProposal(from hostid.Node, _ *handoverProposal) error {
 	if self, isEligible := s.owner.DescribeSelf(); isEligible && !s.drain.isActive {
-		s.local.AnnounceDelayed(proposal.Delayed)
 		s.network.Send(from, kindHandoverConsent, handoverConsent{self})
 	} else {
 		s.countEvent("supply.handovers_declined")

@@ -14,10 +14,8 @@ import (
 const (
 	// maxHintCount limits the table, and thereby one message.
 	maxHintCount = 1 << 16
-	// A host forwards changed hints once per interval, which grows with its domain.
-	hintIntervalPerHost = 20 * time.Millisecond
-	minHintInterval     = 500 * time.Millisecond
-	maxHintInterval     = 4 * time.Second
+	// A host forwards changed hints once per hintInterval.
+	hintInterval = 250 * time.Millisecond
 	// A hint is replaced when the free count that it implies is wrong by more than
 	// minHintError and by more than the given fraction.
 	minHintError           = 3
@@ -105,11 +103,7 @@ func (s *Supply) scheduleHintFlush() {
 	if s.hints.flushTask.IsScheduled() {
 		return
 	}
-	interval := minHintInterval
-	if newest := s.state.Epoch(s.member.Self().Domain); newest != nil {
-		interval = min(max(time.Duration(len(newest.Members))*hintIntervalPerHost, minHintInterval), maxHintInterval)
-	}
-	s.hints.flushTask.Reschedule(s.environment.AddJitter(interval))
+	s.hints.flushTask.Reschedule(s.environment.AddJitter(hintInterval))
 }
 
 // publishHints replaces the hints that this host is responsible for, if they are

@@ -3,6 +3,7 @@ package refill
 import (
 	"fmt"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -49,7 +50,8 @@ type spaceReply struct {
 	// Remaining is what the donor could still give to the requester.
 	Remaining offer `cbor:"3,keyasint"`
 	// Referrals are other donors, from the donor's hints.
-	Referrals []offer `cbor:"4,keyasint,omitempty"`
+	Referrals []offer           `cbor:"4,keyasint,omitempty"`
+	Delays    []allocator.Delay `cbor:"5,keyasint,omitempty"`
 }
 
 // offer states what a host could give. It reserves nothing.
@@ -112,8 +114,6 @@ type balanceOrder struct {
 
 // handoverProposal asks a host whether it takes space that it has not requested.
 type handoverProposal struct {
-	// Delayed lists the addresses that the host may receive during their reuse delay.
-	Delayed []block.Offset `cbor:"1,keyasint,omitempty"`
 }
 
 type handoverConsent struct {
@@ -122,7 +122,8 @@ type handoverConsent struct {
 
 // recordList delivers a claim or a handover sooner than gossip does.
 type recordList struct {
-	Records ring.Records `cbor:"1,keyasint,omitempty"`
+	Records ring.Records      `cbor:"1,keyasint,omitempty"`
+	Delays  []allocator.Delay `cbor:"2,keyasint,omitempty"`
 }
 
 func (s *Supply) registerHandlers() {
@@ -137,7 +138,7 @@ func (s *Supply) registerHandlers() {
 	registerHandler(s, kindBalanceOrder, s.handleBalanceOrder)
 	registerHandler(s, kindHandoverProposal, s.handleHandoverProposal)
 	registerHandler(s, kindHandoverConsent, s.handleHandoverConsent)
-	registerHandler(s, kindRecords, func(from hostid.Node, list *recordList) error { return s.owner.ReceiveRecords(from, list.Records) })
+	registerHandler(s, kindRecords, func(from hostid.Node, list *recordList) error { return s.receiveGrant(from, list.Records, list.Delays) })
 }
 
 // registerHandler records each contact with a peer, and drops the host's own floods.

@@ -42,9 +42,6 @@ const (
 	// After lastResortWait the host uses hints and offers alike, and every request
 	// takes any address, because slow disks may leave time for only one round trip.
 	lastResortWait = 500 * time.Millisecond
-	// delayedFallbackWait is how long a waiter looks for other addresses before it
-	// accepts one in its reuse delay.
-	delayedFallbackWait = 200 * time.Millisecond
 )
 
 // attempt is one spaceRequest without a reply.
@@ -70,7 +67,6 @@ type refillState struct {
 	// overdue and refused attempts since the last grant.
 	timeoutCount, failureCount int
 	pausedUntil                time.Duration
-	acceptsDelayedUntil        time.Duration
 }
 
 // shortage describes what the host lacks at one instant.
@@ -102,14 +98,11 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 	if !isImminent && now < s.refill.pausedUntil {
 		return distantFuture
 	}
-	if s.measureLongestWait() >= delayedFallbackWait || s.isFleetExhausted() {
-		s.refill.acceptsDelayedUntil = now + offerLifetime
-	}
 	s.startAttempts(shortage{
 		missingCount:   lowWatermark + waiterCount - counts.Free,
 		urgentCount:    waiterCount + max(0, min(s.demand.predictCount(urgentLeadTime), lowWatermark/2)-counts.Free),
 		isImminent:     isImminent,
-		acceptsDelayed: waiterCount > 0 && now < s.refill.acceptsDelayedUntil,
+		acceptsDelayed: waiterCount > 0,
 	})
 	nextAt := distantFuture
 	for _, sent := range s.refill.attempts {
@@ -118,7 +111,7 @@ func (s *Supply) requestSpace(counts allocator.Counts, lowWatermark int) time.Du
 		}
 	}
 	if waiterCount > 0 {
-		nextAt = min(nextAt, s.sendWantIfDue(nextAt < distantFuture), now+delayedFallbackWait/2)
+		nextAt = min(nextAt, s.sendWantIfDue(nextAt < distantFuture), now+offerInterval)
 	}
 	return nextAt
 }
@@ -153,7 +146,7 @@ func (s *Supply) startAttempts(need shortage) {
 }
 
 func (s *Supply) buildSpaceRequest(sent attempt, need shortage, urgentCount int) spaceRequest {
-	request := spaceRequest{UrgentCount: uint32(urgentCount), AcceptsDelayed: sent.donor.ReadyCount == 0 || s.isNearDeadline()}
+	request := spaceRequest{UrgentCount: uint32(urgentCount), AcceptsDelayed: true}
 	if !sent.isProbe {
 		request.Count = uint32(s.computeRequestCount(need, sent.donor.Domain))
 	} else if s.isNearDeadline() {
@@ -257,7 +250,7 @@ func (s *Supply) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
 	if err := cmp.Or(checkSender(from, reply.Remaining.Node), checkLength("referrals", len(reply.Referrals), maxOfferListLength)); err != nil {
 		return err
 	}
-	if err := s.owner.ReceiveRecords(from, reply.Records); err != nil {
+	if err := s.receiveGrant(from, reply.Records, reply.Delays); err != nil {
 		return err
 	}
 	now := s.environment.Now()

@@ -108,19 +108,26 @@ func TestWantFindsSpaceThatHintsHide(t *testing.T) {
 	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["supply.wants_sent"]-initialWantCount, "15 hosts must share their wants")
 }
 
-// S17: a released address is not granted while another host has an unused one.
-func TestS17GrantsDelayedAddressesLast(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/24", 2, 1)
+func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {
+	cluster := startCluster(t, "10.32.0.0/22", 2)
 	requester, releaser := cluster.Hosts[0], cluster.Hosts[1]
-	require.Equal(t, 60, releaser.AllocateMany(60))
-	delayed := releaser.Node.Allocator.CopySpace().Held
-	releaser.ReleaseAll()
-	cluster.RunFor(2 * time.Second)
-	for remainingCount := cluster.CountUnusedAddresses(); remainingCount > 0; remainingCount-- {
-		call := requester.AllocateNext().Wait()
-		require.NoError(t, call.Err)
-		require.Equal(t, remainingCount <= 60, delayed.Contains(call.Result), "%d addresses remain", remainingCount)
+	cluster.RequireFullAllocation(requester)
+	for _, id := range requester.ListContainers()[:400] {
+		requester.Release(id)
 	}
+	cluster.RunFor(settleTime)
+	newer := requester.Node.Allocator.CopySpace().Held
+	requester.ReleaseAll()
+	cluster.RunFor(settleTime)
+	for range 200 {
+		call := releaser.AllocateNext().Wait()
+		require.NoError(t, call.Err)
+		require.Less(t, call.Latency, 10*time.Millisecond)
+		require.False(t, newer.Contains(call.Result))
+	}
+	require.Zero(t, releaser.Node.Allocator.Counts().Ready)
+	cluster.RunFor(settleTime + time.Second)
+	require.Equal(t, countFree(releaser), releaser.Node.Allocator.Counts().Ready)
 }
 
 func TestLostAndDuplicatedMessagesCauseNoRefusal(t *testing.T) {

@@ -89,7 +89,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	s.updateTask = env.NewTask(environment, s.updateSupply)
 	s.waiters.nextTimeoutAt = distantFuture
-	s.refill = refillState{pausedUntil: distantPast, acceptsDelayedUntil: distantPast}
+	s.refill = refillState{pausedUntil: distantPast}
 	s.wants = wantState{
 		nextAt: distantPast, sentAt: distantPast, offeredAt: distantPast, listedAt: distantPast, readyListedAt: distantPast,
 		publishTask: env.NewTask(environment, s.publishOffers),
