@@ -41,7 +41,7 @@ func TestDocker(t *testing.T) {
 		}
 		host.waitForAllocationCount(len(expected))
 
-		// Docker replays its requests when it restarts.
+		// The allocations outlast a restart of both daemons.
 		dockerd.stop(os.Interrupt)
 		host.restart()
 		dockerd = startDockerd(t)

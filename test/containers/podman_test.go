@@ -49,6 +49,19 @@ func TestPodman(t *testing.T) {
 	})
 }
 
+func TestPodmanNetworkReloadKeepsAStaticAddress(t *testing.T) {
+	runIsolated(t, podmanPrograms, func() {
+		configurePodman(t)
+		host := startSingleHost(t, fleetBlock)
+		host.writeNetwork("pods", `"type": "ptp", "capabilities": {"ips": true}`)
+		id := runCommand(t, "podman", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", "--rootfs", rootFilesystem, "sleep", "600")
+		runCommand(t, "podman", "network", "reload", id)
+		require.Equal(t, "10.40.0.9", parseProbe(t, runCommand(t, "podman", "exec", id, "sh", "-c", probeScript)))
+		require.Equal(t, map[string]string{"cni/pods/" + id + "/eth0": "10.40.0.9"}, host.listAllocations())
+		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
+	})
+}
+
 func TestContainerImageRunsRinglet(t *testing.T) {
 	runIsolated(t, podmanPrograms, func() {
 		configurePodman(t)

@@ -66,6 +66,16 @@ func (c *invocation) setAddress(result, allocation *fastjson.Value) error {
 		return err
 	}
 	address := c.arena.NewObject()
+	if c.isVersionBefore("0.3.0") {
+		address.Set("ip", c.arena.NewString(prefix.String()))
+		address.Set("gateway", allocation.Get("gateway"))
+		if routes := result.Get("routes"); routes != nil {
+			address.Set("routes", routes)
+			result.Del("routes")
+		}
+		result.Set("ip4", address)
+		return nil
+	}
 	if c.isVersionBefore("1.0.0") {
 		address.Set("version", c.arena.NewString("4"))
 	}

@@ -8,7 +8,8 @@ import (
 	"ringlet/internal/runtime/cni/spool"
 )
 
-// checkAttachment answers CHECK.
+// checkAttachment answers CHECK. A runtime may stop the container if it fails, so a
+// daemon that cannot answer is no evidence against the attachment.
 func (c *invocation) checkAttachment() error {
 	id, err := c.getAllocationID()
 	if err != nil {
@@ -22,8 +23,10 @@ func (c *invocation) checkAttachment() error {
 		return newError(codeCheckFailed, "%q has been deleted", id)
 	}
 	allocation, err := c.callDaemon("GET", formatAllocationPath(id), "")
-	if err != nil {
+	if getErrorCode(err) == codeCheckFailed {
 		return err
+	} else if err != nil {
+		return nil
 	}
 	prefix, err := decodePrefix(allocation)
 	if err != nil || previousResult == nil {

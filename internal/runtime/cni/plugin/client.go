@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,11 +20,17 @@ import (
 const (
 	socketName      = "ringlet.sock"
 	allocationsPath = "/v1/allocations"
-	// requestTimeout exceeds the daemon's deadline of 2 s, so it expires only if
-	// the daemon is paused or its disk has stalled.
-	requestTimeout = 20 * time.Second
-	// deleteTimeout is shorter, because DEL succeeds without a reply.
+	// requestTimeout is the limit of ADD, CHECK and STATUS. It exceeds the daemon's
+	// deadline, so that the error is the daemon's unless it is paused or stopped.
+	requestTimeout = 1950 * time.Millisecond
+	// deleteTimeout also covers the wait for an earlier command, and saveTimeout.
 	deleteTimeout = 5 * time.Second
+	// collectionTimeout is the limit of GC.
+	collectionTimeout = time.Minute
+	// reconnectInterval is the time between attempts to reach a daemon that restarts.
+	reconnectInterval = 10 * time.Millisecond
+	// minAttemptTime is the time that must remain for another attempt.
+	minAttemptTime = 50 * time.Millisecond
 	// maxReplyBytes allows a list of a million allocations.
 	maxReplyBytes = 256 << 20
 )
@@ -34,16 +41,24 @@ func (c *invocation) notifyDaemon() error {
 	return err
 }
 
-// callDaemon sends one request to the local API and returns the body of its reply.
+// callDaemon sends a request to the local API and returns the body of its reply. If
+// c.retriesConnection is set, it repeats the request while the daemon is unreachable.
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
-	reply, err := exchangeMessages(socketPath, method+" "+path+" HTTP/1.0\r\nHost: ringlet\r\nContent-Length: "+strconv.Itoa(len(body))+"\r\n\r\n"+body, c.timeout)
-	if errors.Is(err, unix.EAGAIN) {
-		return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s", socketPath, c.timeout)
-	} else if err != nil {
-		return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct ipam.runtimeDir", socketPath, err)
+	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
+	for {
+		timeout := max(min(time.Until(c.deadline), c.replyTimeout), reconnectInterval)
+		reply, err := exchangeMessages(socketPath, request, timeout)
+		switch {
+		case err == nil:
+			return parseReply(reply)
+		case errors.Is(err, unix.EAGAIN):
+			return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s; it is paused, or the host is overloaded", socketPath, timeout.Round(time.Millisecond))
+		case !c.retriesConnection || errors.Is(err, fs.ErrPermission) || time.Until(c.deadline) < minAttemptTime:
+			return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct ipam.runtimeDir", socketPath, err)
+		}
+		time.Sleep(reconnectInterval)
 	}
-	return parseReply(reply)
 }
 
 // exchangeMessages writes request and returns the reply, which HTTP/1.0 never chunks.
@@ -76,7 +91,7 @@ func readReply(reader io.Reader) ([]byte, error) {
 	for !isReplyComplete(reply) {
 		reply = slices.Grow(reply, bytes.MinRead)
 		count, err := reader.Read(reply[len(reply):cap(reply)])
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && len(reply) > 0 {
 			break
 		} else if err != nil {
 			return nil, err
@@ -96,11 +111,15 @@ func isReplyComplete(reply []byte) bool {
 
 func parseReply(reply []byte) (*fastjson.Value, error) {
 	header, content, _ := bytes.Cut(reply, []byte("\r\n\r\n"))
+	_, status, _ := bytes.Cut(header, []byte(" "))
+	if bytes.HasPrefix(status, []byte("204")) {
+		return nil, nil
+	}
 	body, err := fastjson.ParseBytes(content)
 	if err != nil {
 		return nil, newError(codeTryAgainLater, "the ringlet daemon's reply is incomplete or malformed: %.100q", reply)
 	}
-	if _, status, _ := bytes.Cut(header, []byte(" ")); bytes.HasPrefix(status, []byte("200")) {
+	if bytes.HasPrefix(status, []byte("200")) {
 		return body, nil
 	}
 	apiCode := string(body.GetStringBytes("code"))

@@ -15,9 +15,11 @@ import (
 
 const (
 	defaultRuntimeDirectory = "/run/ringlet"
-	// maxConfigBytes allows a GC request with about 150,000 valid attachments.
-	maxConfigBytes = 16 << 20
-	byteOrderMark  = "\ufeff"
+	// maxConfigBytes allows a GC request with about 10,000 valid attachments.
+	maxConfigBytes = 1 << 20
+	// maxConfigValueCount limits the parser, which needs about 100 bytes for each value.
+	maxConfigValueCount = 1 << 17
+	byteOrderMark       = "\ufeff"
 )
 
 // loadConfig reads the fields that every command needs. The others are validated
@@ -30,7 +32,8 @@ func (c *invocation) loadConfig(input io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(supportedVersions, version) {
+	// The CNI library takes a configuration without a version for the oldest.
+	if version = cmp.Or(version, supportedVersions[0]); !slices.Contains(supportedVersions, version) {
 		return newError(codeIncompatibleVersion, "cniVersion is %q, expected one of %s", version, strings.Join(supportedVersions, ", "))
 	}
 	c.version = version
@@ -55,6 +58,9 @@ func parseConfig(input io.Reader) (*fastjson.Value, error) {
 	if err != nil {
 		return nil, err
 	}
+	if countSeparators(content) > maxConfigValueCount {
+		return nil, newError(codeInvalidConfig, "the network configuration exceeds %d JSON values", maxConfigValueCount)
+	}
 	// The parser alone accepts malformed numbers and escapes.
 	config, err := fastjson.ParseBytes(content)
 	if err == nil {
@@ -67,6 +73,11 @@ func parseConfig(input io.Reader) (*fastjson.Value, error) {
 		return nil, newError(codeDecodingFailure, "the network configuration is not a JSON object: %.300v", err)
 	}
 	return config, nil
+}
+
+// countSeparators returns an upper bound of the number of values inside a JSON document.
+func countSeparators(content []byte) int {
+	return bytes.Count(content, []byte(",")) + bytes.Count(content, []byte("[")) + bytes.Count(content, []byte("{"))
 }
 
 // readText returns up to maxConfigBytes of input, without a byte order mark.

@@ -3,7 +3,6 @@ package plugin
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"ringlet/internal/platform/netns"
@@ -13,8 +12,8 @@ import (
 // maxPendingReleases limits the spool while the daemon is down.
 const maxPendingReleases = 16384
 
-// deleteAttachment answers DEL. It succeeds once the release is in the spool,
-// whether or not the daemon is running.
+// deleteAttachment answers DEL. It succeeds once the release is in the spool or
+// in the daemon, whatever has happened to the other.
 func (c *invocation) deleteAttachment() error {
 	id, err := c.getAllocationID()
 	if err != nil {
@@ -36,10 +35,23 @@ func (c *invocation) deleteAttachment() error {
 	}
 	daemonErr := c.removeUnobservableAddress(&entry)
 	if err := c.spoolRelease(entry); err != nil {
-		return err
+		return c.releaseWithoutSpool(id, err)
 	}
-	if daemonErr != nil || c.notifyDaemon() != nil {
-		return c.deferRelease(entry)
+	if daemonErr == nil {
+		daemonErr = c.notifyDaemon()
+	}
+	// After storage_failed, the data directory would not take the entry either.
+	if daemonErr != nil && getErrorCode(daemonErr) != codeIOFailure {
+		c.saveDurably(id)
+	}
+	return nil
+}
+
+// releaseWithoutSpool asks the daemon directly. After storage_failed the daemon has
+// the release in memory, and saves it when its disk recovers.
+func (c *invocation) releaseWithoutSpool(id string, spoolErr error) error {
+	if _, err := c.callDaemon("DELETE", formatAllocationPath(id), ""); err != nil && getErrorCode(err) != codeIOFailure {
+		return newError(codeTryAgainLater, "cannot record the release: %v, and %v", spoolErr, err)
 	}
 	return nil
 }
@@ -87,19 +99,4 @@ func (c *invocation) spoolRelease(entry spool.Entry) error {
 		return nil
 	}
 	return pending.Write(entry)
-}
-
-// deferRelease leaves entry for the daemon to apply later, also after a reboot.
-func (c *invocation) deferRelease(entry spool.Entry) error {
-	pending := spool.Locate(c.runtimeDirectory)
-	durable := spool.LocateDurable(c.runtimeDirectory)
-	// The link to the durable spool is missing if the daemon has not run since the boot.
-	if err := durable.WriteDurably(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if !pending.Contains(entry.ID) {
-		// The daemon has applied the entry in the meantime.
-		return durable.Remove(entry.ID)
-	}
-	return nil
 }

@@ -14,8 +14,6 @@ import (
 const (
 	lockFileName      = "attachments.lock"
 	lockRetryInterval = 2 * time.Millisecond
-	// lockTimeout exceeds the two requests that the holder of a lock may make.
-	lockTimeout = 3 * requestTimeout
 )
 
 // lockAttachment orders the ADDs and DELs of id. On a timeout the runtime kills
@@ -35,7 +33,7 @@ func (c *invocation) lockAttachment(id string) (io.Closer, error) {
 	file := os.NewFile(uintptr(descriptor), path)
 	hash := fnv.New64a()
 	hash.Write([]byte(id))
-	if err = lockByte(file, int64(hash.Sum64()>>2)); err != nil {
+	if err = lockByte(file, int64(hash.Sum64()>>2), c.deadline); err != nil {
 		err = newError(codeTryAgainLater, "lock %q against other commands: %v", id, err)
 	} else if c.isOrphaned() {
 		err = newError(codeIOFailure, "the caller has closed standard output")
@@ -46,11 +44,11 @@ func (c *invocation) lockAttachment(id string) (io.Closer, error) {
 	return file, nil
 }
 
-func lockByte(file *os.File, offset int64) error {
+func lockByte(file *os.File, offset int64, deadline time.Time) error {
 	region := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
-	for waited := time.Duration(0); ; waited += lockRetryInterval {
+	for {
 		err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &region)
-		if !errors.Is(err, unix.EAGAIN) || waited >= lockTimeout {
+		if !errors.Is(err, unix.EAGAIN) || time.Now().After(deadline) {
 			return err
 		}
 		time.Sleep(lockRetryInterval)

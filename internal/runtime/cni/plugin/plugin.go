@@ -1,5 +1,5 @@
 // Package plugin implements the CNI IPAM plugin, for specification versions
-// 0.3.0 to 1.1.0.
+// 0.1.0 to 1.1.0.
 //
 // Process start-up dominates the latency of ADD, so the package does not link
 // net, net/http, encoding/json or the CNI project's skel package, and the
@@ -19,14 +19,16 @@ import (
 )
 
 // supportedVersions is sorted from oldest to newest.
-var supportedVersions = []string{"0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"}
+var supportedVersions = []string{"0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"}
 
 // invocation is one execution of the plugin.
 type invocation struct {
 	getenv func(name string) string
 	output io.Writer
-	// timeout limits the wait for each reply of the daemon.
-	timeout time.Duration
+	// deadline ends every wait of the command, and replyTimeout each wait for the daemon.
+	deadline          time.Time
+	replyTimeout      time.Duration
+	retriesConnection bool
 	// arena builds the JSON output.
 	arena fastjson.Arena
 
@@ -39,7 +41,7 @@ type invocation struct {
 // Run executes the command in CNI_COMMAND on the network configuration in input.
 // It writes the result or the error to output and returns the exit status.
 func Run(getenv func(name string) string, input io.Reader, output io.Writer) int {
-	call := invocation{getenv: getenv, output: output, timeout: requestTimeout, version: supportedVersions[len(supportedVersions)-1]}
+	call := invocation{getenv: getenv, output: output, replyTimeout: requestTimeout, version: supportedVersions[len(supportedVersions)-1]}
 	exitStatus := 0
 	result, err := call.runCommand(input)
 	if err != nil {
@@ -58,25 +60,28 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 	command := c.getenv("CNI_COMMAND")
 	var result *fastjson.Value
 	var run func() error
-	minVersion := supportedVersions[0]
+	minVersion, timeout := supportedVersions[0], requestTimeout
 	switch command {
 	case "VERSION":
 		return c.listVersions(input), nil
+	case saveCommand:
+		return nil, c.copyPendingRelease()
 	case "ADD":
-		result = c.arena.NewObject()
+		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }
 	case "DEL":
-		run, c.timeout = c.deleteAttachment, deleteTimeout
+		run, timeout = c.deleteAttachment, deleteTimeout
 	case "CHECK":
 		run, minVersion = c.checkAttachment, "0.4.0"
 	case "STATUS":
 		run, minVersion = c.checkStatus, "1.1.0"
 	case "GC":
-		run, minVersion = c.collectGarbage, "1.1.0"
+		run, minVersion, timeout, c.replyTimeout = c.collectGarbage, "1.1.0", collectionTimeout, collectionTimeout
 	default:
 		return nil, newError(codeInvalidEnvironment,
 			"CNI_COMMAND is %q, expected ADD, DEL, CHECK, STATUS, GC or VERSION: ringlet-ipam is a CNI plugin, run by a container runtime", command)
 	}
+	c.deadline = time.Now().Add(timeout)
 	if err := c.loadConfig(input); err != nil {
 		return nil, err
 	}
@@ -88,7 +93,11 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 
 // listVersions answers VERSION, which must succeed for any input.
 func (c *invocation) listVersions(input io.Reader) *fastjson.Value {
-	_ = c.loadConfig(input) // Only sets c.version, if the input has a supported one.
+	if config, err := parseConfig(input); err == nil {
+		if version, _ := getString(config, "cniVersion"); slices.Contains(supportedVersions, version) {
+			c.version = version
+		}
+	}
 	result := c.arena.NewObject()
 	result.Set("supportedVersions", c.encodeStrings(supportedVersions))
 	return result

@@ -89,9 +89,42 @@ func TestAddAnswersInTheCallersVersion(t *testing.T) {
 	}
 }
 
+func TestAddAnswersInTheOldestFormats(t *testing.T) {
+	daemon := startMockDaemon(t, http.StatusOK, allocationReply)
+	config := daemon.formatConfig("", `, "routes": [{"dst": "0.0.0.0/0"}]`)
+	for field, version := range map[string]string{"": "0.1.0", `"cniVersion": "",`: "0.1.0", `"cniVersion": "0.2.0",`: "0.2.0"} {
+		require.JSONEq(t, `{"cniVersion": "`+version+`", "ip4": {"ip": "10.32.0.9/12", "gateway": "10.32.0.1", "routes": [{"dst": "0.0.0.0/0"}]}, "dns": {}}`,
+			requireResult(t, strings.Replace(config, `"cniVersion": "1.1.0",`, field, 1), nil))
+	}
+}
+
+func TestCheckFailsOnlyOnTheDaemonsWord(t *testing.T) {
+	check := environment{"CNI_COMMAND": "CHECK"}
+	requireResult(t, mockDaemon{directory: t.TempDir()}.formatConfig("", ""), check)
+	for _, apiCode := range []string{"not_ready", "storage_failed"} {
+		requireResult(t, startMockDaemon(t, http.StatusServiceUnavailable, `{"code": "`+apiCode+`"}`).formatConfig("", ""), check)
+	}
+	requireError(t, startMockDaemon(t, http.StatusNotFound, `{"code": "not_found"}`).formatConfig("", ""), check, 101)
+}
+
+func TestAddRepeatsARequestThatTheDaemonDropped(t *testing.T) {
+	daemon := mockDaemon{directory: t.TempDir()}
+	listener, err := net.Listen("unix", filepath.Join(daemon.directory, socketName))
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			_, _ = connection.Read(make([]byte, 4096))
+			_ = connection.Close()
+		}
+		_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, allocationReply) }))
+	}()
+	require.Contains(t, requireResult(t, daemon.formatConfig("", ""), nil), "10.32.0.9/12")
+}
+
 func TestVersionSucceedsForAnyInput(t *testing.T) {
 	for config, version := range map[string]string{"": "1.1.0", `{"cniVersion": "0.4.0"}`: "0.4.0", `{"cniVersion": "9.0.0"}`: "1.1.0"} {
-		require.JSONEq(t, `{"cniVersion": "`+version+`", "supportedVersions": ["0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"]}`,
+		require.JSONEq(t, `{"cniVersion": "`+version+`", "supportedVersions": ["0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"]}`,
 			requireResult(t, config, environment{"CNI_COMMAND": "VERSION"}))
 	}
 }
@@ -116,6 +149,7 @@ func TestStaticAddressSpellings(t *testing.T) {
 	daemon := startMockDaemon(t, http.StatusOK, allocationReply)
 	for fields, expected := range map[string]string{
 		`, "runtimeConfig": {"ips": []}, "args": null`:                                          "10.32.0.7",
+		`, "runtimeConfig": {"ips": ["10.32.0.6", "10.32.0.6/12"]}`:                             "10.32.0.6",
 		`, "args": {"cni": {"ips": ["10.32.0.8"]}}`:                                             "10.32.0.8",
 		`, "args": {"cni": {"ips": ["10.32.0.8"]}}, "runtimeConfig": {"ips": ["10.32.0.9/24"]}`: "10.32.0.9",
 	} {
@@ -134,7 +168,7 @@ func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
 		code                       int
 		message                    string
 	}{
-		{fields: `, "cniVersion": "0.2.0"`, code: 1, message: "0.2.0"},
+		{fields: `, "cniVersion": "9.0.0"`, code: 1, message: "9.0.0"},
 		{fields: `, "cniVersion": "0.3.1"`, variables: environment{"CNI_COMMAND": "CHECK"}, code: 1, message: "0.4.0"},
 		{fields: `, "cniVersion": "1.0.0"`, variables: gc, code: 1, message: "1.1.0"},
 		{ipamFields: `, "subnet": "10.1.0.0/24"`, code: 2, message: `"subnet": "10.1.0.0/24"`},
@@ -149,7 +183,8 @@ func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
 		{ipamFields: `, "resolvConf": "` + t.TempDir() + `/absent"`, code: 5, message: "resolvConf"},
 		{config: "{\"name\x01\xff", code: 6, message: "JSON"},
 		{config: `[]`, code: 6, message: "JSON object"},
-		{config: strings.Repeat("[", 1<<20), code: 6, message: "JSON"},
+		{config: strings.Repeat("[", maxConfigValueCount), code: 6, message: "JSON"},
+		{config: "[" + strings.Repeat("0,", maxConfigValueCount) + "0]", code: 7, message: "JSON values"},
 		{fields: `, "mtu": 1.2.3`, code: 6, message: "JSON"},
 		{config: strings.Repeat(" ", maxConfigBytes+1), code: 7, message: "exceeds"},
 		{fields: `, "name": ""`, code: 7, message: "network name"},

@@ -28,16 +28,20 @@ func (c *invocation) getStaticAddress() (netip.Addr, error) {
 }
 
 // parseStaticAddress ignores a prefix length: the result always has the block's.
-func parseStaticAddress(values []string, source string, errorCode int) (netip.Addr, error) {
-	text := strings.TrimSpace(values[0])
-	if !strings.Contains(text, "/") {
-		text += "/32"
+// It accepts repetitions of one address, which `podman network reload` sends.
+func parseStaticAddress(values []string, source string, errorCode int) (address netip.Addr, err error) {
+	for _, value := range values {
+		text := strings.TrimSpace(value)
+		if !strings.Contains(text, "/") {
+			text += "/32"
+		}
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil || !prefix.Addr().Is4() || address.IsValid() && address != prefix.Addr() {
+			return netip.Addr{}, newError(errorCode, "%s is %.200q, expected one IPv4 address", source, strings.Join(values, ","))
+		}
+		address = prefix.Addr()
 	}
-	prefix, err := netip.ParsePrefix(text)
-	if err != nil || !prefix.Addr().Is4() || len(values) > 1 {
-		return netip.Addr{}, newError(errorCode, "%s is %.200q, expected one IPv4 address", source, strings.Join(values, ","))
-	}
-	return prefix.Addr(), nil
+	return address, nil
 }
 
 // parseArguments validates CNI_ARGS and returns the values of its IP key.

@@ -74,7 +74,7 @@ func (s Spool) WriteDurably(entry Entry) error {
 }
 
 func (s Spool) writeEntry(entry Entry, flags int) error {
-	path := s.getEntryPath(entry.ID)
+	path := s.GetEntryPath(entry.ID)
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags, 0o600)
 	if err != nil {
 		return err
@@ -97,12 +97,12 @@ func (s Spool) Sync() error {
 
 // Contains reports whether an entry for id may exist.
 func (s Spool) Contains(id string) bool {
-	_, err := os.Lstat(s.getEntryPath(id))
+	_, err := os.Lstat(s.GetEntryPath(id))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // Remove deletes the entry for id, if there is one.
-func (s Spool) Remove(id string) error { return os.RemoveAll(s.getEntryPath(id)) }
+func (s Spool) Remove(id string) error { return os.RemoveAll(s.GetEntryPath(id)) }
 
 // ListPaths returns the path of each entry. A missing directory has none.
 func (s Spool) ListPaths() ([]string, error) {
@@ -128,14 +128,14 @@ func (s Spool) ReadEntry(path string) (Entry, error) {
 	}
 	var entry Entry
 	_, err = fmt.Sscanf(string(content), entryFormat, &entry.ID, &entry.Namespace.Inode, &entry.Namespace.Path)
-	if err != nil || s.getEntryPath(entry.ID) != path {
+	if err != nil || s.GetEntryPath(entry.ID) != path {
 		return Entry{}, fmt.Errorf("%w: %s", ErrMalformed, path)
 	}
 	return entry, nil
 }
 
-// getEntryPath hashes id, which may be longer than a file name.
-func (s Spool) getEntryPath(id string) string {
+// GetEntryPath returns the path of the entry for id. It hashes id, which may be longer than a file name.
+func (s Spool) GetEntryPath(id string) string {
 	hash := fnv.New128a()
 	hash.Write([]byte(id))
 	return filepath.Join(string(s), hex.EncodeToString(hash.Sum(nil))+entrySuffix)

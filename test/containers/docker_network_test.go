@@ -1,0 +1,75 @@
+package containers
+
+import (
+	"bufio"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDockerNetworks(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		const routerAddress = "10.32.0.4"
+		host := startSingleHost(t, smallBlock, "--docker")
+		startContainerd(t)
+		defer startDockerd(t).stop(os.Interrupt)
+		runCommand(t, "docker", "load", "--input", imageArchive)
+		createNetwork := []string{"docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", smallBlock}
+		createWithRouter := slices.Concat(createNetwork, []string{"--aux-address", "router=" + routerAddress})
+
+		t.Log("a refused network leaves the auxiliary address of the first reserved")
+		runCommand(t, slices.Concat(createWithRouter, []string{"pods"})...)
+		expected := host.listAllocations()
+		require.Equal(t, []string{routerAddress}, slices.Collect(maps.Values(expected)))
+		require.Error(t, newCommand(slices.Concat(createWithRouter, []string{"second"})...).Run())
+		require.Equal(t, expected, host.listAllocations())
+		output, err := newCommand("docker", "run", "--rm", "--network", "pods", "--ip", routerAddress, imageName, "sleep", "0").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "in use")
+
+		t.Log("a retry without a body gets its true cause")
+		host.stop(syscall.SIGTERM)
+		var runOutput strings.Builder
+		run := newCommand("docker", "run", "--rm", "--network", "pods", imageName, "sleep", "0")
+		run.Stderr = &runOutput
+		require.NoError(t, dropFirstDockerRequest(t, run))
+		host.restart()
+		if run.Wait() != nil { // Later versions of Docker repeat the body.
+			require.Contains(t, runOutput.String(), "run the docker command again")
+		}
+		runCommand(t, "docker", "network", "rm", "pods")
+
+		t.Log("ipvlan gets no MAC address")
+		runCommand(t, "ip", "link", "add", "parent0", "up", "type", "veth", "peer", "name", "parent1")
+		hasIPVLAN := newCommand("ip", "link", "add", "probe0", "link", "parent1", "type", "ipvlan").Run() == nil
+		runCommand(t, slices.Concat(createNetwork, []string{"--driver", "ipvlan", "--opt", "parent=parent0", "flat"})...)
+		output, err = newCommand("docker", "run", "--rm", "--network", "flat", imageName, "sleep", "0").CombinedOutput()
+		if hasIPVLAN {
+			require.NoError(t, err, "%s", output)
+		} else {
+			// Docker has created the endpoint, and only the kernel refuses its interface.
+			require.Contains(t, string(output), "failed to create the ipvlan port")
+		}
+	})
+}
+
+// dropFirstDockerRequest starts command, and reads and drops its first request to the driver.
+func dropFirstDockerRequest(t *testing.T, command *exec.Cmd) error {
+	listener, err := net.Listen("unix", "/run/docker/plugins/ringlet.sock")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, command.Start())
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = http.ReadRequest(bufio.NewReader(connection))
+	return err
+}
