@@ -46,6 +46,8 @@ const (
 // Limits on requests.
 const (
 	MaxIDBytes = 512
+	// MaxAttributeBytes limits an allocation's name, and the path of its namespace.
+	MaxAttributeBytes = 512
 	// MaxAllocationBodyBytes limits the body of a request under AllocationPrefix.
 	MaxAllocationBodyBytes = 4 << 10
 	// MaxBodyBytes limits every other body.
@@ -59,6 +61,37 @@ const (
 type AllocationRequest struct {
 	// Address, if not nil, selects a specific address.
 	Address *netip.Addr `json:"address,omitempty"`
+	// IsConfigured states that the ID's container already has Address on its interface.
+	IsConfigured bool `json:"configured,omitempty"`
+	Attributes
+}
+
+// Attributes describe the container of an allocation. Each is optional.
+type Attributes struct {
+	// Name is for display, such as a pod's NAMESPACE/NAME.
+	Name      string    `json:"name,omitempty"`
+	Namespace Namespace `json:"netns,omitzero"`
+}
+
+// Namespace identifies a network namespace.
+type Namespace struct {
+	Path  string `json:"path"`
+	Inode uint64 `json:"inode"`
+	// Cookie is the namespace's SO_NETNS_COOKIE, or zero.
+	Cookie uint64 `json:"cookie,omitempty"`
+}
+
+// Validate returns an InvalidRequest error unless each attribute is absent or valid.
+func (a Attributes) Validate() error {
+	if a.Name != "" {
+		if err := ValidateText(`"name"`, a.Name, MaxAttributeBytes); err != nil {
+			return err
+		}
+	}
+	if a.Namespace != (Namespace{}) {
+		return ValidateText(`"netns.path"`, a.Namespace.Path, MaxAttributeBytes)
+	}
+	return nil
 }
 
 // Allocation is one address held by one ID.
@@ -67,6 +100,7 @@ type Allocation struct {
 	Address      netip.Addr `json:"address"`
 	PrefixLength int        `json:"prefix_length"`
 	Gateway      netip.Addr `json:"gateway"`
+	Attributes
 	// Waited means that the request had to wait for admission or for a peer.
 	Waited bool `json:"waited,omitempty"`
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // Allocate implements server.AllocationService.
-func (d *Daemon) Allocate(id string, requested netip.Addr, caller server.Caller) (api.Allocation, error) {
-	return d.current.Load().allocateAddress(id, requested, caller)
+func (d *Daemon) Allocate(id string, body api.AllocationRequest, caller server.Caller) (api.Allocation, error) {
+	return d.current.Load().allocateAddress(id, body, caller)
 }
 
 // Release implements server.AllocationService.
@@ -46,11 +46,12 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 	return list, convertRequestError(err)
 }
 
-// allocateAddress durably assigns requested to id, or any address if requested is zero.
-func (i *instance) allocateAddress(id string, requested netip.Addr, caller request.Caller) (reply api.Allocation, err error) {
-	allocation := request.Allocation{ID: id, IsClaim: requested.IsValid(), Caller: caller}
+// allocateAddress durably assigns the requested address to id, or else any.
+func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
+	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
+	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
 	if allocation.IsClaim {
-		if allocation.Offset, err = i.convertAddress(requested); err != nil {
+		if allocation.Offset, err = i.convertAddress(*body.Address); err != nil {
 			i.metrics.recordAllocation(0, false, err)
 			return reply, err
 		}
@@ -66,7 +67,10 @@ func (i *instance) allocateAddress(id string, requested netip.Addr, caller reque
 
 func (i *instance) describeAllocation(allocation allocator.Allocation) api.Allocation {
 	addresses := &i.config.Block
-	return api.Allocation{ID: allocation.ID, Address: addresses.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway}
+	return api.Allocation{
+		ID: allocation.ID, Address: addresses.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
+		Attributes: api.Attributes{Name: allocation.Name, Namespace: api.Namespace(allocation.Namespace)},
+	}
 }
 
 func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {

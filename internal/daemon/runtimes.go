@@ -98,6 +98,10 @@ func (h runtimeHost) Sync(sequence uint64) error {
 }
 
 func (h runtimeHost) AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
-	allocation, err := h.allocateAddress(id, requested, caller)
+	var body api.AllocationRequest
+	if requested.IsValid() {
+		body.Address = &requested
+	}
+	allocation, err := h.allocateAddress(id, body, caller)
 	return allocation.Address, err
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"net/netip"
 	"net/url"
 
 	"github.com/valyala/fasthttp"
@@ -13,8 +12,8 @@ import (
 // AllocationService is the durable store behind the allocation routes. Its
 // methods run concurrently, on the goroutines of the connections.
 type AllocationService interface {
-	// Allocate assigns requested to id, or any address if requested is zero.
-	Allocate(id string, requested netip.Addr, caller Caller) (api.Allocation, error)
+	// Allocate assigns an address to id. request is valid.
+	Allocate(id string, request api.AllocationRequest, caller Caller) (api.Allocation, error)
 	Release(id string, caller Caller) error
 	GetAllocation(id string) (api.Allocation, error)
 	ListAllocations() (api.AllocationList, error)
@@ -65,13 +64,13 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	if err := ReadJSON(request, &body); err != nil {
 		return err
 	}
-	var requested netip.Addr
-	if body.Address != nil {
-		if requested = *body.Address; !requested.IsValid() {
-			return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
-		}
+	if body.Address != nil && !body.Address.IsValid() {
+		return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
 	}
-	allocation, err := service.Allocate(id, requested, GetCaller(request))
+	if err := body.Validate(); err != nil {
+		return err
+	}
+	allocation, err := service.Allocate(id, body, GetCaller(request))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,9 +26,9 @@ import (
 // recordingService records the ID of each call that would change state.
 type recordingService struct{ changedIDs []string }
 
-func (s *recordingService) Allocate(id string, requested netip.Addr, _ Caller) (api.Allocation, error) {
+func (s *recordingService) Allocate(id string, request api.AllocationRequest, _ Caller) (api.Allocation, error) {
 	s.changedIDs = append(s.changedIDs, id)
-	return api.Allocation{ID: id, Address: requested}, nil
+	return api.Allocation{ID: id, Address: *cmp.Or(request.Address, new(netip.Addr))}, nil
 }
 
 func (s *recordingService) Release(id string, _ Caller) error {

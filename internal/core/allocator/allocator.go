@@ -52,6 +52,9 @@ const (
 type Allocation struct {
 	ID     string
 	Offset block.Offset
+	Attributes
+	// Boot is the boot of the latest request.
+	Boot Boot
 	// Sequence must be durable in the log before the allocation is reported.
 	Sequence uint64
 	// Revision changes whenever the allocation is requested again. It is unique
@@ -76,14 +79,17 @@ type Allocator struct {
 	byOffset map[block.Offset]*Allocation
 	// owned holds the adopted addresses, and held the allocated ones. held is a
 	// subset of owned unless Revoke has been called.
-	owned, held  block.Set
-	free         freeList
-	lastSequence uint64
-	lastRevision uint64
-	releasedAt   time.Duration
-	createdCount uint64
-	watch        watch
-	buffer       []byte
+	owned, held     block.Set
+	free            freeList
+	lastSequence    uint64
+	lastRevision    uint64
+	releasedAt      time.Duration
+	createdCount    uint64
+	watch           watch
+	buffer          []byte
+	quarantine      quarantine
+	boot            Boot
+	savesAttributes bool
 }
 
 // New returns a Closed allocator without addresses. A released address is not
@@ -113,15 +119,16 @@ func (a *Allocator) SetMode(mode Mode) {
 	a.mode = mode
 }
 
-// CloseIfEmpty atomically selects Closed if there are no allocations. It
-// returns the allocation count.
+// CloseIfEmpty atomically selects Closed if no address is allocated or
+// quarantined. It returns the count of those that are.
 func (a *Allocator) CloseIfEmpty() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.byID) == 0 {
+	count := len(a.byID) + len(a.quarantine.entries)
+	if count == 0 {
 		a.mode = Closed
 	}
-	return len(a.byID)
+	return count
 }
 
 // Allocate returns the address that id holds, assigning one if it holds none:
@@ -137,6 +144,7 @@ func (a *Allocator) Allocate(id string) (Allocation, error) {
 	}
 	offset, found := a.free.selectNext(a.loop.Now())
 	if !found {
+		a.requestScanForShortage()
 		return Allocation{}, ErrNoSpace
 	}
 	return a.createAllocation(id, offset), nil
@@ -161,10 +169,13 @@ func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
 	case !a.owned.Contains(offset):
 		return Allocation{}, ErrNotOwned
 	}
+	if err := a.checkQuarantine(id, offset); err != nil {
+		return Allocation{}, err
+	}
 	return a.createAllocation(id, offset), nil
 }
 
-// Release frees the address that id holds, if any. It returns the sequence
+// Release quarantines the address that id holds, if any. It returns the sequence
 // number to sync before replying; for an unknown id that covers a concurrent
 // release of the same id.
 func (a *Allocator) Release(id string) (sequence uint64, released bool) {
@@ -212,6 +223,7 @@ func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation 
 	result := a.applyAssign(id, offset)
 	result.IsNew = true
 	a.createdCount++
+	a.requestScanIfNeeded()
 	a.checkWatch()
 	return result
 }
@@ -227,20 +239,28 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	if previous := a.byOffset[offset]; previous != nil {
 		delete(a.byID, previous.ID)
 	}
-	allocation := &Allocation{ID: id, Offset: offset, Sequence: a.lastSequence}
+	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence}
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
+	a.quarantine.removeOffset(offset)
 	a.free.removeOffset(offset)
 	return a.markRequested(allocation)
 }
 
-// applyRelease removes the holder of offset, if any, and starts its reuse delay.
+// applyRelease removes the holder of offset, if any, and quarantines the address.
 func (a *Allocator) applyRelease(offset block.Offset) {
+	var releasedID string
 	if allocation := a.byOffset[offset]; allocation != nil {
+		releasedID = allocation.ID
 		delete(a.byID, allocation.ID)
 		delete(a.byOffset, offset)
 		a.held.Remove(offset)
 	}
+	a.quarantineReleased(offset, releasedID)
+}
+
+// freeOffset starts the reuse delay of an address that is on no interface.
+func (a *Allocator) freeOffset(offset block.Offset) {
 	if a.owned.Contains(offset) {
 		a.releasedAt = a.loop.Now()
 		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)

@@ -13,7 +13,7 @@ import (
 const (
 	// entryAssign is an offset followed by the bytes of the ID that holds it.
 	entryAssign = env.AllocatorEntries + iota
-	// entryRelease is an offset that starts its reuse delay.
+	// entryRelease is an offset that enters the quarantine.
 	entryRelease
 	// entryAdopt is the first and end offsets of an adopted span.
 	entryAdopt
@@ -41,7 +41,7 @@ func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
 }
 
 // Restore replays one log entry. The log holds no times, so every replayed
-// release starts a full reuse delay.
+// release needs a scan, and then starts a full reuse delay.
 func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -72,9 +72,11 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 
 // Snapshot is a copy of the allocator's durable state.
 type Snapshot struct {
-	owned       []block.Span
-	delayed     []block.Offset
-	allocations []Allocation
+	owned           []block.Span
+	delayed         []block.Offset
+	allocations     []Allocation
+	boot            Boot
+	savesAttributes bool
 }
 
 // CaptureSnapshot copies the allocator's state. It calls markCut while no
@@ -84,7 +86,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	defer a.mutex.Unlock()
 	markCut()
 	a.free.expireDelays(a.loop.Now())
-	return Snapshot{slices.Collect(a.owned.Spans()), a.free.delayed.ToArray(), a.copyAllocations()}
+	return Snapshot{slices.Collect(a.owned.Spans()), append(a.free.delayed.ToArray(), a.quarantine.offsets.ToArray()...), a.copyAllocations(), a.boot, a.savesAttributes}
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.
@@ -99,5 +101,8 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	sortByOffset(s.allocations)
 	for _, allocation := range s.allocations {
 		emit(entryAssign, encodeAssignment(buffer, allocation.ID, allocation.Offset))
+	}
+	if s.savesAttributes {
+		emitAttributes(s.boot, s.allocations, emit)
 	}
 }

@@ -11,6 +11,7 @@ const (
 	ReplicaEntries    EntryKind = 0x30
 	MembershipEntries EntryKind = 0x40
 	OwnershipEntries  EntryKind = 0x50
+	AttributeEntries  EntryKind = 0x60
 	// ComponentMask selects the component bits of an EntryKind.
 	ComponentMask EntryKind = 0xf0
 )

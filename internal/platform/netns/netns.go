@@ -26,6 +26,24 @@ var ErrNotVisible = errors.New("the network namespace is not visible")
 type Reference struct {
 	Path  string `json:"path"`
 	Inode uint64 `json:"inode"`
+	// Cookie, unlike Inode, is never reused within a boot. It is zero if it is unknown.
+	Cookie uint64 `json:"cookie,omitempty"`
+}
+
+// Identify is Resolve with the Cookie, which requires CAP_SYS_ADMIN and Linux 5.14.
+func Identify(path string) (Reference, error) {
+	reference, err := Resolve(path)
+	if err == nil {
+		_ = reference.runInside(func() error {
+			socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			reference.Cookie, _ = unix.GetsockoptUint64(socket, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+			return unix.Close(socket)
+		})
+	}
+	return reference, err
 }
 
 // Resolve returns a reference to the namespace at path, or ErrNotVisible.

@@ -42,7 +42,7 @@ const (
 )
 
 // ErrHasAllocations is the error of Leave while containers hold addresses.
-var ErrHasAllocations = errors.New("the host still has allocations")
+var ErrHasAllocations = errors.New("the host still has allocations, or addresses on interfaces")
 
 type lifecycle struct {
 	isVerifying, isLeaving, isStale bool
@@ -159,9 +159,8 @@ func (n *Node) FinishImport() error {
 	return n.Replica.SetFlags(replica.ImportComplete, replica.Local)
 }
 
-// Leave grants the host's space to its peers and ends its identity. It calls
-// done once. After an error, a host that has not yet marked itself left serves again.
-func (n *Node) Leave(done func(error)) {
+// leaveIfEmpty is the part of Leave that follows the scan.
+func (n *Node) leaveIfEmpty(done func(error)) {
 	if n.isLeaving {
 		done(errors.New("another leave is in progress"))
 		return

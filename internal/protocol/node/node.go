@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
@@ -36,6 +37,9 @@ type Config struct {
 	Seeds      []string
 	Block      block.Block
 	ReuseDelay time.Duration
+	// Scanner reads the host's network namespaces. It may be nil.
+	Scanner gate.Scanner
+	Boot    allocator.Boot
 	// FoundingVersion limits the version of a cluster that this host founds. Zero means replica.MaxVersion.
 	FoundingVersion replica.Version
 	// HandleStale is called once, on the loop, when a peer proves that the
@@ -49,6 +53,7 @@ type Config struct {
 // Node is one host. Only Allocator may be used outside the event loop.
 type Node struct {
 	Allocator  *allocator.Allocator
+	Gate       *gate.Gate
 	Replica    *replica.Replica
 	Overlay    *overlay.Overlay
 	Founder    *bootstrap.Founder
@@ -71,6 +76,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	// gossip before any component can send a message that depends on it, and
 	// membership evaluates an epoch before ownership adopts under it.
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
+	n.Gate = gate.New(environment, n.Allocator, config.Scanner, n.claimConfigured)
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
 	var network messaging.Network = n.Overlay
@@ -102,6 +108,7 @@ func (n *Node) Start(afterReboot bool) error {
 		n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
 	}
 	self := n.Peer()
+	n.startGate()
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)

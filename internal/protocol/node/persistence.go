@@ -28,6 +28,8 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 	switch kind & env.ComponentMask {
 	case env.AllocatorEntries:
 		return n.Allocator.Restore(kind, payload)
+	case env.AttributeEntries:
+		return n.Allocator.RestoreAttributes(kind, payload)
 	case env.ReplicaEntries:
 		return n.Replica.Restore(kind, payload)
 	case env.MembershipEntries:

@@ -18,6 +18,9 @@ type Allocation struct {
 	// IsClaim selects the specific address at Offset.
 	IsClaim bool
 	Offset  block.Offset
+	// IsConfigured states that the interface that has the address at Offset is the one of ID.
+	IsConfigured bool
+	allocator.Attributes
 	// Caller may be nil.
 	Caller Caller
 }
@@ -33,10 +36,10 @@ type Result struct {
 // allocationCall is one running Allocate.
 type allocationCall struct {
 	Allocation
-	path              *Path
-	arrival, deadline time.Duration
-	hasWaited         bool
-	done              func(Result, error)
+	path                  *Path
+	arrival, deadline     time.Duration
+	hasWaited, hasScanned bool
+	done                  func(Result, error)
 }
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
@@ -44,7 +47,14 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	arrival := p.driver.Now()
 	call := &allocationCall{Allocation: request, path: p, arrival: arrival, deadline: arrival + Timeout, hasWaited: p.node.IsVerifying(), done: done}
 	p.rollback.beginRequest(request.ID)
-	p.awaitVerification(call.deadline, call.assignAddress)
+	if request.IsClaim && request.IsConfigured {
+		revoke := p.node.Allocator.PermitClaim(request.ID, request.Offset)
+		call.done = func(result Result, err error) {
+			revoke()
+			done(result, err)
+		}
+	}
+	p.awaitVerification(call.deadline, call.checkNamespace)
 }
 
 func (c *allocationCall) assignAddress(err error) {
@@ -59,6 +69,9 @@ func (c *allocationCall) assignAddress(err error) {
 		allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
 	default:
 		allocation, err = c.path.node.Allocator.Allocate(c.ID)
+	}
+	if c.retryAfterScan(err) {
+		return
 	}
 	if node.NeedsEnqueue(err) {
 		c.awaitSpace(err)
@@ -103,6 +116,9 @@ func (c *allocationCall) awaitSpace(localErr error) {
 }
 
 func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err error) {
+	if err == nil {
+		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
+	}
 	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {
 			err = ErrAbandoned

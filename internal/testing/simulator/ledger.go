@@ -25,6 +25,7 @@ func (h *Host) checkAllocator() {
 	h.isRolledBack = false
 	h.checkedAppendCount = h.countAllocatorEntries()
 	space := h.Node.Allocator.CopySpace()
+	space.Held.AndNot(&space.Quarantined.Bitmap)
 	if idCount := h.Node.Allocator.Counts().Held; idCount != space.Held.Count() {
 		h.cluster.ReportViolation(Uniqueness, "%d containers of %s share %d addresses", idCount, h, space.Held.Count())
 	}

@@ -53,11 +53,7 @@ func (c *invocation) allocateAddress(id string, staticAddress netip.Addr) (*fast
 			return nil, newError(codeTryAgainLater, "the daemon has not applied the earlier DEL of %q in %q", id, pending)
 		}
 	}
-	var body string
-	if staticAddress.IsValid() {
-		body = `{"address":"` + staticAddress.String() + `"}`
-	}
-	return c.callDaemon("PUT", formatAllocationPath(id), body)
+	return c.requestAllocation(id, staticAddress)
 }
 
 func (c *invocation) setAddress(result, allocation *fastjson.Value) error {

@@ -85,7 +85,7 @@ func TestAddAnswersInTheCallersVersion(t *testing.T) {
 	for version, field := range map[string]string{"0.3.0": family, "0.3.1": family, "0.4.0": family, "1.0.0": "", "1.1.0": ""} {
 		expected := fmt.Sprintf(`{"cniVersion": %q, "ips": [{%s "address": "10.32.0.9/12", "gateway": "10.32.0.1"}], "dns": {}}`, version, field)
 		require.JSONEq(t, expected, requireResult(t, daemon.formatConfig(`, "cniVersion": "`+version+`"`, ""), environment{"CNI_IFNAME": "é%?"}))
-		require.Equal(t, "PUT /v1/allocations/cni%2Fpods%2Fweb%2F%C3%A9%25%3F ", <-daemon.requests)
+		require.Equal(t, "PUT /v1/allocations/cni%2Fpods%2Fweb%2F%C3%A9%25%3F {}", <-daemon.requests)
 	}
 }
 

@@ -1,0 +1,146 @@
+package allocator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+)
+
+// Log entries.
+const (
+	// entryAttributes is an offset followed by the CBOR storedAttributes of its allocation.
+	entryAttributes = env.AttributeEntries + iota
+	// entryBoot is the Boot of all later allocations, in 8 bytes, little-endian.
+	entryBoot
+)
+
+const bootBytes = 8
+
+// Boot identifies one boot of the machine. Zero means unknown.
+type Boot uint64
+
+// Namespace identifies a network namespace within one boot. The zero value means unknown.
+type Namespace struct {
+	Path  string `cbor:"1,keyasint,omitempty"`
+	Inode uint64 `cbor:"2,keyasint,omitempty"`
+	// Cookie, unlike Inode, is never reused. It is zero before Linux 5.14.
+	Cookie uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// IsKnown reports whether n identifies a namespace.
+func (n Namespace) IsKnown() bool { return n.Inode != 0 }
+
+// Matches reports whether n and other are known, and can be the same namespace.
+func (n Namespace) Matches(other Namespace) bool {
+	return n.IsKnown() && n.Inode == other.Inode && (n.Cookie == other.Cookie || n.Cookie == 0 || other.Cookie == 0)
+}
+
+// Attributes describe the container of an allocation. Each is optional.
+type Attributes struct {
+	// Name is for display, such as a pod's NAMESPACE/NAME.
+	Name      string    `cbor:"1,keyasint,omitempty"`
+	Namespace Namespace `cbor:"2,keyasint,omitempty"`
+}
+
+type storedAttributes struct {
+	Attributes
+	Boot Boot `cbor:"3,keyasint,omitempty"`
+}
+
+// SetBoot sets the current boot, after Restore. Allocations of an unknown boot count as its own.
+func (a *Allocator) SetBoot(boot Boot) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if boot != a.boot {
+		a.applyBoot(boot)
+		if a.savesAttributes {
+			a.appendEntry(entryBoot, encodeBoot(a.buffer[:0], boot))
+		}
+	}
+}
+
+// SaveAttributes makes the boot and all attributes durable from now on. Until then
+// a restart forgets them, so that a daemon of cluster version 1 can still open the log.
+func (a *Allocator) SaveAttributes() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.savesAttributes {
+		a.savesAttributes = true
+		allocations := a.copyAllocations()
+		sortByOffset(allocations)
+		emitAttributes(a.boot, allocations, a.appendEntry)
+	}
+}
+
+// SetAttributes records the current boot, and the attributes that are set, for an
+// allocation that a request has just returned. It returns the updated allocation.
+func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) Allocation {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	existing := a.byID[allocation.ID]
+	if existing == nil || existing.Offset != allocation.Offset {
+		return allocation
+	}
+	attributes.Name = cmp.Or(attributes.Name, existing.Name)
+	if existing.Boot == a.boot {
+		attributes.Namespace = cmp.Or(attributes.Namespace, existing.Namespace)
+	}
+	if attributes != existing.Attributes || existing.Boot != a.boot {
+		existing.Attributes, existing.Boot = attributes, a.boot
+		if a.savesAttributes {
+			a.appendEntry(entryAttributes, encodeAttributes(a.buffer[:0], existing))
+			existing.Sequence = a.lastSequence
+		}
+	}
+	allocation.Attributes, allocation.Boot, allocation.Sequence = existing.Attributes, existing.Boot, existing.Sequence
+	return allocation
+}
+
+// RestoreAttributes replays one log entry of env.AttributeEntries.
+func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.savesAttributes = true
+	if kind == entryBoot && len(payload) == bootBytes {
+		a.applyBoot(Boot(binary.LittleEndian.Uint64(payload)))
+		return nil
+	}
+	if kind == entryAttributes && len(payload) > offsetBytes {
+		if existing := a.byOffset[block.Offset(binary.LittleEndian.Uint32(payload))]; existing != nil {
+			var stored storedAttributes
+			err := codec.Decode(payload[offsetBytes:], &stored)
+			existing.Attributes, existing.Boot = stored.Attributes, stored.Boot
+			return err
+		}
+	}
+	return fmt.Errorf("allocator: invalid entry of kind %#x and %d bytes", kind, len(payload))
+}
+
+func (a *Allocator) applyBoot(boot Boot) {
+	a.boot = boot
+	for _, allocation := range a.byOffset {
+		allocation.Boot = cmp.Or(allocation.Boot, boot)
+	}
+}
+
+func encodeBoot(buffer []byte, boot Boot) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(boot))
+}
+
+func encodeAttributes(buffer []byte, allocation *Allocation) []byte {
+	return append(encodeOffset(buffer, allocation.Offset), codec.Encode(storedAttributes{allocation.Attributes, allocation.Boot})...)
+}
+
+// emitAttributes emits the entries that follow the assignments of allocations.
+func emitAttributes(boot Boot, allocations []Allocation, emit env.Emit) {
+	emit(entryBoot, encodeBoot(nil, boot))
+	for _, allocation := range allocations {
+		if allocation.Boot != boot || allocation.Attributes != (Attributes{}) {
+			emit(entryAttributes, encodeAttributes(nil, &allocation))
+		}
+	}
+}

@@ -1,0 +1,178 @@
+// Package gate schedules the scans that end the allocator's quarantine, and compares
+// their results with the host's allocations.
+//
+// A released address becomes allocatable, grantable or claimable only after a complete
+// scan of the host's network namespaces, begun after the release, has not found it.
+package gate
+
+import (
+	"errors"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+)
+
+const (
+	// batchDelay is the time from a release to its scan, while other addresses are free.
+	batchDelay = time.Second
+	// idleInterval is the longest time between two scans.
+	idleInterval = time.Minute
+	// maxPendingClaimCount limits the claims of configured addresses that run at once.
+	maxPendingClaimCount = 1024
+)
+
+// Scan is the state of the host's network namespaces.
+type Scan struct {
+	// Configured holds the namespaces that have each address of the block.
+	Configured map[block.Offset][]allocator.Namespace
+	// Namespaces holds every namespace that was found.
+	Namespaces []allocator.Namespace
+	// Err is not nil if the scan may have missed a namespace that the next one can find.
+	Err error
+	// Restriction, if not empty, says why this daemon cannot inspect every namespace.
+	// Such a scan ends a quarantine, but does not show that a container is gone.
+	Restriction string
+}
+
+// Scanner starts a scan, and calls done on the event loop.
+type Scanner func(done func(Scan))
+
+// Claimer asks the owner of offset for it, and calls done with the result of allocator.Claim.
+type Claimer func(offset block.Offset, done func(error))
+
+// Gate runs one scan at a time. It may be used only on the event loop.
+type Gate struct {
+	environment *env.Environment
+	local       *allocator.Allocator
+	scanner     Scanner
+	claimer     Claimer
+	task        *env.Task
+
+	// isScanning is also true before Start. Requests meanwhile lower nextDelay.
+	isScanning bool
+	nextDelay  time.Duration
+	// restUntil delays urgent scans, which thus take at most half of one processor.
+	restUntil   time.Duration
+	latest      Scan
+	quarantined []allocator.Quarantined
+	// claimErrors holds the latest failure to claim each configured address of another host.
+	claimErrors       map[block.Offset]error
+	pendingClaimCount int
+	claimWaiters      []func()
+}
+
+// New enables the quarantine of local. A nil scanner finds no namespace.
+func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, claimer Claimer) *Gate {
+	if scanner == nil {
+		scanner = func(done func(Scan)) { done(Scan{Restriction: "scans are off"}) }
+	}
+	g := &Gate{environment: environment, local: local, scanner: scanner, claimer: claimer, isScanning: true, claimErrors: map[block.Offset]error{}}
+	g.task = env.NewTask(environment, g.beginScan)
+	local.EnableQuarantine(g.requestScan)
+	return g
+}
+
+// Start begins the first scan, which covers the releases in the restored log.
+func (g *Gate) Start() { g.beginScan() }
+
+// LatestScan returns the result of the last scan that has ended. No part of it changes later.
+func (g *Gate) LatestScan() Scan { return g.latest }
+
+// AwaitClaims calls done after a new scan, once the claims that follow from it have ended.
+func (g *Gate) AwaitClaims(done func()) {
+	g.local.AwaitScan(func() {
+		g.claimWaiters = append(g.claimWaiters, done)
+		g.notifyClaimWaiters()
+	})
+}
+
+func (g *Gate) requestScan(isUrgent bool) {
+	delay := batchDelay
+	if isUrgent {
+		delay = 0
+	}
+	if g.isScanning {
+		g.nextDelay = min(g.nextDelay, delay)
+	} else {
+		g.task.ScheduleWithin(max(delay, g.restUntil-g.environment.Now()))
+	}
+}
+
+func (g *Gate) beginScan() {
+	g.isScanning, g.nextDelay = true, idleInterval
+	ticket, beganAt := g.local.BeginScan(), g.environment.Now()
+	g.scanner(func(scan Scan) {
+		var configured block.Set
+		for offset := range scan.Configured {
+			configured.Add(offset)
+		}
+		g.recordScan(scan)
+		g.quarantined = g.local.FinishScan(ticket, &configured, scan.Err == nil)
+		now := g.environment.Now()
+		g.isScanning, g.restUntil = false, now+min(now-beganAt, batchDelay)
+		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
+		g.claimConfigured()
+	})
+}
+
+func (g *Gate) recordScan(scan Scan) {
+	g.environment.Counters.Increment("gate.scans")
+	if scan.Err != nil {
+		g.environment.Counters.Increment("gate.incomplete_scans")
+		if g.latest.Err == nil {
+			g.environment.Logger.Warn("the namespace scan is incomplete, so released addresses stay quarantined", "error", scan.Err)
+		}
+	}
+	g.latest = scan
+}
+
+// computeRetryDelay backs off while an address stays on its interface.
+func (g *Gate) computeRetryDelay() time.Duration {
+	now, delay := g.environment.Now(), idleInterval
+	for _, entry := range g.quarantined {
+		delay = min(delay, max(batchDelay, (now-entry.Since)/2, entry.NotBefore-now))
+	}
+	return delay
+}
+
+// claimConfigured asks for the configured addresses that other hosts own. The claim
+// moves the ownership and allocates nothing, because the address is quarantined.
+func (g *Gate) claimConfigured() {
+	if g.pendingClaimCount > 0 || g.local.Mode() == allocator.Closed {
+		return
+	}
+	var offsets []block.Offset
+	for _, entry := range g.quarantined {
+		if entry.IsConfigured && !g.isOwned(entry.Offset) && len(offsets) < maxPendingClaimCount {
+			offsets = append(offsets, entry.Offset)
+		}
+	}
+	clear(g.claimErrors)
+	g.pendingClaimCount = len(offsets)
+	for _, offset := range offsets {
+		g.claimer(offset, func(err error) {
+			if errors.Is(err, allocator.ErrQuarantined) {
+				g.environment.Counters.Increment("gate.addresses_claimed")
+			} else if err != nil {
+				g.claimErrors[offset] = err
+			}
+			g.pendingClaimCount--
+			g.notifyClaimWaiters()
+		})
+	}
+}
+
+func (g *Gate) notifyClaimWaiters() {
+	if g.pendingClaimCount == 0 {
+		for _, done := range g.claimWaiters {
+			g.environment.Post(done)
+		}
+		g.claimWaiters = nil
+	}
+}
+
+func (g *Gate) isOwned(offset block.Offset) bool {
+	return g.local.CountOwned(block.NewSpan(offset, offset+1)) > 0
+}

@@ -1,0 +1,40 @@
+package plugin
+
+import (
+	"net/netip"
+	"strconv"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/platform/netns"
+)
+
+// requestAllocation sends the PUT of an ADD, with the attributes of the container.
+func (c *invocation) requestAllocation(id string, staticAddress netip.Addr) (*fastjson.Value, error) {
+	body, required := c.describeContainer(), c.arena.NewObject()
+	if staticAddress.IsValid() {
+		address := c.arena.NewString(staticAddress.String())
+		body.Set("address", address)
+		required.Set("address", address)
+	}
+	reply, err := c.callDaemon("PUT", formatAllocationPath(id), body.String())
+	if getErrorCode(err) == codeInvalidConfig {
+		// No start may fail for an attribute: a name can be unprintable, and during
+		// an upgrade the running daemon can be older than the plugin.
+		return c.callDaemon("PUT", formatAllocationPath(id), required.String())
+	}
+	return reply, err
+}
+
+// describeContainer returns the attributes of api.AllocationRequest that are known.
+func (c *invocation) describeContainer() *fastjson.Value {
+	attributes := c.arena.NewObject()
+	if reference, err := netns.Identify(c.getenv("CNI_NETNS")); err == nil {
+		namespace := c.arena.NewObject()
+		namespace.Set("path", c.arena.NewString(reference.Path))
+		namespace.Set("inode", c.arena.NewNumberString(strconv.FormatUint(reference.Inode, 10)))
+		namespace.Set("cookie", c.arena.NewNumberString(strconv.FormatUint(reference.Cookie, 10)))
+		attributes.Set("netns", namespace)
+	}
+	return attributes
+}
