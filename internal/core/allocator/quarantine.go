@@ -157,6 +157,30 @@ func (a *Allocator) LookupQuarantined(offset block.Offset) (Quarantined, bool) {
 	return entry.Quarantined, found
 }
 
+// LookupHolder returns the ID that holds offset, or else a description of an
+// interface that has the address.
+func (a *Allocator) LookupHolder(offset block.Offset) (holder string, isHeld bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if allocation := a.byOffset[offset]; allocation != nil {
+		return allocation.ID, true
+	}
+	return "an interface without an allocation", a.quarantine.entries[offset].IsConfigured && a.owned.Contains(offset)
+}
+
+// CountUnconfigured returns the number of owned, quarantined addresses that no scan
+// has found. A request that needs one of them gets it after a scan.
+func (a *Allocator) CountUnconfigured() (count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for offset, entry := range a.quarantine.entries {
+		if !entry.IsConfigured && a.owned.Contains(offset) {
+			count++
+		}
+	}
+	return count
+}
+
 // checkQuarantine returns an error if the quarantine keeps offset from id.
 func (a *Allocator) checkQuarantine(id string, offset block.Offset) error {
 	entry, found := a.quarantine.entries[offset]

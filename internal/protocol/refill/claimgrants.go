@@ -40,12 +40,25 @@ func (s *Supply) handleClaimRequest(from hostid.Node, request *claimRequest) err
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= s.state.Block().Size() }) {
 		return fmt.Errorf("supply: a claimed offset is outside %s", s.state.Block().Prefix)
 	}
+	isQuarantined := func(address addressHolder) bool {
+		_, found := s.local.LookupQuarantined(address.Offset)
+		return found
+	}
+	if slices.ContainsFunc(request.Addresses, isQuarantined) {
+		s.local.AwaitScan(func() { s.answerClaims(from, request) })
+	} else {
+		s.answerClaims(from, request)
+	}
+	return nil
+}
+
+func (s *Supply) answerClaims(from hostid.Node, request *claimRequest) {
 	var reply claimReply
 	var free block.Set
 	for _, address := range request.Addresses {
 		register := s.state.Ring().Lookup(address.Offset)
-		if holder, isHeld := s.local.LookupOffset(address.Offset); isHeld {
-			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder.ID})
+		if holder, isHeld := s.local.LookupHolder(address.Offset); isHeld {
+			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder})
 			if address.ContainerID != "" {
 				s.owner.RecordRemoteHolder(address.Offset, s.findHostName(from), address.ContainerID)
 			}
@@ -66,7 +79,6 @@ func (s *Supply) handleClaimRequest(from hostid.Node, request *claimRequest) err
 	if len(reply.Held)+len(reply.Moved) > 0 {
 		s.network.Send(from, kindClaimReply, reply)
 	}
-	return nil
 }
 
 func (s *Supply) exportClaims() {
