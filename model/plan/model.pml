@@ -1,0 +1,127 @@
+/*
+ * The address plan: internal/protocol/planning. A round is one atomic decision,
+ * which ../protocol justifies. The ring is reduced to the first block's network
+ * address and one usable address. A file in ../configurations sets:
+ *
+ *   IS_UPGRADED     1: the cluster was founded at version 1, so no domain decides yet.
+ *   RECOVERY_LIMIT  losses of a domain's voters, each followed by a recovery
+ */
+
+#include "../check.pml"
+
+/* Violations. */
+mtype = {
+  two_tables,         /* Two hosts map one offset to different blocks, or name different deciding domains. */
+  reserved_allocated  /* A host allocates the address after `reserve` has succeeded. */
+};
+
+/* Events whose reachability shows that a configuration exercises the protocol. */
+mtype = { grown_twice, grown_after_recovery, reservation_confirmed };
+
+/* Rules. */
+mtype = {
+  one_deciding_domain,     /* Only the plan's domain changes it. */
+  select_by_takeover,      /* A domain selects itself only in the round that takes over the network address. */
+  plan_precedes_frames,    /* A host sends its plan before any other frame. */
+  plan_awaits_absent,      /* After a recovery, the plan changes only once every absent host has answered. */
+  confirm_with_owner       /* `reserve` succeeds only when the address's owner has the reservation. */
+};
+
+#define HOST_COUNT 3
+#define PLAN_LIMIT 3
+#define DOMAIN_OF(host) ((host) == 0 -> 1 : 2)
+#define POOL(domain) (HOST_COUNT + (domain))
+#define CHOOSE_HOST(host) if :: host = 0 :: host = 1 :: host = 2 fi
+
+/* A plan is an index, in the order of revisions. A table is a base-3 number with one digit per added block. */
+byte plan_count, table_of[PLAN_LIMIT + 1], domain_of[PLAN_LIMIT + 1];
+bool has_reservation[PLAN_LIMIT + 1];
+byte host_plan[HOST_COUNT], voter_plan[3], absent_hosts[3];
+byte network_address_owner, address_owner = 1, recovery_count;
+bool is_reservation_confirmed;
+
+#define IS_PREFIX(first, second) ((first) == 0 || (first) == (second) || (first) == (second) / 3 || (first) == (second) / 9)
+#define AGREE(first, second) ((IS_PREFIX(table_of[first], table_of[second]) || IS_PREFIX(table_of[second], table_of[first])) && \
+  (domain_of[first] == domain_of[second] || domain_of[first] == 0 || domain_of[second] == 0))
+#define MAY_DECIDE(domain) (plan_count < PLAN_LIMIT && (absent_hosts[domain] == 0 || !IS_ENFORCED(plan_awaits_absent)))
+
+/* The coordinator, host, extends the newest plan that its poll has found. */
+inline copy_plan() {
+  plan_count++;
+  table_of[plan_count] = table_of[voter_plan[domain]];
+  domain_of[plan_count] = domain_of[voter_plan[domain]];
+  has_reservation[plan_count] = has_reservation[voter_plan[domain]];
+  voter_plan[domain] = plan_count;
+  host_plan[host] = plan_count
+}
+
+inline run_round() {
+  RAISE(voter_plan[domain], host_plan[host]);
+  host_plan[host] = voter_plan[domain];
+  if
+  :: MAY_DECIDE(domain) && domain_of[voter_plan[domain]] == 0 &&
+     (network_address_owner == POOL(domain) || !IS_ENFORCED(select_by_takeover)) ->
+    copy_plan();
+    domain_of[plan_count] = domain;
+    WHEN(network_address_owner == POOL(domain)) network_address_owner = host END_WHEN
+  :: MAY_DECIDE(domain) && domain_of[voter_plan[domain]] != 0 &&
+     (domain_of[voter_plan[domain]] == domain || !IS_ENFORCED(one_deciding_domain)) ->
+    copy_plan();
+    if
+    :: table_of[plan_count] = 3 * table_of[plan_count] + 1
+    :: table_of[plan_count] = 3 * table_of[plan_count] + 2
+    :: has_reservation[plan_count] = true
+    fi;
+    WHEN(table_of[plan_count] >= 3) report_event(grown_twice) END_WHEN;
+    WHEN(table_of[plan_count] > 0 && recovery_count > 0) report_event(grown_after_recovery) END_WHEN
+  :: skip
+  fi
+}
+
+/* A frame from host to peer, which may carry a grant. */
+inline send_frame() {
+  WHEN(IS_ENFORCED(plan_precedes_frames)) RAISE(host_plan[peer], host_plan[host]) END_WHEN;
+  if
+  :: network_address_owner == host -> network_address_owner = peer
+  :: address_owner == host -> address_owner = peer
+  :: RAISE(host_plan[peer], host_plan[host])
+  fi
+}
+
+active proctype cluster() {
+  byte host, peer, domain;
+  domain_of[0] = (IS_UPGRADED -> 0 : 1);
+  do
+  :: atomic {
+    CHOOSE_HOST(host);
+    domain = DOMAIN_OF(host);
+    if
+    :: run_round()
+    :: CHOOSE_HOST(peer); send_frame()
+    :: network_address_owner == host && domain_of[host_plan[host]] == 0 ->
+      network_address_owner = POOL(domain);
+      RAISE(voter_plan[domain], host_plan[host])
+    /* The voters are lost, with the member host. Its replacement starts from the plan of peer. */
+    :: recovery_count < RECOVERY_LIMIT && address_owner != host && network_address_owner != host ->
+      CHOOSE_HOST(peer);
+      recovery_count++;
+      host_plan[host] = host_plan[peer];
+      voter_plan[domain] = host_plan[peer];
+      absent_hosts[domain] = 7 & ~BIT(host) & ~BIT(peer)
+    /* An absent host answers a round that host coordinates. */
+    :: CHOOSE_HOST(peer);
+      RAISE(host_plan[host], host_plan[peer]);
+      RAISE(voter_plan[domain], host_plan[host]);
+      REMOVE(absent_hosts[domain], peer)
+    :: has_reservation[host_plan[host]] && (has_reservation[host_plan[address_owner]] || !IS_ENFORCED(confirm_with_owner)) ->
+      is_reservation_confirmed = true;
+      report_event(reservation_confirmed)
+    fi;
+    WHEN(!AGREE(host_plan[0], host_plan[1]) || !AGREE(host_plan[0], host_plan[2]) || !AGREE(host_plan[1], host_plan[2]))
+      report_violation(two_tables)
+    END_WHEN;
+    WHEN(is_reservation_confirmed && !has_reservation[host_plan[address_owner]]) report_violation(reserved_allocated) END_WHEN;
+    host = 0; peer = 0; domain = 0
+  }
+  od
+}
