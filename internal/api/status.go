@@ -38,8 +38,16 @@ type Overview struct {
 	UnreachableHosts []HostReport  `json:"unreachable_hosts"`
 	PeerProblems     []PeerProblem `json:"peer_problems"`
 	Conflicts        []Conflict    `json:"conflicts"`
+	Routes           RouteStatus   `json:"routes"`
 	// Notices describe past events that may need the operator's attention.
 	Notices []string `json:"notices"`
+}
+
+// RouteStatus is the state of --install-routes.
+type RouteStatus struct {
+	InstalledCount int `json:"installed_count"`
+	// Error is the failure of the last update.
+	Error string `json:"error,omitempty"`
 }
 
 // Site summarizes the members of one site.
@@ -112,7 +120,7 @@ type Ring struct {
 	Ranges []Range `json:"ranges"`
 }
 
-// HostRoutes is the smallest list of prefixes that covers exactly a host's ranges.
+// HostRoutes is the smallest list of prefixes that covers exactly a host's ranges, without the exclusions.
 type HostRoutes struct {
 	Host
 	Endpoint string         `json:"endpoint"`

@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/runtime/routes"
 )
 
 // Limits on the configuration.
@@ -40,6 +41,7 @@ type Config struct {
 	ReuseDelay        time.Duration
 	// FenceHook is disabled if its Path is empty.
 	FenceHook     fencehook.Hook
+	InstallRoutes routes.Mode
 	MetricsListen string
 	Version       string
 	Runtimes      RuntimesConfig
@@ -53,6 +55,7 @@ func (c *Config) validateValues() error {
 	problems := []error{
 		api.ValidateText("--name", c.Name, maxNameBytes),
 		api.ValidateText("--site", c.Site, maxSiteBytes),
+		c.InstallRoutes.Validate(),
 	}
 	if c.MachineID != "" {
 		problems = append(problems, api.ValidateText("--machine-id", c.MachineID, maxNameBytes))

@@ -22,6 +22,7 @@ import (
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/runtime/routes"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.
@@ -48,6 +49,8 @@ type instance struct {
 	runtimes    runtimes
 	// fenceHookErr is the result of the last run. Only the event loop uses it.
 	fenceHookErr error
+
+	routeInstaller routes.Installer
 
 	hasImported   atomic.Bool
 	fingerprints  atomic.Pointer[[]string]
@@ -118,6 +121,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	}
 	i.goroutines.Go(i.serveSnapshotRequests)
 	i.goroutines.Go(i.monitorDataDirectory)
+	i.goroutines.Go(i.installRoutes)
 	i.goroutines.Go(func() { i.store.RunIdleMaintenance(i.lifetime) })
 	return i.startRuntimes()
 }

@@ -44,5 +44,6 @@ func (i *instance) buildOverview() api.Overview {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the last run of the fence hook %s failed: %v", i.config.FenceHook.Path, i.fenceHookErr))
 	}
 	i.checkAbandonedAllocations(&overview)
+	i.reportRoutes(&overview)
 	return overview
 }

@@ -2,15 +2,27 @@ package containers
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
 )
 
-// routedHost is a network namespace with a daemon and one Podman container.
+const (
+	ptpNetwork    = `"type": "ptp"`
+	bridgeNetwork = `"type": "bridge", "isGateway": true`
+	// routerAddress is the test's own address on the hosts' network, as in the example configurations.
+	routerAddress = "192.0.2.1"
+	routedSeeds   = "192.0.2.11:6790,192.0.2.12:6790"
+)
+
+// routedHost is a network namespace with a daemon and at most one Podman container.
 type routedHost struct {
 	*host
 	namespace                     netnstest.Namespace
@@ -21,24 +33,15 @@ type routedHost struct {
 func TestContainersOnTwoHostsReachEachOther(t *testing.T) {
 	runIsolated(t, podmanPrograms, func() {
 		configurePodman(t)
-		runCommand(t, "ip", "link", "add", "switch", "up", "type", "bridge")
-		hosts := []*routedHost{startRoutedHost(t, 1, `"type": "ptp"`), startRoutedHost(t, 2, `"type": "bridge", "isGateway": true`)}
-		hosts[0].runRinglet("init")
-		for _, local := range hosts {
-			local.waitUntilServing()
-			local.startContainer()
-		}
-		hosts[1].namespace.Run("busybox", "sysctl", "-w", "net.ipv4.conf.cni0.proxy_arp=1")
-		require.Error(t, newCommand("podman", "exec", hosts[0].containerID, "ping", "-c", "1", "-W", "1", hosts[1].containerAddress).Run())
+		hosts := startRoutedCluster(t, "--install-routes", "all")
+		startContainers(hosts)
+		requireConnectivity(t, hosts)
 
-		for index, local := range hosts {
-			for cidr := range strings.FieldsSeq(local.runRinglet("routes")) {
-				hosts[1-index].namespace.Run("ip", "route", "add", cidr, "via", local.address)
-			}
-		}
-		for index, local := range hosts {
-			runCommand(t, "podman", "exec", local.containerID, "ping", "-c", "1", hosts[1-index].containerAddress)
-		}
+		// A static address from the other host's space is a CIDR of one address.
+		static := hosts[1].findOwnedAddress()
+		hosts[0].removeContainer()
+		hosts[0].startContainer("--ip", static)
+		requireConnectivity(t, hosts)
 
 		// A split fails neither STATUS nor a container start.
 		runCommand(t, "ip", "link", "set", "switch", "down")
@@ -53,21 +56,211 @@ func TestContainersOnTwoHostsReachEachOther(t *testing.T) {
 	})
 }
 
-func startRoutedHost(t *testing.T, number int, networkFields string) *routedHost {
+func TestInstalledRoutesFollowOwnership(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const excluded = "10.33.0.9"
+		hosts := startRoutedCluster(t, "--install-routes", "all", "--exclude", excluded)
+		local, peer := hosts[0], hosts[1]
+		local.namespace.Run("ip", "route", "add", "10.40.0.0/24", "via", routerAddress, "proto", "static")
+		waitForRoutes := func() {
+			t.Helper()
+			waitUntil(t, "the routes match the ring", func() bool { return local.hasExpectedRoutes(peer) && peer.hasExpectedRoutes(local) })
+		}
+		waitForRoutes()
+		local.runRinglet("allocate", "static", "--address", peer.findOwnedAddress())
+		waitForRoutes()
+		for _, routed := range hosts {
+			require.Contains(t, routed.namespace.Run("ip", "route", "get", excluded), "via "+routerAddress+" ")
+		}
+		waitUntil(t, "the status counts the routes", func() bool {
+			var overview struct {
+				Routes struct {
+					InstalledCount int `json:"installed_count"`
+				}
+			}
+			return local.getJSON("/v1/overview", &overview) == nil && overview.Routes.InstalledCount == len(local.listInstalledRoutes())
+		})
+
+		// The routes stay while the daemon is down. It then corrects them.
+		local.stop(os.Interrupt)
+		require.NotEmpty(t, local.listInstalledRoutes())
+		local.namespace.Run("ip", "route", "add", "blackhole", "10.99.0.0/24", "proto", "82", "metric", "2048")
+		local.restart()
+		waitForRoutes()
+
+		// An interface that goes down loses its routes.
+		peer.namespace.Run("ip", "link", "set", "uplink", "down")
+		peer.namespace.Run("ip", "link", "set", "uplink", "up")
+		waitForRoutes()
+
+		local.runRinglet("release", "static")
+		waitForSuccess(t, local.formatCommand("leave")...)
+		require.NoError(t, local.wait())
+		require.Empty(t, local.namespace.Run("ip", "route", "show", "table", "all", "proto", "82"))
+		require.Contains(t, local.namespace.Run("ip", "route"), "10.40.0.0/24")
+	})
+}
+
+// The router is BIRD. One host runs the example for BIRD, and the other that for FRR.
+func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
+	runIsolated(t, append([]string{"bird", "vtysh", "/usr/lib/frr/bgpd"}, podmanPrograms...), func() {
+		configurePodman(t)
+		hosts := startRoutedCluster(t, "--install-routes", "own")
+		writeFile(t, "/run/router.conf", `protocol device {}
+			protocol kernel { ipv4 { export all; }; }
+			template bgp host { local as 65000; connect delay time 1; ipv4 { import all; export all; next hop self; }; }
+			protocol bgp from host { neighbor 192.0.2.11 as 65001; }
+			protocol bgp from host { neighbor 192.0.2.12 as 65001; }`)
+		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.ip_forward=1")
+		startProcess(t, "bird", "-f", "-c", "/run/router.conf", "-s", "/run/router.ctl")
+		startProcess(t, hosts[0].namespace.Command("bird", "-f", "-c", "../../packaging/routing/bird.conf", "-s", "/run/host.ctl").Args...)
+		runCommand(t, "install", "-d", "-o", "frr", "/run/frr")
+		require.NoError(t, unix.Mount("tmpfs", "/var/tmp", "tmpfs", 0, ""))
+		for _, name := range []string{"zebra", "bgpd"} {
+			startProcess(t, hosts[1].namespace.Command("/usr/lib/frr/"+name, "-f", os.DevNull, "-P", "0").Args...)
+			waitForSuccess(t, "vtysh", "-d", name, "-c", "show version")
+		}
+		runCommand(t, "vtysh", "-f", "../../packaging/routing/frr.conf")
+
+		startContainers(hosts)
+		requireConnectivity(t, hosts)
+		hosts[0].removeContainer()
+		hosts[0].startContainer("--ip", hosts[1].findOwnedAddress())
+		requireConnectivity(t, hosts)
+		hosts[1].runRinglet("allocate", "static", "--address", hosts[0].findOwnedAddress())
+		waitUntil(t, "the router has exactly the hosts' CIDRs", func() bool {
+			expected := slices.Concat(hosts[0].formatRoutes("%s via "+hosts[0].address), hosts[1].formatRoutes("%s via "+hosts[1].address))
+			slices.Sort(expected)
+			return slices.Equal(expected, parseRoutes(runCommand(t, "ip", "route", "show", "proto", "bird")))
+		})
+
+		// FRR also announces a static address behind ptp.
+		hosts[1].removeContainer()
+		hosts[1].writeNetwork(hosts[1].address, ptpNetwork)
+		hosts[1].namespace.Run("ip", "link", "delete", "cni0")
+		hosts[1].startContainer("--ip", hosts[0].findOwnedAddress())
+		requireConnectivity(t, hosts)
+	})
+}
+
+// The second host is the test's own namespace, where Docker runs with its firewall.
+func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
+	runIsolated(t, slices.Concat([]string{"dockerd", "docker"}, containerdPrograms, podmanPrograms), func() {
+		configurePodman(t)
+		require.NoError(t, os.RemoveAll(rootFilesystem)) // startContainerd creates it again.
+		startContainerd(t)
+		createSwitch(t)
+		flags := []string{"--install-routes", "all", "--cidr", fleetBlock, "--join", routerAddress + ":6790,192.0.2.11:6790"}
+		remote := startRoutedHost(t, 1, flags...)
+		local := startHost(t, nil, append(flags, "--docker", "--name", "docker", "--listen", routerAddress+":6790")...)
+		local.runRinglet("init")
+		remote.waitUntilServing()
+		remote.writeNetwork(remote.address, ptpNetwork)
+		remote.startContainer()
+
+		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
+		waitForSuccess(t, "docker", "load", "--input", imageArchive)
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock,
+			"--opt", "com.docker.network.bridge.enable_ip_masquerade=false", "pods")
+		runCommand(t, "iptables", "--insert", "DOCKER-USER", "--source", fleetBlock, "--destination", fleetBlock, "--jump", "ACCEPT")
+		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName)
+		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
+
+		remote.namespace.Run("iptables", "--append", "FORWARD", "--in-interface", "uplink", "!", "--source", address, "--jump", "DROP")
+		waitForSuccess(t, "docker", "exec", id, "ping", "-c", "1", "-W", "1", remote.containerAddress)
+		runCommand(t, "podman", "exec", remote.containerID, "ping", "-c", "1", address)
+		runCommand(t, "docker", "rm", "--force", id)
+		dockerd.stop(os.Interrupt)
+		remote.removeContainer()
+	})
+}
+
+func createSwitch(t *testing.T) {
+	runCommand(t, "ip", "link", "add", "switch", "up", "address", "02:00:00:00:00:01", "type", "bridge")
+	runCommand(t, "ip", "address", "add", routerAddress+"/24", "dev", "switch")
+}
+
+// startRoutedCluster starts two serving hosts on one layer-2 network.
+func startRoutedCluster(t *testing.T, flags ...string) []*routedHost {
+	createSwitch(t)
+	flags = append(flags, "--cidr", fleetBlock, "--join", routedSeeds)
+	hosts := []*routedHost{startRoutedHost(t, 1, flags...), startRoutedHost(t, 2, flags...)}
+	hosts[0].runRinglet("init")
+	for _, local := range hosts {
+		local.waitUntilServing()
+	}
+	return hosts
+}
+
+func startRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	name := fmt.Sprint("host", number)
-	started := &routedHost{namespace: netnstest.Create(t, "/run", name), address: fmt.Sprint("192.168.77.", number)}
+	started := &routedHost{namespace: netnstest.Create(t, "/run", name), address: fmt.Sprint("192.0.2.1", number)}
 	started.namespace.Run("ip", "link", "add", "uplink", "up", "type", "veth", "peer", "name", name, "netns", "1")
 	runCommand(t, "ip", "link", "set", name, "up", "master", "switch")
 	started.namespace.Run("ip", "link", "set", "lo", "up")
 	started.namespace.Run("ip", "address", "add", started.address+"/24", "dev", "uplink")
-	started.host = startHost(t, started.namespace.Command().Args,
-		"--cidr", fleetBlock, "--name", name, "--listen", started.address+":6790", "--join", "192.168.77.1:6790,192.168.77.2:6790")
-	started.writeNetwork(started.address, networkFields)
+	started.namespace.Run("ip", "route", "add", "default", "via", routerAddress)
+	started.host = startHost(t, started.namespace.Command().Args, slices.Concat(flags, []string{"--name", name, "--listen", started.address + ":6790"})...)
 	return started
 }
 
-func (h *routedHost) startContainer() {
-	h.containerID = h.runPodman("run", "--detach", "--network", h.address, "--rootfs", rootFilesystem, "sleep", "600")
+// startContainers uses ptp on the first host and a bridge on the second.
+func startContainers(hosts []*routedHost) {
+	for index, networkFields := range []string{ptpNetwork, bridgeNetwork} {
+		hosts[index].writeNetwork(hosts[index].address, networkFields)
+		hosts[index].startContainer()
+	}
+}
+
+func requireConnectivity(t *testing.T, hosts []*routedHost) {
+	t.Helper()
+	for index, local := range hosts {
+		waitForSuccess(t, "podman", "exec", local.containerID, "ping", "-c", "1", "-W", "1", hosts[1-index].containerAddress)
+	}
+}
+
+// findOwnedAddress returns an address in the middle of the host's largest CIDR.
+func (h *routedHost) findOwnedAddress() string {
+	var cidrs []netip.Prefix
+	for text := range strings.FieldsSeq(h.runRinglet("routes")) {
+		cidrs = append(cidrs, netip.MustParsePrefix(text))
+	}
+	octets := slices.MinFunc(cidrs, func(left, right netip.Prefix) int { return left.Bits() - right.Bits() }).Addr().As4()
+	octets[2], octets[3] = octets[2]+99, 99
+	return netip.AddrFrom4(octets).String()
+}
+
+// formatRoutes formats each of the host's CIDRs as `ip route` prints it.
+func (h *routedHost) formatRoutes(format string) (routes []string) {
+	for cidr := range strings.FieldsSeq(h.runRinglet("routes")) {
+		routes = append(routes, fmt.Sprintf(format, strings.TrimSuffix(cidr, "/32")))
+	}
+	return routes
+}
+
+// parseRoutes returns the sorted routes of `ip route`, without their interfaces and metrics.
+func parseRoutes(output string) (routes []string) {
+	for line := range strings.Lines(output) {
+		line, _, _ = strings.Cut(line, " metric ")
+		line, _, _ = strings.Cut(line, " dev ")
+		routes = append(routes, line)
+	}
+	slices.Sort(routes)
+	return routes
+}
+
+func (h *routedHost) listInstalledRoutes() []string {
+	return parseRoutes(h.namespace.Run("ip", "route", "show", "proto", "82"))
+}
+
+func (h *routedHost) hasExpectedRoutes(peer *routedHost) bool {
+	expected := slices.Concat(h.formatRoutes("blackhole %s"), peer.formatRoutes("%s via "+peer.address))
+	slices.Sort(expected)
+	return slices.Equal(expected, h.listInstalledRoutes())
+}
+
+func (h *routedHost) startContainer(flags ...string) {
+	h.containerID = h.runPodman(slices.Concat([]string{"run", "--detach", "--network", h.address}, flags, []string{"--rootfs", rootFilesystem, "sleep", "600"})...)
 	h.containerAddress = parseProbe(h.t, h.runPodman("exec", h.containerID, "sh", "-c", probeScript))
 }
 

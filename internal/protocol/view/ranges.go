@@ -64,10 +64,41 @@ func appendJoined(spans []block.Span, next block.Span) []block.Span {
 	return append(spans, next)
 }
 
+// omitExclusions yields spans without the excluded addresses, which may belong to
+// other machines. The network, gateway and broadcast addresses stay, to save routes.
+func omitExclusions(addresses block.Block, spans []block.Span) iter.Seq[block.Span] {
+	gateway, _ := addresses.ToOffset(addresses.Gateway)
+	isExclusion := func(reserved block.Span) bool {
+		for offset := reserved.First; offset < reserved.End; offset++ {
+			if offset != 0 && offset != gateway && offset != addresses.Size()-1 {
+				return true
+			}
+		}
+		return false
+	}
+	return func(yield func(block.Span) bool) {
+		for _, span := range spans {
+			for _, reserved := range addresses.Reserved {
+				overlap := span.Intersect(reserved)
+				if overlap.Count() == 0 || !isExclusion(reserved) {
+					continue
+				}
+				if span.First < overlap.First && !yield(block.NewSpan(span.First, overlap.First)) {
+					return
+				}
+				span.First = overlap.End
+			}
+			if span.Count() > 0 && !yield(span) {
+				return
+			}
+		}
+	}
+}
+
 func describeRoutes(state *replica.Replica, owner hostid.ID, spans []block.Span) api.HostRoutes {
 	member, addresses := describeMember(state, owner), state.Block()
 	routes := api.HostRoutes{Host: member.Host, Endpoint: member.Endpoint, CIDRs: []netip.Prefix{}}
-	for _, span := range spans {
+	for span := range omitExclusions(addresses, spans) {
 		routes.CIDRs = netipx.IPRangeFrom(addresses.ToAddress(span.First), addresses.ToAddress(span.End-1)).AppendPrefixes(routes.CIDRs)
 	}
 	return routes

@@ -1,0 +1,170 @@
+// Package routetable keeps a set of routes in the kernel. It
+// changes only routes of its own protocol number and metrics.
+package routetable
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+)
+
+// Routing daemons select the routes by these values. See docs/routing.md.
+const (
+	// Protocol is unassigned in linux/rtnetlink.h.
+	Protocol = 82
+	// OwnMetric and PeerMetric exceed the metric of a container's host route, 0 for
+	// IPv4 and 1024 for IPv6, so that route wins if its prefix is the same.
+	OwnMetric  = 2048
+	PeerMetric = 2049
+	// ExportTable has a copy of the host's own CIDRs, and forwards no packet. In the main
+	// table, a container's host route hides a CIDR of one address from a routing daemon.
+	ExportTable = 82
+)
+
+// Route is one route of either address family. With a Gateway it leads to a
+// peer. Otherwise it leads to the interface DeviceIndex, or to a blackhole if that is 0.
+type Route struct {
+	Prefix      netip.Prefix
+	Gateway     netip.Addr
+	DeviceIndex int
+	// IsExported selects ExportTable instead of the main table.
+	IsExported bool
+}
+
+func (r Route) getTable() int {
+	if r.IsExported {
+		return ExportTable
+	}
+	return unix.RT_TABLE_MAIN
+}
+
+func (r Route) getMetric() int {
+	if r.Gateway.IsValid() {
+		return PeerMetric
+	}
+	return OwnMetric
+}
+
+// compareKeys orders routes by what identifies them in the kernel.
+func compareKeys(left, right Route) int {
+	return cmp.Or(left.Prefix.Compare(right.Prefix), cmp.Compare(left.getMetric(), right.getMetric()), cmp.Compare(left.getTable(), right.getTable()))
+}
+
+func (r Route) convertToNetlink() *netlink.Route {
+	route := &netlink.Route{Dst: netipx.PrefixIPNet(r.Prefix), Table: r.getTable(), Protocol: Protocol, Priority: r.getMetric(), LinkIndex: r.DeviceIndex}
+	switch {
+	case r.Gateway.IsValid() && r.Gateway.Is4() == r.Prefix.Addr().Is4():
+		route.Gw = r.Gateway.AsSlice()
+	case r.Gateway.IsValid():
+		route.Via = &netlink.Via{AddrFamily: netlink.FAMILY_V6, Addr: r.Gateway.AsSlice()}
+	case r.DeviceIndex != 0:
+		route.Scope = netlink.SCOPE_LINK
+	default:
+		route.Type = unix.RTN_BLACKHOLE
+	}
+	return route
+}
+
+func convertFromNetlink(route *netlink.Route) Route {
+	result := Route{DeviceIndex: route.LinkIndex, IsExported: route.Table == ExportTable}
+	if route.Dst != nil {
+		result.Prefix, _ = netipx.FromStdIPNet(route.Dst)
+	}
+	result.Gateway, _ = netipx.FromStdIP(route.Gw)
+	if via, hasVia := route.Via.(*netlink.Via); hasVia {
+		result.Gateway, _ = netipx.FromStdIP(via.Addr)
+	}
+	// The kernel attaches an IPv6 blackhole to the loopback interface.
+	if route.Type == unix.RTN_BLACKHOLE {
+		result.DeviceIndex = 0
+	}
+	return result
+}
+
+// Table is the routing state of the caller's network namespace. It is not safe for concurrent use.
+type Table struct {
+	handle *netlink.Handle
+	// installed is sorted by compareKeys.
+	installed []Route
+	networks  Networks
+}
+
+// Open returns a table that knows no route until Reload.
+func Open() (*Table, error) {
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	return &Table{handle: handle}, err
+}
+
+// Close leaves the routes in the kernel.
+func (t *Table) Close() { t.handle.Close() }
+
+// CountRoutes returns the number of routes that are installed in the main table.
+func (t *Table) CountRoutes() (count int) {
+	for _, route := range t.installed {
+		if !route.IsExported {
+			count++
+		}
+	}
+	return count
+}
+
+// Networks returns the connected networks as of the last Reload.
+func (t *Table) Networks() Networks { return t.networks }
+
+// Reload reads the installed routes and the connected networks from the kernel.
+func (t *Table) Reload() error {
+	var installed []Route
+	var networks Networks
+	err := t.handle.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+		switch converted := convertFromNetlink(&route); {
+		case route.Protocol == Protocol && route.Priority == converted.getMetric() && route.Table == converted.getTable():
+			installed = append(installed, converted)
+		case isConnectedNetwork(&route):
+			source, _ := netipx.FromStdIP(route.Src)
+			networks = append(networks, Network{converted.Prefix, route.LinkIndex, source})
+		}
+		return true
+	})
+	if err != nil {
+		return fmt.Errorf("list the kernel's routes: %w", err)
+	}
+	slices.SortFunc(installed, compareKeys)
+	t.installed, t.networks = installed, networks
+	return nil
+}
+
+// Apply makes desired, which it sorts and keeps, the set of installed routes. It
+// adds before it deletes, so that no address lacks a route in between. It
+// continues after a failure, and returns the first.
+func (t *Table) Apply(desired []Route) error {
+	var firstErr error
+	hasFailed := func(action string, route Route, err error) bool {
+		if err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("%s the route to %s: %w", action, route.Prefix, err)
+		}
+		return err != nil
+	}
+	slices.SortFunc(desired, compareKeys)
+	desired = slices.DeleteFunc(desired, func(route Route) bool {
+		index, isFound := slices.BinarySearchFunc(t.installed, route, compareKeys)
+		return (!isFound || t.installed[index] != route) && hasFailed("add", route, t.handle.RouteReplace(route.convertToNetlink()))
+	})
+	var undeleted []Route
+	for _, route := range t.installed {
+		if _, isDesired := slices.BinarySearchFunc(desired, route, compareKeys); !isDesired {
+			if err := t.handle.RouteDel(route.convertToNetlink()); !errors.Is(err, unix.ESRCH) && hasFailed("delete", route, err) {
+				undeleted = append(undeleted, route)
+			}
+		}
+	}
+	if t.installed = append(desired, undeleted...); len(undeleted) > 0 {
+		slices.SortFunc(t.installed, compareKeys)
+	}
+	return firstErr
+}
