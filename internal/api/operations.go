@@ -2,6 +2,8 @@ package api
 
 // InitRequest is the body of InitPath.
 type InitRequest struct {
+	// IsStandalone permits founding without seeds.
+	IsStandalone bool `json:"standalone,omitempty"`
 	// NeedsImport restricts the new cluster to claims until ImportFinishPath.
 	NeedsImport bool `json:"import,omitempty"`
 }

@@ -29,6 +29,7 @@ import (
 type daemonFlags struct {
 	config              daemon.Config
 	cidr, gateway       string
+	clusterID           string
 	exclusions          []string
 	logLevel, logFormat string
 }
@@ -67,6 +68,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:6790", "`IP:PORT` for peers; a specific IP is also the source of outgoing connections")
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` that peers dial (default: --listen, or the address that routes to the seeds)")
 	flags.StringSliceVar(&config.Seeds, "join", nil, "seeds, as `HOST:PORT,...`; may include this host")
+	flags.StringVar(&values.clusterID, "cluster-id", "", "join only the cluster with this `ID`, which init prints, and never found one")
 	addKeyFileFlag(flags, &config.KeyFile)
 	addDataDirectoryFlag(flags, &config.Storage.DataDirectory)
 	flags.BoolVar(&config.PollsDataDirectory, "poll-data-dir", false, "check --data-dir for deletion every 2s instead of with inotify; for many daemons on one machine")
@@ -94,15 +96,16 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	config := f.config
 	config.Storage.RuntimeDirectory, config.Version, config.Seeds = runtimeDirectory, getVersion(), splitList(config.Seeds)
 	config.Name, config.Site = strings.TrimSpace(config.Name), strings.TrimSpace(config.Site)
-	var blockErr, nameErr, hookErr error
+	var clusterErr, blockErr, nameErr, hookErr error
 	config.Block, blockErr = f.parseBlock()
+	config.ClusterID, clusterErr = parseClusterID(strings.TrimSpace(f.clusterID))
 	if config.Name == "" {
 		config.Name, nameErr = os.Hostname()
 	}
 	if config.FenceHook.Path != "" {
 		config.FenceHook.Path, hookErr = filepath.Abs(config.FenceHook.Path)
 	}
-	return config, errors.Join(blockErr, nameErr, hookErr)
+	return config, errors.Join(clusterErr, blockErr, nameErr, hookErr)
 }
 
 func (f *daemonFlags) parseBlock() (block.Block, error) {

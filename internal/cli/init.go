@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -37,6 +40,7 @@ func (app *application) newInitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
+	command.Flags().BoolVar(&request.IsStandalone, "standalone", false, "found a cluster although the daemon has no --join seeds")
 	return command
 }
 
@@ -63,10 +67,17 @@ func printInitResult(text *printer, result api.InitResult) {
 	} else {
 		text.printLinef("This host already belongs to cluster %s, which has %s.", result.ClusterID, formatQuantity(result.MemberCount, "host"))
 	}
-	if result.MemberCount == 1 {
-		text.printLinef("Other hosts join with --join. Do not run init on a host without it: a second cluster hands out the same addresses.")
-	}
+	text.printLinef("Set cluster-id = %q on every host, so that none can found a second cluster on this block.", result.ClusterID)
 	if result.IsImporting {
 		text.printLinef("Next: run `ringlet import` on every host, then `ringlet import --finish` on a seed.")
 	}
+}
+
+// parseClusterID returns 0 for an empty text.
+func parseClusterID(text string) (replica.ClusterID, error) {
+	id, err := strconv.ParseUint(text, 16, 64)
+	if text != "" && (err != nil || id == 0 || len(text) != len(replica.ClusterID(id).String())) {
+		return 0, fmt.Errorf("--cluster-id %q is not the 16 hexadecimal digits that `ringlet init` and `ringlet status` print", text)
+	}
+	return replica.ClusterID(id), nil
 }

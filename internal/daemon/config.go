@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/runtime/routes"
@@ -36,9 +37,13 @@ type Config struct {
 	MachineID         string
 	Listen, Advertise string
 	Seeds             []string
-	KeyFile           string
-	Storage           storage.Options
-	ReuseDelay        time.Duration
+	// ClusterID, if not zero, is the only cluster that the daemon joins.
+	ClusterID replica.ClusterID
+	// InitListenDuration shortens init in tests. It has no flag.
+	InitListenDuration time.Duration
+	KeyFile            string
+	Storage            storage.Options
+	ReuseDelay         time.Duration
 	// FenceHook is disabled if its Path is empty.
 	FenceHook     fencehook.Hook
 	InstallRoutes routes.Mode

@@ -138,6 +138,7 @@ func (i *instance) startNode(needsVerification bool) error {
 	i.node = node.New(node.Config{
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
+		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
 		HandleStale: func(reason string) {
 			i.staleReason = reason
 			close(i.stale)

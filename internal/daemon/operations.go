@@ -17,6 +17,10 @@ const leaveRetryDelay = time.Second
 
 func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) {
 	return runOperation(i, func(done func(api.InitResult, error)) {
+		if err := i.checkSeeds(request); err != nil {
+			done(api.InitResult{}, err)
+			return
+		}
 		i.node.Founder.Init(bootstrap.InitOptions{NeedsImport: request.NeedsImport}, func(result bootstrap.InitResult, err error) {
 			if err == nil && request.NeedsImport && !i.node.Replica.Genesis().NeedsImport {
 				err = errors.New("the cluster was founded without --import and already hands out addresses; `ringlet import` still works, and reports any that are taken")

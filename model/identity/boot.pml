@@ -41,6 +41,7 @@ inline boot_machine(machine, recent) {
 
 /* A recent image on the same disk that reaches no peer looks like a reboot. */
 inline boot_image(machine, recent, has_same_serial) {
+  skip;
   WHEN(ALLOWS_UNDETECTABLE || !(recent && has_same_serial && is_split[machine]))
     boot_machine(machine, recent);
     owns[machine] = image_owns;
@@ -56,9 +57,9 @@ active [2] proctype machine() {
   :: atomic { _pid == 0 && !MAY_CLONE && phase[0] == confirmed -> if :: boot_machine(0, true) :: boot_machine(0, false) fi }
   :: atomic { has_image && (MAY_CLONE -> _pid == 1 && phase[1] == off : _pid == 0 && phase[0] != replaced) ->
     if
-    :: boot_image(_pid, true, true)
-    :: boot_image(_pid, false, true)
-    :: boot_image(_pid, true, false)
+    :: d_step { boot_image(_pid, true, true) }
+    :: d_step { boot_image(_pid, false, true) }
+    :: d_step { boot_image(_pid, true, false) }
     fi
   }
   /* The waiting period ends. A peer in reach answers before that. */

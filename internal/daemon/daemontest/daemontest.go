@@ -48,7 +48,8 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	site, _, _ := strings.Cut(name, "-")
 	host := &Host{t: t, Config: daemon.Config{
 		Name: name, Site: site, Listen: "127.0.0.1:0", KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
-		Storage: storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run")},
+		InitListenDuration: time.Millisecond,
+		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run")},
 	}}
 	t.Cleanup(func() {
 		defer os.RemoveAll(directory)

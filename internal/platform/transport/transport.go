@@ -111,7 +111,7 @@ func (t *Transport) SetKeys(keys clusterkey.Keyring) error {
 // Dial implements env.Transport.
 func (t *Transport) Dial(endpoint string) env.LinkID {
 	return t.startLink(func(outbound *link) error {
-		socket, err := dialSocket(outbound.lifetime, t.dialer, endpoint)
+		socket, err := dialEndpoint(outbound.lifetime, t.dialer, endpoint)
 		if err != nil {
 			return err
 		}

@@ -13,16 +13,22 @@ import (
 func (f *Founder) handleInitPoll(from hostid.Node, message *initPoll) error {
 	isHighest := f.recordInitBallot(message.Ballot)
 	reply := initAnswer{Ballot: message.Ballot, Peer: f.self}
-	switch {
+	isAcceptor := slices.Contains(message.Acceptors, f.self.Node)
+	switch refusal := f.config.CheckFounding(); {
 	case f.replica.Genesis() != nil:
 	case !message.Block.Equal(f.replica.Block()):
 		reply.OtherBlock = f.replica.Block().String()
-	case slices.Contains(message.Acceptors, f.self.Node):
+	case !isAcceptor && (refusal != nil || !isHighest):
+		return nil
+	case refusal != nil:
+		reply.Refusal = refusal.Error()
+	default:
+		// A host that is no seed saves its promise too, for HasVoted.
 		f.vote.Prepare(message.Ballot)
 		f.saveInitVote()
-		reply.Vote = &f.vote
-	case !isHighest:
-		return nil
+		if isAcceptor {
+			reply.Vote = &f.vote
+		}
 	}
 	f.network.Send(from, kindInitAnswer, reply)
 	return nil
@@ -33,6 +39,9 @@ func (f *Founder) handleInitProposal(from hostid.Node, message *proposal) error 
 	if f.replica.Genesis() == nil {
 		if _, err := f.decodeFirstState(message.Value); err != nil {
 			return err
+		}
+		if f.config.CheckFounding() != nil {
+			return nil
 		}
 		f.vote.Accept(message.Ballot, message.Value)
 		f.saveInitVote()

@@ -3,6 +3,8 @@
 package bootstrap
 
 import (
+	"time"
+
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
@@ -13,10 +15,18 @@ import (
 // EntryInitVote holds a paxos.Acceptor as CBOR. Its value is part of the on-disk format.
 const EntryInitVote = env.MembershipEntries + 5
 
+// DefaultListenDuration spans three of the redials and seed probes with which a cluster finds a reinstalled host.
+const DefaultListenDuration = 3 * time.Second
+
 // Config configures a Founder.
 type Config struct {
 	// Version limits the version of a cluster that this host founds. Zero means replica.MaxVersion.
 	Version replica.Version
+	// ListenDuration is how long Init waits for a member of an existing cluster to
+	// contact a seed. Zero means DefaultListenDuration.
+	ListenDuration time.Duration
+	// CheckFounding returns the reason why this host must neither propose nor vote, or nil.
+	CheckFounding func() error
 	// HandleFounded is called after this host has decided and stored the first state.
 	HandleFounded func()
 }
@@ -58,6 +68,9 @@ func (f *Founder) Start(self messaging.Peer) {
 		}
 	})
 }
+
+// HasVoted reports whether a first state may name this host although it has no genesis.
+func (f *Founder) HasVoted() bool { return f.vote.Promised != paxos.Ballot{} }
 
 // Restore replays the payload of an EntryInitVote, before Start.
 func (f *Founder) Restore(payload []byte) error {

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -97,7 +98,7 @@ func (f *Founder) handleSeedResults(run *initRun, seeds []messaging.SeedResult) 
 		f.finishInit(fmt.Errorf("init needs an answer from every --join seed; start or correct these and retry: %s", strings.Join(failures, "; ")))
 		return
 	}
-	f.startInitAttempt(run)
+	f.task.Reschedule(cmp.Or(f.config.ListenDuration, DefaultListenDuration))
 }
 
 func (f *Founder) startInitAttempt(run *initRun) {
@@ -149,6 +150,10 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 	run := f.findInitRun(message.Ballot)
 	switch {
 	case run == nil || run.value != nil:
+	case message.Refusal != "":
+		if endpoint, isAcceptor := run.acceptors[from]; isAcceptor {
+			f.finishInit(fmt.Errorf("seed %s refuses to found a cluster: %.512s", endpoint, message.Refusal))
+		}
 	case message.OtherBlock != "":
 		if endpoint, isAcceptor := run.acceptors[from]; isAcceptor {
 			f.finishInit(fmt.Errorf("seed %s is configured with [%s], but this host with [%s]; correct --cidr, --gateway and --exclude",
@@ -166,7 +171,9 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 }
 
 func (f *Founder) handleInitTimeout() {
-	switch run := f.run; {
+	switch run, refusal := f.run, f.config.CheckFounding(); {
+	case refusal != nil:
+		f.finishInit(refusal)
 	case run.proposer != nil && run.value == nil && run.proposer.IsPrepared():
 		f.proposeFirstState(run)
 	case f.environment.Now() < run.deadline:

@@ -31,6 +31,8 @@ type initAnswer struct {
 	Vote   *paxos.Acceptor `cbor:"3,keyasint,omitempty"`
 	// OtherBlock describes the host's block if it differs from the polled one.
 	OtherBlock string `cbor:"4,keyasint,omitempty"`
+	// Refusal is why a seed does not vote.
+	Refusal string `cbor:"5,keyasint,omitempty"`
 }
 
 func (a *initAnswer) validate(from hostid.Node) error {

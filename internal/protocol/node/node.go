@@ -40,6 +40,10 @@ type Config struct {
 	// Scanner reads the host's network namespaces. It may be nil.
 	Scanner gate.Scanner
 	Boot    allocator.Boot
+	// ClusterID, if not zero, is the only cluster that the host joins. It then never founds one.
+	ClusterID replica.ClusterID
+	// InitListenDuration replaces bootstrap.DefaultListenDuration if it is not zero.
+	InitListenDuration time.Duration
 	// FoundingVersion limits the version of a cluster that this host founds. Zero means replica.MaxVersion.
 	FoundingVersion replica.Version
 	// HandleStale is called once, on the loop, when a peer proves that the
@@ -84,7 +88,10 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		network = config.WrapNetwork(network)
 	}
 	n.Membership = membership.New(environment, network, n.Replica)
-	n.Founder = bootstrap.New(bootstrap.Config{Version: config.FoundingVersion, HandleFounded: n.Membership.MarkSynchronized}, environment, network, n.Replica)
+	n.Founder = bootstrap.New(bootstrap.Config{
+		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
+		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.Membership.MarkSynchronized,
+	}, environment, network, n.Replica)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	n.Refill = refill.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
 	return n
@@ -99,6 +106,10 @@ func (n *Node) Start(afterReboot bool) error {
 		return fmt.Errorf("the data directory belongs to site %q, but --site is %q; to move the host, run `ringlet leave` in its old site first",
 			n.stored.Site, n.config.Site)
 	}
+	if genesis := n.Replica.Genesis(); genesis != nil && n.config.ClusterID != 0 && genesis.Cluster != n.config.ClusterID {
+		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s; correct it, or stop this host's containers and run `ringlet reset`",
+			genesis.Cluster, n.config.ClusterID)
+	}
 	mayBeStale := afterReboot && n.stored.Node != 0
 	if n.stored.Node == 0 || n.stored.Site != n.config.Site {
 		for n.stored.Node == 0 {
@@ -109,6 +120,7 @@ func (n *Node) Start(afterReboot bool) error {
 	}
 	self := n.Peer()
 	n.startGate()
+	n.Overlay.ExpectCluster(n.config.ClusterID)
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ var (
 )
 
 func (o *Overlay) buildHello() hello {
-	return hello{MinVersion: minWireVersion, MaxVersion: maxWireVersion, Peer: o.self, Block: o.state.Block(), Cluster: o.getCluster()}
+	return hello{MinVersion: minWireVersion, MaxVersion: maxWireVersion, Peer: o.self, Block: o.state.Block(), Cluster: o.getCluster(), Boot: o.incarnations.boot}
 }
 
 func (o *Overlay) sendDialerHello(l *link) {
@@ -50,6 +51,7 @@ func (o *Overlay) handleHello(l *link, remote *hello) error {
 	if err := remote.validate(); err != nil {
 		return err
 	}
+	o.recordForeignCluster(remote)
 	if l.isInbound {
 		return o.acceptLink(l, remote)
 	}
@@ -73,6 +75,9 @@ func (h *hello) validate() error {
 // reason for a refusal from its own point of view.
 func (o *Overlay) acceptLink(l *link, request *hello) error {
 	l.endpoint, l.dialID = request.Peer.Endpoint, request.DialID
+	if o.holdSecondIncarnation(l, request) {
+		return nil
+	}
 	reply := o.buildHello()
 	reply.IsFull, reply.Redirect = o.checkCapacity(request)
 	l.announcedCluster = reply.Cluster
@@ -86,6 +91,7 @@ func (o *Overlay) acceptLink(l *link, request *hello) error {
 	isMisdirected := request.Peer.Node == o.self.Node || request.ExpectedNode != 0 && request.ExpectedNode != o.self.Node
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
 		o.closeLink(l, nil)
+		o.joinOnContact(request)
 		return nil
 	}
 	if l.purpose = request.Purpose; request.IsStanding {
@@ -102,6 +108,8 @@ func (o *Overlay) completeDial(l *link, reply *hello) error {
 	}
 	var outcome error
 	switch {
+	case o.detectRival(reply):
+		outcome = errSuperseded
 	case l.peer.Node != 0 && l.peer.Node != reply.Peer.Node:
 		o.countEvent("overlay.endpoints_reassigned")
 		outcome = errOtherNode
@@ -129,12 +137,12 @@ func (o *Overlay) checkCompatibility(remote *hello) error {
 		return fmt.Errorf("host %q is configured with [%.200s], but host %q with [%.200s]; correct --cidr, --gateway and --exclude",
 			o.self.Name, o.state.Block(), remote.Peer.Name, remote.Block)
 	}
-	return o.checkCluster(remote.Peer.Name, remote.Cluster)
+	return cmp.Or(o.checkJoiners(remote), o.checkCluster(remote.Peer.Name, remote.Cluster))
 }
 
 func (o *Overlay) checkCluster(peerName string, peerCluster replica.ClusterID) error {
-	if cluster := o.getCluster(); cluster != 0 && peerCluster != 0 && cluster != peerCluster {
-		return fmt.Errorf("host %q belongs to cluster %s, but host %q to cluster %s; correct --join, or run `ringlet reset` on the host that is in the wrong cluster",
+	if cluster := cmp.Or(o.getCluster(), o.clusters.expected); cluster != 0 && peerCluster != 0 && cluster != peerCluster {
+		return fmt.Errorf("host %q belongs to cluster %s, but host %q to cluster %s; correct --join or --cluster-id, or run `ringlet reset` on the host that is in the wrong cluster",
 			o.self.Name, cluster, peerName, peerCluster)
 	}
 	return nil

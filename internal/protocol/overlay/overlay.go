@@ -48,6 +48,11 @@ type Overlay struct {
 	topology topology
 	standing *standingLinks
 	seeds    []*seed
+
+	seedNames    []*seedName
+	seedWatch    seedWatch
+	clusters     clusterGuard
+	incarnations incarnationGuard
 }
 
 var (
@@ -66,9 +71,9 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.router = newRouter(environment)
 	o.standing = newStandingLinks(environment, state, o)
 	o.topology = topology{task: env.NewTask(environment, o.maintainTopology), maintainedAt: longAgo}
-	for _, endpoint := range seeds {
-		o.seeds = append(o.seeds, &seed{endpoint: endpoint})
-	}
+	o.seedNames, o.seedWatch.task = newSeedNames(transport, seeds), env.NewTask(environment, o.probeWatchedSeeds)
+	messaging.Register(o, kindChallenge, o.handleChallenge)
+	messaging.Register(o, kindChallengeAnswer, o.handleChallengeAnswer)
 	state.Subscribe(o.handleChange)
 	return o
 }
@@ -136,6 +141,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 	if change.Epoch != nil {
 		o.standing.scheduleMaintenance()
 		o.topology.plan = nil
+		o.scheduleSeedWatch()
 		o.scheduleMaintenance()
 	}
 }

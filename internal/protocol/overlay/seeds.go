@@ -20,7 +20,7 @@ const (
 	maxRedirectCount = 16
 )
 
-// seed is the host's path to one configured seed: a link to the seed itself or,
+// seed is the host's path to one address of a configured seed: a link to the seed itself or,
 // after redirects, to a host that has such a path. A host that loses the link
 // starts again at the seed, so it never attaches to a detached subtree.
 type seed struct {
@@ -38,11 +38,9 @@ func (o *Overlay) startSeeds() {
 	retryAt := o.environment.Now()
 	if o.state.Genesis() != nil {
 		retryAt += hedgeDelay
-		o.verifySeeds(hedgeDelay)
+		o.seedWatch.task.Reschedule(o.environment.AddJitter(hedgeDelay))
 	}
-	for rank, index := range o.environment.Random.Perm(len(o.seeds)) {
-		o.seeds[index].retryAt = retryAt - time.Duration(rank)
-	}
+	o.rebuildSeeds(retryAt)
 }
 
 func (o *Overlay) maintainSeedLinks(current *survey) {
@@ -60,6 +58,9 @@ func (o *Overlay) maintainSeedLinks(current *survey) {
 // which the host has no path. A seed whose last dial succeeded is skipped for
 // recheckInterval.
 func (o *Overlay) dialSeeds(current *survey, dialCount int, recheckInterval time.Duration) {
+	if dialCount > 0 {
+		o.refreshSeedNames()
+	}
 	var idle []*seed
 	for _, candidate := range o.seeds {
 		if hedgeAt := candidate.dialedAt + env.DialTimeout; candidate.isDialing && current.now < hedgeAt {

@@ -311,6 +311,7 @@ func (o *Overlay) cancelSurplusDials(current *survey) {
 
 // handleNeighborLoss runs when a gossip link has ended. cause is nil if it ended on purpose.
 func (o *Overlay) handleNeighborLoss(node hostid.Node, cause error) {
+	o.resumeHeldLinks(node)
 	if cause != nil {
 		o.countEvent("overlay.links_failed")
 		if lost := o.topology.contacts[node]; lost != nil {
@@ -322,6 +323,7 @@ func (o *Overlay) handleNeighborLoss(node hostid.Node, cause error) {
 
 func (o *Overlay) reportUnreachable(node hostid.Node) {
 	o.countEvent("overlay.dials_failed")
+	o.watchUnreachableSeed(node)
 	for _, observer := range o.observers {
 		if observer.Unreachable != nil {
 			observer.Unreachable(node)

@@ -74,6 +74,10 @@ type hello struct {
 	IsFull   bool   `cbor:"9,keyasint,omitempty"`
 	Redirect string `cbor:"10,keyasint,omitempty"`
 
+	Boot messaging.Boot `cbor:"11,keyasint,omitzero"`
+	// Rival, with IsFull, is a process that has precedence over the dialer.
+	Rival *rival `cbor:"12,keyasint,omitempty"`
+
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
 }

@@ -50,6 +50,9 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 			Addresses: host.Replica.Block().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
 		})
 	}
+	if message := host.Overlay.ExplainForeignCluster(); message != "" {
+		overview.Conflicts = append(overview.Conflicts, api.Conflict{Addresses: host.Replica.Block().Prefix.String(), Message: message})
+	}
 	return overview
 }
 

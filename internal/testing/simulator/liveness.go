@@ -100,19 +100,27 @@ func (c *Cluster) isRunningAs(id hostid.ID) bool {
 
 // WaitForQuiescence reports whether a minute without frames and dials begins
 // within timeout. A host that is alone may dial: it must keep looking for its seeds.
+// So may every host, but only to probe a seed that does not answer.
 func (c *Cluster) WaitForQuiescence(timeout time.Duration) bool {
 	const silenceDuration = time.Minute
 	isAlone := len(c.FilterHosts((*Host).IsRunning)) == 1
 	for deadline := c.Now() + timeout; c.Now() <= deadline; {
-		before := c.Network.Sent
+		before, probeCount := c.Network.Sent, c.countSeedProbes()
 		hasSent := func() bool {
-			return c.Network.Sent.Frames != before.Frames || !isAlone && c.Network.Sent.Dials != before.Dials
+			return c.Network.Sent.Frames != before.Frames || !isAlone && c.Network.Sent.Dials > before.Dials && c.Network.Sent.Dials-before.Dials > c.countSeedProbes()-probeCount
 		}
 		if !c.RunUntil(silenceDuration, hasSent) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *Cluster) countSeedProbes() (count uint64) {
+	for _, host := range c.Hosts {
+		count += host.Counters["overlay.seed_probes"]
+	}
+	return count
 }
 
 // CountUnusedAddresses returns the number of usable addresses that no container has.

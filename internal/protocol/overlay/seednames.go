@@ -1,0 +1,97 @@
+package overlay
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+)
+
+// resolveInterval is how often a host that needs seeds resolves their names again.
+const resolveInterval = 5 * time.Second
+
+// seedName is one entry of --join. Each of its addresses is a seed.
+type seedName struct {
+	endpoint string
+	// resolver is nil if endpoint needs no resolution.
+	resolver env.Resolver
+	// addresses is the result of the last resolution that succeeded.
+	addresses   []string
+	isResolving bool
+	resolvedAt  time.Duration
+	// node answered the last probe of the seed watch.
+	node hostid.Node
+}
+
+func newSeedNames(transport env.Transport, endpoints []string) []*seedName {
+	names := make([]*seedName, len(endpoints))
+	for index, endpoint := range endpoints {
+		names[index] = &seedName{endpoint: endpoint, resolvedAt: longAgo}
+		if _, err := netip.ParseAddrPort(endpoint); err != nil {
+			names[index].resolver, _ = transport.(env.Resolver)
+		}
+		if names[index].resolver == nil {
+			names[index].addresses = []string{endpoint}
+		}
+	}
+	return names
+}
+
+// resolveSeedName updates name.addresses, and then calls done.
+func (o *Overlay) resolveSeedName(name *seedName, done func(error)) {
+	if name.resolver == nil {
+		done(nil)
+		return
+	}
+	name.isResolving = true
+	name.resolver.Resolve(name.endpoint, func(addresses []string, err error) {
+		name.isResolving, name.resolvedAt = false, o.environment.Now()
+		if err != nil {
+			o.recordProblem(name.endpoint, err)
+		} else {
+			o.problems.remove(name.endpoint)
+			name.addresses = addresses
+			o.rebuildSeeds(o.environment.Now())
+		}
+		o.scheduleMaintenance()
+		done(err)
+	})
+}
+
+// refreshSeedNames resolves the names whose addresses are outdated.
+func (o *Overlay) refreshSeedNames() {
+	for _, name := range o.seedNames {
+		switch dueAt := name.resolvedAt + resolveInterval; {
+		case name.resolver == nil || name.isResolving:
+		case o.environment.Now() >= dueAt:
+			o.resolveSeedName(name, func(error) {})
+		case o.state.Genesis() == nil:
+			o.scheduleMaintenanceAt(dueAt)
+		}
+	}
+}
+
+// rebuildSeeds makes one seed of each address. New seeds are due at retryAt, in a random order.
+func (o *Overlay) rebuildSeeds(retryAt time.Duration) {
+	previous, next := make(map[string]*seed), make(map[string]*seed)
+	for _, known := range o.seeds {
+		previous[known.endpoint] = known
+	}
+	for _, name := range o.seedNames {
+		for _, address := range name.addresses {
+			next[address] = previous[address]
+		}
+	}
+	addresses := slices.Sorted(maps.Keys(next))
+	o.seeds = make([]*seed, len(addresses))
+	for rank, index := range o.environment.Random.Perm(len(addresses)) {
+		if o.seeds[index] = next[addresses[index]]; o.seeds[index] == nil {
+			o.seeds[index] = &seed{endpoint: addresses[index], retryAt: retryAt - time.Duration(rank)}
+		}
+		// The address may be a load balancer's, which reaches another host next time.
+		o.seeds[index].isSelf = false
+	}
+}
