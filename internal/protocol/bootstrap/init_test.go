@@ -49,7 +49,7 @@ func TestSingleHostSurvivesCrashAfterEachEntryOfInit(t *testing.T) {
 		host.Config.Seeds = []string{}
 		cluster.RunFor(5 * time.Second)
 		host.Init()
-		require.True(t, cluster.RunUntil(time.Second, host.IsServing))
+		require.True(t, cluster.RunUntil(bootstrap.DefaultListenDuration+time.Second, host.IsServing))
 		if survivorCount > host.Disk.CountUnsynced() {
 			require.Greater(t, survivorCount, 4, "the votes, the genesis, the epoch and the identity are separate entries")
 			return

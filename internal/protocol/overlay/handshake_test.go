@@ -69,7 +69,7 @@ func TestS18MemberReportsSeedsOfOtherCluster(t *testing.T) {
 	f.killHosts(member)
 	member.seedList, foreign.seedList = []string{member.peer.Endpoint, foreign.peer.Endpoint}, nil
 	f.startHosts(member)
-	assert.Less(t, f.measureTraffic(func() { f.runFor(time.Hour) }).Dials, uint64(100))
+	assert.Less(t, f.measureTraffic(func() { f.runFor(time.Hour) }).Dials, uint64(4*3600), "the fleet probes a seed at most four times a second")
 	assert.Empty(t, member.ListProblems())
 
 	f.startHosts(foreign)
