@@ -91,7 +91,7 @@ func (i *instance) recordAbandonedAllocations() error {
 	allocations, _ := i.node.Allocator.ListAllocations()
 	added := make(map[string]abandonedAllocation, len(allocations))
 	for _, allocation := range allocations {
-		added[allocation.ID] = abandonedAllocation{i.config.Block.ToAddress(allocation.Offset), i.node.Peer().Node}
+		added[allocation.ID] = abandonedAllocation{i.node.Allocator.Plan().ToAddress(allocation.Offset), i.node.Peer().Node}
 	}
 	return i.abandoned.addAllocations(added)
 }
@@ -101,7 +101,7 @@ func (i *instance) recordAbandonedAllocations() error {
 func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
 	allocations, protectedCount := i.abandoned.copyAllocations(), 0
 	for _, id := range slices.Sorted(maps.Keys(allocations)) {
-		offset, isInside := i.config.Block.ToOffset(allocations[id].Address)
+		offset, isInside := i.node.Allocator.Plan().ToOffset(allocations[id].Address)
 		if _, isReplaced := i.node.Allocator.LookupID(id); isReplaced || !isInside {
 			continue
 		}

@@ -66,17 +66,19 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 }
 
 func (i *instance) describeAllocation(allocation allocator.Allocation) api.Allocation {
-	addresses := &i.config.Block
+	plan := i.node.Allocator.Plan()
+	addresses := &plan.FindEntry(allocation.Offset).Block
 	return api.Allocation{
-		ID: allocation.ID, Address: addresses.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
+		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
 		Attributes: api.Attributes{Name: allocation.Name, Namespace: api.Namespace(allocation.Namespace)},
 	}
 }
 
 func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {
-	offset, isInside := i.config.Block.ToOffset(address)
+	plan := i.node.Allocator.Plan()
+	offset, isInside := plan.ToOffset(address)
 	if !isInside {
-		return 0, api.NewError(api.InvalidRequest, "address %s is outside the cluster's block %s", address, i.config.Block.Prefix)
+		return 0, api.NewError(api.InvalidRequest, "address %s is outside the cluster's block %s", address, plan.FormatPrefixes())
 	}
 	return offset, nil
 }

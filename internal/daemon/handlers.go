@@ -73,7 +73,7 @@ func (d *Daemon) serveRing(request *fasthttp.RequestCtx) error {
 	i := d.current.Load()
 	snapshot, err := queryLoop(i, func() *ring.Ring { return i.node.Replica.Ring().Clone() })
 	if err == nil {
-		server.StreamJSONList(request, "ranges", view.IterateRanges(d.config.Block, snapshot))
+		server.StreamJSONList(request, "ranges", view.IterateRanges(i.node.Allocator.Plan(), snapshot))
 	}
 	return err
 }

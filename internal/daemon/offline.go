@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"fmt"
+	"math/bits"
 	"net/netip"
 
 	"ringlet/internal/core/allocator"
@@ -21,8 +22,8 @@ func AdoptState(options storage.Options) error {
 func requireNoAllocations(replay func(visit func(kind uint8, payload []byte) error) error) error {
 	loop := eventloop.Start()
 	defer loop.Stop()
-	// The offsets of every block are valid in the largest one.
-	largest := block.Block{Prefix: netip.PrefixFrom(netip.IPv4Unspecified(), block.MinPrefixLength)}
+	// The offsets of every plan are valid in a block of the largest size.
+	largest := block.Block{Prefix: netip.PrefixFrom(netip.IPv4Unspecified(), bits.LeadingZeros32(block.MaxPlanSize-1))}
 	restored := allocator.New(largest, 0, loop, nil)
 	err := replay(func(kind uint8, payload []byte) error {
 		if kind&env.ComponentMask != env.AllocatorEntries {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -68,7 +69,7 @@ type Allocation struct {
 
 // Allocator holds a host's adopted addresses and its allocations.
 type Allocator struct {
-	block      block.Block
+	plan       atomic.Pointer[block.Plan]
 	reuseDelay time.Duration
 	loop       env.Loop
 	log        env.Appender
@@ -79,7 +80,9 @@ type Allocator struct {
 	byOffset map[block.Offset]*Allocation
 	// owned holds the adopted addresses, and held the allocated ones. held is a
 	// subset of owned unless Revoke has been called.
-	owned, held     block.Set
+	owned, held block.Set
+	// unavailable holds the reserved and the static addresses of the plan, which are never in free.
+	unavailable     block.Set
 	free            freeList
 	lastSequence    uint64
 	lastRevision    uint64
@@ -95,14 +98,15 @@ type Allocator struct {
 // New returns a Closed allocator without addresses. A released address is not
 // reused for reuseDelay while any other address is free.
 func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env.Appender) *Allocator {
-	return &Allocator{
-		block:      addresses,
+	a := &Allocator{
 		reuseDelay: reuseDelay,
 		loop:       loop,
 		log:        log,
 		byID:       make(map[string]*Allocation),
 		byOffset:   make(map[block.Offset]*Allocation),
 	}
+	a.SetPlan(block.NewPlan(addresses))
+	return a
 }
 
 // Mode returns the mode.
@@ -158,12 +162,12 @@ func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
 	switch {
 	case existing != nil && existing == holder:
 		return a.markRequested(existing), nil
-	case a.block.IsReserved(offset):
-		return Allocation{}, fmt.Errorf("%w: %s", ErrReserved, a.block.ToAddress(offset))
+	case a.Plan().IsReserved(offset):
+		return Allocation{}, fmt.Errorf("%w: %s", ErrReserved, a.Plan().ToAddress(offset))
 	case holder != nil:
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrAddressInUse, holder.ID, a.block.ToAddress(offset))
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrAddressInUse, holder.ID, a.Plan().ToAddress(offset))
 	case existing != nil:
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, id, a.block.ToAddress(existing.Offset))
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, id, a.Plan().ToAddress(existing.Offset))
 	case a.mode == Closed:
 		return Allocation{}, ErrNotReady
 	case !a.owned.Contains(offset):
@@ -212,7 +216,7 @@ func (a *Allocator) Rename(id string, revision uint64, newID string) (Allocation
 		return Allocation{}, fmt.Errorf("%w: %q at revision %d", ErrNotFound, id, revision)
 	}
 	if other := a.byID[newID]; other != nil {
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, newID, a.block.ToAddress(other.Offset))
+		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, newID, a.Plan().ToAddress(other.Offset))
 	}
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], newID, existing.Offset))
 	return a.applyAssign(newID, existing.Offset), nil
@@ -261,7 +265,7 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 
 // freeOffset starts the reuse delay of an address that is on no interface.
 func (a *Allocator) freeOffset(offset block.Offset) {
-	if a.owned.Contains(offset) {
+	if a.owned.Contains(offset) && !a.unavailable.Contains(offset) {
 		a.releasedAt = a.loop.Now()
 		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)
 	}

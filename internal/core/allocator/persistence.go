@@ -45,8 +45,8 @@ func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
 func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= a.block.Size() {
-		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.block.Prefix)
+	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= a.Plan().Size() {
+		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.Plan().FormatPrefixes())
 	}
 	offset, rest := binary.LittleEndian.Uint32(payload), payload[offsetBytes:]
 	switch {
@@ -56,7 +56,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		a.applyRelease(offset)
 	case (kind == entryAdopt || kind == entryDisown) && len(rest) == offsetBytes:
 		span := block.NewSpan(offset, binary.LittleEndian.Uint32(rest))
-		if err := span.Validate(a.block.Size()); err != nil {
+		if err := span.Validate(a.Plan().Size()); err != nil {
 			return fmt.Errorf("allocator: entry kind %#x: %w", kind, err)
 		}
 		if kind == entryAdopt {

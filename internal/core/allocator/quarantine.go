@@ -93,7 +93,7 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 	unallocated.AndNot(&a.held.Bitmap)
 	unallocated.AndNot(&a.quarantine.offsets.Bitmap)
 	for _, offset := range unallocated.ToArray() {
-		if !a.block.IsReserved(offset) {
+		if !a.Plan().IsReserved(offset) {
 			a.addToQuarantine(offset, "")
 		}
 	}
@@ -188,9 +188,9 @@ func (a *Allocator) checkQuarantine(id string, offset block.Offset) error {
 	case !found || a.quarantine.claimants[offset] == id:
 		return nil
 	case entry.IsConfigured:
-		return fmt.Errorf("%w: %s is on an interface of this host, so %w; see `ringlet check`", ErrAddressInUse, a.block.ToAddress(offset), ErrQuarantined)
+		return fmt.Errorf("%w: %s is on an interface of this host, so %w; see `ringlet check`", ErrAddressInUse, a.Plan().ToAddress(offset), ErrQuarantined)
 	default:
-		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly", ErrNotReady, a.block.ToAddress(offset), ErrQuarantined)
+		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly", ErrNotReady, a.Plan().ToAddress(offset), ErrQuarantined)
 	}
 }
 

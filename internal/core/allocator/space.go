@@ -52,9 +52,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 	added.AndNot(&a.owned.Bitmap)
 	added.AndNot(&a.held.Bitmap)
 	added.AndNot(&a.quarantine.offsets.Bitmap)
-	for _, reserved := range a.block.Reserved {
-		added.RemoveSpan(reserved)
-	}
+	added.AndNot(&a.unavailable.Bitmap)
 	a.free.ready.Or(&added.Bitmap)
 	a.owned.AddSpan(span)
 }

@@ -30,9 +30,9 @@ func (r *Replica) CheckGenesis(genesis *Genesis) error {
 		return errors.New("the genesis has no cluster ID")
 	case r.genesis != nil && r.genesis.Cluster != genesis.Cluster:
 		return fmt.Errorf("this host belongs to cluster %s, not to cluster %s", r.genesis.Cluster, genesis.Cluster)
-	case !r.block.Equal(genesis.Block):
+	case !r.Block().Equal(genesis.Block):
 		return fmt.Errorf("this host is configured with [%s], but cluster %s has [%s]; correct --cidr, --gateway and --exclude",
-			r.block, genesis.Cluster, genesis.Block)
+			r.Block(), genesis.Cluster, genesis.Block)
 	}
 	return nil
 }

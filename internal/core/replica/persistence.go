@@ -16,6 +16,7 @@ const (
 	entryEpoch
 	entryDelta
 	entryFlags
+	entryPlan
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -31,6 +32,8 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return r.restoreDelta(payload)
 	case entryFlags:
 		return codec.Decode(payload, &r.flags)
+	case entryPlan:
+		return r.restorePlan(payload)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}
@@ -48,7 +51,7 @@ func (r *Replica) restoreRecords(payload []byte) error {
 	if err := records.UnmarshalBinary(payload); err != nil {
 		return err
 	}
-	if err := records.Validate(r.block.Size()); err != nil {
+	if err := records.Validate(r.plan.Size()); err != nil {
 		return err
 	}
 	r.ring.Load(records)
@@ -60,7 +63,7 @@ func (r *Replica) restoreEpoch(payload []byte) error {
 	if err := codec.Decode(payload, &next); err != nil {
 		return err
 	}
-	if err := next.Validate(r.block.Size()); err != nil {
+	if err := next.Validate(r.plan.Size()); err != nil {
 		return err
 	}
 	r.applyEpoch(&next)
@@ -76,7 +79,7 @@ func (r *Replica) restoreDelta(payload []byte) error {
 	if previous == nil || previous.Number+1 != delta.Number {
 		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
 	}
-	next, err := previous.ApplyDelta(&delta, r.block.Size())
+	next, err := previous.ApplyDelta(&delta, r.plan.Size())
 	if err != nil {
 		return err
 	}
@@ -91,6 +94,9 @@ func (r *Replica) EmitSnapshot(emit env.Emit) {
 	}
 	emit(entryGenesis, codec.Encode(r.genesis))
 	emit(entryFlags, codec.Encode(r.flags))
+	if r.plan.Revision > 0 {
+		emit(entryPlan, codec.Encode(r.plan))
+	}
 	var batch ring.Records
 	for record := range r.ring.Ranges(r.ring.Span()) {
 		if batch = append(batch, record); len(batch) == snapshotBatchSize {

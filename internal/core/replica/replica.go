@@ -40,12 +40,13 @@ type Flags uint32
 // ImportComplete declares that all pre-existing allocations have been claimed.
 const ImportComplete Flags = 1
 
-// Change describes one update. Exactly one of Genesis, Epoch, Flags and
+// Change describes one update. Exactly one of Genesis, Plan, Epoch, Flags and
 // MergeResult is set, except that an Epoch comes with the MergeResult of its records.
 type Change struct {
 	// Source is the link that delivered the update, or Local.
 	Source  env.LinkID
 	Genesis *Genesis
+	Plan    *block.Plan
 	// Epoch replaced Previous, which is nil for a new domain. Delta is set if
 	// their numbers are consecutive.
 	Epoch, Previous *epoch.Epoch
@@ -56,7 +57,7 @@ type Change struct {
 
 // Replica is one host's copy of the replicated state.
 type Replica struct {
-	block     block.Block
+	plan      *block.Plan
 	log       *env.Log
 	genesis   *Genesis
 	ring      *ring.Ring
@@ -67,7 +68,7 @@ type Replica struct {
 
 // New returns an empty replica for a host that is configured with addresses.
 func New(addresses block.Block, log *env.Log) *Replica {
-	return &Replica{block: addresses, log: log, ring: ring.New(addresses.Size())}
+	return &Replica{plan: block.NewPlan(addresses), log: log, ring: ring.New(addresses.Size())}
 }
 
 // Subscribe registers an observer, which runs inside the call that made the
@@ -75,8 +76,8 @@ func New(addresses block.Block, log *env.Log) *Replica {
 // observers can see changes out of order and must read the current state.
 func (r *Replica) Subscribe(observer func(Change)) { r.observers = append(r.observers, observer) }
 
-// Block returns the configured block, which equals that of the genesis.
-func (r *Replica) Block() block.Block { return r.block }
+// Block returns the configured block, which is the first of Plan and that of the genesis.
+func (r *Replica) Block() block.Block { return r.plan.Entries[0].Block }
 
 // Genesis returns the genesis, or nil if the host belongs to no cluster.
 func (r *Replica) Genesis() *Genesis { return r.genesis }
@@ -139,7 +140,7 @@ func (r *Replica) mergeRecords(records ring.Records, source env.LinkID, appendEn
 	if r.genesis == nil {
 		return ErrNoGenesis
 	}
-	if err := records.Validate(r.block.Size()); err != nil {
+	if err := records.Validate(r.plan.Size()); err != nil {
 		return err
 	}
 	result := r.ring.Merge(records...)
@@ -165,7 +166,7 @@ func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
 	if previous == nil && len(r.epochs) >= MaxDomainCount {
 		return fmt.Errorf("replica: domain %s exceeds the limit of %d domains", next.Domain, MaxDomainCount)
 	}
-	if err := next.Validate(r.block.Size()); err != nil {
+	if err := next.Validate(r.plan.Size()); err != nil {
 		return err
 	}
 	change := Change{Source: source, Epoch: next, Previous: previous}
@@ -185,7 +186,7 @@ func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
 	if previous == nil || previous.Number+1 != delta.Number {
 		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
 	}
-	next, err := previous.ApplyDelta(delta, r.block.Size())
+	next, err := previous.ApplyDelta(delta, r.plan.Size())
 	if err != nil {
 		return err
 	}

@@ -60,14 +60,28 @@ type MergeResult struct {
 
 // New returns a ring of size addresses without records.
 func New(size uint32) *Ring {
-	bucketCount := (size + BucketSize - 1) / BucketSize
-	r := &Ring{size: size, buckets: make([]bucket, bucketCount), hosts: newHostTable(size)}
-	entries := make([]entry, bucketCount)
-	for index := range r.buckets {
-		entries[index].first = uint32(index) * BucketSize
-		r.buckets[index].entries = entries[index : index+1 : index+1]
-	}
+	r := &Ring{hosts: newHostTable(0)}
+	r.Grow(size)
 	return r
+}
+
+// Grow extends the ring to size addresses. No record covers the new ones.
+func (r *Ring) Grow(size uint32) {
+	if size <= r.size {
+		return
+	}
+	if r.size%BucketSize != 0 && r.Lookup(r.size-1) != (Register{}) {
+		last := &r.buckets[len(r.buckets)-1]
+		last.entries = append(last.entries, entry{first: r.size})
+	}
+	entries := make([]entry, int((size+BucketSize-1)/BucketSize)-len(r.buckets))
+	r.buckets = slices.Grow(r.buckets, len(entries))
+	for index := range entries {
+		entries[index].first = uint32(len(r.buckets)) * BucketSize
+		r.buckets = append(r.buckets, bucket{entries: entries[index : index+1 : index+1]})
+	}
+	r.hosts.slots[0].ownedCount += size - r.size
+	r.size = size
 }
 
 // Clone returns an independent copy.

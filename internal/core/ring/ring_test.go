@@ -199,3 +199,18 @@ func TestMillionRanges(t *testing.T) {
 	copied.Merge(Record{copied.Span(), Register{Version{2, 0}, makeHost(1), makeHost(1), 0}})
 	require.Equal(t, 1, copied.CountRanges())
 }
+
+func TestGrownRingEqualsOneOfTheFinalSize(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		firstSize, early, late := 1+random.Uint32N(testSize), generateRecords(random), generateRecords(random)
+		for index := range early {
+			early[index].End = min(early[index].End, firstSize)
+		}
+		grown := New(firstSize)
+		grown.Merge(early...)
+		grown.Grow(testSize)
+		require.Equal(t, buildRing(early).CountOwned(hostid.ID{}), grown.CountOwned(hostid.ID{}))
+		grown.Merge(late...)
+		requireEqualRings(t, buildRing(early, late), grown)
+	})
+}

@@ -184,7 +184,7 @@ func TestLookupReportsEachState(t *testing.T) {
 	fleet := newTestFleet(t)
 	hosts := fleet.hosts
 	requireLookup := func(offset block.Offset, state string, owner *testHost, id string) {
-		expected := api.LookupResult{Address: owner.state.Block().ToAddress(offset), State: state, Owner: owner.self.Host, AllocationID: id}
+		expected := api.LookupResult{Address: owner.state.Plan().ToAddress(offset), State: state, Owner: owner.self.Host, AllocationID: id}
 		require.Equal(t, expected, runOperation(fleet, func(done func(api.LookupResult, error)) { hosts[0].LookupOffset(offset, done) }))
 	}
 	hosts[2].isDown = true

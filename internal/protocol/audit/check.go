@@ -173,7 +173,7 @@ func (c *check) buildResult() api.CheckResult {
 	for _, offset := range c.suspects {
 		holders := c.holders[offset]
 		slices.SortFunc(holders, func(left, right api.Holder) int { return view.CompareHosts(left.Host, right.Host) })
-		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Block().ToAddress(offset), Holders: holders})
+		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Plan().ToAddress(offset), Holders: holders})
 	}
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })

@@ -21,8 +21,8 @@ func (a *Auditor) LookupOffset(offset block.Offset, done func(api.LookupResult, 
 
 func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(api.LookupResult)) {
 	owner := a.state.Ring().Lookup(offset).Owner
-	result := api.LookupResult{Address: a.state.Block().ToAddress(offset), State: api.AddressUnknown, Owner: view.DescribeHost(a.state, owner)}
-	if a.state.Block().IsReserved(offset) {
+	result := api.LookupResult{Address: a.state.Plan().ToAddress(offset), State: api.AddressUnknown, Owner: view.DescribeHost(a.state, owner)}
+	if a.state.Plan().IsReserved(offset) {
 		result.State = api.AddressReserved
 	}
 	if result.State == api.AddressReserved || owner.IsPool() {

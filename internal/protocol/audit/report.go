@@ -100,7 +100,7 @@ func (a *Auditor) buildReport(request *surveyRequest) *report {
 }
 
 func (a *Auditor) hashSegments() []uint32 {
-	size := a.state.Block().Size()
+	size := a.state.Plan().Size()
 	hashes := make([]uint32, segmentCount)
 	for index := range uint32(segmentCount) {
 		hashes[index] = uint32(a.state.Ring().Hash(block.NewSpan(size*index/segmentCount, size*(index+1)/segmentCount)))

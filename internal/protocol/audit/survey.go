@@ -114,7 +114,7 @@ func (a *Auditor) handleReport(from hostid.Node, answer *report) error {
 	if s == nil || s.hasAnswered[from] {
 		return nil
 	}
-	if err := answer.decodeFields(&s.request, a.state.Block().Size()); err != nil {
+	if err := answer.decodeFields(&s.request, a.state.Plan().Size()); err != nil {
 		return err
 	}
 	s.hasAnswered[from], s.unansweredCount = true, 0

@@ -22,7 +22,7 @@ func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
 		claimed.Or(&answer.claimed.Bitmap)
 		allocatedBySite[answer.Site] += answer.held.Count()
 	}, func(unreached targetSet) {
-		addresses := a.state.Block()
+		addresses := a.state.Plan()
 		cellSize := max(1, addresses.Size()/maxCellCount)
 		usage := api.Usage{CellSize: int(cellSize), AllocatedBySite: allocatedBySite, Unreached: unreached.listHosts()}
 		for first := block.Offset(0); first < addresses.Size(); first += cellSize {

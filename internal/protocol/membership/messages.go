@@ -59,7 +59,7 @@ func registerHandler[Body any](m *Membership, kind messaging.Kind, handle func(h
 			return nil
 		}
 		if message, ok := any(body).(validator); ok {
-			if err := message.validate(from, m.replica.Block().Size()); err != nil {
+			if err := message.validate(from, m.replica.Plan().Size()); err != nil {
 				return fmt.Errorf("%T from node %s: %w", body, from, err)
 			}
 		}

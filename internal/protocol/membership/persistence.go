@@ -54,7 +54,7 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 	if err := codec.Decode(payload, &stored); err != nil {
 		return err
 	}
-	if err := validateWrites([]storedWrite{stored}, m.replica.Block().Size()); err != nil {
+	if err := validateWrites([]storedWrite{stored}, m.replica.Plan().Size()); err != nil {
 		return fmt.Errorf("membership: %w", err)
 	}
 	if kind == entryExport {

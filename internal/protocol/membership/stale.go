@@ -40,7 +40,7 @@ func (m *Membership) detectStaleRecords(change replica.Change) bool {
 		isOwn := record.Author == m.identity.ID && m.identity.Phase != phaseEnded
 		if isOwn && !m.isPendingExport(record) || m.isLaterIdentity(record.Author) {
 			m.markStale(fmt.Sprintf("a peer holds a record for %s by %s that the log lacks",
-				m.replica.Block().FormatSpan(record.Span), record.Author))
+				m.replica.Plan().FormatSpan(record.Span), record.Author))
 			return true
 		}
 	}
@@ -74,7 +74,7 @@ func (m *Membership) detectLostRanges(change replica.Change) bool {
 		if record.Owner == self || record.Author == self || watch.countAdopted(record.Span) == 0 {
 			continue
 		}
-		reason := fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, m.replica.Block().FormatSpan(record.Span))
+		reason := fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, m.replica.Plan().FormatSpan(record.Span))
 		if record.Version.Generation <= m.replica.Epoch(self.Domain).Generation {
 			m.markStale(reason)
 			return true

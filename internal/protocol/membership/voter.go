@@ -145,5 +145,5 @@ func (d *domain) decodeValue(value []byte) (*epoch.Epoch, error) {
 	if err := codec.Decode(value, &delta); err != nil {
 		return nil, err
 	}
-	return d.getNewestEpoch().ApplyDelta(&delta, d.replica.Block().Size())
+	return d.getNewestEpoch().ApplyDelta(&delta, d.replica.Plan().Size())
 }

@@ -31,7 +31,9 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 	case env.AttributeEntries:
 		return n.Allocator.RestoreAttributes(kind, payload)
 	case env.ReplicaEntries:
-		return n.Replica.Restore(kind, payload)
+		err := n.Replica.Restore(kind, payload)
+		n.Allocator.SetPlan(n.Replica.Plan())
+		return err
 	case env.MembershipEntries:
 		return n.Membership.Restore(kind, payload)
 	case env.OwnershipEntries:

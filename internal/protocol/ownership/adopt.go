@@ -9,6 +9,9 @@ import (
 )
 
 func (o *Ownership) handleChange(change replica.Change) {
+	if change.Plan != nil {
+		o.local.SetPlan(o.state.Plan())
+	}
 	o.recordConflicts(change.Conflicts)
 	if !o.isStarted {
 		return
@@ -65,7 +68,7 @@ func (o *Ownership) reconcileRanges(ranges ring.Records) (hasChanged bool) {
 		if record.Owner != o.self && adoptedCount > 0 {
 			o.environment.Counters.Increment("ownership.ranges_lost")
 			o.environment.Logger.Error("the ring gives adopted addresses to another host",
-				"addresses", o.state.Block().FormatSpan(record.Span), "owner", record.Owner, "author", record.Author)
+				"addresses", o.state.Plan().FormatSpan(record.Span), "owner", record.Owner, "author", record.Author)
 			o.revokeSpan(record.Span)
 			hasChanged = true
 		}

@@ -60,7 +60,7 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 		}
 		o.environment.Counters.Increment("ownership.ranges_quarantined")
 		o.environment.Logger.Error("two different ring records have the same version; the addresses are quarantined",
-			"addresses", o.state.Block().FormatSpan(added.Span), "other_owner", added.OtherOwner)
+			"addresses", o.state.Plan().FormatSpan(added.Span), "other_owner", added.OtherOwner)
 		o.environment.Log.AppendDurable(entryQuarantine, codec.Encode(added))
 		o.quarantines = append(o.quarantines, added)
 	}
@@ -136,7 +136,7 @@ func (o *Ownership) RecordRemoteHolder(offset block.Offset, hostName, containerI
 	}
 	if o.remoteHolders[offset].containerID != containerID {
 		o.environment.Counters.Increment("ownership.duplicates_detected")
-		o.environment.Logger.Error("two containers hold one address", "address", o.state.Block().ToAddress(offset),
+		o.environment.Logger.Error("two containers hold one address", "address", o.state.Plan().ToAddress(offset),
 			"container", allocation.ID, "other_host", hostName, "other_container", containerID)
 	}
 	o.remoteHolders[offset] = remoteHolder{hostName, containerID, o.environment.Now() + RemoteHolderLifetime}
@@ -169,7 +169,7 @@ func (o *Ownership) buildAllocationConflict(allocation allocator.Allocation, rel
 	return Conflict{
 		Span:       block.NewSpan(allocation.Offset, allocation.Offset+1),
 		Containers: []string{allocation.ID},
-		Message:    fmt.Sprintf("container %q holds %s, which %s", allocation.ID, o.state.Block().ToAddress(allocation.Offset), relativeClause),
+		Message:    fmt.Sprintf("container %q holds %s, which %s", allocation.ID, o.state.Plan().ToAddress(allocation.Offset), relativeClause),
 	}
 }
 
@@ -191,7 +191,7 @@ func (o *Ownership) listQuarantineConflicts() []Conflict {
 		}
 		conflict.Message = fmt.Sprintf("records of equal version give %s both to this host and to host %s, so this host does not allocate from them "+
 			"(local containers: %q); run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
-			o.state.Block().FormatSpan(current.Span), current.OtherOwner, conflict.Containers)
+			o.state.Plan().FormatSpan(current.Span), current.OtherOwner, conflict.Containers)
 		conflicts = append(conflicts, conflict)
 	}
 	return conflicts

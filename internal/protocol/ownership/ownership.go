@@ -78,7 +78,7 @@ func (o *Ownership) Restore(kind env.EntryKind, payload []byte) error {
 			return err
 		}
 		o.quarantines = append(o.quarantines, restored)
-		return restored.Span.Validate(o.state.Block().Size())
+		return restored.Span.Validate(o.state.Plan().Size())
 	case entryClearQuarantine:
 		o.quarantines = nil
 		return nil

@@ -37,8 +37,8 @@ func (s *Supply) handleClaimRequest(from hostid.Node, request *claimRequest) err
 	if err := cmp.Or(checkSender(from, request.Recipient.ID.Node), checkLength("claims", len(request.Addresses), maxClaimBatchSize)); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= s.state.Block().Size() }) {
-		return fmt.Errorf("supply: a claimed offset is outside %s", s.state.Block().Prefix)
+	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= s.state.Plan().Size() }) {
+		return fmt.Errorf("supply: a claimed offset is outside %s", s.state.Plan().FormatPrefixes())
 	}
 	isQuarantined := func(address addressHolder) bool {
 		_, found := s.local.LookupQuarantined(address.Offset)

@@ -104,7 +104,7 @@ func (s *Supply) processClaims() {
 		if now >= timeoutAt {
 			cause := s.explainTimeout(pending.waiter, fmt.Sprintf("its owner %q (%s) has not granted it; retry once `ringlet members` shows that host as active, or reclaim it",
 				s.findHostName(owner.Node), owner))
-			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, s.state.Block().ToAddress(pending.Offset), cause), true
+			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, s.state.Plan().ToAddress(pending.Offset), cause), true
 			continue
 		}
 		isWithinPace := batches[owner.Node] != nil || s.claims.askedOwnerCount+len(batches) < maxClaimOwnerCount
@@ -157,7 +157,7 @@ func (s *Supply) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	}
 	for _, pending := range s.claims.queue {
 		if containerID, isHeld := holders[pending.Offset]; isHeld && pending.askedNode == from {
-			pending.failure = fmt.Errorf("%w: %q on host %q holds %s", allocator.ErrAddressInUse, containerID, hostName, s.state.Block().ToAddress(pending.Offset))
+			pending.failure = fmt.Errorf("%w: %q on host %q holds %s", allocator.ErrAddressInUse, containerID, hostName, s.state.Plan().ToAddress(pending.Offset))
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			s.countEvent("supply.claims_redirected")
 			pending.redirect = moved

@@ -83,7 +83,7 @@ func (s *Supply) computeSlowGrantMargin() int {
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
 func (s *Supply) computeRefillSize(meanFreeCount int) int {
-	idleCount := min(meanFreeCount/2, maxIdleRequestCount, max(int(s.state.Block().Size()/256), maxReserve))
+	idleCount := min(meanFreeCount/2, maxIdleRequestCount, max(int(s.state.Plan().Size()/256), maxReserve))
 	burstCount := min(max(s.demand.predictCount(time.Second), s.demand.countRecent()), 2*meanFreeCount)
 	return max(idleCount, burstCount, s.demand.countRecent()/4)
 }

@@ -81,7 +81,7 @@ func (s *Supply) lookupAdjacentOwners(span block.Span) (below, above hostid.ID) 
 	if span.First > 0 {
 		below = s.state.Ring().Lookup(span.First - 1).Owner
 	}
-	if span.End < s.state.Block().Size() {
+	if span.End < s.state.Plan().Size() {
 		above = s.state.Ring().Lookup(span.End).Owner
 	}
 	return below, above

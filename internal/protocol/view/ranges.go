@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"go4.org/netipx"
-
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
@@ -16,11 +14,13 @@ import (
 )
 
 // IterateRanges yields the ranges of snapshot in order. It may run on any goroutine.
-func IterateRanges(addresses block.Block, snapshot *ring.Ring) iter.Seq[api.Range] {
+func IterateRanges(plan *block.Plan, snapshot *ring.Ring) iter.Seq[api.Range] {
 	return func(yield func(api.Range) bool) {
 		for record := range snapshot.Ranges(snapshot.Span()) {
-			if !yield(api.Range{First: addresses.ToAddress(record.First), Last: addresses.ToAddress(record.End - 1), Owner: record.Owner.String()}) {
-				return
+			for addresses := range plan.ToRanges(record.Span) {
+				if !yield(api.Range{First: addresses.From(), Last: addresses.To(), Owner: record.Owner.String()}) {
+					return
+				}
 			}
 		}
 	}
@@ -37,7 +37,7 @@ func ListLocalRoutes(host *node.Node) []api.HostRoutes {
 	for _, record := range host.Replica.Ring().ListOwnedRanges(self) {
 		spans = appendJoined(spans, record.Span)
 	}
-	routes := describeRoutes(host.Replica, self, spans)
+	routes := describeRoutes(host.Replica, self, spans, collectUnrouted(host.Replica.Plan()))
 	routes.Name, routes.Endpoint = host.Peer().Name, host.Peer().Endpoint
 	return []api.HostRoutes{routes}
 }
@@ -48,9 +48,9 @@ func ListFleetRoutes(host *node.Node) []api.HostRoutes {
 	for record := range ownership.Ranges(ownership.Span()) {
 		spansByOwner[record.Owner] = appendJoined(spansByOwner[record.Owner], record.Span)
 	}
-	routes := make([]api.HostRoutes, 0, len(spansByOwner))
+	routes, unrouted := make([]api.HostRoutes, 0, len(spansByOwner)), collectUnrouted(host.Replica.Plan())
 	for owner, spans := range spansByOwner {
-		routes = append(routes, describeRoutes(host.Replica, owner, spans))
+		routes = append(routes, describeRoutes(host.Replica, owner, spans, unrouted))
 	}
 	slices.SortFunc(routes, func(left, right api.HostRoutes) int { return CompareHosts(left.Host, right.Host) })
 	return routes
@@ -64,42 +64,33 @@ func appendJoined(spans []block.Span, next block.Span) []block.Span {
 	return append(spans, next)
 }
 
-// omitExclusions yields spans without the excluded addresses, which may belong to
-// other machines. The network, gateway and broadcast addresses stay, to save routes.
-func omitExclusions(addresses block.Block, spans []block.Span) iter.Seq[block.Span] {
-	gateway, _ := addresses.ToOffset(addresses.Gateway)
-	isExclusion := func(reserved block.Span) bool {
-		for offset := reserved.First; offset < reserved.End; offset++ {
-			if offset != 0 && offset != gateway && offset != addresses.Size()-1 {
-				return true
-			}
-		}
-		return false
+// collectUnrouted returns the excluded and reserved addresses, which may belong to
+// other machines. It omits lone network, gateway and broadcast addresses, to save routes.
+func collectUnrouted(plan *block.Plan) *block.Set {
+	reserved, _ := plan.ListUnavailable()
+	var implicit, unrouted block.Set
+	for _, entry := range plan.Entries {
+		gateway, _ := plan.ToOffset(entry.Block.Gateway)
+		implicit.AddMany([]block.Offset{entry.Base, gateway, entry.Span().End - 1})
 	}
-	return func(yield func(block.Span) bool) {
-		for _, span := range spans {
-			for _, reserved := range addresses.Reserved {
-				overlap := span.Intersect(reserved)
-				if overlap.Count() == 0 || !isExclusion(reserved) {
-					continue
-				}
-				if span.First < overlap.First && !yield(block.NewSpan(span.First, overlap.First)) {
-					return
-				}
-				span.First = overlap.End
-			}
-			if span.Count() > 0 && !yield(span) {
-				return
-			}
+	for span := range reserved.Spans() {
+		if implicit.CountInSpan(span) < span.Count() {
+			unrouted.AddSpan(span)
 		}
 	}
+	return &unrouted
 }
 
-func describeRoutes(state *replica.Replica, owner hostid.ID, spans []block.Span) api.HostRoutes {
-	member, addresses := describeMember(state, owner), state.Block()
+func describeRoutes(state *replica.Replica, owner hostid.ID, spans []block.Span, unrouted *block.Set) api.HostRoutes {
+	member := describeMember(state, owner)
 	routes := api.HostRoutes{Host: member.Host, Endpoint: member.Endpoint, CIDRs: []netip.Prefix{}}
-	for span := range omitExclusions(addresses, spans) {
-		routes.CIDRs = netipx.IPRangeFrom(addresses.ToAddress(span.First), addresses.ToAddress(span.End-1)).AppendPrefixes(routes.CIDRs)
+	var routed block.Set
+	for _, span := range spans {
+		routed.AddSpan(span)
+	}
+	routed.AndNot(&unrouted.Bitmap)
+	for span := range routed.Spans() {
+		routes.CIDRs = append(routes.CIDRs, state.Plan().ToPrefixes(span)...)
 	}
 	return routes
 }

@@ -47,7 +47,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	}
 	for _, conflict := range host.Ownership.ListConflicts() {
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{
-			Addresses: host.Replica.Block().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
+			Addresses: host.Replica.Plan().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
 		})
 	}
 	if message := host.Overlay.ExplainForeignCluster(); message != "" {
