@@ -1,6 +1,12 @@
 package env
 
-import "time"
+import (
+	"errors"
+	"time"
+)
+
+// ErrUnknownKey is the cause of a link's failure if either host does not accept the other's key.
+var ErrUnknownKey = errors.New("the peer uses a different cluster key; give both hosts the same --key-file")
 
 // LinkID identifies one connection attempt. It is never zero and never reused
 // within a process.

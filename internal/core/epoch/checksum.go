@@ -16,7 +16,7 @@ func (e *Epoch) computeChecksum(tableHash uint64) uint32 {
 	for _, voter := range e.Voters {
 		hash = hashID(voter, hash)
 	}
-	return uint32(hash)
+	return uint32(hashExtensions(e.Extensions, hash))
 }
 
 // hashTable is a sum, so that a delta updates it in time proportional to its size.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
 )
@@ -29,6 +30,8 @@ type Delta struct {
 	Voters        Voters      `cbor:"9,keyasint,omitempty"`
 	NeedsFollowUp bool        `cbor:"10,keyasint,omitempty"`
 	Refuted       []hostid.ID `cbor:"11,keyasint,omitempty"`
+	// Extensions holds the fields of later releases that change.
+	Extensions codec.Extensions `cbor:"-"`
 }
 
 // Transition changes the state or the interval of one row.
@@ -51,6 +54,7 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 		Checksum: next.computeChecksum(hashTable(next.Members)),
 		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted,
 	}
+	delta.Extensions = e.listChangedExtensions(next)
 	if !slices.Equal(e.Voters, next.Voters) {
 		delta.Voters = next.Voters
 	}
@@ -83,6 +87,7 @@ func (e *Epoch) ApplyDelta(delta *Delta, blockSize uint32) (*Epoch, error) {
 		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted,
 		Voters: e.Voters, Recovery: e.Recovery, tableHash: e.tableHash,
 	}
+	next.Extensions = e.Extensions.Merge(delta.Extensions)
 	if next.tableHash == 0 {
 		next.tableHash = hashTable(e.Members)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/ring"
@@ -43,6 +44,8 @@ type Epoch struct {
 	Refuted []hostid.ID `cbor:"10,keyasint,omitempty"`
 	// Recovery identifies the domain's latest recovery, if any.
 	Recovery Recovery `cbor:"11,keyasint,omitzero"`
+	// Extensions holds the fields of later releases.
+	Extensions codec.Extensions `cbor:"-"`
 
 	// tableHash caches hashTable(Members). Zero means that it is not computed.
 	tableHash uint64

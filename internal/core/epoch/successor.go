@@ -74,7 +74,7 @@ func (e *Epoch) assumeAdmission(member *Member, number uint32) *Member {
 func (e *Epoch) computeTable(poll *PollResult) *Epoch {
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: e.Number + 1, Generation: e.computeNextGeneration(poll),
-		Voters: e.Voters, Recovery: e.Recovery,
+		Voters: e.Voters, Recovery: e.Recovery, Extensions: e.Extensions,
 	}
 	added, admittedUnder := e.collectAdmissions(poll)
 	next.Members = slices.Concat(e.Members, added)

@@ -21,6 +21,22 @@ type Genesis struct {
 	Block   block.Block `cbor:"2,keyasint"`
 	// NeedsImport restricts all hosts to claims until ImportComplete is set.
 	NeedsImport bool `cbor:"3,keyasint,omitempty"`
+	// Extensions holds the fields of later releases.
+	Extensions codec.Extensions `cbor:"-"`
+}
+
+// plainGenesis has the default encoding.
+type plainGenesis Genesis
+
+// MarshalCBOR implements cbor.Marshaler.
+func (g *Genesis) MarshalCBOR() ([]byte, error) {
+	return codec.EncodeExtensible((*plainGenesis)(g), g.Extensions)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (g *Genesis) UnmarshalCBOR(data []byte) (err error) {
+	g.Extensions, err = codec.DecodeExtensible(data, (*plainGenesis)(g))
+	return err
 }
 
 // CheckGenesis returns an error if the host cannot belong to the cluster of genesis.

@@ -31,7 +31,7 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 	case entryDelta:
 		return r.restoreDelta(payload)
 	case entryFlags:
-		return codec.Decode(payload, &r.flags)
+		return r.restoreFlags(payload)
 	case entryPlan:
 		return r.restorePlan(payload)
 	default:
@@ -44,6 +44,13 @@ func (r *Replica) restoreGenesis(payload []byte) error {
 		return err
 	}
 	return r.CheckGenesis(r.genesis)
+}
+
+func (r *Replica) restoreFlags(payload []byte) error {
+	if err := codec.Decode(payload, &r.flags); err != nil {
+		return err
+	}
+	return r.flags.checkVersion()
 }
 
 func (r *Replica) restoreRecords(payload []byte) error {

@@ -57,24 +57,20 @@ type Change struct {
 
 // Replica is one host's copy of the replicated state.
 type Replica struct {
-	plan      *block.Plan
-	log       *env.Log
-	genesis   *Genesis
-	ring      *ring.Ring
-	epochs    []*epoch.Epoch
-	flags     Flags
-	observers []func(Change)
+	plan    *block.Plan
+	log     *env.Log
+	genesis *Genesis
+	ring    *ring.Ring
+	epochs  []*epoch.Epoch
+	flags   Flags
+
+	dispatcher dispatcher
 }
 
 // New returns an empty replica for a host that is configured with addresses.
 func New(addresses block.Block, log *env.Log) *Replica {
 	return &Replica{plan: block.NewPlan(addresses), log: log, ring: ring.New(addresses.Size())}
 }
-
-// Subscribe registers an observer, which runs inside the call that made the
-// change, in subscription order. An observer may update the replica, so later
-// observers can see changes out of order and must read the current state.
-func (r *Replica) Subscribe(observer func(Change)) { r.observers = append(r.observers, observer) }
 
 // Block returns the configured block, which is the first of Plan and that of the genesis.
 func (r *Replica) Block() block.Block { return r.plan.Entries[0].Block }
@@ -200,6 +196,10 @@ func (r *Replica) commitEpoch(change Change) {
 	} else {
 		r.log.Append(entryEpoch, codec.Encode(change.Epoch))
 	}
+	if change.Source == Local {
+		// No voter holds a recovered epoch, so it must be durable before anything sends it.
+		r.log.RaiseBarrier()
+	}
 	change.MergeResult = r.applyEpoch(change.Epoch)
 	r.notifyObservers(change)
 }
@@ -220,16 +220,13 @@ func (r *Replica) SetFlags(flags Flags, source env.LinkID) error {
 	if r.genesis == nil {
 		return ErrNoGenesis
 	}
+	if err := flags.checkVersion(); err != nil {
+		return err
+	}
 	if flags&^r.flags != 0 {
 		r.flags |= flags
 		r.log.AppendDurable(entryFlags, codec.Encode(r.flags))
 		r.notifyObservers(Change{Source: source, Flags: r.flags})
 	}
 	return nil
-}
-
-func (r *Replica) notifyObservers(change Change) {
-	for _, observer := range r.observers {
-		observer(change)
-	}
 }

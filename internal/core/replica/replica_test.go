@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -100,4 +101,21 @@ func TestBarrierCoversAuthoredRecordBeforeObserversRun(t *testing.T) {
 	state.Subscribe(func(replica.Change) { observedBarrier = log.Barrier() })
 	require.NoError(t, state.WriteRecords(createGrant(8)))
 	require.EqualValues(t, len(entries.kinds), observedBarrier)
+}
+
+func TestChangesPassAllStagesInLogOrder(t *testing.T) {
+	state := createReplica(t, env.NewLog(&memoryLog{}))
+	var calls []string
+	createObserver := func(name string) func(replica.Change) {
+		return func(change replica.Change) { calls = append(calls, fmt.Sprint(name, " ", change.Flags)) }
+	}
+	state.Subscribe(createObserver("default"))
+	state.SubscribeAt(replica.StageOwnership, createObserver("ownership"))
+	state.SubscribeAt(replica.StageMembership, func(change replica.Change) {
+		require.NoError(t, state.SetFlags(2, replica.Local))
+		createObserver("membership")(change)
+	})
+	state.SetRecorder(createObserver("recorder"))
+	require.NoError(t, state.SetFlags(1, replica.Local))
+	require.Equal(t, []string{"recorder 1", "recorder 3", "membership 1", "ownership 1", "default 1", "membership 3", "ownership 3", "default 3"}, calls)
 }

@@ -1,6 +1,9 @@
 package replica
 
-import "math/bits"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // Version is the cluster version. It only rises, and gates every replicated field
 // and message that a daemon of a lower version would misread or drop. A host
@@ -23,6 +26,13 @@ const versionShift = 8
 
 // Version returns the cluster version that f encodes.
 func (f Flags) Version() Version { return Version1 + Version(bits.Len32(uint32(f>>versionShift))) }
+
+func (f Flags) checkVersion() error {
+	if f.Version() > MaxVersion {
+		return fmt.Errorf("the cluster version is %d, but this daemon supports only up to %d; upgrade it", f.Version(), MaxVersion)
+	}
+	return nil
+}
 
 // Flags returns the flags that encode v.
 func (v Version) Flags() Flags { return (1<<(v-Version1) - 1) << versionShift }

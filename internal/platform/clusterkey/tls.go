@@ -7,14 +7,15 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
+
+	"ringlet/internal/core/env"
 )
 
 // ErrUnknownKey means that a peer presented a key that is not in the key file.
-var ErrUnknownKey = errors.New("the peer uses a different cluster key; give both hosts the same --key-file")
+var ErrUnknownKey = env.ErrUnknownKey
 
 // NewTLSConfig returns a TLS 1.3 configuration for both ends of a link. Each key
 // determines one Ed25519 key pair, and a peer is accepted if it proves possession

@@ -61,7 +61,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.exports.retry = m.newRetry(exportRetryDelay, m.resendExports)
 	m.registerHandlers()
 	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, Unreachable: m.handleUnreachable})
-	state.Subscribe(m.handleChange)
+	state.SubscribeAt(replica.StageMembership, m.handleChange)
 	return m
 }
 
@@ -98,10 +98,6 @@ func (m *Membership) notifyObservers() {
 func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
 func (m *Membership) handleChange(change replica.Change) {
-	if change.Epoch != nil && change.Source == replica.Local {
-		// No voter holds a recovered epoch, so it must be durable before anything sends it.
-		m.environment.Log.RaiseBarrier()
-	}
 	if !m.isRunning() || m.detectStaleRecords(change) || m.detectLostRanges(change) {
 		return
 	}

@@ -76,9 +76,6 @@ type Node struct {
 // New returns a node with empty state that is idle until Start.
 func New(config Config, environment *env.Environment, transport env.Transport) *Node {
 	n := &Node{config: config, environment: environment, incarnation: environment.Random.Uint64() | 1}
-	// Construction order is subscription order: the overlay queues a change for
-	// gossip before any component can send a message that depends on it, and
-	// membership evaluates an epoch before ownership adopts under it.
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
 	n.Gate = gate.New(environment, n.Allocator, config.Scanner, n.claimConfigured)
 	n.Replica = replica.New(config.Block, environment.Log)

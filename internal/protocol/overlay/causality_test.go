@@ -63,7 +63,7 @@ func (r *causalityRun) updateReplica(author *host) {
 	case choice < 1:
 		r.writeRecords(author, maxPushRecordCount+1)
 	case choice < 5:
-		require.NoError(r.t, author.state.SetFlags(1<<r.random.IntN(32), replica.Local))
+		require.NoError(r.t, author.state.SetFlags(1<<r.random.IntN(9), replica.Local))
 	case choice < 30:
 		domain := author.getID().Domain
 		next := buildEpoch(r.newestEpochs[domain], author)

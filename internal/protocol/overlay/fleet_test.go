@@ -107,7 +107,7 @@ func parseBlock(t testing.TB, cidr string) block.Block {
 func (f *fleet) addHost(site string) *host {
 	name := fmt.Sprintf("%s-%04d", site, len(f.hosts))
 	added := &host{block: f.block, seedList: f.listSeeds(), unreachable: map[hostid.Node]int{}}
-	added.peer = messaging.Peer{Node: hostid.Node(f.random.Uint64()), Name: name, Site: site}
+	added.peer = messaging.Peer{Node: hostid.Node(f.random.Uint64()), Name: name, Site: site, MaxVersion: replica.MaxVersion}
 	added.disk.SyncLatency = 200 * time.Microsecond
 	f.setEndpoint(added, name+":7946")
 	f.hosts = append(f.hosts, added)

@@ -34,7 +34,7 @@ var (
 )
 
 func (o *Overlay) buildHello() hello {
-	return hello{MinVersion: minWireVersion, MaxVersion: maxWireVersion, Peer: o.self, Block: o.state.Block(), Cluster: o.getCluster(), Boot: o.incarnations.boot}
+	return hello{MinVersion: o.state.Version(), MaxVersion: max(o.self.MaxVersion, replica.Version1), Peer: o.self, Block: o.state.Block(), Cluster: o.getCluster(), Boot: o.incarnations.boot}
 }
 
 func (o *Overlay) sendDialerHello(l *link) {
@@ -71,10 +71,13 @@ func (h *hello) validate() error {
 	return nil
 }
 
-// acceptLink always replies with a hello, so that the dialer can state the
-// reason for a refusal from its own point of view.
+// acceptLink replies with a hello, so that the dialer can state the reason for a
+// refusal from its own point of view. An older daemon gets only the reason.
 func (o *Overlay) acceptLink(l *link, request *hello) error {
 	l.endpoint, l.dialID = request.Peer.Endpoint, request.DialID
+	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, o.state.Version()); err != nil {
+		return err
+	}
 	if o.holdSecondIncarnation(l, request) {
 		return nil
 	}
@@ -129,11 +132,10 @@ func (o *Overlay) completeDial(l *link, reply *hello) error {
 }
 
 func (o *Overlay) checkCompatibility(remote *hello) error {
-	switch {
-	case remote.MinVersion > maxWireVersion || remote.MaxVersion < minWireVersion:
-		return fmt.Errorf("host %q speaks wire versions %d to %d, but host %q speaks %d to %d; upgrade the older one",
-			o.self.Name, minWireVersion, maxWireVersion, remote.Peer.Name, remote.MinVersion, remote.MaxVersion)
-	case !o.state.Block().Equal(remote.Block):
+	if err := cmp.Or(checkVersion(remote.Peer.Name, remote.Peer.MaxVersion, o.state.Version()), checkVersion(o.self.Name, o.self.MaxVersion, remote.MinVersion)); err != nil {
+		return err
+	}
+	if !o.state.Block().Equal(remote.Block) {
 		return fmt.Errorf("host %q is configured with [%.200s], but host %q with [%.200s]; correct --cidr, --gateway and --exclude",
 			o.self.Name, o.state.Block(), remote.Peer.Name, remote.Block)
 	}

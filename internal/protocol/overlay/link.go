@@ -52,7 +52,10 @@ type link struct {
 	closeAt   time.Duration
 
 	// isUnsynced marks the link of one SendUnsynced call, whose frames ignore the log's barrier.
-	isUnsynced bool
+	isUnsynced   bool
+	sentPreamble preamble
+	// receivedPreamble is nil once it is stored.
+	receivedPreamble *preamble
 	// unsent holds the messages that wait for a direct link to connect.
 	unsent messageQueue
 	pushState
@@ -128,9 +131,14 @@ func (o *Overlay) sendFrame(l *link, frame []byte) {
 	if !l.isUnsynced {
 		barrier = o.environment.Log.Barrier()
 	}
-	if !l.isClosed {
-		o.transport.Send(l.id, frame, barrier)
+	if l.isClosed {
+		return
 	}
+	if current := buildPreamble(o.state); current != l.sentPreamble && frame[0] != frameHello && frame[0] != frameClose && !l.isUnsynced {
+		l.sentPreamble = current
+		o.transport.Send(l.id, encodeFrame(framePreamble, current), barrier)
+	}
+	o.transport.Send(l.id, frame, barrier)
 }
 
 // HandleDialAccepted implements env.DialHandler.
@@ -191,7 +199,12 @@ func (o *Overlay) dispatchFrame(l *link, frame []byte) error {
 	if kind != frameClose && l.isEstablished == (kind == frameHello) {
 		return fmt.Errorf("unexpected frame type %d: a link starts with exactly one hello", kind)
 	}
+	if err := l.storePreamble(o.state); err != nil {
+		return err
+	}
 	switch kind {
+	case framePreamble:
+		return decodeAndHandle(l, body, o.handlePreamble)
 	case frameHello:
 		return decodeAndHandle(l, body, o.handleHello)
 	case frameClose:
@@ -235,10 +248,15 @@ func (o *Overlay) handleCloseNotice(l *link, notice *closeNotice) error {
 func (o *Overlay) CloseLinks(keep func(messaging.Peer) bool) {
 	for _, l := range o.links.listAll() {
 		if !l.isEstablished || !keep(l.peer) {
-			o.releaseLink(l)
-			o.environment.Post(func() { l.reportDialResult(nil, errDialCanceled) })
+			o.cancelLink(l)
 		}
 	}
+}
+
+// cancelLink is releaseLink for a link whose dialer may wait for its result.
+func (o *Overlay) cancelLink(l *link) {
+	o.releaseLink(l)
+	o.environment.Post(func() { l.reportDialResult(nil, errDialCanceled) })
 }
 
 // releaseLink closes a link that is no longer needed. Neither side sees a failure.

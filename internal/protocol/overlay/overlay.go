@@ -60,9 +60,7 @@ var (
 	_ env.DialHandler   = (*Overlay)(nil)
 )
 
-// New subscribes to state and returns an overlay that is idle until Start. It
-// must be the first subscriber, so that a change is queued for gossip before any
-// component sends a message that depends on it.
+// New returns an overlay that records the changes of state, and is idle until Start.
 func New(environment *env.Environment, transport env.Transport, state *replica.Replica, seeds []string) *Overlay {
 	o := &Overlay{environment: environment, transport: transport, state: state}
 	o.links = linkTable{byID: make(map[env.LinkID]*link), expiry: env.NewTask(environment, o.expireLinks)}
@@ -74,7 +72,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.seedNames, o.seedWatch.task = newSeedNames(transport, seeds), env.NewTask(environment, o.probeWatchedSeeds)
 	messaging.Register(o, kindChallenge, o.handleChallenge)
 	messaging.Register(o, kindChallengeAnswer, o.handleChallengeAnswer)
-	state.Subscribe(o.handleChange)
+	state.SetRecorder(o.handleChange)
 	return o
 }
 
@@ -137,6 +135,9 @@ func (o *Overlay) handleChange(change replica.Change) {
 	o.queueChange(change)
 	if change.Genesis != nil {
 		o.refuseForeignLinks()
+	}
+	if change.Flags != 0 {
+		o.refuseOlderDaemons()
 	}
 	if change.Epoch != nil {
 		o.standing.scheduleMaintenance()

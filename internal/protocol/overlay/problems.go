@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/core/env"
 )
 
 const (
@@ -33,7 +33,7 @@ type Problem struct {
 type refusalError struct{ error }
 
 func isRefusal(err error) bool {
-	return errors.As(err, new(refusalError)) || errors.Is(err, clusterkey.ErrUnknownKey)
+	return errors.As(err, new(refusalError)) || errors.Is(err, env.ErrUnknownKey)
 }
 
 type problemEntry struct {

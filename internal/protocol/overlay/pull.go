@@ -236,6 +236,9 @@ func (o *Overlay) applyEpochAnswer(l *link, body *answer) error {
 	if err := o.state.StoreGenesis(body.Genesis, l.id); err != nil {
 		return err
 	}
+	if err := l.storePreamble(o.state); err != nil {
+		return err
+	}
 	if len(body.Epochs) == 0 && !l.isClosed && o.needsEpochs(l, l.activePull) {
 		return errors.New("the answer lacks the epochs that the peer announced")
 	}

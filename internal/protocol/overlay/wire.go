@@ -11,13 +11,6 @@ import (
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
-// The wire versions that this release speaks. Two hosts link if their ranges
-// overlap. A new optional field needs no new version; a new frame type does.
-const (
-	minWireVersion = 1
-	maxWireVersion = 1
-)
-
 // A frame is one frameType byte followed by a CBOR body.
 type frameType = byte
 
@@ -29,6 +22,8 @@ const (
 	frameQuery
 	frameAnswer
 	frameMessage
+	// The following types go only to daemons that support replica.Version2.
+	framePreamble
 )
 
 func encodeFrame(kind frameType, body any) []byte {
@@ -58,8 +53,9 @@ func (p purpose) isGossip() bool { return purposeMember <= p && p <= purposeSeed
 
 // hello is the first frame in each direction. The dialer sends first.
 type hello struct {
-	MinVersion uint32            `cbor:"1,keyasint"`
-	MaxVersion uint32            `cbor:"2,keyasint"`
+	// MinVersion is the cluster version, and MaxVersion that of Peer. Two hosts link if their ranges overlap.
+	MinVersion replica.Version   `cbor:"1,keyasint"`
+	MaxVersion replica.Version   `cbor:"2,keyasint"`
 	Peer       messaging.Peer    `cbor:"3,keyasint"`
 	Block      block.Block       `cbor:"4,keyasint"`
 	Cluster    replica.ClusterID `cbor:"5,keyasint,omitempty"`

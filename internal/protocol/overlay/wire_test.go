@@ -50,7 +50,7 @@ func newScriptedPeer(t testing.TB) *scriptedPeer {
 		p.deliveryCount++
 		return nil
 	})
-	p.overlay.Start(messaging.Peer{Node: localNode, Name: "local", Site: "a"})
+	p.overlay.Start(messaging.Peer{Node: localNode, Name: "local", Site: "a", MaxVersion: replica.MaxVersion})
 	require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: state.Block()}, replica.Local))
 	p.overlay.HandleLinkUp(scriptedLink, true)
 	return p
@@ -76,8 +76,8 @@ func (p *scriptedPeer) runFor(duration time.Duration) { runScheduler(&p.schedule
 
 func encodeHello(t testing.TB, modify func(*hello)) []byte {
 	body := hello{
-		MinVersion: minWireVersion, MaxVersion: maxWireVersion, Purpose: purposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
-		Peer: messaging.Peer{Node: remoteNode, Name: "remote", Site: "a", Endpoint: "remote:7946"},
+		MinVersion: replica.Version1, MaxVersion: replica.MaxVersion, Purpose: purposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
+		Peer: messaging.Peer{Node: remoteNode, Name: "remote", Site: "a", Endpoint: "remote:7946", MaxVersion: replica.MaxVersion},
 	}
 	modify(&body)
 	return encodeFrame(frameHello, body)
@@ -110,7 +110,9 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("exactly one hello", valid, valid),
 		script("decode", valid[:len(valid)-1]),
 		script("unknown frame type 200", valid, []byte{200}),
-		script("speaks 2 to 3", encodeHello(t, func(h *hello) { h.MinVersion, h.MaxVersion = 2, 3 })),
+		script("the cluster version is 9", encodeHello(t, func(h *hello) { h.MinVersion, h.MaxVersion = 9, 9 })),
+		script("the preamble has cluster version 9", valid, encodeFrame(framePreamble, preamble{Cluster: 1, Version: 9})),
+		script("cluster 0000000000000002", valid, encodeFrame(framePreamble, preamble{Cluster: 2, Version: replica.Version2})),
 		script("no node ID", encodeHello(t, func(h *hello) { h.Peer.Node = 0 })),
 		script("unknown link purpose", encodeHello(t, func(h *hello) { h.Purpose = 99 })),
 		script("--cidr", encodeHello(t, func(h *hello) { h.Block = block.Block{} })),
@@ -155,7 +157,7 @@ func TestInvalidFrameClosesLinkWithReason(t *testing.T) {
 func TestLaterReleaseWithOverlappingVersionsIsAccepted(t *testing.T) {
 	peer := newScriptedPeer(t)
 	extendedSummary := encodeFrame(frameSummary, map[int]any{1: 1, 99: "a later field"})
-	peer.writeFrames(encodeHello(t, func(h *hello) { h.MaxVersion = maxWireVersion + 1 }), extendedSummary, causalMessage)
+	peer.writeFrames(encodeHello(t, func(h *hello) { h.MaxVersion = replica.MaxVersion + 1 }), extendedSummary, causalMessage)
 	assert.False(t, peer.isClosed)
 	assert.Equal(t, 1, peer.deliveryCount)
 }

@@ -64,7 +64,7 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		local:         local,
 		remoteHolders: make(map[block.Offset]remoteHolder),
 	}
-	state.Subscribe(o.handleChange)
+	state.SubscribeAt(replica.StageOwnership, o.handleChange)
 	member.Subscribe(o.handleIdentityChange)
 	return o
 }

@@ -1,0 +1,72 @@
+package overlay
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/replica"
+)
+
+// A preamble holds the replicated state that a host needs in order to understand
+// any other. Whenever it has changed, it precedes the next frame on each link, and
+// the receiver logs it before it handles that frame. A link to a daemon that does
+// not support the cluster version closes instead.
+type preamble struct {
+	Cluster replica.ClusterID `cbor:"1,keyasint"`
+	Version replica.Version   `cbor:"2,keyasint"`
+}
+
+// buildPreamble returns the zero value while the cluster is at replica.Version1,
+// whose daemons know no preamble.
+func buildPreamble(state *replica.Replica) preamble {
+	if state.Version() == replica.Version1 {
+		return preamble{}
+	}
+	return preamble{Cluster: state.Genesis().Cluster, Version: state.Version()}
+}
+
+// storePreamble stores the peer's preamble, unless the host has no cluster yet.
+func (l *link) storePreamble(state *replica.Replica) error {
+	received := l.receivedPreamble
+	if received == nil || state.Genesis() == nil {
+		return nil
+	}
+	l.receivedPreamble = nil
+	if received.Version < replica.Version2 || received.Version > replica.MaxVersion {
+		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.Version2, replica.MaxVersion)
+	}
+	return state.SetFlags(received.Version.Flags(), l.id)
+}
+
+func (o *Overlay) handlePreamble(l *link, body *preamble) error {
+	if body.Cluster == 0 {
+		return fmt.Errorf("the preamble of cluster version %d has no cluster ID", body.Version)
+	}
+	if err := o.checkCluster(l.peer.Name, body.Cluster); err != nil {
+		return err
+	}
+	l.peerCluster, l.receivedPreamble = body.Cluster, body
+	return l.storePreamble(o.state)
+}
+
+// checkVersion returns an error if a daemon that supports up to maxVersion must not link to a host at clusterVersion.
+func checkVersion(name string, maxVersion, clusterVersion replica.Version) error {
+	if maxVersion = max(maxVersion, replica.Version1); maxVersion < clusterVersion {
+		return fmt.Errorf("the cluster version is %d, but the daemon of host %q supports only up to %d; upgrade it, until when it serves only from its own space",
+			clusterVersion, name, maxVersion)
+	}
+	return nil
+}
+
+// refuseOlderDaemons runs when the cluster version has risen. A dial whose hello
+// has left with the previous version is canceled, because its peer is unknown.
+func (o *Overlay) refuseOlderDaemons() {
+	for _, l := range o.links.listAll() {
+		if l.isEstablished {
+			if err := checkVersion(l.peer.Name, l.peer.MaxVersion, o.state.Version()); err != nil {
+				o.refuseLink(l, err)
+			}
+		} else if l.isUp && !l.isInbound {
+			o.cancelLink(l)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// newerValue marks the messages that need replica.Version2.
+const newerValue = 2
+
+func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(30) {
+		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
+			f := newFleet(t, randomSeed, smallCIDR, 12, 8)
+			older := []*host{f.hosts[5], f.hosts[6], f.hosts[15]}
+			for _, current := range older {
+				current.peer.MaxVersion = 0
+			}
+			f.startHosts(f.hosts...)
+			f.foundCluster(1, f.hosts, f.hosts...)
+			f.runFor(settleTime)
+			f.startHosts(f.addHost("b"))
+			for _, current := range f.hosts {
+				current.state.Subscribe(func(change replica.Change) {
+					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version2, "%s merged a record before the raise", current.peer.Name)
+				})
+			}
+			f.handleMessage = func(receiver *host, delivered delivery) {
+				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version2, "%s handled a message before the raise", receiver.peer.Name)
+			}
+			author := f.hosts[0]
+			for _, target := range f.hosts {
+				author.Send(target.peer.Node, nonCausalKind, 0)
+			}
+			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
+			require.NoError(t, author.state.RaiseVersion(replica.Version2))
+			for range 50 {
+				f.writeRecords(author, 1)
+				author.Send(f.pickHost().peer.Node, nonCausalKind, newerValue)
+				author.Broadcast(messaging.Fleet, nonCausalKind, newerValue)
+				f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(28))))
+			}
+			f.runFor(2 * settleTime)
+			for _, current := range older {
+				assert.Equal(t, replica.Version1, current.state.Version())
+				assert.Contains(t, current.ExplainProblems(), "upgrade it")
+			}
+			f.killHosts(older...)
+			assert.True(t, f.isConverged())
+		})
+	}
+}
+
+func TestFieldOfLaterReleaseGivesEveryHostTheSameEpoch(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 10)
+	author, base := f.hosts[0], f.hosts[0].state.Epochs()[0]
+	extended := buildEpoch(base, author)
+	extended.Extensions = codec.Extensions{40: codec.Encode("a later field")}
+	f.storeEpoch(author, extended)
+	f.runFor(time.Second)
+
+	// A host that does not know the field decides the next epoch, restarts, and serves a joiner.
+	decider := f.hosts[5]
+	next := decider.state.Epochs()[0].ComputeNext(&epoch.PollResult{Checkpoint: decider.state.Ring()})
+	f.storeEpoch(decider, next)
+	f.runFor(time.Second)
+	f.killHosts(decider)
+	joiner := f.addHost("a")
+	joiner.seedList = []string{decider.peer.Endpoint}
+	f.startHosts(decider, joiner)
+	f.runFor(settleTime)
+	for _, current := range f.hosts {
+		var later struct {
+			Field string `cbor:"40,keyasint"`
+		}
+		encoded := codec.Encode(current.state.Epochs()[0])
+		require.NoError(t, codec.Decode(encoded, &later))
+		assert.Equal(t, "a later field", later.Field)
+		assert.Equal(t, codec.Encode(next), encoded)
+	}
+
+	stripped := base.ComputeDelta(extended)
+	stripped.Extensions = nil
+	_, err := base.ApplyDelta(stripped, f.block.Size())
+	require.ErrorIs(t, err, epoch.ErrChecksumMismatch)
+	unknownRowField := map[int]any{1: 1, 2: 2, 7: []map[int]any{{99: 1}}}
+	assert.ErrorContains(t, codec.Decode(codec.Encode(unknownRowField), new(epoch.Delta)), "a later release")
+}
