@@ -3,6 +3,7 @@ package overlay
 import (
 	"fmt"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 )
 
@@ -13,6 +14,8 @@ import (
 type preamble struct {
 	Cluster replica.ClusterID `cbor:"1,keyasint"`
 	Version replica.Version   `cbor:"2,keyasint"`
+	// Plan is nil while it is that of the genesis.
+	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
 }
 
 // buildPreamble returns the zero value while the cluster is at replica.Version1,
@@ -21,7 +24,11 @@ func buildPreamble(state *replica.Replica) preamble {
 	if state.Version() == replica.Version1 {
 		return preamble{}
 	}
-	return preamble{Cluster: state.Genesis().Cluster, Version: state.Version()}
+	result := preamble{Cluster: state.Genesis().Cluster, Version: state.Version()}
+	if state.Plan().Revision > 0 {
+		result.Plan = state.Plan()
+	}
+	return result
 }
 
 // storePreamble stores the peer's preamble, unless the host has no cluster yet.
@@ -34,7 +41,10 @@ func (l *link) storePreamble(state *replica.Replica) error {
 	if received.Version < replica.Version2 || received.Version > replica.MaxVersion {
 		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.Version2, replica.MaxVersion)
 	}
-	return state.SetFlags(received.Version.Flags(), l.id)
+	if err := state.SetFlags(received.Version.Flags(), l.id); err != nil {
+		return err
+	}
+	return state.StorePlan(received.Plan, l.id)
 }
 
 func (o *Overlay) handlePreamble(l *link, body *preamble) error {

@@ -78,7 +78,7 @@ func (o *Overlay) queueChange(change replica.Change) {
 	if change.Delta != nil {
 		delta = o.deltas.add(change.Delta)
 	}
-	isPushable := change.Genesis == nil && change.Flags == 0 &&
+	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil &&
 		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes) &&
 		len(queue.changes)+len(change.Changed) <= maxPushRecordCount
 	if isPushable {

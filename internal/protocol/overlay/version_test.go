@@ -2,12 +2,14 @@ package overlay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
@@ -96,4 +98,29 @@ func TestFieldOfLaterReleaseGivesEveryHostTheSameEpoch(t *testing.T) {
 	require.ErrorIs(t, err, epoch.ErrChecksumMismatch)
 	unknownRowField := map[int]any{1: 1, 2: 2, 7: []map[int]any{{99: 1}}}
 	assert.ErrorContains(t, codec.Decode(codec.Encode(unknownRowField), new(epoch.Delta)), "a later release")
+}
+
+func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(20) {
+		f := startCluster(t, randomSeed, smallCIDR, 12, 8)
+		author := f.hosts[0]
+		require.NoError(t, author.state.RaiseVersion(replica.Version2))
+		f.writeRecords(author, 500)
+		f.startHosts(f.addHost("b"))
+		for revision := range uint32(3) {
+			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
+			plan := *author.state.Plan()
+			added := block.Entry{Base: plan.Size(), Block: parseBlock(t, fmt.Sprintf("10.%d.0.0/24", 100+revision))}
+			plan.Revision, plan.Domain, plan.Entries = revision+1, author.getID().Domain, append(slices.Clone(plan.Entries), added)
+			require.NoError(t, author.state.StorePlan(&plan, replica.Local))
+			records := f.generateRecords(1)
+			records[0].Span = added.Span()
+			require.NoError(t, author.state.WriteRecords(records))
+			author.Send(f.pickHost().peer.Node, causalKind, 0)
+		}
+		f.runFor(settleTime)
+		require.True(t, f.isConverged())
+		require.Zero(t, f.counters["overlay.frames_rejected"])
+	}
 }
