@@ -2,8 +2,31 @@ package mutation
 
 func init() { Mutations = append(Mutations, requestMutations...) }
 
+func removeRequestRule(name, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/protocol/request", "."}, Edit{"protocol/request/" + file, oldText, newText})
+}
+
 // requestMutations remove the rules of the local request path.
 var requestMutations = []Mutation{
-	removeTestedRule("no-rollback", Test{"internal/daemon", "DiskFailureDuringAllocation"},
-		Edit{"protocol/request/rollback.go", "if entry.createdSequence > entry.reportedSequence {", "if false {"}),
+	removeRequestRule("repeated-request-before-sync", "allocate.go",
+		"c.path.syncResult(allocation.Sequence, err,", "if !allocation.IsNew { allocation.Sequence = 0 }; c.path.syncResult(allocation.Sequence, err,"),
+	removeRequestRule("lookup-before-sync", "lookup.go", "p.syncResult(sequence, nil,", "p.syncResult(0*sequence, nil,"),
+	removeRequestRule("change-before-sync", "path.go", "p.syncResult(sequence, err,", "p.syncResult(0*sequence, err,"),
+	removeRequestRule("no-rollback", "rollback.go", "if entry.createdSequence > entry.reportedSequence {", "if false {"),
+	removeRequestRule("roll-back-reported-allocation", "rollback.go", "if entry.createdSequence > entry.reportedSequence {", "if !isReported {"),
+	removeRequestRule("roll-back-repeated-request", "rollback.go", "if allocation.IsNew {", "if true {"),
+	removeRequestRule("roll-back-under-running-request", "rollback.go", "entry.requestCount > 0 {", "false {"),
+	removeRequestRule("lookup-ignores-rollback", "lookup.go", "return !p.rollback.markReported(allocation)", "return false"),
+	removeRequestRule("allocate-before-verification", "allocate.go", "p.awaitVerification(call.deadline,", "func(_ any, next func(error)) { next(nil) }(call.deadline,"),
+	removeRequestRule("lookup-before-verification", "lookup.go",
+		"p.awaitVerification(deadline, func", "func(_ any, next func(error)) { next(nil) }(deadline, func"),
+	removeRequestRule("stale-state-answers", "path.go", "case p.node.IsStale():", "case false:"),
+	removeRequestRule("change-without-stale-guard", "path.go",
+		"p.syncResult(sequence, err, deadline, done)", "p.driver.Sync(sequence, deadline, func(syncErr error) { done(errors.Join(syncErr, err)) })"),
+	removeRequestRule("abandoned-allocation-stays", "allocate.go", "if err == nil && isDisconnected(c.Caller) {", "if false {"),
+	removeRequestRule("abandoned-release-applies", "release.go", "if isDisconnected(caller) {", "if false {"),
+	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
+		Edit{"daemon/requestdriver.go", "SyncBefore(sequence,", "SyncBefore(0*sequence,"}),
+	removeTestedRule("server-misses-disconnection", Test{"test/containers", "TestAbandonedRequests"},
+		Edit{"api/server/caller.go", "if c.raw == nil {", "if true {"}),
 }

@@ -1,0 +1,52 @@
+package daemon_test
+
+import (
+	"net/netip"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ringlet/internal/api"
+	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/testing/crashfs"
+)
+
+// Every reply arrives while the disk still hangs, so none of them waits for it.
+func TestRequestsOnAHungDiskFailWithItsName(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", testCIDR)
+	disk := crashfs.New(1)
+	host.Config.Storage.FileSystem = disk
+	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
+	expected := map[string]netip.Addr{"kept": host.Start().InitCluster().MustAllocate("kept")}
+	host.MustAllocate("released")
+
+	resumed := make(chan struct{})
+	resumeDisk := sync.OnceFunc(func() { close(resumed) })
+	defer resumeDisk()
+	disk.SetInterceptor(func(crashfs.Operation, string) error {
+		<-resumed
+		return nil
+	})
+	results := make([]error, 3)
+	var callers errgroup.Group
+	for index, method := range []string{"PUT", "PUT", "DELETE"} {
+		callers.Go(func() error {
+			results[index] = host.Do(t.Context(), method, api.AllocationPrefix+map[string]string{"PUT": "failed", "DELETE": "released"}[method], nil, nil)
+			return nil
+		})
+	}
+	require.NoError(t, callers.Wait())
+	for _, err := range results {
+		daemontest.RequireCode(t, api.StorageFailed, err)
+		require.ErrorContains(t, err, host.Config.Storage.DataDirectory)
+	}
+	require.Equal(t, expected["kept"], host.MustAllocate("kept"), "a durable allocation needs no disk")
+
+	resumeDisk()
+	waitUntilDiskRecovers(host)
+	require.Equal(t, expected, host.ListAddresses())
+}

@@ -1,0 +1,308 @@
+package request_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/request"
+	"ringlet/internal/testing/simulator"
+)
+
+var errDisk = errors.New("the test failed the sync")
+
+type pendingSync struct {
+	sequence uint64
+	done     func(error)
+}
+
+// fixture is a request.Driver whose syncs end when the test says so, for a simulated node.
+type fixture struct {
+	*request.Path
+	cluster *simulator.Cluster
+	hosts   []*simulator.Host
+	node    *node.Node
+	durable uint64
+	syncs   []pendingSync
+	// lateStarts, if not nil, collects the callbacks of a blocked event loop.
+	lateStarts *[]func()
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{cluster: simulator.NewForTest(t, simulator.Options{})}
+	f.hosts = f.cluster.AddHosts("a", 3)
+	f.cluster.Bootstrap()
+	require.NoError(t, f.hosts[0].Allocate("existing").Wait().Err)
+	f.attachNode()
+	return f
+}
+
+func (f *fixture) attachNode() {
+	f.node, f.durable = f.hosts[0].Node, f.hosts[0].Disk.LastSequence()
+	f.Path = request.NewPath(f.node, f)
+}
+
+func (f *fixture) Now() time.Duration { return f.cluster.Now() }
+
+func (f *fixture) CheckStorage() error { return nil }
+
+func (f *fixture) Sync(sequence uint64, _ time.Duration, done func(error)) {
+	if sequence <= f.durable {
+		done(nil)
+	} else {
+		f.syncs = append(f.syncs, pendingSync{sequence, done})
+	}
+}
+
+func (f *fixture) Await(_ time.Duration, start func(finish func()), done func(error)) {
+	if f.lateStarts == nil {
+		start(func() { done(nil) })
+		return
+	}
+	*f.lateStarts = append(*f.lateStarts, func() { start(func() {}) })
+	done(request.ErrLoopTimeout)
+}
+
+// endSync ends the oldest pending sync.
+func (f *fixture) endSync(err error) {
+	oldest := f.syncs[0]
+	if f.syncs = f.syncs[1:]; err == nil {
+		f.durable = max(f.durable, oldest.sequence)
+	}
+	oldest.done(err)
+}
+
+func (f *fixture) endAllSyncs() {
+	for len(f.syncs) > 0 {
+		f.endSync(nil)
+	}
+}
+
+func (f *fixture) isAllocated(id string) bool {
+	_, found := f.node.Allocator.LookupID(id)
+	return found
+}
+
+// reply is the outcome of a request. IDs lists the allocations that it reported.
+type reply struct {
+	IsDone bool
+	IDs    []string
+	Err    error
+}
+
+func newSuccess(ids ...string) *reply { return &reply{IsDone: true, IDs: ids} }
+
+func (f *fixture) startAllocation(allocation request.Allocation) *reply {
+	outcome := new(reply)
+	f.Allocate(allocation, func(result request.Result, err error) {
+		if *outcome = (reply{IsDone: true, Err: err}); err == nil {
+			outcome.IDs = []string{result.ID}
+		}
+	})
+	return outcome
+}
+
+func (f *fixture) startPut(id string) *reply { return f.startAllocation(request.Allocation{ID: id}) }
+
+func (f *fixture) startRelease(id string, origin request.Caller) *reply {
+	outcome := new(reply)
+	f.Release(id, origin, func(_ bool, err error) { *outcome = reply{IsDone: true, Err: err} })
+	return outcome
+}
+
+func (f *fixture) startLookup(selector request.Selector) *reply {
+	outcome := new(reply)
+	f.Lookup(selector, func(allocations []allocator.Allocation, err error) {
+		*outcome = reply{IsDone: true, Err: err}
+		for _, allocation := range allocations {
+			outcome.IDs = append(outcome.IDs, allocation.ID)
+		}
+	})
+	return outcome
+}
+
+// caller implements request.Caller.
+type caller func() bool
+
+func (c caller) IsDisconnected() bool { return c() }
+
+func TestNoReplyPrecedesItsSync(t *testing.T) {
+	f := newFixture(t)
+	first := f.startPut("web")
+	allocation, _ := f.node.Allocator.LookupID("web")
+	replies := map[string]*reply{
+		"first request":     first,
+		"repeated request":  f.startPut("web"),
+		"lookup of the ID":  f.startLookup(request.SelectID("web")),
+		"lookup by address": f.startLookup(request.SelectOffset(allocation.Offset)),
+		"list":              f.startLookup(request.SelectAll),
+		"release":           f.startRelease("other", nil),
+	}
+	for name, outcome := range replies {
+		require.False(t, outcome.IsDone, name)
+	}
+	f.endAllSyncs()
+	for name, outcome := range replies {
+		require.True(t, outcome.IsDone, name)
+		require.NoError(t, outcome.Err, name)
+	}
+}
+
+func TestRepeatedReleaseWaitsForTheFirst(t *testing.T) {
+	f := newFixture(t)
+	first, repeated := f.startRelease("existing", nil), f.startRelease("existing", nil)
+	require.False(t, first.IsDone || repeated.IsDone)
+	f.endAllSyncs()
+	require.Equal(t, []*reply{newSuccess(), newSuccess()}, []*reply{first, repeated})
+}
+
+func TestFailedRequestsLeaveNoAllocation(t *testing.T) {
+	f := newFixture(t)
+	first, repeated := f.startPut("web"), f.startPut("web")
+	f.endSync(errDisk)
+	f.endSync(errDisk)
+	require.ErrorIs(t, first.Err, errDisk)
+	require.ErrorIs(t, repeated.Err, errDisk)
+	require.False(t, f.isAllocated("web"))
+}
+
+func TestRollbackSparesAReportedAllocation(t *testing.T) {
+	for name, startLater := range map[string]func(*fixture) *reply{
+		"repeated request": func(f *fixture) *reply { return f.startPut("web") },
+		"lookup":           func(f *fixture) *reply { return f.startLookup(request.SelectID("web")) },
+	} {
+		f := newFixture(t)
+		f.startPut("web")
+		later := startLater(f)
+		f.syncs[0], f.syncs[1] = f.syncs[1], f.syncs[0]
+		f.endSync(nil)
+		f.endSync(errDisk)
+		require.Equal(t, newSuccess("web"), later, name)
+		require.True(t, f.isAllocated("web"), name)
+	}
+}
+
+func TestRollbackWaitsForARepeatedRequest(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("web")
+	repeated := f.startPut("web")
+	f.endSync(errDisk)
+	f.endSync(nil)
+	require.Equal(t, newSuccess("web"), repeated)
+	require.True(t, f.isAllocated("web"))
+}
+
+func TestRollbackSparesAnAllocationThatItDidNotCreate(t *testing.T) {
+	f := newFixture(t)
+	f.durable = 0
+	repeated := f.startPut("existing")
+	f.endSync(errDisk)
+	require.ErrorIs(t, repeated.Err, errDisk)
+	require.True(t, f.isAllocated("existing"))
+}
+
+func TestLookupOmitsARolledBackAllocation(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("web")
+	list := f.startLookup(request.SelectAll)
+	f.endSync(errDisk)
+	f.endSync(nil)
+	require.Equal(t, newSuccess("existing"), list)
+}
+
+func TestAbandonedAllocationIsRolledBackDurably(t *testing.T) {
+	f := newFixture(t)
+	isDisconnected := false
+	outcome := f.startAllocation(request.Allocation{ID: "web", Caller: caller(func() bool { return isDisconnected })})
+	isDisconnected = true
+	f.endAllSyncs()
+	require.ErrorIs(t, outcome.Err, request.ErrAbandoned)
+	require.False(t, f.isAllocated("web"))
+	require.Equal(t, f.hosts[0].Disk.LastSequence(), f.durable)
+}
+
+func TestAbandonedRequestWritesNothing(t *testing.T) {
+	f := newFixture(t)
+	disconnected := caller(func() bool { return true })
+	require.ErrorIs(t, f.startAllocation(request.Allocation{ID: "web", Caller: disconnected}).Err, request.ErrAbandoned)
+	require.ErrorIs(t, f.startRelease("existing", disconnected).Err, request.ErrAbandoned)
+	require.Equal(t, f.durable, f.hosts[0].Disk.LastSequence())
+}
+
+// The process is paused just after it has found the caller connected. The caller
+// times out, and its next request is served first.
+func TestAbandonedReleaseSparesTheCallersNextRequest(t *testing.T) {
+	f := newFixture(t)
+	var next *reply
+	outcome := f.startRelease("existing", caller(func() bool {
+		if next != nil {
+			return true
+		}
+		next = f.startPut("existing")
+		return false
+	}))
+	f.endAllSyncs()
+	require.Equal(t, newSuccess("existing"), next)
+	require.ErrorIs(t, outcome.Err, request.ErrAbandoned)
+	require.True(t, f.isAllocated("existing"))
+}
+
+func TestSpaceThatArrivesAfterTheDeadlineIsNotKept(t *testing.T) {
+	f := newFixture(t)
+	remote := f.hosts[1].Node.Allocator.CopySpace().Ready.Maximum()
+	f.lateStarts = new([]func())
+	outcome := f.startAllocation(request.Allocation{ID: "web", IsClaim: true, Offset: remote})
+	require.ErrorIs(t, outcome.Err, request.ErrLoopTimeout)
+	f.hosts[0].RunOnLoop("late request", (*f.lateStarts)[0])
+	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return f.node.Replica.Ring().Lookup(remote).Owner == f.hosts[0].ID() }))
+	f.cluster.RunFor(request.Timeout)
+	require.False(t, f.isAllocated("web"))
+}
+
+// restoreStaleImage boots the fixture's host from a disk on which "existing" holds an
+// address that has since gone to another host.
+func (f *fixture) restoreStaleImage(t *testing.T) {
+	image := f.hosts[0].Disk.CopyImage()
+	allocation, _ := f.node.Allocator.LookupID("existing")
+	require.NoError(t, f.hosts[0].Release("existing").Wait().Err)
+	require.NoError(t, f.hosts[1].Claim(allocation.Offset).Wait().Err)
+	f.cluster.RunFor(5 * time.Second)
+	f.hosts[0].RestoreDisk(image)
+	f.attachNode()
+}
+
+func TestUnverifiedStateReportsNoAllocation(t *testing.T) {
+	f := newFixture(t)
+	f.restoreStaleImage(t)
+	require.False(t, f.startPut("existing").IsDone, "repeated request")
+	require.False(t, f.startLookup(request.SelectID("existing")).IsDone, "lookup")
+}
+
+func TestWaitingRequestsAreServedAfterVerification(t *testing.T) {
+	f := newFixture(t)
+	f.hosts[0].Reboot()
+	f.attachNode()
+	repeated, lookup := f.startPut("existing"), f.startLookup(request.SelectAll)
+	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return repeated.IsDone && lookup.IsDone }))
+	require.Equal(t, []*reply{newSuccess("existing"), newSuccess("existing")}, []*reply{repeated, lookup})
+}
+
+func TestStaleStateAnswersNoRequest(t *testing.T) {
+	f := newFixture(t)
+	f.restoreStaleImage(t)
+	require.True(t, f.cluster.RunUntil(time.Minute, f.node.IsStale))
+	allocation, _ := f.node.Allocator.LookupID("existing")
+	replies := map[string]*reply{"repeated request": f.startPut("existing"), "lookup": f.startLookup(request.SelectAll)}
+	collection, change := new(reply), new(reply)
+	f.ReleaseUnchanged([]allocator.Allocation{allocation}, func(_ []allocator.Allocation, err error) { collection.Err = err })
+	f.Commit(func(*allocator.Allocator) (uint64, error) { return 0, nil }, func(err error) { change.Err = err })
+	replies["collection"], replies["change by a runtime"], replies["release"] = collection, change, f.startRelease("existing", nil)
+	f.endAllSyncs()
+	for name, outcome := range replies {
+		require.ErrorIs(t, outcome.Err, request.ErrStale, name)
+	}
+}
