@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/importer"
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {
@@ -20,7 +20,7 @@ func (app *application) newAllocateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var requested netip.Addr
 			if command.Flags().Changed("address") {
-				if requested, err = parseContainerAddress(addressText); err != nil {
+				if requested, err = importer.ParseAddress(addressText); err != nil {
 					return err
 				}
 			}
@@ -68,7 +68,7 @@ func (app *application) newLookupCommand() *cobra.Command {
 		Use: "lookup IP", Short: "Find the host and the container of an address, from any host",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := parseContainerAddress(arguments[0])
+			address, err := importer.ParseAddress(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -79,14 +79,6 @@ func (app *application) newLookupCommand() *cobra.Command {
 			return err
 		},
 	}
-}
-
-// parseContainerAddress ignores a prefix length, which `ip address` and CNI results include.
-func parseContainerAddress(text string) (netip.Addr, error) {
-	if prefix, err := netip.ParsePrefix(strings.TrimSpace(text)); err == nil {
-		return prefix.Addr(), nil
-	}
-	return parseAddress(text)
 }
 
 func printLookupResult(text *printer, result api.LookupResult) {

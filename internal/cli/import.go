@@ -20,6 +20,7 @@ import (
 
 type importFlags struct {
 	hostLocal                   importer.HostLocalOptions
+	list                        importer.ListOptions
 	finish                      api.ImportFinishRequest
 	isDryRun, isEmpty, isFinish bool
 }
@@ -29,9 +30,10 @@ func (app *application) newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import {PATH... | --empty | --finish}", Short: "Claim the addresses that this host's containers already have",
 		Long: "Claim the addresses that this host's containers already have. It is safe to repeat.\n\n" +
-			"PATH is host-local's directory for one network, or a list with one \"ADDRESS ID\" per\n" +
-			"line; \"-\" reads a list from standard input. Addresses of the block that are on this\n" +
-			"host's own interfaces, such as a bridge's gateway, are claimed too.",
+			"PATH is host-local's directory for one network, a list with one \"ADDRESS ID\" per\n" +
+			"line, or a table such as that of `kubectl get pods -A -o wide`; \"-\" is standard input.\n" +
+			"Addresses of the block that are on this host's own interfaces, such as a bridge's\n" +
+			"gateway, are claimed too.",
 		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once, on a seed",
 		RunE: func(command *cobra.Command, paths []string) error {
 			switch {
@@ -48,6 +50,7 @@ func (app *application) newImportCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&values.hostLocal.Network, "network", "", "`name` of the CNI network (default: the name of the host-local directory)")
 	flags.StringVar(&values.hostLocal.DefaultInterface, "interface", "eth0", "interface `name` for host-local files that record none")
+	flags.StringVar(&values.list.NodeName, "node", "", "this host's `name` in a table with a node column (default: the host name)")
 	flags.BoolVar(&values.isDryRun, "dry-run", false, "print the allocations in each PATH, without contacting the daemon")
 	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
 	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
@@ -75,13 +78,20 @@ func (app *application) finishImport(ctx context.Context, request api.ImportFini
 
 func (app *application) importPaths(command *cobra.Command, paths []string, values importFlags) error {
 	input := &importer.Input{Entries: []importer.Entry{}}
+	if err := values.list.ApplyDefaults(); err != nil {
+		return err
+	}
 	for _, path := range paths {
-		if err := readImportPath(input, path, command.InOrStdin(), values.hostLocal); err != nil {
+		if err := readImportPath(input, path, command.InOrStdin(), values); err != nil {
 			return err
 		}
 	}
 	if len(input.Entries)+len(input.Failures) == 0 && !values.isEmpty {
-		return errors.New("no allocations found; pass host-local's directory or a list, or --empty if this host has no containers")
+		err := errors.New("no allocations found; pass host-local's directory or a list, or --empty if this host has no containers")
+		if count := len(input.Skipped); count > 0 {
+			err = fmt.Errorf("%s: %s; %w", input.Skipped[count-1].Location, input.Skipped[count-1].Message, err)
+		}
+		return err
 	}
 	var err error
 	if !values.isDryRun {
@@ -98,9 +108,9 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 	return errors.Join(app.printResult(input, func(text *printer) { printImportResult(text, input, values.isDryRun) }), err)
 }
 
-func readImportPath(input *importer.Input, path string, standardInput io.Reader, options importer.HostLocalOptions) error {
+func readImportPath(input *importer.Input, path string, standardInput io.Reader, values importFlags) error {
 	if path == "-" {
-		return input.ReadList("stdin", standardInput)
+		return input.ReadList("stdin", standardInput, values.list)
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -108,9 +118,9 @@ func readImportPath(input *importer.Input, path string, standardInput io.Reader,
 	}
 	defer file.Close()
 	if metadata, err := file.Stat(); err == nil && metadata.IsDir() {
-		return input.ReadHostLocal(path, options)
+		return input.ReadHostLocal(path, values.hostLocal)
 	}
-	return input.ReadList(path, file)
+	return input.ReadList(path, file, values.list)
 }
 
 // beginImport fails once, and not per entry, if the host cannot claim. It also

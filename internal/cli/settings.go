@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 const (
 	defaultConfigPath    = "/etc/ringlet/ringlet.toml"
+	maxConfigBytes       = 256 << 10
 	configFlag           = "config"
 	runtimeDirectoryFlag = "runtime-dir"
 	dataDirectoryFlag    = "data-dir"
@@ -90,7 +92,7 @@ func readConfigFile(flag *pflag.Flag, isDaemon bool) (path string, values map[st
 	if _, text := readEnvironmentVariable(flag.Name); text != "" && !isExplicit {
 		path, isExplicit = text, true
 	}
-	contents, err := os.ReadFile(path)
+	contents, err := readLimitedFile(path)
 	if !isExplicit && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && !isDaemon) {
 		return path, nil, nil
 	}
@@ -101,6 +103,19 @@ func readConfigFile(flag *pflag.Flag, isDaemon bool) (path string, values map[st
 		return path, nil, fmt.Errorf("config file %s: %w", path, err)
 	}
 	return path, values, nil
+}
+
+func readLimitedFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, maxConfigBytes+1))
+	if len(contents) > maxConfigBytes {
+		return nil, fmt.Errorf("it is larger than the limit of %d bytes", maxConfigBytes)
+	}
+	return contents, err
 }
 
 // parseConfig accepts keys in any letter case, and with "_" for "-".

@@ -57,7 +57,7 @@ func (input *Input) addEntry(entry Entry) {
 	sameAddress, hasSameAddress := input.byAddress[entry.Address]
 	switch err := api.ValidateID(entry.ID); {
 	case entry.Address.Is6():
-		input.Skipped = append(input.Skipped, Problem{entry.Location, fmt.Sprintf("%s is an IPv6 address", entry.Address)})
+		input.addSkipped(entry.Location, fmt.Sprintf("%s is an IPv6 address", entry.Address))
 	case err != nil:
 		input.addFailure(entry.Location, err)
 	case hasSameID && sameID.Address == entry.Address:
@@ -73,6 +73,13 @@ func (input *Input) addEntry(entry Entry) {
 
 func (input *Input) addFailure(location string, err error) {
 	input.Failures = append(input.Failures, Problem{location, err.Error()})
+}
+
+// addSkipped reports only the first maxProblemCount skips.
+func (input *Input) addSkipped(location, message string) {
+	if len(input.Skipped) < maxProblemCount {
+		input.Skipped = append(input.Skipped, Problem{location, message})
+	}
 }
 
 // ClaimFunc durably assigns address to id.

@@ -41,7 +41,7 @@ func TestListSpellingsReadAlike(t *testing.T) {
 		"sep=;\nweb-1;10.32.0.9\nWeb-2;::ffff:10.32.0.10\nWeb-2;fd00::2\n",
 	} {
 		var input Input
-		require.NoError(t, input.ReadList("list", strings.NewReader(text)))
+		require.NoError(t, input.ReadList("list", strings.NewReader(text), localHost))
 		require.Empty(t, input.Failures, text)
 		require.Equal(t, map[string]string{"10.32.0.9": "web-1", "10.32.0.10": "Web-2"}, mapAddressesToIDs(&input), text)
 	}
@@ -58,11 +58,11 @@ func TestListFailuresNameTheirLines(t *testing.T) {
 10.32.0.6 10.32.0.7
 no-address
 10.32.0.8 "unterminated
-`)))
+`), localHost))
 	require.Equal(t, map[string]string{"10.32.0.2": "imported/10.32.0.2", "10.32.0.3": "name, with comma"}, mapAddressesToIDs(&input))
 	require.Equal(t, []string{"list:1", "list:4", "list:5", "list:6", "list:7", "list:8", "list:9"}, listLocations(input.Failures))
 	require.Contains(t, input.Failures[1].Message, "list:3")
-	require.ErrorContains(t, input.ReadList("list", strings.NewReader("\xff\xfe1\x000\x00")), "not UTF-8")
+	require.ErrorContains(t, input.ReadList("list", strings.NewReader("\xff\xfe1\x000\x00"), localHost), "not UTF-8")
 }
 
 func TestHostLocalEntriesHaveTheIDsOfTheCNIPlugin(t *testing.T) {
@@ -85,7 +85,7 @@ func TestHostLocalEntriesHaveTheIDsOfTheCNIPlugin(t *testing.T) {
 
 func TestClaimsRetryOnlyTransientErrors(t *testing.T) {
 	var input Input
-	require.NoError(t, input.ReadList("list", strings.NewReader("10.32.0.2 delayed\n10.32.0.3 taken\n")))
+	require.NoError(t, input.ReadList("list", strings.NewReader("10.32.0.2 delayed\n10.32.0.3 taken\n"), localHost))
 	var delayedCount, takenCount atomic.Int32
 	input.ClaimEntries(t.Context(), func(_ context.Context, id string, _ netip.Addr) (api.Allocation, error) {
 		if id == "taken" {

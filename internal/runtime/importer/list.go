@@ -1,120 +1,170 @@
 package importer
 
 import (
-	"encoding/csv"
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 )
 
+// AnonymousIDPrefix starts the ID of an address that is listed alone.
+const AnonymousIDPrefix = "imported/"
+
+// Limits on one list.
 const (
-	// MaxListBytes limits a list.
-	MaxListBytes = 64 << 20
-	// AnonymousIDPrefix starts the ID of an address that is listed alone.
-	AnonymousIDPrefix = "imported/"
+	// MaxListBytes allows an orchestrator's table of a whole fleet.
+	MaxListBytes = 256 << 20
+	maxLineBytes = 64 << 10
+	// maxEntryCount is far above the containers of one host.
+	maxEntryCount = 1 << 16
+	// maxProblemCount limits the failures, and separately the headers and the reported skips.
+	maxProblemCount = 1000
 )
 
 var (
-	// idColumnNames is in order of preference.
-	idColumnNames      = []string{"id", "container", "name"}
-	lineEndingReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	// addressFragment matches a mistyped address, so that its line is never taken for a header.
 	addressFragment = regexp.MustCompile(`\d\W+\d+\W+\d+\W+\d|\d\.\d`)
+	// endedStatuses mark a pod that is still listed with the address that it has released.
+	endedStatuses = []string{"Completed", "Succeeded", "Failed", "Evicted"}
 )
 
-// ReadList reads lines that each hold an address and an optional ID, in either
-// order, separated by white space, a comma or a semicolon. It ignores empty lines
-// and lines that start with "#", and skips headers above the first address. With
-// further columns, the header must name one of idColumnNames.
-func (input *Input) ReadList(name string, reader io.Reader) error {
-	contents, err := io.ReadAll(io.LimitReader(reader, MaxListBytes+1))
-	text := strings.TrimPrefix(string(contents), "\ufeff")
-	switch {
-	case err != nil:
-		return err
-	case len(contents) > MaxListBytes:
-		return fmt.Errorf("%s is larger than the limit of %d bytes", name, MaxListBytes)
-	case !utf8.ValidString(text) || strings.ContainsRune(text, 0):
-		return fmt.Errorf("%s is not UTF-8 text; save it with the UTF-8 encoding", name)
+// ListOptions selects this host's rows in a table that has a node column.
+type ListOptions struct {
+	NodeName string
+	// HostAddresses identify the pods that use the host's own network.
+	HostAddresses []netip.Addr
+}
+
+// ApplyDefaults takes the addresses, and the name unless it is set, from the running host.
+func (o *ListOptions) ApplyDefaults() error {
+	hostName, nameErr := os.Hostname()
+	o.NodeName = cmp.Or(o.NodeName, hostName)
+	interfaceAddresses, err := net.InterfaceAddrs()
+	for _, interfaceAddress := range interfaceAddresses {
+		if prefix, err := netip.ParsePrefix(interfaceAddress.String()); err == nil {
+			o.HostAddresses = append(o.HostAddresses, prefix.Addr())
+		}
 	}
-	var header []string
-	isInHeader, lineNumber := true, 0
-	for line := range strings.Lines(lineEndingReplacer.Replace(text)) {
-		lineNumber++
-		if line = strings.TrimSpace(line); strings.Trim(line, ",;\t \"") == "" || line[0] == '#' {
-			continue
+	return errors.Join(nameErr, err)
+}
+
+// listReader reads one list into input.
+type listReader struct {
+	ListOptions
+	input *Input
+	// header is the zero value if the list has none.
+	header     header
+	isInHeader bool
+	// otherNode is the node of the latest row that is not this host's.
+	otherNode  string
+	hasOwnNode bool
+}
+
+// ReadList reads lines that each hold an address and an optional ID, or a table
+// with a header. docs/migration.md describes both.
+func (input *Input) ReadList(name string, source io.Reader, options ListOptions) error {
+	limited := &io.LimitedReader{R: source, N: MaxListBytes + 1}
+	lines := bufio.NewScanner(limited)
+	lines.Buffer(nil, maxLineBytes)
+	lines.Split(splitLines)
+	reader := listReader{ListOptions: options, input: input, isInHeader: true}
+	lineNumber := 1
+	for ; lines.Scan(); lineNumber++ {
+		line := strings.TrimPrefix(lines.Text(), "\ufeff")
+		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
+			return fmt.Errorf("%s:%d is not UTF-8 text; save the list with the UTF-8 encoding", name, lineNumber)
 		}
-		entry, err := parseLine(line, header)
-		entry.Location = fmt.Sprintf("%s:%d", name, lineNumber)
-		switch isInHeader = isInHeader && err != nil && !addressFragment.MatchString(line); {
-		case isInHeader:
-			header, _ = splitFields(strings.ToLower(line))
-			input.Skipped = append(input.Skipped, Problem{entry.Location, fmt.Sprintf("%.100q has no address, and is taken for a header", line)})
-		case err != nil:
-			input.addFailure(entry.Location, err)
-		default:
-			input.addEntry(entry)
+		if trimmed := strings.TrimSpace(line); strings.Trim(trimmed, ",;\t \"|+-=:`") != "" && trimmed[0] != '#' {
+			reader.readLine(fmt.Sprintf("%s:%d", name, lineNumber), line)
 		}
+		if err := reader.checkLimits(); err != nil {
+			return fmt.Errorf("%s %w; nothing was imported", name, err)
+		}
+	}
+	switch {
+	case errors.Is(lines.Err(), bufio.ErrTooLong):
+		return fmt.Errorf("%s:%d is longer than the limit of %d bytes; expected one allocation on each line", name, lineNumber, maxLineBytes)
+	case limited.N == 0:
+		return fmt.Errorf("%s is larger than the limit of %d bytes", name, MaxListBytes)
+	case reader.otherNode != "" && !reader.hasOwnNode:
+		input.Skipped = append(input.Skipped, Problem{name, fmt.Sprintf(
+			"it lists other nodes, such as %q, but not %q; pass this host's name as --node", reader.otherNode, options.NodeName)})
+	}
+	return lines.Err()
+}
+
+// splitLines is bufio.ScanLines, with a carriage return alone as a line ending too.
+func splitLines(data []byte, isAtEnd bool) (advance int, line []byte, err error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, isAtEnd)
+}
+
+func (r *listReader) checkLimits() error {
+	switch input := r.input; {
+	case len(input.Entries) > maxEntryCount:
+		return fmt.Errorf("exceeds the limit of %d allocations of one host", maxEntryCount)
+	case len(input.Failures) > maxProblemCount:
+		return fmt.Errorf("has over %d invalid lines, starting with %s: %s", maxProblemCount, input.Failures[0].Location, input.Failures[0].Message)
+	case r.header.lineCount > maxProblemCount:
+		return fmt.Errorf("has no address in its first %d lines; expected ADDRESS ID on each line", maxProblemCount)
 	}
 	return nil
 }
 
-func parseLine(line string, header []string) (Entry, error) {
-	fields, err := splitFields(line)
-	if err != nil {
-		return Entry{}, fmt.Errorf("%.100q has a misplaced quotation mark", line)
+func (r *listReader) readLine(location, line string) {
+	parsed, err := r.header.parseRow(line)
+	if r.isInHeader = r.isInHeader && len(parsed.addresses) == 0 && (!parsed.hasNoAddress || parsed.id == "") && !addressFragment.MatchString(line); r.isInHeader {
+		r.header.readLine(line)
+		r.input.addSkipped(location, fmt.Sprintf("%.100q has no address, and is taken for a header", strings.TrimSpace(line)))
+		return
 	}
-	var addresses []netip.Addr
-	var ids []string
-	for _, field := range fields {
-		if address, err := netip.ParseAddr(field); err == nil {
-			addresses = append(addresses, address)
-		} else if prefix, err := netip.ParsePrefix(field); err == nil {
-			addresses = append(addresses, prefix.Addr())
-		} else if field != "" {
-			ids = append(ids, field)
-		}
+	if parsed.node != "" && !isSameNode(parsed.node, r.NodeName) {
+		r.otherNode = parsed.node
+		return
 	}
-	for _, name := range idColumnNames {
-		if index := slices.Index(header, name); index >= 0 && len(header) == len(fields) {
-			ids = slices.DeleteFunc([]string{fields[index]}, func(id string) bool { return id == "" })
-			break
-		}
-	}
+	r.hasOwnNode = r.hasOwnNode || parsed.node != ""
 	switch {
-	case len(addresses) != 1:
-		return Entry{}, fmt.Errorf("%.100q has %d valid addresses; expected ADDRESS ID, such as 10.32.0.9 web-1", line, len(addresses))
-	case len(ids) > 1:
-		return Entry{}, fmt.Errorf("%.100q has %d fields that could be the ID; keep one, or add a header with a column \"id\"", line, len(ids))
-	case len(ids) == 0:
-		return Entry{ID: AnonymousIDPrefix + addresses[0].String(), Address: addresses[0]}, nil
+	case err != nil:
+		r.input.addFailure(location, fmt.Errorf("%.100q %w", strings.TrimSpace(line), err))
+	case parsed.hasNoAddress:
+		if parsed.id != "" {
+			r.input.addSkipped(location, fmt.Sprintf("%.100q has no address", parsed.id))
+		}
+	case parsed.node != "" && slices.Contains(endedStatuses, parsed.status):
+		r.input.addSkipped(location, fmt.Sprintf("%.100q has ended (%s)", parsed.id, parsed.status))
+	case parsed.node != "" && slices.Contains(r.HostAddresses, parsed.addresses[0]):
+		r.input.addSkipped(location, fmt.Sprintf("%.100q uses the host's own address", parsed.id))
 	default:
-		return Entry{ID: ids[0], Address: addresses[0]}, nil
+		r.addEntries(location, parsed)
 	}
 }
 
-// splitFields parses line as CSV. The delimiter is the first comma, semicolon or
-// tab outside quotation marks, or else white space.
-func splitFields(line string) ([]string, error) {
-	delimiter, isQuoted := ' ', false
-	for _, character := range line {
-		if isQuoted = isQuoted != (character == '"'); !isQuoted && strings.ContainsRune(",;\t", character) {
-			delimiter = character
-			break
+// addEntries derives an ID for each address that has none of its own.
+func (r *listReader) addEntries(location string, parsed row) {
+	for index, address := range parsed.addresses {
+		id := parsed.id
+		if id == "" {
+			id = AnonymousIDPrefix + address.String()
+		} else if index > 0 {
+			id += "/" + address.String()
 		}
+		r.input.addEntry(Entry{Location: location, ID: id, Address: address})
 	}
-	if delimiter == ' ' {
-		line = strings.ReplaceAll(line, "\u00a0", " ")
-	}
-	reader := csv.NewReader(strings.NewReader(line))
-	reader.Comma, reader.TrimLeadingSpace = delimiter, true
-	fields, err := reader.Read()
-	for index, field := range fields {
-		fields[index] = strings.TrimSpace(field)
-	}
-	return fields, err
+}
+
+// isSameNode accepts a host name with or without its domain.
+func isSameNode(left, right string) bool {
+	left, right = strings.ToLower(left), strings.ToLower(right)
+	return left == right || strings.HasPrefix(left, right+".") || strings.HasPrefix(right, left+".")
 }

@@ -1,0 +1,133 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// ErrNetworkAddress is the error of ParseAddress for a whole network.
+var ErrNetworkAddress = errors.New("is a network, not one address")
+
+// emptyCells are the ways in which tables show a missing value.
+var emptyCells = []string{"", "-", "<none>", "<nil>"}
+
+// row is one line of a list.
+type row struct {
+	id, node, status string
+	addresses        []netip.Addr
+	// hasNoAddress means that the line is well formed, and its container has no address.
+	hasNoAddress bool
+}
+
+// ParseAddress ignores a prefix length, which `ip address` and CNI results include,
+// unless text names a whole network.
+func ParseAddress(text string) (netip.Addr, error) {
+	text = strings.TrimSpace(text)
+	if prefix, err := netip.ParsePrefix(text); err == nil {
+		if !prefix.IsSingleIP() && prefix == prefix.Masked() {
+			return netip.Addr{}, fmt.Errorf("%s %w; to keep it from containers, run `ringlet reserve %[1]s`", text, ErrNetworkAddress)
+		}
+		return prefix.Addr().Unmap(), nil
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		return address, fmt.Errorf("%.100q is not an IP address such as 10.32.0.9", text)
+	}
+	return address.Unmap(), nil
+}
+
+// parseRow reads line by the header's columns if it fits them. An error completes a
+// sentence whose subject is the line.
+func (h *header) parseRow(line string) (parsed row, err error) {
+	cells := h.splitCells(line)
+	getCell := func(names ...string) string {
+		if index := h.findColumn(names...); index >= 0 && cells != nil {
+			return cells[index]
+		}
+		return ""
+	}
+	if cells != nil && h.findColumn(addressColumnNames...) >= 0 && h.findColumn(idColumnNames...) >= 0 {
+		parsed, err = parseAddressCell(getCell(addressColumnNames...))
+	} else if cells != nil {
+		parsed, err = parseFields(cells, h.findColumn(idColumnNames...) >= 0)
+	} else if cells, err := splitFields(line, findDelimiter(line)); err != nil {
+		return parsed, err
+	} else {
+		return parseFields(cells, false)
+	}
+	if h.findColumn(idColumnNames...) >= 0 {
+		parsed.id = getCell(idColumnNames...)
+	}
+	if _, idErr := ParseAddress(parsed.id); idErr == nil && parsed.hasNoAddress {
+		return row{}, errors.New("has an address in the column of the ID, and none in that of the address")
+	}
+	if namespace := getCell("namespace"); namespace != "" && parsed.id != "" {
+		parsed.id = namespace + "/" + parsed.id
+	}
+	parsed.node, parsed.status = getCell("node"), getCell("status")
+	return parsed, err
+}
+
+func parseAddressCell(cell string) (parsed row, err error) {
+	if parsed.hasNoAddress = slices.Contains(emptyCells, cell); parsed.hasNoAddress {
+		return parsed, nil
+	}
+	for text := range strings.SplitSeq(cell, ",") {
+		address, err := ParseAddress(text)
+		if err != nil {
+			return row{}, fmt.Errorf("has an invalid address: %w", err)
+		}
+		parsed.addresses = append(parsed.addresses, address)
+	}
+	parsed.addresses = preferIPv4(parsed.addresses)
+	return parsed, nil
+}
+
+// parseFields finds the address among fields, and the ID unless the header names its column.
+func parseFields(fields []string, hasIDColumn bool) (parsed row, err error) {
+	var ids []string
+	hasMACAddress := false
+	for _, field := range fields {
+		switch address, err := ParseAddress(field); {
+		case err == nil:
+			parsed.addresses = append(parsed.addresses, address)
+		case errors.Is(err, ErrNetworkAddress):
+			return row{}, fmt.Errorf("has an invalid address: %w", err)
+		case isMACAddress(field) && len(ids) > 0:
+			hasMACAddress = true
+		case field != "":
+			ids = append(ids, field)
+		}
+	}
+	parsed.addresses = preferIPv4(parsed.addresses)
+	switch {
+	case len(ids) > 1 && len(parsed.addresses) > 0 && !hasIDColumn:
+		return parsed, fmt.Errorf("has %d fields that could be the ID; keep one, or add a header with a column \"id\"", len(ids))
+	case hasMACAddress && len(ids) == 1:
+		// `weave ps` prints an ID, a MAC address and any number of addresses.
+		parsed.hasNoAddress = len(parsed.addresses) == 0
+	case len(parsed.addresses) != 1:
+		return parsed, fmt.Errorf("has %d valid addresses; expected ADDRESS ID, such as 10.32.0.9 web-1", len(parsed.addresses))
+	}
+	if len(ids) > 0 {
+		parsed.id = ids[0]
+	}
+	return parsed, nil
+}
+
+func isMACAddress(text string) bool {
+	_, err := net.ParseMAC(text)
+	return err == nil && strings.Contains(text, ":")
+}
+
+// preferIPv4 drops the IPv6 addresses of a container that has both kinds.
+func preferIPv4(addresses []netip.Addr) []netip.Addr {
+	if slices.ContainsFunc(addresses, netip.Addr.Is4) {
+		return slices.DeleteFunc(addresses, netip.Addr.Is6)
+	}
+	return addresses
+}
