@@ -1,6 +1,8 @@
 package containers
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,11 +12,8 @@ import (
 
 func TestMigrationFromHostLocalWithBridge(t *testing.T) {
 	runIsolated(t, nil, func() {
-		// The commands are those of docs/migration.md.
-		checkMigration(t, "bridge", `
-			ip address add 10.32.0.1/12 dev cni0
-			ip address add 10.32.7.1/32 dev cni0
-			ip address del 10.32.7.1/24 dev cni0`)
+		commands := slices.Concat(readManualCommands(t, "In step 3"), readManualCommands(t, "In step 5"))
+		checkMigration(t, "bridge", strings.ReplaceAll(strings.Join(commands, "\n"), "sysctl", "busybox sysctl"))
 	})
 }
 
