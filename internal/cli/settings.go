@@ -124,7 +124,7 @@ func parseConfig(contents []byte) (map[string]any, error) {
 	if err := toml.Unmarshal(bytes.TrimPrefix(contents, []byte("\ufeff")), &document); err != nil {
 		if located, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 			line, _ := located.Position()
-			return nil, fmt.Errorf("line %d: %w; expected UTF-8 lines of the form key = \"value\", with straight quotes", line, err)
+			return nil, fmt.Errorf("line %d: %w; expected UTF-8 lines of the form key = \"value\", with straight quotes and plain spaces", line, err)
 		}
 		return nil, err
 	}

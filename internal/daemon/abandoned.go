@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/google/renameio/v2"
+
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/view"
@@ -80,10 +82,7 @@ func (l *abandonedList) saveFile() error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(l.path+".tmp", encoded, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(l.path+".tmp", l.path)
+	return renameio.WriteFile(l.path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(l.path)))
 }
 
 // recordAbandonedAllocations saves the allocations of a stale instance for its successor.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/buger/jsonparser"
+	"github.com/valyala/fastjson"
 )
 
 const (
@@ -88,7 +88,7 @@ func (c pluginClient) releaseAddress(id string, _ netip.Addr) error {
 }
 
 func decodePrefixField(document []byte, path ...string) (netip.Addr, error) {
-	text, _ := jsonparser.GetString(document, path...) // A missing field fails to parse.
+	text := fastjson.GetString(document, path...) // A missing field fails to parse.
 	prefix, err := netip.ParsePrefix(text)
 	if err != nil {
 		return netip.Addr{}, fmt.Errorf("the reply %q has no prefix at %v", document, path)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/buger/jsonparser"
+	"github.com/valyala/fastjson"
 
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -27,7 +27,7 @@ func (c minimalClient) allocateAddress(id string) (netip.Addr, error) {
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	text, _ := jsonparser.GetString(body, "address") // A missing field fails to parse.
+	text := fastjson.GetString(body, "address") // A missing field fails to parse.
 	return netip.ParseAddr(text)
 }
 

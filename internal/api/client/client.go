@@ -81,15 +81,20 @@ func (c *Client) Do(ctx context.Context, method, path string, body, reply any) e
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout after %s", timeout))
 	defer cancel()
-	request := fmt.Appendf(nil, "%s %s HTTP/1.1\r\nHost: ringlet\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", method, path, len(encoded), encoded)
+	var request fasthttp.Request
+	request.Header.SetMethod(method)
+	request.Header.SetRequestURI(path)
+	request.Header.SetHost("ringlet")
+	request.SetConnectionClose()
+	request.SetBodyRaw(encoded)
 	var response fasthttp.Response
-	if err := c.sendRequest(ctx, request, &response); err != nil {
+	if err := c.sendRequest(ctx, &request, &response); err != nil {
 		return err
 	}
 	return decodeResponse(&response, reply)
 }
 
-func (c *Client) sendRequest(ctx context.Context, request []byte, response *fasthttp.Response) error {
+func (c *Client) sendRequest(ctx context.Context, request *fasthttp.Request, response *fasthttp.Response) error {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", c.socketPath)
 	if errors.Is(err, fs.ErrPermission) {
 		return fmt.Errorf("cannot reach the daemon: %w; run the command as the daemon's user, normally root", err)
@@ -100,7 +105,7 @@ func (c *Client) sendRequest(ctx context.Context, request []byte, response *fast
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 
 	// The daemon may refuse a request, and close, before it has read all of it.
-	_, writeErr := connection.Write(request)
+	_, writeErr := request.WriteTo(connection)
 	if err := response.Read(bufio.NewReader(connection)); err != nil {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)

@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/google/renameio/v2"
 )
 
 // Limits on a key file.
@@ -78,7 +80,12 @@ func ReadFile(path string) (Keyring, error) {
 // CreateFile writes a key file that only its owner can read. It refuses to
 // replace an existing file.
 func (keys Keyring) CreateFile(path string) error {
-	err := keys.writeFile(path, os.Link)
+	err := keys.writeFile(path, func(file *renameio.PendingFile) error {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		return os.Link(file.Name(), path)
+	})
 	if errors.Is(err, os.ErrExist) {
 		return fmt.Errorf("key file %s: %w; replacing it would disconnect this host from its cluster", path, os.ErrExist)
 	}
@@ -86,9 +93,11 @@ func (keys Keyring) CreateFile(path string) error {
 }
 
 // ReplaceFile atomically replaces a key file.
-func (keys Keyring) ReplaceFile(path string) error { return keys.writeFile(path, os.Rename) }
+func (keys Keyring) ReplaceFile(path string) error {
+	return keys.writeFile(path, (*renameio.PendingFile).CloseAtomicallyReplace)
+}
 
-func (keys Keyring) writeFile(path string, publish func(temporaryPath, path string) error) error {
+func (keys Keyring) writeFile(path string, publish func(*renameio.PendingFile) error) error {
 	if err := keys.validateCount(path); err != nil {
 		return err
 	}
@@ -101,14 +110,13 @@ func (keys Keyring) writeFile(path string, publish func(temporaryPath, path stri
 		return fmt.Errorf("write key file %s: %w", path, err)
 	}
 	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), ".ringlet-key-*")
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
 	if err != nil {
 		return fmt.Errorf("write key file %s: %w", path, err)
 	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = errors.Join(publish(file.Name(), path), directory.Sync())
+	defer func() { _ = file.Cleanup() }() // A leftover temporary file is harmless.
+	if _, err = file.Write(content); err == nil {
+		err = errors.Join(publish(file), directory.Sync())
 	}
 	if err != nil {
 		return fmt.Errorf("write key file %s: %w", path, err)

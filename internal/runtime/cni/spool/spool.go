@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/google/renameio/v2"
+
 	"ringlet/internal/platform/netns"
 )
 
@@ -57,33 +59,25 @@ func LocateDurable(runtimeDirectory string) Spool {
 }
 
 // Write atomically creates or replaces the entry for entry.ID, creating the
-// directory if necessary. Callers must not write one ID concurrently.
+// directory if necessary.
 func (s Spool) Write(entry Entry) error {
 	if err := os.MkdirAll(string(s), 0o700); err != nil {
 		return err
 	}
-	return s.writeEntry(entry, 0)
+	return s.writeEntry(entry)
 }
 
 // WriteDurably is Write for an existing directory, and returns once the entry is on disk.
 func (s Spool) WriteDurably(entry Entry) error {
-	if err := s.writeEntry(entry, os.O_SYNC); err != nil {
+	if err := s.writeEntry(entry); err != nil {
 		return err
 	}
 	return s.Sync()
 }
 
-func (s Spool) writeEntry(entry Entry, flags int) error {
-	path := s.GetEntryPath(entry.ID)
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(file, entryFormat, entry.ID, entry.Namespace.Inode, entry.Namespace.Path)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
+func (s Spool) writeEntry(entry Entry) error {
+	content := fmt.Appendf(nil, entryFormat, entry.ID, entry.Namespace.Inode, entry.Namespace.Path)
+	return renameio.WriteFile(s.GetEntryPath(entry.ID), content, 0o600, renameio.WithTempDir(string(s)))
 }
 
 // Sync makes earlier additions and removals durable.

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/google/renameio/v2"
+
 	"ringlet/internal/testing/testbed/topology"
 )
 
@@ -87,11 +89,7 @@ func (i *Inventory) saveState() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(i.directory, inventoryFile)
-	if err := os.WriteFile(path+".tmp", encoded, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return renameio.WriteFile(filepath.Join(i.directory, inventoryFile), encoded, 0o600, renameio.WithTempDir(i.directory))
 }
 
 // RunHook reads a daemon's list of unreachable hosts from input, and prints to

@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
-	"strconv"
 
-	"github.com/buger/jsonparser"
 	"github.com/valyala/fasthttp"
+	"github.com/valyala/fastjson"
 )
 
 const allocationsPath = "/v1/allocations/"
+
+var parsers fastjson.ParserPool
 
 // Outcome is the result of a request: OK, the daemon's error code, or a
 // transport failure.
@@ -66,16 +67,16 @@ func AppendRelease(buffer []byte, id string) []byte {
 }
 
 func appendRequest(buffer []byte, method, path, id, body string) []byte {
-	for _, part := range [...]string{
-		method, " ", path, url.PathEscape(id), " HTTP/1.1\r\nHost: ringlet\r\nContent-Length: ", strconv.Itoa(len(body)), "\r\n\r\n", body,
-	} {
-		buffer = append(buffer, part...)
-	}
-	return buffer
+	request := fasthttp.AcquireRequest()
+	defer fasthttp.ReleaseRequest(request)
+	request.Header.SetMethod(method)
+	request.Header.SetRequestURI(path + url.PathEscape(id))
+	request.Header.SetHost("ringlet")
+	request.Header.SetContentLength(len(body))
+	return append(request.Header.AppendBytes(buffer), body...)
 }
 
-// Decoder parses replies. It reuses its buffers, so a successful reply
-// allocates nothing.
+// Decoder parses replies. It reuses its buffers.
 type Decoder struct {
 	source   bytes.Reader
 	reader   bufio.Reader
@@ -103,22 +104,22 @@ func decodeAllocation(response *fasthttp.Response) Reply {
 	if reply := decodeOutcome(response, fasthttp.StatusOK); reply.Outcome != OK {
 		return reply
 	}
-	text, _ := jsonparser.GetUnsafeString(response.Body(), "address") // a missing field fails to parse
-	address, err := netip.ParseAddr(text)
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	body, _ := parser.ParseBytes(response.Body()) // A malformed body has no address.
+	address, err := netip.ParseAddr(string(body.GetStringBytes("address")))
 	if err != nil {
 		return describeMalformedReply(response)
 	}
-	waited, _ := jsonparser.GetBoolean(response.Body(), "waited") // the field is optional
-	return Reply{Outcome: OK, Address: address, Waited: waited}
+	return Reply{Outcome: OK, Address: address, Waited: body.GetBool("waited")}
 }
 
 func decodeOutcome(response *fasthttp.Response, expectedStatus int) Reply {
 	if response.StatusCode() == expectedStatus {
 		return Reply{Outcome: OK}
 	}
-	code, codeErr := jsonparser.GetString(response.Body(), "code")
-	message, messageErr := jsonparser.GetString(response.Body(), "message")
-	if codeErr != nil || messageErr != nil {
+	code, message := fastjson.GetString(response.Body(), "code"), fastjson.GetString(response.Body(), "message")
+	if code == "" || message == "" {
 		return describeMalformedReply(response)
 	}
 	return Reply{Outcome: Outcome(code), Message: message}
