@@ -67,7 +67,8 @@ inline commit_epoch() {
   initialize_successor(polled);
   epochs[epoch_count].number = epochs[epoch_count].number + RECOVERY_GAP * (COUNTER(ATTEMPT.ballot) - COUNTER(epochs[polled].ballot));
   epochs[epoch_count].ballot = ATTEMPT.ballot;
-  epochs[epoch_count].voters = ATTEMPT.census;
+  epochs[epoch_count].voters = (HAS_ABSENT_HOST -> BIT(0) : ATTEMPT.census);
+  epochs[epoch_count].absent = (HAS_ABSENT_HOST -> BIT(1) & ~ATTEMPT.census & ~ATTEMPT.named : 0);
   ATTEMPT.answers.epoch = epoch_count;
   epoch_count++;
   WHEN(ATTEMPT.has_export && SELF.replica.record < EXPORT_RECORD)
@@ -106,6 +107,7 @@ proctype coordinator(byte self) {
        ATTEMPT.phase == IDLE && CONTAINS(running, self) && attempt_count < ATTEMPT_LIMIT &&
        (IS_DONOR_JOINER || CONTAINS(destroyed, DONOR)) ->
        attempt_count++;
+       ATTEMPT.named = (HAS_ABSENT_HOST -> destroyed : 0);
        send_request(CENSUS)
      }
   :: atomic {

@@ -15,6 +15,7 @@ typedef Attempt {
   byte awaited;
   byte census;       /* The hosts that answered the census, */
   byte incarnations; /* and those of them that had restarted. */
+  byte named;        /* The hosts that the operator has declared destroyed. */
   bit is_needed;
   bit has_export;
   Replica request;   /* The coordinator's replica when it sent the current request. */
@@ -30,6 +31,7 @@ inline end_attempt() {
   ATTEMPT.awaited = 0;
   ATTEMPT.census = 0;
   ATTEMPT.incarnations = 0;
+  ATTEMPT.named = 0;
   ATTEMPT.is_needed = false;
   ATTEMPT.has_export = false;
   clear_replica(ATTEMPT.request);
@@ -61,7 +63,7 @@ proctype donor() {
  * them. Only the coordinator learns the decision.
  */
 #define MAY_RUN_ROUND(responders) \
-  (self != FOREIGN && SELF.replica.epoch != 0 && (round_count < ROUND_LIMIT || EPOCH_OF(self).successor != 0) && \
+  (self != FOREIGN && !(HAS_ABSENT_HOST && self == 1) && SELF.replica.epoch != 0 && (round_count < ROUND_LIMIT || EPOCH_OF(self).successor != 0) && \
    IS_MAJORITY(responders, EPOCH_OF(self).voters) && ((FROZEN_HOSTS & (responders)) == 0 || !IS_ENFORCED(freeze_rounds)) && \
    EPOCH_OF(1 - self).number <= EPOCH_OF(self).number && \
    (!CONTAINS(responders, FOREIGN) || EPOCH_OF(FOREIGN).number <= EPOCH_OF(self).number))
@@ -78,7 +80,12 @@ inline run_round(responders) {
   }
   WHEN(epochs[polled].successor == 0)
     initialize_successor(polled);
-    WHEN(CONTAINS(destroyed, OWNER(SELF.replica.record)))
+    epochs[epoch_count].absent = epochs[polled].absent & ~(reported_epoch == polled -> reported : 0);
+    WHEN(epochs[epoch_count].absent != 0 && IS_SUBSET(epochs[epoch_count].absent, destroyed))
+      report_event(reports_repeated);
+      epochs[epoch_count].absent = (IS_ENFORCED(repeat_reports) -> running | stopped : 0)
+    END_WHEN;
+    WHEN(CONTAINS(destroyed, OWNER(SELF.replica.record)) && (epochs[epoch_count].absent == 0 || !IS_ENFORCED(await_absent_hosts)))
       epochs[epoch_count].decided_record = RECORD(epochs[epoch_count].number, self)
     END_WHEN;
     epochs[polled].successor = epoch_count;
@@ -99,14 +106,15 @@ proctype host(byte self) {
        select(sender : 0 .. DONOR);
        if
        :: d_step { CONTAINS(hosts[sender].open_links, self) -> deliver_replica(self, hosts[sender].in_flight) }
-       :: d_step { deliver_replica(self, hosts[sender].replica) }
+       :: d_step { WHEN(!CONTAINS(stopped, sender)) deliver_replica(self, hosts[sender].replica) END_WHEN }
        fi;
        sender = 0
      }
   :: d_step { CONTAINS(running, self) && MAY_RUN_ROUND(running) -> run_round(running) }
   :: d_step { CONTAINS(running, self) && MAY_RUN_ROUND(running & ~BIT(FOREIGN)) -> run_round((running & ~BIT(FOREIGN))) }
+  :: d_step { HAS_ABSENT_HOST && CONTAINS(running, self) && MAY_RUN_ROUND(BIT(0)) -> run_round(BIT(0)) }
   :: d_step {
-       CONTAINS(running, self) && self != FOREIGN && COUNT(destroyed & ~BIT(DONOR)) < DESTRUCTION_LIMIT ->
+       CONTAINS(running, self) && self != FOREIGN && (self == 1 || !HAS_ABSENT_HOST) && COUNT(destroyed & ~BIT(DONOR)) < DESTRUCTION_LIMIT ->
        end_attempt();
        destroy_host(self)
      }

@@ -1,6 +1,6 @@
 /*
- * `ringlet recover` for one domain and one address: internal/protocol/membership/recover.go
- * and promise.go. docs/safety.md lists the abstractions. A file in
+ * `ringlet recover` for one domain and one address: internal/protocol/recovery and
+ * membership/freezer.go. docs/safety.md lists the abstractions. A file in
  * ../configurations sets these parameters and includes this file:
  *
  *   COORDINATORS       the set of hosts on which the command may run
@@ -11,7 +11,12 @@
  *   IS_DONOR_JOINER    0: the donor is the only voter, so its destruction ends the quorum.
  *                      1: the voters of the preceding epoch are lost, so writes complete
  *                         but rounds do not, and the donor may join at any time.
+ *   HAS_ABSENT_HOST    optional. 1: host 1 belongs to another domain, and may be down during the recovery.
  */
+
+#ifndef HAS_ABSENT_HOST
+#define HAS_ABSENT_HOST 0
+#endif
 
 #include "../check.pml"
 
@@ -24,26 +29,31 @@ mtype = {
 /* Events whose reachability shows that a configuration exercises the protocol. */
 mtype = {
   recovery_committed, recovery_repeated, commit_lost, ballot_preempted, restart_detected,
-  export_recovered, takeover_adopted
+  export_recovered, takeover_adopted, absent_reported, reports_repeated
 };
 
 /* Rules. */
 mtype = {
-  require_every_host,   /* Each host answers or is destroyed. */
-  close_other_links,    /* M13: a promise discards what ended processes have left in flight. */
-  freeze_writes,        /* M13: a host that has promised takes no part in quorum writes, */
+  require_every_host,   /* Each running host answers. */
+  close_other_links,    /* A promise discards what ended processes have left in flight. */
+  freeze_writes,        /* A host that has promised takes no part in quorum writes, */
   freeze_rounds,        /* or in rounds. */
   report_ring,          /* A promise is answered with the ring, */
   report_exports,       /* and with the stored exports, which enter the recovered epoch. */
   check_incarnation,    /* An attempt ends if a host has restarted since the census, */
   check_ballot,         /* if a host has promised a higher ballot, */
   check_base_epoch,     /* or if the coordinator has received another epoch. */
-  store_at_new_voters   /* The new voters store the merged ring before the commit. */
+  store_at_new_voters,  /* The new voters store the merged ring before the commit. */
+  await_absent_hosts,   /* No takeover runs until each absent host has reported its ring. */
+  report_closes_links,  /* That report discards what ended processes have left in flight. */
+  repeat_reports,       /* If an absent host is destroyed instead, every host reports again, */
+  sync_while_waiting    /* and until then hosts sync a record before they pass it on. */
 };
 
 #include "state.pml"
 #include "host.pml"
 #include "coordinator.pml"
+#include "absent.pml"
 
 proctype monitor() {
   do
@@ -61,6 +71,7 @@ init {
     run donor();
     for (started : 0 .. FOREIGN) {
       run host(started);
+      WHEN(HAS_ABSENT_HOST) run absentee(started) END_WHEN;
       WHEN(CONTAINS(COORDINATORS, started)) run coordinator(started) END_WHEN
     }
   }

@@ -25,6 +25,7 @@ typedef Epoch {
   byte ballot;    /* Of the latest recovery in its ancestry. */
   byte ancestors; /* A set of indexes that includes its own. */
   byte voters;
+  byte absent;    /* The hosts whose reports the takeover waits for. */
   byte decided_record;
   byte successor  /* The index that an ordinary round has decided after it, or 0. */
 }
@@ -45,6 +46,11 @@ byte running = BIT(0) | BIT(1) | BIT(FOREIGN) | (1 - IS_DONOR_JOINER) * BIT(DONO
 byte destroyed;
 byte holders = (1 - IS_DONOR_JOINER) * BIT(DONOR); /* The running hosts that have adopted the address. */
 byte export_voters;                                /* The voters that store the donor's export, under epoch 0. */
+byte stopped;                                      /* The hosts that are down, with their disks intact. */
+bit has_stopped;
+Replica reports[FOREIGN + 1];                      /* What each host has last sent as an absent host. */
+byte reported;                                     /* The reports under its newest epoch that host 0 has received. */
+byte reported_epoch;
 byte attempt_count, round_count, restart_count;
 
 /* A temporary. It is not live outside a d_step. */
@@ -64,7 +70,8 @@ hidden byte peer_index;
   destination.epoch = (epochs[source.epoch].number > epochs[destination.epoch].number -> source.epoch : destination.epoch)
 
 /* Delivery is causal: each message brings the replica that its sender had. */
-#define deliver_replica(at, source) merge_replica(hosts[at].replica, source); adopt_record(at)
+#define deliver_replica(at, source) merge_replica(hosts[at].replica, source); adopt_record(at); \
+  WHEN(HAS_ABSENT_HOST && IS_ENFORCED(sync_while_waiting) && (IS_FROZEN(at) || EPOCH_OF(at).absent != 0)) sync_log(at) END_WHEN
 
 inline sync_log(syncing) {
   WHEN(restart_count < RESTART_LIMIT) copy_replica(hosts[syncing].durable, hosts[syncing].replica) END_WHEN
@@ -81,6 +88,8 @@ inline adopt_record(adopting) {
 inline end_process(ending) {
   copy_replica(hosts[ending].in_flight, hosts[ending].replica);
   hosts[ending].open_links = ((hosts[ending].replica.record | hosts[ending].replica.epoch) != 0 -> running & ~BIT(ending) : 0);
+  WHEN(HAS_ABSENT_HOST) REMOVE(hosts[DONOR].open_links, ending) END_WHEN;
+  WHEN(ending == 0) reported = 0 END_WHEN;
   clear_replica(hosts[ending].replica)
 }
 
