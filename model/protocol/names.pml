@@ -24,22 +24,22 @@ mtype = {
   eligible_donor,        /* A suspended host is admitted again before it transfers. */
   carry_eligible_epoch,  /* A grant carries its author's highest eligible epoch, not its newest. */
   eligible_recipient,    /* A grant names a host that is eligible under the donor's epoch. */
-  eligible_author,       /* M2: a grant of a suspended author is refused too. */
-  adopt_after_admission, /* M3: nothing is adopted before the first admission completes. */
-  pool_at_own_version,   /* M4: refused grants never share a pool record. */
-  generation_cap,        /* M5: a write raises a generation only up to an epoch's. */
-  own_domain_cap,        /* M5: that epoch is of the writer's domain. */
+  eligible_author,       /* A grant of a suspended author is refused too. */
+  adopt_after_admission, /* Nothing is adopted before the first admission completes. */
+  pool_at_own_version,   /* Refused grants never share a pool record. */
+  generation_cap,        /* A write raises a generation only up to an epoch's. */
+  own_domain_cap,        /* That epoch is of the writer's domain. */
   merge_epoch_records    /* Storing an epoch merges its exports and takeovers. */
 };
 
 /* Rules of quorum writes. */
 mtype = {
-  abandon_first_admission, /* M3: a first admission is not retried under a later epoch. */
+  abandon_first_admission, /* A first admission is not retried under a later epoch. */
   admission_majority,      /* An admission needs a majority. */
-  export_majority,         /* M6: an export needs a majority. */
+  export_majority,         /* An export needs a majority. */
   never_cancel_export,     /* M6 */
   never_readopt_export,    /* M6 */
-  single_epoch_majority,   /* M6: acknowledgements do not count across epochs. */
+  single_epoch_majority,   /* Acknowledgements do not count across epochs. */
   carry_superseded,        /* An export carries the records that it supersedes. */
   refuse_older_epoch,      /* A voter stores only writes under its newest epoch. */
   refuse_fenced_sender     /* A voter stores no write of a fenced or retired host. */
@@ -53,11 +53,11 @@ mtype = {
   report_previous_writes,      /* A poll under e returns the writes under e-1. */
   omit_older_writes,           /* It returns none from before e-1. */
   poll_current_voters,         /* It reaches a majority of the voters of e. */
-  poll_previous_voters,        /* M8: and of e-1. */
+  poll_previous_voters,        /* And of e-1. */
   require_evidence,            /* Silence does not fence a member. */
   evidence_before_poll,        /* Only evidence from before the poll fences. */
   record_admission,            /* A reported admission raises last_eligible. */
-  fence_before_retiring,       /* M7: only members that the polled epoch shows as fenced retire. */
+  fence_before_retiring,       /* Only members that the polled epoch shows as fenced retire. */
   link_members,                /* An unfenced member blocks those whose intervals overlap its own. */
   link_interval_ends,          /* Intervals that share only an end overlap. */
   link_transitively,           /* A blocked member blocks others in turn. */
@@ -68,5 +68,5 @@ mtype = {
   apply_exports,               /* Takeovers are computed after the reported exports are applied. */
   publish_after_decision,      /* A proposal's records enter no ring before it is decided. */
   store_checkpoint,            /* A voter stores the checkpoint before it accepts. */
-  repropose_with_checkpoint    /* M9: an accepted value is returned with its checkpoint. */
+  repropose_with_checkpoint    /* An accepted value is returned with its checkpoint. */
 };

@@ -1,11 +1,12 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
 )
 
 // jitterPerMember spreads what all members of a domain send at about the same time.
@@ -13,79 +14,44 @@ const jitterPerMember = 300 * time.Microsecond
 
 // domain is the host's state for one domain, whether or not it belongs to it.
 type domain struct {
-	*Membership
-	id hostid.Domain
-
-	voter     voterState
-	responder responderState
-	scheduler scheduler
-	notices   noticeState
-	hook      hookState
-	split     splitState
-	// round is the round that this host coordinates, or nil.
-	round *round
+	voter       *voter
+	responder   *responder
+	scheduler   *scheduler
+	coordinator *coordinator
+	notices     *notifier
+	hook        *hookCaller
+	split       *splitDetector
 }
 
-func (m *Membership) getDomain(id hostid.Domain) *domain {
-	d := m.domains[id]
-	if d == nil {
-		d = &domain{Membership: m, id: id}
-		d.responder.task = m.newTask(d.sendDelayedAnswer)
-		d.scheduler.task = m.newTask(d.startRoundIfNeeded)
-		d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
-		d.notices.retry = m.newRetry(noticeRetryDelay, d.sendNotice)
-		d.notices.reportTask = m.newTask(d.reportUnreachable)
-		d.notices.declarations = make(map[hostid.ID]time.Duration)
-		d.split.task = m.newTask(d.probeSplit)
-		d.hook.task = m.newTask(d.runFenceHook)
-		m.domains[id] = d
-	}
-	return d
+// domainTable holds the host's state for every domain.
+type domainTable struct {
+	*process
+	freezer *freezer
+
+	byID         map[hostid.Domain]*domain
+	createDomain func(hostid.Domain) *domain
 }
 
 // findCurrentDomain returns the domain of a message, or nil if the message is
 // not for its newest epoch or a recovery has frozen it.
-func (m *Membership) findCurrentDomain(message header) *domain {
-	newest := m.replica.Epoch(message.Domain)
-	if newest == nil || newest.Number != message.Epoch || m.isFrozen(newest) {
+func (t *domainTable) findCurrentDomain(message header) *domain {
+	newest := t.replica.Epoch(message.Domain)
+	if newest == nil || newest.Number != message.Epoch || t.freezer.isFrozen(newest) {
 		return nil
 	}
-	return m.getDomain(message.Domain)
+	return t.getDomain(message.Domain)
 }
 
-func (d *domain) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id) }
-
-func (d *domain) isVoter() bool { return d.getNewestEpoch().Voters.Contains(d.self.Node) }
-
-func (d *domain) handleEpoch(isUnchanged bool) {
-	d.stopRound()
-	d.pruneWrites()
-	d.resetScheduler(isUnchanged)
-	d.resetNotices(isUnchanged)
-	d.scheduleFenceHook()
+func (d *domain) applyEpoch(isUnchanged bool) {
+	d.coordinator.stopRound()
+	d.voter.pruneWrites()
+	d.scheduler.resetScheduler(isUnchanged)
+	d.notices.resetNotices(isUnchanged)
+	d.hook.scheduleFenceHook()
 }
 
 func computeJitterWindow(newest *epoch.Epoch) time.Duration {
 	return jitterPerMember * time.Duration(len(newest.Members))
-}
-
-// broadcastToVoters floods a message for the voters of newest, inside the site
-// if that is likely to reach them and has not already failed.
-func (m *Membership) broadcastToVoters(newest *epoch.Epoch, attemptCount int, kind messaging.Kind, body any) {
-	scope := messaging.Fleet
-	if attemptCount == 0 && newest.Site == m.self.Site && !newest.HasBorrowedVoters() && m.hasMemberNeighbor(newest) {
-		scope = messaging.Site
-	}
-	m.network.Broadcast(scope, kind, body)
-}
-
-func (m *Membership) hasMemberNeighbor(newest *epoch.Epoch) bool {
-	for _, peer := range m.network.Neighbors() {
-		if len(newest.ListNodeMembers(peer.Node)) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // findActiveMember returns the active identity of node in newest, or nil.
@@ -108,21 +74,45 @@ func listMembersInState(newest *epoch.Epoch, state epoch.State) []*epoch.Member 
 	return members
 }
 
-// listActiveNeighbors returns the active members, of any domain, that have a link to this host.
-func (m *Membership) listActiveNeighbors() []hostid.ID {
-	var ids []hostid.ID
-	for _, peer := range m.network.Neighbors() {
-		for _, newest := range m.replica.Epochs() {
-			if member := findActiveMember(newest, peer.Node); member != nil {
-				ids = append(ids, member.ID)
-			}
+// scheduleTakeovers schedules a round if a changed record names a pool or a retired identity.
+func (t *domainTable) scheduleTakeovers(changed ring.Records) {
+	for _, newest := range t.replica.Epochs() {
+		isReclaimable := func(record ring.Record) bool { return newest.IsReclaimable(record.Owner) }
+		if newest.Voters.Contains(t.self.Node) && slices.ContainsFunc(changed, isReclaimable) {
+			t.getDomain(newest.Domain).scheduler.scheduleRound()
 		}
 	}
-	return ids
 }
 
-// hasEnded reports whether the replica shows id as fenced or retired.
-func (m *Membership) hasEnded(id hostid.ID) bool {
-	newest := m.replica.Epoch(id.Domain)
-	return newest != nil && newest.IsFencedOrRetired(id)
+// scheduleSplitProbe probes the remote domain of node if a dial to it contradicts
+// what is known about that domain, or if that knowledge is getting old.
+func (t *domainTable) scheduleSplitProbe(node hostid.Node, isConnected bool) {
+	for _, newest := range t.replica.Epochs() {
+		if newest.Site == t.self.Site || findActiveMember(newest, node) == nil || !t.replica.HasMember(t.self.Node) {
+			continue
+		}
+		if d := t.getDomain(newest.Domain); isConnected && d.split.isUnreachable() || !isConnected && t.environment.Now() >= d.split.earliestProbe {
+			d.split.task.ScheduleWithin(t.drawDelay(splitProbeJitter))
+		}
+	}
+}
+
+// declareDestroyed publishes evidence against a member to its domain.
+func (t *domainTable) declareDestroyed(id hostid.ID) {
+	notices := t.getDomain(id.Domain).notices
+	notices.declarations[id] = t.environment.Now() + declarationTimeout
+	notices.retry.restartWithin(0)
+}
+
+func (t *domainTable) restartNotices() {
+	for _, newest := range t.replica.Epochs() {
+		t.getDomain(newest.Domain).notices.retry.restartWithin(0)
+	}
+}
+
+func (t *domainTable) getDomain(id hostid.Domain) *domain {
+	if t.byID[id] == nil {
+		t.byID[id] = t.createDomain(id)
+	}
+	return t.byID[id]
 }

@@ -24,11 +24,12 @@ const (
 // exactly once, on the event loop, with no identities after a failure.
 type FenceHook = func(hosts []*epoch.Member, done func(destroyed []hostid.ID))
 
-// SetFenceHook sets the fence hook, before Start. The host calls it, one call at
-// a time, for the suspended members of its own domain.
-func (m *Membership) SetFenceHook(hook FenceHook) { m.fenceHook = hook }
+type hookCaller struct {
+	domainScope
+	identity *identityKeeper
+	domains  *domainTable
 
-type hookState struct {
+	fenceHook *FenceHook
 	task      *env.Task
 	isCalling bool
 	// suspended holds the rows that the hook is asked about, for the callCount-th time.
@@ -37,49 +38,49 @@ type hookState struct {
 }
 
 // scheduleFenceHook restarts the back-off if a new epoch has changed the suspended members.
-func (d *domain) scheduleFenceHook() {
+func (h *hookCaller) scheduleFenceHook() {
 	var suspended []*epoch.Member
-	if newest := d.getNewestEpoch(); d.fenceHook != nil && (d.isVoter() || newest.HasState(d.Self(), epoch.Active)) {
+	if newest := h.getNewestEpoch(); *h.fenceHook != nil && (h.isVoter() || newest.HasState(h.identity.getAdmittedID(), epoch.Active)) {
 		// A row that a recovery has inferred names no machine, which an inventory could report as deleted.
 		suspended = slices.DeleteFunc(listMembersInState(newest, epoch.Suspended), func(member *epoch.Member) bool { return member.Name == "" })
 	}
-	if !slices.Equal(suspended, d.hook.suspended) {
-		d.hook.suspended, d.hook.callCount = suspended, 0
+	if !slices.Equal(suspended, h.suspended) {
+		h.suspended, h.callCount = suspended, 0
 	}
-	d.scheduleHookCall()
+	h.scheduleHookCall()
 }
 
-func (d *domain) scheduleHookCall() {
-	if len(d.hook.suspended) == 0 || d.hook.isCalling {
-		d.hook.task.Cancel()
+func (h *hookCaller) scheduleHookCall() {
+	if len(h.suspended) == 0 || h.isCalling {
+		h.task.Cancel()
 		return
 	}
-	newest := d.getNewestEpoch()
-	switch rank := newest.Voters.Index(d.self.Node); {
+	newest := h.getNewestEpoch()
+	switch rank := newest.Voters.Index(h.self.Node); {
 	case rank < 0 || rank >= primaryCallerCount:
-		if !d.hook.task.IsScheduled() {
-			d.hook.task.Reschedule(initialHookDelay + d.drawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
+		if !h.task.IsScheduled() {
+			h.task.Reschedule(initialHookDelay + h.drawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 		}
-	case d.hook.callCount == 0:
-		d.hook.task.ScheduleWithin(initialHookDelay * time.Duration(rank))
+	case h.callCount == 0:
+		h.task.ScheduleWithin(initialHookDelay * time.Duration(rank))
 	default:
-		d.hook.task.ScheduleWithin(d.environment.AddJitter(computeBackoff(initialHookDelay, d.hook.callCount-1, maxHookDelay)))
+		h.task.ScheduleWithin(h.environment.AddJitter(computeBackoff(initialHookDelay, h.callCount-1, maxHookDelay)))
 	}
 }
 
-func (d *domain) runFenceHook() {
-	asked := d.hook.suspended
-	d.hook.isCalling = true
-	d.hook.callCount++
-	d.countEvent("fence_hook_called")
-	d.fenceHook(slices.Clone(asked), func(destroyed []hostid.ID) {
-		d.hook.isCalling = false
+func (h *hookCaller) runFenceHook() {
+	asked := h.suspended
+	h.isCalling = true
+	h.callCount++
+	h.countEvent("fence_hook_called")
+	(*h.fenceHook)(slices.Clone(asked), func(destroyed []hostid.ID) {
+		h.isCalling = false
 		for _, member := range asked {
 			if slices.Contains(destroyed, member.ID) {
-				d.countEvent("fence_hook_evidence")
-				d.declareDestroyed(member.ID)
+				h.countEvent("fence_hook_evidence")
+				h.domains.declareDestroyed(member.ID)
 			}
 		}
-		d.scheduleHookCall()
+		h.scheduleHookCall()
 	})
 }

@@ -16,51 +16,52 @@ const (
 	foundingStagger = 400 * time.Millisecond
 )
 
-func (m *Membership) handleDomainRequest(from hostid.Node, request *domainRequest) error {
-	m.recordStall(request.IsStalled)
-	m.recordPeerRequest(from, request.Site)
-	if m.canFoundDomain(request.Site) && !m.foundings[request.Site] && len(m.foundings) < replica.MaxDomainCount {
-		m.foundings[request.Site] = true
-		m.newTask(func() { m.foundDomain(request.Site) }).Reschedule(m.computeFoundingDelay())
+// domainFounder founds a domain for a site that has none.
+type domainFounder struct {
+	*process
+	resumer   *resumer
+	admission *admitter
+	identity  *identityKeeper
+
+	foundings map[string]bool
+}
+
+func (f *domainFounder) handleDomainRequest(from hostid.Node, request *domainRequest) error {
+	f.resumer.recordStall(request.IsStalled)
+	f.admission.recordPeerRequest(from, request.Site)
+	if f.canFoundDomain(request.Site) && !f.foundings[request.Site] && len(f.foundings) < replica.MaxDomainCount {
+		f.foundings[request.Site] = true
+		f.newTask(func() { f.foundDomain(request.Site) }).Reschedule(f.computeFoundingDelay())
 	}
 	return nil
 }
 
-func (m *Membership) canFoundDomain(site string) bool {
-	return !m.Self().IsZero() && !m.isLeaving && m.findSiteDomain(site) == nil && len(m.replica.Epochs()) < replica.MaxDomainCount
+func (f *domainFounder) canFoundDomain(site string) bool {
+	return !f.identity.getAdmittedID().IsZero() && !f.identity.isLeaving && f.findSiteDomain(site) == nil && len(f.replica.Epochs()) < replica.MaxDomainCount
 }
 
 // computeFoundingDelay orders the first voter of each domain before all other
 // members, since either side of a split may be the one that is asked.
-func (m *Membership) computeFoundingDelay() time.Duration {
-	epochs := m.replica.Epochs()
+func (f *domainFounder) computeFoundingDelay() time.Duration {
+	epochs := f.replica.Epochs()
 	for index, newest := range epochs {
-		if newest.Voters.Index(m.self.Node) == 0 {
+		if newest.Voters.Index(f.self.Node) == 0 {
 			return foundingStagger * time.Duration(index)
 		}
 	}
-	window := foundingStagger * time.Duration(min(m.replica.CountMembers(), 100))
-	return foundingStagger*time.Duration(len(epochs)+1) + m.drawDelay(window)
+	window := foundingStagger * time.Duration(min(f.replica.CountMembers(), 100))
+	return foundingStagger*time.Duration(len(epochs)+1) + f.drawDelay(window)
 }
 
 // foundDomain creates an empty domain for site. This host is its only voter until
 // the first round, because a host that has not been asked may be leaving.
-func (m *Membership) foundDomain(site string) {
-	delete(m.foundings, site)
-	if !m.canFoundDomain(site) {
+func (f *domainFounder) foundDomain(site string) {
+	delete(f.foundings, site)
+	if !f.canFoundDomain(site) {
 		return
 	}
-	voters := []hostid.ID{m.Self()}
-	if m.storeDecidedEpoch(epoch.NewFirst(hostid.DrawDomain(m.environment.Random), site, nil, voters)) == nil {
-		m.countEvent("domain_founded")
+	voters := []hostid.ID{f.identity.getAdmittedID()}
+	if f.storeDecidedEpoch(epoch.NewFirst(hostid.DrawDomain(f.environment.Random), site, nil, voters)) == nil {
+		f.countEvent("domain_founded")
 	}
-}
-
-// storeDecidedEpoch stores an epoch that this host has decided.
-func (m *Membership) storeDecidedEpoch(next *epoch.Epoch) error {
-	err := m.replica.StoreEpoch(next, replica.Local)
-	if err != nil {
-		m.environment.Logger.Error("cannot store a decided epoch", "error", err)
-	}
-	return err
 }

@@ -22,8 +22,8 @@ const (
 	phaseLeft
 )
 
-// identity is the durable state of the host's latest identity.
-type identity struct {
+// identityRecord is the durable state of the host's latest identity.
+type identityRecord struct {
 	ID    hostid.ID `cbor:"1,keyasint"`
 	Phase phase     `cbor:"2,keyasint,omitempty"`
 	// AdmittedEpoch is the highest epoch under which an admission has completed.
@@ -40,117 +40,196 @@ type identity struct {
 	OfferedEpochs map[hostid.Domain]uint32 `cbor:"8,keyasint,omitempty"`
 }
 
-// Self returns the identity under which the host may own space. It is zero until
-// the first admission completes, and again from when that identity is known to
-// be fenced, retired or left until a new one is admitted.
-func (m *Membership) Self() hostid.ID {
-	if m.identity.Phase != phaseAdmitted {
-		return hostid.ID{}
-	}
-	return m.identity.ID
+// identityKeeper holds the host's identity, and logs what the host has done under it.
+type identityKeeper struct {
+	*process
+	staleness *staleDetector
+	exports   *exporter
+
+	identityRecord
+	// isSynchronized means that, since the process started, the replica has
+	// included that of a peer in the cluster.
+	isSynchronized bool
+	isLeaving      bool
+	observers      []func()
 }
 
-// EligibleEpoch returns the highest epoch under which Self is eligible.
-func (m *Membership) EligibleEpoch() uint32 {
-	newest := m.replica.Epoch(m.Self().Domain)
+func (k *identityKeeper) getAdmittedID() hostid.ID {
+	if k.Phase != phaseAdmitted {
+		return hostid.ID{}
+	}
+	return k.ID
+}
+
+func (k *identityKeeper) getEligibleEpoch() uint32 {
+	newest := k.replica.Epoch(k.getAdmittedID().Domain)
 	if newest == nil {
 		return 0
 	}
-	if member := newest.FindMember(m.identity.ID); member != nil {
-		return max(m.identity.AdmittedEpoch, newest.GetInterval(member).LastEligible)
+	if member := newest.FindMember(k.ID); member != nil {
+		return max(k.AdmittedEpoch, newest.GetInterval(member).LastEligible)
 	}
-	return m.identity.AdmittedEpoch
+	return k.AdmittedEpoch
 }
 
-// IsEligible reports whether Self is eligible under the replica's newest epoch of its domain.
-func (m *Membership) IsEligible() bool {
-	newest := m.replica.Epoch(m.Self().Domain)
-	return newest != nil && m.identity.StaleReason == "" && newest.IsEligible(m.identity.ID, m.identity.AdmittedEpoch)
+func (k *identityKeeper) isEligible() bool {
+	newest := k.replica.Epoch(k.getAdmittedID().Domain)
+	return newest != nil && k.StaleReason == "" && newest.IsEligible(k.ID, k.AdmittedEpoch)
 }
 
-// HasLeft reports whether Leave has passed the point after which it cannot be undone.
-func (m *Membership) HasLeft() bool { return m.identity.Phase == phaseLeft }
+func (k *identityKeeper) hasLeft() bool { return k.Phase == phaseLeft }
 
 // hasIdentity reports whether the latest identity is pending or admitted.
-func (m *Membership) hasIdentity() bool {
-	return m.identity.Phase == phasePending || m.identity.Phase == phaseAdmitted
+func (k *identityKeeper) hasIdentity() bool {
+	return k.Phase == phasePending || k.Phase == phaseAdmitted
 }
 
-func (m *Membership) saveIdentity() { m.appendDurable(entryIdentity, m.identity) }
+func (k *identityKeeper) saveIdentity() { k.appendDurable(entryIdentity, k.identityRecord) }
 
-func (m *Membership) setPhase(next phase) {
-	m.identity.Phase = next
-	m.saveIdentity()
+func (k *identityKeeper) setPhase(next phase) {
+	k.Phase = next
+	k.saveIdentity()
 }
 
 // createIdentity starts a first admission under newest.
-func (m *Membership) createIdentity(newest *epoch.Epoch) {
-	m.identity = identity{
-		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: m.self.Node},
-		RequestedEpoch: newest.Number, Abandoned: m.identity.Abandoned,
+func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
+	k.identityRecord = identityRecord{
+		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
+		RequestedEpoch: newest.Number, Abandoned: k.Abandoned,
 	}
-	m.setPhase(phasePending)
-	m.countEvent("identity_created")
+	k.setPhase(phasePending)
+	k.countEvent("identity_created")
 }
 
 // abandonIdentity ends an identity whose first admission has not completed.
-func (m *Membership) abandonIdentity() {
-	m.countEvent("identity_abandoned")
-	m.identity.Abandoned = append(m.identity.Abandoned, m.identity.ID)
-	m.setPhase(phaseEnded)
+func (k *identityKeeper) abandonIdentity() {
+	k.countEvent("identity_abandoned")
+	k.Abandoned = append(k.Abandoned, k.ID)
+	k.setPhase(phaseEnded)
 }
 
 // updateIdentity applies the newest epoch of any domain to the identity.
-func (m *Membership) updateIdentity(newest *epoch.Epoch) {
-	founder := hostid.ID{Domain: newest.Domain, Epoch: epoch.FounderEpoch, Node: m.self.Node}
-	if m.identity.Phase == phaseNone && newest.FindMember(founder) != nil {
+func (k *identityKeeper) updateIdentity(newest *epoch.Epoch) {
+	founder := hostid.ID{Domain: newest.Domain, Epoch: epoch.FounderEpoch, Node: k.self.Node}
+	if k.Phase == phaseNone && newest.FindMember(founder) != nil {
 		// A copy of the data directory from before init would adopt a share that it has granted since.
-		if !m.isSynchronized {
+		if !k.isSynchronized {
 			return
 		}
-		m.identity.ID = founder
-		m.setPhase(phaseAdmitted)
+		k.ID = founder
+		k.setPhase(phaseAdmitted)
 	}
-	if m.detectStaleTable(newest) {
+	if k.staleness.detectStaleTable(newest) {
 		return
 	}
-	m.identity.Abandoned = slices.DeleteFunc(m.identity.Abandoned, m.hasEnded)
-	id := m.identity.ID
-	if !m.hasIdentity() || id.Domain != newest.Domain {
+	k.Abandoned = slices.DeleteFunc(k.Abandoned, k.hasEnded)
+	id := k.ID
+	if !k.hasIdentity() || id.Domain != newest.Domain {
 		return
 	}
-	isPending := m.identity.Phase == phasePending
+	isPending := k.Phase == phasePending
 	switch {
 	case isPending && newest.FindMember(id) == nil:
-		m.abandonOutdatedIdentity(newest)
+		k.abandonOutdatedIdentity(newest)
 	case newest.IsFencedOrRetired(id):
-		m.countEvent("fenced_while_running")
-		m.environment.Logger.Error("this host was declared destroyed while it was running; it takes a new identity", "identity", id)
-		m.dropExports()
-		m.setPhase(phaseEnded)
+		k.countEvent("fenced_while_running")
+		k.environment.Logger.Error("this host was declared destroyed while it was running; it takes a new identity", "identity", id)
+		k.exports.dropExports()
+		k.setPhase(phaseEnded)
 	case isPending:
 		// All that a completed first admission guarantees is a row in the table.
-		m.countEvent("admitted_by_epoch")
-		m.setPhase(phaseAdmitted)
+		k.countEvent("admitted_by_epoch")
+		k.setPhase(phaseAdmitted)
 	}
 }
 
 // abandonOutdatedIdentity keeps a first admission from being retried under a
 // later epoch, where it could complete after the identity looks retired.
-func (m *Membership) abandonOutdatedIdentity(newest *epoch.Epoch) {
-	if newest.Number > m.identity.ID.Epoch {
-		m.abandonIdentity()
+func (k *identityKeeper) abandonOutdatedIdentity(newest *epoch.Epoch) {
+	if newest.Number > k.ID.Epoch {
+		k.abandonIdentity()
 	}
 }
 
 // needsDescription reports whether the host's row in newest is absent or out of date.
-func (m *Membership) needsDescription(newest *epoch.Epoch) bool {
-	member := newest.FindMember(m.identity.ID)
-	return member == nil || !member.HasSameDescription(describePeer(m.self, m.identity.ID))
+func (k *identityKeeper) needsDescription(newest *epoch.Epoch) bool {
+	member := newest.FindMember(k.ID)
+	return member == nil || !member.HasSameDescription(describePeer(k.self, k.ID))
 }
 
 func describePeer(peer messaging.Peer, id hostid.ID) *epoch.Member {
 	return &epoch.Member{ID: id, Name: peer.Name, Endpoint: peer.Endpoint, MachineID: peer.MachineID}
 }
 
-func (m *Membership) isAbandoned(id hostid.ID) bool { return slices.Contains(m.identity.Abandoned, id) }
+func (k *identityKeeper) isAbandoned(id hostid.ID) bool { return slices.Contains(k.Abandoned, id) }
+
+func (k *identityKeeper) notifyObservers() {
+	for _, observer := range k.observers {
+		observer()
+	}
+}
+
+func (k *identityKeeper) needsAdmission() bool {
+	switch k.Phase {
+	case phaseNone:
+		// With an incomplete replica, a founder could mistake itself for a joiner.
+		return k.isSynchronized
+	case phaseAdmitted:
+		return !k.isEligible()
+	default:
+		return !k.hasLeft()
+	}
+}
+
+// findOwnDomain returns the newest epoch of the domain that the host belongs to
+// or would join, or nil.
+func (k *identityKeeper) findOwnDomain() *epoch.Epoch {
+	if k.hasIdentity() {
+		return k.replica.Epoch(k.ID.Domain)
+	}
+	return k.findSiteDomain(k.self.Site)
+}
+
+// introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
+func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
+	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving}}
+	if !result.ID.IsZero() && result.ID.Domain != polled.Domain && !k.isLeaving {
+		k.recordVoterOffer(polled)
+	}
+	isRefused := k.Phase == phasePending && polled.IsFull()
+	if !k.hasIdentity() || k.ID.Domain != polled.Domain || isRefused {
+		return result
+	}
+	result.ID = k.ID
+	if k.needsDescription(polled) {
+		result.Responder.Description = describePeer(k.self, result.ID)
+	}
+	if k.AnsweredEpoch < polled.Number {
+		k.AnsweredEpoch = polled.Number
+		k.saveIdentity()
+	}
+	return result
+}
+
+// recordVoterOffer keeps the host from leaving until it knows whether the round has made it a voter.
+func (k *identityKeeper) recordVoterOffer(polled *epoch.Epoch) {
+	if k.OfferedEpochs == nil {
+		k.OfferedEpochs = make(map[hostid.Domain]uint32)
+	}
+	if k.OfferedEpochs[polled.Domain] != polled.Number {
+		k.OfferedEpochs[polled.Domain] = polled.Number
+		k.saveIdentity()
+	}
+}
+
+// mayBeVoter reports whether the host votes in newest, or has offered to vote in its successor.
+func (k *identityKeeper) mayBeVoter(newest *epoch.Epoch) bool {
+	return newest.Voters.Contains(k.self.Node) || k.OfferedEpochs[newest.Domain] == newest.Number
+}
+
+func (k *identityKeeper) markStale(reason string) {
+	k.countEvent("stale_state_proved")
+	k.StaleReason = reason
+	k.saveIdentity()
+	k.notifyObservers()
+}

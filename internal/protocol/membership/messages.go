@@ -32,22 +32,6 @@ const (
 	kindSplitReport
 )
 
-func (m *Membership) registerHandlers() {
-	registerHandler(m, kindWriteRequest, m.handleWriteRequest)
-	registerHandler(m, kindWriteAcknowledgement, m.handleWriteAcknowledgement)
-	registerHandler(m, kindPoll, m.handlePoll)
-	registerHandler(m, kindAnswer, m.handleAnswer)
-	registerHandler(m, kindProposal, m.handleProposal)
-	registerHandler(m, kindAcceptance, m.handleAcceptance)
-	registerHandler(m, kindHeartbeat, m.handleHeartbeat)
-	registerHandler(m, kindSplitReport, m.handleSplitReport)
-	registerHandler(m, kindNotice, m.handleNotice)
-	registerHandler(m, kindResume, m.handleResume)
-	registerHandler(m, kindDomainRequest, m.handleDomainRequest)
-	registerHandler(m, kindProbe, m.handleProbe)
-	registerHandler(m, kindProbeAnswer, m.handleProbeAnswer)
-}
-
 // validator is implemented by the messages that can be malformed after decoding.
 type validator interface {
 	validate(from hostid.Node, blockSize uint32) error

@@ -41,7 +41,7 @@ func TestMalformedMessageChangesNothing(t *testing.T) {
 // nothing, and that the log can be replayed after an accepted one.
 func FuzzMessage(f *testing.F) {
 	h := newMockHost(f)
-	ballot, request := h.getDomain(1).round.proposer.Ballot(), createExportRequest(peerID, 110)
+	ballot, request := h.domains.getDomain(1).coordinator.round.proposer.Ballot(), createExportRequest(peerID, 110)
 	host := introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: peerID, Name: "peer"}}}
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
 	for kind, body := range map[messaging.Kind]any{

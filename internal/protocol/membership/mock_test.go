@@ -72,14 +72,14 @@ func newMockHost(t testing.TB, restored ...logEntry) *mockHost {
 	epoch.DivideBlock(addresses, []*epoch.Epoch{first})
 	require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))
 	require.NoError(t, state.StoreEpoch(first, 1))
-	h.identity = identity{ID: localID, Phase: phaseAdmitted}
+	h.identity.identityRecord = identityRecord{ID: localID, Phase: phaseAdmitted}
 	for _, entry := range restored {
 		if entry.kind&env.ComponentMask == env.MembershipEntries {
 			require.NoError(t, h.Restore(entry.kind, entry.payload))
 		}
 	}
 	h.Start(messaging.Peer{Node: localID.Node, Site: "a"})
-	h.getDomain(1).startRound()
+	h.domains.getDomain(1).coordinator.startRound()
 	return h
 }
 

@@ -20,8 +20,13 @@ const (
 	evidenceRetention = 10 * time.Second
 )
 
-// noticeState is the sender's state of the notices to one domain.
-type noticeState struct {
+// notifier is the sender's state of the notices to one domain.
+type notifier struct {
+	domainScope
+	identity  *identityKeeper
+	scheduler *scheduler
+	health    *healthTracker
+
 	retry *retry
 	// declarations maps each host that was declared destroyed to the declaration's expiry.
 	declarations map[hostid.ID]time.Duration
@@ -34,13 +39,6 @@ type reportState struct {
 	// requestCount polls and requests for one have been seen under the newest epoch.
 	requestCount   int
 	earliestReport time.Duration
-}
-
-// declareDestroyed publishes evidence against a member to its domain.
-func (m *Membership) declareDestroyed(id hostid.ID) {
-	notices := &m.getDomain(id.Domain).notices
-	notices.declarations[id] = m.environment.Now() + declarationTimeout
-	notices.retry.restartWithin(0)
 }
 
 func isUnfencedMember(newest *epoch.Epoch, id hostid.ID) bool {
@@ -56,75 +54,80 @@ func canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool {
 }
 
 // buildNotice returns what this host still needs the domain to record, or nil.
-func (d *domain) buildNotice() *notice {
-	newest, now, own := d.getNewestEpoch(), d.environment.Now(), d.identity.ID
-	maps.DeleteFunc(d.notices.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
-	evidence := slices.Concat(slices.SortedFunc(maps.Keys(d.notices.declarations), hostid.ID.Compare), d.identity.Abandoned)
-	needsRound := (d.isLeaving || d.HasLeft()) && d.mayBeVoter(newest)
-	if own.Domain == d.id && d.HasLeft() {
+func (n *notifier) buildNotice() *notice {
+	newest, now, own := n.getNewestEpoch(), n.environment.Now(), n.identity.ID
+	maps.DeleteFunc(n.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
+	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned)
+	needsRound := (n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest)
+	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence = append(evidence, own)
 		needsRound = needsRound || newest.FindMember(own) == nil && !newest.IsRetired(own)
-	} else if own.Domain == d.id && newest.HasState(d.Self(), epoch.Active) {
-		needsRound = needsRound || d.needsDescription(newest)
+	} else if own.Domain == n.id && newest.HasState(n.identity.getAdmittedID(), epoch.Active) {
+		needsRound = needsRound || n.identity.needsDescription(newest)
 	}
 	evidence = slices.DeleteFunc(evidence, func(id hostid.ID) bool { return !isUnfencedMember(newest, id) })
 	if !needsRound && len(evidence) == 0 {
 		return nil
 	}
-	return &notice{createHeader(newest), needsRound, evidence, d.notices.retry.isStalled()}
+	return &notice{createHeader(newest), needsRound, evidence, n.retry.isStalled()}
 }
 
-func (d *domain) sendNotice() {
-	if message := d.buildNotice(); message != nil {
-		d.broadcastToVoters(d.getNewestEpoch(), d.notices.retry.attemptCount, kindNotice, message)
-		d.notices.retry.recordAttempt()
+func (n *notifier) sendNotice() {
+	if message := n.buildNotice(); message != nil {
+		n.broadcastToVoters(n.getNewestEpoch(), n.retry.attemptCount, kindNotice, message)
+		n.retry.recordAttempt()
 	}
 }
 
 // resetNotices repeats the notice under a new epoch. The back-off continues
 // after a round that changed nothing, so that such rounds do not run in a loop.
-func (d *domain) resetNotices(isUnchanged bool) {
-	newest := d.getNewestEpoch()
-	maps.DeleteFunc(d.notices.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
-	d.notices.reportState = reportState{reportTask: d.notices.reportTask}
-	switch message := d.buildNotice(); {
+func (n *notifier) resetNotices(isUnchanged bool) {
+	newest := n.getNewestEpoch()
+	maps.DeleteFunc(n.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
+	n.reportState = reportState{reportTask: n.reportTask}
+	switch message := n.buildNotice(); {
 	case message == nil:
-		d.notices.retry.Cancel()
-	case !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !d.isAbandoned(id) }):
+		n.retry.Cancel()
+	case !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !n.identity.isAbandoned(id) }):
 		// One epoch can make hundreds of joiners abandon an identity. Their answers
 		// carry the evidence, so they flood it only if the rounds have stopped.
-		d.notices.retry.Reschedule(abandonedNoticeDelay + d.drawDelay(abandonedNoticeDelay))
-	case !isUnchanged || !d.notices.retry.IsScheduled():
-		d.notices.retry.restartWithin(0)
+		n.retry.Reschedule(abandonedNoticeDelay + n.drawDelay(abandonedNoticeDelay))
+	case !isUnchanged || !n.retry.IsScheduled():
+		n.retry.restartWithin(0)
 	}
 }
 
-func (m *Membership) handleNotice(from hostid.Node, message *notice) error {
-	m.recordStall(message.IsStalled)
-	d := m.findCurrentDomain(message.Header)
-	if d == nil {
+func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
+	n.recordRoundRequest()
+	if !n.isVoter() {
 		return nil
 	}
-	d.recordRoundRequest()
-	if !d.isVoter() {
-		return nil
-	}
-	heldCount := len(d.scheduler.evidence)
-	d.holdEvidence(from, message.Evidence)
-	if len(d.scheduler.evidence) > heldCount {
-		d.resumeRounds()
+	heldCount := len(n.scheduler.evidence)
+	n.scheduler.holdEvidence(from, message.Evidence)
+	if len(n.scheduler.evidence) > heldCount {
+		n.scheduler.resumeRounds()
 	}
 	if message.NeedsRound {
-		d.requestRound()
+		n.scheduler.requestRound()
 	}
 	return nil
 }
 
-// holdEvidence keeps evidence for the polls that this voter starts from now on.
-func (d *domain) holdEvidence(from hostid.Node, ids []hostid.ID) {
-	for _, id := range ids {
-		if isUnfencedMember(d.getNewestEpoch(), id) {
-			d.scheduler.evidence[id] = heldEvidence{d.environment.Now() + evidenceRetention, id.Node == from}
+func (n *notifier) reportUnreachable() {
+	for node := range n.health.suspects {
+		if n.health.isSuspected(node) && n.health.shouldReport(n.getNewestEpoch(), node) {
+			n.countEvent("unreachable_reported")
+			n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, kindNotice, notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true})
+			return
 		}
 	}
+}
+
+// recordRoundRequest notes a poll or any host's request for one. Every poll
+// covers all members, so it replaces this host's pending report.
+func (n *notifier) recordRoundRequest() {
+	reports := &n.reportState
+	reports.reportTask.Cancel()
+	reports.earliestReport = n.environment.Now() + computeBackoff(domainReportDelay, reports.requestCount, maxDomainReportDelay)
+	reports.requestCount++
 }

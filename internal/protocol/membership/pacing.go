@@ -35,76 +35,76 @@ type pacing struct {
 }
 
 // recordPeerRequest notes another host's request for admission to site or for its domain.
-func (m *Membership) recordPeerRequest(from hostid.Node, site string) {
-	if from != m.self.Node && site == m.self.Site {
-		expiries := &m.admission.suppressionExpiries
-		expiries[0], expiries[1] = expiries[1], m.environment.Now()+suppressionInterval
-		m.extendDeferral()
+func (a *admitter) recordPeerRequest(from hostid.Node, site string) {
+	if from != a.self.Node && site == a.self.Site {
+		expiries := &a.suppressionExpiries
+		expiries[0], expiries[1] = expiries[1], a.environment.Now()+suppressionInterval
+		a.extendDeferral()
 	}
 }
 
-func (m *Membership) extendDeferral() {
-	m.admission.deferralExpiry = m.environment.Now() + deferralTimeout + m.drawDelay(2*deferralTimeout)
+func (a *admitter) extendDeferral() {
+	a.deferralExpiry = a.environment.Now() + deferralTimeout + a.drawDelay(2*deferralTimeout)
 }
 
 // isInMassJoin reports whether several or all of this host's neighbors are joining too.
 // Unlike their requests, that is known at once, however slow floods are.
-func (m *Membership) isInMassJoin() bool {
-	return m.countJoiningNeighbors() >= 2 || m.hasOnlyJoiningNeighbors()
+func (a *admitter) isInMassJoin() bool {
+	return a.countJoiningNeighbors() >= 2 || a.hasOnlyJoiningNeighbors()
 }
 
-func (m *Membership) hasOnlyJoiningNeighbors() bool {
-	count := m.countJoiningNeighbors()
-	return count > 0 && count == len(m.network.Neighbors())
+func (a *admitter) hasOnlyJoiningNeighbors() bool {
+	count := a.countJoiningNeighbors()
+	return count > 0 && count == len(a.network.Neighbors())
 }
 
-func (m *Membership) countJoiningNeighbors() int {
-	isMember := func(peer messaging.Peer) bool { return m.replica.HasMember(peer.Node) }
-	return len(slices.DeleteFunc(slices.Clone(m.network.Neighbors()), isMember))
+func (a *admitter) countJoiningNeighbors() int {
+	isMember := func(peer messaging.Peer) bool { return a.replica.HasMember(peer.Node) }
+	return len(slices.DeleteFunc(slices.Clone(a.network.Neighbors()), isMember))
 }
 
-func (m *Membership) getAdmissionRetryDelay() time.Duration {
-	if m.isInMassJoin() {
+func (a *admitter) getAdmissionRetryDelay() time.Duration {
+	if a.isInMassJoin() {
 		return massJoinRetryDelay
 	}
 	return admissionRetryDelay
 }
 
 // drawFirstRequestDelay spreads the connections that the voters have to accept.
-func (m *Membership) drawFirstRequestDelay() time.Duration {
-	switch newest := m.findOwnDomain(); {
+func (a *admitter) drawFirstRequestDelay() time.Duration {
+	switch newest := a.identity.findOwnDomain(); {
 	case newest == nil:
-		return m.drawFloodDelay()
-	case m.isInMassJoin():
-		return m.drawDelay(massJoinWindow)
+		return a.drawFloodDelay()
+	case a.isInMassJoin():
+		return a.drawDelay(massJoinWindow)
 	default:
-		return m.drawDelay(computeJitterWindow(newest))
+		return a.drawDelay(computeJitterWindow(newest))
 	}
 }
 
 // drawFloodDelay returns the random delay before a flood. In a mass join,
 // the first floods come early and alone at any fleet size.
-func (m *Membership) drawFloodDelay() time.Duration {
-	if m.isInMassJoin() {
-		return time.Duration(float64(massJoinWindow) * math.Log1p(m.environment.Random.Float64()*math.Expm1(massJoinGrowth)) / massJoinGrowth)
+func (a *admitter) drawFloodDelay() time.Duration {
+	if a.isInMassJoin() {
+		return time.Duration(float64(massJoinWindow) * math.Log1p(a.environment.Random.Float64()*math.Expm1(massJoinGrowth)) / massJoinGrowth)
 	}
-	if newest := m.findOwnDomain(); newest != nil {
-		return m.drawDelay(computeJitterWindow(newest))
+	if newest := a.identity.findOwnDomain(); newest != nil {
+		return a.drawDelay(computeJitterWindow(newest))
 	}
-	return m.drawDelay(domainRequestJitter)
+	return a.drawDelay(domainRequestJitter)
 }
 
 // computePostponement returns how long to wait for a round to admit this host, or 0.
-func (m *Membership) computePostponement() time.Duration {
-	now, expiry := m.environment.Now(), m.admission.suppressionExpiries[0]
-	if newest := m.findOwnDomain(); newest != nil && (now < expiry || m.isInMassJoin()) {
-		expiry = max(expiry, m.getDomain(newest.Domain).scheduler.roundExpiry)
+func (a *admitter) computePostponement() time.Duration {
+	now, expiry := a.environment.Now(), a.suppressionExpiries[0]
+	if newest := a.identity.findOwnDomain(); newest != nil && (now < expiry || a.isInMassJoin()) {
+		expiry = max(expiry, a.domains.getDomain(newest.Domain).scheduler.roundExpiry)
 	}
 	switch {
 	case now < expiry:
-		return expiry - now + m.drawDelay(suppressionInterval) + m.drawFloodDelay()
-	case now < m.admission.deferralExpiry && m.hasOnlyJoiningNeighbors():
-		return m.drawFloodDelay()
+		return expiry - now + a.drawDelay(suppressionInterval) + a.drawFloodDelay()
+	case now < a.deferralExpiry && a.hasOnlyJoiningNeighbors():
+		return a.drawFloodDelay()
 	default:
 		return 0
 	}

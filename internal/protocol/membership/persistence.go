@@ -18,23 +18,19 @@ const (
 	entryRecoveryPromise
 )
 
-func (m *Membership) appendDurable(kind env.EntryKind, value any) {
-	m.environment.Log.AppendDurable(kind, codec.Encode(value))
-}
-
 // Restore replays one log entry, before Start.
 func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
 	switch kind {
 	case entryIdentity:
-		return restoreEntry(payload, func(value identity) { m.identity = value })
+		return restoreEntry(payload, func(value identityRecord) { m.identity.identityRecord = value })
 	case entryExport, entryStoredWrite:
 		return m.restoreWrite(kind, payload)
 	case entryExportEnd:
-		return restoreEntry(payload, m.removeExport)
+		return restoreEntry(payload, m.exports.removeExport)
 	case entryVote:
-		return restoreEntry(payload, func(value vote) { m.getDomain(value.Header.Domain).voter.vote = value })
+		return restoreEntry(payload, func(value vote) { m.domains.getDomain(value.Header.Domain).voter.vote = value })
 	case entryRecoveryPromise:
-		return restoreEntry(payload, func(value recoveryPromise) { m.promise = value })
+		return restoreEntry(payload, func(value recoveryPromise) { m.freezer.promise = value })
 	default:
 		return fmt.Errorf("membership: unknown entry kind %#x", kind)
 	}
@@ -60,7 +56,7 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 	if kind == entryExport {
 		m.exports.pending = append(m.exports.pending, &pendingExport{pendingWrite: pendingWrite{write: stored.Write}})
 	} else {
-		voter := &m.getDomain(stored.Header.Domain).voter
+		voter := m.domains.getDomain(stored.Header.Domain).voter
 		voter.writes = append(voter.writes, stored)
 	}
 	return nil
@@ -68,13 +64,13 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 
 // EmitSnapshot emits the durable state.
 func (m *Membership) EmitSnapshot(emit env.Emit) {
-	emit(entryIdentity, codec.Encode(m.identity))
-	emit(entryRecoveryPromise, codec.Encode(m.promise))
+	emit(entryIdentity, codec.Encode(m.identity.identityRecord))
+	emit(entryRecoveryPromise, codec.Encode(m.freezer.promise))
 	for _, export := range m.exports.pending {
 		emit(entryExport, codec.Encode(storedWrite{Write: export.write}))
 	}
 	for _, newest := range m.replica.Epochs() {
-		voter := m.getDomain(newest.Domain).voter
+		voter := m.domains.getDomain(newest.Domain).voter
 		if voter.vote.Header == createHeader(newest) {
 			emit(entryVote, codec.Encode(voter.vote))
 		}

@@ -36,7 +36,7 @@ type RecoverResult struct {
 // census of the running processes, collects a promise from each, has the new
 // voters store the merged ring, and commits by storing the epochs locally.
 type recovery struct {
-	*Membership
+	m            *Membership
 	isDestroyed  map[hostid.ID]bool
 	done         func(RecoverResult, error)
 	attemptCount int
@@ -51,16 +51,16 @@ type recovery struct {
 // done once. The caller must have the operator's confirmation that no daemon
 // unknown to the fleet is running.
 func (m *Membership) Recover(options RecoverOptions, done func(RecoverResult, error)) {
-	destroyed, err := m.resolveTargets(options.Destroyed)
+	destroyed, err := m.commands.resolveTargets(options.Destroyed)
 	if m.isRecovering {
 		err = errors.New("another recovery is in progress on this host")
 	}
-	if err = cmp.Or(m.checkCommand(), err); err != nil {
+	if err = cmp.Or(m.commands.checkCommand(), err); err != nil {
 		done(RecoverResult{}, err)
 		return
 	}
 	m.isRecovering = true
-	r := &recovery{Membership: m, isDestroyed: make(map[hostid.ID]bool), done: done}
+	r := &recovery{m: m, isDestroyed: make(map[hostid.ID]bool), done: done}
 	for _, member := range destroyed {
 		r.isDestroyed[member.ID] = true
 		r.request.Destroyed = append(r.request.Destroyed, member.ID)
@@ -70,20 +70,20 @@ func (m *Membership) Recover(options RecoverOptions, done func(RecoverResult, er
 
 func (r *recovery) startAttempt() {
 	r.attemptCount++
-	r.startProbe(&probeRun{timeout: censusTimeout, done: r.handleCensus})
+	r.m.poller.startProbe(&probeRun{timeout: censusTimeout, done: r.handleCensus})
 }
 
 func (r *recovery) finishRecovery(epochs []*epoch.Epoch, err error) {
-	r.isRecovering = false
+	r.m.isRecovering = false
 	if err != nil {
-		r.countEvent("recovery_refused")
-		if frozen := r.listFrozenEpochs(); len(frozen) > 0 {
+		r.m.countEvent("recovery_refused")
+		if frozen := r.m.freezer.listFrozenEpochs(); len(frozen) > 0 {
 			err = fmt.Errorf("%w; site %q has no quorum until `ringlet recover` is run again and succeeds", err, frozen[0].Site)
 		}
 	} else {
 		// The destroyed hosts of domains that have a quorum are fenced by ordinary rounds.
 		for _, id := range r.request.Destroyed {
-			r.declareDestroyed(id)
+			r.m.domains.declareDestroyed(id)
 		}
 	}
 	r.done(RecoverResult{Epochs: epochs}, err)
@@ -94,17 +94,17 @@ func (r *recovery) restartAttempt(cause error) {
 		r.finishRecovery(nil, fmt.Errorf("the recovery did not finish in %d attempts: %w", maxRecoveryAttemptCount, cause))
 		return
 	}
-	r.countEvent("recovery_restarted")
-	r.environment.AfterFunc(r.drawDelay(censusTimeout), r.startAttempt)
+	r.m.countEvent("recovery_restarted")
+	r.m.environment.AfterFunc(r.m.drawDelay(censusTimeout), r.startAttempt)
 }
 
 func (r *recovery) handleCensus(answers probeAnswers) {
 	r.census = answers
-	if err := cmp.Or(r.checkCommand(), r.checkEveryHostAnswered(answers)); err != nil {
+	if err := cmp.Or(r.m.commands.checkCommand(), r.checkEveryHostAnswered(answers)); err != nil {
 		r.finishRecovery(nil, err)
 		return
 	}
-	r.request, r.bases = freezeRequest{Ballot: r.promise.Ballot, Destroyed: r.request.Destroyed}, nil
+	r.request, r.bases = freezeRequest{Ballot: r.m.freezer.promise.Ballot, Destroyed: r.request.Destroyed}, nil
 	isFrozen := make(map[hostid.Domain]bool)
 	for _, node := range answers.listNodes() {
 		r.request.Ballot = paxos.Max(r.request.Ballot, answers[node].Promised)
@@ -114,7 +114,7 @@ func (r *recovery) handleCensus(answers probeAnswers) {
 		}
 	}
 	running := answers.collectNodes()
-	for _, newest := range r.replica.Epochs() {
+	for _, newest := range r.m.replica.Epochs() {
 		r.request.Ballot = paxos.Max(r.request.Ballot, newest.Recovery.Ballot)
 		if isFrozen[newest.Domain] || !newest.IsPollQuorum(running) {
 			r.request.Domains, r.bases = append(r.request.Domains, newest.Domain), append(r.bases, newest)
@@ -124,7 +124,7 @@ func (r *recovery) handleCensus(answers probeAnswers) {
 		r.finishRecovery(nil, nil)
 		return
 	}
-	r.request.Ballot = r.request.Ballot.Next(r.environment.Random)
+	r.request.Ballot = r.request.Ballot.Next(r.m.environment.Random)
 	r.collectPromises(answers.listNodes(), r.handlePromises)
 }
 
@@ -132,7 +132,7 @@ func (r *recovery) handleCensus(answers probeAnswers) {
 // fleet has either answered or been declared destroyed, and not both.
 func (r *recovery) checkEveryHostAnswered(answers probeAnswers) error {
 	var silent, alive []*epoch.Member
-	for _, newest := range r.replica.Epochs() {
+	for _, newest := range r.m.replica.Epochs() {
 		for _, member := range newest.Members {
 			switch reply := answers[member.ID.Node]; {
 			case member.State == epoch.Fenced:
@@ -156,8 +156,8 @@ func (r *recovery) checkEveryHostAnswered(answers probeAnswers) error {
 // collectPromises calls next once every target has durably stored the
 // coordinator's replica and holds the promise. Otherwise it restarts the attempt.
 func (r *recovery) collectPromises(targets []hostid.Node, next func(probeAnswers)) {
-	r.startProbe(&probeRun{targets: targets, freeze: &r.request, timeout: promiseTimeout, done: func(answers probeAnswers) {
-		if err := cmp.Or(r.checkCommand(), r.checkPromises(targets, answers), r.checkEveryHostAnswered(r.census)); err != nil {
+	r.m.poller.startProbe(&probeRun{targets: targets, freeze: &r.request, timeout: promiseTimeout, done: func(answers probeAnswers) {
+		if err := cmp.Or(r.m.commands.checkCommand(), r.checkPromises(targets, answers), r.checkEveryHostAnswered(r.census)); err != nil {
 			r.restartAttempt(err)
 		} else {
 			next(answers)
@@ -171,12 +171,12 @@ func (r *recovery) checkPromises(targets []hostid.Node, answers probeAnswers) er
 		case reply == nil || r.census[node] == nil || reply.Incarnation != r.census[node].Incarnation:
 			// A restart may have lost a record that the host had already passed on.
 			return fmt.Errorf("node %s stopped or restarted during the recovery", node)
-		case reply.Promised != r.request.Ballot || r.promise.Ballot != r.request.Ballot:
+		case reply.Promised != r.request.Ballot || r.m.freezer.promise.Ballot != r.request.Ballot:
 			return errors.New("another recovery is in progress")
 		}
 	}
 	for _, base := range r.bases {
-		if r.replica.Epoch(base.Domain) != base {
+		if r.m.replica.Epoch(base.Domain) != base {
 			return fmt.Errorf("site %q decided another epoch during the recovery", base.Site)
 		}
 	}
@@ -188,7 +188,7 @@ func (r *recovery) handlePromises(answers probeAnswers) {
 	for _, base := range r.bases {
 		result := epoch.PollResult{
 			Responders: make(map[hostid.ID]epoch.Responder), Evidence: r.isDestroyed,
-			Checkpoint: r.replica.Ring(), Epochs: r.replica.Epochs(),
+			Checkpoint: r.m.replica.Ring(), Epochs: r.m.replica.Epochs(),
 		}
 		for _, node := range answers.listNodes() {
 			addToPollResult(&result, answers[node].Host, answers[node].Writes)
@@ -208,9 +208,9 @@ func (r *recovery) handlePromises(answers probeAnswers) {
 func (r *recovery) commitEpochs(recovered []*epoch.Epoch) {
 	var err error
 	for _, next := range recovered {
-		r.countEvent("recovery_committed")
-		r.environment.Logger.Warn("recovered a domain", "site", next.Site, "domain", next.Domain, "epoch", next.Number)
-		err = errors.Join(err, r.storeDecidedEpoch(next))
+		r.m.countEvent("recovery_committed")
+		r.m.environment.Logger.Warn("recovered a domain", "site", next.Site, "domain", next.Domain, "epoch", next.Number)
+		err = errors.Join(err, r.m.storeDecidedEpoch(next))
 	}
 	r.finishRecovery(recovered, err)
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -38,16 +39,23 @@ type HostReport struct {
 	Explanation string
 }
 
-// ListUnreachableHosts reports on every suspended, fenced or unreachable member
-// of every domain. It sends nothing.
-func (m *Membership) ListUnreachableHosts() []HostReport {
+// reporter explains to the operator what the host is waiting for.
+type reporter struct {
+	*process
+	domains  *domainTable
+	health   *healthTracker
+	freezer  *freezer
+	identity *identityKeeper
+}
+
+func (r *reporter) listUnreachableHosts() []HostReport {
 	var reports []HostReport
-	for _, newest := range m.replica.Epochs() {
-		isUnreachable := m.getDomain(newest.Domain).isUnreachable()
-		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && m.estimateQuorum(newest)
+	for _, newest := range r.replica.Epochs() {
+		isUnreachable := r.domains.getDomain(newest.Domain).split.isUnreachable()
+		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && r.estimateQuorum(newest)
 		for _, member := range newest.Members {
-			if member.State != epoch.Active || isUnreachable || m.isSuspected(member.ID.Node) {
-				reports = append(reports, m.createReport(newest, member, blockers[member], hasQuorum))
+			if member.State != epoch.Active || isUnreachable || r.health.isSuspected(member.ID.Node) {
+				reports = append(reports, r.createReport(newest, member, blockers[member], hasQuorum))
 			}
 		}
 	}
@@ -56,21 +64,21 @@ func (m *Membership) ListUnreachableHosts() []HostReport {
 
 // estimateQuorum is false if polls of newest keep failing, or if this host has
 // failed to dial too many of its voters.
-func (m *Membership) estimateQuorum(newest *epoch.Epoch) bool {
+func (r *reporter) estimateQuorum(newest *epoch.Epoch) bool {
 	unsuspected := paxos.NodeSet{}
 	for _, node := range listRecentVoters(newest) {
-		unsuspected[node] = !m.isSuspected(node)
+		unsuspected[node] = !r.health.isSuspected(node)
 	}
-	rounds := m.getDomain(newest.Domain).scheduler
-	isFailing := rounds.pollCount >= stalledAttemptCount && m.environment.Now() < rounds.roundExpiry+stallRetention
-	return !isFailing && !m.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
+	rounds := r.domains.getDomain(newest.Domain).scheduler
+	isFailing := rounds.pollCount >= stalledAttemptCount && r.environment.Now() < rounds.roundExpiry+stallRetention
+	return !isFailing && !r.freezer.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
 }
 
 // createReport describes member, which is a row of newest unless it is retired.
-func (m *Membership) createReport(newest *epoch.Epoch, member *epoch.Member, blockers []*epoch.Member, hasQuorum bool) HostReport {
+func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, blockers []*epoch.Member, hasQuorum bool) HostReport {
 	report := HostReport{
 		ID: member.ID, Name: member.Name, Site: newest.Site, Endpoint: member.Endpoint,
-		State: member.State.String(), OwnedCount: m.replica.Ring().CountOwned(member.ID), Blockers: blockers,
+		State: member.State.String(), OwnedCount: r.replica.Ring().CountOwned(member.ID), Blockers: blockers,
 	}
 	isRetired := newest.IsRetired(member.ID)
 	if isRetired {
@@ -80,7 +88,7 @@ func (m *Membership) createReport(newest *epoch.Epoch, member *epoch.Member, blo
 	case isRetired && report.OwnedCount == 0:
 		report.Explanation = "the host is retired and its space has been reclaimed"
 	case !hasQuorum:
-		report.Missing, report.Explanation = NeedsQuorum, m.explainMissingQuorum(newest)
+		report.Missing, report.Explanation = NeedsQuorum, r.explainMissingQuorum(newest)
 	case !newest.IsFencedOrRetired(member.ID):
 		report.Missing = NeedsEvidence
 		report.Explanation = fmt.Sprintf("the host is unreachable, but there is no evidence that it is gone; "+
@@ -95,12 +103,41 @@ func (m *Membership) createReport(newest *epoch.Epoch, member *epoch.Member, blo
 	return report
 }
 
-func (m *Membership) explainMissingQuorum(newest *epoch.Epoch) string {
-	if m.isFrozen(newest) {
+func (r *reporter) explainMissingQuorum(newest *epoch.Epoch) string {
+	if r.freezer.isFrozen(newest) {
 		return fmt.Sprintf("site %q (domain %s) has no quorum until its recovery finishes; if none is running, run `ringlet recover` again",
 			newest.Site, newest.Domain)
 	}
 	return fmt.Sprintf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host; "+
 		"retry if they are overloaded, restore connectivity to that site, or run `ringlet recover` if those voters are gone for good",
 		len(newest.Voters), newest.Site, newest.Domain)
+}
+
+func (r *reporter) explainNotReady() string {
+	newest := r.identity.findOwnDomain()
+	switch {
+	case !r.identity.getAdmittedID().IsZero():
+		return ""
+	case r.identity.hasLeft():
+		return "the host has left the cluster; run `ringlet reset` to join again under a new identity"
+	case r.replica.Genesis() == nil:
+		return "the host belongs to no cluster yet; check that a --join seed of the cluster is reachable, or run `ringlet init` once to found a new cluster"
+	case len(r.network.Neighbors()) == 0:
+		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
+	case newest == nil:
+		return fmt.Sprintf("site %q has no domain yet, and no member has answered the request to found one; check that a member is reachable", r.self.Site)
+	case newest.IsFull():
+		return fmt.Sprintf("the member table of site %q has reached its limit of %d rows or %d bytes; reclaim its destroyed hosts, or use another --site",
+			r.self.Site, epoch.MaxMemberCount, epoch.MaxTableBytes)
+	default:
+		return "the host is not admitted yet: " + r.explainMissingQuorum(newest)
+	}
+}
+
+func (r *reporter) findAllBlockers() map[*epoch.Member][]*epoch.Member {
+	blockers := make(map[*epoch.Member][]*epoch.Member)
+	for _, newest := range r.replica.Epochs() {
+		maps.Copy(blockers, newest.FindBlockers())
+	}
+	return blockers
 }

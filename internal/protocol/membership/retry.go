@@ -34,9 +34,9 @@ type retry struct {
 	attemptCount int
 }
 
-func (m *Membership) newRetry(initialDelay time.Duration, attempt func()) *retry {
-	created := &retry{Task: m.newTask(attempt), environment: m.environment, initialDelay: initialDelay}
-	m.resumer.retries = append(m.resumer.retries, created)
+func (r *resumer) newRetry(initialDelay time.Duration, attempt func()) *retry {
+	created := &retry{Task: r.newTask(attempt), environment: r.environment, initialDelay: initialDelay}
+	r.retries = append(r.retries, created)
 	return created
 }
 
@@ -60,6 +60,9 @@ func (r *retry) isStalled() bool {
 // off rarely gets one of the new links itself. So its floods are marked stalled,
 // and a host that has seen one floods a resume message when it gets a link.
 type resumer struct {
+	*process
+	domains *domainTable
+
 	task    *env.Task
 	retries []*retry
 	// stallExpiry is when the last stalled flood stops counting.
@@ -68,44 +71,44 @@ type resumer struct {
 	earliestResume time.Duration
 }
 
-func (m *Membership) recordStall(isStalled bool) {
+func (r *resumer) recordStall(isStalled bool) {
 	if isStalled {
-		m.resumer.stallExpiry = m.environment.Now() + stallRetention
+		r.stallExpiry = r.environment.Now() + stallRetention
 	}
 }
 
 // scheduleResume reacts to a new link. One to a joiner rarely restores a quorum,
 // and a mass join makes thousands, so only the joiner itself reacts to it.
-func (m *Membership) scheduleResume(peer messaging.Peer) {
-	switch now := m.environment.Now(); {
-	case now >= m.resumer.stallExpiry || !m.replica.HasMember(peer.Node):
-	case m.replica.HasMember(m.self.Node):
-		m.resumer.task.ScheduleWithin(max(0, m.resumer.earliestResume-now) + m.drawDelay(resumeInterval/2))
+func (r *resumer) scheduleResume(peer messaging.Peer) {
+	switch now := r.environment.Now(); {
+	case now >= r.stallExpiry || !r.replica.HasMember(peer.Node):
+	case r.replica.HasMember(r.self.Node):
+		r.task.ScheduleWithin(max(0, r.earliestResume-now) + r.drawDelay(resumeInterval/2))
 	default:
-		m.resumeRetries()
+		r.resumeRetries()
 	}
 }
 
-func (m *Membership) broadcastResume() {
-	m.countEvent("resume_sent")
-	m.network.Broadcast(messaging.Fleet, kindResume, resume{})
+func (r *resumer) broadcastResume() {
+	r.countEvent("resume_sent")
+	r.network.Broadcast(messaging.Fleet, kindResume, resume{})
 }
 
-func (m *Membership) handleResume(hostid.Node, *resume) error {
-	m.resumer.task.Cancel()
+func (r *resumer) handleResume(hostid.Node, *resume) error {
+	r.task.Cancel()
 	// A host that is still stalled after its next attempt says so again.
-	m.resumer.earliestResume, m.resumer.stallExpiry = m.environment.Now()+resumeInterval, min(m.resumer.stallExpiry, m.environment.Now()+2*resumeInterval)
-	m.resumeRetries()
-	for _, newest := range m.replica.Epochs() {
-		m.getDomain(newest.Domain).resumeRounds()
+	r.earliestResume, r.stallExpiry = r.environment.Now()+resumeInterval, min(r.stallExpiry, r.environment.Now()+2*resumeInterval)
+	r.resumeRetries()
+	for _, newest := range r.replica.Epochs() {
+		r.domains.getDomain(newest.Domain).scheduler.resumeRounds()
 	}
 	return nil
 }
 
-func (m *Membership) resumeRetries() {
-	for _, pending := range m.resumer.retries {
+func (r *resumer) resumeRetries() {
+	for _, pending := range r.retries {
 		if pending.IsScheduled() && pending.isStalled() {
-			pending.ScheduleWithin(m.drawDelay(resumeInterval / 2))
+			pending.ScheduleWithin(r.drawDelay(resumeInterval / 2))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/ring"
 )
 
 const (
@@ -27,10 +28,10 @@ const (
 
 // round is one attempt of this host to decide the successor of polled.
 type round struct {
-	*domain
-	polled   *epoch.Epoch
-	proposer *paxos.Proposer
-	result   epoch.PollResult
+	coordinator *coordinator
+	polled      *epoch.Epoch
+	proposer    *paxos.Proposer
+	result      epoch.PollResult
 	// answered holds the hosts that have answered, and awaited those that probably will.
 	answered, awaited paxos.NodeSet
 	// proposal is nil during the poll.
@@ -43,20 +44,30 @@ type round struct {
 	startedAt, latency time.Duration
 }
 
-func (d *domain) startRound() {
-	polled, attemptCount := d.getNewestEpoch(), d.scheduler.pollCount
-	ballot := paxos.Max(d.scheduler.highestBallot, d.voter.vote.Acceptor.Promised).Next(d.environment.Random)
-	d.recordBallot(ballot)
+// coordinator runs the rounds of one domain that this host starts.
+type coordinator struct {
+	domainScope
+	scheduler *scheduler
+	voter     *voter
+
+	// round is the current round, or nil.
+	round *round
+}
+
+func (c *coordinator) startRound() {
+	polled, attemptCount := c.getNewestEpoch(), c.scheduler.pollCount
+	ballot := paxos.Max(c.scheduler.highestBallot, c.voter.vote.Acceptor.Promised).Next(c.environment.Random)
+	c.scheduler.recordBallot(ballot)
 	r := &round{
-		domain: d, polled: polled, proposer: paxos.NewProposer(ballot, polled.Voters.IsMajority),
-		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, startedAt: d.environment.Now(),
+		coordinator: c, polled: polled, proposer: paxos.NewProposer(ballot, polled.Voters.IsMajority),
+		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, startedAt: c.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
-	r.timeout, r.heartbeat = d.newTask(r.handleTimeout), d.newTask(r.sendHeartbeat)
+	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
-	d.round = r
+	c.round = r
 	for _, member := range polled.Members {
-		held, hasEvidence := d.scheduler.evidence[member.ID]
+		held, hasEvidence := c.scheduler.evidence[member.ID]
 		if hasEvidence {
 			r.result.Evidence[member.ID] = true
 		}
@@ -65,37 +76,20 @@ func (d *domain) startRound() {
 		}
 	}
 	for _, voter := range polled.Voters {
-		if voter.Domain != d.id {
+		if voter.Domain != c.id {
 			r.awaitNode(voter.Node)
 		}
 	}
-	d.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
+	c.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
-func (d *domain) stopRound() {
-	if d.round != nil {
-		d.round.timeout.Cancel()
-		d.round.heartbeat.Cancel()
-		d.round = nil
+func (c *coordinator) stopRound() {
+	if c.round != nil {
+		c.round.timeout.Cancel()
+		c.round.heartbeat.Cancel()
+		c.round = nil
 	}
-}
-
-// continueRound returns the round that a reply belongs to, or nil. A late reply
-// restarts the timers: under load, a new ballot would only add more load.
-func (m *Membership) continueRound(message header, ballot paxos.Ballot) *round {
-	d := m.findCurrentDomain(message)
-	if d == nil || d.round == nil || d.round.proposer.Ballot() != ballot {
-		return nil
-	}
-	if r := d.round; r.hasTimedOut() {
-		m.countEvent("reply_after_timeout")
-		d.recordSlowMessage()
-		r.isRepeated = false
-		r.timeout.Reschedule(r.computeTimeout())
-		r.sendHeartbeat()
-	}
-	return d.round
 }
 
 // hasTimedOut reports whether the round only waits for late replies, until the next replaces it.
@@ -112,37 +106,12 @@ func (r *round) awaitNode(node hostid.Node) {
 // computeTimeout grows with the latency of the answers. Suspending the slow hosts
 // of an overloaded site would add their re-admissions to its load.
 func (r *round) computeTimeout() time.Duration {
-	timeout := max(r.scaleTimeout(replyTimeout), r.latency-computeJitterWindow(r.polled))
+	timeout := max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency-computeJitterWindow(r.polled))
 	timeout = min(timeout, replyTimeout<<maxSlowdownExponent)
 	if r.isRepeated {
 		timeout *= 2
 	}
 	return timeout + computeJitterWindow(r.polled)
-}
-
-func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
-	r := m.continueRound(message.Header, message.Ballot)
-	if r == nil || r.proposal != nil || r.answered[from] {
-		return nil
-	}
-	if message.Vote != nil && !r.proposer.RecordPromise(from, *message.Vote) {
-		r.handleRejection(message.Vote.Promised)
-		return nil
-	}
-	r.recordAnswer(from, message)
-	r.latency = m.environment.Now() - r.startedAt
-	r.timeout.Reschedule(r.computeTimeout())
-	switch {
-	case r.proposer.IsPrepared() && r.proposer.HasValue():
-		m.countEvent("accepted_value_proposed")
-		r.sendProposal()
-	case len(r.awaited) > 0 || !r.hasQuorum():
-	case r.hasUnawaitedJoiner:
-		r.timeout.Reschedule(joinerTimeout + r.latency/4)
-	default:
-		r.finishPoll()
-	}
-	return nil
 }
 
 // finishPoll runs when a quorum and every awaited host have answered.
@@ -155,8 +124,8 @@ func (r *round) finishPoll() {
 }
 
 func (r *round) recordAnswer(from hostid.Node, message *answer) {
-	r.hasUnawaitedJoiner = r.hasUnawaitedJoiner || !r.awaited[from] && message.Host.ID.Domain == r.id && !r.polled.HasState(message.Host.ID, epoch.Active)
-	r.holdEvidence(from, message.Abandoned)
+	r.hasUnawaitedJoiner = r.hasUnawaitedJoiner || !r.awaited[from] && message.Host.ID.Domain == r.coordinator.id && !r.polled.HasState(message.Host.ID, epoch.Active)
+	r.coordinator.scheduler.holdEvidence(from, message.Abandoned)
 	r.answered[from] = true
 	delete(r.awaited, from)
 	addToPollResult(&r.result, message.Host, message.Writes)
@@ -193,12 +162,12 @@ func (r *round) inviteVoters() bool {
 	if stayingCount >= epoch.MinVoterCount {
 		return false
 	}
-	for _, id := range r.listActiveNeighbors() {
-		if id.Domain != r.id {
+	for _, id := range r.coordinator.listActiveNeighbors() {
+		if id.Domain != r.coordinator.id {
 			r.awaitNode(id.Node)
 		}
 	}
-	epochs, random, domainCount := r.replica.Epochs(), r.environment.Random, 0
+	epochs, random, domainCount := r.coordinator.replica.Epochs(), r.coordinator.environment.Random, 0
 	for _, epochIndex := range random.Perm(len(epochs)) {
 		active := listMembersInState(epochs[epochIndex], epoch.Active)
 		if epochs[epochIndex] == r.polled || len(active) == 0 || domainCount == maxInvitedDomainCount {
@@ -226,7 +195,7 @@ func (r *round) repeatPoll() {
 
 func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body any) {
 	r.isRepeated = true
-	r.network.Multicast(messaging.Fleet, targets, kind, body)
+	r.coordinator.network.Multicast(messaging.Fleet, targets, kind, body)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -240,19 +209,19 @@ func (r *round) handleTimeout() {
 	case r.proposal == nil && r.hasQuorum():
 		r.sendProposal()
 	case !r.isRepeated:
-		r.countEvent("proposal_repeated")
+		r.coordinator.countEvent("proposal_repeated")
 		r.repeatRequest(listNodes(r.polled.Voters), kindProposal, r.proposal)
 	default:
-		r.countEvent("round_without_quorum")
+		r.coordinator.countEvent("round_without_quorum")
 		r.heartbeat.Cancel()
-		r.scheduleRound()
+		r.coordinator.scheduler.scheduleRound()
 	}
 }
 
 func (r *round) sendProposal() {
-	r.countEvent("proposal_sent")
+	r.coordinator.countEvent("proposal_sent")
 	value := r.proposer.SelectValue(func() []byte {
-		r.result.Checkpoint, r.result.Epochs = r.replica.Ring(), r.replica.Epochs()
+		r.result.Checkpoint, r.result.Epochs = r.coordinator.replica.Ring(), r.coordinator.replica.Epochs()
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
@@ -269,33 +238,16 @@ func (r *round) sendHeartbeat() {
 func (r *round) sendToVoters(kind messaging.Kind, body any) {
 	for _, voter := range r.polled.Voters {
 		if r.answered[voter.Node] {
-			r.network.Send(voter.Node, kind, body)
+			r.coordinator.network.Send(voter.Node, kind, body)
 		}
 	}
-}
-
-func (m *Membership) handleAcceptance(from hostid.Node, message *acceptance) error {
-	r := m.continueRound(message.Header, message.Ballot)
-	switch {
-	case r == nil || r.proposal == nil:
-	case message.Promised != message.Ballot:
-		r.handleRejection(message.Promised)
-	case r.proposer.RecordAcceptance(from):
-		next, err := r.decodeValue(r.proposal.Value)
-		if err != nil {
-			return err
-		}
-		m.logDecision(r.polled, next)
-		return m.storeDecidedEpoch(next)
-	}
-	return nil
 }
 
 func (r *round) handleRejection(promised paxos.Ballot) {
-	r.countEvent("ballot_rejected")
-	r.stopRound()
-	r.recordBallot(promised)
-	r.resumeRounds()
+	r.coordinator.countEvent("ballot_rejected")
+	r.coordinator.stopRound()
+	r.coordinator.scheduler.recordBallot(promised)
+	r.coordinator.scheduler.resumeRounds()
 }
 
 func listNodes(ids []hostid.ID) []hostid.Node {
@@ -304,4 +256,91 @@ func listNodes(ids []hostid.ID) []hostid.Node {
 		nodes[index] = id.Node
 	}
 	return nodes
+}
+
+// continueRound returns the round that a reply belongs to, or nil. A late reply
+// restarts the timers: under load, a new ballot would only add more load.
+func (c *coordinator) continueRound(ballot paxos.Ballot) *round {
+	if c.round == nil || c.round.proposer.Ballot() != ballot {
+		return nil
+	}
+	if r := c.round; r.hasTimedOut() {
+		c.countEvent("reply_after_timeout")
+		c.scheduler.recordSlowMessage()
+		r.isRepeated = false
+		r.timeout.Reschedule(r.computeTimeout())
+		r.sendHeartbeat()
+	}
+	return c.round
+}
+
+func (c *coordinator) handleAnswer(from hostid.Node, message *answer) error {
+	r := c.continueRound(message.Ballot)
+	if r == nil || r.proposal != nil || r.answered[from] {
+		return nil
+	}
+	if message.Vote != nil && !r.proposer.RecordPromise(from, *message.Vote) {
+		r.handleRejection(message.Vote.Promised)
+		return nil
+	}
+	r.recordAnswer(from, message)
+	r.latency = c.environment.Now() - r.startedAt
+	r.timeout.Reschedule(r.computeTimeout())
+	switch {
+	case r.proposer.IsPrepared() && r.proposer.HasValue():
+		c.countEvent("accepted_value_proposed")
+		r.sendProposal()
+	case len(r.awaited) > 0 || !r.hasQuorum():
+	case r.hasUnawaitedJoiner:
+		r.timeout.Reschedule(joinerTimeout + r.latency/4)
+	default:
+		r.finishPoll()
+	}
+	return nil
+}
+
+func (c *coordinator) handleAcceptance(from hostid.Node, message *acceptance) error {
+	r := c.continueRound(message.Ballot)
+	switch {
+	case r == nil || r.proposal == nil:
+	case message.Promised != message.Ballot:
+		r.handleRejection(message.Promised)
+	case r.proposer.RecordAcceptance(from):
+		next, err := r.coordinator.voter.decodeValue(r.proposal.Value)
+		if err != nil {
+			return err
+		}
+		c.logDecision(r.polled, next)
+		return c.storeDecidedEpoch(next)
+	}
+	return nil
+}
+
+// logDecision logs and counts what a round that this host coordinated has decided.
+func (c *coordinator) logDecision(polled, next *epoch.Epoch) {
+	c.countEvent("epoch_decided")
+	for _, previous := range polled.Members {
+		state := stateRetired
+		if member := next.FindMember(previous.ID); member != nil {
+			state = member.State.String()
+		}
+		if state != previous.State.String() {
+			c.countEvent("member_" + state)
+			c.environment.Logger.Info("a member changed state", "name", previous.Name, "identity", previous.ID, "state", state, "epoch", next.Number)
+		}
+	}
+	for _, id := range next.Refuted {
+		c.countEvent("evidence_refuted")
+		c.environment.Logger.Warn("a host that was declared destroyed has answered; the evidence is discarded", "identity", id)
+	}
+	for _, record := range next.Records {
+		if record.Kind() == ring.Export {
+			c.countEvent("export_decided")
+		} else {
+			c.countEvent("takeover_decided")
+		}
+	}
+	if len(next.PreviousVoters) > 0 {
+		c.countEvent("voters_changed")
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/ring"
 )
 
 const (
@@ -40,16 +39,27 @@ const (
 // scheduler decides when this host, as a voter, coordinates a round. Only
 // liveness depends on it.
 type scheduler struct {
-	task        *env.Task
+	domainScope
+	freezer     *freezer
+	voter       *voter
+	coordinator *coordinator
+	notices     *notifier
+
+	task     *env.Task
+	evidence map[hostid.ID]heldEvidence
+	slowdown slowdown
+	epochState
+}
+
+// epochState is the part of a scheduler that each epoch resets.
+type epochState struct {
 	isRequested bool
-	evidence    map[hostid.ID]heldEvidence
 	// highestBallot is the last of the pollCount ballots seen under the newest epoch.
 	highestBallot paxos.Ballot
 	pollCount     int
 	// roundExpiry is when the last of those rounds counts as failed, and
 	// backoffExpiry when the next may start unless connectivity changes.
 	roundExpiry, backoffExpiry time.Duration
-	slowdown                   slowdown
 	// ineffectiveCount consecutive rounds have changed nothing and left ineffectiveReason.
 	ineffectiveCount  int
 	ineffectiveReason roundReason
@@ -62,44 +72,32 @@ type heldEvidence struct {
 	isFromHost bool
 }
 
-func (d *domain) findRoundReason() roundReason {
-	newest, now := d.getNewestEpoch(), d.environment.Now()
-	if !d.isVoter() || d.isFrozen(newest) {
+func (s *scheduler) findRoundReason() roundReason {
+	newest, now := s.getNewestEpoch(), s.environment.Now()
+	if !s.isVoter() || s.freezer.isFrozen(newest) {
 		return ""
 	}
-	maps.DeleteFunc(d.scheduler.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })
+	maps.DeleteFunc(s.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })
 	switch {
 	case newest.NeedsFollowUp:
 		return reasonFollowUp
-	case d.scheduler.isRequested:
+	case s.isRequested:
 		return reasonRequest
-	case len(d.scheduler.evidence) > 0:
+	case len(s.evidence) > 0:
 		return reasonEvidence
-	case d.holdsUndecidedValue():
+	case s.voter.holdsUndecidedValue():
 		return reasonUndecided
-	case d.holdsUnrecordedAdmission():
+	case s.voter.holdsUnrecordedAdmission():
 		return reasonAdmission
 	case hasUnblockedMember(newest):
 		return reasonRetirement
-	case d.hasReclaimableRange():
+	case s.hasReclaimableRange():
 		return reasonTakeover
-	case d.canImproveVoters():
+	case s.canImproveVoters():
 		return reasonVoters
 	default:
 		return ""
 	}
-}
-
-// holdsUndecidedValue reports whether this voter has accepted a successor of the
-// newest epoch. The reason for that round may have expired since.
-func (d *domain) holdsUndecidedValue() bool {
-	return d.voter.vote.Header == createHeader(d.getNewestEpoch()) && d.voter.vote.Acceptor.Accepted != paxos.Ballot{}
-}
-
-func (d *domain) holdsUnrecordedAdmission() bool {
-	return slices.ContainsFunc(d.voter.writes, func(held storedWrite) bool {
-		return held.Write.Admission != nil && !d.getNewestEpoch().HasRecorded(held.getAdmission())
-	})
 }
 
 func hasUnblockedMember(newest *epoch.Epoch) bool {
@@ -111,115 +109,112 @@ func hasUnblockedMember(newest *epoch.Epoch) bool {
 	return false
 }
 
-func (d *domain) hasReclaimableRange() bool {
-	return slices.ContainsFunc(d.replica.Ring().ListOwners(), d.getNewestEpoch().IsReclaimable)
+func (s *scheduler) hasReclaimableRange() bool {
+	return slices.ContainsFunc(s.replica.Ring().ListOwners(), s.getNewestEpoch().IsReclaimable)
 }
 
 // canImproveVoters reports whether fewer than three voters are active in their
 // own domains while an active host that is not a voter exists.
-func (d *domain) canImproveVoters() bool {
-	voters := d.getNewestEpoch().Voters
+func (s *scheduler) canImproveVoters() bool {
+	voters := s.getNewestEpoch().Voters
 	activeCount := 0
 	for _, voter := range voters {
-		if voterEpoch := d.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) {
+		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) {
 			activeCount++
 		}
 	}
-	return activeCount < epoch.MinVoterCount && slices.ContainsFunc(d.replica.Epochs(), func(other *epoch.Epoch) bool {
+	return activeCount < epoch.MinVoterCount && slices.ContainsFunc(s.replica.Epochs(), func(other *epoch.Epoch) bool {
 		return slices.ContainsFunc(other.Members, func(member *epoch.Member) bool {
 			return member.State == epoch.Active && !voters.Contains(member.ID.Node)
 		})
 	})
 }
 
-func (d *domain) scheduleRound() {
-	reason := d.findRoundReason()
+func (s *scheduler) scheduleRound() {
+	reason := s.findRoundReason()
 	if reason == "" {
-		d.scheduler.task.Cancel()
+		s.task.Cancel()
 		return
 	}
-	newest := d.getNewestEpoch()
-	delay := batchDelay + max(0, max(d.scheduler.roundExpiry, d.scheduler.backoffExpiry)-d.environment.Now())
-	delay += d.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(d.self.Node))
-	if reason == d.scheduler.ineffectiveReason {
-		delay += computeBackoff(time.Second, d.scheduler.ineffectiveCount, maxIneffectiveDelay)
+	newest := s.getNewestEpoch()
+	delay := batchDelay + max(0, max(s.roundExpiry, s.backoffExpiry)-s.environment.Now())
+	delay += s.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(s.self.Node))
+	if reason == s.ineffectiveReason {
+		delay += computeBackoff(time.Second, s.ineffectiveCount, maxIneffectiveDelay)
 	}
-	d.scheduler.task.ScheduleWithin(delay)
+	s.task.ScheduleWithin(delay)
 }
 
-func (d *domain) startRoundIfNeeded() {
-	if reason := d.findRoundReason(); reason != "" && (d.round == nil || d.round.hasTimedOut()) {
-		d.countEvent("round_for_" + string(reason))
-		d.startRound()
+func (s *scheduler) startRoundIfNeeded() {
+	if reason := s.findRoundReason(); reason != "" && (s.coordinator.round == nil || s.coordinator.round.hasTimedOut()) {
+		s.countEvent("round_for_" + string(reason))
+		s.coordinator.startRound()
 	}
 }
 
-func (d *domain) requestRound() {
-	d.scheduler.isRequested = true
-	d.scheduleRound()
+func (s *scheduler) requestRound() {
+	s.isRequested = true
+	s.scheduleRound()
 }
 
 // resumeRounds ends the back-off after failed rounds.
-func (d *domain) resumeRounds() {
-	d.scheduler.backoffExpiry = 0
-	d.scheduleRound()
+func (s *scheduler) resumeRounds() {
+	s.backoffExpiry = 0
+	s.scheduleRound()
 }
 
 // recordBallot reports whether ballot is the highest under the newest epoch, and
 // if so postpones this host's own round in its favor.
-func (d *domain) recordBallot(ballot paxos.Ballot) bool {
-	state, now := &d.scheduler, d.environment.Now()
-	order := ballot.Compare(state.highestBallot)
+func (s *scheduler) recordBallot(ballot paxos.Ballot) bool {
+	now := s.environment.Now()
+	order := ballot.Compare(s.highestBallot)
 	if order < 0 {
-		if now < state.roundExpiry {
-			d.recordSlowMessage()
+		if now < s.roundExpiry {
+			s.recordSlowMessage()
 		}
 		return false
 	}
-	timeout := d.scaleTimeout(roundTimeout) + computeJitterWindow(d.getNewestEpoch())
+	timeout := s.scaleTimeout(roundTimeout) + computeJitterWindow(s.getNewestEpoch())
 	if order > 0 {
-		if d.round != nil && !d.round.hasTimedOut() {
-			d.countEvent("round_preempted")
+		if s.coordinator.round != nil && !s.coordinator.round.hasTimedOut() {
+			s.countEvent("round_preempted")
 		}
-		d.stopRound()
-		state.highestBallot = ballot
-		state.backoffExpiry = now + computeBackoff(timeout, state.pollCount, maxRetryDelay)
-		state.pollCount++
-		d.recordRoundRequest()
+		s.coordinator.stopRound()
+		s.highestBallot = ballot
+		s.backoffExpiry = now + computeBackoff(timeout, s.pollCount, maxRetryDelay)
+		s.pollCount++
+		s.notices.recordRoundRequest()
 	}
-	state.roundExpiry = now + timeout
-	state.task.Cancel()
-	d.scheduleRound()
+	s.roundExpiry = now + timeout
+	s.task.Cancel()
+	s.scheduleRound()
 	return true
 }
 
-func (m *Membership) handleHeartbeat(_ hostid.Node, message *heartbeat) error {
-	if d := m.findCurrentDomain(message.Header); d != nil {
-		d.recordBallot(message.Ballot)
-	}
-	return nil
-}
-
-func (d *domain) resetScheduler(isUnchanged bool) {
-	newest, previous := d.getNewestEpoch(), d.scheduler
+func (s *scheduler) resetScheduler(isUnchanged bool) {
+	newest, previous := s.getNewestEpoch(), *s
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
-	d.scheduler = scheduler{task: previous.task, evidence: previous.evidence, slowdown: previous.slowdown}
-	d.scheduler.slowdown.exponent = max(0, previous.slowdown.exponent-1)
+	s.epochState = epochState{}
+	s.slowdown.exponent = max(0, previous.slowdown.exponent-1)
 	if !isUnchanged {
 		return
 	}
-	if reason := d.findRoundReason(); reason == reasonTakeover || reason == reasonVoters {
-		d.scheduler.ineffectiveReason, d.scheduler.ineffectiveCount = reason, previous.ineffectiveCount+1
+	if reason := s.findRoundReason(); reason == reasonTakeover || reason == reasonVoters {
+		s.ineffectiveReason, s.ineffectiveCount = reason, previous.ineffectiveCount+1
 	}
 }
 
-// scheduleTakeovers schedules a round if a changed record names a pool or a retired identity.
-func (m *Membership) scheduleTakeovers(changed ring.Records) {
-	for _, newest := range m.replica.Epochs() {
-		isReclaimable := func(record ring.Record) bool { return newest.IsReclaimable(record.Owner) }
-		if newest.Voters.Contains(m.self.Node) && slices.ContainsFunc(changed, isReclaimable) {
-			m.getDomain(newest.Domain).scheduleRound()
+func (s *scheduler) handleHeartbeat(_ hostid.Node, message *heartbeat) error {
+	s.recordBallot(message.Ballot)
+	return nil
+}
+
+// holdEvidence keeps evidence for the polls that this voter starts from now on.
+func (s *scheduler) holdEvidence(from hostid.Node, ids []hostid.ID) {
+	for _, id := range ids {
+		if isUnfencedMember(s.getNewestEpoch(), id) {
+			s.evidence[id] = heldEvidence{s.environment.Now() + evidenceRetention, id.Node == from}
 		}
 	}
 }

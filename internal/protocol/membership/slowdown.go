@@ -22,20 +22,20 @@ type slowdown struct {
 }
 
 // recordSlowMessage notes a message from a round that has timed out or been preempted.
-func (d *domain) recordSlowMessage() {
-	state, now := &d.scheduler.slowdown, d.environment.Now()
+func (s *scheduler) recordSlowMessage() {
+	state, now := &s.slowdown, s.environment.Now()
 	if now >= state.expiry {
 		*state = slowdown{}
 	}
-	if highest := d.scheduler.highestBallot; state.ballot != highest {
+	if highest := s.highestBallot; state.ballot != highest {
 		*state = slowdown{min(state.exponent+1, maxSlowdownExponent), now + slowdownRetention, highest}
-		d.recordBallot(highest)
+		s.recordBallot(highest)
 	}
 }
 
-func (d *domain) scaleTimeout(timeout time.Duration) time.Duration {
-	if d.environment.Now() >= d.scheduler.slowdown.expiry {
+func (s *scheduler) scaleTimeout(timeout time.Duration) time.Duration {
+	if s.environment.Now() >= s.slowdown.expiry {
 		return timeout
 	}
-	return timeout << d.scheduler.slowdown.exponent
+	return timeout << s.slowdown.exponent
 }

@@ -16,8 +16,11 @@ const (
 	maxStoredRecordCount = 32768
 )
 
-// voterState is what the host stores durably as a voter of one domain.
-type voterState struct {
+// voter is what the host stores durably as a voter of one domain.
+type voter struct {
+	domainScope
+	scheduler *scheduler
+
 	vote   vote
 	writes []storedWrite
 	// unprunedCount writes have arrived since pruneWrites, whose cost they amortize.
@@ -30,81 +33,46 @@ type vote struct {
 	Acceptor paxos.Acceptor `cbor:"2,keyasint"`
 }
 
-func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest) error {
-	m.recordStall(request.IsStalled)
-	newest := m.replica.Epoch(request.Header.Domain)
-	if newest != nil && newest.Number > request.Header.Epoch && newest.IsRecentVoter(m.self.Node) {
-		m.countEvent("write_outdated")
-		m.network.Send(from, kindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
-	}
-	d := m.findCurrentDomain(request.Header)
-	if d == nil {
-		return nil
-	}
-	if slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
-		m.recordPeerRequest(from, newest.Site)
-	}
-	if !d.acceptsWritesFrom(request.Sender) {
-		return nil
-	}
-	if request.NeedsRelay {
-		d.relayWrites(*request)
-	}
-	if d.voter.unprunedCount += len(request.Writes); 2*d.voter.unprunedCount >= len(d.voter.writes) {
-		d.pruneWrites()
-	}
-	reply := writeAcknowledgement{Header: request.Header, Voter: m.self.Node, Sender: request.Sender.Node}
-	for _, write := range request.Writes {
-		if d.storeWrite(storedWrite{request.Header, write}) {
-			reply.Tokens = append(reply.Tokens, write.Token)
-		}
-	}
-	// The barrier also covers the records that the exports supersede.
-	m.environment.Log.RaiseBarrier()
-	m.network.Send(from, kindWriteAcknowledgement, reply)
-	return nil
-}
-
-func (d *domain) acceptsWritesFrom(sender hostid.ID) bool {
-	return d.isVoter() && !d.getNewestEpoch().IsFencedOrRetired(sender)
+func (v *voter) acceptsWritesFrom(sender hostid.ID) bool {
+	return v.isVoter() && !v.getNewestEpoch().IsFencedOrRetired(sender)
 }
 
 // storeWrite returns false if a limit keeps the voter from storing the write.
-func (d *domain) storeWrite(stored storedWrite) bool {
+func (v *voter) storeWrite(stored storedWrite) bool {
 	recordCount := 0
-	for _, held := range d.voter.writes {
+	for _, held := range v.writes {
 		if held.Header == stored.Header && held.Write.Token == stored.Write.Token {
 			return true
 		}
 		recordCount += len(held.Write.Exports)
 	}
 	admitted := stored.Write.Admission
-	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && d.getNewestEpoch().IsFull() {
-		d.countEvent("table_full")
+	if admitted != nil && admitted.ID.Epoch == stored.Header.Epoch && v.getNewestEpoch().IsFull() {
+		v.countEvent("table_full")
 		return false
 	}
-	if len(d.voter.writes) >= maxStoredWriteCount || recordCount >= maxStoredRecordCount {
-		d.countEvent("write_limit_reached")
-		d.requestRound()
+	if len(v.writes) >= maxStoredWriteCount || recordCount >= maxStoredRecordCount {
+		v.countEvent("write_limit_reached")
+		v.scheduler.requestRound()
 		return false
 	}
-	d.voter.writes = append(d.voter.writes, stored)
-	d.appendDurable(entryStoredWrite, stored)
-	d.countEvent("write_stored")
+	v.writes = append(v.writes, stored)
+	v.appendDurable(entryStoredWrite, stored)
+	v.countEvent("write_stored")
 	if admitted != nil {
-		d.resumeRounds()
+		v.scheduler.resumeRounds()
 	}
 	return true
 }
 
 // pruneWrites drops the writes that no answer needs to report: those that are
 // too old, and those that the replica, which accompanies every answer, includes.
-func (d *domain) pruneWrites() {
-	newest := d.getNewestEpoch()
-	d.voter.unprunedCount = 0
-	d.voter.writes = slices.DeleteFunc(d.voter.writes, func(held storedWrite) bool {
+func (v *voter) pruneWrites() {
+	newest := v.getNewestEpoch()
+	v.unprunedCount = 0
+	v.writes = slices.DeleteFunc(v.writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
-		return !isReportable(held, newest) || isRecorded && includesRecords(d.replica.Ring(), held.Write.Exports)
+		return !isReportable(held, newest) || isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports)
 	})
 }
 
@@ -114,36 +82,79 @@ func isReportable(held storedWrite, polled *epoch.Epoch) bool {
 }
 
 // updateVote applies one Paxos step to the vote on the next epoch, durably.
-func (d *domain) updateVote(step func(*paxos.Acceptor)) paxos.Acceptor {
-	if current := createHeader(d.getNewestEpoch()); d.voter.vote.Header != current {
-		d.voter.vote = vote{Header: current}
+func (v *voter) updateVote(step func(*paxos.Acceptor)) paxos.Acceptor {
+	if current := createHeader(v.getNewestEpoch()); v.vote.Header != current {
+		v.vote = vote{Header: current}
 	}
-	step(&d.voter.vote.Acceptor)
+	step(&v.vote.Acceptor)
 	// The barrier also covers the proposal's checkpoint, which arrived before it.
-	d.appendDurable(entryVote, d.voter.vote)
-	return d.voter.vote.Acceptor
-}
-
-func (m *Membership) handleProposal(from hostid.Node, message *proposal) error {
-	d := m.findCurrentDomain(message.Header)
-	if d == nil || !d.isVoter() {
-		return nil
-	}
-	if _, err := d.decodeValue(message.Value); err != nil {
-		return err
-	}
-	m.countEvent("proposal_received")
-	result := d.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	m.network.Send(from, kindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
-	d.recordBallot(message.Ballot)
-	return nil
+	v.appendDurable(entryVote, v.vote)
+	return v.vote.Acceptor
 }
 
 // decodeValue returns the successor of the newest epoch that a Paxos value describes.
-func (d *domain) decodeValue(value []byte) (*epoch.Epoch, error) {
+func (v *voter) decodeValue(value []byte) (*epoch.Epoch, error) {
 	var delta epoch.Delta
 	if err := codec.Decode(value, &delta); err != nil {
 		return nil, err
 	}
-	return d.getNewestEpoch().ApplyDelta(&delta, d.replica.Plan().Size())
+	return v.getNewestEpoch().ApplyDelta(&delta, v.replica.Plan().Size())
+}
+
+func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
+	if !v.isVoter() {
+		return nil
+	}
+	if _, err := v.decodeValue(message.Value); err != nil {
+		return err
+	}
+	v.countEvent("proposal_received")
+	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
+	v.network.Send(from, kindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
+	v.scheduler.recordBallot(message.Ballot)
+	return nil
+}
+
+func (v *voter) storeWrites(from hostid.Node, request *writeRequest) error {
+	if !v.acceptsWritesFrom(request.Sender) {
+		return nil
+	}
+	if request.NeedsRelay {
+		v.relayWrites(*request)
+	}
+	if v.unprunedCount += len(request.Writes); 2*v.unprunedCount >= len(v.writes) {
+		v.pruneWrites()
+	}
+	reply := writeAcknowledgement{Header: request.Header, Voter: v.self.Node, Sender: request.Sender.Node}
+	for _, write := range request.Writes {
+		if v.storeWrite(storedWrite{request.Header, write}) {
+			reply.Tokens = append(reply.Tokens, write.Token)
+		}
+	}
+	// The barrier also covers the records that the exports supersede.
+	v.environment.Log.RaiseBarrier()
+	v.network.Send(from, kindWriteAcknowledgement, reply)
+	return nil
+}
+
+// relayWrites passes a request on to the other voters, which reply through this host.
+func (v *voter) relayWrites(request writeRequest) {
+	request.NeedsRelay = false
+	for _, voter := range v.getNewestEpoch().Voters {
+		if voter.Node != v.self.Node {
+			v.network.Send(voter.Node, kindWriteRequest, request)
+		}
+	}
+}
+
+// holdsUndecidedValue reports whether this voter has accepted a successor of the
+// newest epoch. The reason for that round may have expired since.
+func (v *voter) holdsUndecidedValue() bool {
+	return v.vote.Header == createHeader(v.getNewestEpoch()) && v.vote.Acceptor.Accepted != paxos.Ballot{}
+}
+
+func (v *voter) holdsUnrecordedAdmission() bool {
+	return slices.ContainsFunc(v.writes, func(held storedWrite) bool {
+		return held.Write.Admission != nil && !v.getNewestEpoch().HasRecorded(held.getAdmission())
+	})
 }

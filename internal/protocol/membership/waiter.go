@@ -14,29 +14,36 @@ type waiter struct {
 	timer       env.Timer
 }
 
-// waitUntil calls done once, in a later event, when isSatisfied is true or timeout has passed.
-func (m *Membership) waitUntil(timeout time.Duration, isSatisfied func() bool, done func(isSatisfied bool)) {
-	added := &waiter{isSatisfied: isSatisfied, done: done}
-	added.timer = m.environment.AfterFunc(timeout, func() { m.finishWaiter(added, isSatisfied()) })
-	m.waiters = append(m.waiters, added)
-	m.scheduleWaiters()
+// waitList holds the operator commands that wait for epochs or exports.
+type waitList struct {
+	*process
+
+	waiters []*waiter
 }
 
-func (m *Membership) scheduleWaiters() {
-	if len(m.waiters) == 0 {
+// waitUntil calls done once, in a later event, when isSatisfied is true or timeout has passed.
+func (w *waitList) waitUntil(timeout time.Duration, isSatisfied func() bool, done func(isSatisfied bool)) {
+	added := &waiter{isSatisfied: isSatisfied, done: done}
+	added.timer = w.environment.AfterFunc(timeout, func() { w.finishWaiter(added, isSatisfied()) })
+	w.waiters = append(w.waiters, added)
+	w.scheduleWaiters()
+}
+
+func (w *waitList) scheduleWaiters() {
+	if len(w.waiters) == 0 {
 		return
 	}
-	m.environment.Post(func() {
-		for _, pending := range slices.Clone(m.waiters) {
+	w.environment.Post(func() {
+		for _, pending := range slices.Clone(w.waiters) {
 			if pending.isSatisfied() {
 				pending.timer.Stop()
-				m.finishWaiter(pending, true)
+				w.finishWaiter(pending, true)
 			}
 		}
 	})
 }
 
-func (m *Membership) finishWaiter(finished *waiter, isSatisfied bool) {
-	m.waiters = slices.DeleteFunc(m.waiters, func(other *waiter) bool { return other == finished })
+func (w *waitList) finishWaiter(finished *waiter, isSatisfied bool) {
+	w.waiters = slices.DeleteFunc(w.waiters, func(other *waiter) bool { return other == finished })
 	finished.done(isSatisfied)
 }

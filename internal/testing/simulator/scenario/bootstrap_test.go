@@ -19,7 +19,7 @@ func (s *script) requireNotReady(target *host, expectedText string) {
 }
 
 // U10: four seeds start split two and two, and init runs on both sides.
-func TestU10SplitBootstrapFoundsNothing(t *testing.T) {
+func TestSplitBootstrapFoundsNothing(t *testing.T) {
 	runScript(t, simulator.Options{SeedHostCount: 4}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Partition(a[:2], a[2:])
@@ -37,7 +37,7 @@ func TestU10SplitBootstrapFoundsNothing(t *testing.T) {
 
 // U11: five seeds are split three and two. One of the minority restarts
 // repeatedly, with its disk or without, while the other runs init.
-func TestU11RestartsAddNoVotes(t *testing.T) {
+func TestRestartsAddNoVotes(t *testing.T) {
 	runScript(t, simulator.Options{SeedHostCount: 5}, func(s *script) {
 		a := s.AddHosts("a", 5)
 		s.Partition(a[:3], a[3:])
@@ -59,7 +59,7 @@ func TestU11RestartsAddNoVotes(t *testing.T) {
 }
 
 // S7, U15: new hosts start before init, and later cut off from the cluster.
-func TestS7U15NewHostsAreNotReady(t *testing.T) {
+func TestNewHostsAreNotReady(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
 		s.RunFor(time.Minute)
@@ -79,7 +79,7 @@ func TestS7U15NewHostsAreNotReady(t *testing.T) {
 }
 
 // S18: a member restarts with another key, and new hosts have another block or other exclusions.
-func TestS18MisconfiguredHostsAreRefused(t *testing.T) {
+func TestMisconfiguredHostsAreRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -111,7 +111,7 @@ func TestS18MisconfiguredHostsAreRefused(t *testing.T) {
 }
 
 // S18: a host of another cluster is given this cluster's seeds.
-func TestS18OtherClusterIsRefused(t *testing.T) {
+func TestOtherClusterIsRefused(t *testing.T) {
 	// The checks that IsLarge omits assume a single cluster.
 	runScript(t, simulator.Options{IsLarge: true}, func(s *script) {
 		a := s.AddHosts("a", 3)
@@ -135,7 +135,7 @@ func TestS18OtherClusterIsRefused(t *testing.T) {
 }
 
 // S19: 300 hosts join at once, with slow disks and slow links in place of little CPU.
-func TestS19MassJoinIsBounded(t *testing.T) {
+func TestMassJoinIsBounded(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("-short omits simulations of hundreds of hosts")

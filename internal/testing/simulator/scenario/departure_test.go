@@ -10,7 +10,7 @@ import (
 )
 
 // U13, S20: a host is told to leave while its containers run.
-func TestU13S20LeaveWithContainersIsRefused(t *testing.T) {
+func TestLeaveWithContainersIsRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
 		s.Bootstrap()
@@ -22,7 +22,7 @@ func TestU13S20LeaveWithContainersIsRefused(t *testing.T) {
 }
 
 // U14, S20: a host is told to leave while it is cut off.
-func TestU14S20LeaveWhileCutOffLosesNoSpace(t *testing.T) {
+func TestLeaveWhileCutOffLosesNoSpace(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -36,7 +36,7 @@ func TestU14S20LeaveWhileCutOffLosesNoSpace(t *testing.T) {
 }
 
 // U14, S20: two of three hosts leave at once, so each may pick the other.
-func TestU14S20ConcurrentLeavesLoseNoSpace(t *testing.T) {
+func TestConcurrentLeavesLoseNoSpace(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
 		s.Bootstrap()
@@ -49,7 +49,7 @@ func TestU14S20ConcurrentLeavesLoseNoSpace(t *testing.T) {
 
 // S8: every host, the seeds included, is replaced: singly, in pairs, and during
 // a split. Hosts alternate between leaving and being destroyed.
-func TestS8EveryHostIsReplaced(t *testing.T) {
+func TestEveryHostIsReplaced(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
 		sites := [][]*host{s.AddHosts("a", 4), s.AddHosts("b", 4)}
 		s.Bootstrap()

@@ -31,7 +31,7 @@ func (d *transferDriver) grantAndDestroy(donor, recipient *host) bool {
 
 // S3, U5: a grant reaches only its recipient, then the donor is destroyed while
 // the recipient is cut off and allocating.
-func TestS3U5UnreportedGrantBlocksTheTakeover(t *testing.T) {
+func TestUnreportedGrantBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.True(d.grantAndDestroy(d.a[3], d.a[4]))
 		d.requireBlocker(d.a[0], d.a[3], d.a[4])
@@ -40,7 +40,7 @@ func TestS3U5UnreportedGrantBlocksTheTakeover(t *testing.T) {
 
 // S3: the recipient answers the poll that suspends the donor, and only then gets
 // the grant, so that their intervals share just one end.
-func TestS3GrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
+func TestGrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		d.Isolate(donor)
@@ -51,7 +51,7 @@ func TestS3GrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
 }
 
 // S3: the recipient was suspended long ago, and is admitted again without answering a poll.
-func TestS3GrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
+func TestGrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		d.separateGroups([]*host{recipient})
@@ -64,7 +64,7 @@ func TestS3GrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 }
 
 // S3: the recipient is suspended, so no epoch would link it to the donor.
-func TestS3SuspendedHostGetsNoGrant(t *testing.T) {
+func TestSuspendedHostGetsNoGrant(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.separateGroups(d.a[4:])
 		d.False(d.grantAndDestroy(d.a[3], d.a[4]))
@@ -73,7 +73,7 @@ func TestS3SuspendedHostGetsNoGrant(t *testing.T) {
 }
 
 // M2: a suspended donor's grant arrives after the recipient has answered later polls.
-func TestM2GrantOfASuspendedDonorIsPooled(t *testing.T) {
+func TestGrantOfASuspendedDonorIsPooled(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.a[4], selectSpan(d.a[3], 0)
 		d.separateGroups([]*host{donor})
@@ -106,7 +106,7 @@ func (d *transferDriver) createMixedGenerations(owner *host) block.Span {
 }
 
 // M4: two adjacent grants of very different generations are refused, and the older one is then taken over.
-func TestM4PooledGrantsKeepTheirOwnVersions(t *testing.T) {
+func TestPooledGrantsKeepTheirOwnVersions(t *testing.T) {
 	runWithTransferDriver(t, 5, 4, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
 		span := d.createMixedGenerations(donor)
@@ -121,7 +121,7 @@ func TestM4PooledGrantsKeepTheirOwnVersions(t *testing.T) {
 }
 
 // M5: a host coalesces next to a range with another domain's high generation, and is then taken over.
-func TestM5CoalescingCannotOutrankATakeover(t *testing.T) {
+func TestCoalescingCannotOutrankATakeover(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		owner := d.a[3]
 		span := d.createMixedGenerations(owner)

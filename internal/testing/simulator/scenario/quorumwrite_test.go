@@ -13,7 +13,7 @@ import (
 
 // S3: an export reaches only its recipient in another site. The donor is
 // destroyed, and its voters reboot, while the recipient is cut off and allocating.
-func TestS3UnreportedExportSurvivesTheTakeover(t *testing.T) {
+func TestUnreportedExportSurvivesTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
 		d.True(d.transferSpan(donor, recipient, span))
@@ -39,7 +39,7 @@ func (d *transferDriver) addUnadmittedHost() *host {
 }
 
 // M3: an export names a host whose first admission never completes.
-func TestM3NothingIsAdoptedBeforeAdmission(t *testing.T) {
+func TestNothingIsAdoptedBeforeAdmission(t *testing.T) {
 	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.b[0], 0)
 		id := hostid.ID{Domain: d.a[0].ID().Domain, Epoch: 1, Node: joiner.Node.Peer().Node}
@@ -52,7 +52,7 @@ func TestM3NothingIsAdoptedBeforeAdmission(t *testing.T) {
 }
 
 // M3: a first admission that began under epoch 1 gets through only after the poll of epoch 2.
-func TestM3LateAdmissionTakesANewIdentity(t *testing.T) {
+func TestLateAdmissionTakesANewIdentity(t *testing.T) {
 	runWithTransferDriver(t, 4, 0, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.a[0], 0)
 		d.Isolate(d.a[3])
@@ -78,7 +78,7 @@ func (d *transferDriver) startMinorityExport() (donor, recipient *host, span blo
 }
 
 // M6: only a minority stores an export, and the donor is destroyed.
-func TestM6MinorityExportStaysUnpublished(t *testing.T) {
+func TestMinorityExportStaysUnpublished(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.startMinorityExport()
 		d.RunFor(settleTime)
@@ -88,7 +88,7 @@ func TestM6MinorityExportStaysUnpublished(t *testing.T) {
 }
 
 // M6: an export stalls, the donor reboots, and a later round finds the stored write.
-func TestM6StalledExportIsNeverCancelled(t *testing.T) {
+func TestStalledExportIsNeverCancelled(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
 		donor, recipient, span := d.startMinorityExport()
@@ -104,7 +104,7 @@ func TestM6StalledExportIsNeverCancelled(t *testing.T) {
 }
 
 // M6: one of three voters stores an export under epoch 1, and another under a much later epoch.
-func TestM6AcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
+func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		earlyVoter, donor, recipient, span := d.a[1], d.a[2], d.b[3], selectSpan(d.a[2], 0)
 		d.shouldDrop = func(message *simulator.Message) bool {
@@ -124,7 +124,7 @@ func TestM6AcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 
 // M7: an export completes after the poll of the round that fences its donor. The
 // evidence is premature: the donor's daemon runs until the export has arrived.
-func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
+func TestExportAfterTheFencingPollSurvives(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
 		donor.ExcludeFromLedger()
@@ -147,7 +147,7 @@ func TestM7ExportAfterTheFencingPollSurvives(t *testing.T) {
 
 // M8: an admission completes under epoch 1, after its poll. The majority of epoch
 // 2's voters that is then left has not stored it.
-func TestM8PollNeedsThePreviousVoters(t *testing.T) {
+func TestPollNeedsThePreviousVoters(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		uninformed, span := d.a[:2], selectSpan(d.a[0], 0)
 		d.Isolate(d.a[3:]...)

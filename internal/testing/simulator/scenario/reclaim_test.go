@@ -26,7 +26,7 @@ func countTakeovers(observer *host) *int {
 
 // U1, U2: a host is cut off but alive, and keeps allocating and releasing. An
 // operator runs reclaim without evidence, and both sides exhaust their space.
-func TestU1U2SilenceIsNoEvidence(t *testing.T) {
+func TestSilenceIsNoEvidence(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -48,7 +48,7 @@ func TestU1U2SilenceIsNoEvidence(t *testing.T) {
 }
 
 // S2, U1: a live host behind a split is declared destroyed, from both sides.
-func TestS2FalseDeclarationIsRefused(t *testing.T) {
+func TestFalseDeclarationIsRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a, b := s.AddHosts("a", 3), s.AddHosts("b", 3)
 		s.Bootstrap()
@@ -70,7 +70,7 @@ func TestS2FalseDeclarationIsRefused(t *testing.T) {
 
 // S1, U3, U4: the same reclaim goes to every host at once, on both sides of a
 // split, and is repeated. Hosts allocate before the healing or only after it.
-func TestS1U3U4ConcurrentReclaimsTakeOverOnce(t *testing.T) {
+func TestConcurrentReclaimsTakeOverOnce(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a, b := s.AddHosts("a", 4), s.AddHosts("b", 3)
 		s.Bootstrap()
@@ -96,7 +96,7 @@ func TestS1U3U4ConcurrentReclaimsTakeOverOnce(t *testing.T) {
 }
 
 // S5, U8: a reclaimed host comes back with its old disk, and learns that it has lost its ranges.
-func TestS5U8ReclaimedHostReturns(t *testing.T) {
+func TestReclaimedHostReturns(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -119,7 +119,7 @@ func TestS5U8ReclaimedHostReturns(t *testing.T) {
 }
 
 // S5: false evidence fences a host whose containers still run, and one of their addresses is reissued.
-func TestS5ConflictsNameTheContainers(t *testing.T) {
+func TestConflictsNameTheContainers(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -145,7 +145,7 @@ func TestS5ConflictsNameTheContainers(t *testing.T) {
 
 // S6: a machine returns under the same name and address with an empty disk,
 // while its old identity is being reclaimed.
-func TestS6ReplacementIsUntouched(t *testing.T) {
+func TestReplacementIsUntouched(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()

@@ -17,7 +17,7 @@ func destroyHosts(hosts ...*host) {
 
 // M13: a whole site is destroyed, and the message with its last export is
 // handled only after a recovery, by a recipient that is then cut off.
-func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
+func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		donor, recipient, offset := d.a[2], d.b[3], selectSpan(d.a[2], 1).First
 		var delayed *simulator.Message
@@ -49,7 +49,7 @@ func TestM13DelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 
 // M13: the recipient of a lost site's export passes it on to a third site, and
 // is destroyed before that second export has reached any ring but its own.
-func TestM13OnwardExportSurvivesRecovery(t *testing.T) {
+func TestOnwardExportSurvivesRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		donor, relay, recipient, span := d.a[2], d.b[3], d.AddHosts("c", 3)[0], selectSpan(d.a[2], 0)
 		d.RunFor(settleTime)
@@ -117,7 +117,7 @@ func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
 
 // M13: of the hosts in a recovery's census, only a voter knows of an export, as a
 // stored write. The recipient is in no epoch yet, and its daemon is stopped.
-func TestM13FrozenVoterReportsStoredExport(t *testing.T) {
+func TestFrozenVoterReportsStoredExport(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
 		voter, donor, span := d.a[0], d.a[2], selectSpan(d.a[2], 0)
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
@@ -143,7 +143,7 @@ func TestM13FrozenVoterReportsStoredExport(t *testing.T) {
 
 // M13: a stopped host has a grant that no running host has seen. Only a surviving
 // voter's stored write, which its promise freezes and reports, shows that the host exists.
-func TestM13StoredAdmissionSurvivesRecovery(t *testing.T) {
+func TestStoredAdmissionSurvivesRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
 		donor, joiner, span := d.a[2], d.AddHost("a"), selectSpan(d.a[2], 0)

@@ -10,7 +10,7 @@ import (
 )
 
 // U15: a host has no free space, and its donors are cut off or paused.
-func TestU15ExhaustedHostRefusesInTime(t *testing.T) {
+func TestExhaustedHostRefusesInTime(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
 		s.Bootstrap()
@@ -30,7 +30,7 @@ func TestU15ExhaustedHostRefusesInTime(t *testing.T) {
 
 // S12: the disk fails during an allocation, a release and a grant, and is then
 // repaired, with or without a restart.
-func TestS12FailedDiskLeaksNothing(t *testing.T) {
+func TestFailedDiskLeaksNothing(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
 		s.Bootstrap()

@@ -13,7 +13,7 @@ import (
 
 // S4: the coordinator is paused or destroyed after each of its events in the
 // rounds of a reclaim. A paused one resumes after the others have finished.
-func TestS4InterruptedCoordinatorCausesOneTakeover(t *testing.T) {
+func TestInterruptedCoordinatorCausesOneTakeover(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(*host){"pause": (*host).Pause, "destroy": (*host).Destroy} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +67,7 @@ func interruptCoordinator(s *script, interrupt func(*host), eventCount int) (isC
 }
 
 // M1: 50 hosts are destroyed an hour, and the evidence for each comes ten minutes late.
-func TestM1LaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
+func TestLaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
 	t.Parallel()
 	const interval, awaitingCount = time.Hour / 50, 8
 	s := newScript(t, simulator.Options{HasFenceHook: true, EvidenceDelay: 10 * time.Minute})
@@ -88,7 +88,7 @@ func TestM1LaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
 
 // M9: the one host that reports a grant reaches only the coordinator. The
 // coordinator is destroyed, and rebooted voters finish its round.
-func TestM9AcceptedValueKeepsItsCheckpoint(t *testing.T) {
+func TestAcceptedValueKeepsItsCheckpoint(t *testing.T) {
 	runWithTransferDriver(t, 7, 0, func(d *transferDriver) {
 		donor, recipient, span := d.a[5], d.a[6], selectSpan(d.a[5], 0)
 		d.True(d.grantAndDestroy(donor, recipient))
@@ -111,7 +111,7 @@ func TestM9AcceptedValueKeepsItsCheckpoint(t *testing.T) {
 }
 
 // M10: a host answers a poll and is destroyed. The evidence arrives before that round is decided.
-func TestM10EarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
+func TestEarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		target := d.a[4]
 		d.AddHost("a")
@@ -127,7 +127,7 @@ func TestM10EarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
 }
 
 // M11: an export arrives after its recipient was retired, and no membership event follows.
-func TestM11LateExportToARetiredHostIsReclaimed(t *testing.T) {
+func TestLateExportToARetiredHostIsReclaimed(t *testing.T) {
 	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		d.separateGroups(d.b)
 		d.True(d.transferSpan(d.b[0], d.a[3], selectSpan(d.b[0], 0)))
@@ -137,7 +137,7 @@ func TestM11LateExportToARetiredHostIsReclaimed(t *testing.T) {
 }
 
 // M12: the voters of a site leave one after another, down to the last.
-func TestM12LeavingVotersKeepTheQuorum(t *testing.T) {
+func TestLeavingVotersKeepTheQuorum(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
@@ -152,7 +152,7 @@ func TestM12LeavingVotersKeepTheQuorum(t *testing.T) {
 
 // S4: a paused coordinator's proposal arrives after the voters have promised a
 // competitor that proposes another value, and both then collect their replies.
-func TestS4OvertakenProposalIsRejected(t *testing.T) {
+func TestOvertakenProposalIsRejected(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		var proposals []*simulator.Message
 		d.shouldDrop = func(message *simulator.Message) bool {

@@ -36,6 +36,15 @@ type probeRun struct {
 
 type probeAnswers map[hostid.Node]*probeAnswer
 
+// poller asks hosts whether they are running, and answers that question.
+type poller struct {
+	*process
+	freezer  *freezer
+	identity *identityKeeper
+
+	probes map[uint64]*probeRun
+}
+
 func (a probeAnswers) collectNodes() paxos.NodeSet {
 	nodes := make(paxos.NodeSet, len(a))
 	for node := range a {
@@ -46,49 +55,49 @@ func (a probeAnswers) collectNodes() paxos.NodeSet {
 
 func (a probeAnswers) listNodes() []hostid.Node { return slices.Sorted(maps.Keys(a)) }
 
-func (m *Membership) startProbe(run *probeRun) {
-	run.token, run.answers = m.environment.Random.Uint64(), probeAnswers{}
+func (p *poller) startProbe(run *probeRun) {
+	run.token, run.answers = p.environment.Random.Uint64(), probeAnswers{}
 	run.targets = slices.Compact(slices.Sorted(slices.Values(run.targets)))
-	m.probes[run.token] = run
-	m.sendProbe(run)
+	p.probes[run.token] = run
+	p.sendProbe(run)
 }
 
-func (m *Membership) sendProbe(run *probeRun) {
+func (p *poller) sendProbe(run *probeRun) {
 	if run.attemptCount == probeAttemptCount {
-		m.finishProbe(run)
+		p.finishProbe(run)
 		return
 	}
 	run.attemptCount++
-	run.timer = m.environment.AfterFunc(run.timeout/probeAttemptCount, func() { m.sendProbe(run) })
+	run.timer = p.environment.AfterFunc(run.timeout/probeAttemptCount, func() { p.sendProbe(run) })
 	if message := (probe{run.token, run.freeze}); run.targets == nil {
-		m.network.Broadcast(messaging.Fleet, kindProbe, message)
+		p.network.Broadcast(messaging.Fleet, kindProbe, message)
 	} else {
-		m.network.Multicast(messaging.Fleet, slices.Clone(run.targets), kindProbe, message)
+		p.network.Multicast(messaging.Fleet, slices.Clone(run.targets), kindProbe, message)
 	}
 }
 
-func (m *Membership) finishProbe(run *probeRun) {
-	delete(m.probes, run.token)
+func (p *poller) finishProbe(run *probeRun) {
+	delete(p.probes, run.token)
 	run.done(run.answers)
 }
 
-func (m *Membership) handleProbe(from hostid.Node, message *probe) error {
-	reply := probeAnswer{Token: message.Token, Incarnation: m.self.Incarnation}
+func (p *poller) handleProbe(from hostid.Node, message *probe) error {
+	reply := probeAnswer{Token: message.Token, Incarnation: p.self.Incarnation}
 	if message.Freeze != nil {
-		m.answerFreezeRequest(message.Freeze, &reply)
-	} else if m.hasIdentity() {
-		reply.Host.ID = m.identity.ID
+		p.freezer.answerFreezeRequest(message.Freeze, &reply)
+	} else if p.identity.hasIdentity() {
+		reply.Host.ID = p.identity.ID
 	}
-	reply.Promised = m.promise.Ballot
-	for _, newest := range m.listFrozenEpochs() {
+	reply.Promised = p.freezer.promise.Ballot
+	for _, newest := range p.freezer.listFrozenEpochs() {
 		reply.Frozen = append(reply.Frozen, newest.Domain)
 	}
-	m.network.Send(from, kindProbeAnswer, reply)
+	p.network.Send(from, kindProbeAnswer, reply)
 	return nil
 }
 
-func (m *Membership) handleProbeAnswer(from hostid.Node, message *probeAnswer) error {
-	run := m.probes[message.Token]
+func (p *poller) handleProbeAnswer(from hostid.Node, message *probeAnswer) error {
+	run := p.probes[message.Token]
 	if run == nil {
 		return nil
 	}
@@ -100,7 +109,7 @@ func (m *Membership) handleProbeAnswer(from hostid.Node, message *probeAnswer) e
 	run.targets = slices.Delete(run.targets, index, index+1)
 	if len(run.targets) == 0 || run.isSufficient != nil && run.isSufficient(run.answers.collectNodes()) {
 		run.timer.Stop()
-		m.finishProbe(run)
+		p.finishProbe(run)
 	}
 	return nil
 }
@@ -112,11 +121,4 @@ func listRecentVoters(epochs ...*epoch.Epoch) []hostid.Node {
 		nodes = slices.Concat(nodes, listNodes(newest.Voters), listNodes(newest.PreviousVoters))
 	}
 	return nodes
-}
-
-// hasReachedQuorum reports whether the hosts that answered can run a round after
-// probed, or after an epoch that was decided during the probe.
-func (m *Membership) hasReachedQuorum(probed *epoch.Epoch, answered paxos.NodeSet) bool {
-	newest := m.replica.Epoch(probed.Domain)
-	return !m.isFrozen(newest) && (probed.IsPollQuorum(answered) || newest.IsPollQuorum(answered))
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -18,7 +19,19 @@ const (
 	maxListedCount = 20
 )
 
-func (m *Membership) recordRetired(change replica.Change) {
+// commandChecker validates operator commands and resolves the hosts that they name.
+type commandChecker struct {
+	*process
+	identity *identityKeeper
+	reporter *reporter
+	poller   *poller
+	waitList *waitList
+
+	// recentlyRetired lets a repeated operator command still resolve a name.
+	recentlyRetired []*epoch.Member
+}
+
+func (c *commandChecker) recordRetired(change replica.Change) {
 	if change.Previous == nil || change.Delta != nil && len(change.Delta.Removed) == 0 {
 		return
 	}
@@ -31,24 +44,24 @@ func (m *Membership) recordRetired(change replica.Change) {
 	}
 	for _, member := range candidates {
 		if change.Epoch.IsRetired(member.ID) {
-			m.recentlyRetired = append(m.recentlyRetired, member)
+			c.recentlyRetired = append(c.recentlyRetired, member)
 		}
 	}
-	m.recentlyRetired = m.recentlyRetired[max(0, len(m.recentlyRetired)-maxRecentlyRetiredCount):]
+	c.recentlyRetired = c.recentlyRetired[max(0, len(c.recentlyRetired)-maxRecentlyRetiredCount):]
 }
 
 // resolveTargets returns the distinct hosts that an operator has named.
-func (m *Membership) resolveTargets(targets []string) ([]*epoch.Member, error) {
+func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, error) {
 	if len(targets) > MaxTargetCount {
 		return nil, fmt.Errorf("%d hosts exceed the limit of %d for one command", len(targets), MaxTargetCount)
 	}
 	currentByName, retiredByName := make(map[string][]*epoch.Member), make(map[string][]*epoch.Member)
-	for _, newest := range m.replica.Epochs() {
+	for _, newest := range c.replica.Epochs() {
 		for _, member := range newest.Members {
 			currentByName[normalizeName(member.Name)] = append(currentByName[normalizeName(member.Name)], member)
 		}
 	}
-	for _, member := range m.recentlyRetired {
+	for _, member := range c.recentlyRetired {
 		retiredByName[normalizeName(member.Name)] = []*epoch.Member{member}
 	}
 	var members []*epoch.Member
@@ -56,7 +69,7 @@ func (m *Membership) resolveTargets(targets []string) ([]*epoch.Member, error) {
 	for _, target := range targets {
 		matches := currentByName[normalizeName(target)]
 		if id, err := hostid.Parse(target); err == nil {
-			matches = m.resolveIdentity(id)
+			matches = c.resolveIdentity(id)
 		} else if len(matches) == 0 {
 			matches = retiredByName[normalizeName(target)]
 		}
@@ -75,8 +88,8 @@ func (m *Membership) resolveTargets(targets []string) ([]*epoch.Member, error) {
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
-func (m *Membership) resolveIdentity(id hostid.ID) []*epoch.Member {
-	switch newest := m.replica.Epoch(id.Domain); {
+func (c *commandChecker) resolveIdentity(id hostid.ID) []*epoch.Member {
+	switch newest := c.replica.Epoch(id.Domain); {
 	case newest == nil || id.IsPool():
 		return nil
 	case newest.IsRetired(id):
@@ -97,4 +110,17 @@ func formatMembers(members []*epoch.Member) string {
 		names = append(names, fmt.Sprintf("and %d more", len(members)-maxListedCount))
 	}
 	return strings.Join(names, ", ")
+}
+
+// checkCommand returns an error if the host cannot run an operator command that involves peers.
+func (c *commandChecker) checkCommand() error {
+	switch {
+	case c.identity.StaleReason != "":
+		return fmt.Errorf("the data directory is an old copy (%s); run the command on another host", c.identity.StaleReason)
+	case c.replica.Genesis() == nil:
+		return errors.New(c.reporter.explainNotReady())
+	case len(c.poller.probes)+len(c.waitList.waiters) >= maxCommandCount:
+		return fmt.Errorf("the limit of %d concurrent commands is reached; retry when one has finished", maxCommandCount)
+	}
+	return nil
 }

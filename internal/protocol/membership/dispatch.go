@@ -1,0 +1,87 @@
+package membership
+
+import (
+	"slices"
+
+	"ringlet/internal/core/hostid"
+)
+
+func (m *Membership) registerHandlers() {
+	registerHandler(m, kindWriteRequest, m.handleWriteRequest)
+	registerHandler(m, kindWriteAcknowledgement, m.handleWriteAcknowledgement)
+	registerHandler(m, kindPoll, func(from hostid.Node, message *poll) error {
+		m.resumer.recordStall(message.IsStalled)
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.responder.handlePoll(from, message) })
+	})
+	registerHandler(m, kindAnswer, func(from hostid.Node, message *answer) error {
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAnswer(from, message) })
+	})
+	registerHandler(m, kindProposal, func(from hostid.Node, message *proposal) error {
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.voter.handleProposal(from, message) })
+	})
+	registerHandler(m, kindAcceptance, func(from hostid.Node, message *acceptance) error {
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAcceptance(from, message) })
+	})
+	registerHandler(m, kindHeartbeat, func(from hostid.Node, message *heartbeat) error {
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.scheduler.handleHeartbeat(from, message) })
+	})
+	registerHandler(m, kindSplitReport, m.handleSplitReport)
+	registerHandler(m, kindNotice, func(from hostid.Node, message *notice) error {
+		m.resumer.recordStall(message.IsStalled)
+		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.notices.handleNotice(from, message) })
+	})
+	registerHandler(m, kindResume, m.resumer.handleResume)
+	registerHandler(m, kindDomainRequest, m.founder.handleDomainRequest)
+	registerHandler(m, kindProbe, m.poller.handleProbe)
+	registerHandler(m, kindProbeAnswer, m.poller.handleProbeAnswer)
+}
+
+// dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is frozen.
+func (m *Membership) dispatchToDomain(message header, handle func(*domain) error) error {
+	if d := m.domains.findCurrentDomain(message); d != nil {
+		return handle(d)
+	}
+	return nil
+}
+
+func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest) error {
+	m.resumer.recordStall(request.IsStalled)
+	newest := m.replica.Epoch(request.Header.Domain)
+	if newest != nil && newest.Number > request.Header.Epoch && newest.IsRecentVoter(m.self.Node) {
+		m.countEvent("write_outdated")
+		m.network.Send(from, kindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
+	}
+	d := m.domains.findCurrentDomain(request.Header)
+	if d == nil {
+		return nil
+	}
+	if slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
+		m.admission.recordPeerRequest(from, newest.Site)
+	}
+	return d.voter.storeWrites(from, request)
+}
+
+func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAcknowledgement) error {
+	switch d := m.domains.findCurrentDomain(message.Header); {
+	case d == nil:
+	case message.Sender != m.self.Node:
+		m.network.Send(message.Sender, kindWriteAcknowledgement, message)
+	case message.Header.Domain == m.identity.ID.Domain:
+		m.admission.recordAdmissionAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))
+		m.exports.recordExportAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))
+	}
+	return nil
+}
+
+func (m *Membership) handleSplitReport(_ hostid.Node, message *splitReport) error {
+	if newest := m.replica.Epoch(message.Domain); newest == nil || newest.Site == m.self.Site {
+		return nil
+	}
+	state, now := m.domains.getDomain(message.Domain).split, m.environment.Now()
+	state.task.Cancel()
+	state.expiry, state.earliestProbe = 0, now+splitProbeInterval
+	if message.IsUnreachable {
+		state.expiry = now + splitRetention
+	}
+	return nil
+}

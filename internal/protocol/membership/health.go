@@ -1,0 +1,84 @@
+package membership
+
+import (
+	"maps"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+)
+
+const (
+	// suspicionRetention is how long a failed dial counts. It exceeds the overlay's redial interval.
+	suspicionRetention = 15 * time.Second
+	// The reports about one host start at suspectReportDelay apart. Those to one
+	// domain, from all hosts together, start at domainReportDelay apart.
+	suspectReportDelay   = 2 * time.Second
+	domainReportDelay    = 500 * time.Millisecond
+	maxDomainReportDelay = 8 * time.Second
+	reportJitter         = 50 * time.Millisecond
+)
+
+// suspect is a host that this host has failed to dial. It may still answer
+// polls over other paths, so reports about it back off.
+type suspect struct {
+	expiry, earliestReport time.Duration
+	reportCount            int
+}
+
+// healthTracker remembers failed dials, and has them reported to the voters.
+type healthTracker struct {
+	*process
+	domains *domainTable
+
+	suspects map[hostid.Node]*suspect
+}
+
+func (h *healthTracker) isSuspected(node hostid.Node) bool {
+	state := h.suspects[node]
+	return state != nil && h.environment.Now() < state.expiry
+}
+
+func (h *healthTracker) pruneSuspects() {
+	maps.DeleteFunc(h.suspects, func(node hostid.Node, _ *suspect) bool { return !h.isSuspected(node) })
+}
+
+func (h *healthTracker) handleUnreachable(node hostid.Node) {
+	h.domains.scheduleSplitProbe(node, false)
+	if !h.isSuspected(node) {
+		h.suspects[node] = &suspect{}
+	}
+	state, now := h.suspects[node], h.environment.Now()
+	state.expiry = now + suspicionRetention
+	// Hundreds of joiners dial the same few members, and overload makes their dials fail together.
+	if now < state.earliestReport || !h.replica.HasMember(h.self.Node) {
+		return
+	}
+	isReported := false
+	for _, newest := range h.replica.Epochs() {
+		if h.shouldReport(newest, node) {
+			isReported = true
+			d := h.domains.getDomain(newest.Domain)
+			earliest := max(now, d.notices.earliestReport, d.scheduler.roundExpiry)
+			d.notices.reportTask.ScheduleWithin(earliest - now + h.drawDelay(reportJitter+computeJitterWindow(newest)))
+		}
+	}
+	if isReported {
+		state.earliestReport = now + computeBackoff(suspectReportDelay, state.reportCount, maxRetryDelay)
+		state.reportCount++
+	}
+}
+
+// shouldReport reports whether a failed dial to node calls for a round after
+// newest. A remote site with enough members of its own watches them itself.
+func (h *healthTracker) shouldReport(newest *epoch.Epoch, node hostid.Node) bool {
+	if findActiveMember(newest, node) != nil {
+		return newest.Site == h.self.Site || newest.HasBorrowedVoters()
+	}
+	index := newest.Voters.Index(node)
+	if index < 0 {
+		return false
+	}
+	voterEpoch := h.replica.Epoch(newest.Voters[index].Domain)
+	return voterEpoch != nil && findActiveMember(voterEpoch, node) != nil
+}

@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"time"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// process is the daemon as every component sees it. It holds no protocol state.
+type process struct {
+	environment *env.Environment
+	network     messaging.Network
+	replica     *replica.Replica
+	self        messaging.Peer
+	// isRunning gates every message handler and every task.
+	isRunning func() bool
+}
+
+// domainScope binds a component to one domain.
+type domainScope struct {
+	*process
+	id hostid.Domain
+}
+
+// newTask returns a task that does nothing once the host is stale.
+func (p *process) newTask(callback func()) *env.Task {
+	return env.NewTask(p.environment.Loop, func() {
+		if p.isRunning() {
+			callback()
+		}
+	})
+}
+
+// drawDelay returns a uniformly random duration from 0 to limit.
+func (p *process) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(p.environment.Random.Int64N(int64(limit) + 1))
+}
+
+func (p *process) countEvent(name string) { p.environment.Counters.Increment("membership." + name) }
+
+func (p *process) appendDurable(kind env.EntryKind, value any) {
+	p.environment.Log.AppendDurable(kind, codec.Encode(value))
+}
+
+// storeDecidedEpoch stores an epoch that this host has decided.
+func (p *process) storeDecidedEpoch(next *epoch.Epoch) error {
+	err := p.replica.StoreEpoch(next, replica.Local)
+	if err != nil {
+		p.environment.Logger.Error("cannot store a decided epoch", "error", err)
+	}
+	return err
+}
+
+// broadcastToVoters floods a message for the voters of newest, inside the site
+// if that is likely to reach them and has not already failed.
+func (p *process) broadcastToVoters(newest *epoch.Epoch, attemptCount int, kind messaging.Kind, body any) {
+	scope := messaging.Fleet
+	if attemptCount == 0 && newest.Site == p.self.Site && !newest.HasBorrowedVoters() && p.hasMemberNeighbor(newest) {
+		scope = messaging.Site
+	}
+	p.network.Broadcast(scope, kind, body)
+}
+
+func (p *process) hasMemberNeighbor(newest *epoch.Epoch) bool {
+	for _, peer := range p.network.Neighbors() {
+		if len(newest.ListNodeMembers(peer.Node)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// listActiveNeighbors returns the active members, of any domain, that have a link to this host.
+func (p *process) listActiveNeighbors() []hostid.ID {
+	var ids []hostid.ID
+	for _, peer := range p.network.Neighbors() {
+		for _, newest := range p.replica.Epochs() {
+			if member := findActiveMember(newest, peer.Node); member != nil {
+				ids = append(ids, member.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// hasEnded reports whether the replica shows id as fenced or retired.
+func (p *process) hasEnded(id hostid.ID) bool {
+	newest := p.replica.Epoch(id.Domain)
+	return newest != nil && newest.IsFencedOrRetired(id)
+}
+
+func (d domainScope) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id) }
+
+func (d domainScope) isVoter() bool { return d.getNewestEpoch().Voters.Contains(d.self.Node) }
+
+// findSiteDomain returns the newest epoch of the lowest domain of site, or nil.
+func (p *process) findSiteDomain(site string) *epoch.Epoch {
+	for _, newest := range p.replica.Epochs() {
+		if newest.Site == site {
+			return newest
+		}
+	}
+	return nil
+}
+
+// storePolledEpoch makes the replica durable before an answer leaves, so that
+// the host never again grants or adopts under an earlier epoch.
+func (p *process) storePolledEpoch() { p.environment.Log.RaiseBarrier() }
