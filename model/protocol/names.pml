@@ -37,8 +37,8 @@ mtype = {
   abandon_first_admission, /* A first admission is not retried under a later epoch. */
   admission_majority,      /* An admission needs a majority. */
   export_majority,         /* An export needs a majority. */
-  never_cancel_export,     /* M6 */
-  never_readopt_export,    /* M6 */
+  never_cancel_export,
+  never_readopt_export,
   single_epoch_majority,   /* Acknowledgements do not count across epochs. */
   carry_superseded,        /* An export carries the records that it supersedes. */
   refuse_older_epoch,      /* A voter stores only writes under its newest epoch. */

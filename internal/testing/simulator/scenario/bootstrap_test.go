@@ -18,7 +18,7 @@ func (s *script) requireNotReady(target *host, expectedText string) {
 	s.Less(call.Latency, simulator.ReplyTimeout)
 }
 
-// U10: four seeds start split two and two, and init runs on both sides.
+// Four seeds start split two and two, and init runs on both sides.
 func TestSplitBootstrapFoundsNothing(t *testing.T) {
 	runScript(t, simulator.Options{SeedHostCount: 4}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -35,7 +35,7 @@ func TestSplitBootstrapFoundsNothing(t *testing.T) {
 	})
 }
 
-// U11: five seeds are split three and two. One of the minority restarts
+// Five seeds are split three and two. One of the minority restarts
 // repeatedly, with its disk or without, while the other runs init.
 func TestRestartsAddNoVotes(t *testing.T) {
 	runScript(t, simulator.Options{SeedHostCount: 5}, func(s *script) {
@@ -58,7 +58,7 @@ func TestRestartsAddNoVotes(t *testing.T) {
 	})
 }
 
-// S7, U15: new hosts start before init, and later cut off from the cluster.
+// New hosts start before init, and later cut off from the cluster.
 func TestNewHostsAreNotReady(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
@@ -78,7 +78,7 @@ func TestNewHostsAreNotReady(t *testing.T) {
 	})
 }
 
-// S18: a member restarts with another key, and new hosts have another block or other exclusions.
+// A member restarts with another key, and new hosts have another block or other exclusions.
 func TestMisconfiguredHostsAreRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -110,7 +110,7 @@ func TestMisconfiguredHostsAreRefused(t *testing.T) {
 	})
 }
 
-// S18: a host of another cluster is given this cluster's seeds.
+// A host of another cluster is given this cluster's seeds.
 func TestOtherClusterIsRefused(t *testing.T) {
 	// The checks that IsLarge omits assume a single cluster.
 	runScript(t, simulator.Options{IsLarge: true}, func(s *script) {
@@ -134,7 +134,7 @@ func TestOtherClusterIsRefused(t *testing.T) {
 	})
 }
 
-// S19: 300 hosts join at once, with slow disks and slow links in place of little CPU.
+// 300 hosts join at once, with slow disks and slow links in place of little CPU.
 func TestMassJoinIsBounded(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {

@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// U13, S20: a host is told to leave while its containers run.
+// A host is told to leave while its containers run.
 func TestLeaveWithContainersIsRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
@@ -21,7 +21,7 @@ func TestLeaveWithContainersIsRefused(t *testing.T) {
 	})
 }
 
-// U14, S20: a host is told to leave while it is cut off.
+// A host is told to leave while it is cut off.
 func TestLeaveWhileCutOffLosesNoSpace(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -35,7 +35,7 @@ func TestLeaveWhileCutOffLosesNoSpace(t *testing.T) {
 	})
 }
 
-// U14, S20: two of three hosts leave at once, so each may pick the other.
+// Two of three hosts leave at once, so each may pick the other.
 func TestConcurrentLeavesLoseNoSpace(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
@@ -47,7 +47,7 @@ func TestConcurrentLeavesLoseNoSpace(t *testing.T) {
 	})
 }
 
-// S8: every host, the seeds included, is replaced: singly, in pairs, and during
+// Every host, the seeds included, is replaced: singly, in pairs, and during
 // a split. Hosts alternate between leaving and being destroyed.
 func TestEveryHostIsReplaced(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {

@@ -29,7 +29,7 @@ func (d *transferDriver) grantAndDestroy(donor, recipient *host) bool {
 	return hasAdopted(recipient, span)
 }
 
-// S3, U5: a grant reaches only its recipient, then the donor is destroyed while
+// A grant reaches only its recipient, then the donor is destroyed while
 // the recipient is cut off and allocating.
 func TestUnreportedGrantBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
@@ -38,7 +38,7 @@ func TestUnreportedGrantBlocksTheTakeover(t *testing.T) {
 	})
 }
 
-// S3: the recipient answers the poll that suspends the donor, and only then gets
+// The recipient answers the poll that suspends the donor, and only then gets
 // the grant, so that their intervals share just one end.
 func TestGrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
@@ -50,7 +50,7 @@ func TestGrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
 	})
 }
 
-// S3: the recipient was suspended long ago, and is admitted again without answering a poll.
+// The recipient was suspended long ago, and is admitted again without answering a poll.
 func TestGrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
@@ -63,7 +63,7 @@ func TestGrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 	})
 }
 
-// S3: the recipient is suspended, so no epoch would link it to the donor.
+// The recipient is suspended, so no epoch would link it to the donor.
 func TestSuspendedHostGetsNoGrant(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		d.separateGroups(d.a[4:])
@@ -72,7 +72,7 @@ func TestSuspendedHostGetsNoGrant(t *testing.T) {
 	})
 }
 
-// M2: a suspended donor's grant arrives after the recipient has answered later polls.
+// A suspended donor's grant arrives after the recipient has answered later polls.
 func TestGrantOfASuspendedDonorIsPooled(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		donor, recipient, span := d.a[3], d.a[4], selectSpan(d.a[3], 0)
@@ -105,7 +105,7 @@ func (d *transferDriver) createMixedGenerations(owner *host) block.Span {
 	return block.NewSpan(low.First, high.End)
 }
 
-// M4: two adjacent grants of very different generations are refused, and the older one is then taken over.
+// Two adjacent grants of very different generations are refused, and the older one is then taken over.
 func TestPooledGrantsKeepTheirOwnVersions(t *testing.T) {
 	runWithTransferDriver(t, 5, 4, func(d *transferDriver) {
 		donor, recipient := d.a[3], d.a[4]
@@ -120,7 +120,7 @@ func TestPooledGrantsKeepTheirOwnVersions(t *testing.T) {
 	})
 }
 
-// M5: a host coalesces next to a range with another domain's high generation, and is then taken over.
+// A host coalesces next to a range with another domain's high generation, and is then taken over.
 func TestCoalescingCannotOutrankATakeover(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		owner := d.a[3]

@@ -11,7 +11,7 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// S3: an export reaches only its recipient in another site. The donor is
+// An export reaches only its recipient in another site. The donor is
 // destroyed, and its voters reboot, while the recipient is cut off and allocating.
 func TestUnreportedExportSurvivesTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
@@ -38,7 +38,7 @@ func (d *transferDriver) addUnadmittedHost() *host {
 	return joiner
 }
 
-// M3: an export names a host whose first admission never completes.
+// An export names a host whose first admission never completes.
 func TestNothingIsAdoptedBeforeAdmission(t *testing.T) {
 	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.b[0], 0)
@@ -51,7 +51,7 @@ func TestNothingIsAdoptedBeforeAdmission(t *testing.T) {
 	})
 }
 
-// M3: a first admission that began under epoch 1 gets through only after the poll of epoch 2.
+// A first admission that began under epoch 1 gets through only after the poll of epoch 2.
 func TestLateAdmissionTakesANewIdentity(t *testing.T) {
 	runWithTransferDriver(t, 4, 0, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.a[0], 0)
@@ -77,7 +77,7 @@ func (d *transferDriver) startMinorityExport() (donor, recipient *host, span blo
 	return donor, recipient, span
 }
 
-// M6: only a minority stores an export, and the donor is destroyed.
+// Only a minority stores an export, and the donor is destroyed.
 func TestMinorityExportStaysUnpublished(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		donor, recipient, span := d.startMinorityExport()
@@ -87,7 +87,7 @@ func TestMinorityExportStaysUnpublished(t *testing.T) {
 	})
 }
 
-// M6: an export stalls, the donor reboots, and a later round finds the stored write.
+// An export stalls, the donor reboots, and a later round finds the stored write.
 func TestStalledExportIsNeverCancelled(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
@@ -103,7 +103,7 @@ func TestStalledExportIsNeverCancelled(t *testing.T) {
 	})
 }
 
-// M6: one of three voters stores an export under epoch 1, and another under a much later epoch.
+// One of three voters stores an export under epoch 1, and another under a much later epoch.
 func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		earlyVoter, donor, recipient, span := d.a[1], d.a[2], d.b[3], selectSpan(d.a[2], 0)
@@ -122,7 +122,7 @@ func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 	})
 }
 
-// M7: an export completes after the poll of the round that fences its donor. The
+// An export completes after the poll of the round that fences its donor. The
 // evidence is premature: the donor's daemon runs until the export has arrived.
 func TestExportAfterTheFencingPollSurvives(t *testing.T) {
 	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
@@ -145,7 +145,7 @@ func TestExportAfterTheFencingPollSurvives(t *testing.T) {
 	})
 }
 
-// M8: an admission completes under epoch 1, after its poll. The majority of epoch
+// An admission completes under epoch 1, after its poll. The majority of epoch
 // 2's voters that is then left has not stored it.
 func TestPollNeedsThePreviousVoters(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {

@@ -24,7 +24,7 @@ func countTakeovers(observer *host) *int {
 	return addressCount
 }
 
-// U1, U2: a host is cut off but alive, and keeps allocating and releasing. An
+// A host is cut off but alive, and keeps allocating and releasing. An
 // operator runs reclaim without evidence, and both sides exhaust their space.
 func TestSilenceIsNoEvidence(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
@@ -47,7 +47,7 @@ func TestSilenceIsNoEvidence(t *testing.T) {
 	})
 }
 
-// S2, U1: a live host behind a split is declared destroyed, from both sides.
+// A live host behind a split is declared destroyed, from both sides.
 func TestFalseDeclarationIsRefused(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a, b := s.AddHosts("a", 3), s.AddHosts("b", 3)
@@ -68,7 +68,7 @@ func TestFalseDeclarationIsRefused(t *testing.T) {
 	})
 }
 
-// S1, U3, U4: the same reclaim goes to every host at once, on both sides of a
+// The same reclaim goes to every host at once, on both sides of a
 // split, and is repeated. Hosts allocate before the healing or only after it.
 func TestConcurrentReclaimsTakeOverOnce(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
@@ -95,7 +95,7 @@ func TestConcurrentReclaimsTakeOverOnce(t *testing.T) {
 	})
 }
 
-// S5, U8: a reclaimed host comes back with its old disk, and learns that it has lost its ranges.
+// A reclaimed host comes back with its old disk, and learns that it has lost its ranges.
 func TestReclaimedHostReturns(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -118,7 +118,7 @@ func TestReclaimedHostReturns(t *testing.T) {
 	})
 }
 
-// S5: false evidence fences a host whose containers still run, and one of their addresses is reissued.
+// False evidence fences a host whose containers still run, and one of their addresses is reissued.
 func TestConflictsNameTheContainers(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -143,7 +143,7 @@ func TestConflictsNameTheContainers(t *testing.T) {
 	})
 }
 
-// S6: a machine returns under the same name and address with an empty disk,
+// A machine returns under the same name and address with an empty disk,
 // while its old identity is being reclaimed.
 func TestReplacementIsUntouched(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {

@@ -15,7 +15,7 @@ func destroyHosts(hosts ...*host) {
 	}
 }
 
-// M13: a whole site is destroyed, and the message with its last export is
+// A whole site is destroyed, and the message with its last export is
 // handled only after a recovery, by a recipient that is then cut off.
 func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
@@ -47,7 +47,7 @@ func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 	})
 }
 
-// M13: the recipient of a lost site's export passes it on to a third site, and
+// The recipient of a lost site's export passes it on to a third site, and
 // is destroyed before that second export has reached any ring but its own.
 func TestOnwardExportSurvivesRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
@@ -115,7 +115,7 @@ func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
 	})
 }
 
-// M13: of the hosts in a recovery's census, only a voter knows of an export, as a
+// Of the hosts in a recovery's census, only a voter knows of an export, as a
 // stored write. The recipient is in no epoch yet, and its daemon is stopped.
 func TestFrozenVoterReportsStoredExport(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
@@ -141,7 +141,7 @@ func TestFrozenVoterReportsStoredExport(t *testing.T) {
 	})
 }
 
-// M13: a stopped host has a grant that no running host has seen. Only a surviving
+// A stopped host has a grant that no running host has seen. Only a surviving
 // voter's stored write, which its promise freezes and reports, shows that the host exists.
 func TestStoredAdmissionSurvivesRecovery(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {

@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/testing/simulator/disk"
 )
 
-// U15: a host has no free space, and its donors are cut off or paused.
+// A host has no free space, and its donors are cut off or paused.
 func TestExhaustedHostRefusesInTime(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 3)
@@ -28,7 +28,7 @@ func TestExhaustedHostRefusesInTime(t *testing.T) {
 	})
 }
 
-// S12: the disk fails during an allocation, a release and a grant, and is then
+// The disk fails during an allocation, a release and a grant, and is then
 // repaired, with or without a restart.
 func TestFailedDiskLeaksNothing(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {

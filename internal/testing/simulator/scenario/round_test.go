@@ -11,7 +11,7 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// S4: the coordinator is paused or destroyed after each of its events in the
+// The coordinator is paused or destroyed after each of its events in the
 // rounds of a reclaim. A paused one resumes after the others have finished.
 func TestInterruptedCoordinatorCausesOneTakeover(t *testing.T) {
 	t.Parallel()
@@ -66,7 +66,7 @@ func interruptCoordinator(s *script, interrupt func(*host), eventCount int) (isC
 	return isComplete
 }
 
-// M1: 50 hosts are destroyed an hour, and the evidence for each comes ten minutes late.
+// 50 hosts are destroyed an hour, and the evidence for each comes ten minutes late.
 func TestLaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
 	t.Parallel()
 	const interval, awaitingCount = time.Hour / 50, 8
@@ -86,7 +86,7 @@ func TestLaterFailuresDoNotBlockEarlierOnes(t *testing.T) {
 	}
 }
 
-// M9: the one host that reports a grant reaches only the coordinator. The
+// The one host that reports a grant reaches only the coordinator. The
 // coordinator is destroyed, and rebooted voters finish its round.
 func TestAcceptedValueKeepsItsCheckpoint(t *testing.T) {
 	runWithTransferDriver(t, 7, 0, func(d *transferDriver) {
@@ -110,7 +110,7 @@ func TestAcceptedValueKeepsItsCheckpoint(t *testing.T) {
 	})
 }
 
-// M10: a host answers a poll and is destroyed. The evidence arrives before that round is decided.
+// A host answers a poll and is destroyed. The evidence arrives before that round is decided.
 func TestEarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
 		target := d.a[4]
@@ -126,7 +126,7 @@ func TestEarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
 	})
 }
 
-// M11: an export arrives after its recipient was retired, and no membership event follows.
+// An export arrives after its recipient was retired, and no membership event follows.
 func TestLateExportToARetiredHostIsReclaimed(t *testing.T) {
 	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		d.separateGroups(d.b)
@@ -136,7 +136,7 @@ func TestLateExportToARetiredHostIsReclaimed(t *testing.T) {
 	})
 }
 
-// M12: the voters of a site leave one after another, down to the last.
+// The voters of a site leave one after another, down to the last.
 func TestLeavingVotersKeepTheQuorum(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {
 		a := s.AddHosts("a", 4)
@@ -150,7 +150,7 @@ func TestLeavingVotersKeepTheQuorum(t *testing.T) {
 	})
 }
 
-// S4: a paused coordinator's proposal arrives after the voters have promised a
+// A paused coordinator's proposal arrives after the voters have promised a
 // competitor that proposes another value, and both then collect their replies.
 func TestOvertakenProposalIsRejected(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
