@@ -138,7 +138,7 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 	require.True(t, r.isConverged())
 	assert.Zero(t, r.counters["overlay.frames_rejected"]+r.counters["overlay.hop_limits_reached"])
 	for _, current := range r.hosts {
-		assert.Zero(t, current.router.queuedBytes, "queued messages have leaked")
+		assert.Zero(t, current.queues.byteCount, "queued messages have leaked")
 		assert.Empty(t, current.pulls.waiting)
 	}
 	return r

@@ -10,8 +10,9 @@ import (
 
 // clusterGuard keeps a block from getting a second cluster, and reports one that exists.
 type clusterGuard struct {
-	// expected is the only cluster that the host may join, or 0.
-	expected replica.ClusterID
+	*localHost
+	seeds *seedLinks
+
 	// contact is the path to the last member that dialed this host before it had a cluster.
 	contact          seed
 	contactCluster   replica.ClusterID
@@ -20,44 +21,41 @@ type clusterGuard struct {
 	foreignContactAt time.Duration
 }
 
-// ExpectCluster makes the host join only cluster, unless that is 0. It must precede Start.
-func (o *Overlay) ExpectCluster(cluster replica.ClusterID) { o.clusters.expected = cluster }
-
 // CheckFounding returns the reason why this host must not take part in founding a cluster, or nil.
-func (o *Overlay) CheckFounding() error {
-	switch guard := &o.clusters; {
-	case guard.expected != 0:
+func (g *clusterGuard) CheckFounding() error {
+	switch {
+	case g.expectedCluster != 0:
 		return fmt.Errorf("host %q has --cluster-id %s, so it joins that cluster and never founds one; check that a member can reach it, or add one to --join",
-			o.self.Name, guard.expected)
-	case guard.contactCluster != 0 && o.environment.Now()-guard.contactedAt < problemLifetime:
+			g.self.Name, g.expectedCluster)
+	case g.contactCluster != 0 && g.environment.Now()-g.contactedAt < problemLifetime:
 		return fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
-			guard.contactCluster, guard.contact.endpoint, o.self.Name)
+			g.contactCluster, g.contact.endpoint, g.self.Name)
 	}
-	return o.checkJoinerAddress(o.self.Name, o.self.Endpoint)
+	return g.checkJoinerAddress(g.self.Name, g.self.Endpoint)
 }
 
 // ExplainForeignCluster describes another cluster with an overlapping block that
 // the host has met within problemLifetime. It is empty if there is none.
-func (o *Overlay) ExplainForeignCluster() string {
-	if o.environment.Now()-o.clusters.foreignContactAt >= problemLifetime {
+func (g *clusterGuard) ExplainForeignCluster() string {
+	if g.environment.Now()-g.foreignContactAt >= problemLifetime {
 		return ""
 	}
-	return o.clusters.foreignMessage
+	return g.foreignMessage
 }
 
 // checkJoiners refuses a link on which either host would join with an address that containers can get.
-func (o *Overlay) checkJoiners(remote *hello) error {
-	if err := o.checkJoinerAddress(o.self.Name, o.self.Endpoint); err != nil && o.getCluster() == 0 {
+func (g *clusterGuard) checkJoiners(remote *hello) error {
+	if err := g.checkJoinerAddress(g.self.Name, g.self.Endpoint); err != nil && g.getCluster() == 0 {
 		return err
 	}
 	if remote.Cluster == 0 {
-		return o.checkJoinerAddress(remote.Peer.Name, remote.Peer.Endpoint)
+		return g.checkJoinerAddress(remote.Peer.Name, remote.Peer.Endpoint)
 	}
 	return nil
 }
 
-func (o *Overlay) checkJoinerAddress(name, endpoint string) error {
-	addresses := o.state.Block()
+func (g *clusterGuard) checkJoinerAddress(name, endpoint string) error {
+	addresses := g.state.Block()
 	parsed, err := netip.ParseAddrPort(endpoint)
 	if offset, isInside := addresses.ToOffset(parsed.Addr()); err == nil && isInside && !addresses.IsReserved(offset) {
 		return fmt.Errorf("the address %s of host %q is inside --cidr %s, so a container could get it; choose another block, or --exclude the hosts' network",
@@ -67,27 +65,26 @@ func (o *Overlay) checkJoinerAddress(name, endpoint string) error {
 }
 
 // recordForeignCluster runs for every hello, also one that is refused.
-func (o *Overlay) recordForeignCluster(remote *hello) {
-	cluster := o.getCluster()
-	if cluster != 0 && remote.Cluster != 0 && remote.Cluster != cluster && remote.Block.Prefix.Overlaps(o.state.Block().Prefix) {
-		o.countEvent("overlay.foreign_cluster_met")
-		o.clusters.foreignContactAt = o.environment.Now()
-		o.clusters.foreignMessage = fmt.Sprintf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s; "+
+func (g *clusterGuard) recordForeignCluster(remote *hello) {
+	cluster := g.getCluster()
+	if cluster != 0 && remote.Cluster != 0 && remote.Cluster != cluster && remote.Block.Prefix.Overlaps(g.state.Block().Prefix) {
+		g.countEvent("overlay.foreign_cluster_met")
+		g.foreignContactAt = g.environment.Now()
+		g.foreignMessage = fmt.Sprintf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s; "+
 			"stop the containers of the newer cluster, and run `ringlet reset` on its hosts", remote.Peer.Name, remote.Peer.Endpoint, remote.Cluster, remote.Block.Prefix, cluster)
 	}
 }
 
 // joinOnContact dials back a compatible member whose own dial opens no link,
 // because it is a probe or expects the previous host of this endpoint.
-func (o *Overlay) joinOnContact(request *hello) {
-	guard := &o.clusters
-	if o.getCluster() != 0 || request.Cluster == 0 {
+func (g *clusterGuard) joinOnContact(request *hello) {
+	if g.getCluster() != 0 || request.Cluster == 0 {
 		return
 	}
-	guard.contactCluster, guard.contactedAt = request.Cluster, o.environment.Now()
-	if !guard.contact.isDialing {
-		o.countEvent("overlay.contacts_followed")
-		guard.contact = seed{endpoint: request.Peer.Endpoint, isDialing: true}
-		o.dialSeed(&guard.contact, guard.contact.endpoint, 0)
+	g.contactCluster, g.contactedAt = request.Cluster, g.environment.Now()
+	if !g.contact.isDialing {
+		g.countEvent("overlay.contacts_followed")
+		g.contact = seed{endpoint: request.Peer.Endpoint, isDialing: true}
+		g.seeds.dialSeed(&g.contact, g.contact.endpoint, 0)
 	}
 }

@@ -18,47 +18,48 @@ const (
 	maxSlowHandshakeCount = 16
 )
 
+// directLinks dials and evicts the links that messages open on demand.
+type directLinks struct {
+	*localHost
+	links     *linkTable
+	observers *observerList
+	// findSeedEndpoint locates a probed seed, which may be in no member table.
+	findSeedEndpoint func(hostid.Node) string
+}
+
 // dialDirectLink returns a new link to target, or nil if its endpoint is unknown
 // or dials are congested.
-func (o *Overlay) dialDirectLink(target hostid.Node) *link {
-	endpoint := o.router.seedEndpoints[target]
-	member := findMember(o.state.Epochs(), target)
+func (d *directLinks) dialDirectLink(target hostid.Node) *link {
+	endpoint := d.findSeedEndpoint(target)
+	member := findMember(d.state.Epochs(), target)
 	if member != nil {
 		endpoint = member.Endpoint
 	}
 	if endpoint == "" {
 		return nil
 	}
-	if o.countSlowHandshakes() >= maxSlowHandshakeCount {
-		o.countEvent("overlay.direct_dials_suppressed")
+	if d.links.countSlowHandshakes() >= maxSlowHandshakeCount {
+		d.countEvent("overlay.direct_dials_suppressed")
 		return nil
 	}
-	o.countEvent("overlay.direct_dials")
-	l := o.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
+	d.countEvent("overlay.direct_dials")
+	l := d.links.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
 		if err != nil && !errors.Is(err, errDialCanceled) && member != nil {
-			o.reportUnreachable(target)
+			d.observers.reportUnreachable(target)
 		}
 	})
-	o.addDirectLink(l)
+	d.addDirectLink(l)
 	return l
 }
 
-func (o *Overlay) addDirectLink(l *link) {
+func (d *directLinks) addDirectLink(l *link) {
 	limit := maxOutboundDirectCount
 	if l.isInbound {
 		limit = maxInboundDirectCount
 	}
-	if pool := filterLinks(o.links.direct, func(other *link) bool { return other.isInbound == l.isInbound }); len(pool) >= limit {
-		o.countEvent("overlay.direct_links_evicted")
-		o.releaseLink(slices.MinFunc(pool, func(a, b *link) int { return cmp.Compare(a.usedAt, b.usedAt) }))
+	if pool := filterLinks(d.links.direct, func(other *link) bool { return other.isInbound == l.isInbound }); len(pool) >= limit {
+		d.countEvent("overlay.direct_links_evicted")
+		d.links.releaseLink(slices.MinFunc(pool, func(a, b *link) int { return cmp.Compare(a.usedAt, b.usedAt) }))
 	}
-	o.links.direct = append(slices.Clone(o.links.direct), l)
-}
-
-// sendUnsent runs right after the dialer's hello, without waiting for the reply:
-// the acceptor reads nothing more if it is another host or of another cluster.
-func (o *Overlay) sendUnsent(l *link) {
-	for _, m := range o.router.takeMessages(&l.unsent) {
-		o.sendMessageFrame(l, m.Kind, encodeFrame(frameMessage, m))
-	}
+	d.links.direct = append(slices.Clone(d.links.direct), l)
 }

@@ -6,7 +6,6 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/hostid"
 )
 
 const (
@@ -17,23 +16,27 @@ const (
 	maxAnswerEpochBytes = 3 << 20
 )
 
-// deltaHistory holds the most recent deltas of all domains, oldest first.
-type deltaHistory struct{ updates []epochUpdate }
+// epochExchange encodes epochs for peers, and applies theirs.
+type epochExchange struct {
+	*localHost
+	// updates holds the most recent deltas of all domains, oldest first.
+	updates []epochUpdate
+}
 
-func (h *deltaHistory) add(delta *epoch.Delta) *epochUpdate {
+func (e *epochExchange) addDelta(delta *epoch.Delta) *epochUpdate {
 	update := epochUpdate{Domain: delta.Domain, Number: delta.Number, IsDelta: true, Body: codec.Encode(delta)}
-	h.updates = append(h.updates, update)
-	for excess := countUpdateBytes(h.updates) - maxDeltaHistoryBytes; excess > 0; {
-		excess -= len(h.updates[0].Body)
-		h.updates = slices.Delete(h.updates, 0, 1)
+	e.updates = append(e.updates, update)
+	for excess := countUpdateBytes(e.updates) - maxDeltaHistoryBytes; excess > 0; {
+		excess -= len(e.updates[0].Body)
+		e.updates = slices.Delete(e.updates, 0, 1)
 	}
 	return &update
 }
 
 // findChain returns the deltas from epoch baseNumber to newest, or nil if any is missing.
-func (h *deltaHistory) findChain(baseNumber uint32, newest *epoch.Epoch) []epochUpdate {
+func (e *epochExchange) findChain(baseNumber uint32, newest *epoch.Epoch) []epochUpdate {
 	var chain []epochUpdate
-	for _, update := range h.updates {
+	for _, update := range e.updates {
 		if update.Domain == newest.Domain && update.Number > baseNumber {
 			chain = append(chain, update)
 		}
@@ -52,40 +55,17 @@ func countUpdateBytes(updates []epochUpdate) int {
 	return byteCount
 }
 
-func (o *Overlay) listEpochNumbers() epochNumbers {
-	numbers := make(epochNumbers, len(o.state.Epochs()))
-	for _, newest := range o.state.Epochs() {
-		numbers[newest.Domain] = newest.Number
-	}
-	return numbers
-}
-
-// hasEpoch reports whether the replica has the given epoch or a later one.
-func (o *Overlay) hasEpoch(domain hostid.Domain, number uint32) bool {
-	newest := o.state.Epoch(domain)
-	return newest != nil && newest.Number >= number
-}
-
-func (o *Overlay) hasEpochs(numbers epochNumbers) bool {
-	for domain, number := range numbers {
-		if !o.hasEpoch(domain, number) {
-			return false
-		}
-	}
-	return true
-}
-
 // listEpochUpdates returns updates for a peer that has the epochs peerNumbers.
-func (o *Overlay) listEpochUpdates(peerNumbers epochNumbers) []epochUpdate {
+func (e *epochExchange) listEpochUpdates(peerNumbers epochNumbers) []epochUpdate {
 	var updates []epochUpdate
 	byteCount := 0
-	for _, newest := range o.state.Epochs() {
+	for _, newest := range e.state.Epochs() {
 		var chain []epochUpdate
 		if baseNumber, found := peerNumbers[newest.Domain]; found {
 			if baseNumber >= newest.Number {
 				continue
 			}
-			chain = o.deltas.findChain(baseNumber, newest)
+			chain = e.findChain(baseNumber, newest)
 		}
 		if chain == nil {
 			chain = []epochUpdate{{Domain: newest.Domain, Number: newest.Number, Body: codec.Encode(newest)}}
@@ -99,17 +79,17 @@ func (o *Overlay) listEpochUpdates(peerNumbers epochNumbers) []epochUpdate {
 }
 
 // applyEpochUpdate returns nil only if the replica then has the epoch that update names.
-func (o *Overlay) applyEpochUpdate(source *link, update epochUpdate) error {
-	if o.hasEpoch(update.Domain, update.Number) {
+func (e *epochExchange) applyEpochUpdate(source *link, update epochUpdate) error {
+	if e.hasEpoch(update.Domain, update.Number) {
 		return nil
 	}
 	var err error
 	if update.IsDelta {
-		err = decodeAndHandle(source, update.Body, func(l *link, delta *epoch.Delta) error { return o.state.StoreDelta(delta, l.id) })
+		err = decodeAndHandle(source, update.Body, func(l *link, delta *epoch.Delta) error { return e.state.StoreDelta(delta, l.id) })
 	} else {
-		err = decodeAndHandle(source, update.Body, func(l *link, next *epoch.Epoch) error { return o.state.StoreEpoch(next, l.id) })
+		err = decodeAndHandle(source, update.Body, func(l *link, next *epoch.Epoch) error { return e.state.StoreEpoch(next, l.id) })
 	}
-	if err == nil && !o.hasEpoch(update.Domain, update.Number) {
+	if err == nil && !e.hasEpoch(update.Domain, update.Number) {
 		return fmt.Errorf("the update for epoch %d of domain %s holds another epoch", update.Number, update.Domain)
 	}
 	return err

@@ -18,25 +18,31 @@ const (
 	maxFloodBacklog = 3 * time.Second
 )
 
+type floodBudget struct {
+	*localHost
+	// backlogEnd is when the floods seen so far stop counting against the budget.
+	backlogEnd time.Duration
+}
+
 // chargeFlood adds a flood that this host sends or relays to the backlog.
-func (o *Overlay) chargeFlood(scope messaging.Scope) {
-	now := o.environment.Now()
-	backlog := max(0, o.router.floodBacklogEnd-now)
-	for _, newest := range o.state.Epochs() {
-		if scope == messaging.Fleet || newest.Site == o.self.Site {
+func (b *floodBudget) chargeFlood(scope messaging.Scope) {
+	now := b.environment.Now()
+	backlog := max(0, b.backlogEnd-now)
+	for _, newest := range b.state.Epochs() {
+		if scope == messaging.Fleet || newest.Site == b.self.Site {
 			backlog += time.Duration(len(newest.Members)) * floodCostPerHost
 		}
 	}
-	o.router.floodBacklogEnd = now + min(backlog, maxFloodBacklog)
+	b.backlogEnd = now + min(backlog, maxFloodBacklog)
 }
 
-// DrawFloodDelay implements messaging.Network. The random part keeps the hosts
+// drawDelay is messaging.Network.DrawFloodDelay. The random part keeps the hosts
 // that have postponed a flood from resuming together.
-func (o *Overlay) DrawFloodDelay() time.Duration {
-	excess := o.router.floodBacklogEnd - o.environment.Now() - floodAllowance
+func (b *floodBudget) drawDelay() time.Duration {
+	excess := b.backlogEnd - b.environment.Now() - floodAllowance
 	if excess <= 0 {
 		return 0
 	}
-	o.countEvent("overlay.floods_postponed")
-	return excess + time.Duration(o.environment.Random.Int64N(int64(excess+floodAllowance)))
+	b.countEvent("overlay.floods_postponed")
+	return excess + time.Duration(b.environment.Random.Int64N(int64(excess+floodAllowance)))
 }

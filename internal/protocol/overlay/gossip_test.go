@@ -96,7 +96,7 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	const burstDuration = 2 * time.Second
 	maxFrameCount := 0
 	for _, current := range f.hosts {
-		maxFrameCount += len(current.Neighbors()) * int(1+burstDuration/current.selectRecordPushInterval())
+		maxFrameCount += len(current.Neighbors()) * int(1+burstDuration/current.pushes.selectRecordPushInterval())
 	}
 	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
 	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")

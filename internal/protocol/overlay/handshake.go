@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 )
 
 const (
@@ -33,29 +32,37 @@ var (
 	errPeerFull  = errors.New("the peer has no capacity for another link")
 )
 
-func (o *Overlay) buildHello() hello {
-	return hello{MinVersion: o.state.Version(), MaxVersion: max(o.self.MaxVersion, replica.Version1), Peer: o.self, Block: o.state.Block(), Cluster: o.getCluster(), Boot: o.incarnations.boot}
+// handshaker exchanges hellos, and decides whether a link is established.
+type handshaker struct {
+	*localHost
+	links        *linkTable
+	problems     *problemLog
+	direct       *directLinks
+	clusters     *clusterGuard
+	incarnations *incarnationGuard
+	// handleEstablished runs after a gossip link or a standing link has entered the table.
+	handleEstablished func(l *link)
 }
 
-func (o *Overlay) sendDialerHello(l *link) {
-	request := o.buildHello()
+func (h *handshaker) sendDialerHello(l *link) {
+	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID = l.purpose, l.peer.Node, l.dialID
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
 	l.announcedCluster = request.Cluster
-	o.sendFrame(l, encodeFrame(frameHello, request))
+	h.links.sendFrame(l, encodeFrame(frameHello, request))
 }
 
-func (o *Overlay) handleHello(l *link, remote *hello) error {
+func (h *handshaker) handleHello(l *link, remote *hello) error {
 	if err := remote.validate(); err != nil {
 		return err
 	}
-	o.recordForeignCluster(remote)
+	h.clusters.recordForeignCluster(remote)
 	if l.isInbound {
-		return o.acceptLink(l, remote)
+		return h.acceptLink(l, remote)
 	}
-	return o.completeDial(l, remote)
+	return h.completeDial(l, remote)
 }
 
 func (h *hello) validate() error {
@@ -73,153 +80,136 @@ func (h *hello) validate() error {
 
 // acceptLink replies with a hello, so that the dialer can state the reason for a
 // refusal from its own point of view. An older daemon gets only the reason.
-func (o *Overlay) acceptLink(l *link, request *hello) error {
+func (h *handshaker) acceptLink(l *link, request *hello) error {
 	l.endpoint, l.dialID = request.Peer.Endpoint, request.DialID
-	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, o.state.Version()); err != nil {
+	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, h.state.Version()); err != nil {
 		return err
 	}
-	if o.holdSecondIncarnation(l, request) {
+	if h.incarnations.holdSecondIncarnation(l, request) {
 		return nil
 	}
-	reply := o.buildHello()
-	reply.IsFull, reply.Redirect = o.checkCapacity(request)
+	reply := h.buildHello()
+	reply.IsFull, reply.Redirect = h.checkCapacity(request)
 	l.announcedCluster = reply.Cluster
-	o.sendFrame(l, encodeFrame(frameHello, reply))
-	if err := o.checkCompatibility(request); err != nil {
+	h.links.sendFrame(l, encodeFrame(frameHello, reply))
+	if err := h.checkCompatibility(request); err != nil {
 		return err
 	}
 	if request.Purpose < purposeMember || request.Purpose > purposeProbe {
 		return fmt.Errorf("unknown link purpose %d", request.Purpose)
 	}
-	isMisdirected := request.Peer.Node == o.self.Node || request.ExpectedNode != 0 && request.ExpectedNode != o.self.Node
+	isMisdirected := request.Peer.Node == h.self.Node || request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
-		o.closeLink(l, nil)
-		o.joinOnContact(request)
+		h.links.closeLink(l, nil)
+		h.clusters.joinOnContact(request)
 		return nil
 	}
 	if l.purpose = request.Purpose; request.IsStanding {
 		l.purpose = purposeStanding
 	}
-	o.establishLink(l, request)
+	h.establishLink(l, request)
 	return nil
 }
 
-func (o *Overlay) completeDial(l *link, reply *hello) error {
-	if err := o.checkCompatibility(reply); err != nil {
+func (h *handshaker) completeDial(l *link, reply *hello) error {
+	if err := h.checkCompatibility(reply); err != nil {
 		l.reportDialResult(reply, refusalError{err})
 		return err
 	}
 	var outcome error
 	switch {
-	case o.detectRival(reply):
+	case h.incarnations.detectRival(reply):
 		outcome = errSuperseded
 	case l.peer.Node != 0 && l.peer.Node != reply.Peer.Node:
-		o.countEvent("overlay.endpoints_reassigned")
+		h.countEvent("overlay.endpoints_reassigned")
 		outcome = errOtherNode
-	case reply.Peer.Node == o.self.Node:
+	case reply.Peer.Node == h.self.Node:
 		outcome = errSelfDial
 	case reply.IsFull:
 		outcome = errPeerFull
 	}
-	o.problems.remove(l.endpoint)
+	h.problems.remove(l.endpoint)
 	l.reportDialResult(reply, outcome)
 	if outcome != nil || l.purpose == purposeProbe {
-		o.closeLink(l, nil)
+		h.links.closeLink(l, nil)
 	} else {
-		o.establishLink(l, reply)
+		h.establishLink(l, reply)
 	}
 	return nil
 }
 
-func (o *Overlay) checkCompatibility(remote *hello) error {
-	if err := cmp.Or(checkVersion(remote.Peer.Name, remote.Peer.MaxVersion, o.state.Version()), checkVersion(o.self.Name, o.self.MaxVersion, remote.MinVersion)); err != nil {
+func (h *handshaker) checkCompatibility(remote *hello) error {
+	if err := cmp.Or(checkVersion(remote.Peer.Name, remote.Peer.MaxVersion, h.state.Version()), checkVersion(h.self.Name, h.self.MaxVersion, remote.MinVersion)); err != nil {
 		return err
 	}
-	if !o.state.Block().Equal(remote.Block) {
+	if !h.state.Block().Equal(remote.Block) {
 		return fmt.Errorf("host %q is configured with [%.200s], but host %q with [%.200s]; correct --cidr, --gateway and --exclude",
-			o.self.Name, o.state.Block(), remote.Peer.Name, remote.Block)
+			h.self.Name, h.state.Block(), remote.Peer.Name, remote.Block)
 	}
-	return cmp.Or(o.checkJoiners(remote), o.checkCluster(remote.Peer.Name, remote.Cluster))
-}
-
-func (o *Overlay) checkCluster(peerName string, peerCluster replica.ClusterID) error {
-	if cluster := cmp.Or(o.getCluster(), o.clusters.expected); cluster != 0 && peerCluster != 0 && cluster != peerCluster {
-		return fmt.Errorf("host %q belongs to cluster %s, but host %q to cluster %s; correct --join or --cluster-id, or run `ringlet reset` on the host that is in the wrong cluster",
-			o.self.Name, cluster, peerName, peerCluster)
-	}
-	return nil
-}
-
-// refuseForeignLinks runs when the host joins a cluster. Until then it could link to hosts of any.
-func (o *Overlay) refuseForeignLinks() {
-	for _, l := range o.links.listAll() {
-		if err := o.checkCluster(l.peer.Name, l.peerCluster); err != nil {
-			o.refuseLink(l, err)
-		}
-	}
+	return cmp.Or(h.clusters.checkJoiners(remote), h.checkCluster(remote.Peer.Name, remote.Cluster))
 }
 
 // checkCapacity limits inbound gossip links. A full host redirects a link of
 // purposeSeed to one of the hosts that occupy its capacity, so these links form
 // a tree of logarithmic depth below each seed.
-func (o *Overlay) checkCapacity(request *hello) (isFull bool, redirect string) {
+func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string) {
 	if request.IsStanding {
-		return o.standing.isFull(), ""
+		return len(filterLinks(h.links.standing, func(l *link) bool { return l.isInbound })) >= maxInboundStandingCount, ""
 	}
-	if !request.Purpose.isGossip() || o.links.findGossipLink(request.Peer.Node) != nil {
+	if !request.Purpose.isGossip() || h.links.findGossipLink(request.Peer.Node) != nil {
 		return false, ""
 	}
 	limit := maxInboundJoinerCount
 	if request.Purpose == purposeMember {
 		limit = maxInboundMemberCount
 	}
-	accepted := filterLinks(o.links.gossip, func(l *link) bool { return l.isInbound && l.purpose == request.Purpose })
+	accepted := filterLinks(h.links.gossip, func(l *link) bool { return l.isInbound && l.purpose == request.Purpose })
 	if len(accepted) < limit {
 		return false, ""
 	}
-	o.countEvent("overlay.links_over_capacity")
+	h.countEvent("overlay.links_over_capacity")
 	if request.Purpose == purposeSeed {
-		redirect = accepted[o.environment.Random.IntN(len(accepted))].endpoint
+		redirect = accepted[h.environment.Random.IntN(len(accepted))].endpoint
 	}
 	return true, redirect
 }
 
-func (o *Overlay) establishLink(l *link, remote *hello) {
-	l.isEstablished, l.establishedAt = true, o.environment.Now()
+func (h *handshaker) establishLink(l *link, remote *hello) {
+	l.isEstablished, l.establishedAt = true, h.environment.Now()
 	l.peer, l.peerCluster = remote.Peer, remote.Cluster
-	if l.purpose.isGossip() {
-		o.addGossipLink(l)
-	} else if l.purpose == purposeStanding {
-		o.standing.addLink(l)
-	} else if l.isInbound {
-		o.addDirectLink(l)
+	switch {
+	case l.purpose.isGossip():
+		h.addGossipLink(l)
+	case l.purpose == purposeStanding:
+		h.links.standing = slices.Concat([]*link{l}, h.links.standing)
+		h.handleEstablished(l)
+	case l.isInbound:
+		h.direct.addDirectLink(l)
 	}
-	o.reportLinkChange(l)
 }
 
-func (o *Overlay) addGossipLink(l *link) {
-	if existing := o.links.findGossipLink(l.peer.Node); existing != nil {
-		o.countEvent("overlay.duplicate_links")
-		if l.openedAt-existing.establishedAt < simultaneousDialWindow && o.isPreferred(existing, l) {
-			o.releaseLink(l)
+func (h *handshaker) addGossipLink(l *link) {
+	if existing := h.links.findGossipLink(l.peer.Node); existing != nil {
+		h.countEvent("overlay.duplicate_links")
+		if l.openedAt-existing.establishedAt < simultaneousDialWindow && h.isPreferred(existing, l) {
+			h.links.releaseLink(l)
 			return
 		}
-		o.releaseLink(existing)
+		h.links.releaseLink(existing)
 	}
-	if len(o.links.gossip) == maxGossipLinkCount {
-		o.countEvent("overlay.links_over_capacity")
-		o.releaseLink(l)
+	if len(h.links.gossip) == maxGossipLinkCount {
+		h.countEvent("overlay.links_over_capacity")
+		h.links.releaseLink(l)
 		return
 	}
-	o.startPushing(l)
-	o.links.setGossipLinks(append(slices.Clone(o.links.gossip), l))
-	o.scheduleMaintenance()
+	h.links.setGossipLinks(append(slices.Clone(h.links.gossip), l))
+	h.handleEstablished(l)
 }
 
 // isPreferred chooses between two links to one peer, identically on both sides.
-func (o *Overlay) isPreferred(l, other *link) bool {
+func (h *handshaker) isPreferred(l, other *link) bool {
 	if l.isInbound == other.isInbound {
 		return l.dialID < other.dialID
 	}
-	return l.isInbound == (l.peer.Node < o.self.Node)
+	return l.isInbound == (l.peer.Node < h.self.Node)
 }

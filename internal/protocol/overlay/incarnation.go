@@ -39,26 +39,22 @@ type heldLink struct {
 }
 
 type incarnationGuard struct {
-	boot             messaging.Boot
+	*localHost
+	links  *linkTable
+	router *router
+	// acceptLink resumes the handshake of a held link.
+	acceptLink       func(*link, *hello) error
 	handleSuperseded func(by messaging.Peer)
 	held             []heldLink
 }
 
-// SetBoot sets the host's precedence over other processes with its Node.
-func (o *Overlay) SetBoot(boot messaging.Boot) { o.incarnations.boot = boot }
-
-// OnSuperseded sets the function to call when another process has precedence. It must precede Start.
-func (o *Overlay) OnSuperseded(handle func(by messaging.Peer)) {
-	o.incarnations.handleSuperseded = handle
-}
-
 // ProbeRival looks for another process with the host's Node at endpoint.
 // isUndecided means that a process accepted the connection there but did not answer.
-func (o *Overlay) ProbeRival(endpoint string, done func(isUndecided bool)) {
+func (g *incarnationGuard) ProbeRival(endpoint string, done func(isUndecided bool)) {
 	var dial *link
-	dial = o.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
-		isTimeout := errors.Is(err, errTimeout) || errors.Is(err, errDialCanceled) || err != nil && o.environment.Now()-dial.openedAt >= handshakeTimeout/2
-		o.environment.Post(func() { done(dial.isAccepted && isTimeout) })
+	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
+		isTimeout := errors.Is(err, errTimeout) || errors.Is(err, errDialCanceled) || err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
+		g.environment.Post(func() { done(dial.isAccepted && isTimeout) })
 	})
 }
 
@@ -70,51 +66,51 @@ func isSuperseded(boot messaging.Boot, incarnation uint64, other *rival) bool {
 }
 
 // detectRival reports whether the reply to a dial shows another process with this Node.
-func (o *Overlay) detectRival(reply *hello) bool {
+func (g *incarnationGuard) detectRival(reply *hello) bool {
 	other := cmp.Or(reply.Rival, &rival{Peer: reply.Peer, Boot: reply.Boot})
-	if other.Peer.Node != o.self.Node || other.Peer.Incarnation == o.self.Incarnation {
+	if other.Peer.Node != g.self.Node || other.Peer.Incarnation == g.self.Incarnation {
 		return false
 	}
-	if isSuperseded(o.incarnations.boot, o.self.Incarnation, other) && o.incarnations.handleSuperseded != nil {
-		o.countEvent("overlay.superseded")
-		o.incarnations.handleSuperseded(other.Peer)
+	if isSuperseded(g.boot, g.self.Incarnation, other) && g.handleSuperseded != nil {
+		g.countEvent("overlay.superseded")
+		g.handleSuperseded(other.Peer)
 	}
 	return true
 }
 
 // holdSecondIncarnation reports whether the link of request has to wait for a challenge.
-func (o *Overlay) holdSecondIncarnation(l *link, request *hello) bool {
-	existing := o.links.findGossipLink(request.Peer.Node)
+func (g *incarnationGuard) holdSecondIncarnation(l *link, request *hello) bool {
+	existing := g.links.findGossipLink(request.Peer.Node)
 	if existing == nil || !request.Purpose.isGossip() || existing.peer.Incarnation == request.Peer.Incarnation || !existing.peer.Supports(replica.Version2) {
 		return false
 	}
-	o.countEvent("overlay.incarnations_challenged")
-	o.incarnations.held = append(slices.DeleteFunc(o.incarnations.held, func(held heldLink) bool { return held.isClosed }), heldLink{l, request})
-	o.Send(request.Peer.Node, kindChallenge, challenge{request.Peer.Incarnation})
+	g.countEvent("overlay.incarnations_challenged")
+	g.held = append(slices.DeleteFunc(g.held, func(held heldLink) bool { return held.isClosed }), heldLink{l, request})
+	g.router.sendUnicast(request.Peer.Node, kindChallenge, challenge{request.Peer.Incarnation})
 	return true
 }
 
-func (o *Overlay) handleChallenge(from hostid.Node, message *challenge) error {
-	o.Send(from, kindChallengeAnswer, rival{message.Challenger, o.self, o.incarnations.boot})
+func (g *incarnationGuard) handleChallenge(from hostid.Node, message *challenge) error {
+	g.router.sendUnicast(from, kindChallengeAnswer, rival{message.Challenger, g.self, g.boot})
 	return nil
 }
 
-func (o *Overlay) handleChallengeAnswer(from hostid.Node, answer *rival) error {
-	for _, held := range o.incarnations.held {
+func (g *incarnationGuard) handleChallengeAnswer(from hostid.Node, answer *rival) error {
+	for _, held := range g.held {
 		challenger := held.request.Peer
 		switch {
 		case held.isClosed || challenger.Node != from || challenger.Incarnation != answer.Challenger:
 		case isSuperseded(held.request.Boot, challenger.Incarnation, answer):
-			o.environment.Logger.Warn("two processes run under one identity; the later one must join as a new host",
+			g.environment.Logger.Warn("two processes run under one identity; the later one must join as a new host",
 				"name", answer.Peer.Name, "earlier", answer.Peer.Endpoint, "later", challenger.Endpoint)
-			reply := o.buildHello()
+			reply := g.buildHello()
 			reply.Rival, reply.IsFull = answer, true
-			o.sendFrame(held.link, encodeFrame(frameHello, reply))
-			o.closeLink(held.link, nil)
+			g.links.sendFrame(held.link, encodeFrame(frameHello, reply))
+			g.links.closeLink(held.link, nil)
 		default:
 			// The other process learns of its rival when it dials again.
-			if existing := o.links.findGossipLink(from); existing != nil {
-				o.releaseLink(existing)
+			if existing := g.links.findGossipLink(from); existing != nil {
+				g.links.releaseLink(existing)
 			}
 		}
 	}
@@ -122,19 +118,19 @@ func (o *Overlay) handleChallengeAnswer(from hostid.Node, answer *rival) error {
 }
 
 // resumeHeldLinks runs when the gossip link to node has ended.
-func (o *Overlay) resumeHeldLinks(node hostid.Node) {
-	if len(o.incarnations.held) == 0 {
+func (g *incarnationGuard) resumeHeldLinks(node hostid.Node) {
+	if len(g.held) == 0 {
 		return
 	}
-	o.environment.Post(func() {
-		all := o.incarnations.held
-		o.incarnations.held = nil
+	g.environment.Post(func() {
+		all := g.held
+		g.held = nil
 		for _, held := range all {
 			if held.request.Peer.Node != node {
-				o.incarnations.held = append(o.incarnations.held, held)
+				g.held = append(g.held, held)
 			} else if !held.isClosed && !held.isEstablished {
-				if err := o.acceptLink(held.link, held.request); err != nil {
-					o.refuseLink(held.link, err)
+				if err := g.acceptLink(held.link, held.request); err != nil {
+					g.links.refuseLink(held.link, err)
 				}
 			}
 		}

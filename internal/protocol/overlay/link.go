@@ -62,16 +62,33 @@ type link struct {
 	pullState
 }
 
-// linkTable indexes the open links. Its slices are replaced, never modified, so
+// linkEvents is how the linkTable calls the components above it.
+type linkEvents interface {
+	// handleDialUp reports that a dial can carry its hello.
+	handleDialUp(l *link)
+	handleFrame(l *link, kind frameType, body []byte) error
+	// handleLinkRemoved reports the end of a link or dial. cause is nil if it ended on purpose.
+	handleLinkRemoved(l *link, wasNeighbor bool, cause error)
+}
+
+// linkTable opens, indexes and closes links, and implements env.DialHandler.
+// Its slices are replaced, never modified, so
 // a loop over one may close links.
 type linkTable struct {
+	*localHost
+	transport env.Transport
+	problems  *problemLog
+	events    linkEvents
+
 	byID map[env.LinkID]*link
 	// gossip holds the established gossip links, one per peer, sorted by Node.
 	gossip    []*link
 	neighbors []messaging.Peer
 	// direct holds the on-demand links, dials included.
 	direct []*link
-	expiry *env.Task
+	// standing holds the established standing links, newest first: a peer that dials again has lost its earlier link.
+	standing []*link
+	expiry   *env.Task
 }
 
 func (t *linkTable) findGossipLink(node hostid.Node) *link { return findLink(t.gossip, node) }
@@ -104,19 +121,19 @@ func (t *linkTable) listAll() []*link {
 }
 
 // dialLink connects to endpoint, where it expects node, or any host if node is 0.
-func (o *Overlay) dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link {
-	o.countEvent("overlay.dials")
-	id := o.transport.Dial(endpoint)
+func (t *linkTable) dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link {
+	t.countEvent("overlay.dials")
+	id := t.transport.Dial(endpoint)
 	dialed := &link{id: id, dialID: id, purpose: reason, endpoint: endpoint, peer: messaging.Peer{Node: node}, handleDialResult: handleResult}
-	o.addLink(dialed)
+	t.addLink(dialed)
 	return dialed
 }
 
-func (o *Overlay) addLink(l *link) {
-	l.openedAt = o.environment.Now()
+func (t *linkTable) addLink(l *link) {
+	l.openedAt = t.environment.Now()
 	l.usedAt = l.openedAt
-	o.links.byID[l.id] = l
-	o.links.expiry.ScheduleWithin(handshakeTimeout)
+	t.byID[l.id] = l
+	t.expiry.ScheduleWithin(handshakeTimeout)
 }
 
 func (l *link) reportDialResult(reply *hello, err error) {
@@ -126,33 +143,33 @@ func (l *link) reportDialResult(reply *hello, err error) {
 	}
 }
 
-func (o *Overlay) sendFrame(l *link, frame []byte) {
+func (t *linkTable) sendFrame(l *link, frame []byte) {
 	var barrier uint64
 	if !l.isUnsynced {
-		barrier = o.environment.Log.Barrier()
+		barrier = t.environment.Log.Barrier()
 	}
 	if l.isClosed {
 		return
 	}
-	if current := buildPreamble(o.state); current != l.sentPreamble && frame[0] != frameHello && frame[0] != frameClose && !l.isUnsynced {
+	if current := buildPreamble(t.state); current != l.sentPreamble && frame[0] != frameHello && frame[0] != frameClose && !l.isUnsynced {
 		l.sentPreamble = current
-		o.transport.Send(l.id, encodeFrame(framePreamble, current), barrier)
+		t.transport.Send(l.id, encodeFrame(framePreamble, current), barrier)
 	}
-	o.transport.Send(l.id, frame, barrier)
+	t.transport.Send(l.id, frame, barrier)
 }
 
 // HandleDialAccepted implements env.DialHandler.
-func (o *Overlay) HandleDialAccepted(id env.LinkID) {
-	if l := o.links.byID[id]; l != nil {
+func (t *linkTable) HandleDialAccepted(id env.LinkID) {
+	if l := t.byID[id]; l != nil {
 		l.isAccepted = true
 	}
 }
 
 // countSlowHandshakes returns the number of accepted dials that are still in
 // progress after hedgeDelay. It is the congestion signal that limits further dials.
-func (o *Overlay) countSlowHandshakes() int {
-	count, now := 0, o.environment.Now()
-	for _, l := range o.links.byID {
+func (t *linkTable) countSlowHandshakes() int {
+	count, now := 0, t.environment.Now()
+	for _, l := range t.byID {
 		if l.isAccepted && !l.isEstablished && now >= l.openedAt+hedgeDelay {
 			count++
 		}
@@ -160,67 +177,20 @@ func (o *Overlay) countSlowHandshakes() int {
 	return count
 }
 
-// HandleLinkUp implements env.LinkHandler.
-func (o *Overlay) HandleLinkUp(id env.LinkID, inbound bool) {
-	if inbound {
-		o.addLink(&link{id: id, isInbound: true, isUp: true})
-	} else if l := o.links.byID[id]; l != nil {
-		l.isUp = true
-		o.sendDialerHello(l)
-		o.sendUnsent(l)
-		if l.isUnsynced {
-			o.releaseLink(l)
-		}
-	}
-}
-
 // HandleLinkDown implements env.LinkHandler.
-func (o *Overlay) HandleLinkDown(id env.LinkID, cause error) {
-	if l := o.links.byID[id]; l != nil {
-		o.removeLink(l, fmt.Errorf("connection failed: %w", cause))
+func (t *linkTable) HandleLinkDown(id env.LinkID, cause error) {
+	if l := t.byID[id]; l != nil {
+		t.removeLink(l, fmt.Errorf("connection failed: %w", cause))
 	}
 }
 
 // HandleFrame implements env.LinkHandler.
-func (o *Overlay) HandleFrame(id env.LinkID, frame []byte) {
-	if l := o.links.byID[id]; l != nil {
-		if err := o.dispatchFrame(l, frame); err != nil {
-			o.countEvent("overlay.frames_rejected")
-			o.refuseLink(l, err)
+func (t *linkTable) HandleFrame(id env.LinkID, frame []byte) {
+	if l := t.byID[id]; l != nil {
+		if err := t.dispatchFrame(l, frame); err != nil {
+			t.countEvent("overlay.frames_rejected")
+			t.refuseLink(l, err)
 		}
-	}
-}
-
-func (o *Overlay) dispatchFrame(l *link, frame []byte) error {
-	if len(frame) == 0 {
-		return errors.New("empty frame")
-	}
-	kind, body := frame[0], frame[1:]
-	if kind != frameClose && l.isEstablished == (kind == frameHello) {
-		return fmt.Errorf("unexpected frame type %d: a link starts with exactly one hello", kind)
-	}
-	if err := l.storePreamble(o.state); err != nil {
-		return err
-	}
-	switch kind {
-	case framePreamble:
-		return decodeAndHandle(l, body, o.handlePreamble)
-	case frameHello:
-		return decodeAndHandle(l, body, o.handleHello)
-	case frameClose:
-		return decodeAndHandle(l, body, o.handleCloseNotice)
-	case frameSummary:
-		return decodeAndHandle(l, body, o.handleSummary)
-	case framePush:
-		return decodeAndHandle(l, body, o.handlePush)
-	case frameQuery:
-		return decodeAndHandle(l, body, o.handleQuery)
-	case frameAnswer:
-		return decodeAndHandle(l, body, o.handleAnswer)
-	case frameMessage:
-		return decodeAndHandle(l, body, o.handleMessage)
-	default:
-		return fmt.Errorf("unknown frame type %d", kind)
 	}
 }
 
@@ -232,93 +202,137 @@ func decodeAndHandle[Body any](l *link, data []byte, handle func(*link, *Body) e
 	return handle(l, &body)
 }
 
-func (o *Overlay) handleCloseNotice(l *link, notice *closeNotice) error {
+func (t *linkTable) handleCloseNotice(l *link, notice *closeNotice) error {
 	var cause error
 	if notice.Error != "" {
 		cause = refusalError{fmt.Errorf("the peer closed the link and reported %.512q", notice.Error)}
-		o.recordProblem(l.endpoint, cause)
+		t.problems.recordProblem(l.endpoint, cause)
 	} else if !l.isEstablished {
 		cause = errDialCanceled
 	}
-	o.closeLink(l, cause)
+	t.closeLink(l, cause)
 	return nil
 }
 
-// CloseLinks implements messaging.Network.
-func (o *Overlay) CloseLinks(keep func(messaging.Peer) bool) {
-	for _, l := range o.links.listAll() {
+func (t *linkTable) closeLinks(keep func(messaging.Peer) bool) {
+	for _, l := range t.listAll() {
 		if !l.isEstablished || !keep(l.peer) {
-			o.cancelLink(l)
+			t.cancelLink(l)
 		}
 	}
 }
 
 // cancelLink is releaseLink for a link whose dialer may wait for its result.
-func (o *Overlay) cancelLink(l *link) {
-	o.releaseLink(l)
-	o.environment.Post(func() { l.reportDialResult(nil, errDialCanceled) })
+func (t *linkTable) cancelLink(l *link) {
+	t.releaseLink(l)
+	t.environment.Post(func() { l.reportDialResult(nil, errDialCanceled) })
 }
 
 // releaseLink closes a link that is no longer needed. Neither side sees a failure.
-func (o *Overlay) releaseLink(l *link) {
+func (t *linkTable) releaseLink(l *link) {
 	if l.isUp {
-		o.sendFrame(l, encodeFrame(frameClose, closeNotice{}))
+		t.sendFrame(l, encodeFrame(frameClose, closeNotice{}))
 	}
-	o.closeLink(l, nil)
+	t.closeLink(l, nil)
 }
 
 // refuseLink closes a link and reports the reason on both sides.
-func (o *Overlay) refuseLink(l *link, reason error) {
-	o.sendFrame(l, encodeFrame(frameClose, closeNotice{Error: reason.Error()}))
-	o.recordProblem(l.endpoint, refusalError{reason})
-	o.closeLink(l, refusalError{reason})
+func (t *linkTable) refuseLink(l *link, reason error) {
+	t.sendFrame(l, encodeFrame(frameClose, closeNotice{Error: reason.Error()}))
+	t.problems.recordProblem(l.endpoint, refusalError{reason})
+	t.closeLink(l, refusalError{reason})
 }
 
-func (o *Overlay) closeLink(l *link, cause error) {
+func (t *linkTable) closeLink(l *link, cause error) {
 	if !l.isClosed {
-		o.transport.Close(l.id)
-		o.removeLink(l, cause)
+		t.transport.Close(l.id)
+		t.removeLink(l, cause)
+	}
+}
+
+// expireLinks ends the links whose peer does not answer, and idle direct links.
+func (t *linkTable) expireLinks() {
+	now := t.environment.Now()
+	hasExpired := func(deadline time.Duration) bool {
+		if now < deadline {
+			t.expiry.ScheduleWithin(max(deadline-now, time.Second))
+		}
+		return now >= deadline
+	}
+	for _, l := range t.listAll() {
+		switch {
+		case !l.isEstablished && hasExpired(l.openedAt+handshakeTimeout),
+			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
+			t.countEvent("overlay.links_timed_out")
+			t.closeLink(l, errTimeout)
+		case l.purpose == purposeDirect && hasExpired(l.usedAt+directIdleTimeout):
+			t.countEvent("overlay.direct_links_expired")
+			t.releaseLink(l)
+		}
+	}
+}
+
+// refuseForeignLinks runs when the host joins a cluster. Until then it could link to hosts of any.
+func (t *linkTable) refuseForeignLinks() {
+	for _, l := range t.listAll() {
+		if err := t.checkCluster(l.peer.Name, l.peerCluster); err != nil {
+			t.refuseLink(l, err)
+		}
+	}
+}
+
+// HandleLinkUp implements env.LinkHandler.
+func (t *linkTable) HandleLinkUp(id env.LinkID, inbound bool) {
+	if inbound {
+		t.addLink(&link{id: id, isInbound: true, isUp: true})
+	} else if l := t.byID[id]; l != nil {
+		l.isUp = true
+		t.events.handleDialUp(l)
+	}
+}
+
+func (t *linkTable) dispatchFrame(l *link, frame []byte) error {
+	if len(frame) == 0 {
+		return errors.New("empty frame")
+	}
+	kind, body := frame[0], frame[1:]
+	if kind != frameClose && l.isEstablished == (kind == frameHello) {
+		return fmt.Errorf("unexpected frame type %d: a link starts with exactly one hello", kind)
+	}
+	if err := l.storePreamble(t.state); err != nil {
+		return err
+	}
+	switch kind {
+	case framePreamble:
+		return decodeAndHandle(l, body, t.handlePreamble)
+	case frameClose:
+		return decodeAndHandle(l, body, t.handleCloseNotice)
+	default:
+		return t.events.handleFrame(l, kind, body)
 	}
 }
 
 // removeLink forgets a link that has ended. cause is nil if it ended on purpose.
-func (o *Overlay) removeLink(l *link, cause error) {
+func (t *linkTable) removeLink(l *link, cause error) {
 	l.isClosed = true
-	delete(o.links.byID, l.id)
+	delete(t.byID, l.id)
 	isOther := func(other *link) bool { return other != l }
-	o.router.takeMessages(&l.unsent)
-	o.cancelPull(l)
-	if l.purpose == purposeDirect {
-		o.links.direct = filterLinks(o.links.direct, isOther)
-	} else if slices.Contains(o.links.gossip, l) {
-		o.links.setGossipLinks(filterLinks(o.links.gossip, isOther))
-		o.handleNeighborLoss(l.peer.Node, cause)
+	wasNeighbor := slices.Contains(t.gossip, l)
+	switch {
+	case wasNeighbor:
+		t.setGossipLinks(filterLinks(t.gossip, isOther))
+	case l.purpose == purposeDirect:
+		t.direct = filterLinks(t.direct, isOther)
+	case l.purpose == purposeStanding:
+		t.standing = filterLinks(t.standing, isOther)
 	}
-	o.standing.removeLink(l)
-	o.reportLinkChange(l)
+	t.events.handleLinkRemoved(l, wasNeighbor, cause)
 	if cause != nil {
 		l.reportDialResult(nil, cause)
 	}
 }
 
-// expireLinks ends the links whose peer does not answer, and idle direct links.
-func (o *Overlay) expireLinks() {
-	now := o.environment.Now()
-	hasExpired := func(deadline time.Duration) bool {
-		if now < deadline {
-			o.links.expiry.ScheduleWithin(max(deadline-now, time.Second))
-		}
-		return now >= deadline
-	}
-	for _, l := range o.links.listAll() {
-		switch {
-		case !l.isEstablished && hasExpired(l.openedAt+handshakeTimeout),
-			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
-			o.countEvent("overlay.links_timed_out")
-			o.closeLink(l, errTimeout)
-		case l.purpose == purposeDirect && hasExpired(l.usedAt+directIdleTimeout):
-			o.countEvent("overlay.direct_links_expired")
-			o.releaseLink(l)
-		}
-	}
+// findLastingLink returns the established gossip link or standing link to node, or nil.
+func (t *linkTable) findLastingLink(node hostid.Node) *link {
+	return cmp.Or(t.findGossipLink(node), findLink(t.standing, node))
 }

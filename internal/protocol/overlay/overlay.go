@@ -1,10 +1,12 @@
 // Package overlay keeps a bounded set of links, gossips the replica over them,
 // and routes messages. It is deterministic and runs on the event loop.
 //
-//	links     wire.go, link.go, handshake.go, problems.go
-//	gossip    push.go, pull.go, epochs.go, package ringdiff
-//	messages  routing.go, direct.go
-//	topology  topology.go, cycle.go, sweep.go, seeds.go, probe.go
+//	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
+//	gossip    pusher, pushTree, puller, epochExchange, package ringdiff
+//	messages  router, directLinks, standingLinks, floodBudget
+//	topology  topology, seedLinks, seedWatch
+//
+// Overlay only connects these components (this file) and forwards calls (api.go).
 //
 // # Causal delivery
 //
@@ -19,7 +21,7 @@
 package overlay
 
 import (
-	"cmp"
+	"fmt"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -33,126 +35,168 @@ const longAgo time.Duration = -1 << 62
 
 // Overlay implements messaging.Network and env.DialHandler.
 type Overlay struct {
-	environment *env.Environment
-	transport   env.Transport
-	state       *replica.Replica
-	self        messaging.Peer
-	observers   []messaging.Observer
+	env.DialHandler
+	*localHost
+	observers *observerList
+	problems  *problemLog
+	queues    *messageQueues
 
-	links    linkTable
-	problems problemLog
-	pushes   pushQueue
-	pulls    pullQueue
-	deltas   deltaHistory
-	router   router
-	topology topology
-	standing *standingLinks
-	seeds    []*seed
+	links        *linkTable
+	handshakes   *handshaker
+	clusters     *clusterGuard
+	incarnations *incarnationGuard
 
-	seedNames    []*seedName
-	seedWatch    seedWatch
-	clusters     clusterGuard
-	incarnations incarnationGuard
+	pushes *pusher
+	pulls  *puller
+
+	router      *router
+	standing    *standingLinks
+	floodBudget *floodBudget
+
+	maintenance *maintenanceTimer
+	topology    *topology
+	seeds       *seedLinks
+	seedWatch   *seedWatch
 }
-
-var (
-	_ messaging.Network = (*Overlay)(nil)
-	_ env.DialHandler   = (*Overlay)(nil)
-)
 
 // New returns an overlay that records the changes of state, and is idle until Start.
 func New(environment *env.Environment, transport env.Transport, state *replica.Replica, seeds []string) *Overlay {
-	o := &Overlay{environment: environment, transport: transport, state: state}
-	o.links = linkTable{byID: make(map[env.LinkID]*link), expiry: env.NewTask(environment, o.expireLinks)}
-	o.pushes = pushQueue{task: env.NewTask(environment, o.flushAllLinks), flushedAt: longAgo}
-	o.pulls = pullQueue{task: env.NewTask(environment, o.startPulls)}
-	o.router = newRouter(environment)
-	o.standing = newStandingLinks(environment, state, o)
-	o.topology = topology{task: env.NewTask(environment, o.maintainTopology), maintainedAt: longAgo}
-	o.seedNames, o.seedWatch.task = newSeedNames(transport, seeds), env.NewTask(environment, o.probeWatchedSeeds)
-	messaging.Register(o, kindChallenge, o.handleChallenge)
-	messaging.Register(o, kindChallengeAnswer, o.handleChallengeAnswer)
+	o := &Overlay{
+		localHost: &localHost{environment: environment, state: state},
+		observers: &observerList{environment: environment},
+		problems:  &problemLog{environment: environment},
+		queues:    &messageQueues{counters: environment.Counters},
+	}
+	o.links = &linkTable{localHost: o.localHost, transport: transport, problems: o.problems, events: o, byID: make(map[env.LinkID]*link)}
+	o.links.expiry = env.NewTask(environment, o.links.expireLinks)
+	o.DialHandler = o.links
+	o.assembleTopology(newSeedNames(transport, seeds))
+	o.assembleGossip()
+	o.assembleMessages()
+	o.assembleHandshakes()
 	state.SetRecorder(o.handleChange)
 	return o
+}
+
+func (o *Overlay) assembleTopology(names []*seedName) {
+	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: longAgo}
+	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names}
+	o.seedWatch = &seedWatch{localHost: o.localHost, links: o.links, problems: o.problems, seeds: o.seeds}
+	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
+	o.maintenance.task = env.NewTask(o.environment, o.topology.maintainTopology)
+	o.seedWatch.task = env.NewTask(o.environment, o.seedWatch.probeWatchedSeeds)
+	o.Subscribe(messaging.Observer{Unreachable: o.seedWatch.watchUnreachableSeed})
+}
+
+func (o *Overlay) assembleGossip() {
+	epochs := &epochExchange{localHost: o.localHost}
+	o.pulls = &puller{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues, observers: o.observers}
+	o.pushes = &pusher{localHost: o.localHost, links: o.links, epochs: epochs, pulls: o.pulls, flushedAt: longAgo}
+	o.pulls.task = env.NewTask(o.environment, o.pulls.startPulls)
+	o.pushes.task = env.NewTask(o.environment, o.pushes.flushAllLinks)
+}
+
+func (o *Overlay) assembleMessages() {
+	o.floodBudget = &floodBudget{localHost: o.localHost}
+	o.standing = &standingLinks{localHost: o.localHost, links: o.links, observers: o.observers}
+	o.standing.task = env.NewTask(o.environment, o.standing.maintainLinks)
+	direct := &directLinks{
+		localHost: o.localHost, links: o.links, observers: o.observers,
+		findSeedEndpoint: func(node hostid.Node) string { return o.seeds.probedEndpoints[node] },
+	}
+	o.router = &router{
+		localHost: o.localHost, links: o.links, pushes: o.pushes, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
+		handlers: make(map[messaging.Kind]messaging.Handler),
+		sequence: o.environment.Random.Uint64(),
+		floods:   expiringCache[floodID, struct{}]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
+		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
+		warnedAt: longAgo,
+	}
+	o.pulls.routeMessage = o.router.routeMessage
+}
+
+func (o *Overlay) assembleHandshakes() {
+	o.clusters = &clusterGuard{localHost: o.localHost, seeds: o.seeds}
+	o.incarnations = &incarnationGuard{localHost: o.localHost, links: o.links, router: o.router}
+	o.handshakes = &handshaker{
+		localHost: o.localHost, links: o.links, problems: o.problems, direct: o.router.direct,
+		clusters: o.clusters, incarnations: o.incarnations, handleEstablished: o.handleEstablished,
+	}
+	o.seeds.handleProbeReply, o.incarnations.acceptLink = o.clusters.joinOnContact, o.handshakes.acceptLink
+	messaging.Register(o, kindChallenge, o.incarnations.handleChallenge)
+	messaging.Register(o, kindChallengeAnswer, o.incarnations.handleChallengeAnswer)
 }
 
 // Start begins to dial, as self.
 func (o *Overlay) Start(self messaging.Peer) {
 	o.self = self
-	o.startSeeds()
-	o.scheduleMaintenance()
-}
-
-// Subscribe implements messaging.Network.
-func (o *Overlay) Subscribe(observer messaging.Observer) { o.observers = append(o.observers, observer) }
-
-// Neighbors implements messaging.Network.
-func (o *Overlay) Neighbors() []messaging.Peer { return o.links.neighbors }
-
-// KeepLinks implements messaging.Network.
-func (o *Overlay) KeepLinks(nodes []hostid.Node) { o.standing.setTargets(o.self.Node, nodes) }
-
-// FindLinkedPeer implements messaging.Network.
-func (o *Overlay) FindLinkedPeer(node hostid.Node) (messaging.Peer, bool) {
-	if l := o.findLastingLink(node); l != nil {
-		return l.peer, true
+	if o.state.Genesis() != nil {
+		o.seedWatch.task.Reschedule(o.environment.AddJitter(hedgeDelay))
 	}
-	return messaging.Peer{}, false
-}
-
-// findLastingLink returns the established gossip link or standing link to node, or nil.
-func (o *Overlay) findLastingLink(node hostid.Node) *link {
-	return cmp.Or(o.links.findGossipLink(node), findLink(o.standing.links, node))
-}
-
-func (o *Overlay) reportLinkChange(l *link) {
-	if !l.isEstablished || !l.purpose.isGossip() && l.purpose != purposeStanding {
-		return
-	}
-	o.standing.scheduleMaintenance()
-	for _, observer := range o.observers {
-		if observer.LinkChanged != nil {
-			o.environment.Post(func() { observer.LinkChanged(l.peer.Node) })
-		}
-	}
-}
-
-// CountLinks returns the numbers of gossip links and of on-demand links.
-func (o *Overlay) CountLinks() (gossipCount, directCount int) {
-	return len(o.links.gossip), len(o.links.direct) + len(o.standing.links)
-}
-
-// LinkSite returns the site of a link's peer, or "" before the handshake.
-func (o *Overlay) LinkSite(id env.LinkID) string {
-	if l := o.links.byID[id]; l != nil {
-		return l.peer.Site
-	}
-	return ""
+	o.seeds.startSeeds()
+	o.maintenance.scheduleRun()
 }
 
 func (o *Overlay) handleChange(change replica.Change) {
 	o.pulls.recordDigest(o.state.Ring().Digest())
-	o.queueChange(change)
+	o.pushes.queueChange(change)
 	if change.Genesis != nil {
-		o.refuseForeignLinks()
+		o.links.refuseForeignLinks()
 	}
 	if change.Flags != 0 {
-		o.refuseOlderDaemons()
+		o.links.refuseOlderDaemons()
 	}
 	if change.Epoch != nil {
 		o.standing.scheduleMaintenance()
 		o.topology.plan = nil
-		o.scheduleSeedWatch()
-		o.scheduleMaintenance()
+		o.seedWatch.scheduleSeedWatch()
+		o.maintenance.scheduleRun()
 	}
 }
 
-// getCluster returns the ID of the host's cluster, or 0.
-func (o *Overlay) getCluster() replica.ClusterID {
-	if genesis := o.state.Genesis(); genesis != nil {
-		return genesis.Cluster
-	}
-	return 0
+func (o *Overlay) handleDialUp(l *link) {
+	o.handshakes.sendDialerHello(l)
+	o.router.sendUnsent(l)
 }
 
-func (o *Overlay) countEvent(name string) { o.environment.Counters.Increment(name) }
+func (o *Overlay) handleEstablished(l *link) {
+	if l.purpose.isGossip() {
+		o.pushes.startPushing(l)
+		o.maintenance.scheduleRun()
+	}
+	o.observers.reportLinkChange(l.peer.Node)
+}
+
+func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
+	switch kind {
+	case frameHello:
+		return decodeAndHandle(l, body, o.handshakes.handleHello)
+	case frameSummary:
+		return decodeAndHandle(l, body, o.pulls.handleSummary)
+	case framePush:
+		return decodeAndHandle(l, body, o.pushes.handlePush)
+	case frameQuery:
+		return decodeAndHandle(l, body, o.pulls.handleQuery)
+	case frameAnswer:
+		return decodeAndHandle(l, body, o.pulls.handleAnswer)
+	case frameMessage:
+		return decodeAndHandle(l, body, o.router.handleMessage)
+	default:
+		return fmt.Errorf("unknown frame type %d", kind)
+	}
+}
+
+func (o *Overlay) handleLinkRemoved(l *link, wasNeighbor bool, cause error) {
+	o.queues.takeMessages(&l.unsent)
+	o.pulls.cancelPull(l)
+	if wasNeighbor {
+		o.incarnations.resumeHeldLinks(l.peer.Node)
+		o.topology.handleNeighborLoss(l.peer.Node, cause)
+	}
+	if wasNeighbor || l.purpose == purposeStanding {
+		o.standing.scheduleMaintenance()
+		if l.isEstablished {
+			o.observers.reportLinkChange(l.peer.Node)
+		}
+	}
+}

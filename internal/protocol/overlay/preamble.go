@@ -47,15 +47,15 @@ func (l *link) storePreamble(state *replica.Replica) error {
 	return state.StorePlan(received.Plan, l.id)
 }
 
-func (o *Overlay) handlePreamble(l *link, body *preamble) error {
+func (t *linkTable) handlePreamble(l *link, body *preamble) error {
 	if body.Cluster == 0 {
 		return fmt.Errorf("the preamble of cluster version %d has no cluster ID", body.Version)
 	}
-	if err := o.checkCluster(l.peer.Name, body.Cluster); err != nil {
+	if err := t.checkCluster(l.peer.Name, body.Cluster); err != nil {
 		return err
 	}
 	l.peerCluster, l.receivedPreamble = body.Cluster, body
-	return l.storePreamble(o.state)
+	return l.storePreamble(t.state)
 }
 
 // checkVersion returns an error if a daemon that supports up to maxVersion must not link to a host at clusterVersion.
@@ -69,14 +69,14 @@ func checkVersion(name string, maxVersion, clusterVersion replica.Version) error
 
 // refuseOlderDaemons runs when the cluster version has risen. A dial whose hello
 // has left with the previous version is canceled, because its peer is unknown.
-func (o *Overlay) refuseOlderDaemons() {
-	for _, l := range o.links.listAll() {
+func (t *linkTable) refuseOlderDaemons() {
+	for _, l := range t.listAll() {
 		if l.isEstablished {
-			if err := checkVersion(l.peer.Name, l.peer.MaxVersion, o.state.Version()); err != nil {
-				o.refuseLink(l, err)
+			if err := checkVersion(l.peer.Name, l.peer.MaxVersion, t.state.Version()); err != nil {
+				t.refuseLink(l, err)
 			}
 		} else if l.isUp && !l.isInbound {
-			o.cancelLink(l)
+			t.cancelLink(l)
 		}
 	}
 }

@@ -11,18 +11,18 @@ import (
 
 // ProbeSeeds implements messaging.Network. It resolves the seeds' names again, and
 // has one result for each address. Afterwards Send reaches every seed that answered.
-func (o *Overlay) ProbeSeeds(done func([]messaging.SeedResult)) {
+func (s *seedLinks) ProbeSeeds(done func([]messaging.SeedResult)) {
 	var results []messaging.SeedResult
-	pendingCount := 1 + len(o.seedNames)
+	pendingCount := 1 + len(s.names)
 	finishStep := func() {
 		if pendingCount--; pendingCount == 0 {
 			slices.SortFunc(results, func(a, b messaging.SeedResult) int { return cmp.Compare(a.Endpoint, b.Endpoint) })
-			o.storeSeedEndpoints(results)
-			o.environment.Post(func() { done(results) })
+			s.storeSeedEndpoints(results)
+			s.environment.Post(func() { done(results) })
 		}
 	}
-	for _, name := range o.seedNames {
-		o.resolveSeedName(name, func(err error) {
+	for _, name := range s.names {
+		s.resolveSeedName(name, func(err error) {
 			defer finishStep()
 			if err != nil {
 				results = append(results, messaging.SeedResult{Endpoint: name.endpoint, Err: err})
@@ -30,7 +30,7 @@ func (o *Overlay) ProbeSeeds(done func([]messaging.SeedResult)) {
 			}
 			for _, address := range name.addresses {
 				pendingCount++
-				o.probeSeed(address, func(result messaging.SeedResult) {
+				s.probeSeed(address, func(result messaging.SeedResult) {
 					results = append(results, result)
 					finishStep()
 				})
@@ -40,8 +40,8 @@ func (o *Overlay) ProbeSeeds(done func([]messaging.SeedResult)) {
 	finishStep()
 }
 
-func (o *Overlay) probeSeed(endpoint string, done func(messaging.SeedResult)) {
-	o.dialLink(endpoint, 0, purposeProbe, func(reply *hello, err error) {
+func (s *seedLinks) probeSeed(endpoint string, done func(messaging.SeedResult)) {
+	s.links.dialLink(endpoint, 0, purposeProbe, func(reply *hello, err error) {
 		result := messaging.SeedResult{Endpoint: endpoint}
 		if reply != nil {
 			result.Peer, result.HasCluster = reply.Peer, reply.Cluster != 0
@@ -50,17 +50,17 @@ func (o *Overlay) probeSeed(endpoint string, done func(messaging.SeedResult)) {
 			result.Err = err
 		}
 		if result.Err == nil {
-			o.joinOnContact(reply)
+			s.handleProbeReply(reply)
 		}
 		done(result)
 	})
 }
 
-func (o *Overlay) storeSeedEndpoints(results []messaging.SeedResult) {
-	o.router.seedEndpoints = make(map[hostid.Node]string, len(results))
+func (s *seedLinks) storeSeedEndpoints(results []messaging.SeedResult) {
+	s.probedEndpoints = make(map[hostid.Node]string, len(results))
 	for _, result := range results {
 		if result.Err == nil {
-			o.router.seedEndpoints[result.Peer.Node] = result.Endpoint
+			s.probedEndpoints[result.Peer.Node] = result.Endpoint
 		}
 	}
 }

@@ -43,7 +43,8 @@ type problemEntry struct {
 
 // problemLog holds the latest problem of each endpoint, oldest first.
 type problemLog struct {
-	entries []problemEntry
+	environment *env.Environment
+	entries     []problemEntry
 	// loggedCount counts the log lines since windowStart.
 	loggedCount int
 	windowStart time.Duration
@@ -60,37 +61,37 @@ func (p *problemLog) remove(endpoint string) problemEntry {
 	return problemEntry{}
 }
 
-func (o *Overlay) recordProblem(endpoint string, cause error) {
-	problems, now := &o.problems, o.environment.Now()
+func (p *problemLog) recordProblem(endpoint string, cause error) {
+	now := p.environment.Now()
 	problem := Problem{Endpoint: cmp.Or(endpoint, "an unknown endpoint"), Message: cause.Error(), IsRefusal: isRefusal(cause)}
 	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: longAgo}
-	if previous := problems.remove(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
+	if previous := p.remove(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
 		entry.loggedAt = previous.loggedAt
 	}
-	if now-problems.windowStart >= problemLifetime {
-		problems.windowStart, problems.loggedCount = now, 0
+	if now-p.windowStart >= problemLifetime {
+		p.windowStart, p.loggedCount = now, 0
 	}
-	if now-entry.loggedAt >= problemLifetime && problems.loggedCount < maxProblemCount {
+	if now-entry.loggedAt >= problemLifetime && p.loggedCount < maxProblemCount {
 		entry.loggedAt = now
-		problems.loggedCount++
+		p.loggedCount++
 		if problem.IsRefusal {
-			o.environment.Logger.Error("link refused", "endpoint", problem.Endpoint, "reason", problem.Message)
+			p.environment.Logger.Error("link refused", "endpoint", problem.Endpoint, "reason", problem.Message)
 		} else {
-			o.environment.Logger.Warn("seed unreachable", "endpoint", problem.Endpoint, "reason", problem.Message)
+			p.environment.Logger.Warn("seed unreachable", "endpoint", problem.Endpoint, "reason", problem.Message)
 		}
 	}
-	if len(problems.entries) == maxProblemCount {
-		problems.entries = slices.Delete(problems.entries, 0, 1)
+	if len(p.entries) == maxProblemCount {
+		p.entries = slices.Delete(p.entries, 0, 1)
 	}
-	problems.entries = append(problems.entries, entry)
+	p.entries = append(p.entries, entry)
 }
 
 // ListProblems returns the problems of the last minute, one per endpoint:
 // refusals first, and within each group the most recent first.
-func (o *Overlay) ListProblems() []Problem {
+func (p *problemLog) ListProblems() []Problem {
 	var refusals, failures []Problem
-	for _, entry := range slices.Backward(o.problems.entries) {
-		if entry.Age = o.environment.Now() - entry.occurredAt; entry.Age >= problemLifetime {
+	for _, entry := range slices.Backward(p.entries) {
+		if entry.Age = p.environment.Now() - entry.occurredAt; entry.Age >= problemLifetime {
 			break
 		}
 		if entry.IsRefusal {
@@ -104,8 +105,8 @@ func (o *Overlay) ListProblems() []Problem {
 
 // ExplainProblems describes the first few of ListProblems in one line. It is
 // empty if there are none.
-func (o *Overlay) ExplainProblems() string {
-	problems := o.ListProblems()
+func (p *problemLog) ExplainProblems() string {
+	problems := p.ListProblems()
 	var descriptions []string
 	for _, problem := range problems[:min(len(problems), maxExplainedCount)] {
 		descriptions = append(descriptions, problem.String())

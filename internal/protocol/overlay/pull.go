@@ -19,9 +19,17 @@ const (
 	digestHistorySize = 256
 )
 
-// pullQueue runs one pull at a time, so that a difference that several peers
+// puller runs one pull at a time, so that a difference that several peers
 // announce is transferred once.
-type pullQueue struct {
+type puller struct {
+	*localHost
+	links     *linkTable
+	epochs    *epochExchange
+	queues    *messageQueues
+	observers *observerList
+	// routeMessage receives the held messages whose pull is complete.
+	routeMessage func(source *link, m *message)
+
 	// waiting holds the links that have a nextPull, oldest first.
 	waiting []*link
 	// latest is the link that carried the most recent query.
@@ -58,9 +66,9 @@ type pullState struct {
 	queriedAt            time.Duration
 }
 
-func (q *pullQueue) recordDigest(digest uint64) {
-	q.digestIndex = (q.digestIndex + 1) % digestHistorySize
-	q.digests[q.digestIndex] = digest
+func (p *puller) recordDigest(digest uint64) {
+	p.digestIndex = (p.digestIndex + 1) % digestHistorySize
+	p.digests[p.digestIndex] = digest
 }
 
 func (p *pull) requireEpochs(numbers epochNumbers) error {
@@ -72,154 +80,140 @@ func (p *pull) requireEpochs(numbers epochNumbers) error {
 }
 
 // requestPull returns the link's nextPull, which it creates if necessary.
-func (o *Overlay) requestPull(l *link) *pull {
+func (p *puller) requestPull(l *link) *pull {
 	if l.nextPull == nil {
 		l.nextPull = &pull{epochs: epochNumbers{}}
-		o.pulls.waiting = append(o.pulls.waiting, l)
-		o.pulls.task.ScheduleWithin(0)
+		p.waiting = append(p.waiting, l)
+		p.task.ScheduleWithin(0)
 	}
 	return l.nextPull
 }
 
 // cancelPull drops the pulls of a closed link, with the messages that they hold.
-func (o *Overlay) cancelPull(l *link) {
+func (p *puller) cancelPull(l *link) {
 	for _, canceled := range []*pull{l.activePull, l.nextPull} {
 		if canceled != nil {
-			o.countEvent("overlay.pulls_canceled")
-			o.router.takeMessages(&canceled.held)
-			o.pulls.task.ScheduleWithin(0)
+			p.countEvent("overlay.pulls_canceled")
+			p.queues.takeMessages(&canceled.held)
+			p.task.ScheduleWithin(0)
 		}
 	}
 	l.activePull, l.nextPull = nil, nil
 }
 
-func (o *Overlay) handleSummary(l *link, body *summary) error {
-	if err := o.checkCluster(l.peer.Name, body.Cluster); err != nil {
+func (p *puller) handleSummary(l *link, body *summary) error {
+	if err := p.checkCluster(l.peer.Name, body.Cluster); err != nil {
 		return err
 	}
 	if body.Cluster == 0 && (l.peerCluster != 0 || body.Flags != 0 || len(body.Epochs) > 0 || body.Digest != 0) {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
-	next := o.requestPull(l)
+	next := p.requestPull(l)
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	return next.requireEpochs(body.Epochs)
 }
 
-func (o *Overlay) needsEpochs(l *link, target *pull) bool {
-	return l.peerCluster != 0 && o.state.Genesis() == nil || !o.hasEpochs(target.epochs)
+func (p *puller) needsEpochs(l *link, target *pull) bool {
+	return l.peerCluster != 0 && p.state.Genesis() == nil || !p.hasEpochs(target.epochs)
 }
 
-func (o *Overlay) needsRecords(target *pull) bool {
+func (p *puller) needsRecords(target *pull) bool {
 	if target.session != nil && target.session.IsComplete() {
 		return false
 	}
 	return target.isDigestUnknown ||
-		target.digest != 0 && target.digest != o.state.Ring().Digest() && !slices.Contains(o.pulls.digests[:], target.digest)
+		target.digest != 0 && target.digest != p.state.Ring().Digest() && !slices.Contains(p.digests[:], target.digest)
 }
 
 // startPulls completes the waiting pulls that need no query, and starts the
 // oldest other one unless a pull is making progress.
-func (o *Overlay) startPulls() {
-	queue := &o.pulls
-	for _, l := range queue.waiting {
+func (p *puller) startPulls() {
+	for _, l := range p.waiting {
 		if l.isClosed || l.activePull != nil {
 			continue
 		}
-		if latest := queue.latest; latest != nil && latest.activePull != nil && (o.needsEpochs(l, l.nextPull) || o.needsRecords(l.nextPull)) {
-			if delay := latest.queriedAt + pullStallTimeout - o.environment.Now(); delay > 0 {
-				queue.task.ScheduleWithin(delay)
+		if latest := p.latest; latest != nil && latest.activePull != nil && (p.needsEpochs(l, l.nextPull) || p.needsRecords(l.nextPull)) {
+			if delay := latest.queriedAt + pullStallTimeout - p.environment.Now(); delay > 0 {
+				p.task.ScheduleWithin(delay)
 				continue
 			}
-			o.countEvent("overlay.pulls_stalled")
+			p.countEvent("overlay.pulls_stalled")
 		}
 		l.activePull, l.nextPull = l.nextPull, nil
-		if err := o.advancePull(l); err != nil {
-			o.refuseLink(l, err)
+		if err := p.advancePull(l); err != nil {
+			p.links.refuseLink(l, err)
 		}
 	}
-	queue.waiting = slices.DeleteFunc(queue.waiting, func(l *link) bool { return l.isClosed || l.nextPull == nil })
+	p.waiting = slices.DeleteFunc(p.waiting, func(l *link) bool { return l.isClosed || l.nextPull == nil })
 }
 
 // advancePull sends the next query of the link's activePull, or completes it.
-func (o *Overlay) advancePull(l *link) error {
+func (p *puller) advancePull(l *link) error {
 	switch active := l.activePull; {
-	case o.needsEpochs(l, active):
-		o.sendQuery(l, query{NeedsEpochs: true, Epochs: o.listEpochNumbers()})
-	case o.needsRecords(active):
+	case p.needsEpochs(l, active):
+		p.sendQuery(l, query{NeedsEpochs: true, Epochs: p.listEpochNumbers()})
+	case p.needsRecords(active):
 		if active.session == nil {
-			o.countEvent("overlay.ring_comparisons")
-			active.session = ringdiff.NewSession(o.state.Ring())
+			p.countEvent("overlay.ring_comparisons")
+			active.session = ringdiff.NewSession(p.state.Ring())
 		}
-		o.sendQuery(l, query{Ring: active.session.BuildQuery()})
+		p.sendQuery(l, query{Ring: active.session.BuildQuery()})
 	default:
-		return o.completePull(l)
+		return p.completePull(l)
 	}
 	return nil
 }
 
-func (o *Overlay) sendQuery(l *link, body query) {
-	l.queriedAt, o.pulls.latest = o.environment.Now(), l
-	o.links.expiry.ScheduleWithin(answerTimeout)
-	o.sendFrame(l, encodeFrame(frameQuery, body))
+func (p *puller) sendQuery(l *link, body query) {
+	l.queriedAt, p.latest = p.environment.Now(), l
+	p.links.expiry.ScheduleWithin(answerTimeout)
+	p.links.sendFrame(l, encodeFrame(frameQuery, body))
 }
 
-func (o *Overlay) completePull(l *link) error {
+func (p *puller) completePull(l *link) error {
 	completed := l.activePull
 	if completed.flags != 0 {
-		if err := o.state.SetFlags(completed.flags, l.id); err != nil {
+		if err := p.state.SetFlags(completed.flags, l.id); err != nil {
 			return err
 		}
 	}
 	l.activePull = nil
-	if len(o.pulls.waiting) > 0 {
-		o.pulls.task.ScheduleWithin(0)
+	if len(p.waiting) > 0 {
+		p.task.ScheduleWithin(0)
 	}
-	o.reportCompletedPull(l, completed)
-	for _, held := range o.router.takeMessages(&completed.held) {
+	p.observers.reportCompletedPull(l, completed)
+	for _, held := range p.queues.takeMessages(&completed.held) {
 		if !l.isClosed {
-			o.routeMessage(l, held)
+			p.routeMessage(l, held)
 		}
 	}
 	return nil
 }
 
-func (o *Overlay) reportCompletedPull(l *link, completed *pull) {
-	isConnected, isSynchronized := l.purpose.isGossip() && !l.hasReportedConnected, completed.hasGenesis && !l.hasReportedSynchronized
-	l.hasReportedConnected, l.hasReportedSynchronized = true, l.hasReportedSynchronized || isSynchronized
-	for _, observer := range o.observers {
-		if isConnected && observer.Connected != nil {
-			observer.Connected(l.peer)
-		}
-		if isSynchronized && observer.Synchronized != nil {
-			observer.Synchronized(l.peer)
-		}
-	}
-}
-
-func (o *Overlay) handleQuery(l *link, body *query) (err error) {
+func (p *puller) handleQuery(l *link, body *query) (err error) {
 	if l.announcedCluster == 0 {
 		return errors.New("a query precedes the summary that names the cluster")
 	}
 	var reply answer
 	if body.NeedsEpochs {
-		reply.Genesis, reply.Epochs = o.state.Genesis(), o.listEpochUpdates(body.Epochs)
-	} else if reply.Ring, err = ringdiff.AnswerQuery(o.state.Ring(), body.Ring); err != nil {
+		reply.Genesis, reply.Epochs = p.state.Genesis(), p.epochs.listEpochUpdates(body.Epochs)
+	} else if reply.Ring, err = ringdiff.AnswerQuery(p.state.Ring(), body.Ring); err != nil {
 		return err
 	}
-	o.sendFrame(l, encodeFrame(frameAnswer, reply))
+	p.links.sendFrame(l, encodeFrame(frameAnswer, reply))
 	return nil
 }
 
-func (o *Overlay) handleAnswer(l *link, body *answer) error {
+func (p *puller) handleAnswer(l *link, body *answer) error {
 	var err error
 	switch active := l.activePull; {
 	case active == nil:
 		err = errors.New("an answer arrived without a query")
 	case active.session == nil:
-		err = o.applyEpochAnswer(l, body)
+		err = p.applyEpochAnswer(l, body)
 	default:
-		if err = o.state.MergeRecords(body.Ring.Records, l.id); err == nil {
+		if err = p.state.MergeRecords(body.Ring.Records, l.id); err == nil {
 			err = active.session.AddUnresolved(body.Ring.Unresolved)
 		}
 	}
@@ -227,23 +221,23 @@ func (o *Overlay) handleAnswer(l *link, body *answer) error {
 	if err != nil || l.isClosed {
 		return err
 	}
-	return o.advancePull(l)
+	return p.advancePull(l)
 }
 
 // applyEpochAnswer stores the genesis and the epochs in one event, so that a
 // founder does not mistake itself for a joiner in between.
-func (o *Overlay) applyEpochAnswer(l *link, body *answer) error {
-	if err := o.state.StoreGenesis(body.Genesis, l.id); err != nil {
+func (p *puller) applyEpochAnswer(l *link, body *answer) error {
+	if err := p.state.StoreGenesis(body.Genesis, l.id); err != nil {
 		return err
 	}
-	if err := l.storePreamble(o.state); err != nil {
+	if err := l.storePreamble(p.state); err != nil {
 		return err
 	}
-	if len(body.Epochs) == 0 && !l.isClosed && o.needsEpochs(l, l.activePull) {
+	if len(body.Epochs) == 0 && !l.isClosed && p.needsEpochs(l, l.activePull) {
 		return errors.New("the answer lacks the epochs that the peer announced")
 	}
 	for _, update := range body.Epochs {
-		if err := o.applyEpochUpdate(l, update); err != nil {
+		if err := p.epochs.applyEpochUpdate(l, update); err != nil {
 			return err
 		}
 	}

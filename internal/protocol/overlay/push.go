@@ -26,8 +26,13 @@ const (
 // linkSet is a set of gossip links, with one bit for each.
 type linkSet uint64
 
-// pushQueue holds the changes that some gossip link has not carried yet.
-type pushQueue struct {
+// pusher holds the changes that some gossip link has not carried yet.
+type pusher struct {
+	*localHost
+	links  *linkTable
+	epochs *epochExchange
+	pulls  *puller
+
 	changes []queuedChange
 	// indexes locates each record in changes.
 	indexes map[ring.Record]int
@@ -53,117 +58,116 @@ type pushState struct {
 	// bit is 0 unless the link is a gossip link.
 	bit              linkSet
 	announcedCluster replica.ClusterID
-	// nextChangeIndex is the first element of pushQueue.changes that the link has
+	// nextChangeIndex is the first element of pusher.changes that the link has
 	// not carried. It is meaningful only if hasSummary is true.
 	nextChangeIndex int
 	hasSummary      bool
-	// summaryVersion is the pushQueue.version that the last summary described.
+	// summaryVersion is the pusher.version that the last summary described.
 	summaryVersion uint64
 }
 
 // startPushing assigns a free bit to a new gossip link and sends its first summary.
-func (o *Overlay) startPushing(l *link) {
+func (p *pusher) startPushing(l *link) {
 	var used linkSet
-	for _, other := range o.links.gossip {
+	for _, other := range p.links.gossip {
 		used |= other.bit
 	}
 	l.bit = ^used & (used + 1)
-	o.sendSummary(l)
+	p.sendSummary(l)
 }
 
-func (o *Overlay) queueChange(change replica.Change) {
-	queue := &o.pushes
-	queue.version++
+func (p *pusher) queueChange(change replica.Change) {
+	p.version++
 	var delta *epochUpdate
 	if change.Delta != nil {
-		delta = o.deltas.add(change.Delta)
+		delta = p.epochs.addDelta(change.Delta)
 	}
 	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil &&
 		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes) &&
-		len(queue.changes)+len(change.Changed) <= maxPushRecordCount
+		len(p.changes)+len(change.Changed) <= maxPushRecordCount
 	if isPushable {
 		var holders linkSet
-		if source := o.links.byID[change.Source]; source != nil {
+		if source := p.links.byID[change.Source]; source != nil {
 			holders = source.bit
 		}
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
-		queue.add(delta, change.Changed, holders)
+		p.add(delta, change.Changed, holders)
 	} else {
-		o.countEvent("overlay.changes_summarized")
-		for _, l := range o.links.gossip {
+		p.countEvent("overlay.changes_summarized")
+		for _, l := range p.links.gossip {
 			l.hasSummary = false
 		}
-		o.clearPushQueue()
+		p.clearPushQueue()
 	}
 	if isPushable && delta == nil {
-		o.scheduleFlush(o.selectRecordPushInterval())
+		p.scheduleFlush(p.selectRecordPushInterval())
 	} else {
-		o.scheduleFlush(urgentPushInterval)
+		p.scheduleFlush(urgentPushInterval)
 	}
 }
 
-func (o *Overlay) selectRecordPushInterval() time.Duration {
-	if slices.ContainsFunc(o.links.gossip, func(l *link) bool { return l.peer.Site != o.self.Site }) {
+func (p *pusher) selectRecordPushInterval() time.Duration {
+	if slices.ContainsFunc(p.links.gossip, func(l *link) bool { return l.peer.Site != p.self.Site }) {
 		return gatewayPushInterval
 	}
 	return recordPushInterval
 }
 
-func (o *Overlay) scheduleFlush(interval time.Duration) {
-	deadline := o.pushes.flushedAt + time.Duration(o.pushes.intervalScale*float64(interval))
-	o.pushes.task.ScheduleWithin(max(0, deadline-o.environment.Now()))
+func (p *pusher) scheduleFlush(interval time.Duration) {
+	deadline := p.flushedAt + time.Duration(p.intervalScale*float64(interval))
+	p.task.ScheduleWithin(max(0, deadline-p.environment.Now()))
 }
 
-func (q *pushQueue) add(delta *epochUpdate, records ring.Records, holders linkSet) {
+func (p *pusher) add(delta *epochUpdate, records ring.Records, holders linkSet) {
 	if delta != nil {
-		q.changes = append(q.changes, queuedChange{delta: delta, holders: holders})
+		p.changes = append(p.changes, queuedChange{delta: delta, holders: holders})
 	}
-	if q.indexes == nil {
-		q.indexes = make(map[ring.Record]int)
+	if p.indexes == nil {
+		p.indexes = make(map[ring.Record]int)
 	}
 	for _, record := range records {
-		q.indexes[record] = len(q.changes)
-		q.changes = append(q.changes, queuedChange{record: record, holders: holders})
+		p.indexes[record] = len(p.changes)
+		p.changes = append(p.changes, queuedChange{record: record, holders: holders})
 	}
 }
 
-func (o *Overlay) clearPushQueue() {
-	o.pushes.changes, o.pushes.indexes = nil, nil
-	for _, l := range o.links.gossip {
+func (p *pusher) clearPushQueue() {
+	p.changes, p.indexes = nil, nil
+	for _, l := range p.links.gossip {
 		l.nextChangeIndex = 0
 	}
 }
 
-func (o *Overlay) flushAllLinks() {
-	for _, l := range o.links.gossip {
-		o.flushLink(l)
+func (p *pusher) flushAllLinks() {
+	for _, l := range p.links.gossip {
+		p.flushLink(l)
 	}
-	o.clearPushQueue()
-	o.pushes.flushedAt, o.pushes.intervalScale = o.environment.Now(), 0.5+o.environment.Random.Float64()
+	p.clearPushQueue()
+	p.flushedAt, p.intervalScale = p.environment.Now(), 0.5+p.environment.Random.Float64()
 }
 
 // flushLink ensures that the frames sent on l describe the whole local replica.
-func (o *Overlay) flushLink(l *link) {
+func (p *pusher) flushLink(l *link) {
 	switch {
-	case !l.hasSummary, !l.purpose.isGossip() && l.summaryVersion != o.pushes.version:
-		o.sendSummary(l)
+	case !l.hasSummary, !l.purpose.isGossip() && l.summaryVersion != p.version:
+		p.sendSummary(l)
 	case l.purpose.isGossip():
-		o.sendPush(l)
+		p.sendPush(l)
 	}
 }
 
-func (o *Overlay) sendSummary(l *link) {
-	l.hasSummary, l.summaryVersion, l.nextChangeIndex = true, o.pushes.version, len(o.pushes.changes)
-	l.announcedCluster = o.getCluster()
-	o.sendFrame(l, encodeFrame(frameSummary, summary{
-		Cluster: l.announcedCluster, Flags: o.state.Flags(), Epochs: o.listEpochNumbers(), Digest: o.state.Ring().Digest(),
+func (p *pusher) sendSummary(l *link) {
+	l.hasSummary, l.summaryVersion, l.nextChangeIndex = true, p.version, len(p.changes)
+	l.announcedCluster = p.getCluster()
+	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
+		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(),
 	}))
 }
 
-func (o *Overlay) sendPush(l *link) {
+func (p *pusher) sendPush(l *link) {
 	var body push
-	unsent := o.pushes.changes[l.nextChangeIndex:]
+	unsent := p.changes[l.nextChangeIndex:]
 	for index, change := range unsent {
 		switch {
 		case change.holders&l.bit != 0:
@@ -173,40 +177,40 @@ func (o *Overlay) sendPush(l *link) {
 			body.Records = append(slices.Grow(body.Records, len(unsent)-index), change.record)
 		}
 	}
-	l.nextChangeIndex = len(o.pushes.changes)
+	l.nextChangeIndex = len(p.changes)
 	if len(body.Epochs)+len(body.Records) > 0 {
-		o.sendFrame(l, encodeFrame(framePush, body))
+		p.links.sendFrame(l, encodeFrame(framePush, body))
 	}
 }
 
-func (o *Overlay) handlePush(l *link, body *push) error {
+func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
 	}
 	// A push can overtake the pull of the genesis or of a delta's base. A further
 	// pull then replaces it, and holds back the causal messages that follow.
 	for _, update := range body.Epochs {
-		if err := o.applyEpochUpdate(l, update); errors.Is(err, replica.ErrMissingBase) {
-			o.countEvent("overlay.deltas_without_base")
-			if err := o.requestPull(l).requireEpochs(epochNumbers{update.Domain: update.Number}); err != nil {
+		if err := p.epochs.applyEpochUpdate(l, update); errors.Is(err, replica.ErrMissingBase) {
+			p.countEvent("overlay.deltas_without_base")
+			if err := p.pulls.requestPull(l).requireEpochs(epochNumbers{update.Domain: update.Number}); err != nil {
 				return err
 			}
 		} else if err != nil {
 			return err
 		}
 	}
-	if o.state.Genesis() == nil {
-		o.countEvent("overlay.pushes_before_genesis")
-		o.requestPull(l).isDigestUnknown = true
+	if p.state.Genesis() == nil {
+		p.countEvent("overlay.pushes_before_genesis")
+		p.pulls.requestPull(l).isDigestUnknown = true
 		return nil
 	}
 	unknown := body.Records[:0]
 	for _, record := range body.Records {
-		if index, found := o.pushes.indexes[record]; found {
-			o.pushes.changes[index].holders |= l.bit
+		if index, found := p.indexes[record]; found {
+			p.changes[index].holders |= l.bit
 		} else {
 			unknown = append(unknown, record)
 		}
 	}
-	return o.state.MergeRecords(unknown, l.id)
+	return p.state.MergeRecords(unknown, l.id)
 }

@@ -125,9 +125,9 @@ func TestQueuedMessagesAreBounded(t *testing.T) {
 	for range 20 {
 		sender.Send(receiver.peer.Node, nonCausalKind, make([]byte, 1<<20))
 	}
-	assert.InDelta(t, maxQueuedBytes-1<<19, sender.router.queuedBytes, 1<<19)
+	assert.InDelta(t, maxQueuedBytes-1<<19, sender.queues.byteCount, 1<<19)
 	f.runFor(2 * time.Second)
-	assert.Zero(t, sender.router.queuedBytes)
+	assert.Zero(t, sender.queues.byteCount)
 	assert.Equal(t, 1, sender.unreachable[receiver.peer.Node])
 }
 

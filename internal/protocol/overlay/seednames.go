@@ -41,57 +41,57 @@ func newSeedNames(transport env.Transport, endpoints []string) []*seedName {
 }
 
 // resolveSeedName updates name.addresses, and then calls done.
-func (o *Overlay) resolveSeedName(name *seedName, done func(error)) {
+func (s *seedLinks) resolveSeedName(name *seedName, done func(error)) {
 	if name.resolver == nil {
 		done(nil)
 		return
 	}
 	name.isResolving = true
 	name.resolver.Resolve(name.endpoint, func(addresses []string, err error) {
-		name.isResolving, name.resolvedAt = false, o.environment.Now()
+		name.isResolving, name.resolvedAt = false, s.environment.Now()
 		if err != nil {
-			o.recordProblem(name.endpoint, err)
+			s.problems.recordProblem(name.endpoint, err)
 		} else {
-			o.problems.remove(name.endpoint)
+			s.problems.remove(name.endpoint)
 			name.addresses = addresses
-			o.rebuildSeeds(o.environment.Now())
+			s.rebuildSeeds(s.environment.Now())
 		}
-		o.scheduleMaintenance()
+		s.maintenance.scheduleRun()
 		done(err)
 	})
 }
 
 // refreshSeedNames resolves the names whose addresses are outdated.
-func (o *Overlay) refreshSeedNames() {
-	for _, name := range o.seedNames {
+func (s *seedLinks) refreshSeedNames() {
+	for _, name := range s.names {
 		switch dueAt := name.resolvedAt + resolveInterval; {
 		case name.resolver == nil || name.isResolving:
-		case o.environment.Now() >= dueAt:
-			o.resolveSeedName(name, func(error) {})
-		case o.state.Genesis() == nil:
-			o.scheduleMaintenanceAt(dueAt)
+		case s.environment.Now() >= dueAt:
+			s.resolveSeedName(name, func(error) {})
+		case s.state.Genesis() == nil:
+			s.maintenance.scheduleRunAt(dueAt)
 		}
 	}
 }
 
 // rebuildSeeds makes one seed of each address. New seeds are due at retryAt, in a random order.
-func (o *Overlay) rebuildSeeds(retryAt time.Duration) {
+func (s *seedLinks) rebuildSeeds(retryAt time.Duration) {
 	previous, next := make(map[string]*seed), make(map[string]*seed)
-	for _, known := range o.seeds {
+	for _, known := range s.paths {
 		previous[known.endpoint] = known
 	}
-	for _, name := range o.seedNames {
+	for _, name := range s.names {
 		for _, address := range name.addresses {
 			next[address] = previous[address]
 		}
 	}
 	addresses := slices.Sorted(maps.Keys(next))
-	o.seeds = make([]*seed, len(addresses))
-	for rank, index := range o.environment.Random.Perm(len(addresses)) {
-		if o.seeds[index] = next[addresses[index]]; o.seeds[index] == nil {
-			o.seeds[index] = &seed{endpoint: addresses[index], retryAt: retryAt - time.Duration(rank)}
+	s.paths = make([]*seed, len(addresses))
+	for rank, index := range s.environment.Random.Perm(len(addresses)) {
+		if s.paths[index] = next[addresses[index]]; s.paths[index] == nil {
+			s.paths[index] = &seed{endpoint: addresses[index], retryAt: retryAt - time.Duration(rank)}
 		}
 		// The address may be a load balancer's, which reaches another host next time.
-		o.seeds[index].isSelf = false
+		s.paths[index].isSelf = false
 	}
 }

@@ -33,40 +33,54 @@ type seed struct {
 	dialedAt, retryAt time.Duration
 }
 
-// startSeeds gives the seeds a random order. A host that has joined tries the member tables first.
-func (o *Overlay) startSeeds() {
-	retryAt := o.environment.Now()
-	if o.state.Genesis() != nil {
-		retryAt += hedgeDelay
-		o.seedWatch.task.Reschedule(o.environment.AddJitter(hedgeDelay))
-	}
-	o.rebuildSeeds(retryAt)
+// seedLinks dials and probes the entries of --join.
+type seedLinks struct {
+	*localHost
+	links       *linkTable
+	problems    *problemLog
+	maintenance *maintenanceTimer
+	// handleProbeReply receives the hello of each compatible seed that answers a probe.
+	handleProbeReply func(*hello)
+
+	names []*seedName
+	paths []*seed
+	// probedEndpoints holds the seeds that answered the last ProbeSeeds.
+	probedEndpoints map[hostid.Node]string
 }
 
-func (o *Overlay) maintainSeedLinks(current *survey) {
+// startSeeds gives the seeds a random order. A host that has joined tries the member tables first.
+func (s *seedLinks) startSeeds() {
+	retryAt := s.environment.Now()
+	if s.state.Genesis() != nil {
+		retryAt += hedgeDelay
+	}
+	s.rebuildSeeds(retryAt)
+}
+
+func (s *seedLinks) maintainSeedLinks(current *maintenanceRun) {
 	missingCount := seedLinkCount
-	for _, candidate := range o.seeds {
-		if l := o.links.findGossipLink(candidate.parent); l != nil && missingCount > 0 {
+	for _, candidate := range s.paths {
+		if l := s.links.findGossipLink(candidate.parent); l != nil && missingCount > 0 {
 			missingCount--
 			current.required = append(current.required, l)
 		}
 	}
-	o.dialSeeds(current, missingCount, 0)
+	s.dialSeeds(current, missingCount, 0)
 }
 
 // dialSeeds keeps dialCount dials in progress, taking turns among the seeds to
 // which the host has no path. A seed whose last dial succeeded is skipped for
 // recheckInterval.
-func (o *Overlay) dialSeeds(current *survey, dialCount int, recheckInterval time.Duration) {
+func (s *seedLinks) dialSeeds(current *maintenanceRun, dialCount int, recheckInterval time.Duration) {
 	if dialCount > 0 {
-		o.refreshSeedNames()
+		s.refreshSeedNames()
 	}
 	var idle []*seed
-	for _, candidate := range o.seeds {
+	for _, candidate := range s.paths {
 		if hedgeAt := candidate.dialedAt + env.DialTimeout; candidate.isDialing && current.now < hedgeAt {
 			dialCount--
-			o.scheduleMaintenanceAt(hedgeAt)
-		} else if !candidate.isDialing && !candidate.isSelf && o.links.findGossipLink(candidate.parent) == nil {
+			s.maintenance.scheduleRunAt(hedgeAt)
+		} else if !candidate.isDialing && !candidate.isSelf && s.links.findGossipLink(candidate.parent) == nil {
 			idle = append(idle, candidate)
 		}
 	}
@@ -79,37 +93,37 @@ func (o *Overlay) dialSeeds(current *survey, dialCount int, recheckInterval time
 	slices.SortStableFunc(idle, func(a, b *seed) int { return cmp.Compare(getDueTime(a), getDueTime(b)) })
 	for _, candidate := range idle[:max(0, min(dialCount, len(idle)))] {
 		if current.now < getDueTime(candidate) {
-			o.scheduleMaintenanceAt(getDueTime(candidate))
+			s.maintenance.scheduleRunAt(getDueTime(candidate))
 			continue
 		}
 		candidate.parent, candidate.isDialing, candidate.dialedAt = 0, true, current.now
-		candidate.retryAt = current.now + o.environment.AddJitter(redialInterval)
-		o.dialSeed(candidate, candidate.endpoint, 0)
-		o.scheduleMaintenanceAt(current.now + env.DialTimeout)
+		candidate.retryAt = current.now + s.environment.AddJitter(redialInterval)
+		s.dialSeed(candidate, candidate.endpoint, 0)
+		s.maintenance.scheduleRunAt(current.now + env.DialTimeout)
 	}
 }
 
-func (o *Overlay) dialSeed(target *seed, endpoint string, redirectCount int) {
+func (s *seedLinks) dialSeed(target *seed, endpoint string, redirectCount int) {
 	var dial *link
-	dial = o.dialLink(endpoint, 0, purposeSeed, func(reply *hello, err error) {
+	dial = s.links.dialLink(endpoint, 0, purposeSeed, func(reply *hello, err error) {
 		switch {
 		case err == nil:
 			target.parent = reply.Peer.Node
 		case errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount:
-			o.countEvent("overlay.redirects")
-			o.dialSeed(target, reply.Redirect, redirectCount+1)
+			s.countEvent("overlay.redirects")
+			s.dialSeed(target, reply.Redirect, redirectCount+1)
 			return
 		case redirectCount > 0:
-			o.countEvent("overlay.redirects_failed")
+			s.countEvent("overlay.redirects_failed")
 		case errors.Is(err, errSelfDial):
 			target.isSelf = true
 		default:
-			o.recordProblem(endpoint, err)
+			s.problems.recordProblem(endpoint, err)
 		}
 		if err != nil && dial.isAccepted && !errors.Is(err, errSelfDial) {
-			target.retryAt = dial.openedAt + o.environment.AddJitter(handshakeRedialInterval)
+			target.retryAt = dial.openedAt + s.environment.AddJitter(handshakeRedialInterval)
 		}
 		target.isDialing = false
-		o.scheduleMaintenance()
+		s.maintenance.scheduleRun()
 	})
 }

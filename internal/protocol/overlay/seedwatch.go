@@ -22,16 +22,21 @@ const (
 )
 
 type seedWatch struct {
+	*localHost
+	links    *linkTable
+	problems *problemLog
+	seeds    *seedLinks
+
 	task         *env.Task
 	pendingCount int
 }
 
 // listWatchedSeeds returns the entries of --join that may not lead to a member.
-func (o *Overlay) listWatchedSeeds() []*seedName {
-	watched := slices.DeleteFunc(slices.Clone(o.seedNames), func(name *seedName) bool {
-		return name.endpoint == o.self.Endpoint || name.node == o.self.Node
+func (w *seedWatch) listWatchedSeeds() []*seedName {
+	watched := slices.DeleteFunc(slices.Clone(w.seeds.names), func(name *seedName) bool {
+		return name.endpoint == w.self.Endpoint || name.node == w.self.Node
 	})
-	for _, newest := range o.state.Epochs() {
+	for _, newest := range w.state.Epochs() {
 		for _, member := range newest.Members {
 			if len(watched) == 0 {
 				return nil
@@ -45,35 +50,35 @@ func (o *Overlay) listWatchedSeeds() []*seedName {
 }
 
 // scheduleSeedWatch runs after the result of listWatchedSeeds may have changed.
-func (o *Overlay) scheduleSeedWatch() {
-	if watch := &o.seedWatch; o.self.Node != 0 && watch.pendingCount == 0 && !watch.task.IsScheduled() && len(o.listWatchedSeeds()) > 0 {
-		window := watchDelayPerMember * time.Duration(max(1, o.state.CountMembers()))
-		watch.task.Reschedule(minWatchDelay + time.Duration(o.environment.Random.Int64N(int64(window))))
+func (w *seedWatch) scheduleSeedWatch() {
+	if w.self.Node != 0 && w.pendingCount == 0 && !w.task.IsScheduled() && len(w.listWatchedSeeds()) > 0 {
+		window := watchDelayPerMember * time.Duration(max(1, w.state.CountMembers()))
+		w.task.Reschedule(minWatchDelay + time.Duration(w.environment.Random.Int64N(int64(window))))
 	}
 }
 
-func (o *Overlay) probeWatchedSeeds() {
-	for _, name := range o.listWatchedSeeds() {
-		o.seedWatch.pendingCount++
-		o.countEvent("overlay.seed_probes")
-		o.dialLink(name.endpoint, 0, purposeProbe, func(reply *hello, err error) {
+func (w *seedWatch) probeWatchedSeeds() {
+	for _, name := range w.listWatchedSeeds() {
+		w.pendingCount++
+		w.countEvent("overlay.seed_probes")
+		w.links.dialLink(name.endpoint, 0, purposeProbe, func(reply *hello, err error) {
 			if name.node = 0; err == nil || errors.Is(err, errSelfDial) {
 				name.node = reply.Peer.Node
 			} else if isRefusal(err) {
-				o.recordProblem(name.endpoint, err)
+				w.problems.recordProblem(name.endpoint, err)
 			}
-			o.seedWatch.pendingCount--
-			o.scheduleSeedWatch()
+			w.pendingCount--
+			w.scheduleSeedWatch()
 		})
 	}
 }
 
 // watchUnreachableSeed watches a seed whose name may lead to another machine than that of node by now.
-func (o *Overlay) watchUnreachableSeed(node hostid.Node) {
-	for _, name := range o.seedNames {
+func (w *seedWatch) watchUnreachableSeed(node hostid.Node) {
+	for _, name := range w.seeds.names {
 		if name.node == node {
 			name.node = 0
-			o.scheduleSeedWatch()
+			w.scheduleSeedWatch()
 		}
 	}
 }

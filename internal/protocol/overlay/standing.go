@@ -8,7 +8,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 )
 
 const (
@@ -22,24 +21,13 @@ const (
 	maxStandingHandshakeCount = 8
 )
 
-// standingDialer is what standingLinks needs from the link layer.
-type standingDialer interface {
-	dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link
-	releaseLink(l *link)
-	findLastingLink(node hostid.Node) *link
-	reportUnreachable(node hostid.Node)
-}
-
 // standingLinks keeps a link to each target of messaging.StandingLinks.
 type standingLinks struct {
-	environment *env.Environment
-	state       *replica.Replica
-	dialer      standingDialer
-	task        *env.Task
-	self        hostid.Node
-	targets     []*standingTarget
-	// links holds the established standing links of both directions.
-	links []*link
+	*localHost
+	links     *linkTable
+	observers *observerList
+	task      *env.Task
+	targets   []*standingTarget
 }
 
 type standingTarget struct {
@@ -50,45 +38,24 @@ type standingTarget struct {
 	backoff           time.Duration
 }
 
-func newStandingLinks(environment *env.Environment, state *replica.Replica, dialer standingDialer) *standingLinks {
-	s := &standingLinks{environment: environment, state: state, dialer: dialer}
-	s.task = env.NewTask(environment, s.maintainLinks)
-	return s
-}
-
-func (s *standingLinks) setTargets(self hostid.Node, nodes []hostid.Node) {
+func (s *standingLinks) setTargets(nodes []hostid.Node) {
 	previous := s.targets
-	s.self, s.targets = self, nil
+	s.targets = nil
 	for _, node := range nodes[:min(len(nodes), messaging.MaxStandingLinkCount)] {
 		hasNode := func(target *standingTarget) bool { return target.node == node }
 		if index := slices.IndexFunc(previous, hasNode); index >= 0 {
 			s.targets = append(s.targets, previous[index])
 			previous = slices.Delete(previous, index, index+1)
-		} else if node != self && !slices.ContainsFunc(s.targets, hasNode) {
+		} else if node != s.self.Node && !slices.ContainsFunc(s.targets, hasNode) {
 			s.targets = append(s.targets, &standingTarget{node: node, dialedAt: longAgo, retryAt: longAgo})
 		}
 	}
 	for _, removed := range previous {
 		if removed.outbound != nil {
-			s.dialer.releaseLink(removed.outbound)
+			s.links.releaseLink(removed.outbound)
 		}
 	}
 	s.scheduleMaintenance()
-}
-
-func (s *standingLinks) isFull() bool {
-	return len(filterLinks(s.links, func(l *link) bool { return l.isInbound })) >= maxInboundStandingCount
-}
-
-// addLink stores an established link. It comes first, because a peer that dials
-// again has lost its earlier link.
-func (s *standingLinks) addLink(l *link) { s.links = slices.Insert(slices.Clone(s.links), 0, l) }
-
-func (s *standingLinks) removeLink(l *link) {
-	if l.purpose == purposeStanding {
-		s.links = filterLinks(s.links, func(other *link) bool { return other != l })
-		s.scheduleMaintenance()
-	}
 }
 
 func (s *standingLinks) scheduleMaintenance() {
@@ -106,7 +73,7 @@ func (s *standingLinks) maintainLinks() {
 			if !outbound.isEstablished && (outbound.isAccepted || now < outbound.openedAt+minStandingBackoff) {
 				handshakeCount++
 			}
-		case s.dialer.findLastingLink(target.node) != nil:
+		case s.links.findLastingLink(target.node) != nil:
 		case now < target.retryAt:
 			s.task.ScheduleWithin(target.retryAt - now)
 		default:
@@ -136,9 +103,9 @@ func (s *standingLinks) dialTarget(target *standingTarget, endpoint string) {
 	target.backoff = min(max(2*target.backoff, minStandingBackoff), limit)
 	target.dialedAt, target.retryAt = now, now+s.environment.AddJitter(target.backoff)
 	s.environment.Counters.Increment("overlay.standing_dials")
-	target.outbound = s.dialer.dialLink(endpoint, target.node, purposeStanding, func(_ *hello, err error) {
+	target.outbound = s.links.dialLink(endpoint, target.node, purposeStanding, func(_ *hello, err error) {
 		if err != nil && !errors.Is(err, errDialCanceled) && !errors.Is(err, errPeerFull) {
-			s.dialer.reportUnreachable(target.node)
+			s.observers.reportUnreachable(target.node)
 		}
 	})
 }

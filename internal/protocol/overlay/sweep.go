@@ -16,23 +16,23 @@ var errSweepTimeout = errors.New("the machine did not accept the connection in t
 // scan rate, and removes them from current.due. It frees sockets by ending the dials
 // that have been silent for hedgeDelay. Redials keep the scan rate and the full
 // timeout, so a sweep adds at most one dial per member and isolation.
-func (o *Overlay) sweepContacts(current *survey) {
+func (t *topology) sweepContacts(current *maintenanceRun) {
 	untried := slices.DeleteFunc(slices.Clone(current.due), func(due *contact) bool { return due.retryAt != longAgo })
 	if len(untried) == 0 {
 		return
 	}
 	slices.SortStableFunc(untried, func(a, b *contact) int { return cmp.Compare(a.rank, b.rank) })
-	for _, l := range o.links.listAll() {
+	for _, l := range t.links.listAll() {
 		dialed := current.contacts[l.peer.Node]
 		isSilent := dialed != nil && dialed.dial == l && !l.isAccepted && current.now >= l.openedAt+hedgeDelay
-		if isSilent && dialed.rank >= priorityRankCount && len(o.links.byID)+len(untried) > maxScanConcurrency {
-			o.closeLink(l, errSweepTimeout)
+		if isSilent && dialed.rank >= priorityRankCount && len(t.links.byID)+len(untried) > maxScanConcurrency {
+			t.links.closeLink(l, errSweepTimeout)
 		}
 	}
-	for _, due := range untried[:max(0, min(len(untried), maxScanConcurrency-len(o.links.byID)))] {
-		o.countEvent("overlay.sweep_dials")
-		o.dialContact(due)
+	for _, due := range untried[:max(0, min(len(untried), maxScanConcurrency-len(t.links.byID)))] {
+		t.countEvent("overlay.sweep_dials")
+		t.dialContact(due)
 	}
 	current.due = slices.DeleteFunc(current.due, func(due *contact) bool { return due.dial != nil })
-	o.scheduleMaintenanceAt(current.now + hedgeDelay)
+	t.maintenance.scheduleRunAt(current.now + hedgeDelay)
 }

@@ -46,15 +46,36 @@ const (
 	surplusLinkDelay = 2 * time.Second
 )
 
+// topology dials the gossip links that the member tables prescribe.
 type topology struct {
+	*localHost
+	links       *linkTable
+	seeds       *seedLinks
+	observers   *observerList
+	maintenance *maintenanceTimer
+
 	// plan is nil after the epochs have changed.
 	plan *plan
 	// contacts has an entry for each member that the last maintenance visited.
-	contacts     map[hostid.Node]*contact
-	task         *env.Task
-	maintainedAt time.Duration
+	contacts map[hostid.Node]*contact
 	// scanCredit is the number of scan dials that may start now.
 	scanCredit float64
+}
+
+// maintenanceTimer schedules topology.maintainTopology.
+type maintenanceTimer struct {
+	*localHost
+	task      *env.Task
+	lastRunAt time.Duration
+}
+
+func (m *maintenanceTimer) scheduleRun() { m.scheduleRunAt(longAgo) }
+
+func (m *maintenanceTimer) scheduleRunAt(deadline time.Duration) {
+	if m.self.Node != 0 {
+		deadline = max(deadline, m.lastRunAt+maintenanceInterval)
+		m.task.ScheduleWithin(max(0, deadline-m.environment.Now()))
+	}
 }
 
 // contact is the dial state of one member.
@@ -74,8 +95,8 @@ type contact struct {
 // isSilent reports whether the machine of an unresponsive member accepts no connection.
 func (c *contact) isSilent() bool { return !c.wasAccepted && (c.dial == nil || !c.dial.isAccepted) }
 
-// survey is the working state of one maintenance.
-type survey struct {
+// maintenanceRun is the working state of one maintenance.
+type maintenanceRun struct {
 	now time.Duration
 	// elapsed is the time since the previous maintenance.
 	elapsed  time.Duration
@@ -98,52 +119,42 @@ type walkResult struct {
 	distance uint64
 }
 
-func (o *Overlay) scheduleMaintenance() { o.scheduleMaintenanceAt(longAgo) }
-
-func (o *Overlay) scheduleMaintenanceAt(deadline time.Duration) {
-	if o.self.Node != 0 {
-		deadline = max(deadline, o.topology.maintainedAt+maintenanceInterval)
-		o.topology.task.ScheduleWithin(max(0, deadline-o.environment.Now()))
-	}
-}
-
 // maintainTopology opens the gossip links that the host needs and closes the
 // others. It schedules itself again only while a link is missing or surplus.
-func (o *Overlay) maintainTopology() {
-	t := &o.topology
+func (t *topology) maintainTopology() {
 	if t.plan == nil {
-		t.plan = buildPlan(o.state.Epochs(), o.self)
+		t.plan = buildPlan(t.state.Epochs(), t.self)
 	}
-	now := o.environment.Now()
-	current := &survey{now: now, elapsed: now - t.maintainedAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
-	t.maintainedAt = now
-	silentCount := o.followWalks(current)
+	now := t.environment.Now()
+	current := &maintenanceRun{now: now, elapsed: now - t.maintenance.lastRunAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
+	t.maintenance.lastRunAt = now
+	silentCount := t.followWalks(current)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
-	isDialable := t.plan.member != nil && t.plan.member.Endpoint == o.self.Endpoint
+	isDialable := t.plan.member != nil && t.plan.member.Endpoint == t.self.Endpoint
 	if !isDialable || len(current.required) == 0 {
-		o.maintainSeedLinks(current)
+		t.seeds.maintainSeedLinks(current)
 	}
 	// During a split, a site may have replaced every member that this host knows.
 	// A link to one of its seeds lasts long enough to learn the new ones.
 	if current.hasUnreachableSite {
-		o.dialSeeds(current, seedLinkCount, seedRecheckInterval)
+		t.seeds.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 	}
-	if len(o.links.gossip) == 0 && silentCount >= sweepSilentCount && o.countSlowHandshakes() == 0 {
-		o.sweepContacts(current)
+	if len(t.links.gossip) == 0 && silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
+		t.sweepContacts(current)
 	}
-	o.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
-	o.releaseSurplusLinks(current)
-	o.cancelSurplusDials(current)
+	t.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
+	t.releaseSurplusLinks(current)
+	t.cancelSurplusDials(current)
 	t.contacts = current.contacts
 }
 
 // followWalks returns the number of silent members on the local walks.
-func (o *Overlay) followWalks(current *survey) (silentCount int) {
-	walks := o.topology.plan
+func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
+	walks := t.plan
 	var results [cycleCount]walkResult
-	hasSuccessor, hasLostAllLinks := false, len(o.links.gossip) == 0 && walks.member != nil
+	hasSuccessor, hasLostAllLinks := false, len(t.links.gossip) == 0 && walks.member != nil
 	for index, local := range walks.local {
-		results[index] = o.followWalk(current, local, false)
+		results[index] = t.followWalk(current, local, false)
 		silentCount += results[index].silentCount
 		hasSuccessor = hasSuccessor || results[index].isConnected
 		hasLostAllLinks = hasLostAllLinks && results[index].hasFailure
@@ -153,7 +164,7 @@ func (o *Overlay) followWalks(current *survey) (silentCount int) {
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
 		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
-			o.followWalk(current, remote, hasLostAllLinks)
+			t.followWalk(current, remote, hasLostAllLinks)
 		}
 	}
 	return silentCount
@@ -164,12 +175,12 @@ func (o *Overlay) followWalks(current *survey) (silentCount int) {
 // gap is crossed in a few steps. Until a silent member's link or dial has
 // failed, the walk passes at most priorityRankCount dials in progress. hasFailure
 // makes such a failure on another walk count.
-func (o *Overlay) followWalk(current *survey, path *walk, hasFailure bool) walkResult {
+func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bool) walkResult {
 	result := walkResult{distance: math.MaxUint64}
 	untriedCount, slowCount := 0, 0
 	for rank, next := range path.iterateSuccessors() {
-		visited := o.visitMember(current, next.Member, rank)
-		l := o.links.findGossipLink(next.ID.Node)
+		visited := t.visitMember(current, next.Member, rank)
+		l := t.links.findGossipLink(next.ID.Node)
 		if l != nil {
 			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
 			current.required = append(current.required, l)
@@ -203,26 +214,26 @@ func (o *Overlay) followWalk(current *survey, path *walk, hasFailure bool) walkR
 }
 
 // visitMember returns the contact of member, and marks it as due if it needs a dial.
-func (o *Overlay) visitMember(current *survey, member *epoch.Member, rank int) *contact {
+func (t *topology) visitMember(current *maintenanceRun, member *epoch.Member, rank int) *contact {
 	node := member.ID.Node
 	if visited := current.contacts[node]; visited != nil {
 		visited.rank = min(visited.rank, rank)
 		return visited
 	}
-	visited := o.topology.contacts[node]
+	visited := t.contacts[node]
 	if visited == nil || visited.member.Endpoint != member.Endpoint {
 		visited = &contact{retryAt: longAgo}
 	}
 	visited.member, visited.rank = member, rank
 	current.contacts[node] = visited
 	switch {
-	case o.links.findGossipLink(node) != nil:
+	case t.links.findGossipLink(node) != nil:
 	case visited.dial != nil:
 		if hedgeAt := visited.dial.openedAt + hedgeDelay; current.now < hedgeAt {
-			o.scheduleMaintenanceAt(hedgeAt)
+			t.maintenance.scheduleRunAt(hedgeAt)
 		}
 	case current.now < visited.retryAt:
-		o.scheduleMaintenanceAt(visited.retryAt)
+		t.maintenance.scheduleRunAt(visited.retryAt)
 	default:
 		current.due = append(current.due, visited)
 	}
@@ -230,13 +241,12 @@ func (o *Overlay) visitMember(current *survey, member *epoch.Member, rank int) *
 }
 
 // dialContacts dials the due contacts, longest overdue first, within scanRate.
-func (o *Overlay) dialContacts(current *survey, scanRate float64) {
-	t := &o.topology
+func (t *topology) dialContacts(current *maintenanceRun, scanRate float64) {
 	t.scanCredit = min(t.scanCredit+scanRate*current.elapsed.Seconds(), scanRate*scanBurst.Seconds())
 	slices.SortStableFunc(current.due, func(a, b *contact) int {
 		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank))
 	})
-	slotCount := max(minScanConcurrency, maxScanConcurrency>>o.countSlowHandshakes())
+	slotCount := max(minScanConcurrency, maxScanConcurrency>>t.links.countSlowHandshakes())
 	for _, visited := range current.contacts {
 		if visited.dial != nil && visited.rank >= priorityRankCount {
 			slotCount--
@@ -245,45 +255,45 @@ func (o *Overlay) dialContacts(current *survey, scanRate float64) {
 	for _, due := range current.due {
 		switch {
 		case due.rank < priorityRankCount:
-			o.dialContact(due)
+			t.dialContact(due)
 		case t.scanCredit >= 1 && slotCount > 0:
 			slotCount--
 			t.scanCredit--
-			o.countEvent("overlay.scan_dials")
-			o.dialContact(due)
+			t.countEvent("overlay.scan_dials")
+			t.dialContact(due)
 		}
 	}
 	if len(current.due) > 0 {
-		o.scheduleMaintenanceAt(current.now + hedgeDelay)
+		t.maintenance.scheduleRunAt(current.now + hedgeDelay)
 	}
 }
 
-func (o *Overlay) dialContact(target *contact) {
+func (t *topology) dialContact(target *contact) {
 	reason := purposeMember
-	if o.topology.plan.member == nil {
+	if t.plan.member == nil {
 		reason = purposeJoiner
 	}
 	node := target.member.ID.Node
-	target.retryAt = o.environment.Now() + o.environment.AddJitter(redialInterval)
-	target.dial = o.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+	target.retryAt = t.environment.Now() + t.environment.AddJitter(redialInterval)
+	target.dial = t.links.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
 		if target.wasAccepted = err != nil && target.dial.isAccepted; target.wasAccepted {
-			target.retryAt = target.dial.openedAt + o.environment.AddJitter(handshakeRedialInterval)
+			target.retryAt = target.dial.openedAt + t.environment.AddJitter(handshakeRedialInterval)
 		}
 		target.dial, target.failure = nil, err
-		o.scheduleMaintenance()
+		t.maintenance.scheduleRun()
 		if err != nil && !errors.Is(err, errPeerFull) {
-			o.reportUnreachable(node)
+			t.observers.reportUnreachable(node)
 		}
 	})
 }
 
 // releaseSurplusLinks closes the outbound links that have not been required for
 // surplusLinkDelay. A peer that relied on such a link dials its own.
-func (o *Overlay) releaseSurplusLinks(current *survey) {
-	for _, l := range o.links.gossip {
+func (t *topology) releaseSurplusLinks(current *maintenanceRun) {
+	for _, l := range t.links.gossip {
 		if l.isInbound || slices.Contains(current.required, l) {
 			l.isSurplus = false
 			continue
@@ -292,41 +302,30 @@ func (o *Overlay) releaseSurplusLinks(current *survey) {
 			l.isSurplus, l.closeAt = true, current.now+surplusLinkDelay
 		}
 		if current.now < l.closeAt {
-			o.scheduleMaintenanceAt(l.closeAt)
+			t.maintenance.scheduleRunAt(l.closeAt)
 		} else {
-			o.countEvent("overlay.surplus_links_closed")
-			o.releaseLink(l)
+			t.countEvent("overlay.surplus_links_closed")
+			t.links.releaseLink(l)
 		}
 	}
 }
 
 // cancelSurplusDials ends the dials to members that no walk reaches any more.
-func (o *Overlay) cancelSurplusDials(current *survey) {
-	for _, l := range o.links.listAll() {
-		if previous := o.topology.contacts[l.peer.Node]; previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous {
-			o.releaseLink(l)
+func (t *topology) cancelSurplusDials(current *maintenanceRun) {
+	for _, l := range t.links.listAll() {
+		if previous := t.contacts[l.peer.Node]; previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous {
+			t.links.releaseLink(l)
 		}
 	}
 }
 
 // handleNeighborLoss runs when a gossip link has ended. cause is nil if it ended on purpose.
-func (o *Overlay) handleNeighborLoss(node hostid.Node, cause error) {
-	o.resumeHeldLinks(node)
+func (t *topology) handleNeighborLoss(node hostid.Node, cause error) {
 	if cause != nil {
-		o.countEvent("overlay.links_failed")
-		if lost := o.topology.contacts[node]; lost != nil {
+		t.countEvent("overlay.links_failed")
+		if lost := t.contacts[node]; lost != nil {
 			lost.failure = cause
 		}
 	}
-	o.scheduleMaintenance()
-}
-
-func (o *Overlay) reportUnreachable(node hostid.Node) {
-	o.countEvent("overlay.dials_failed")
-	o.watchUnreachableSeed(node)
-	for _, observer := range o.observers {
-		if observer.Unreachable != nil {
-			observer.Unreachable(node)
-		}
-	}
+	t.maintenance.scheduleRun()
 }

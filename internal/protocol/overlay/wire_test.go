@@ -175,7 +175,7 @@ func TestSilentPeerTimesOut(t *testing.T) {
 			peer.runFor(answerTimeout)
 			assert.True(t, peer.isClosed)
 			assert.Zero(t, peer.deliveryCount)
-			assert.Zero(t, peer.overlay.router.queuedBytes)
+			assert.Zero(t, peer.overlay.queues.byteCount)
 		})
 	}
 }

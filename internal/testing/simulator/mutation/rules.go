@@ -61,7 +61,7 @@ var Mutations = []Mutation{
 		returnEarly("protocol/membership/freezer.go", "isFrozen(newest *epoch.Epoch) bool", "false")),
 
 	removeRule("send-before-barrier",
-		Edit{"protocol/overlay/link.go", "o.environment.Log.Barrier()", "0"}),
+		Edit{"protocol/overlay/link.go", "t.environment.Log.Barrier()", "0"}),
 	removeRule("grant-without-barrier",
 		Edit{"core/replica/replica.go", "Local, r.log.AppendDurable)", "Local, r.log.Append)"}),
 	removeRule("vote-without-log",

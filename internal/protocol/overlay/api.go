@@ -1,0 +1,108 @@
+package overlay
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+var _ messaging.Network = (*Overlay)(nil)
+
+// Send implements messaging.Network.
+func (o *Overlay) Send(to hostid.Node, kind messaging.Kind, body any) {
+	o.router.sendUnicast(to, kind, body)
+}
+
+// SendUnsynced implements messaging.Network.
+func (o *Overlay) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
+	o.router.sendUnsynced(to, kind, body)
+}
+
+// Multicast implements messaging.Network.
+func (o *Overlay) Multicast(scope messaging.Scope, to []hostid.Node, kind messaging.Kind, body any) {
+	if len(to) > 0 {
+		o.router.originateMessage(&message{Kind: kind, Scope: scope, Targets: to}, body)
+	}
+}
+
+// Broadcast implements messaging.Network.
+func (o *Overlay) Broadcast(scope messaging.Scope, kind messaging.Kind, body any) {
+	o.router.originateMessage(&message{Kind: kind, Scope: scope}, body)
+}
+
+// DrawFloodDelay implements messaging.Network.
+func (o *Overlay) DrawFloodDelay() time.Duration { return o.floodBudget.drawDelay() }
+
+// SetHandler implements messaging.Network.
+func (o *Overlay) SetHandler(kind messaging.Kind, handler messaging.Handler) {
+	o.router.handlers[kind] = handler
+}
+
+// Subscribe implements messaging.Network.
+func (o *Overlay) Subscribe(observer messaging.Observer) {
+	o.observers.all = append(o.observers.all, observer)
+}
+
+// Neighbors implements messaging.Network.
+func (o *Overlay) Neighbors() []messaging.Peer { return o.links.neighbors }
+
+// KeepLinks implements messaging.Network.
+func (o *Overlay) KeepLinks(nodes []hostid.Node) { o.standing.setTargets(nodes) }
+
+// FindLinkedPeer implements messaging.Network.
+func (o *Overlay) FindLinkedPeer(node hostid.Node) (messaging.Peer, bool) {
+	if l := o.links.findLastingLink(node); l != nil {
+		return l.peer, true
+	}
+	return messaging.Peer{}, false
+}
+
+// CloseLinks implements messaging.Network.
+func (o *Overlay) CloseLinks(keep func(messaging.Peer) bool) { o.links.closeLinks(keep) }
+
+// ProbeSeeds implements messaging.Network.
+func (o *Overlay) ProbeSeeds(done func([]messaging.SeedResult)) { o.seeds.ProbeSeeds(done) }
+
+// CountLinks returns the numbers of gossip links and of other links.
+func (o *Overlay) CountLinks() (gossipCount, directCount int) {
+	return len(o.links.gossip), len(o.links.direct) + len(o.links.standing)
+}
+
+// LinkSite returns the site of a link's peer, or "" before the handshake.
+func (o *Overlay) LinkSite(id env.LinkID) string {
+	if l := o.links.byID[id]; l != nil {
+		return l.peer.Site
+	}
+	return ""
+}
+
+// ListProblems returns the recent refusals and unreachable seeds.
+func (o *Overlay) ListProblems() []Problem { return o.problems.ListProblems() }
+
+// ExplainProblems describes the first few of ListProblems in one line.
+func (o *Overlay) ExplainProblems() string { return o.problems.ExplainProblems() }
+
+// ExpectCluster makes the host join only cluster, unless that is 0. It must precede Start.
+func (o *Overlay) ExpectCluster(cluster replica.ClusterID) { o.expectedCluster = cluster }
+
+// CheckFounding returns the reason why this host must not take part in founding a cluster, or nil.
+func (o *Overlay) CheckFounding() error { return o.clusters.CheckFounding() }
+
+// ExplainForeignCluster describes a recently met cluster with an overlapping block, if any.
+func (o *Overlay) ExplainForeignCluster() string { return o.clusters.ExplainForeignCluster() }
+
+// SetBoot sets the host's precedence over other processes with its Node.
+func (o *Overlay) SetBoot(boot messaging.Boot) { o.boot = boot }
+
+// OnSuperseded sets the function to call when another process has precedence. It must precede Start.
+func (o *Overlay) OnSuperseded(handle func(by messaging.Peer)) {
+	o.incarnations.handleSuperseded = handle
+}
+
+// ProbeRival looks for another process with the host's Node at endpoint.
+func (o *Overlay) ProbeRival(endpoint string, done func(isUndecided bool)) {
+	o.incarnations.ProbeRival(endpoint, done)
+}

@@ -1,0 +1,67 @@
+package overlay
+
+import (
+	"cmp"
+	"fmt"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// localHost is what every component knows about its own host.
+type localHost struct {
+	environment *env.Environment
+	state       *replica.Replica
+	// self is zero until Start.
+	self messaging.Peer
+	boot messaging.Boot
+	// expectedCluster is the only cluster that the host may join, or 0.
+	expectedCluster replica.ClusterID
+}
+
+// getCluster returns the ID of the host's cluster, or 0.
+func (h *localHost) getCluster() replica.ClusterID {
+	if genesis := h.state.Genesis(); genesis != nil {
+		return genesis.Cluster
+	}
+	return 0
+}
+
+func (h *localHost) countEvent(name string) { h.environment.Counters.Increment(name) }
+
+func (h *localHost) listEpochNumbers() epochNumbers {
+	numbers := make(epochNumbers, len(h.state.Epochs()))
+	for _, newest := range h.state.Epochs() {
+		numbers[newest.Domain] = newest.Number
+	}
+	return numbers
+}
+
+// hasEpoch reports whether the replica has the given epoch or a later one.
+func (h *localHost) hasEpoch(domain hostid.Domain, number uint32) bool {
+	newest := h.state.Epoch(domain)
+	return newest != nil && newest.Number >= number
+}
+
+func (h *localHost) hasEpochs(numbers epochNumbers) bool {
+	for domain, number := range numbers {
+		if !h.hasEpoch(domain, number) {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *localHost) buildHello() hello {
+	return hello{MinVersion: h.state.Version(), MaxVersion: max(h.self.MaxVersion, replica.Version1), Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot}
+}
+
+func (h *localHost) checkCluster(peerName string, peerCluster replica.ClusterID) error {
+	if cluster := cmp.Or(h.getCluster(), h.expectedCluster); cluster != 0 && peerCluster != 0 && cluster != peerCluster {
+		return fmt.Errorf("host %q belongs to cluster %s, but host %q to cluster %s; correct --join or --cluster-id, or run `ringlet reset` on the host that is in the wrong cluster",
+			h.self.Name, cluster, peerName, peerCluster)
+	}
+	return nil
+}

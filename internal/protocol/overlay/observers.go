@@ -1,0 +1,44 @@
+package overlay
+
+import (
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+)
+
+// observerList calls the subscribed observers. A link can end inside a
+// messaging.Network call or a replica update, so those reports are posted.
+type observerList struct {
+	environment *env.Environment
+	all         []messaging.Observer
+}
+
+func (o *observerList) reportUnreachable(node hostid.Node) {
+	o.environment.Counters.Increment("overlay.dials_failed")
+	for _, observer := range o.all {
+		if observer.Unreachable != nil {
+			o.environment.Post(func() { observer.Unreachable(node) })
+		}
+	}
+}
+
+func (o *observerList) reportLinkChange(node hostid.Node) {
+	for _, observer := range o.all {
+		if observer.LinkChanged != nil {
+			o.environment.Post(func() { observer.LinkChanged(node) })
+		}
+	}
+}
+
+func (o *observerList) reportCompletedPull(l *link, completed *pull) {
+	isConnected, isSynchronized := l.purpose.isGossip() && !l.hasReportedConnected, completed.hasGenesis && !l.hasReportedSynchronized
+	l.hasReportedConnected, l.hasReportedSynchronized = true, l.hasReportedSynchronized || isSynchronized
+	for _, observer := range o.all {
+		if isConnected && observer.Connected != nil {
+			observer.Connected(l.peer)
+		}
+		if isSynchronized && observer.Synchronized != nil {
+			observer.Synchronized(l.peer)
+		}
+	}
+}
