@@ -111,7 +111,10 @@ func listNextSteps(overview *api.Overview) []string {
 	}
 	total := sumSites(overview.Sites)
 	addStepIf(len(overview.Conflicts) > 0, "resolve the conflicts; `ringlet check` names every container that shares an address")
-	addStepIf(overview.StorageError != "", overview.StorageError)
+	if overview.StorageError != "" {
+		// A host that cannot save its state loses its links, so its view of its peers is no basis for advice.
+		return append(steps, overview.StorageError)
+	}
 	refusalCount := len(listRefusals(overview))
 	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
 	addStepIf(len(overview.PeerProblems) > refusalCount, "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")

@@ -108,6 +108,8 @@ func convertStorageError(err error) error {
 		return nil
 	case errors.Is(err, storage.ErrClosed):
 		return errInstanceStopped
+	case errors.Is(err, storage.ErrStalled):
+		return api.NewError(api.StorageFailed, "%v; check the disk and the host's load, then retry: the daemon recovers without a restart", err)
 	default:
 		return api.NewError(api.StorageFailed, "%v; free space on the disk or repair it, then retry: the daemon recovers without a restart", err)
 	}

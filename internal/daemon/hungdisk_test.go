@@ -2,7 +2,6 @@ package daemon_test
 
 import (
 	"net/netip"
-	"os"
 	"sync"
 	"testing"
 
@@ -17,11 +16,8 @@ import (
 // Every reply arrives while the disk still hangs, so none of them waits for it.
 func TestRequestsOnAHungDiskFailWithItsName(t *testing.T) {
 	t.Parallel()
-	host := daemontest.NewHost(t, "a-1", testCIDR)
-	disk := crashfs.New(1)
-	host.Config.Storage.FileSystem = disk
-	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
-	expected := map[string]netip.Addr{"kept": host.Start().InitCluster().MustAllocate("kept")}
+	host, disk := startOnMemoryDisk(t, testCIDR)
+	expected := map[string]netip.Addr{"kept": host.MustAllocate("kept")}
 	host.MustAllocate("released")
 
 	resumed := make(chan struct{})

@@ -52,6 +52,7 @@ type instance struct {
 
 	routeInstaller routes.Installer
 
+	slowSyncs     slowSyncs
 	hasImported   atomic.Bool
 	fingerprints  atomic.Pointer[[]string]
 	lastRejection atomic.Pointer[rejection]
@@ -121,6 +122,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	}
 	i.goroutines.Go(i.serveSnapshotRequests)
 	i.goroutines.Go(i.monitorDataDirectory)
+	i.goroutines.Go(i.monitorStorageHealth)
 	i.goroutines.Go(i.installRoutes)
 	i.goroutines.Go(func() { i.store.RunIdleMaintenance(i.lifetime) })
 	return i.startRuntimes()

@@ -15,7 +15,7 @@ type requestMetrics struct {
 	*metrics.Registry
 	duration                  *metrics.Histogram
 	getFailureCounter         func(code string) *metrics.Counter
-	late, waited              *metrics.Counter
+	late, waited, slowSyncs   *metrics.Counter
 	releases, releaseFailures *metrics.Counter
 }
 
@@ -28,6 +28,7 @@ func newRequestMetrics() *requestMetrics {
 		getFailureCounter: registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
 		late:              registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),
 		waited:            registry.NewCounter("allocations_waited_total", "Allocations that waited for admission or for a peer."),
+		slowSyncs:         registry.NewCounter("requests_delayed_by_disk_total", "Local requests that waited over 10 ms for the disk of the data directory."),
 		releases:          registry.NewCounter("releases_total", "Release requests."),
 		releaseFailures:   registry.NewCounter("release_failures_total", "Release requests that failed."),
 	}

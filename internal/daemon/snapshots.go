@@ -16,13 +16,8 @@ func (i *instance) serveSnapshotRequests() {
 			return
 		case <-i.store.SnapshotRequests():
 		}
-		previousFailure := i.store.Err()
-		switch err := i.saveSnapshot(); {
-		case i.lifetime.Err() != nil:
-		case err != nil:
+		if err := i.saveSnapshot(); err != nil && i.lifetime.Err() == nil {
 			failureLog.Do(func() { i.logger.Error("cannot save a snapshot; retrying", "error", err) })
-		case previousFailure != nil:
-			i.logger.Warn("recovered from a storage failure", "error", previousFailure)
 		}
 	}
 }

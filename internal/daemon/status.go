@@ -43,6 +43,7 @@ func (i *instance) buildOverview() api.Overview {
 	if i.fenceHookErr != nil {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the last run of the fence hook %s failed: %v", i.config.FenceHook.Path, i.fenceHookErr))
 	}
+	i.slowSyncs.addNotice(&overview, i.config.Storage.DataDirectory)
 	i.checkAbandonedAllocations(&overview)
 	i.reportRoutes(&overview)
 	return overview

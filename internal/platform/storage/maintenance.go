@@ -39,10 +39,7 @@ func (s *Store) scheduleMaintenanceLocked(isUrgent, isDueWhenIdle bool) {
 		s.isMaintenanceScheduled = true
 		go s.runMaintenance(urgentThresholds)
 	case isDueWhenIdle:
-		select {
-		case s.idleRequests <- struct{}{}:
-		default:
-		}
+		signal(s.idleRequests)
 	}
 }
 

@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -56,8 +55,7 @@ func Open(options Options) (*Store, Recovery, error) {
 	store := &Store{
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
-		writerTimer:      operationTimer{origin: time.Now()},
-		markerSyncTimer:  operationTimer{origin: time.Now()},
+		healthChecks:     make(chan struct{}, 1),
 		writer:           w,
 		snapshotRequests: make(chan struct{}, 1),
 		recovered:        state.Entries,

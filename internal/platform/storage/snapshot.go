@@ -44,10 +44,7 @@ func (s *Store) SnapshotRequests() <-chan struct{} { return s.snapshotRequests }
 
 func (s *Store) requestSnapshotLocked() {
 	if s.needsSnapshotLocked() {
-		select {
-		case s.snapshotRequests <- struct{}{}:
-		default:
-		}
+		signal(s.snapshotRequests)
 	}
 }
 

@@ -1,51 +1,78 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// StallTimeout is the duration of a disk operation after which the store counts
-// as failed until the operation returns.
-const StallTimeout = 1500 * time.Millisecond
+const (
+	// StallTimeout is the duration of a disk operation after which the store counts
+	// as failed until the operation returns.
+	StallTimeout = 1500 * time.Millisecond
+	// healthInterval is the time between MonitorHealth's checks of a busy or failed store.
+	healthInterval = 100 * time.Millisecond
+)
 
 // ErrStalled reports a write or sync that has neither succeeded nor failed in time.
-var ErrStalled = errors.New("the disk does not respond")
+var ErrStalled = errors.New("timeout")
 
-// operationTimer measures the running operation of a series that never overlaps.
+// operationTimer measures a series of disk operations that never overlap.
 type operationTimer struct {
-	origin time.Time
-	// startTime is a result of readClock, or 0 between operations.
-	startTime atomic.Int64
+	mutex sync.Mutex
+	// startTime is zero between operations.
+	startTime    time.Time
+	finishedTime time.Duration
 }
 
-// readClock returns a positive monotonic time.
-func (t *operationTimer) readClock() int64 { return int64(time.Since(t.origin)) + 1 }
+func (t *operationTimer) start() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTime = time.Now()
+}
 
-func (t *operationTimer) start() { t.startTime.Store(t.readClock()) }
-func (t *operationTimer) stop()  { t.startTime.Store(0) }
+func (t *operationTimer) stop() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.finishedTime += time.Since(t.startTime)
+	t.startTime = time.Time{}
+}
 
-// getElapsed returns 0 between operations.
-func (t *operationTimer) getElapsed() time.Duration {
-	now := t.readClock()
-	if startTime := t.startTime.Load(); startTime != 0 {
-		return time.Duration(now - startTime)
+// getDurations returns the duration of the running operation, or 0, and that of all operations.
+func (t *operationTimer) getDurations() (running, total time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.startTime.IsZero() {
+		running = time.Since(t.startTime)
 	}
-	return 0
+	return running, t.finishedTime + running
+}
+
+// GetWriteTime returns the total time spent in writing and syncing the log. Its
+// increase across a call of Sync is the disk's share of that call's latency.
+func (s *Store) GetWriteTime() time.Duration {
+	_, total := s.writerTimer.getDurations()
+	return total
+}
+
+// getRunningTime returns the age of the oldest running disk operation, or 0.
+func (s *Store) getRunningTime() time.Duration {
+	writeTime, _ := s.writerTimer.getDurations()
+	markerSyncTime, _ := s.markerSyncTimer.getDurations()
+	return max(writeTime, markerSyncTime)
 }
 
 func (s *Store) checkStall() error {
-	if elapsed := max(s.writerTimer.getElapsed(), s.markerSyncTimer.getElapsed()); elapsed >= StallTimeout {
-		return s.newStallError(elapsed)
+	if runningTime := s.getRunningTime(); runningTime >= StallTimeout {
+		return s.newStallError("the disk has not completed a write for", runningTime)
 	}
 	return nil
 }
 
-func (s *Store) newStallError(elapsed time.Duration) error {
-	return fmt.Errorf("storage: cannot save state in %s: %w: no write has completed for %s",
-		s.writer.dataDirectory, ErrStalled, elapsed.Round(time.Millisecond))
+func (s *Store) newStallError(cause string, duration time.Duration) error {
+	return fmt.Errorf("storage: cannot save state in %s: %w: %s %s", s.writer.dataDirectory, ErrStalled, cause, duration.Round(time.Millisecond))
 }
 
 // waitForDisk returns nil when done is closed, and ErrStalled at deadline or if the store is stalled.
@@ -53,13 +80,49 @@ func (s *Store) waitForDisk(done <-chan struct{}, deadline time.Time) error {
 	if err := s.checkStall(); err != nil {
 		return err
 	}
-	timeout := time.Until(deadline)
+	timeout, initialWriteTime := max(0, time.Until(deadline)), s.GetWriteTime()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-done:
 		return nil
 	case <-timer.C:
-		return s.newStallError(max(timeout, s.writerTimer.getElapsed(), s.markerSyncTimer.getElapsed()))
+	}
+	if diskTime := max(s.GetWriteTime()-initialWriteTime, s.getRunningTime()); diskTime > timeout/2 {
+		return s.newStallError("the disk has not completed the write within", diskTime)
+	}
+	return s.newStallError("the disk is idle, but the process had no CPU time to start the write within", timeout)
+}
+
+// MonitorHealth calls report with the result of Err each time that it changes
+// between nil and an error, at most healthInterval late, until ctx ends. It has no
+// timer while the store is idle, so a disk that hangs then is found by the next write.
+func (s *Store) MonitorHealth(ctx context.Context, report func(error)) {
+	isFailed := false
+	for {
+		if !isFailed && s.getRunningTime() == 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.healthChecks:
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(healthInterval):
+		}
+		if err := s.Err(); isFailed != (err != nil) {
+			isFailed = err != nil
+			report(err)
+		}
+	}
+}
+
+// signal sends to a channel of capacity 1, unless it is full.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,4 +60,52 @@ func TestDeadlineEndsOnlyItsOwnCall(t *testing.T) {
 		resume()
 		require.NoError(t, <-result)
 	})
+}
+
+func TestMonitorHealthReportsFailureAndRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workload, reports := startMemoryWorkload(t), make(chan error)
+		go workload.store.MonitorHealth(t.Context(), func(err error) { reports <- err })
+		time.Sleep(time.Minute)
+		resume := workload.blockOperations(crashfs.SyncData)
+		startTime := time.Now()
+		require.ErrorContains(t, workload.store.SyncBefore(workload.store.Append(testKind, nil), startTime.Add(time.Second)), "the disk has not")
+		require.ErrorIs(t, <-reports, ErrStalled)
+		require.InDelta(t, StallTimeout, time.Since(startTime), float64(healthInterval))
+		resume()
+		require.NoError(t, <-reports)
+
+		workload.failOperations(false, crashfs.Write)
+		require.Error(t, workload.saveEntry(80, false))
+		require.ErrorIs(t, <-reports, syscall.ENOSPC)
+		workload.fileSystem.SetInterceptor(nil)
+		require.NoError(t, workload.commitSnapshot())
+		require.NoError(t, <-reports)
+	})
+}
+
+// A sync covers only what preceded its start.
+func TestEntryDuringASyncNeedsAnotherSync(t *testing.T) {
+	for _, blocked := range []crashfs.Operation{crashfs.SyncData, crashfs.SyncDirectory} {
+		synctest.Test(t, func(t *testing.T) {
+			workload, permits, results := startMemoryWorkload(t), make(chan struct{}), make(chan error, 2)
+			workload.fileSystem.SetInterceptor(func(operation crashfs.Operation, _ string) error {
+				if operation == blocked {
+					<-permits
+				}
+				return nil
+			})
+			defer close(permits)
+			for range 2 {
+				go func() { results <- workload.saveEntry(80, blocked == crashfs.SyncDirectory) }()
+				synctest.Wait()
+			}
+			for range 2 {
+				require.Empty(t, results, blocked)
+				permits <- struct{}{}
+				require.NoError(t, <-results)
+				synctest.Wait()
+			}
+		})
+	}
 }

@@ -52,6 +52,7 @@ type Store struct {
 	// flushRequests is closed with the store, under mutex.
 	flushRequests    chan struct{}
 	snapshotRequests chan struct{}
+	healthChecks     chan struct{}
 	idleRequests     chan struct{}
 
 	// mutex guards the fields below, and is never held during I/O.
@@ -151,6 +152,7 @@ func (s *Store) recordFailureLocked(cause error) {
 	if s.failure == nil {
 		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.dataDirectory, cause)
 		s.pending = nil
+		signal(s.healthChecks)
 	}
 	s.requestSnapshotLocked()
 }

@@ -45,10 +45,7 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, er
 		return s.runningFlushDone, nil
 	case s.nextFlushDone == nil:
 		s.nextFlushDone = make(chan struct{})
-		select {
-		case s.flushRequests <- struct{}{}:
-		default:
-		}
+		signal(s.flushRequests)
 	}
 	return s.nextFlushDone, nil
 }
@@ -102,6 +99,7 @@ func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, err error) {
 func (s *Store) syncMarkerName() {
 	markerSequence := s.durableSequence.Load()
 	s.markerSyncTimer.start()
+	signal(s.healthChecks)
 	err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
 	s.markerSyncTimer.stop()
 
@@ -119,6 +117,7 @@ func (s *Store) syncMarkerName() {
 func (s *Store) acquireWriter() {
 	s.writerToken <- struct{}{}
 	s.writerTimer.start()
+	signal(s.healthChecks)
 }
 
 func (s *Store) releaseWriter() {

@@ -26,7 +26,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("abandoned-allocation-stays", "allocate.go", "if err == nil && isDisconnected(c.Caller) {", "if false {"),
 	removeRequestRule("abandoned-release-applies", "release.go", "if isDisconnected(caller) {", "if false {"),
 	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
-		Edit{"daemon/requestdriver.go", "SyncBefore(sequence,", "SyncBefore(0*sequence,"}),
+		Edit{"daemon/requestdriver.go", "syncRequest(sequence,", "syncRequest(0*sequence,"}),
 	removeTestedRule("server-misses-disconnection", Test{"test/containers", "TestAbandonedRequests"},
 		Edit{"api/server/caller.go", "if c.raw == nil {", "if true {"}),
 }

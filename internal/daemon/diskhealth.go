@@ -1,0 +1,65 @@
+package daemon
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"ringlet/internal/api"
+)
+
+const (
+	// slowSyncRetention is the time without a slow sync after which the notice ends.
+	slowSyncRetention = 10 * time.Minute
+	// minSlowSyncCount keeps a single short stall out of the overview.
+	minSlowSyncCount = 10
+)
+
+// slowSyncs summarizes the recent requests that the disk alone made late.
+type slowSyncs struct {
+	mutex       sync.Mutex
+	count       int
+	maximum     time.Duration
+	first, last time.Time
+}
+
+func (s *slowSyncs) addSync(now time.Time, diskTime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.last) > slowSyncRetention {
+		s.count, s.maximum, s.first = 0, 0, now
+	}
+	s.count, s.maximum, s.last = s.count+1, max(s.maximum, diskTime), now
+}
+
+func (s *slowSyncs) addNotice(overview *api.Overview, dataDirectory string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.count >= minSlowSyncCount && time.Since(s.last) <= slowSyncRetention {
+		overview.Notices = append(overview.Notices, fmt.Sprintf(
+			"the disk of %s delayed %d requests by over %s (up to %s) in the last %s; "+
+				"put the data directory on a disk that does not hold images, logs or volumes",
+			dataDirectory, s.count, lateThreshold, s.maximum.Round(time.Millisecond), time.Since(s.first).Round(time.Second)))
+	}
+}
+
+// syncRequest is Store.SyncBefore for a local request. It records a delay that the disk caused.
+func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {
+	initialWriteTime := i.store.GetWriteTime()
+	err := i.store.SyncBefore(sequence, deadline)
+	if diskTime := i.store.GetWriteTime() - initialWriteTime; diskTime > lateThreshold {
+		i.metrics.slowSyncs.Inc()
+		i.slowSyncs.addSync(time.Now(), diskTime)
+	}
+	return err
+}
+
+func (i *instance) monitorStorageHealth() {
+	i.store.MonitorHealth(i.lifetime, func(err error) {
+		if err != nil {
+			i.logger.Error("storage has failed", "error", err)
+		} else {
+			i.logger.Warn("storage has recovered")
+		}
+	})
+}

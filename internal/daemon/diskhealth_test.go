@@ -1,0 +1,109 @@
+package daemon_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/testing/crashfs"
+)
+
+func newHostOnMemoryDisk(t *testing.T, cidr string) (*daemontest.Host, *crashfs.FileSystem) {
+	host, disk := daemontest.NewHost(t, "a-1", cidr), crashfs.New(1)
+	host.Config.Storage.FileSystem = disk
+	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
+	return host, disk
+}
+
+func startOnMemoryDisk(t *testing.T, cidr string) (*daemontest.Host, *crashfs.FileSystem) {
+	host, disk := newHostOnMemoryDisk(t, cidr)
+	return host.Start().InitCluster(), disk
+}
+
+func TestOverviewNamesASlowDisk(t *testing.T) {
+	t.Parallel()
+	host, disk := startOnMemoryDisk(t, testCIDR)
+	require.Empty(t, host.GetOverview().Notices)
+	disk.SetInterceptor(func(operation crashfs.Operation, _ string) error {
+		if operation == crashfs.SyncData {
+			time.Sleep(15 * time.Millisecond)
+		}
+		return nil
+	})
+	for index := range 10 {
+		host.MustAllocate(fmt.Sprint("web-", index))
+	}
+	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "the disk of "+host.Config.Storage.DataDirectory+" delayed 10 requests")
+}
+
+// An entry between a snapshot's cut and its copy would be replayed twice or never.
+// Each restart checks only the last snapshot, hence the rounds.
+func TestSnapshotsUnderLoadKeepEveryAllocation(t *testing.T) {
+	t.Parallel()
+	host, _ := startOnMemoryDisk(t, "10.32.0.0/12")
+	for round := range 30 {
+		var isStopped atomic.Bool
+		var callers errgroup.Group
+		for caller := range 16 {
+			callers.Go(func() (err error) {
+				for index := 0; err == nil && !isStopped.Load(); index++ {
+					err = host.Do(t.Context(), "PUT", fmt.Sprint(api.AllocationPrefix, round, "-", caller, "-", index), nil, nil)
+				}
+				return err
+			})
+		}
+		host.MustAllocate(fmt.Sprint("round-", round))
+		err := host.Daemon.SaveSnapshot()
+		isStopped.Store(true)
+		require.NoError(t, callers.Wait())
+		require.NoError(t, err)
+		expected := host.ListAddresses()
+		host.Stop()
+		require.Equal(t, expected, host.Start().ListAddresses())
+	}
+}
+
+// failDirectorySyncs leaves the log working, but the marker's name cannot become durable.
+func failDirectorySyncs(host *daemontest.Host, disk *crashfs.FileSystem) (repair func()) {
+	disk.SetInterceptor(func(operation crashfs.Operation, _ string) error {
+		if operation == crashfs.SyncDirectory {
+			return syscall.EIO
+		}
+		return nil
+	})
+	return func() {
+		disk.SetInterceptor(nil)
+		waitUntilDiskRecovers(host)
+	}
+}
+
+func TestGrantWaitsForTheMarker(t *testing.T) {
+	t.Parallel()
+	donor, disk := startOnMemoryDisk(t, testCIDR)
+	address := donor.MustAllocate("first")
+	recipient := daemontest.NewHost(t, "a-2", testCIDR, donor).Start()
+	recipient.WaitUntilServing()
+	require.NoError(t, donor.Release(t.Context(), "first"))
+	defer failDirectorySyncs(donor, disk)()
+	_, err := recipient.Allocate(t.Context(), "second", address)
+	daemontest.RequireCode(t, api.NoSpace, err)
+}
+
+func TestOperationWaitsForTheMarker(t *testing.T) {
+	t.Parallel()
+	host, disk := newHostOnMemoryDisk(t, testCIDR)
+	host.Start()
+	defer failDirectorySyncs(host, disk)()
+	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, nil)
+	daemontest.RequireCode(t, api.StorageFailed, err)
+}

@@ -1,0 +1,59 @@
+package filesystem_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/testing/loopdisk"
+)
+
+// Any sync commits the whole journal, so each one gets its own power loss.
+func TestSyncsSurvivePowerLoss(t *testing.T) {
+	disk, system := loopdisk.Mount(t), filesystem.OS{}
+	directory := filepath.Join(disk.MountPoint, "parent", "child")
+	oldPath, newPath := filepath.Join(directory, "old"), filepath.Join(directory, "new")
+	cyclePower := func() { disk.CutPower(); disk.RestorePower() }
+
+	require.NoError(t, system.CreateDirectory(directory))
+	cyclePower()
+	file, err := system.CreateFile(oldPath)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("synced"), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.SyncData())
+	_, err = file.WriteAt([]byte("cached"), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	originalID, err := system.ReadFileID(oldPath)
+	require.NoError(t, err)
+	cyclePower()
+	require.NoError(t, system.Rename(oldPath, newPath))
+	require.NoError(t, system.SyncDirectory(directory))
+	cyclePower()
+
+	contents, err := os.ReadFile(newPath)
+	require.NoError(t, err)
+	require.Equal(t, "synced", string(contents))
+	fileID, err := system.ReadFileID(newPath)
+	require.NoError(t, err)
+	require.Equal(t, originalID, fileID)
+	_, err = system.CreateFile(newPath)
+	require.ErrorIs(t, err, fs.ErrExist)
+}
+
+func TestSyncsReportADeviceError(t *testing.T) {
+	disk, system := loopdisk.Mount(t), filesystem.OS{}
+	file, err := system.CreateFile(filepath.Join(disk.MountPoint, "file"))
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("cached"), 0)
+	require.NoError(t, err)
+	disk.CutPower()
+	require.Error(t, file.SyncData())
+	require.Error(t, system.SyncDirectory(disk.MountPoint))
+}

@@ -1,0 +1,30 @@
+package mutation
+
+func init() { Mutations = append(Mutations, storageMutations...) }
+
+func removeStorageRule(name, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/platform/storage", "."}, Edit{"platform/storage/" + file, oldText, newText})
+}
+
+var powerLossTest = Test{"test/cluster", "TestPowerLossKeeps"}
+
+// storageMutations remove the rules of the log and of the daemon's use of it.
+var storageMutations = []Mutation{
+	removeTestedRule("no-fdatasync", powerLossTest, Edit{"platform/storage/filesystem/os.go", "unix.Fdatasync(int(file.Fd()))", "nil"}),
+	removeTestedRule("no-directory-sync", Test{"internal/platform/storage/filesystem", "."},
+		Edit{"platform/storage/filesystem/os.go", "directory.Sync(), ", ""}),
+	removeTestedRule("snapshot-cut-before-lock", Test{"internal/core/allocator", "TestSnapshotCut"},
+		Edit{"core/allocator/persistence.go", "\ta.mutex.Lock()\n\tdefer a.mutex.Unlock()\n\tmarkCut()", "markCut(); a.mutex.Lock(); defer a.mutex.Unlock()"}),
+	removeTestedRule("snapshot-cut-after-copy", Test{"internal/daemon", "TestSnapshotsUnderLoad"},
+		Edit{"protocol/node/persistence.go", "CaptureSnapshot(markCut)", "CaptureSnapshot(func() {}); markCut()"}),
+	removeTestedRule("frames-before-marker-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
+		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: i.store.Sync"}),
+	removeTestedRule("operation-before-marker-sync", Test{"internal/daemon", "TestOperationWaitsFor"},
+		Edit{"daemon/loopcall.go", "i.store.SyncPromise(barrier)", "i.store.Sync(barrier)"}),
+	removeStorageRule("flush-covers-later-entries", "sync.go", "s.durableSequence.Store(frame.Sequence)", "s.durableSequence.Store(s.lastSequence)"),
+	removeStorageRule("marker-sync-covers-later-entries", "sync.go",
+		"s.promisedSequence.Store(markerSequence)", "s.promisedSequence.Store(max(markerSequence, s.durableSequence.Load()))"),
+	removeStorageRule("snapshot-drops-tail", "compaction.go", "err = successor.appendFrame(tail)", "err = nil"),
+	removeStorageRule("snapshot-installed-before-sync", "compaction.go", "err := successor.file.SyncData(); err != nil", "err := error(nil); err != nil"),
+	removeStorageRule("timeout-acknowledges", "sync.go", "err != nil && sequence > s.durableSequence.Load() {\n\t\t\treturn err", "err != nil { return nil"),
+}
