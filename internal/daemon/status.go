@@ -43,6 +43,10 @@ func (i *instance) buildOverview() api.Overview {
 	if i.fenceHookErr != nil {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the last run of the fence hook %s failed: %v", i.config.FenceHook.Path, i.fenceHookErr))
 	}
+	if overview.StorageError != "" {
+		// This host cannot answer its peers, so their silence says nothing about them.
+		overview.UnreachableHosts = nil
+	}
 	i.slowSyncs.addNotice(&overview, i.config.Storage.DataDirectory)
 	i.checkAbandonedAllocations(&overview)
 	i.reportRoutes(&overview)
