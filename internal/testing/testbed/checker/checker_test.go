@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -218,6 +219,39 @@ func TestContainerIsCheckedAfterTimedOutRequests(t *testing.T) {
 			sendWhilePaused(b, trace.Allocate)
 			b.addRequest(trace.Release, "x", "web", 4, localapi.OK)
 			b.addToFinalListing("x", "web", 9)
+		}},
+	})
+}
+
+func TestAddressPlan(t *testing.T) {
+	addCommand := func(b *historyBuilder, at float64, commandLine string) {
+		b.addRecord(trace.Command, "x", at, history.Detail{Arguments: strings.Fields(commandLine)})
+	}
+	added := netip.MustParseAddr("10.0.1.9")
+	growAndAllocate := func(allocatedAt float64) func(*historyBuilder) {
+		return func(b *historyBuilder) {
+			addCommand(b, 5, "block add 10.0.1.0/24")
+			b.addAllocation("x", "web", allocatedAt, 9).Address = added
+			b.addRequest(trace.Release, "x", "web", 9, localapi.OK)
+			b.finalRanges = append(b.finalRanges, localapi.Range{First: netip.MustParseAddr("10.0.1.0"), Last: netip.MustParseAddr("10.0.1.255"), Owner: "id-x"})
+		}
+	}
+	runCases(t, []historyCase{
+		{"address of an added block", "", growAndAllocate(6)},
+		{"address of a block that is added later", "refusal/invented", growAndAllocate(4)},
+		{"added block without an owner", "convergence/coverage", func(b *historyBuilder) { addCommand(b, 5, "block add 10.0.1.0/24") }},
+		{"allocations before, in and after a reservation", "refusal/reserved", func(b *historyBuilder) {
+			addCommand(b, 5, "reserve 10.0.0.8/29")
+			addCommand(b, 10, "unreserve 10.0.0.8/29")
+			b.addHolding("x", "before", 4, 20, 9)
+			b.addHolding("x", "in", 6, 20, 10)
+			b.addHolding("x", "after", 11, 20, 11)
+		}},
+		{"static reservation, with and without a claim", "refusal/reserved", func(b *historyBuilder) {
+			addCommand(b, 5, "reserve 10.0.0.8/29 --static")
+			b.addAllocation("x", "claim", 6, 9).Claimed = buildAddress(9)
+			b.addToFinalListing("x", "claim", 9)
+			b.addHolding("x", "any", 6, 20, 10)
 		}},
 	})
 }

@@ -75,7 +75,7 @@ func (t *containerTracker) endHolding(state *containerState, at history.Microsec
 }
 
 func (t *containerTracker) applyAllocation(state *containerState, r *request) {
-	r.isRepeat = state.isHolding
+	r.isRepeat, r.mayRepeat = state.isHolding, state.mayBeAllocated
 	isGranted := r.Outcome == localapi.OK
 	state.mayBeAllocated = state.mayBeAllocated || isGranted || r.Outcome.IsIndeterminate()
 	if state.isHolding && (isGranted || r.Outcome == localapi.NoSpace) {

@@ -22,7 +22,8 @@ type request struct {
 	claimed                          netip.Addr
 	isRelease, isQueued, isSynthetic bool
 	// isRepeat marks an allocation for a container that already held an address.
-	isRepeat bool
+	// mayRepeat marks one that follows a request without a reply.
+	isRepeat, mayRepeat bool
 }
 
 // sample was true at some instant of its Interval.

@@ -100,10 +100,11 @@ func cannotBeReadmitted(donors *donorFinder, h *host, refused request) bool {
 // checkAddress rejects addresses outside the block, reserved ones, and a claim
 // that returned another address.
 func (r *run) checkAddress(verdict *Verdict, h *host, granted request) {
-	block, address := r.header.CIDR, granted.Address
-	// The network address and the gateway come first, and the broadcast address last.
-	if !block.Contains(address.Prev().Prev()) || !block.Contains(address.Next()) {
-		verdict.addViolation("invented: container %q on %q got %s, which is not a usable address of %s", granted.container, h.Name, address, block)
+	address := granted.Address
+	if !r.isUsable(address, granted.Until) {
+		verdict.addViolation("invented: container %q on %q got %s, which is not a usable address of any block", granted.container, h.Name, address)
+	} else if r.isReserved(granted) {
+		verdict.addViolation("reserved: container %q on %q got %s at %v, after `reserve` had succeeded", granted.container, h.Name, address, granted.Until)
 	} else if granted.claimed.IsValid() && granted.claimed != address && !granted.isRepeat {
 		verdict.addViolation("invented: container %q on %q claimed %s and got %s", granted.container, h.Name, granted.claimed, address)
 	}

@@ -35,8 +35,14 @@ func (r *run) findFinalRanges(h *host) []localapi.Range {
 // checkRings verifies that every recorded ring gives each address exactly one
 // owner, and that equal digests stand for equal rings.
 func (r *run) checkRings(verdict *Verdict) {
+	isFinal := map[string]bool{}
+	for _, h := range r.hosts {
+		for _, ring := range h.rings {
+			isFinal[ring.RingHash] = isFinal[ring.RingHash] || ring.At >= h.shard.settledAt
+		}
+	}
 	for _, hash := range slices.Sorted(maps.Keys(r.rangesByHash)) {
-		r.checkCoverage(verdict, r.rangesByHash[hash])
+		r.checkCoverage(verdict, r.rangesByHash[hash], isFinal[hash])
 	}
 	for _, h := range r.hosts {
 		for _, ring := range h.rings {
@@ -51,18 +57,28 @@ func (r *run) checkRings(verdict *Verdict) {
 	}
 }
 
-func (r *run) checkCoverage(verdict *Verdict, ranges []localapi.Range) {
-	block := r.header.CIDR.Masked()
-	expected := block.Addr()
-	for _, owned := range ranges {
-		if owned.First != expected || owned.Last.Less(owned.First) || !block.Contains(owned.Last) || owned.Owner == "" {
-			verdict.addViolation("coverage: expected an owned range of %s from %s, got %s-%s with owner %q", block, expected, owned.First, owned.Last, owned.Owner)
-			return
+// checkCoverage accepts a ring without an added block unless isFinal, since a host may learn of it late.
+func (r *run) checkCoverage(verdict *Verdict, ranges []localapi.Range, isFinal bool) {
+	for _, block := range r.blocks {
+		isRequired := block.from == -never || isFinal && block.isConfirmed
+		if !isRequired && (len(ranges) == 0 || !block.Contains(ranges[0].First)) {
+			continue
 		}
-		expected = owned.Last.Next()
+		for expected := block.Addr(); block.Contains(expected); ranges = ranges[1:] {
+			if len(ranges) == 0 {
+				verdict.addViolation("coverage: the addresses of %s from %s have no owner", block.Prefix, expected)
+				return
+			}
+			owned := ranges[0]
+			if owned.First != expected || owned.Last.Less(owned.First) || !block.Contains(owned.Last) || owned.Owner == "" {
+				verdict.addViolation("coverage: expected an owned range of %s from %s, got %s-%s with owner %q", block.Prefix, expected, owned.First, owned.Last, owned.Owner)
+				return
+			}
+			expected = owned.Last.Next()
+		}
 	}
-	if block.Contains(expected) {
-		verdict.addViolation("coverage: the addresses of %s from %s have no owner", block, expected)
+	if len(ranges) > 0 {
+		verdict.addViolation("coverage: the range %s-%s is in no block", ranges[0].First, ranges[0].Last)
 	}
 }
 

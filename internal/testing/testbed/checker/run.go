@@ -32,7 +32,11 @@ type run struct {
 	hostsByName   map[string]*host // the newest host of each name
 	networkFaults []history.Record
 	partitions    []partitionPeriod
-	diskProbes    []history.Record
+	commands      []history.Record
+	// blocks is sorted by address.
+	blocks       []addedBlock
+	reservations []reservation
+	diskProbes   []history.Record
 	// propagations run from each ring record's creation to its arrival at the last host.
 	propagations map[recordKey]Interval
 	rangesByHash map[string][]localapi.Range
@@ -61,6 +65,7 @@ func loadRun(paths []string, options Options) (*run, error) {
 	}
 	r.applyExternalFaults(options.ExternalFaults)
 	r.buildPartitionPeriods()
+	r.applyCommands()
 	for _, h := range r.hosts {
 		h.sortObservations()
 	}
@@ -182,7 +187,9 @@ func (r *run) addHostRecord(record history.Record) error {
 	case history.Serving:
 		h.applyServing(record)
 	default:
-		r.opCounts[string(record.Op)]++
+		if r.opCounts[string(record.Op)]++; record.Op == trace.Command && len(record.Arguments) > 0 {
+			r.commands = append(r.commands, record)
+		}
 		return h.applyFault(record)
 	}
 	return nil

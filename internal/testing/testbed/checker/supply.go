@@ -77,8 +77,6 @@ func (r *run) measureSupply(holdings []holding, counters map[string]int64) Suppl
 	return report
 }
 
-func (r *run) countAddresses(history.Microseconds) int { return 1 << (32 - r.header.CIDR.Bits()) }
-
 func sumCounters(counters map[string]int64, nameSuffix string) (sum int) {
 	for name, count := range counters {
 		if strings.HasSuffix(name, nameSuffix) {

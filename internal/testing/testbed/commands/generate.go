@@ -27,6 +27,7 @@ func newWorkloadFlags(p *workload.Parameters) *pflag.FlagSet {
 	flags.DurationVar(&p.StartHostInterval, "start-host-interval", p.StartHostInterval, "time after which --start-host-share selects other hosts")
 	flags.StringVar(&p.StartSite, "start-site", p.StartSite, "site from which --start-host-share selects (default: all)")
 	flags.DurationVar(&p.UpgradeDuration, "upgrade-duration", p.UpgradeDuration, "time in which every founder is upgraded from --old-ringlet; 0 upgrades none")
+	flags.DurationVar(&p.GrowthTime, "growth-time", p.GrowthTime, "when a second block is added, before a reservation and IPv6; 0 omits all three")
 	flags.IntVar(&p.BurstCount, "bursts", p.BurstCount, "number of successive bursts, each on other hosts")
 	flags.BoolVar(&p.HasFloors, "floors", p.HasFloors, "repeat each burst against a minimal fdatasync server, then against one that does not sync")
 	flags.Float64Var(&p.Fill, "fill", p.Fill, "share of the block in use, 0 to 1")

@@ -45,6 +45,7 @@ func NewGenerator(parameters Parameters) (*Generator, error) {
 	g.scheduleStartHosts(warmUpEnd)
 	g.scheduleBursts()
 	g.scheduleUpgrade()
+	g.scheduleGrowth()
 	g.scheduleSplits()
 	g.scheduleHostFaults()
 	return g, nil

@@ -70,6 +70,10 @@ type Parameters struct {
 	// from the start of the measured phase. The cluster version is raised after it.
 	UpgradeDuration time.Duration
 
+	// GrowthTime, if positive, is when a block of the first one's size is added. A
+	// part of the first is then reserved, and IPv6 is enabled.
+	GrowthTime time.Duration
+
 	DeparturesPerHour float64 // each is followed by a join
 	KillCount         int
 	PauseCount        int
@@ -137,6 +141,7 @@ func (p Parameters) validateRanges() error {
 	requireRange("start-host-share", p.StartHostShare, 0, 1)
 	requireRange("start-host-interval in seconds", p.StartHostInterval.Seconds(), 0.1, maxSeconds)
 	requireRange("upgrade-duration in seconds", p.UpgradeDuration.Seconds(), 0, maxSeconds)
+	requireRange("growth-time in seconds", p.GrowthTime.Seconds(), 0, p.Duration.Seconds())
 	requireRange("bursts", float64(p.BurstCount), 1, 1000)
 	requireRange("hot-site-share", p.HotSiteShare, 0, 0.99)
 	requireRange("warm-up-per-second", p.WarmUpPerSecond, 1, maxCount)

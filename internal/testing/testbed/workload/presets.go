@@ -93,6 +93,9 @@ func ListPresets() []Preset {
 	addPreset("upgrade", "a host-by-host upgrade from --old-ringlet through a burst and a split", withBurst(time.Second), withSplit, func(p *Parameters) {
 		p.Fill, p.UpgradeDuration, p.SplitDuration = 0.7, 30*time.Second, 6*time.Second
 	})
+	addPreset("growth", "a full block gets a second one, a reservation and IPv6", withScarcity(1.1), func(p *Parameters) {
+		p.Fill, p.Duration, p.GrowthTime = 0.97, 40*time.Second, 12*time.Second
+	})
 	addPreset("fragmented", "steady load and restarts on a ring of over 100,000 ranges", withFragments, func(p *Parameters) { p.KillCount = 5 })
 	addPreset("fragmented-idle", "no load on a ring of over 100,000 ranges", withFragments, withoutLoad)
 	addPreset("defragment", "the containers that fragmented the ring end", withFragments, func(p *Parameters) {

@@ -1,14 +1,22 @@
 package workload
 
 import (
+	"net/netip"
 	"slices"
 	"time"
+
+	"go4.org/netipx"
 
 	"ringlet/internal/testing/testbed/trace"
 )
 
-// raiseDelay is the time from the last upgrade until the cluster version is raised.
-const raiseDelay = 3 * time.Second
+const (
+	// raiseDelay is the time from the last upgrade until the cluster version is raised.
+	raiseDelay         = 3 * time.Second
+	planChangeInterval = 5 * time.Second
+	// reservedBitCount makes the reservation 1/64 of the first block.
+	reservedBitCount = 6
+)
 
 // scheduleUpgrade upgrades the founders in random order, then raises the cluster version.
 func (g *Generator) scheduleUpgrade() {
@@ -24,6 +32,19 @@ func (g *Generator) scheduleUpgrade() {
 		}
 	})
 	g.scheduleCommand(g.measureFrom+duration+raiseDelay, "cluster-version", "raise")
+}
+
+// scheduleGrowth changes the address plan in every way, planChangeInterval apart.
+func (g *Generator) scheduleGrowth() {
+	if g.parameters.GrowthTime == 0 {
+		return
+	}
+	first, at := g.header.CIDR, g.measureFrom+g.parameters.GrowthTime
+	added := netip.PrefixFrom(netipx.PrefixLastIP(first).Next(), first.Bits())
+	reserved := netip.PrefixFrom(netipx.PrefixLastIP(first), min(first.Bits()+reservedBitCount, 32)).Masked()
+	g.scheduleCommand(at, "block", "add", added.String())
+	g.scheduleCommand(at+planChangeInterval, "reserve", reserved.String())
+	g.scheduleCommand(at+2*planChangeInterval, "block", "enable-ipv6", "fd52:6c65::/64")
 }
 
 // scheduleCommand runs a client command on a host that no later fault hits.
