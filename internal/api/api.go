@@ -39,6 +39,8 @@ const (
 	ImportStatePath    = "/v1/import/state"
 	ImportFinishPath   = "/v1/import/finish"
 	ClusterVersionPath = "/v1/cluster-version"
+	PlanPath           = "/v1/plan"
+	PlanChangePath     = "/v1/plan/change"
 	KeysReloadPath     = "/v1/keys/reload"
 	ProfilePath        = "/debug/profile"
 )

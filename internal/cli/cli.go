@@ -76,6 +76,7 @@ func (app *application) newRootCommand() *cobra.Command {
 	}
 	addGroup("Setup", daemonCommand, app.newKeygenCommand(), app.newKeyCommand(), app.newInitCommand(), app.newImportCommand())
 	addGroup("Addresses", app.newAllocateCommand(), app.newReleaseCommand(), app.newAllocationsCommand(), app.newLookupCommand())
+	addGroup("Address plan", app.newPlanCommands()...)
 	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand(), app.newMapCommand(), app.newCheckCommand())
 	addGroup("Maintenance", append(app.newRuntimesCommands(),
 		app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newClearConflictsCommand(),

@@ -116,24 +116,11 @@ func (f *daemonFlags) parseBlock() (block.Block, error) {
 	if err != nil {
 		return block.Block{}, fmt.Errorf("--cidr %q is not a CIDR such as 10.32.0.0/12", f.cidr)
 	}
-	var gateway netip.Addr
-	if f.gateway != "" {
-		if gateway, err = parseAddress(f.gateway); err != nil {
-			return block.Block{}, fmt.Errorf("--gateway: %w", err)
-		}
+	options, err := parseBlockOptions(f.gateway, splitList(f.exclusions))
+	if err != nil {
+		return block.Block{}, err
 	}
-	var exclusions []netip.Prefix
-	for _, text := range splitList(f.exclusions) {
-		exclusion, err := netip.ParsePrefix(text)
-		if !strings.Contains(text, "/") {
-			exclusion, err = netip.ParsePrefix(text + "/32")
-		}
-		if err != nil {
-			return block.Block{}, fmt.Errorf("--exclude %q is neither a CIDR nor an address", text)
-		}
-		exclusions = append(exclusions, exclusion)
-	}
-	return block.New(prefix, gateway, exclusions)
+	return block.New(prefix, options.Gateway, options.Exclusions)
 }
 
 func parseAddress(text string) (netip.Addr, error) {

@@ -19,6 +19,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.OverviewPath:      newQueryHandler(d, (*instance).buildOverview),
 		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
 		api.CheckProgressPath: newQueryHandler(d, func(i *instance) api.CheckProgress { return i.auditor.GetProgress() }),
+		api.PlanPath:          newQueryHandler(d, func(i *instance) api.Plan { return view.DescribePlan(i.node.Replica) }),
 		api.RingPath:          d.serveRing,
 		api.RoutesPath:        d.serveRoutes,
 		api.ProfilePath:       serveProfile,
@@ -37,6 +38,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.ImportStatePath:    newOperationHandler(d, (*instance).setImportState),
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
 		api.ClusterVersionPath: newOperationHandler(d, (*instance).serveClusterVersion),
+		api.PlanChangePath:     newOperationHandler(d, (*instance).changePlan),
 		api.KeysReloadPath:     d.serveKeyReload,
 	} {
 		localServer.AddRoute(fasthttp.MethodPost, path, handler)

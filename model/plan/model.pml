@@ -24,7 +24,8 @@ mtype = {
   select_by_takeover,      /* A domain selects itself only in the round that takes over the network address. */
   plan_precedes_frames,    /* A host sends its plan before any other frame. */
   plan_awaits_absent,      /* After a recovery, the plan changes only once every absent host has answered. */
-  confirm_with_owner       /* `reserve` succeeds only when the address's owner has the reservation. */
+  confirm_with_owner,      /* `reserve` succeeds only when the address's owner has the reservation, */
+  confirm_with_voters      /* and so have the voters of the owner's domain. */
 };
 
 #define HOST_COUNT 3
@@ -38,7 +39,7 @@ byte plan_count, table_of[PLAN_LIMIT + 1], domain_of[PLAN_LIMIT + 1];
 bool has_reservation[PLAN_LIMIT + 1];
 byte host_plan[HOST_COUNT], voter_plan[3], absent_hosts[3];
 byte network_address_owner, address_owner = 1, recovery_count;
-bool is_reservation_confirmed;
+bool is_reservation_confirmed, is_taken_over;
 
 #define IS_PREFIX(first, second) ((first) == 0 || (first) == (second) || (first) == (second) / 3 || (first) == (second) / 9)
 #define AGREE(first, second) ((IS_PREFIX(table_of[first], table_of[second]) || IS_PREFIX(table_of[second], table_of[first])) && \
@@ -83,7 +84,10 @@ inline send_frame() {
   WHEN(IS_ENFORCED(plan_precedes_frames)) RAISE(host_plan[peer], host_plan[host]) END_WHEN;
   if
   :: network_address_owner == host -> network_address_owner = peer
-  :: address_owner == host -> address_owner = peer
+  :: address_owner == host ->
+    address_owner = peer;
+    /* Another domain takes the address over only if its checkpoint has this export. */
+    WHEN(DOMAIN_OF(peer) != domain) RAISE(voter_plan[DOMAIN_OF(peer)], host_plan[peer]) END_WHEN
   :: RAISE(host_plan[peer], host_plan[host])
   fi
 }
@@ -101,6 +105,12 @@ active proctype cluster() {
     :: network_address_owner == host && domain_of[host_plan[host]] == 0 ->
       network_address_owner = POOL(domain);
       RAISE(voter_plan[domain], host_plan[host])
+    /* The address's owner is destroyed, and a round of its domain takes the address over. */
+    :: address_owner != host && DOMAIN_OF(address_owner) == domain && absent_hosts[domain] == 0 && !is_taken_over ->
+      is_taken_over = true;
+      RAISE(voter_plan[domain], host_plan[host]);
+      host_plan[host] = voter_plan[domain];
+      address_owner = host
     /* The voters are lost, with the member host. Its replacement starts from the plan of peer. */
     :: recovery_count < RECOVERY_LIMIT && address_owner != host && network_address_owner != host ->
       CHOOSE_HOST(peer);
@@ -113,7 +123,8 @@ active proctype cluster() {
       RAISE(host_plan[host], host_plan[peer]);
       RAISE(voter_plan[domain], host_plan[host]);
       REMOVE(absent_hosts[domain], peer)
-    :: has_reservation[host_plan[host]] && (has_reservation[host_plan[address_owner]] || !IS_ENFORCED(confirm_with_owner)) ->
+    :: has_reservation[host_plan[host]] && (has_reservation[host_plan[address_owner]] || !IS_ENFORCED(confirm_with_owner)) &&
+       (has_reservation[voter_plan[DOMAIN_OF(address_owner)]] || !IS_ENFORCED(confirm_with_voters)) ->
       is_reservation_confirmed = true;
       report_event(reservation_confirmed)
     fi;

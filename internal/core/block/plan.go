@@ -2,7 +2,6 @@ package block
 
 import (
 	"encoding/binary"
-	"iter"
 	"net/netip"
 	"slices"
 	"strings"
@@ -101,23 +100,13 @@ func (p *Plan) ToSpan(prefix netip.Prefix) (Span, bool) {
 	return NewSpan(first, first+1<<(32-prefix.Bits())), true
 }
 
-// ToRanges yields the IPv4 addresses of span as one range per block.
-func (p *Plan) ToRanges(span Span) iter.Seq[netipx.IPRange] {
-	return func(yield func(netipx.IPRange) bool) {
-		for index := range p.Entries {
-			part := p.Entries[index].Span().Intersect(span)
-			if !part.IsEmpty() && !yield(netipx.IPRangeFrom(p.ToAddress(part.First), p.ToAddress(part.End-1))) {
-				return
-			}
-		}
-	}
-}
-
 // ToPrefixes returns the fewest CIDRs that cover span in each block, followed by
 // those of its IPv6 addresses.
 func (p *Plan) ToPrefixes(span Span) (prefixes []netip.Prefix) {
-	for addresses := range p.ToRanges(span) {
-		prefixes = addresses.AppendPrefixes(prefixes)
+	for index := range p.Entries {
+		if part := p.Entries[index].Span().Intersect(span); !part.IsEmpty() {
+			prefixes = netipx.IPRangeFrom(p.ToAddress(part.First), p.ToAddress(part.End-1)).AppendPrefixes(prefixes)
+		}
 	}
 	if p.IPv6Prefix.IsValid() {
 		prefixes = netipx.IPRangeFrom(p.ToIPv6Address(span.First), p.ToIPv6Address(span.End-1)).AppendPrefixes(prefixes)

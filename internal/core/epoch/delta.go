@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
@@ -30,6 +31,7 @@ type Delta struct {
 	Voters        Voters      `cbor:"9,keyasint,omitempty"`
 	NeedsFollowUp bool        `cbor:"10,keyasint,omitempty"`
 	Refuted       []hostid.ID `cbor:"11,keyasint,omitempty"`
+	Plan          *block.Plan `cbor:"20,keyasint,omitempty"`
 	// Extensions holds the fields of later releases that change.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -42,9 +44,9 @@ type Transition struct {
 	LastAnswered, LastEligible uint32
 }
 
-// ChangesNothing reports whether the delta changes no member, voter or range.
+// ChangesNothing reports whether the delta changes no member, voter, range or plan.
 func (d *Delta) ChangesNothing() bool {
-	return len(d.Transitions)+len(d.Removed)+len(d.Added)+len(d.Records)+len(d.Voters) == 0
+	return len(d.Transitions)+len(d.Removed)+len(d.Added)+len(d.Records)+len(d.Voters) == 0 && d.Plan == nil
 }
 
 // ComputeDelta returns the delta from e to its successor next.
@@ -52,7 +54,7 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 	delta := &Delta{
 		Domain: next.Domain, Number: next.Number, Generation: next.Generation,
 		Checksum: next.computeChecksum(hashTable(next.Members)),
-		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted,
+		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted, Plan: next.Plan,
 	}
 	delta.Extensions = e.listChangedExtensions(next)
 	if !slices.Equal(e.Voters, next.Voters) {
@@ -84,7 +86,7 @@ func (e *Epoch) ApplyDelta(delta *Delta, blockSize uint32) (*Epoch, error) {
 	}
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: delta.Number, Generation: delta.Generation,
-		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted,
+		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted, Plan: delta.Plan,
 		Voters: e.Voters, Recovery: e.Recovery, tableHash: e.tableHash,
 	}
 	next.Extensions = e.Extensions.Merge(delta.Extensions)

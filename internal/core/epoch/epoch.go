@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
@@ -44,6 +45,8 @@ type Epoch struct {
 	Refuted []hostid.ID `cbor:"10,keyasint,omitempty"`
 	// Recovery identifies the domain's latest recovery, if any.
 	Recovery Recovery `cbor:"11,keyasint,omitzero"`
+	// Plan is set only in the epoch that changes the address plan.
+	Plan *block.Plan `cbor:"20,keyasint,omitempty"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 
@@ -138,6 +141,10 @@ func (e *Epoch) Validate(blockSize uint32) error {
 func (e *Epoch) validateHeader(blockSize uint32) error {
 	if e == nil || e.Domain == 0 || e.Number == 0 || len(e.Site) > MaxFieldBytes {
 		return fmt.Errorf("epoch: the domain and the number must be non-zero, and the site at most %d bytes", MaxFieldBytes)
+	}
+	blockSize, err := e.validatePlan(blockSize)
+	if err != nil {
+		return err
 	}
 	if err := errors.Join(e.Voters.validate(), e.PreviousVoters.validate(), e.Records.Validate(blockSize)); err != nil {
 		return e.wrapError(err)

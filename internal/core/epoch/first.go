@@ -30,25 +30,35 @@ func NewFirst(domain hostid.Domain, site string, founders []*Member, borrowable 
 // proposed. Each founder gets one range with a nearly even share of the usable
 // addresses, and the ranges of a domain are contiguous.
 func DivideBlock(addresses block.Block, epochs []*Epoch) {
+	founderCount := 0
+	for _, first := range epochs {
+		founderCount += len(first.Members)
+	}
+	spans := divideEvenly(addresses, founderCount)
+	for _, first := range epochs {
+		for _, founder := range first.Members {
+			if !spans[0].IsEmpty() {
+				first.Records = append(first.Records, first.createTakeover(spans[0], founder.ID))
+			}
+			spans = spans[1:]
+		}
+	}
+}
+
+// divideEvenly tiles addresses with shareCount spans, of which some may be empty.
+func divideEvenly(addresses block.Block, shareCount int) []block.Span {
 	usableCount := uint64(addresses.Size())
 	for _, span := range addresses.Reserved {
 		usableCount -= uint64(span.Count())
 	}
-	var founderCount, assignedCount uint64
-	for _, first := range epochs {
-		founderCount += uint64(len(first.Members))
-	}
+	spans := make([]block.Span, shareCount)
 	var span block.Span
-	for _, first := range epochs {
-		for _, founder := range first.Members {
-			assignedCount++
-			end := findUsableOffset(addresses, uint32(usableCount*assignedCount/founderCount))
-			span = block.NewSpan(span.End, alignBoundary(end, uint32(usableCount/founderCount)))
-			if !span.IsEmpty() {
-				first.Records = append(first.Records, first.createTakeover(span, founder.ID))
-			}
-		}
+	for index := range spans {
+		end := findUsableOffset(addresses, uint32(usableCount*uint64(index+1)/uint64(shareCount)))
+		span = block.NewSpan(span.End, alignBoundary(end, uint32(usableCount/uint64(shareCount))))
+		spans[index] = span
 	}
+	return spans
 }
 
 // alignBoundary rounds offset to a multiple of the largest power of two that is

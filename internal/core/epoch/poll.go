@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
 )
@@ -58,6 +59,9 @@ type PollResult struct {
 	Checkpoint *ring.Ring
 	// Epochs holds the newest epoch of each domain.
 	Epochs []*Epoch
+	// Plan is the coordinator's address plan, or nil at cluster version 1.
+	// ProposedPlan, if not nil, is Plan with one change.
+	Plan, ProposedPlan *block.Plan
 }
 
 func (p *PollResult) listResponders() []hostid.ID {

@@ -21,6 +21,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.replaceVoters(next.selectVoters(poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || !slices.Equal(e.Voters, next.Voters)
 	next.Records = next.computeRecords(poll)
+	next.addPlan(poll)
 	return next
 }
 

@@ -25,6 +25,7 @@ type Kind uint8
 
 // The first message kind of each protocol. A protocol owns 32 consecutive kinds.
 const (
+	PlanningKinds   Kind = 0x01
 	MembershipKinds Kind = 0x20
 	SupplyKinds     Kind = 0x40
 	AuditKinds      Kind = 0x60

@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
 )
 
 // ClusterID is random and never zero.
@@ -21,6 +22,8 @@ type Genesis struct {
 	Block   block.Block `cbor:"2,keyasint"`
 	// NeedsImport restricts all hosts to claims until ImportComplete is set.
 	NeedsImport bool `cbor:"3,keyasint,omitempty"`
+	// PlanDomain decides the address plan. It is 0 in a cluster that was founded at Version1.
+	PlanDomain hostid.Domain `cbor:"4,keyasint,omitempty"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -58,8 +61,13 @@ func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
 	if err := r.CheckGenesis(genesis); err != nil || r.genesis != nil {
 		return err
 	}
-	r.genesis = genesis
+	r.setGenesis(genesis)
 	r.log.AppendDurable(entryGenesis, codec.Encode(genesis))
 	r.notifyObservers(Change{Source: source, Genesis: genesis})
 	return nil
+}
+
+func (r *Replica) setGenesis(genesis *Genesis) {
+	r.genesis, r.plan = genesis, block.NewPlan(r.Block())
+	r.plan.Domain = genesis.PlanDomain
 }

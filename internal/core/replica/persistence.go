@@ -40,10 +40,18 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 }
 
 func (r *Replica) restoreGenesis(payload []byte) error {
-	if err := codec.Decode(payload, &r.genesis); err != nil {
+	var genesis *Genesis
+	if err := codec.Decode(payload, &genesis); err != nil {
 		return err
 	}
-	return r.CheckGenesis(r.genesis)
+	if err := r.CheckGenesis(genesis); err != nil {
+		return err
+	}
+	if r.setGenesis(genesis); genesis.PlanDomain != 0 {
+		// The log may end before the entry that raises the version.
+		r.flags |= Version2.Flags()
+	}
+	return nil
 }
 
 func (r *Replica) restoreFlags(payload []byte) error {

@@ -169,8 +169,7 @@ func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
 	if previous != nil && previous.Number+1 == next.Number {
 		change.Delta = previous.ComputeDelta(next)
 	}
-	r.commitEpoch(change)
-	return nil
+	return r.commitEpoch(change)
 }
 
 // StoreDelta is StoreEpoch for the epoch that delta produces.
@@ -186,11 +185,13 @@ func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
 	if err != nil {
 		return err
 	}
-	r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
-	return nil
+	return r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
 }
 
-func (r *Replica) commitEpoch(change Change) {
+func (r *Replica) commitEpoch(change Change) error {
+	if err := r.StorePlan(change.Epoch.Plan, change.Source); err != nil {
+		return err
+	}
 	if change.Delta != nil {
 		r.log.Append(entryDelta, codec.Encode(change.Delta))
 	} else {
@@ -202,6 +203,7 @@ func (r *Replica) commitEpoch(change Change) {
 	}
 	change.MergeResult = r.applyEpoch(change.Epoch)
 	r.notifyObservers(change)
+	return nil
 }
 
 func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {

@@ -28,6 +28,8 @@ type surveyRequest struct {
 	NeedsSets   bool           `cbor:"3,keyasint,omitempty"`
 	NeedsHashes bool           `cbor:"4,keyasint,omitempty"`
 	Offsets     []block.Offset `cbor:"5,keyasint,omitempty"`
+	// HeldSpan asks for the first MaxSuspectCount allocations inside it.
+	HeldSpan block.Span `cbor:"20,keyasint,omitzero"`
 }
 
 type report struct {
@@ -96,6 +98,11 @@ func (a *Auditor) buildReport(request *surveyRequest) *report {
 			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID})
 		}
 	}
+	for held := space.Held.Iterator(); !request.HeldSpan.IsEmpty() && held.HasNext() && len(answer.Holdings) < MaxSuspectCount; {
+		if allocation, isHeld := a.local.LookupOffset(held.Next()); isHeld && request.HeldSpan.Contains(allocation.Offset) {
+			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID})
+		}
+	}
 	return answer
 }
 
@@ -110,7 +117,7 @@ func (a *Auditor) hashSegments() []uint32 {
 
 // decodeFields checks the report against its request, and decodes its bitmaps.
 func (r *report) decodeFields(request *surveyRequest, blockSize uint32) error {
-	if request.NeedsHashes && len(r.Hashes) != segmentCount || len(r.Holdings) > len(request.Offsets) {
+	if request.NeedsHashes && len(r.Hashes) != segmentCount || len(r.Holdings) > len(request.Offsets)+request.HeldSpan.Count() {
 		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its survey", len(r.Hashes), len(r.Holdings))
 	}
 	if !request.NeedsSets {

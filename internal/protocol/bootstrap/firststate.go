@@ -60,6 +60,10 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
 		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
 	}
+	if state.Version >= replica.Version2 {
+		largest := slices.MaxFunc(state.Epochs, func(left, right *epoch.Epoch) int { return len(left.Members) - len(right.Members) })
+		state.Genesis.PlanDomain = largest.Domain
+	}
 	epoch.DivideBlock(f.replica.Block(), state.Epochs)
 	return state
 }

@@ -3,6 +3,7 @@ package membership
 import (
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
@@ -18,7 +19,8 @@ type process struct {
 	replica     *replica.Replica
 	self        messaging.Peer
 	// isRunning gates every message handler and every task.
-	isRunning func() bool
+	isRunning       func() bool
+	getProposedPlan func(hostid.Domain) *block.Plan
 }
 
 // domainScope binds a component to one domain.

@@ -93,6 +93,8 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonRetirement
 	case s.hasReclaimableRange():
 		return reasonTakeover
+	case s.needsPlanRound():
+		return reasonPlan
 	case s.canImproveVoters():
 		return reasonVoters
 	default:

@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -63,6 +64,7 @@ type Node struct {
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
 	Ownership  *ownership.Ownership
+	Planner    *planning.Planner
 	Refill     *refill.Supply
 
 	config      Config
@@ -89,6 +91,8 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.Membership.MarkSynchronized,
 	}, environment, network, n.Replica)
+	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
+	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	n.Refill = refill.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
 	return n

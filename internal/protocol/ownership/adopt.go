@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
@@ -16,6 +17,7 @@ func (o *Ownership) handleChange(change replica.Change) {
 	if !o.isStarted {
 		return
 	}
+	defer o.poolNetworkAddress()
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
 	if isFirstOwnEpoch || len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0) {
 		o.reconcileAll()
@@ -56,6 +58,7 @@ func (o *Ownership) reconcileAll() {
 		o.revokeSpan(span)
 	}
 	o.reconcileRanges(owned)
+	o.poolNetworkAddress()
 	o.notifyObservers()
 }
 
@@ -112,4 +115,13 @@ func (o *Ownership) revokeSpan(span block.Span) {
 	o.adopted.RemoveSpan(span)
 	// The cause precedes the barrier, and Start repeats the revocation from it.
 	o.environment.Log.RaiseBarrier()
+}
+
+// poolNetworkAddress makes a round of the local domain take epoch.NetworkOffset
+// over, which selects the domain that decides the address plan.
+func (o *Ownership) poolNetworkAddress() {
+	span := block.NewSpan(epoch.NetworkOffset, epoch.NetworkOffset+1)
+	if o.state.Plan().Domain == 0 && o.state.Version() >= replica.Version2 && o.adopted.Contains(span.First) && o.mayWrite() && o.relinquishSpan(span) {
+		o.writeRecords(ring.Records{o.buildPoolRecord(span, o.state.Ring().Lookup(span.First).Version)})
+	}
 }

@@ -16,14 +16,18 @@ import (
 // IterateRanges yields the ranges of snapshot in order. It may run on any goroutine.
 func IterateRanges(plan *block.Plan, snapshot *ring.Ring) iter.Seq[api.Range] {
 	return func(yield func(api.Range) bool) {
-		for record := range snapshot.Ranges(snapshot.Span()) {
-			for addresses := range plan.ToRanges(record.Span) {
-				if !yield(api.Range{First: addresses.From(), Last: addresses.To(), Owner: record.Owner.String()}) {
+		for _, entry := range slices.SortedFunc(slices.Values(plan.Entries), compareAddresses) {
+			for record := range snapshot.Ranges(entry.Span()) {
+				if !yield(api.Range{First: plan.ToAddress(record.First), Last: plan.ToAddress(record.End - 1), Owner: record.Owner.String()}) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func compareAddresses(left, right block.Entry) int {
+	return left.Block.Prefix.Addr().Compare(right.Block.Prefix.Addr())
 }
 
 // ListLocalRoutes returns the routes of the local host. The list is empty while

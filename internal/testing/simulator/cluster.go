@@ -79,6 +79,8 @@ type Cluster struct {
 	byNode    map[hostid.Node]*Host
 	cuts      []cut
 	ledger    ledger
+	// donations holds the last grant of each offset.
+	donations map[block.Offset]donation
 	history   history
 	messages  []sentMessage
 }
@@ -101,6 +103,7 @@ func New(options Options) *Cluster {
 		siteSizes: make(map[string]int),
 		byNode:    make(map[hostid.Node]*Host),
 		ledger:    newLedger(addresses.Size()),
+		donations: make(map[block.Offset]donation),
 		history:   newHistory(addresses.Size()),
 	}
 	c.Network = network.New(&c.Scheduler, c.Random, options.SiteDelay, options.InterSiteDelay)

@@ -58,6 +58,9 @@ func (h *history) internMembers(decoded *epoch.Epoch) {
 func (h *Host) observeChange(change replica.Change) {
 	c := h.cluster
 	h.traceChange(change)
+	if change.Plan != nil {
+		h.observePlan(change.Plan)
+	}
 	if len(change.Conflicts) > 0 {
 		c.ReportViolation(Agreement, "%s merged equal versions that differ: %s", h, c.formatValue(change.Conflicts))
 	}

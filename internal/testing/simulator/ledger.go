@@ -25,6 +25,7 @@ func (h *Host) checkAllocator() {
 	h.isRolledBack = false
 	h.checkedAppendCount = h.countAllocatorEntries()
 	space := h.Node.Allocator.CopySpace()
+	h.checkReservations(space)
 	space.Held.AndNot(&space.Quarantined.Bitmap)
 	if idCount := h.Node.Allocator.Counts().Held; idCount != space.Held.Count() {
 		h.cluster.ReportViolation(Uniqueness, "%d containers of %s share %d addresses", idCount, h, space.Held.Count())
@@ -64,8 +65,10 @@ func (h *Host) updateLedger(adopted, held *block.Set) {
 			switch other := c.ledger[offset]; other {
 			case h:
 				c.ledger[offset] = nil
+				h.recordDonor(offset)
 			case nil:
 				c.ledger[offset] = h
+				h.checkPlanOfRecipient(offset)
 			default:
 				c.ReportViolation(Uniqueness, "offset %d is adopted by %s (held: %t) and by %s (held: %t)",
 					offset, other, other.held.Contains(offset), h, held.Contains(offset))

@@ -20,6 +20,8 @@ func (c *Cluster) ExplainReplicaDifference() string {
 			first = host
 		case host.Node.Replica.Ring().Digest() != first.Node.Replica.Ring().Digest():
 			return "the rings of " + first.String() + " and " + host.String() + " differ"
+		case host.Node.Replica.Plan().Revision != first.Node.Replica.Plan().Revision:
+			return "the address plans of " + first.String() + " and " + host.String() + " differ"
 		case !slices.EqualFunc(first.Node.Replica.Epochs(), host.Node.Replica.Epochs(), isSameEpoch):
 			return "the epochs of " + first.String() + " and " + host.String() + " differ"
 		}
@@ -125,14 +127,15 @@ func (c *Cluster) countSeedProbes() (count uint64) {
 
 // CountUnusedAddresses returns the number of usable addresses that no container has.
 func (c *Cluster) CountUnusedAddresses() int {
-	count := int(c.Block.Size())
-	for _, span := range c.Block.Reserved {
-		count -= span.Count()
-	}
+	plan := c.FilterHosts((*Host).IsRunning)[0].Node.Replica.Plan()
+	unavailable, static := plan.ListUnavailable()
+	unavailable.Or(&static.Bitmap)
 	for _, host := range c.Hosts {
-		count -= len(host.containers)
+		for _, offset := range host.containers {
+			unavailable.Add(offset)
+		}
 	}
-	return count
+	return int(plan.Size()) - unavailable.Count()
 }
 
 // RequireFullAllocation allocates every unused address on host, and reports a

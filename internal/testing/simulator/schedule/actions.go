@@ -48,6 +48,11 @@ var allActions = []action{
 	{"schedule.empty_disk", 1, (*run).wipeDisk},
 	{"schedule.copy_disk", 1, (*run).copyDisk},
 
+	{"schedule.raise_version", 1, func(r *run) { r.drawHost().RaiseVersion() }},
+	{"schedule.add_block", 1, (*run).addBlock},
+	{"schedule.reserve", 1, (*run).changeReservation},
+	{"schedule.enable_ipv6", 1, (*run).enableIPv6},
+
 	{"schedule.join", 2, (*run).joinHost},
 	{"schedule.leave", 1, (*run).leaveHost},
 	{"schedule.evidence", 3, func(r *run) { r.declareEvidence(r.drawHost()) }},

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -34,13 +35,14 @@ func drawProfile(seed uint64) profile {
 	random := rand.New(rand.NewPCG(seed, 1))
 	p := profile{
 		options: simulator.Options{
-			Seed:           seed,
-			CIDR:           drawChoice(random, "10.32.0.0/29", "10.32.0.0/28", "10.32.0.0/28", "10.32.0.0/27", "10.32.0.0/27", "10.32.0.0/26"),
-			SeedHostCount:  drawChoice(random, 1, 2, 3),
-			SiteDelay:      drawChoice(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
-			InterSiteDelay: drawChoice(random, 5*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
-			HasFenceHook:   random.IntN(2) == 0,
-			EvidenceDelay:  drawChoice(random, 0, 0, 2*time.Second, 10*time.Second),
+			Seed:            seed,
+			CIDR:            drawChoice(random, "10.32.0.0/29", "10.32.0.0/28", "10.32.0.0/28", "10.32.0.0/27", "10.32.0.0/27", "10.32.0.0/26"),
+			SeedHostCount:   drawChoice(random, 1, 2, 3),
+			SiteDelay:       drawChoice(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+			InterSiteDelay:  drawChoice(random, 5*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
+			FoundingVersion: drawChoice(random, replica.Version1, replica.MaxVersion, replica.MaxVersion, replica.MaxVersion),
+			HasFenceHook:    random.IntN(2) == 0,
+			EvidenceDelay:   drawChoice(random, 0, 0, 2*time.Second, 10*time.Second),
 		},
 		sites:              []string{"a", "b", "c"}[:drawChoice(random, 1, 2, 2, 3)],
 		hostCount:          drawChoice(random, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 7, 3+random.IntN(maxHostCount-2)),

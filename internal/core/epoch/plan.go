@@ -1,0 +1,68 @@
+package epoch
+
+import (
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// NetworkOffset is the network address of the first block. In a cluster that was
+// founded at version 1, the first domain to take it over at version 2 decides the
+// address plan. Successive takeovers of one address are causally ordered, so
+// every later one knows of that decision.
+const NetworkOffset block.Offset = 0
+
+// addPlan sets the Plan of e, whose takeovers are final, and gives e's responders
+// the addresses that no record covers. Those are the addresses of an added block,
+// also of one whose epoch was lost with its voters.
+func (e *Epoch) addPlan(poll *PollResult) {
+	plan, owners := poll.Plan, e.listNewOwners(poll)
+	switch {
+	case plan == nil:
+		return
+	case plan.Domain == 0 && e.takesOver(NetworkOffset):
+		selected := *plan
+		selected.Domain, selected.Revision = e.Domain, e.Number
+		e.Plan = &selected
+		return
+	case plan.Domain != e.Domain || len(owners) == 0:
+		return
+	case poll.ProposedPlan != nil:
+		proposed := *poll.ProposedPlan
+		proposed.Revision = e.Number
+		plan, e.Plan = &proposed, &proposed
+	}
+	for _, entry := range plan.Entries[1:] {
+		if entry.Base >= poll.Checkpoint.Span().End || poll.Checkpoint.Lookup(entry.Base).Owner.IsZero() {
+			e.Records = append(e.Records, e.divideBlock(entry, owners)...)
+		}
+	}
+}
+
+func (e *Epoch) takesOver(offset block.Offset) bool {
+	return slices.ContainsFunc(e.Records, func(record ring.Record) bool { return record.Kind() == ring.Takeover && record.Contains(offset) })
+}
+
+// divideBlock gives each owner one range with a nearly even share of entry's usable addresses.
+func (e *Epoch) divideBlock(entry block.Entry, owners []hostid.ID) (records ring.Records) {
+	for index, span := range divideEvenly(entry.Block, len(owners)) {
+		if !span.IsEmpty() {
+			records = append(records, e.createTakeover(block.NewSpan(entry.Base+span.First, entry.Base+span.End), owners[index]))
+		}
+	}
+	return records
+}
+
+// validatePlan returns the number of offsets that e's records may cover, on a
+// host whose own plan has planSize.
+func (e *Epoch) validatePlan(planSize uint32) (uint32, error) {
+	if e.Plan == nil {
+		return planSize, nil
+	}
+	if err := e.Plan.Validate(); err != nil {
+		return 0, e.wrapError(err)
+	}
+	return max(planSize, e.Plan.Size()), nil
+}

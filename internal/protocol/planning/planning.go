@@ -1,0 +1,190 @@
+// Package planning changes the address plan. Exactly one domain decides every
+// change, in its epochs: any host sends the change to a voter of that domain,
+// whose next round proposes it. The decided plan then spreads with the replica.
+package planning
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+const kindProposal = messaging.PlanningKinds
+
+const (
+	// ChangeTimeout limits one call of RequestChange.
+	ChangeTimeout = 15 * time.Second
+	retryInterval = time.Second
+	// proposalLifetime is how long a voter keeps a proposal that is not repeated.
+	proposalLifetime = 5 * time.Second
+	maxRequestCount  = 64
+)
+
+// ErrInvalidChange marks a change that no retry can make succeed.
+var ErrInvalidChange = errors.New("the address plan is unchanged")
+
+// proposal applies only to the plan of BaseRevision, so that a delayed message
+// cannot undo a later change.
+type proposal struct {
+	BaseRevision uint32       `cbor:"1,keyasint,omitempty"`
+	Change       block.Change `cbor:"2,keyasint"`
+}
+
+// request is one call of RequestChange.
+type request struct {
+	change       block.Change
+	deadline     time.Duration
+	attemptCount int
+	retry        *env.Task
+	done         func(error)
+}
+
+// Planner sends the local host's changes, and holds those that it receives as a voter.
+type Planner struct {
+	environment   *env.Environment
+	network       messaging.Network
+	state         *replica.Replica
+	scheduleRound func(hostid.Domain)
+
+	requests []*request
+	// received is the change that the next round proposes, until receivedUntil.
+	received      proposal
+	receivedUntil time.Duration
+}
+
+// New registers the planner with network and state. It calls scheduleRound when
+// GetProposal has a plan for that domain.
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, scheduleRound func(hostid.Domain)) *Planner {
+	p := &Planner{environment: environment, network: network, state: state, scheduleRound: scheduleRound}
+	messaging.Register(network, kindProposal, p.handleProposal)
+	state.Subscribe(p.handleChange)
+	return p
+}
+
+// handleChange continues the local requests under a new plan.
+func (p *Planner) handleChange(change replica.Change) {
+	if change.Plan != nil {
+		for _, waiting := range p.requests {
+			waiting.attemptCount = 0
+			waiting.retry.Reschedule(0)
+		}
+	}
+}
+
+// RequestChange calls done once the local plan includes change, or with the reason why it does not.
+func (p *Planner) RequestChange(change block.Change, done func(error)) {
+	if len(p.requests) == maxRequestCount {
+		done(fmt.Errorf("this host already waits for %d changes of the address plan; retry shortly", maxRequestCount))
+		return
+	}
+	added := &request{change: change, deadline: p.environment.Now() + ChangeTimeout, done: done}
+	added.retry = env.NewTask(p.environment, func() { p.continueRequest(added) })
+	p.requests = append(p.requests, added)
+	p.continueRequest(added)
+}
+
+func (p *Planner) continueRequest(waiting *request) {
+	plan := p.state.Plan()
+	next, err := p.applyChange(waiting.change)
+	if err == nil && next != plan && p.environment.Now() >= waiting.deadline {
+		err = p.explainTimeout()
+	}
+	if err != nil || next == plan {
+		p.requests = slices.DeleteFunc(p.requests, func(other *request) bool { return other == waiting })
+		waiting.done(err)
+		return
+	}
+	if deciding := p.state.Epoch(plan.Domain); deciding != nil && len(deciding.Voters) > 0 {
+		p.sendProposal(deciding.Voters, waiting.attemptCount, &proposal{plan.Revision, waiting.change})
+	}
+	waiting.attemptCount++
+	waiting.retry.Reschedule(retryInterval)
+}
+
+// sendProposal floods only a retry, within the flood budget, since every host may request the same change at once.
+func (p *Planner) sendProposal(voters []hostid.ID, attemptCount int, message *proposal) {
+	if attemptCount == 0 || p.network.DrawFloodDelay() > 0 {
+		p.network.Send(voters[attemptCount%len(voters)].Node, kindProposal, message)
+		return
+	}
+	nodes := make([]hostid.Node, len(voters))
+	for index, voter := range voters {
+		nodes[index] = voter.Node
+	}
+	p.network.Multicast(messaging.Fleet, nodes, kindProposal, message)
+}
+
+// applyChange returns the current plan itself if it includes change.
+func (p *Planner) applyChange(change block.Change) (*block.Plan, error) {
+	if p.state.Genesis() == nil {
+		return nil, errors.New("this host belongs to no cluster yet; see `ringlet status`")
+	}
+	next, err := p.state.Plan().Apply(change)
+	switch {
+	case err != nil || next == p.state.Plan():
+	case p.state.Version() < replica.Version2:
+		err = errors.New("a change needs cluster version 2; upgrade every host, then run `ringlet cluster-version raise`")
+	case change.AddedBlock != nil:
+		err = p.checkEndpoints(*change.AddedBlock)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	return next, nil
+}
+
+// checkEndpoints refuses a block that would give a container a member's own address.
+func (p *Planner) checkEndpoints(added block.Block) error {
+	for _, newest := range p.state.Epochs() {
+		for _, member := range newest.Members {
+			endpoint, _ := netip.ParseAddrPort(member.Endpoint) // A host name is inside no block.
+			if offset, isInside := added.ToOffset(endpoint.Addr()); isInside && !added.IsReserved(offset) {
+				return fmt.Errorf("cidr %s contains %s, the address of host %q; pass --exclude for the hosts' addresses", added.Prefix, endpoint.Addr(), member.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Planner) explainTimeout() error {
+	const consequence = "the change may still take effect, and the command is safe to repeat"
+	if deciding := p.state.Epoch(p.state.Plan().Domain); deciding != nil {
+		return fmt.Errorf("site %q decides the address plan, and has not done so within %s: this host cannot reach it, it has no quorum, "+
+			"or it waits for hosts that were absent from a recovery; see `ringlet status`; %s", deciding.Site, ChangeTimeout, consequence)
+	}
+	return fmt.Errorf("no site decides the address plan yet: the owner of %s selects one once it has learned of cluster version 2; "+
+		"see `ringlet lookup %[1]s`", p.state.Block().Prefix.Addr())
+}
+
+func (p *Planner) handleProposal(_ hostid.Node, message *proposal) error {
+	plan := p.state.Plan()
+	if message.BaseRevision != plan.Revision {
+		return nil // The sender repeats it once it has the newer plan.
+	}
+	if p.GetProposal(plan.Domain) == nil {
+		p.received = *message
+	}
+	p.receivedUntil = p.environment.Now() + proposalLifetime
+	p.scheduleRound(plan.Domain)
+	return nil
+}
+
+// GetProposal returns the plan that a round of domain should decide, or nil.
+func (p *Planner) GetProposal(domain hostid.Domain) *block.Plan {
+	plan := p.state.Plan()
+	if domain != plan.Domain || p.received.BaseRevision != plan.Revision || p.environment.Now() >= p.receivedUntil {
+		return nil
+	}
+	if next, err := p.applyChange(p.received.Change); err == nil && next != plan {
+		return next
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+package mutation
+
+func init() { Mutations = append(Mutations, planMutations...) }
+
+var planningTests = Test{"internal/protocol/planning", "."}
+
+// planMutations remove the rules of the address plan.
+var planMutations = []Mutation{
+	removeTestedRule("every-domain-selects-itself", planningTests,
+		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"},
+		Edit{"protocol/membership/plan.go", "return d.replica.Plan().Domain == d.id &&",
+			"return d.replica.Plan().Domain == 0 && d.replica.Version() > replica.Version1 || d.replica.Plan().Domain == d.id &&"}),
+	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
+	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
+	removeTestedRule("reserve-ignores-owners", Test{"test/cluster", "TestReserve"},
+		Edit{"protocol/audit/reservation.go", "\tc.askOwners()\n", "\tdone(0, nil, nil)\n"}),
+}
