@@ -79,7 +79,7 @@ func (c pluginClient) allocateAddress(id string) (netip.Addr, error) {
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	return decodePrefixField(output, "ips", "[0]", "address")
+	return decodePrefixField(output, "ips", "0", "address")
 }
 
 func (c pluginClient) releaseAddress(id string, _ netip.Addr) error {

@@ -223,8 +223,10 @@ func TestDeleteSucceedsAfterAFailedAdd(t *testing.T) {
 
 func TestDeleteFailsWhenTheSpoolIsFull(t *testing.T) {
 	daemon := mockDaemon{directory: t.TempDir()}
+	pending := spool.Locate(daemon.directory)
+	require.NoError(t, os.Mkdir(string(pending), 0o700))
 	for index := range maxPendingReleases - 1 {
-		require.NoError(t, spool.Locate(daemon.directory).Write(spool.Entry{ID: fmt.Sprint(index)}))
+		require.NoError(t, os.WriteFile(pending.GetEntryPath(fmt.Sprint(index)), nil, 0o600))
 	}
 	for range 2 {
 		requireResult(t, daemon.formatConfig("", ""), environment{"CNI_COMMAND": "DEL"})
