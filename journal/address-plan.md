@@ -1,0 +1,39 @@
+# Changing the address plan at run time
+
+`init` fixed the block for life. The plan is now a replicated value with an append-only table of blocks, an IPv6 prefix and reservations.
+
+## Where the plan lives
+
+| Option | Outcome |
+|---|---|
+| A field that every epoch of the deciding domain inherits | Rejected on paper. After a recovery with an absent host, that host may hold a newer plan in an epoch with a lower number. It would store the recovered epoch, keep records beyond everyone's ring, and have its pushes refused forever. |
+| A separate part of the replica, decided in one epoch as records are | Chosen. Its revision is the deciding epoch's number, so the recovery gap orders it too. |
+
+The plan precedes every frame on every link, in the same preamble as the cluster version. The first idea was to send it only with pushes and answers. But a grant travels in a message that is not causal, and the model gives a counterexample for each use of that gap (`plan_precedes_frames`): a reserved address is allocated by its next owner, and two domains select themselves.
+
+## Which domain decides
+
+A new cluster names its largest site in the genesis. A cluster of commit 4aa8a3e has no such field, and nothing tells a founding domain from a later one once its founders have left.
+
+| Option | Why not |
+|---|---|
+| The lowest domain ID | A site can be founded on one side of a split, so two sides can know different minima. |
+| The command that raises the version names it | The command can run on both sides. |
+| Every known domain votes once | Needs a quorum in every site, and split votes never resolve. |
+| The host that owns the network address decides alone | Its decision can reach one cut-off host and die with it. |
+
+What is exclusive already is ownership. So the owner of the first block's network address writes it over to its pool, and the round that takes it over names its own domain. That needs one host and one quorum, and no new message. The price: growth waits while that one host is down and not reclaimed.
+
+## Offsets stay dense
+
+Aligning each block's first offset to its size would keep offset alignment equal to address alignment, but needs padding that has an owner and no address. Blocks take consecutive offsets instead, and CIDRs are computed from addresses. A block that is larger than the alignment of the offsets before it gets cuts that are aligned less well, which costs routes and nothing else.
+
+## When `reserve` may succeed
+
+The first rule was "every owner of the CIDR has answered". Adding takeovers to the model broke it: an owner confirms while cut off from its own site, is destroyed, and its site gives the address to a host that has not heard of the reservation. A majority of each owner's voters must now answer too (`confirm_with_voters`).
+
+The model also gave two counterexamples that were its own errors: it let a domain's voters know a plan that no host knew, and let a domain take over an address without having seen the export.
+
+## A block without owners
+
+The plan is logged before the epoch that holds the new block's takeovers, and travels faster. If that epoch is lost with its voters, the block would have no owner. So the rule is not "the deciding epoch divides the new block" but "every round of the deciding domain divides each block that no record covers".
