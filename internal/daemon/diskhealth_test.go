@@ -2,15 +2,16 @@ package daemon_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
@@ -47,29 +48,31 @@ func TestOverviewNamesASlowDisk(t *testing.T) {
 }
 
 // An entry between a snapshot's cut and its copy would be replayed twice or never.
-// Each restart checks only the last snapshot, hence the rounds.
+// The callers skip the socket and the sync, so that one is always about to append.
 func TestSnapshotsUnderLoadKeepEveryAllocation(t *testing.T) {
 	t.Parallel()
-	host, _ := startOnMemoryDisk(t, "10.32.0.0/12")
-	for round := range 30 {
+	for range 20 {
+		host, _ := startOnMemoryDisk(t, "10.32.0.0/18")
 		var isStopped atomic.Bool
-		var callers errgroup.Group
-		for caller := range 16 {
-			callers.Go(func() (err error) {
-				for index := 0; err == nil && !isStopped.Load(); index++ {
-					err = host.Do(t.Context(), "PUT", fmt.Sprint(api.AllocationPrefix, round, "-", caller, "-", index), nil, nil)
+		var callers, started sync.WaitGroup
+		started.Add(4)
+		for caller := range 4 {
+			callers.Go(func() {
+				started.Done()
+				for index := 0; !isStopped.Load() && host.Daemon.AllocateWithoutSync(fmt.Sprint(caller, "-", index)) == nil; {
+					index++
 				}
-				return err
 			})
 		}
-		host.MustAllocate(fmt.Sprint("round-", round))
+		started.Wait()
 		err := host.Daemon.SaveSnapshot()
 		isStopped.Store(true)
-		require.NoError(t, callers.Wait())
+		callers.Wait()
 		require.NoError(t, err)
 		expected := host.ListAddresses()
 		host.Stop()
-		require.Equal(t, expected, host.Start().ListAddresses())
+		require.True(t, maps.Equal(expected, host.Start().ListAddresses()), "the allocations differ after a restart")
+		host.Stop()
 	}
 }
 

@@ -13,3 +13,9 @@ func (d *Daemon) BlockLoop() (unblock func()) {
 
 // SaveSnapshot replaces the log with a snapshot.
 func (d *Daemon) SaveSnapshot() error { return d.current.Load().saveSnapshot() }
+
+// AllocateWithoutSync only appends an allocation to the log.
+func (d *Daemon) AllocateWithoutSync(id string) error {
+	_, err := d.current.Load().node.Allocator.Allocate(id)
+	return err
+}

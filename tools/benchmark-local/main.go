@@ -16,10 +16,10 @@ import (
 	flag "github.com/spf13/pflag"
 )
 
-const allSuites = "socket,etcd,plugin,cni,burst,interfaces,operations,ring"
+const allSuites = "socket,etcd,plugin,cni,burst,late,interfaces,operations,ring"
 
 var suites = map[string]func(*fixture) error{
-	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite,
+	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite, "late": runLateSuite,
 	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite,
 }
 

@@ -14,6 +14,8 @@ import (
 // sliceCount is the number of times that the rows of a table alternate.
 const sliceCount = 5
 
+const lateThreshold = 10 * time.Millisecond
+
 // operation runs once and returns the latency of its timed part.
 type operation func() (time.Duration, error)
 
@@ -119,12 +121,14 @@ func runInBackground(step func() error) (stop func() error) {
 
 func printRows(rows ...*row) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "µs\tp50\tp99\tmax\t")
+	fmt.Fprintln(table, "µs\tp50\tp99\tmax\tlate\t")
 	for _, current := range rows {
 		slices.Sort(current.latencies)
 		count := len(current.latencies)
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t", current.name, current.latencies[count/2].Microseconds(),
 			current.latencies[count*99/100].Microseconds(), current.latencies[count-1].Microseconds())
+		timelyCount, _ := slices.BinarySearch(current.latencies, lateThreshold)
+		fmt.Fprintf(table, "%.3f%%\t", 100*float64(count-timelyCount)/float64(count))
 		if current.requestsPerSample != 0 {
 			fmt.Fprintf(table, "%.0f/s", float64(count*current.requestsPerSample)/current.elapsed.Seconds())
 		}

@@ -14,6 +14,8 @@ type committer struct {
 	overlapDelay time.Duration
 	// isHedged repeats a slow commit even if no new request has arrived.
 	isHedged bool
+	// isSpinning keeps the processors from halting during the slice.
+	isSpinning bool
 
 	mutex                       sync.Mutex
 	unanswered                  []func()

@@ -67,6 +67,11 @@ func main() {
 }
 
 func runSlice(target *committer, origin time.Time) (result sliceResult) {
+	if target.isSpinning {
+		for range runtime.NumCPU() {
+			go spinUntil(origin.Add(requestCount * arrivalInterval))
+		}
+	}
 	latencies := make([]time.Duration, requestCount)
 	var requests sync.WaitGroup
 	requests.Add(requestCount)
@@ -91,6 +96,14 @@ func runSlice(target *committer, origin time.Time) (result sliceResult) {
 	result.Median, result.P99 = latencies[requestCount/2].Microseconds(), latencies[requestCount*99/100].Microseconds()
 	result.Maximum = latencies[requestCount-1].Microseconds()
 	return result
+}
+
+// spinUntil runs at idle priority, on a thread that ends with it.
+func spinUntil(deadline time.Time) {
+	runtime.LockOSThread()
+	exitOnError(unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
+	for time.Now().Before(deadline) {
+	}
 }
 
 func exitOnError(err error) {

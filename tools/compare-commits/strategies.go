@@ -27,6 +27,9 @@ var strategies = map[string]func(directory string) *committer{
 	"hedged": func(directory string) *committer {
 		return &committer{idleLanes: newLanes(directory, 4, unix.O_DIRECT), overlapDelay: hedgeDelay, isHedged: true}
 	},
+	"spinning": func(directory string) *committer {
+		return &committer{idleLanes: newLanes(directory, 1, 0), isSpinning: true}
+	},
 	"diagnose": newDiagnosingCommitter,
 }
 

@@ -102,6 +102,9 @@ func TestEntryDuringASyncNeedsAnotherSync(t *testing.T) {
 			}
 			for range 2 {
 				require.Empty(t, results, blocked)
+				if blocked == crashfs.SyncData {
+					require.ErrorIs(t, workload.store.SyncBefore(3, time.Now()), ErrStalled)
+				}
 				permits <- struct{}{}
 				require.NoError(t, <-results)
 				synctest.Wait()
