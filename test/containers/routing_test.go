@@ -93,6 +93,13 @@ func TestInstalledRoutesFollowOwnership(t *testing.T) {
 		peer.namespace.Run("ip", "link", "set", "uplink", "up")
 		waitForRoutes()
 
+		// A migration routes an old subnet to its bridge by hand.
+		peer.namespace.Run("ip", "link", "add", "old0", "up", "type", "bridge")
+		peer.namespace.Run("ip", "route", "add", fleetBlock, "dev", "old0")
+		waitUntil(t, "no blackhole hides the bridge", func() bool {
+			return peer.namespace.Run("ip", "route", "show", "type", "blackhole") == ""
+		})
+
 		local.runRinglet("release", "static")
 		waitForSuccess(t, local.formatCommand("leave")...)
 		require.NoError(t, local.wait())

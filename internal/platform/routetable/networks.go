@@ -19,6 +19,8 @@ type Network struct {
 	Prefix       netip.Prefix
 	DeviceIndex  int
 	LocalAddress netip.Addr
+	// isAdded means that a program added the route, not the kernel with an address.
+	isAdded bool
 }
 
 // Networks lists connected networks.
@@ -34,25 +36,34 @@ func (n Networks) Find(prefix netip.Prefix) (found Network) {
 	return found
 }
 
-// isConnectedNetwork excludes the routes that each container's veth brings.
-func isConnectedNetwork(route *netlink.Route) bool {
-	if route.Protocol != unix.RTPROT_KERNEL || route.Table != unix.RT_TABLE_MAIN || route.Type != unix.RTN_UNICAST || route.Dst == nil {
+// isDeviceRoute selects the routes to a network without a gateway. It excludes
+// this package's routes, and the routes that each container's veth brings.
+func isDeviceRoute(route *netlink.Route) bool {
+	if route.Protocol == Protocol || route.Table != unix.RT_TABLE_MAIN || route.Type != unix.RTN_UNICAST || route.Dst == nil {
 		return false
 	}
 	prefixLength, addressLength := route.Dst.Mask.Size()
-	return route.Gw == nil && prefixLength < addressLength && !route.Dst.IP.IsLinkLocalUnicast()
+	return route.Gw == nil && route.Via == nil && route.LinkIndex != 0 && prefixLength > 0 && prefixLength < addressLength && !route.Dst.IP.IsLinkLocalUnicast()
+}
+
+// findBridge returns the name of the interface deviceIndex if it is a bridge, or "".
+func (t *Table) findBridge(deviceIndex int) string {
+	if link, err := t.handle.LinkByIndex(deviceIndex); err == nil && link.Type() == "bridge" {
+		return link.Attrs().Name
+	}
+	return ""
 }
 
 // EnableProxyARP makes the interface deviceIndex, if it is a bridge, answer at
 // once for addresses that are routed through another interface.
 func (t *Table) EnableProxyARP(deviceIndex int) error {
-	link, err := t.handle.LinkByIndex(deviceIndex)
-	if err != nil || link.Type() != "bridge" {
-		return err
+	name := t.findBridge(deviceIndex)
+	if name == "" {
+		return nil
 	}
 	return errors.Join(
-		os.WriteFile("/proc/sys/net/ipv4/conf/"+link.Attrs().Name+"/proxy_arp", []byte("1"), 0),
-		os.WriteFile("/proc/sys/net/ipv4/neigh/"+link.Attrs().Name+"/proxy_delay", []byte("0"), 0))
+		os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/proxy_arp", []byte("1"), 0),
+		os.WriteFile("/proc/sys/net/ipv4/neigh/"+name+"/proxy_delay", []byte("0"), 0))
 }
 
 // WatchNetworks calls notify whenever the connected networks may have changed,
@@ -64,7 +75,7 @@ func WatchNetworks(ctx context.Context, notify func()) {
 		if netlink.RouteSubscribe(updates, subscription.Done()) == nil {
 			notify()
 			for update := range updates {
-				if isConnectedNetwork(&update.Route) {
+				if isDeviceRoute(&update.Route) {
 					notify()
 				}
 			}

@@ -125,15 +125,17 @@ func (t *Table) Reload() error {
 		switch converted := convertFromNetlink(&route); {
 		case route.Protocol == Protocol && route.Priority == converted.getMetric() && route.Table == converted.getTable():
 			installed = append(installed, converted)
-		case isConnectedNetwork(&route):
+		case isDeviceRoute(&route):
 			source, _ := netipx.FromStdIP(route.Src)
-			networks = append(networks, Network{converted.Prefix, route.LinkIndex, source})
+			networks = append(networks, Network{converted.Prefix, route.LinkIndex, source, route.Protocol != unix.RTPROT_KERNEL})
 		}
 		return true
 	})
 	if err != nil {
 		return fmt.Errorf("list the kernel's routes: %w", err)
 	}
+	// An added route counts only on a bridge, as in a migration. On a tunnel it leads to other hosts.
+	networks = slices.DeleteFunc(networks, func(network Network) bool { return network.isAdded && t.findBridge(network.DeviceIndex) == "" })
 	slices.SortFunc(installed, compareKeys)
 	t.installed, t.networks = installed, networks
 	return nil
