@@ -22,6 +22,7 @@ type LookupResult struct {
 	State        string     `json:"state"`
 	Owner        Host       `json:"owner"`
 	AllocationID string     `json:"id,omitempty"`
+	Name         string     `json:"name,omitempty"`
 }
 
 // CheckResult is the reply of CheckPath.
@@ -51,6 +52,7 @@ type Duplicate struct {
 type Holder struct {
 	Host         Host   `json:"host"`
 	AllocationID string `json:"id,omitempty"`
+	Name         string `json:"name,omitempty"`
 }
 
 // CheckProgress is the reply of CheckProgressPath. Pass is 0 while no check runs.

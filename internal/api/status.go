@@ -101,6 +101,7 @@ type Member struct {
 	State      string `json:"state"`
 	OwnedCount int    `json:"owned_count"`
 	IsVoter    bool   `json:"voter,omitempty"`
+	MachineID  string `json:"machine_id,omitempty"`
 }
 
 // MemberList is the reply of MembersPath, sorted by site and name.

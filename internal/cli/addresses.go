@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"net/url"
@@ -56,9 +57,9 @@ func (app *application) newReleaseCommand() *cobra.Command {
 
 func (app *application) newAllocationsCommand() *cobra.Command {
 	return newQueryCommand(app, "allocations", "List this host's allocations", api.AllocationsPath, func(text *printer, list api.AllocationList) {
-		text.printRow("ADDRESS", "ID")
+		text.printRow("ADDRESS", "ID", "NAME")
 		for _, allocation := range list.Allocations {
-			text.printRow(allocation.Address, allocation.ID)
+			text.printRow(allocation.Address, allocation.ID, cmp.Or(allocation.Name, "-"))
 		}
 	})
 }
@@ -86,6 +87,9 @@ func printLookupResult(text *printer, result api.LookupResult) {
 	text.printRow("State", result.State)
 	if result.AllocationID != "" {
 		text.printRow("Held by", result.AllocationID)
+	}
+	if result.Name != "" {
+		text.printRow("Name", result.Name)
 	}
 	text.printRow("Host", fmt.Sprintf("%s (site %s, identity %s)", result.Owner, result.Owner.Site, result.Owner.ID))
 }

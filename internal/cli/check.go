@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/core/allocator"
 )
 
 const progressInterval = 500 * time.Millisecond
@@ -66,7 +67,7 @@ func printCheckResult(text *printer, result api.CheckResult) {
 		holders := make([]string, len(duplicate.Holders))
 		for index, holder := range duplicate.Holders {
 			if holders[index] = "free on " + holder.Host.String(); holder.AllocationID != "" {
-				holders[index] = fmt.Sprintf("held by %q on %s", holder.AllocationID, holder.Host)
+				holders[index] = fmt.Sprintf("held by %s on %s", allocator.DescribeHolder(holder.Name, holder.AllocationID), holder.Host)
 			}
 		}
 		text.printRow("", duplicate.Address, strings.Join(holders, ", "))

@@ -49,12 +49,16 @@ func (app *application) newDaemonCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logWriter := newLogWriter(command.ErrOrStderr())
+			output := &serialWriter{output: command.ErrOrStderr()}
+			logWriter := newLogWriter(output)
 			defer logWriter.Close()
 			logger, err := values.newLogger(logWriter)
 			if err != nil {
 				return err
 			}
+			// The history has its own queue, so that a burst of its lines displaces no error.
+			history, _ := values.newLogger(output)
+			config.HistoryHandler = history.Handler()
 			return runDaemon(command.Context(), config, logger)
 		},
 	}

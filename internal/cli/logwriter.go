@@ -3,12 +3,25 @@ package cli
 import (
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/rs/zerolog/diode"
 )
 
 // maxQueuedLogLines limits the lines that wait for a slow log destination.
 const maxQueuedLogLines = 1024
+
+// serialWriter lets several loggers share output.
+type serialWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+func (w *serialWriter) Write(line []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.output.Write(line)
+}
 
 // newLogWriter returns a writer that never blocks, so that a stalled disk or pipe
 // behind output cannot stall the event loop. Close writes the queued lines.

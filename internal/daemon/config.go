@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -45,11 +46,13 @@ type Config struct {
 	Storage            storage.Options
 	ReuseDelay         time.Duration
 	// FenceHook is disabled if its Path is empty.
-	FenceHook     fencehook.Hook
-	InstallRoutes routes.Mode
-	MetricsListen string
-	Version       string
-	Runtimes      RuntimesConfig
+	FenceHook fencehook.Hook
+	// HistoryHandler, which may block or be nil, receives a record of each allocation and release.
+	HistoryHandler slog.Handler
+	InstallRoutes  routes.Mode
+	MetricsListen  string
+	Version        string
+	Runtimes       RuntimesConfig
 	// PollsDataDirectory saves an inotify instance, of which a user has 128 by default.
 	// It is off because polling wakes an idle daemon and notices a deletion later.
 	// Turn it on to run many daemons on one machine. See journal/stale-state-detection.md.

@@ -155,6 +155,7 @@ func (i *instance) startNode(needsVerification bool) error {
 	}
 	i.auditor = audit.New(i.environment, i.node.Overlay, i.node.Replica, i.node.Allocator, i.describeSelf)
 	i.watchRoutes()
+	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
 	if err := i.node.Start(needsVerification); err != nil {

@@ -17,6 +17,7 @@ type requestMetrics struct {
 	getFailureCounter         func(code string) *metrics.Counter
 	late, waited, slowSyncs   *metrics.Counter
 	releases, releaseFailures *metrics.Counter
+	droppedHistoryLines       *metrics.Counter
 }
 
 func newRequestMetrics() *requestMetrics {
@@ -25,12 +26,13 @@ func newRequestMetrics() *requestMetrics {
 		Registry: registry,
 		duration: registry.NewHistogram("allocation_duration_seconds", "Time from parsing an allocation request to its durable result.",
 			0.00025, 0.0005, 0.001, 0.0025, 0.005, lateThreshold.Seconds(), 0.05, 0.25, 1, 2),
-		getFailureCounter: registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
-		late:              registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),
-		waited:            registry.NewCounter("allocations_waited_total", "Allocations that waited for admission or for a peer."),
-		slowSyncs:         registry.NewCounter("requests_delayed_by_disk_total", "Local requests that waited over 10 ms for the disk of the data directory."),
-		releases:          registry.NewCounter("releases_total", "Release requests."),
-		releaseFailures:   registry.NewCounter("release_failures_total", "Release requests that failed."),
+		getFailureCounter:   registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
+		late:                registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),
+		waited:              registry.NewCounter("allocations_waited_total", "Allocations that waited for admission or for a peer."),
+		slowSyncs:           registry.NewCounter("requests_delayed_by_disk_total", "Local requests that waited over 10 ms for the disk of the data directory."),
+		releases:            registry.NewCounter("releases_total", "Release requests."),
+		releaseFailures:     registry.NewCounter("release_failures_total", "Release requests that failed."),
+		droppedHistoryLines: registry.NewCounter("allocation_log_dropped_total", "Log lines about allocations and releases that were lost."),
 	}
 	// Prometheus sees the first increment only of a series that starts at zero.
 	for _, code := range []api.Code{api.InvalidRequest, api.AddressInUse, api.NoSpace, api.NotReady, api.StorageFailed} {

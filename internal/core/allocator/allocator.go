@@ -76,6 +76,7 @@ type Allocator struct {
 
 	mutex    sync.Mutex
 	mode     Mode
+	history  history
 	byID     map[string]*Allocation
 	byOffset map[block.Offset]*Allocation
 	// owned holds the adopted addresses, and held the allocated ones. held is a
@@ -226,6 +227,7 @@ func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation 
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
 	result := a.applyAssign(id, offset)
 	result.IsNew = true
+	a.recordEvent(a.byOffset[offset], false)
 	a.createdCount++
 	a.requestScanIfNeeded()
 	a.checkWatch()
@@ -235,6 +237,7 @@ func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation 
 func (a *Allocator) releaseAllocation(allocation *Allocation) {
 	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
 	a.applyRelease(allocation.Offset)
+	a.recordEvent(allocation, true)
 	a.checkWatch()
 }
 

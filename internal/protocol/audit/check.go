@@ -127,7 +127,7 @@ func (c *check) compareHashes(from hostid.Node, hashes []uint32) {
 
 func (c *check) recordHolders(answer *report) {
 	for _, held := range answer.Holdings {
-		holder := api.Holder{Host: answer.describeHost(), AllocationID: held.AllocationID}
+		holder := api.Holder{Host: answer.describeHost(), AllocationID: held.AllocationID, Name: held.Name}
 		holders, isSuspect := c.holders[held.Offset]
 		if isSuspect && len(holders) < maxHolderCount && (c.pass < lastPass || slices.Contains(c.previousHolders[held.Offset], holder)) {
 			c.holders[held.Offset] = append(holders, holder)

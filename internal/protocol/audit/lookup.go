@@ -35,7 +35,7 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 		}
 		result.Owner.Name, result.State, result.AllocationID = answer.Name, api.AddressFree, answer.Holdings[0].AllocationID
 		if result.AllocationID != "" {
-			result.State = api.AddressAllocated
+			result.State, result.Name = api.AddressAllocated, answer.Holdings[0].Name
 		}
 	}
 	s := a.startSurvey(surveyRequest{Offsets: []block.Offset{offset}}, targetSet{owner.Node: result.Owner}, receiveReport, func(unreached targetSet) {

@@ -57,6 +57,7 @@ type holding struct {
 	Offset block.Offset `cbor:"1,keyasint"`
 	// AllocationID is empty for a free address.
 	AllocationID string `cbor:"2,keyasint,omitempty"`
+	Name         string `cbor:"3,keyasint,omitempty"`
 }
 
 func (r *report) describeHost() api.Host { return api.Host{ID: r.HostID, Name: r.Name, Site: r.Site} }
@@ -95,12 +96,12 @@ func (a *Auditor) buildReport(request *surveyRequest) *report {
 	}
 	for _, offset := range request.Offsets {
 		if allocation, isHeld := a.local.LookupOffset(offset); isHeld || space.Owned.Contains(offset) {
-			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID})
+			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name})
 		}
 	}
 	for held := space.Held.Iterator(); !request.HeldSpan.IsEmpty() && held.HasNext() && len(answer.Holdings) < MaxSuspectCount; {
 		if allocation, isHeld := a.local.LookupOffset(held.Next()); isHeld && request.HeldSpan.Contains(allocation.Offset) {
-			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID})
+			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID, allocation.Name})
 		}
 	}
 	return answer

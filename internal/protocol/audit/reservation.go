@@ -82,7 +82,7 @@ func (c *confirmation) addReport(from hostid.Node, answer *report) {
 	c.heldCount += int(answer.held.AndCardinality(&c.unconfirmed.Bitmap))
 	for _, held := range answer.Holdings {
 		if c.unconfirmed.Contains(held.Offset) {
-			holder := api.Holder{Host: answer.describeHost(), AllocationID: held.AllocationID}
+			holder := api.Holder{Host: answer.describeHost(), AllocationID: held.AllocationID, Name: held.Name}
 			c.holders = append(c.holders, api.ReservedHolder{Address: c.auditor.state.Plan().ToAddress(held.Offset), Holder: holder})
 		}
 	}

@@ -169,7 +169,7 @@ func (o *Ownership) buildAllocationConflict(allocation allocator.Allocation, rel
 	return Conflict{
 		Span:       block.NewSpan(allocation.Offset, allocation.Offset+1),
 		Containers: []string{allocation.ID},
-		Message:    fmt.Sprintf("container %q holds %s, which %s", allocation.ID, o.state.Plan().ToAddress(allocation.Offset), relativeClause),
+		Message:    fmt.Sprintf("container %s holds %s, which %s", allocator.DescribeHolder(allocation.Name, allocation.ID), o.state.Plan().ToAddress(allocation.Offset), relativeClause),
 	}
 }
 
@@ -184,14 +184,16 @@ func (o *Ownership) listQuarantineConflicts() []Conflict {
 			continue
 		}
 		conflict := Conflict{Span: current.Span}
+		var holders []string
 		for _, allocation := range unowned {
 			if current.Span.Contains(allocation.Offset) {
 				conflict.Containers = append(conflict.Containers, allocation.ID)
+				holders = append(holders, allocator.DescribeHolder(allocation.Name, allocation.ID))
 			}
 		}
 		conflict.Message = fmt.Sprintf("records of equal version give %s both to this host and to host %s, so this host does not allocate from them "+
-			"(local containers: %q); run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
-			o.state.Plan().FormatSpan(current.Span), current.OtherOwner, conflict.Containers)
+			"(local containers: %s); run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
+			o.state.Plan().FormatSpan(current.Span), current.OtherOwner, holders)
 		conflicts = append(conflicts, conflict)
 	}
 	return conflicts

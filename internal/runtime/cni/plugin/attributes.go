@@ -3,6 +3,7 @@ package plugin
 import (
 	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/valyala/fastjson"
 
@@ -29,6 +30,9 @@ func (c *invocation) requestAllocation(id string, staticAddress netip.Addr) (*fa
 // describeContainer returns the attributes of api.AllocationRequest that are known.
 func (c *invocation) describeContainer() *fastjson.Value {
 	attributes := c.arena.NewObject()
+	if name := findContainerName(c.getenv("CNI_ARGS")); name != "" {
+		attributes.Set("name", c.encodeString(name))
+	}
 	if reference, err := netns.Identify(c.getenv("CNI_NETNS")); err == nil {
 		namespace := c.arena.NewObject()
 		namespace.Set("path", c.arena.NewString(reference.Path))
@@ -37,4 +41,22 @@ func (c *invocation) describeContainer() *fastjson.Value {
 		attributes.Set("netns", namespace)
 	}
 	return attributes
+}
+
+// findContainerName returns the NAMESPACE/NAME in CNI_ARGS, or "". Podman and Nomad
+// use these keys too.
+func findContainerName(arguments string) string {
+	var namespace, name string
+	for pair := range strings.SplitSeq(arguments, ";") {
+		switch key, value, _ := strings.Cut(pair, "="); key {
+		case "K8S_POD_NAMESPACE":
+			namespace = value
+		case "K8S_POD_NAME":
+			name = value
+		}
+	}
+	if namespace == "" || name == "" {
+		return name
+	}
+	return namespace + "/" + name
 }

@@ -153,10 +153,18 @@ func TestStaticAddressSpellings(t *testing.T) {
 		`, "args": {"cni": {"ips": ["10.32.0.8"]}}`:                                             "10.32.0.8",
 		`, "args": {"cni": {"ips": ["10.32.0.8"]}}, "runtimeConfig": {"ips": ["10.32.0.9/24"]}`: "10.32.0.9",
 	} {
-		requireResult(t, daemon.formatConfig(fields, ""), environment{"CNI_ARGS": "K8S_POD_NAME=web;IP=10.32.0.7/12;IgnoreUnknown=True;"})
+		requireResult(t, daemon.formatConfig(fields, ""), environment{"CNI_ARGS": "OTHER=web;IP=10.32.0.7/12;IgnoreUnknown=True;"})
 		require.Equal(t, "POST /v1/cni/releases ", <-daemon.requests)
 		require.Equal(t, `PUT /v1/allocations/cni%2Fpods%2Fweb%2Feth0 {"address":"`+expected+`"}`, <-daemon.requests)
 	}
+}
+
+func TestPodSuppliesItsNameAndAddress(t *testing.T) {
+	daemon := startMockDaemon(t, http.StatusOK, allocationReply)
+	requireResult(t, daemon.formatConfig(`, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"other": "x", "ringlet/address": " 10.32.0.8"}}`, ""),
+		environment{"CNI_ARGS": "IgnoreUnknown=1;K8S_POD_NAMESPACE=shop;K8S_POD_NAME=web"})
+	<-daemon.requests
+	require.Equal(t, `PUT /v1/allocations/cni%2Fpods%2Fweb%2Feth0 {"name":"shop/web","address":"10.32.0.8"}`, <-daemon.requests)
 }
 
 func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
@@ -168,6 +176,7 @@ func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
 		code                       int
 		message                    string
 	}{
+		{fields: `, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"ringlet/address": "web"}}`, code: 7, message: "annotation ringlet/address"},
 		{fields: `, "cniVersion": "9.0.0"`, code: 1, message: "9.0.0"},
 		{fields: `, "cniVersion": "0.3.1"`, variables: environment{"CNI_COMMAND": "CHECK"}, code: 1, message: "0.4.0"},
 		{fields: `, "cniVersion": "1.0.0"`, variables: gc, code: 1, message: "1.1.0"},

@@ -5,8 +5,12 @@ import (
 	"strings"
 )
 
+// addressAnnotation is the annotation by which a pod requests a static address.
+const addressAnnotation = "ringlet/address"
+
 // getStaticAddress returns the address that the runtime requests, or the zero
-// address. runtimeConfig.ips overrides args.cni.ips, which overrides IP in CNI_ARGS.
+// address. The first of runtimeConfig.ips, args.cni.ips, IP in CNI_ARGS and
+// addressAnnotation applies, so the runtime overrides the pod.
 func (c *invocation) getStaticAddress() (netip.Addr, error) {
 	environmentValues, err := parseArguments(c.getenv("CNI_ARGS"))
 	if err != nil {
@@ -24,7 +28,11 @@ func (c *invocation) getStaticAddress() (netip.Addr, error) {
 	if len(environmentValues) > 0 {
 		return parseStaticAddress(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
 	}
-	return netip.Addr{}, nil
+	annotation, err := getString(c.config, "runtimeConfig", "io.kubernetes.cri.pod-annotations", addressAnnotation)
+	if err != nil || annotation == "" {
+		return netip.Addr{}, err
+	}
+	return parseStaticAddress([]string{annotation}, "the pod's annotation "+addressAnnotation, codeInvalidConfig)
 }
 
 // parseStaticAddress ignores a prefix length: the result always has the block's.

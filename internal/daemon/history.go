@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"ringlet/internal/core/allocator"
+)
+
+const (
+	// historyDelay batches the lines, keeps them out of a burst's way, and lets a request set its allocation's name first.
+	historyDelay = 100 * time.Millisecond
+	// historyBatchSize bounds how long a copy of events holds the allocator's mutex.
+	historyBatchSize = 64
+)
+
+// startHistory logs one line for each allocation and release, whatever caused it.
+// It must precede the first request.
+func (i *instance) startHistory() {
+	handler := i.config.HistoryHandler
+	if handler == nil || !handler.Enabled(i.lifetime, slog.LevelInfo) {
+		return
+	}
+	// The timer costs a request less than waking a goroutine would.
+	isDue := make(chan struct{}, 1)
+	timer := time.AfterFunc(historyDelay, func() {
+		select {
+		case isDue <- struct{}{}:
+		default:
+		}
+	})
+	held := i.node.Allocator.RecordEvents(func() { timer.Reset(historyDelay) })
+	i.goroutines.Go(func() {
+		defer timer.Stop()
+		for _, allocation := range held {
+			i.logAllocation("held", time.Now(), allocation)
+		}
+		for {
+			select {
+			case <-isDue:
+				if i.logEvents(i.loop.Now()-historyDelay) > 0 {
+					timer.Reset(historyDelay)
+				}
+			case <-i.loop.Stopped():
+				i.logEvents(i.loop.Now())
+				return
+			}
+		}
+	})
+}
+
+// logEvents logs the events up to endTime, and returns the number of later ones.
+func (i *instance) logEvents(endTime time.Duration) int {
+	buffer := make([]allocator.Event, historyBatchSize)
+	for {
+		events, waitingCount, droppedCount := i.node.Allocator.TakeEvents(buffer, endTime)
+		if droppedCount > 0 {
+			i.metrics.droppedHistoryLines.Add(droppedCount)
+			slog.New(i.config.HistoryHandler).Warn("dropped allocation lines because the log destination is too slow", "count", droppedCount)
+		}
+		for _, event := range events {
+			message := "allocated"
+			if event.IsRelease {
+				message = "released"
+			}
+			i.logAllocation(message, time.Now().Add(event.Time-i.loop.Now()), event.Allocation)
+		}
+		if len(events) < len(buffer) {
+			return waitingCount
+		}
+	}
+}
+
+func (i *instance) logAllocation(message string, eventTime time.Time, allocation allocator.Allocation) {
+	record := slog.NewRecord(eventTime, slog.LevelInfo, message, 0)
+	record.AddAttrs(slog.String("address", i.node.Allocator.Plan().ToAddress(allocation.Offset).String()),
+		slog.String("name", allocation.Name), slog.String("id", allocation.ID))
+	if i.config.HistoryHandler.Handle(context.Background(), record) != nil {
+		i.metrics.droppedHistoryLines.Inc()
+	}
+}
