@@ -2,7 +2,7 @@ export CGO_ENABLED := 0
 
 .PHONY: build test test-race lint clean
 
-# Builds ringlet, ringlet-ipam and ringlet-testbed into bin/.
+# Builds the executables into bin/.
 build:
 	go build -trimpath -o bin/ ./cmd/...
 

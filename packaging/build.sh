@@ -7,19 +7,7 @@ umask 022
 output_directory=$(realpath -m "${1:?usage: build.sh OUTPUT_DIRECTORY}")
 cd "$(dirname "$0")/.."
 
-# The version is the latest tag of the form v1.2.3, followed by the commit's
-# number and hash if the commit is not that tag's.
-get_version() {
-	if [ ! -e .git ]; then
-		echo 0.0.0
-	elif ! git describe --tags --match 'v[0-9]*' --exact-match 2>/dev/null; then
-		tag=$(git describe --tags --match 'v[0-9]*' --abbrev=0 2>/dev/null || echo 0.0.0)
-		echo "$tag+git$(git rev-list --count HEAD).$(git rev-parse --short HEAD)"
-	fi
-}
-
-version=${VERSION:-$(get_version)}
-version=${version#v}
+version=$(packaging/version.sh)
 architecture=$(go env GOARCH)
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
@@ -41,7 +29,8 @@ write_completion zsh zsh/vendor-completions/_ringlet
 write_completion fish fish/vendor_completions.d/ringlet.fish
 
 install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/ringlet.service
-install -D -m 644 -t "$root/usr/share/ringlet" packaging/ringlet.toml packaging/10-pods.conflist packaging/prometheus/alerts.yml
+install -D -m 644 -t "$root/usr/share/ringlet" packaging/ringlet.toml packaging/10-pods.conflist packaging/prometheus/alerts.yml \
+	packaging/prometheus/dashboard.json packaging/routing/*.conf
 install -m 755 -t "$root/usr/share/ringlet" packaging/fence-hook.sh
 install -D -m 644 -t "$root/usr/share/doc/ringlet" README.md CHANGELOG.md
 cp -R --no-preserve=mode docs "$root/usr/share/doc/ringlet/"

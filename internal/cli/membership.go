@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,26 +13,14 @@ import (
 
 func (app *application) newMembersCommand() *cobra.Command {
 	return newQueryCommand(app, "members", "List the hosts of all sites", api.MembersPath, func(text *printer, list api.MemberList) {
-		text.printRow("NAME", "SITE", "STATE", "OWNED", "ENDPOINT", "IDENTITY")
+		text.printRow("NAME", "SITE", "STATE", "OWNED", "ENDPOINT", "IDENTITY", "MACHINE")
 		for _, member := range list.Members {
 			if member.IsVoter {
 				member.State += ",voter"
 			}
-			text.printRow(member.Name, member.Site, member.State, member.OwnedCount, member.Endpoint, member.ID)
+			text.printRow(member.Name, member.Site, member.State, member.OwnedCount, member.Endpoint, member.ID, cmp.Or(member.MachineID, "-"))
 		}
 	})
-}
-
-func (app *application) newLeaveCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "leave", Short: "Give this host's space to its peers and stop the daemon; refused while allocations remain", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := postAndPrint(command.Context(), app, api.LeavePath, nil, func(text *printer, _ api.Empty) {
-				text.printLinef("This host has left the cluster. If its daemon starts again, it joins as a new host.")
-			})
-			return err
-		},
-	}
 }
 
 func (app *application) newReclaimCommand() *cobra.Command {

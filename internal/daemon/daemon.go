@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+
+	"github.com/google/renameio/v2"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
@@ -55,6 +58,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err := d.replaceInstance(); err != nil {
 		return nil, err
 	}
+	_ = os.Remove(api.GetLeftMarkerPath(config.Storage.DataDirectory)) // It is normally absent.
 	if err := d.startServers(); err != nil {
 		return nil, errors.Join(err, d.shutDown(""))
 	}
@@ -83,7 +87,8 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			}
 		case isClosed(current.left):
 			d.logger.Info("left the cluster")
-			return d.shutDown("the host left the cluster")
+			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
+			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
 		default:
 			d.logger.Info("stopping")
 			return d.shutDown("")

@@ -18,6 +18,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses allocations, because no reachable host has free space."
+      - alert: RingletRoutesFailing
+        expr: ringlet_routes_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot install its routes, so containers may be unreachable. `ringlet status` says why."
       - alert: RingletDown
         expr: up{job="ringlet"} == 0
         for: 5m

@@ -7,6 +7,7 @@ tests:
       - {series: 'up{job="ringlet"}', values: '1+0x70'}
       - {series: 'ringlet_conflicts', values: '0+0x70'}
       - {series: 'ringlet_storage_failed', values: '0+0x70'}
+      - {series: 'ringlet_routes_failed', values: '0+0x70'}
       - {series: 'ringlet_allocation_failures_total{code="no_space"}', values: '3+0x70'}
       - {series: 'ringlet_serving', values: '1+0x70'}
       - {series: 'ringlet_neighbors', values: '0+0x70'}
@@ -30,6 +31,7 @@ tests:
       - {series: 'up{job="ringlet"}', values: '0+0x70'}
       - {series: 'ringlet_conflicts', values: '1+0x70'}
       - {series: 'ringlet_storage_failed', values: '1+0x70'}
+      - {series: 'ringlet_routes_failed', values: '1+0x70'}
       - {series: 'ringlet_allocation_failures_total{code="no_space"}', values: '0+1x70'}
       - {series: 'ringlet_serving', values: '0+0x70'}
       - {series: 'ringlet_neighbors', values: '0+0x70'}
@@ -50,6 +52,7 @@ tests:
           - {labels: '{alertname="RingletConflict"}', value: 1}
           - {labels: '{alertname="RingletStorageFailed"}', value: 1}
           - {labels: '{alertname="RingletOutOfSpace"}', value: 1}
+          - {labels: '{alertname="RingletRoutesFailing"}', value: 1}
           - {labels: '{alertname="RingletDown"}', value: 1}
           - {labels: '{alertname="RingletNotServing"}', value: 1}
           - {labels: '{alertname="RingletIsolated"}', value: 1}

@@ -1,6 +1,9 @@
 package packaging
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,9 +18,9 @@ import (
 	"ringlet/internal/platform/netns/netnstest"
 )
 
-func TestAlertRulesUseExportedSeries(t *testing.T) {
+func TestAlertRulesAndDashboardUseExportedSeries(t *testing.T) {
 	metrics := scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12"))
-	selectors := listSelectors(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")))
+	selectors := listSelectors(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")) + readFile(t, getSourcePath(t, "packaging/prometheus/dashboard.json")))
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
 		require.Regexp(t, "(?m)^"+regexp.QuoteMeta(selector)+"[ {]", metrics)
@@ -36,38 +39,57 @@ func TestAlertRulesFire(t *testing.T) {
 	runCommand(t, "", "promtool", "test", "rules", getSourcePath(t, "packaging/prometheus/alerts_test.yml"))
 }
 
-func TestDaemonSetSetsValidFlags(t *testing.T) {
-	var manifest struct {
-		Spec struct {
-			Template struct {
-				Spec struct {
-					Containers []struct {
-						Env []struct{ Name, Value string }
-					}
-				}
-			}
+func TestChartRendersItsMonitoring(t *testing.T) {
+	netnstest.RequirePrograms(t, "helm", "promtool")
+	render := []string{"helm", "template", getSourcePath(t, "packaging/kubernetes/chart"), "--set", "image.repository=ringlet"}
+	output, err := exec.Command(render[0], append(render[1:], "--api-versions", "monitoring.coreos.com/v1")...).Output()
+	require.NoError(t, err)
+	type object struct {
+		Kind     string
+		Metadata struct{ Name string }
+		Spec     yaml.Node
+		Data     map[string]string
+	}
+	objects := map[string]object{}
+	for decoder, next := yaml.NewDecoder(bytes.NewReader(output)), (object{}); decoder.Decode(&next) == nil; next = (object{}) {
+		objects[next.Kind+"/"+next.Metadata.Name] = next
+	}
+	require.Contains(t, objects, "PodMonitor/ringlet")
+	rules, err := yaml.Marshal(new(objects["PrometheusRule/ringlet"].Spec))
+	require.NoError(t, err)
+	require.Contains(t, string(rules), "RingletConflict")
+
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal([]byte(objects["ConfigMap/ringlet-dashboard"].Data["ringlet.json"]), &dashboard))
+	require.NotEmpty(t, dashboard.Panels)
+	queries := "groups:\n- name: dashboard\n  rules:\n"
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			queries += fmt.Sprintf("  - {record: query, expr: %q}\n", strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
-	require.NoError(t, yaml.Unmarshal([]byte(readFile(t, getSourcePath(t, "packaging/kubernetes/daemonset.yaml"))), &manifest))
-	ringlet := buildDaemon(t)
-	usage := runCommand(t, "", ringlet, "daemon", "--help")
-	var variables []string
-	for _, variable := range manifest.Spec.Template.Spec.Containers[0].Env {
-		if name, isFlag := strings.CutPrefix(variable.Name, "RINGLET_"); isFlag {
-			require.Contains(t, usage, " --"+strings.ToLower(strings.ReplaceAll(name, "_", "-"))+" ")
-			variables = append(variables, variable.Name+"="+variable.Value)
-		}
+	for _, contents := range []string{string(rules), queries} {
+		runCommand(t, contents, "promtool", "check", "rules", "--lint", "none", "/dev/stdin")
 	}
-	require.Contains(t, runCommand(t, "", ringlet, "allocate", "web", "--runtime-dir", startCluster(t, ringlet, variables...)), "10.32.0.2")
+	require.Error(t, exec.Command(render[0], append(render[1:], "--set", "image.tag=latest")...).Run())
 }
 
 func TestFenceHookReportsOnlyListedMachines(t *testing.T) {
-	netnstest.RequirePrograms(t, "jq")
-	const input = `{"hosts": [{"id": "destroyed", "machine_id": "abc"}, {"id": "unreachable", "machine_id": "ab"}, {"id": "anonymous", "machine_id": ""}]}`
+	const input = `{"hosts": [{"id": "destroyed", "machine_id": "aws:///i-abc"}, {"id": "unreachable", "machine_id": "aws:///i-ab"}, {"id": "anonymous", "machine_id": ""}]}`
 	hook, listPath := getSourcePath(t, "packaging/fence-hook.sh"), filepath.Join(t.TempDir(), "destroyed")
+	t.Setenv("PATH", filepath.Dir(buildDaemon(t)))
 	t.Setenv("DESTROYED_MACHINES_FILE", listPath)
-	require.Error(t, exec.Command(hook).Run(), "the list is missing")
-	require.NoError(t, os.WriteFile(listPath, []byte("\ufeffABC \r\n\r\nother\n"), 0o600))
+	withoutList := exec.Command(hook)
+	withoutList.Stdin = strings.NewReader(input)
+	require.Error(t, withoutList.Run())
+	require.NoError(t, os.WriteFile(listPath, []byte("\ufeffaws:///i-ABC \r\n\r\nother\n"), 0o600))
+	require.Equal(t, "destroyed\n", runCommand(t, input, hook))
+
+	t.Setenv("DESTROYED_MACHINES_FILE", filepath.Dir(listPath))
+	require.Empty(t, runCommand(t, input, hook))
+	require.NoError(t, os.Rename(listPath, filepath.Dir(listPath)+"/aws____i-abc"))
 	require.Equal(t, "destroyed\n", runCommand(t, input, hook))
 }
 

@@ -44,7 +44,7 @@ type Hook struct {
 
 // FindDestroyed runs the hook and returns the identities of hosts that it printed.
 func (h Hook) FindDestroyed(ctx context.Context, hosts []Host) ([]hostid.ID, error) {
-	input, err := json.Marshal(map[string][]Host{"hosts": hosts})
+	input, err := json.Marshal(Input{hosts})
 	if err != nil {
 		return nil, err
 	}

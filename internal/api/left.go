@@ -1,0 +1,16 @@
+package api
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// GetLeftMarkerPath names an empty file that exists from the end of a leave until
+// the daemon starts again. It tells a supervisor not to restart the daemon.
+func GetLeftMarkerPath(dataDirectory string) string { return filepath.Join(dataDirectory, "left") }
+
+// HasLeft reports whether the file at GetLeftMarkerPath exists.
+func HasLeft(dataDirectory string) bool {
+	_, err := os.Stat(GetLeftMarkerPath(dataDirectory))
+	return err == nil
+}

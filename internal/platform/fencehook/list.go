@@ -1,0 +1,64 @@
+package fencehook
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+)
+
+// maxListBytes allows some 400,000 machine IDs.
+const maxListBytes = 16 << 20
+
+// Input is what a hook reads.
+type Input struct {
+	Hosts []Host `json:"hosts"`
+}
+
+// unsafeCharacters cannot be in the key of a Kubernetes ConfigMap.
+var unsafeCharacters = regexp.MustCompile(`[^a-z0-9._-]`)
+
+func normalizeMachineID(id string) string {
+	return unsafeCharacters.ReplaceAllString(strings.ToLower(strings.TrimSpace(id)), "_")
+}
+
+// SelectListed returns the hosts whose machine IDs are listed at path: the lines
+// of a file, or the names of a directory's entries.
+func SelectListed(hosts []Host, path string) ([]Host, error) {
+	ids, err := readList(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the list of destroyed machines: %w", err)
+	}
+	isListed := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		isListed[normalizeMachineID(id)] = true
+	}
+	var listed []Host
+	for _, host := range hosts {
+		if id := normalizeMachineID(host.MachineID); id != "" && isListed[id] {
+			listed = append(listed, host)
+		}
+	}
+	return listed, nil
+}
+
+func readList(path string) ([]string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	switch info, err := file.Stat(); {
+	case err != nil:
+		return nil, err
+	case info.IsDir():
+		return file.Readdirnames(0)
+	case !info.Mode().IsRegular() || info.Size() > maxListBytes:
+		return nil, fmt.Errorf("%s is not a directory, or a regular file of at most %d bytes", path, maxListBytes)
+	}
+	contents, err := os.ReadFile(path)
+	if strings.ContainsRune(string(contents), 0) {
+		return nil, fmt.Errorf("%s is not UTF-8 text; it may be UTF-16", path)
+	}
+	return strings.Split(strings.TrimPrefix(string(contents), "\ufeff"), "\n"), err
+}

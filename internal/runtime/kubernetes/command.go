@@ -1,0 +1,106 @@
+// Package kubernetes is the agent that runs the daemon in a Kubernetes pod. It
+// takes the site, the seeds and the cluster's ID from the API server, founds the
+// cluster, and prepares the node. It is a separate process, so the daemon and its
+// allocations never depend on the API server. See docs/internals/kubernetes.md.
+package kubernetes
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+)
+
+// options are the agent's flags. The daemon's own settings are RINGLET_ variables, which it inherits.
+type options struct {
+	namespace, nodeName, hostIP         string
+	apiServer, podSelector, recordName  string
+	peerPort, metricsPort               string
+	site, siteLabel, machineIDSource    string
+	clusterID                           string
+	extraSeeds                          []string
+	needsImport                         bool
+	runtimeDirectory, dataDirectory     string
+	keyFile, readyFile                  string
+	pluginDirectory, commandDirectory   string
+	networkConfigFile, networkConfig    string
+	executableDirectory, tokenDirectory string
+}
+
+// NewCommand returns the root command of ringlet-kubernetes.
+func NewCommand() *cobra.Command {
+	values := options{tokenDirectory: "/var/run/secrets/kubernetes.io/serviceaccount"}
+	root := &cobra.Command{Use: "ringlet-kubernetes", Short: "Run Ringlet in the pod of its Helm chart", SilenceUsage: true, SilenceErrors: true}
+	root.PersistentFlags().StringVar(&values.runtimeDirectory, "runtime-dir", api.DefaultRuntimeDirectory, "the daemon's runtime `directory`")
+	run := &cobra.Command{
+		Use: "run", Short: "Configure, start and supervise the daemon", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			executable, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			values.executableDirectory = filepath.Dir(executable)
+			server, err := newAPIServer(&values)
+			if err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("component", "agent")
+			return (&agent{options: &values, logger: logger, server: server, client: client.New(values.runtimeDirectory)}).run(command.Context())
+		},
+	}
+	flags := run.Flags()
+	flags.StringVar(&values.namespace, "namespace", "", "the pod's namespace")
+	flags.StringVar(&values.nodeName, "node", "", "the node's name")
+	flags.StringVar(&values.hostIP, "host-ip", "", "the node's address")
+	flags.StringVar(&values.apiServer, "api-server", "", "`URL` of the API server (default: the kubernetes Service)")
+	flags.StringVar(&values.podSelector, "pod-selector", "app.kubernetes.io/name=ringlet", "selects the pods whose nodes are seeds")
+	flags.StringVar(&values.recordName, "record", "ringlet-cluster", "the ConfigMap that records the cluster's ID")
+	flags.StringVar(&values.peerPort, "peer-port", "6790", "TCP port for peers")
+	flags.StringVar(&values.metricsPort, "metrics-port", "6791", "TCP port for metrics")
+	flags.StringVar(&values.site, "site", "", "the site of every node (default: from --site-label)")
+	flags.StringVar(&values.siteLabel, "site-label", "topology.kubernetes.io/zone", "the node label that names the site")
+	flags.StringVar(&values.machineIDSource, "machine-id-source", "machineID", "the Node's field for the fence hook: machineID, systemUUID or providerID")
+	flags.StringVar(&values.clusterID, "cluster-id", "", "join this cluster, and never found one")
+	flags.StringSliceVar(&values.extraSeeds, "extra-seeds", nil, "seeds outside this Kubernetes cluster, as `HOST:PORT,...`")
+	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
+	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
+	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")
+	flags.StringVar(&values.readyFile, "ready-file", "/tmp/ready", "`file` that exists while the pod is ready")
+	flags.StringVar(&values.pluginDirectory, "plugin-dir", "", "`directory` that receives ringlet-ipam")
+	flags.StringVar(&values.commandDirectory, "command-dir", "", "`directory` that receives ringlet")
+	flags.StringVar(&values.networkConfigFile, "network-config-file", "", "`file` that receives --network-config once the daemon serves")
+	flags.StringVar(&values.networkConfig, "network-config", "", "the CNI network configuration, as `JSON`")
+	for _, name := range []string{"namespace", "node", "host-ip"} {
+		_ = run.MarkFlagRequired(name) // The flag exists.
+	}
+	root.AddCommand(run, newOfflineCommand(&values))
+	return root
+}
+
+func newOfflineCommand(values *options) *cobra.Command {
+	offline := &cobra.Command{
+		Use: "offline COMMAND...", Short: "Stop the daemon, run COMMAND, and start the daemon again",
+		Example: "  ringlet-kubernetes offline ringlet reset", Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			lock, err := openDaemonLock(values.runtimeDirectory)
+			if err != nil {
+				return err
+			}
+			defer lock.close()
+			if err := lock.takeOver(command.Context(), time.Minute); err != nil {
+				return err
+			}
+			child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
+			child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+			return child.Run()
+		},
+	}
+	offline.Flags().SetInterspersed(false)
+	return offline
+}

@@ -1,0 +1,76 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const takeoverPollInterval = 5 * time.Millisecond
+
+// daemonLock is the right to run the node's daemon. A newly started pod takes it
+// over from the running one, so the daemon is down only for its own restart. The
+// kernel releases the locks of a process that dies, and the previous holder then resumes.
+type daemonLock struct {
+	// A process locks request while it waits for holder.
+	holder, request *os.File
+}
+
+func openDaemonLock(runtimeDirectory string) (*daemonLock, error) {
+	holder, holderErr := os.OpenFile(filepath.Join(runtimeDirectory, "agent.lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	request, requestErr := os.OpenFile(filepath.Join(runtimeDirectory, "agent-request.lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	return &daemonLock{holder, request}, errors.Join(holderErr, requestErr)
+}
+
+func (l *daemonLock) close() {
+	_ = l.holder.Close()
+	_ = l.request.Close()
+}
+
+func tryLock(file *os.File, mode int) bool {
+	return unix.Flock(int(file.Fd()), mode|unix.LOCK_NB) == nil
+}
+
+// takeOver asks the holder to release the lock, and acquires it.
+func (l *daemonLock) takeOver(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the running daemon did not stop within %s", timeout))
+	defer cancel()
+	defer tryLock(l.request, unix.LOCK_UN)
+	for !tryLock(l.request, unix.LOCK_EX) || !tryLock(l.holder, unix.LOCK_EX) {
+		if !sleep(ctx, takeoverPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// isRequested reports whether another process is in takeOver.
+func (l *daemonLock) isRequested() bool {
+	defer tryLock(l.request, unix.LOCK_UN)
+	return !tryLock(l.request, unix.LOCK_SH)
+}
+
+// yield releases the lock, and returns once no other process has or requests it, or ctx has ended.
+func (l *daemonLock) yield(ctx context.Context) {
+	tryLock(l.holder, unix.LOCK_UN)
+	for sleep(ctx, tickInterval) {
+		if !l.isRequested() && tryLock(l.holder, unix.LOCK_EX) {
+			return
+		}
+	}
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

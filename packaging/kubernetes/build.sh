@@ -1,0 +1,24 @@
+#!/bin/sh
+# Usage: build.sh REPOSITORY OUTPUT_DIRECTORY
+# Builds the image REPOSITORY:VERSION with Podman, and a chart that installs it.
+set -eu
+
+usage='usage: build.sh REPOSITORY OUTPUT_DIRECTORY'
+repository=${1:?$usage}
+output_directory=$(realpath -m "${2:?$usage}")
+cd "$(dirname "$0")/../.."
+version=$(packaging/version.sh)
+image=$repository:$(echo "$version" | tr + _)
+root=$(mktemp -d)
+trap 'rm -rf "$root"' EXIT
+
+export CGO_ENABLED=0
+go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/image/" ./cmd/ringlet ./cmd/ringlet-ipam ./cmd/ringlet-kubernetes
+install -m 755 packaging/fence-hook.sh "$root/image"
+podman build --quiet --arch "$(go env GOARCH)" ${BASE_IMAGE:+--build-arg "BASE_IMAGE=$BASE_IMAGE"} \
+	--file packaging/kubernetes/Containerfile --tag "$image" "$root/image" >/dev/null
+
+cp -RL packaging/kubernetes/chart "$root/chart"
+sed -i "s|^  repository: .*|  repository: \"$repository\"|" "$root/chart/values.yaml"
+helm package --version "$version" --app-version "$version" --destination "$output_directory" "$root/chart"
+echo "Next: podman push $image"

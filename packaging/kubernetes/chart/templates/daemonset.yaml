@@ -1,0 +1,94 @@
+{{- /* The names are fixed, because a node runs one daemon and so one release. */ -}}
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: ringlet
+  namespace: {{ .Release.Namespace }}
+  labels: {app.kubernetes.io/name: ringlet}
+spec:
+  selector:
+    matchLabels: {app.kubernetes.io/name: ringlet}
+  # The new pod starts beside the old one and takes its daemon's place. A
+  # declared port would keep it from being scheduled.
+  updateStrategy:
+    rollingUpdate: {maxSurge: {{ .Values.maxSurge }}, maxUnavailable: 0}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: ringlet}
+    spec:
+      serviceAccountName: ringlet
+      priorityClassName: system-node-critical
+      hostNetwork: true
+      # hostPID and privileged let the daemon find the addresses in the pods' network namespaces.
+      hostPID: true
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
+      nodeSelector: {{ toJson .Values.nodeSelector }}
+      tolerations: {{ toJson .Values.tolerations }}
+      containers:
+        - name: ringlet
+          image: {{ printf "%s:%s" (required "set image.repository" .Values.image.repository) (.Values.image.tag | default (replace "+" "_" .Chart.AppVersion)) | quote }}
+          # A node that restarts during a split cannot reach the registry.
+          imagePullPolicy: IfNotPresent
+          command: [ringlet-kubernetes, run]
+          args:
+            - --namespace={{ .Release.Namespace }}
+            - --node=$(NODE_NAME)
+            - --host-ip=$(HOST_IP)
+            - --peer-port={{ .Values.peerPort }}
+            - --metrics-port={{ .Values.metricsPort }}
+            - --machine-id-source={{ .Values.machineIDSource }}
+            - --cluster-id={{ .Values.clusterID }}
+            - --import={{ .Values.import }}
+            - {{ print "--api-server=" .Values.apiServer | quote }}
+            - {{ print "--site=" .Values.site | quote }}
+            - {{ print "--site-label=" .Values.siteLabel | quote }}
+            - {{ print "--extra-seeds=" (join "," .Values.extraSeeds) | quote }}
+            - --plugin-dir=/host/plugins
+            {{- if .Values.commandDirectory }}
+            - --command-dir=/host/commands
+            {{- end }}
+            {{- if .Values.cni.configFile }}
+            - {{ print "--network-config-file=/host/networks/" .Values.cni.configFile | quote }}
+            - {{ print "--network-config=" (toJson .Values.cni.config) | quote }}
+            {{- end }}
+          env:
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "log-format" "json" "fence-hook" "/bin/fence-hook.sh" }}
+            {{- range $name, $value := mergeOverwrite $settings .Values.settings }}
+            - {name: RINGLET_{{ $name | replace "-" "_" | upper }}, value: {{ join "," $value | quote }}}
+            {{- end }}
+            - {name: DESTROYED_MACHINES_FILE, value: /etc/ringlet-terminated}
+          securityContext: {privileged: true}
+          resources: {{ toJson .Values.resources }}
+          # During an upgrade the metrics port may still be the old pod's. The agent restarts a hung daemon itself.
+          readinessProbe:
+            exec: {command: [test, -e, /tmp/ready]}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          volumeMounts:
+            - {name: key, mountPath: /etc/ringlet, readOnly: true}
+            - {name: terminated, mountPath: /etc/ringlet-terminated, readOnly: true}
+            - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
+            # The plugin follows a link into this directory, so its path must be the host's.
+            - {name: data, mountPath: /var/lib/ringlet}
+            - {name: runtime, mountPath: /run/ringlet}
+            - {name: netns, mountPath: /run/netns, mountPropagation: HostToContainer}
+            - {name: netns, mountPath: /var/run/netns, mountPropagation: HostToContainer}
+            # For `ringlet import`.
+            - {name: cni-state, mountPath: /var/lib/cni, readOnly: true}
+            - {name: plugins, mountPath: /host/plugins}
+            - {name: networks, mountPath: /host/networks}
+            {{- if .Values.commandDirectory }}
+            - {name: commands, mountPath: /host/commands}
+            {{- end }}
+      volumes:
+        - {name: key, secret: {secretName: {{ quote .Values.keySecret.name }}, defaultMode: 256}}
+        - {name: terminated, configMap: {name: ringlet-terminated, optional: true}}
+        - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
+        {{- range $name, $path := dict "data" "/var/lib/ringlet" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
+        {{- if $path }}
+        - {name: {{ $name }}, hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}}
+        {{- end }}
+        {{- end }}

@@ -1,0 +1,80 @@
+image:
+  # Required.
+  repository: ""
+  # The default is the chart's appVersion. A node pulls each tag once, so never move a tag.
+  tag: ""
+  pullSecrets: []
+
+# The pods' addresses. These three are fixed when the cluster is founded.
+cidr: 10.32.0.0/12
+gateway: ""
+exclude: []
+
+# A node's site is the value of its label siteLabel when it joins, or "default".
+# site, if set, applies to every node.
+siteLabel: topology.kubernetes.io/zone
+site: ""
+
+# "all" routes between the nodes of one layer-2 network. Use "own" with a routing daemon.
+installRoutes: all
+
+# To join a Ringlet cluster that exists elsewhere, set its ID and some of its hosts, as HOST:PORT.
+clusterID: ""
+extraSeeds: []
+# Founds the cluster for a migration: no address is handed out before `ringlet import --finish`.
+import: false
+
+# The Secret whose "cluster.key" is the key file. If it is missing, `helm install`
+# creates it with a random key. A tool that renders the chart without access to the
+# cluster, as Argo CD does, would create a new key each time: set create to false there.
+keySecret:
+  name: ringlet-key
+  create: true
+
+# The Node's field that identifies its machine to the fence hook: machineID, systemUUID
+# or providerID. No later machine may ever have the same value.
+machineIDSource: machineID
+
+cni:
+  pluginDirectory: /opt/cni/bin
+  configDirectory: /etc/cni/net.d
+  # An empty name writes no network configuration.
+  configFile: 10-ringlet.conflist
+  # ptp and portmap must be in pluginDirectory.
+  config:
+    cniVersion: 1.0.0
+    name: pods
+    plugins:
+      - type: ptp
+        # Masquerades only the traffic that leaves the block.
+        ipMasq: true
+        capabilities: {ips: true, io.kubernetes.cri.pod-annotations: true}
+        ipam: {type: ringlet-ipam, routes: [{dst: 0.0.0.0/0}]}
+      - type: portmap
+        capabilities: {portMappings: true}
+
+# Where the node gets the ringlet command. Use /opt/bin if /usr is read-only, or "" for none.
+commandDirectory: /usr/local/bin
+
+peerPort: 6790
+metricsPort: 6791
+# The API server's URL, if the kubernetes Service does not work without a pod network.
+apiServer: ""
+
+# Further flags of `ringlet daemon`, by name, such as {reuse-delay: 1m}.
+settings: {}
+
+# The PodMonitor and the PrometheusRule are installed if their definitions are.
+monitoring:
+  # The labels by which Prometheus selects them.
+  labels: {}
+  # The labels by which Grafana finds the dashboard's ConfigMap. null installs none.
+  dashboardLabels: {grafana_dashboard: "1"}
+
+# Set no CPU limit: throttling delays allocations.
+resources:
+  requests: {cpu: 100m, memory: 64Mi}
+nodeSelector: {kubernetes.io/os: linux}
+tolerations: [{operator: Exists}]
+# How many nodes upgrade at once.
+maxSurge: 5%

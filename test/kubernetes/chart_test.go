@@ -1,0 +1,297 @@
+package kubernetes
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	staticAddress = "10.32.3.77"
+	// webPodCount applies after the split.
+	webPodCount = 30
+)
+
+// Each step builds on the previous ones.
+func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
+	c := startCluster(t)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"install", c.checkInstallation},
+		{"static address and names", c.checkStaticAddress},
+		{"split", c.checkSplit},
+		{"API server outage", c.checkAPIServerOutage},
+		{"upgrade under load", c.checkUpgrade},
+		{"key rotation", c.checkKeyRotation},
+		{"replacement", c.checkReplacement},
+		{"crash", c.checkCrash},
+		{"reset", c.checkReset},
+		{"reinstallation", c.checkReinstallation},
+		{"one cluster per site", c.checkSecondRelease},
+	} {
+		startTime := time.Now()
+		step.run()
+		t.Logf("%s: passed in %s", step.name, time.Since(startTime).Round(time.Second))
+	}
+}
+
+func (c *cluster) checkInstallation() {
+	c.addNodes("a-1", "a-2", "b-1", "b-2", "c-1", "c-2")
+	// A node is not ready while its daemon cannot join.
+	c.nodes["c-2"].runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "REJECT")
+	c.installChart(oldVersion)
+	c.nodes["c-2"].waitForOutput("waiting", "ringlet", "status", "--json")
+	require.Empty(c.t, c.nodes["c-2"].runCommand("ls", "/etc/cni/net.d"))
+	require.Contains(c.t, c.runKubectl("get", "node", "c-2"), "NotReady")
+	c.nodes["c-2"].runCommand("iptables", "--flush", "INPUT")
+	c.waitForReadyNodes()
+
+	foundingCount := 0
+	for name, node := range c.nodes {
+		status := getStatus(node)
+		require.Equal(c.t, []string{name, name[:1], c.getRecordedClusterID()}, []string{status.Name, status.Site, status.ClusterID})
+		foundingCount += strings.Count(node.readRingletLog(), `"founded the cluster","component":"agent"`)
+	}
+	require.Equal(c.t, 1, foundingCount)
+	c.runKubectl("apply", "--filename", "testdata/web.yaml")
+	c.waitForRollout("deployment/web")
+	c.requirePodsReachEachOther()
+	c.requireConsistentAddresses(12)
+	c.control.waitForOutput("\nringlet_serving 1\n", "busybox", "wget", "-q", "-O", "-", "http://"+getNodeAddress("a-1")+":6791/metrics")
+}
+
+func (c *cluster) getRecordedClusterID() string {
+	return c.runKubectl("--namespace", "kube-system", "get", "configmap", "ringlet-cluster", "--output", "jsonpath={.data.clusterID}")
+}
+
+func (c *cluster) checkStaticAddress() {
+	c.runKubectl("apply", "--filename", "testdata/static.yaml")
+	c.control.waitForOutput("static", "kubectl", "exec", "deployment/web", "--", "timeout", "2", "wget", "-q", "-O", "-", "http://"+staticAddress)
+	c.control.waitForOutput("static", "busybox", "wget", "-q", "-O", "-", "http://"+getNodeAddress("a-1")+":8080")
+	require.Contains(c.t, c.nodes["c-1"].runCommand("ringlet", "lookup", staticAddress), "default/static")
+	require.Contains(c.t, c.nodes["a-1"].runCommand("ringlet", "allocations"), "default/static")
+	c.runKubectl("delete", "--filename", "testdata/static.yaml")
+	for _, message := range []string{"allocated", "released"} {
+		waitUntil(c.t, func() error {
+			if line := fmt.Sprintf(`"msg":%q,"address":%q,"name":"default/static"`, message, staticAddress); !strings.Contains(c.nodes["a-1"].readRingletLog(), line) {
+				return fmt.Errorf("the log lacks %s", line)
+			}
+			return nil
+		})
+	}
+}
+
+// The sites cannot reach each other. All reach the control plane.
+func (c *cluster) checkSplit() {
+	for name, node := range c.nodes {
+		for peer := range c.nodes {
+			if peer[0] != name[0] {
+				node.runCommand("iptables", "--append", "INPUT", "--source", getNodeAddress(peer), "--jump", "DROP")
+			}
+		}
+	}
+	_, err := c.nodes["a-1"].tryCommand("busybox", "ping", "-c", "1", "-W", "1", getNodeAddress("b-1"))
+	require.Error(c.t, err)
+	c.runKubectl("scale", "deployment/web", fmt.Sprint("--replicas=", webPodCount))
+	c.waitForRollout("deployment/web")
+	c.requireConsistentAddresses(webPodCount)
+	c.requireNoFailedStart()
+	for _, node := range c.nodes {
+		node.runCommand("iptables", "--flush", "INPUT")
+	}
+	c.requirePodsReachEachOther()
+}
+
+// killAgent makes the kubelet restart the Ringlet container, and waits until it has.
+func killAgent(node *machine) {
+	const findAgent = `busybox pidof ringlet-kubernetes`
+	pid := node.runCommand("sh", "-c", findAgent)
+	node.runCommand("sh", "-c", "kill -KILL "+pid)
+	node.waitForOutput("", "sh", "-c", findAgent+" | grep -vx "+pid)
+}
+
+func (c *cluster) checkAPIServerOutage() {
+	node := c.nodes["b-1"]
+	node.runCommand("iptables", "--append", "OUTPUT", "--destination", "192.0.2.1", "--jump", "REJECT")
+	killAgent(node)
+	node.waitForOutput("10.32.", "ringlet", "allocate", "outage")
+	node.runCommand("ringlet", "release", "outage")
+	node.runCommand("iptables", "--flush", "OUTPUT")
+	c.waitForReadyNodes()
+}
+
+// Pod starts are too sparse to meet each daemon's restart, so every node also calls the plugin without a pause.
+func (c *cluster) checkUpgrade() {
+	const callPlugin = `export CNI_CONTAINERID=load CNI_IFNAME=eth0 CNI_NETNS=/dev/null
+		until [ -e "$SHARED/upgraded" ]; do
+			for command in ADD DEL; do
+				echo '{"cniVersion": "1.0.0", "name": "load", "ipam": {}}' | CNI_COMMAND=$command /opt/cni/bin/ringlet-ipam >/run/load || { cat /run/load; exit 1; }
+			done
+			sleep 0.1
+		done`
+	results := make(chan error, len(c.nodes))
+	for _, node := range c.nodes {
+		go func() {
+			_, err := node.tryCommand("sh", "-c", callPlugin)
+			results <- err
+		}()
+	}
+	c.runKubectl("rollout", "restart", "deployment/web")
+	c.installChart(newVersion)
+	c.waitForRollout("deployment/web")
+	c.runKubectl("rollout", "restart", "deployment/web")
+	c.waitForReadyNodes()
+	c.waitForRollout("deployment/web")
+	require.NoError(c.t, os.WriteFile(c.sharedDirectory+"/upgraded", nil, 0o600))
+	for _, node := range c.nodes {
+		require.NoError(c.t, <-results)
+		require.Equal(c.t, newVersion, getStatus(node).Version)
+		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
+	}
+	c.requireNoFailedStart()
+	c.requireConsistentAddresses(webPodCount)
+}
+
+// The nodes that join later have only the new key.
+func (c *cluster) checkKeyRotation() {
+	node, keyFile := c.getAnyNode(), c.sharedDirectory+"/cluster.key"
+	c.control.runCommand("sh", "-c", `kubectl --namespace kube-system get secret ringlet-key --output 'jsonpath={.data.cluster\.key}' | base64 -d >"$0"`, keyFile)
+	runKeyCommand := func(arguments ...string) string {
+		return node.runCommand(append([]string{"ringlet", "--runtime-dir", "/nonexistent", "key", "--key-file", keyFile}, arguments...)...)
+	}
+	node.runCommand("ringlet", "keygen", "/run/new.key")
+	oldKey := strings.Fields(runKeyCommand("list"))[0]
+	newKey := strings.Fields(node.runCommand("ringlet", "key", "list", "--key-file", "/run/new.key"))[0]
+	for _, step := range []struct {
+		command  []string
+		expected string
+	}{
+		{[]string{"add", "/run/new.key"}, oldKey + `","` + newKey}, {[]string{"use", newKey}, newKey + `","` + oldKey}, {[]string{"remove", oldKey}, newKey},
+	} {
+		runKeyCommand(step.command...)
+		c.control.runCommand("sh", "-c", `kubectl --namespace kube-system create secret generic ringlet-key --from-file "$0" --dry-run=client --output yaml | kubectl replace --filename -`, keyFile)
+		for _, node := range c.nodes {
+			node.waitForOutput("", "grep", "-rqF", `"fingerprints":["`+step.expected+`"]`, "/var/log/pods")
+		}
+	}
+}
+
+func (c *cluster) checkReplacement() {
+	for _, pair := range [][2][]string{{{"a-3", "b-3", "c-3"}, {"a-1", "b-1", "c-1"}}, {{"a-4", "b-4", "c-4"}, {"a-2", "b-2"}}} {
+		added, retired := pair[0], pair[1]
+		c.addNodes(added...)
+		c.waitForReadyNodes()
+		c.runKubectl(append([]string{"cordon"}, retired...)...)
+		// The termination hook starts while the pods still run.
+		for _, name := range retired {
+			c.runKubectl("delete", "pods", "--wait=false", "--field-selector", "spec.nodeName="+name)
+		}
+		c.runOnNodes(retired, func(node *machine) error {
+			_, err := node.tryCommand("ringlet", "leave", "--wait", waitTimeout.String())
+			return err
+		})
+		if retired[0] == "a-1" {
+			c.requireNodeStaysLeft(c.nodes["a-1"])
+		}
+		for _, name := range retired {
+			c.removeNode(name)
+		}
+		c.waitForRollout("deployment/web")
+		c.waitUntilNodesOwnTheBlock()
+	}
+	c.requireConsistentAddresses(webPodCount)
+}
+
+func (c *cluster) requireNodeStaysLeft(node *machine) {
+	node.waitForOutput("1", "sh", "-c", "grep -rl 'the daemon stays stopped' /var/log/pods | wc -l")
+	killAgent(node)
+	node.waitForOutput("2", "sh", "-c", "grep -rl 'the daemon stays stopped' /var/log/pods | wc -l")
+	_, err := node.tryCommand("ringlet", "status")
+	require.ErrorContains(c.t, err, "cannot reach the daemon")
+	require.Empty(c.t, node.runCommand("ls", "/etc/cni/net.d"))
+	node.runCommand("ringlet", "leave", "--wait", "1s")
+}
+
+func (c *cluster) checkCrash() {
+	crashed := getStatus(c.nodes["c-2"])
+	require.NotZero(c.t, crashed.AllocationCount)
+	machineID := c.runKubectl("get", "node", "c-2", "--output", "jsonpath={.status.nodeInfo.machineID}")
+	require.Contains(c.t, c.getAnyNode().runCommand("ringlet", "members"), machineID)
+	c.removeNode("c-2")
+	c.waitForRollout("deployment/web")
+
+	// The deleted Node is no evidence, although the fence hook has been asked.
+	waitUntil(c.t, func() error {
+		for _, node := range c.nodes {
+			if getStatus(node).Counters["daemon.fence_hook_runs"] > 1 && node.name[0] == 'c' {
+				return nil
+			}
+		}
+		return errors.New("no host of site c has repeated the fence hook")
+	})
+	require.Contains(c.t, c.getAnyNode().runCommand("ringlet", "ranges"), crashed.HostID)
+
+	c.control.runCommand("../../packaging/kubernetes/report-terminated.sh", machineID)
+	c.waitUntilNodesOwnTheBlock()
+	c.requireConsistentAddresses(webPodCount)
+	c.requirePodsReachEachOther()
+	c.requireNoFailedStart()
+}
+
+// The new node joins although all founders are gone.
+func (c *cluster) checkReset() {
+	c.addNodes("a-5")
+	c.waitForReadyNodes()
+	node := c.nodes["a-5"]
+	previous := getStatus(node)
+	c.runInRingletPod("a-5", "ringlet-kubernetes", "offline", "ringlet", "reset")
+	node.waitForOutput(`"serving"`, "ringlet", "status", "--json")
+	require.NotEqual(c.t, previous.HostID, getStatus(node).HostID)
+	c.getAnyNode().waitForOutput("", "ringlet", "reclaim", "--destroyed", previous.HostID)
+	c.waitUntilNodesOwnTheBlock()
+}
+
+// Even without its record, a reinstalled chart continues the cluster.
+func (c *cluster) checkReinstallation() {
+	clusterID := c.getRecordedClusterID()
+	c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
+	c.runKubectl("--namespace", "kube-system", "wait", "pods", "--all", "--for", "delete", "--timeout", waitTimeout.String())
+	c.runKubectl("--namespace", "kube-system", "delete", "configmap", "ringlet-cluster")
+	c.addNodes("b-5")
+	c.installChart(newVersion)
+	c.waitForReadyNodes()
+	require.Equal(c.t, clusterID, c.getRecordedClusterID())
+	require.Equal(c.t, clusterID, getStatus(c.nodes["b-5"]).ClusterID)
+	c.waitUntilNodesOwnTheBlock()
+}
+
+// The second release shares only what a second Kubernetes cluster would be given.
+func (c *cluster) checkSecondRelease() {
+	c.addNodes(secondReleaseNode)
+	c.runKubectl("create", "namespace", "second")
+	install := []string{"helm", "install", "ringlet", c.sharedDirectory + "/ringlet-" + newVersion + ".tgz", "--namespace", "second",
+		"--set", "nodeSelector.release=second,site=d,cidr=" + blockCIDR, "--set-string", "clusterID=" + c.getRecordedClusterID(),
+		"--set", "extraSeeds={" + getNodeAddress("a-3") + ":6790}"}
+	_, err := c.control.tryCommand(install...)
+	require.ErrorContains(c.t, err, "must hold the key of the cluster to join")
+	c.runKubectl("--namespace", "second", "create", "secret", "generic", "ringlet-key", "--from-file", c.sharedDirectory+"/cluster.key")
+	c.control.runCommand(install...)
+	c.waitForReadyNodes()
+	c.runKubectl("rollout", "restart", "deployment/web")
+	c.waitForRollout("deployment/web")
+	c.requireConsistentAddresses(webPodCount)
+	c.requirePodsReachEachOther()
+	status := getStatus(c.nodes[secondReleaseNode])
+	require.Equal(c.t, "d", status.Site)
+	require.NotZero(c.t, status.AllocationCount)
+
+	c.runKubectl("delete", "deployment/web")
+	c.requireConsistentAddresses(0)
+}

@@ -1,0 +1,230 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ringlet/internal/api"
+	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
+)
+
+const (
+	// The block is small, so that addresses are reused and move between nodes.
+	blockCIDR  = "10.32.0.0/22"
+	blockSize  = 1024
+	oldVersion = "1.0.0"
+	newVersion = "1.0.1"
+	// secondReleaseNode stands for another Kubernetes cluster.
+	secondReleaseNode = "d-1"
+	pluginDirectory   = "/usr/lib/cni"
+	siteCount         = 3
+)
+
+var podAddressPattern = regexp.MustCompile(`inet (10\.32\.[0-9.]+)/22 `)
+
+type cluster struct {
+	t               *testing.T
+	sharedDirectory string
+	control         *machine
+	// nodes holds the running nodes by name. A name is SITE-NUMBER.
+	nodes map[string]*machine
+}
+
+// startCluster starts a control plane without nodes, and builds two versions of the chart.
+func startCluster(t *testing.T) *cluster {
+	netnstest.RequireRoot(t)
+	netnstest.RequirePrograms(t, "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "etcd", "helm",
+		"containerd", "runc", "podman", "busybox", "iptables", "nft", "openssl", "findmnt", pluginDirectory+"/ptp")
+	if findCgroupRoot() == "" {
+		prerequisite.ReportMissing(t, "this test requires cgroup v2")
+	}
+	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}}
+	c.control = bootMachine(t, "control", c.sharedDirectory)
+	var group errgroup.Group
+	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"testdata/build-images.sh", "../..", oldVersion, newVersion}} {
+		group.Go(func() error {
+			_, err := c.control.tryCommand(command...)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	return c
+}
+
+func getNodeAddress(name string) string {
+	return fmt.Sprint("192.0.2.", 10*int(name[0]-'a'+1)+int(name[2]-'0'))
+}
+
+func (c *cluster) addNodes(names ...string) {
+	for _, name := range names {
+		c.nodes[name] = bootMachine(c.t, name, c.sharedDirectory)
+		// The node's PID is valid only in the test's own PID namespace.
+		output, err := exec.Command("nsenter", "--target", c.control.pid, "--net",
+			"ip", "link", "add", name, "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", c.nodes[name].pid).CombinedOutput()
+		require.NoError(c.t, err, "%s", output)
+	}
+	c.runOnNodes(names, func(node *machine) error {
+		labels := "release=first,topology.kubernetes.io/zone=" + node.name[:1]
+		if node.name == secondReleaseNode {
+			labels = "release=second"
+		}
+		_, err := node.tryCommand("testdata/node.sh", getNodeAddress(node.name), labels, pluginDirectory)
+		return err
+	})
+	for _, name := range names {
+		c.control.waitForOutput(name, "kubectl", "get", "node", name)
+	}
+}
+
+// removeNode powers a node off, and deletes its Node as a cloud controller would.
+func (c *cluster) removeNode(name string) {
+	c.nodes[name].powerOff()
+	delete(c.nodes, name)
+	c.runKubectl("delete", "node", name)
+	c.runKubectl("delete", "pods", "--all-namespaces", "--field-selector", "spec.nodeName="+name, "--force", "--wait=false")
+}
+
+func (c *cluster) listNodeNames() []string { return slices.Sorted(maps.Keys(c.nodes)) }
+
+func (c *cluster) getAnyNode() *machine { return c.nodes[c.listNodeNames()[0]] }
+
+// runOnNodes calls action for all the named nodes at once.
+func (c *cluster) runOnNodes(names []string, action func(*machine) error) {
+	c.t.Helper()
+	var group errgroup.Group
+	for _, name := range names {
+		group.Go(func() error { return action(c.nodes[name]) })
+	}
+	require.NoError(c.t, group.Wait())
+}
+
+func (c *cluster) runKubectl(arguments ...string) string {
+	c.t.Helper()
+	return c.control.runCommand(append([]string{"kubectl"}, arguments...)...)
+}
+
+// runInRingletPod runs a command in the Ringlet pod of a node.
+func (c *cluster) runInRingletPod(nodeName string, arguments ...string) string {
+	c.t.Helper()
+	pod := c.runKubectl("--namespace", "kube-system", "get", "pods", "--field-selector", "spec.nodeName="+nodeName, "--output", "name")
+	return c.runKubectl(append([]string{"--namespace", "kube-system", "exec", pod, "--"}, arguments...)...)
+}
+
+func (c *cluster) installChart(version string) {
+	c.control.runCommand("helm", "upgrade", "--install", "ringlet", c.sharedDirectory+"/ringlet-"+version+".tgz",
+		"--namespace", "kube-system", "--set", "cidr="+blockCIDR, "--set", "maxSurge=50%", "--set", "nodeSelector.release=first")
+}
+
+func (c *cluster) waitForRollout(arguments ...string) {
+	c.t.Helper()
+	c.runKubectl(append([]string{"rollout", "status", "--timeout", waitTimeout.String()}, arguments...)...)
+}
+
+func (c *cluster) waitForReadyNodes() {
+	c.t.Helper()
+	c.runKubectl("wait", "nodes", "--all", "--for", "condition=Ready", "--timeout", waitTimeout.String())
+	c.waitForRollout("--namespace", "kube-system", "daemonset/ringlet")
+}
+
+// queryRinglet runs the node's own ringlet command.
+func queryRinglet[Reply any](node *machine, subcommand string) (reply Reply, err error) {
+	output, err := node.tryCommand("/usr/local/bin/ringlet", subcommand, "--json")
+	if err == nil {
+		err = json.Unmarshal([]byte(output), &reply)
+	}
+	return reply, err
+}
+
+func getStatus(node *machine) api.Status {
+	status, err := queryRinglet[api.Status](node, "status")
+	require.NoError(node.t, err)
+	return status
+}
+
+// requirePodsReachEachOther fetches the name of every web pod from a pod on each node that has one.
+func (c *cluster) requirePodsReachEachOther() {
+	c.t.Helper()
+	var urls, names []string
+	clients := map[string]string{}
+	for line := range strings.Lines(c.runKubectl("get", "pods", "--selector", "app=web", "--output",
+		`go-template={{range .items}}{{if not .metadata.deletionTimestamp}}{{.metadata.name}} {{.status.podIP}} {{.spec.nodeName}}{{"\n"}}{{end}}{{end}}`)) {
+		fields := strings.Fields(line)
+		names, urls, clients[fields[2]] = append(names, fields[0]), append(urls, "http://"+fields[1]), fields[0]
+	}
+	require.GreaterOrEqual(c.t, len(clients), siteCount)
+	for _, pod := range clients {
+		c.control.waitForOutput(strings.Join(names, "\n"), append([]string{"kubectl", "exec", pod, "--", "timeout", "10", "wget", "-q", "-O", "-"}, urls...)...)
+	}
+}
+
+// requireConsistentAddresses fails at once on a duplicate in the kernels, and
+// waits until each node's allocations are exactly its pods' addresses.
+func (c *cluster) requireConsistentAddresses(expectedCount int) {
+	c.t.Helper()
+	waitUntil(c.t, func() (err error) {
+		var all []string
+		for _, node := range c.nodes {
+			var configured, allocated []string
+			// A namespace that is being deleted fails the listing, and the next round corrects the result.
+			output, _ := node.tryCommand("ip", "-all", "netns", "exec", "ip", "-oneline", "address")
+			for _, match := range podAddressPattern.FindAllStringSubmatch(output, -1) {
+				configured = append(configured, match[1])
+			}
+			list, listErr := queryRinglet[api.AllocationList](node, "allocations")
+			for _, allocation := range list.Allocations {
+				allocated = append(allocated, allocation.Address.String())
+			}
+			slices.Sort(configured)
+			if slices.Sort(allocated); listErr != nil || !slices.Equal(configured, allocated) {
+				err = fmt.Errorf("%s has the addresses %v and the allocations %v (%w)", node.name, configured, allocated, listErr)
+			}
+			all = append(all, configured...)
+		}
+		slices.Sort(all)
+		require.Equal(c.t, all, slices.Compact(slices.Clone(all)), "an address is configured twice")
+		if err == nil && len(all) != expectedCount {
+			err = fmt.Errorf("%d addresses are configured, expected %d", len(all), expectedCount)
+		}
+		return err
+	})
+}
+
+// waitUntilNodesOwnTheBlock waits until the members are the running nodes, and they own every address.
+func (c *cluster) waitUntilNodesOwnTheBlock() {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		list, err := queryRinglet[api.MemberList](c.getAnyNode(), "members")
+		var names []string
+		ownedCount := 0
+		for _, member := range list.Members {
+			names, ownedCount = append(names, member.Name), ownedCount+member.OwnedCount
+		}
+		if err == nil && (!slices.Equal(names, c.listNodeNames()) || ownedCount != blockSize) {
+			err = fmt.Errorf("the members %+v own %d addresses, expected %v to own %d", list.Members, ownedCount, c.listNodeNames(), blockSize)
+		}
+		return err
+	})
+	c.getAnyNode().waitForOutput("", "ringlet", "check")
+}
+
+// requireNoFailedStart reads the runtime's logs, which unlike events are never dropped.
+func (c *cluster) requireNoFailedStart() {
+	c.t.Helper()
+	for _, node := range c.nodes {
+		log, err := os.ReadFile(node.logDirectory + "/containerd.log")
+		require.NoError(c.t, err)
+		require.Contains(c.t, string(log), "RunPodSandbox")
+		require.Empty(c.t, regexp.MustCompile("failed to setup network.*").FindAllString(string(log), -1), node.name)
+	}
+}

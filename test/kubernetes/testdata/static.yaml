@@ -1,0 +1,13 @@
+apiVersion: v1
+kind: Pod
+metadata:
+  name: static
+  annotations: {ringlet/address: 10.32.3.77}
+spec:
+  nodeName: a-1
+  terminationGracePeriodSeconds: 1
+  containers:
+    - name: web
+      image: localhost/busybox:test
+      command: [sh, -c, "hostname >/tmp/index.html; exec httpd -f -h /tmp"]
+      ports: [{containerPort: 80, hostPort: 8080}]
