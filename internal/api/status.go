@@ -39,6 +39,8 @@ type Overview struct {
 	PeerProblems     []PeerProblem `json:"peer_problems"`
 	Conflicts        []Conflict    `json:"conflicts"`
 	Routes           RouteStatus   `json:"routes"`
+	// PendingExportCount counts the addresses that this host has given to other sites, and that wait for its site's voters.
+	PendingExportCount int `json:"pending_export_count"`
 	// Notices describe past events that may need the operator's attention.
 	Notices []string `json:"notices"`
 }
@@ -56,7 +58,7 @@ type Site struct {
 	MemberCount      int    `json:"member_count"`
 	UnreachableCount int    `json:"unreachable_count"`
 	OwnedCount       int    `json:"owned_count"`
-	// FreeEstimate comes from gossiped hints, which are coarse and a few seconds old.
+	// FreeEstimate comes from the matchmakers. It is a few seconds old, and 0 for an unreachable site.
 	FreeEstimate int `json:"free_estimate"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`

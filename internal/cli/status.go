@@ -21,6 +21,9 @@ func printOverview(text *printer, overview api.Overview) {
 	text.printLinef("%s in site %s: %s", overview.Name, overview.Site, describeState(&overview))
 	text.printRow("  Identity", cmp.Or(overview.HostID, "none yet")+" at "+overview.Endpoint)
 	text.printRow("  Addresses", fmt.Sprintf("%s allocated, %s free", formatCount(overview.AllocationCount), formatCount(overview.FreeCount)))
+	if overview.PendingExportCount > 0 {
+		text.printRow("  Pending exports", formatCount(overview.PendingExportCount)+" for other sites, unusable until a majority of this site's voters answers")
+	}
 	if overview.ClusterID != "" {
 		text.printRow("  Cluster", fmt.Sprintf("%s, %s, %s", overview.ClusterID,
 			formatQuantity(overview.MemberCount, "host"), formatQuantity(overview.NeighborCount, "connected peer")))

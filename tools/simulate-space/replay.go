@@ -82,6 +82,9 @@ func replayWorkload(selected options, output io.Writer) error {
 	r.advanceTo(header.End.Duration())
 	r.printReport(output)
 	r.cluster.Heal()
+	for _, member := range r.hosts {
+		member.Resume()
+	}
 	fmt.Fprintf(output, "convergence: seconds=%.2f\n", r.cluster.RequireConvergence(time.Minute).Seconds())
 	return nil
 }

@@ -117,9 +117,7 @@ func (r *replay) countRanges() int { return r.hosts[0].Node.Replica.Ring().Count
 func (r *replay) describeRing() string {
 	cidrCount, hostCount := 0, float64(len(r.hosts))
 	for _, member := range r.hosts {
-		for span := range member.Node.Allocator.CopySpace().Owned.Spans() {
-			cidrCount += len(span.SplitAligned())
-		}
+		cidrCount += len(member.Node.Allocator.CopySpace().Owned.ListAligned())
 	}
 	return fmt.Sprintf("ranges=%.2f cidrs=%.2f", float64(r.countRanges())/hostCount, float64(cidrCount)/hostCount)
 }
@@ -133,13 +131,13 @@ func (r *replay) measureBurst(burst trace.Burst) {
 	}
 	initialGrantCounts := make(map[*simulator.Host]uint64)
 	for _, donor := range r.cluster.Hosts {
-		initialGrantCounts[donor] = donor.Counters["supply.grants_sent"]
+		initialGrantCounts[donor] = donor.Counters["refill.grants_sent"]
 	}
 	initialDialCount := r.cluster.Network.Sent.Dials
 	r.cluster.AfterFunc(burst.Duration.Duration()+burstSettleTime, func() {
 		var totalCount, maxCount uint64
 		for donor, initialCount := range initialGrantCounts {
-			grantCount := donor.Counters["supply.grants_sent"] - initialCount
+			grantCount := donor.Counters["refill.grants_sent"] - initialCount
 			totalCount, maxCount = totalCount+grantCount, max(maxCount, grantCount)
 		}
 		r.burstReports = append(r.burstReports, fmt.Sprintf("burst: hosts=%d hosts_below_free_limit=%d grants=%d busiest_donor_grants=%d dials=%d new_ranges=%d",
@@ -156,10 +154,10 @@ func (r *replay) printReport(output io.Writer) {
 		fmt.Fprintln(output, line)
 	}
 	fmt.Fprintf(output, "starts: %v waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n",
-		r.phaseStarts, counters["supply.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
-	traffic, grantCount := r.cluster.Network.Sent, counters["supply.grants_received"]
+		r.phaseStarts, counters["refill.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
+	traffic, grantCount := r.cluster.Network.Sent, counters["refill.grants_received"]
 	fmt.Fprintf(output, "grants: count=%d requests_per_grant=%.2f dials_per_grant=%.3f\n", grantCount,
-		float64(counters["supply.requests_sent"])/float64(max(grantCount, 1)), float64(traffic.Dials)/float64(max(grantCount, 1)))
+		float64(counters["refill.requests_sent"])/float64(max(grantCount, 1)), float64(traffic.Dials)/float64(max(grantCount, 1)))
 	seconds := (r.cluster.Now() - r.startedAt).Seconds()
 	hostSeconds := float64(len(r.hosts)) * seconds
 	fmt.Fprintf(output, "per host: %s bytes_per_second=%.0f frames_per_second=%.2f\n", r.describeRing(), float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds)

@@ -35,6 +35,14 @@ func (s *Set) CountInSpan(span Span) int {
 // Copy returns an independent copy.
 func (s *Set) Copy() *Set { return &Set{*s.Clone()} }
 
+// ListAligned returns the fewest CIDRs that make up the set, in ascending order.
+func (s *Set) ListAligned() (parts []Span) {
+	for span := range s.Spans() {
+		parts = append(parts, span.SplitAligned()...)
+	}
+	return parts
+}
+
 // Spans iterates over the maximal spans of the set in ascending order. The set
 // must not change during the iteration.
 func (s *Set) Spans() iter.Seq[Span] {

@@ -17,12 +17,14 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/claims"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
 // DefaultReuseDelay is how long a released address stays unused by default,
@@ -65,7 +67,8 @@ type Node struct {
 	Membership *membership.Membership
 	Ownership  *ownership.Ownership
 	Planner    *planning.Planner
-	Refill     *refill.Supply
+	Refill     *refill.Refill
+	Claims     *claims.Claims
 
 	config      Config
 	environment *env.Environment
@@ -94,7 +97,10 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
-	n.Refill = refill.New(environment, network, n.Replica, n.Membership, n.Ownership, n.Allocator)
+	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
+	sender := transfer.NewSender(host)
+	n.Refill = refill.New(host, sender)
+	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	return n
 }
 
@@ -126,7 +132,8 @@ func (n *Node) Start(afterReboot bool) error {
 	n.Founder.Start(self)
 	n.Membership.Start(self)
 	n.Ownership.Start()
-	n.Refill.Start(self)
+	n.Refill.Start(self.Node)
+	n.Claims.Start()
 	n.startLifecycle(mayBeStale)
 	return nil
 }

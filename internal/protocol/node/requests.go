@@ -37,7 +37,9 @@ func NeedsEnqueue(err error) bool {
 func (n *Node) Enqueue(request refill.Request) {
 	state := n.State()
 	switch {
-	case state == Serving || state == Importing && request.IsClaim:
+	case request.IsClaim && (state == Serving || state == Importing):
+		n.Claims.Enqueue(request)
+	case state == Serving:
 		n.Refill.Enqueue(request)
 	case isTransient(state) && len(n.deferred) < maxDeferredCount:
 		deferred := &deferredRequest{Request: request}

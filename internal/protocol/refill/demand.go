@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
@@ -14,8 +14,12 @@ const (
 	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
-	// minLeadTime is the demand that the low watermark covers at any rate.
-	minLeadTime = 25 * time.Millisecond
+	// While space is plentiful, the low watermark covers stallLeadTime of sustained
+	// demand, for a first grant from a slow disk.
+	stallLeadTime     = 4 * time.Second
+	maxStallWatermark = 3 * maxReserve
+	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
+	urgentLeadTime = 50 * time.Millisecond
 	// slowGrantLeadCount is the number of consecutive slow grants that the low watermark covers.
 	slowGrantLeadCount = 8
 	// burstWindow and sustainedWindow are the time constants of the two rate averages.
@@ -25,65 +29,142 @@ const (
 	maxIdleRequestCount = 512
 )
 
-// demand holds exponentially weighted averages of the allocations per second.
-type demand struct {
-	burstRate, sustainedRate float64
-	createdCount             uint64
-	observedAt               time.Duration
+// startRates holds exponentially weighted averages of the allocations per second.
+type startRates struct {
+	burst, sustained float64
 }
 
-// addSample assumes that the allocations since the last sample were evenly spaced.
-func (d *demand) addSample(now time.Duration, createdCount uint64) {
-	elapsed := max(now-d.observedAt, time.Nanosecond).Seconds()
-	rate := float64(createdCount-d.createdCount) / elapsed
-	d.burstRate -= (rate - d.burstRate) * math.Expm1(-elapsed/burstWindow.Seconds())
-	d.sustainedRate -= (rate - d.sustainedRate) * math.Expm1(-elapsed/sustainedWindow.Seconds())
-	d.createdCount, d.observedAt = createdCount, now
+// addSample assumes that count allocations were evenly spaced over elapsed.
+func (s *startRates) addSample(elapsed time.Duration, count uint64) {
+	seconds := max(elapsed, time.Nanosecond).Seconds()
+	rate := float64(count) / seconds
+	s.burst -= (rate - s.burst) * math.Expm1(-seconds/burstWindow.Seconds())
+	s.sustained -= (rate - s.sustained) * math.Expm1(-seconds/sustainedWindow.Seconds())
 }
 
 // predictCount returns the allocations to expect within horizon at the burst rate.
-func (d *demand) predictCount(horizon time.Duration) int { return int(d.burstRate * horizon.Seconds()) }
+func (s *startRates) predictCount(horizon time.Duration) int { return int(s.burst * horizon.Seconds()) }
 
 // countRecent returns about the number of allocations in the last sustainedWindow.
-func (d *demand) countRecent() int { return int(d.sustainedRate * sustainedWindow.Seconds()) }
+func (s *startRates) countRecent() int { return int(s.sustained * sustainedWindow.Seconds()) }
 
-// observeDemand samples the allocator and returns its counts.
-func (s *Supply) observeDemand() allocator.Counts {
-	counts := s.local.Counts()
-	s.demand.addSample(s.environment.Now(), counts.Created)
-	return counts
+// shortage describes what the host lacks at one instant. Negative counts are a surplus.
+type shortage struct {
+	freeCount int
+	// missingCount is what the waiters and the low watermark need together.
+	missingCount int
+	// urgentCount is what the waiters and the next urgentLeadTime need.
+	urgentCount int
+	// extraCount and extraUrgentCount are what an order adds to these counts, so
+	// that the next start does not cause another.
+	extraCount, extraUrgentCount int
+	waiterCount                  int
+	longestWait                  time.Duration
 }
 
-// computeReserve returns the low watermark of an idle host in a domain with
-// meanFreeCount free addresses per host. Reserves shrink as space becomes scarce.
-func computeReserve(meanFreeCount int) int { return min(max(meanFreeCount/6, 1), maxReserve) }
+// demand sizes the host's reserve and its orders, from its start rate and its site's free space.
+type demand struct {
+	host   *transfer.Host
+	budget *retryBudget
+	// outlook is the last that a matchmaker has sent.
+	outlook      outlook
+	rates        startRates
+	createdCount uint64
+	observedAt   time.Duration
+}
 
-// computeRetainedCount returns what an idle donor keeps. The margin above the
-// reserve keeps a donation from causing the donor's own refill.
-func computeRetainedCount(meanFreeCount int) int { return computeReserve(meanFreeCount) * 5 / 4 }
+// observe samples the start rate, and returns the free count.
+func (d *demand) observe() int {
+	counts, now := d.host.Allocator.Counts(), d.host.Now()
+	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
+	d.createdCount, d.observedAt = counts.Created, now
+	return counts.Free
+}
+
+// estimateMeanFree returns the free addresses per host of the own site. Without an
+// outlook it assumes that the block is three quarters full.
+func (d *demand) estimateMeanFree() int {
+	if len(d.outlook) == 0 {
+		return int(d.host.State.Plan().Size()) / d.host.CountMembers() / 4
+	}
+	own := d.outlook.find(d.host.Member.Self().Domain).computeMeanFree()
+	// A site without space still wants reserves if the others have plenty.
+	return int(max(own, d.outlook.sum().computeMeanFree()/2))
+}
+
+// computeReserve returns the low watermark of an idle host. With under two free
+// addresses per host, even a reserve of one only moves them around.
+func (d *demand) computeReserve() int {
+	mean := d.estimateMeanFree()
+	return min(max(mean/6, 1), mean/2, maxReserve)
+}
 
 // computeLowWatermark returns the free count below which the host asks for space.
-func (s *Supply) computeLowWatermark() int {
-	// With under two free addresses per host, even a reserve of one only moves them around.
-	reserve := min(computeReserve(s.getOwnTotals().computeMeanFree()), s.sumTotals().computeMeanFree()/2)
-	return max(
+func (d *demand) computeLowWatermark() int {
+	reserve := d.computeReserve()
+	// The bound keeps a host with slow grants from starving its peers in a nearly full block.
+	slowGrantMargin := min(int(d.rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds()), 2*d.estimateMeanFree())
+	return slowGrantMargin + max(
 		reserve,
-		min(s.demand.predictCount(burstLeadTime), maxBurstWatermark, 8*reserve),
-		s.demand.predictCount(max(minLeadTime, 2*s.refill.latency)),
-	) + s.computeSlowGrantMargin()
+		min(int(min(d.rates.burst, d.rates.sustained)*stallLeadTime.Seconds()), maxStallWatermark, d.estimateMeanFree()/2),
+		min(d.rates.predictCount(burstLeadTime), maxBurstWatermark, 8*reserve),
+		d.rates.predictCount(max(urgentLeadTime/2, 2*d.budget.latency)),
+	)
 }
 
-// computeSlowGrantMargin returns what slow grants add to the low watermark. The
-// bound keeps a host from starving its peers in a nearly full block.
-func (s *Supply) computeSlowGrantMargin() int {
-	return min(int(s.demand.sustainedRate*slowGrantLeadCount*s.refill.excessLatency.Seconds()), 2*s.sumTotals().computeMeanFree())
+// CountRetained returns the free addresses that only urgent demand can take from the
+// host. The margin keeps a donation from causing the donor's own refill.
+func (d *demand) CountRetained() int {
+	d.observe()
+	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
 }
 
-// computeRefillSize returns how far above the low watermark a request aims. Few
+// CountExportable returns the host's share of what its site can give to others
+// without starting to import.
+func (d *demand) CountExportable() int {
+	own := d.outlook.find(d.host.Member.Self().Domain)
+	return max(0, int(own.computeMeanFree()-importStopRatio*d.outlook.computeTargetMean(own)))
+}
+
+// IsScarce reports whether the own site is over 90% full, or its state is unknown.
+func (d *demand) IsScarce() bool {
+	own := d.outlook.find(d.host.Member.Self().Domain)
+	return 9*own.FreeCount <= own.HeldCount
+}
+
+// computeExtraCount returns how far above the low watermark an order aims. Few
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
-func (s *Supply) computeRefillSize(meanFreeCount int) int {
-	idleCount := min(meanFreeCount/2, maxIdleRequestCount, max(int(s.state.Plan().Size()/256), maxReserve))
-	burstCount := min(max(s.demand.predictCount(time.Second), s.demand.countRecent()), 2*meanFreeCount)
-	return max(idleCount, burstCount, s.demand.countRecent()/4)
+func (d *demand) computeExtraCount() int {
+	mean := d.estimateMeanFree()
+	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.State.Plan().Size()/256), maxReserve))
+	burstCount := min(max(d.rates.predictCount(burstLeadTime), d.rates.countRecent()), 2*mean)
+	return max(idleCount, burstCount, d.rates.predictCount(urgentLeadTime))
+}
+
+func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
+	freeCount := d.observe()
+	lowWatermark := d.computeLowWatermark()
+	urgentWatermark := min(d.rates.predictCount(urgentLeadTime), lowWatermark/2)
+	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
+		urgentWatermark = max(urgentWatermark, 1)
+	}
+	return shortage{
+		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
+		missingCount: waiterCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
+		urgentCount: waiterCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
+	}
+}
+
+// predictNextChange returns the loop time at which the inventory may have changed
+// without an event, because a rate has decayed or a reuse delay has ended.
+func (d *demand) predictNextChange() time.Duration {
+	counts := d.host.Allocator.Counts()
+	switch {
+	case d.rates.predictCount(time.Second) > 0:
+		return d.host.Now() + 2*burstWindow
+	case counts.Ready < counts.Free || d.budget.excessLatency > 0 && d.rates.countRecent() > 0:
+		return d.host.Now() + sustainedWindow/2
+	}
+	return distantFuture
 }

@@ -7,43 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
-// settleTime lets hints and totals reach every host.
-const settleTime = 10 * time.Second
-
-// newCluster adds one site for each of siteSizes, named a, b, c.
-func newCluster(t testing.TB, cidr string, siteSizes ...int) *simulator.Cluster {
-	_, isBenchmark := t.(*testing.B)
-	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: cidr, IsLarge: isBenchmark})
-	for index, size := range siteSizes {
-		cluster.AddHosts(string(rune('a'+index)), size)
-	}
-	return cluster
-}
-
-func startCluster(t testing.TB, cidr string, siteSizes ...int) *simulator.Cluster {
-	cluster := newCluster(t, cidr, siteSizes...)
-	cluster.Bootstrap()
-	cluster.RunFor(settleTime)
-	return cluster
-}
-
-func countFree(host *simulator.Host) int { return host.Node.Allocator.Counts().Free }
-
-func findLowestFree(host *simulator.Host) block.Offset {
-	return host.Node.Allocator.CopySpace().Ready.Minimum()
-}
-
 // fillSlowly allocates on host until it has freeCount free addresses.
 func fillSlowly(t *testing.T, cluster *simulator.Cluster, host *simulator.Host, freeCount int) {
-	for range countFree(host) - freeCount {
+	for range refilltest.CountFree(host) - freeCount {
 		require.NoError(t, host.AllocateNext().Wait().Err)
-		cluster.RunFor(time.Millisecond)
+		cluster.RunFor(100 * time.Millisecond)
 	}
-	cluster.RunFor(settleTime)
-	require.Equal(t, freeCount, countFree(host))
+	cluster.RunFor(refilltest.SettleTime)
+	require.Equal(t, freeCount, refilltest.CountFree(host))
 }
 
 // startBurst makes 500 open-loop requests to each of hosts within one second, and
@@ -76,16 +51,4 @@ func dropMessages(cluster *simulator.Cluster, isDropped func(*simulator.Message)
 			message.Deliver()
 		}
 	}
-}
-
-// requireQuiescence runs until no host sends a frame for a minute.
-func requireQuiescence(t *testing.T, cluster *simulator.Cluster) {
-	t.Helper()
-	for range 10 {
-		frameCount := cluster.Network.Sent.Frames
-		if cluster.RunFor(time.Minute); cluster.Network.Sent.Frames == frameCount {
-			return
-		}
-	}
-	require.Fail(t, "an idle cluster still sends frames after 10 minutes")
 }

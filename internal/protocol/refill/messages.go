@@ -1,46 +1,99 @@
 package refill
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
-// Message kinds. Values are part of the wire format.
+// Message kinds. Values are part of the wire format. Packages claims, handover and
+// transfer use 6, 7 and 9 to 11, and the first release also sent 5 and 8.
 const (
-	kindSpaceRequest = messaging.SupplyKinds + iota
-	kindSpaceReply
-	kindWant
-	kindOffer
-	kindOfferList
-	kindHints
-	kindClaimRequest
-	kindClaimReply
-	kindBalanceOrder
-	kindHandoverProposal
-	kindHandoverConsent
-	kindRecords
+	kindSpaceRequest = messaging.SupplyKinds + 0
+	kindSpaceReply   = messaging.SupplyKinds + 1
+	kindWant         = messaging.SupplyKinds + 2
+	kindOffer        = messaging.SupplyKinds + 3
+	kindOfferList    = messaging.SupplyKinds + 4
+	kindReport       = messaging.SupplyKinds + 12
+	kindOutlook      = messaging.SupplyKinds + 13
+	kindOrder        = messaging.SupplyKinds + 14
+	kindResult       = messaging.SupplyKinds + 15
 )
 
-// spaceRequest asks a donor for any free addresses.
+// scope names a set of hosts: those that a report describes, or that may fill an order.
+type scope uint8
+
+const (
+	scopeHost scope = iota
+	// scopeGroup is the hosts that report to one matchmaker.
+	scopeGroup
+	scopeSite
+	scopeFleet
+)
+
+// report tells a matchmaker the sender's inventory. One without hosts withdraws it.
+type report struct {
+	Scope     scope     `cbor:"1,keyasint,omitempty"`
+	Inventory inventory `cbor:"2,keyasint"`
+}
+
+// order asks a matchmaker, or with scopeHost a donor, for free addresses.
+type order struct {
+	ID        uint32              `cbor:"1,keyasint,omitempty"`
+	Recipient ownership.Recipient `cbor:"2,keyasint"`
+	Count     int                 `cbor:"3,keyasint,omitempty"`
+	// UrgentCount is the part of Count that justifies taking reserves.
+	UrgentCount int   `cbor:"4,keyasint,omitempty"`
+	Scope       scope `cbor:"5,keyasint,omitempty"`
+	// MaxPartSize, if positive, spreads the order over several donors, because some are paused.
+	MaxPartSize int `cbor:"6,keyasint,omitempty"`
+}
+
+// split returns the first count addresses of the order, the urgent ones first, and the rest.
+func (o order) split(count int) (part, rest order) {
+	part, rest = o, o
+	part.Count, part.UrgentCount = min(count, o.Count), min(count, o.UrgentCount)
+	rest.Count, rest.UrgentCount = o.Count-part.Count, o.UrgentCount-part.UrgentCount
+	return part, rest
+}
+
+// result answers a part of an order. A matchmaker sends one at once, to show that it runs.
+type result struct {
+	ID uint32 `cbor:"1,keyasint,omitempty"`
+	// SettledCount is the part of the order that needs no further result.
+	SettledCount int `cbor:"2,keyasint,omitempty"`
+	// ExportCount is the part of the order that has just gone to another site, and
+	// IsExport marks the results for that part.
+	ExportCount int  `cbor:"3,keyasint,omitempty"`
+	IsExport    bool `cbor:"8,keyasint,omitempty"`
+	// IsExhausted means that the matchmaker knows no source for any part.
+	IsExhausted bool           `cbor:"4,keyasint,omitempty"`
+	Donor       hostid.Node    `cbor:"5,keyasint,omitempty"`
+	Grant       transfer.Grant `cbor:"6,keyasint,omitzero"`
+	// Inventory is the sender's, for the scope of the order.
+	Inventory inventory `cbor:"7,keyasint,omitzero"`
+}
+
+// spaceRequest asks a donor directly. Every release understands it and the following messages.
 type spaceRequest struct {
 	ID        uint32              `cbor:"1,keyasint,omitempty"`
 	Recipient ownership.Recipient `cbor:"2,keyasint"`
 	// Count is the most addresses to grant. 0 asks only for the donor's offer.
-	Count uint32 `cbor:"3,keyasint,omitempty"`
-	// UrgentCount is what queued and imminent allocations need. For them a donor gives up its reserve.
+	Count       uint32 `cbor:"3,keyasint,omitempty"`
 	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
-	// AcceptsDelayed means that the sender has found no address past its reuse delay.
+	// AcceptsDelayed lets a donor of the first release grant addresses in their reuse delay.
 	AcceptsDelayed bool `cbor:"5,keyasint,omitempty"`
-	// IsBalancing limits the grant to what the donor's domain can spare.
+	// IsBalancing marks the imports of the first release. It takes the hosts of later
+	// ones to be empty, so they refuse these.
 	IsBalancing bool `cbor:"6,keyasint,omitempty"`
-	// MinCountPerRange is the fewest addresses, beyond UrgentCount, that justify one more range in the ring.
-	MinCountPerRange uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // spaceReply answers a spaceRequest. Without Records it is a refusal.
@@ -49,7 +102,7 @@ type spaceReply struct {
 	Records ring.Records `cbor:"2,keyasint,omitempty"`
 	// Remaining is what the donor could still give to the requester.
 	Remaining offer `cbor:"3,keyasint"`
-	// Referrals are other donors, from the donor's hints.
+	// Referrals are the other donors that a host of the first release knows.
 	Referrals []offer           `cbor:"4,keyasint,omitempty"`
 	Delays    []allocator.Delay `cbor:"5,keyasint,omitempty"`
 }
@@ -59,12 +112,12 @@ type offer struct {
 	_      struct{} `cbor:",toarray"`
 	Domain hostid.Domain
 	Node   hostid.Node
-	// SpareCount excludes the host's reserve, ReadyCount includes it, and
-	// FreeCount also includes the addresses in their reuse delay.
+	// SpareCount excludes the host's reserve. ReadyCount is what urgent demand can
+	// take at once, and FreeCount what it can take with AcceptsDelayed.
 	SpareCount, ReadyCount, FreeCount uint32
 }
 
-// want is flooded by a host whose hints have failed.
+// want is flooded by a host that matchmaking has not helped.
 type want struct {
 	Domain hostid.Domain `cbor:"1,keyasint,omitempty"`
 	// SamplingPeriod n asks a random one in n hosts to offer. 0 asks all.
@@ -76,92 +129,90 @@ type offerList struct {
 	Offers []offer `cbor:"1,keyasint,omitempty"`
 }
 
-type hintList struct {
-	Hints []hint `cbor:"1,keyasint,omitempty"`
-}
-
-// claimRequest asks an owner for specific addresses.
-type claimRequest struct {
-	Recipient ownership.Recipient `cbor:"1,keyasint"`
-	// Addresses has a ContainerID where the sender's container already holds the address.
-	Addresses []addressHolder `cbor:"2,keyasint,omitempty"`
-}
-
-// claimReply lists the addresses of a claimRequest that are not granted.
-type claimReply struct {
-	Held  []addressHolder `cbor:"1,keyasint,omitempty"`
-	Moved []addressOwner  `cbor:"2,keyasint,omitempty"`
-}
-
-type addressHolder struct {
-	_           struct{} `cbor:",toarray"`
-	Offset      block.Offset
-	ContainerID string
-}
-
-type addressOwner struct {
-	_       struct{} `cbor:",toarray"`
-	Offset  block.Offset
-	Owner   hostid.ID
-	Version ring.Version
-}
-
-// balanceOrder tells a host to request Count addresses from another Domain.
-type balanceOrder struct {
-	Domain hostid.Domain `cbor:"1,keyasint,omitempty"`
-	Count  uint32        `cbor:"2,keyasint,omitempty"`
-}
-
-// handoverProposal asks a host whether it takes space that it has not requested.
-type handoverProposal struct {
-}
-
-type handoverConsent struct {
-	Recipient ownership.Recipient `cbor:"1,keyasint"`
-}
-
-// recordList delivers a claim or a handover sooner than gossip does.
-type recordList struct {
-	Records ring.Records      `cbor:"1,keyasint,omitempty"`
-	Delays  []allocator.Delay `cbor:"2,keyasint,omitempty"`
-}
-
-func (s *Supply) registerHandlers() {
-	registerHandler(s, kindSpaceRequest, s.handleSpaceRequest)
-	registerHandler(s, kindSpaceReply, s.handleSpaceReply)
-	registerHandler(s, kindWant, s.handleWant)
-	registerHandler(s, kindOffer, s.handleOffer)
-	registerHandler(s, kindOfferList, s.handleOfferList)
-	registerHandler(s, kindHints, s.handleHints)
-	registerHandler(s, kindClaimRequest, s.handleClaimRequest)
-	registerHandler(s, kindClaimReply, s.handleClaimReply)
-	registerHandler(s, kindBalanceOrder, s.handleBalanceOrder)
-	registerHandler(s, kindHandoverProposal, s.handleHandoverProposal)
-	registerHandler(s, kindHandoverConsent, s.handleHandoverConsent)
-	registerHandler(s, kindRecords, func(from hostid.Node, list *recordList) error { return s.receiveGrant(from, list.Records, list.Delays) })
-}
-
-// registerHandler records each contact with a peer, and drops the host's own floods.
-func registerHandler[Body any](s *Supply, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
-	messaging.Register(s.network, kind, func(from hostid.Node, body *Body) error {
-		if from == s.self.Node {
-			return nil
+func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
+	router := messageRouter{r.host.Network, self, r.Timeouts}
+	registerHandler(router, kindSpaceRequest, r.donor.handleSpaceRequest)
+	registerHandler(router, kindSpaceReply, r.search.handleSpaceReply)
+	registerHandler(router, kindWant, r.search.wants.handleWant)
+	registerHandler(router, kindOffer, r.search.wants.handleOffer)
+	registerHandler(router, kindOfferList, r.search.wants.handleOfferList)
+	registerHandler(router, kindReport, func(from hostid.Node, received *report) error {
+		if received.Scope >= scopeFleet {
+			return fmt.Errorf("refill: a report has scope %d", received.Scope)
 		}
-		s.contactAt = s.environment.Now()
+		err := checkInventories(received.Inventory)
+		if err == nil {
+			r.matchmaker.storeInventory(received.Scope, from, received.Inventory)
+		}
+		return err
+	})
+	registerHandler(router, kindOutlook, func(from hostid.Node, received *outlook) error {
+		err := checkInventories(*received...)
+		if err == nil {
+			r.demand.outlook = *received
+			r.links.setState(from, linkHealthy)
+			r.retryRequests()
+		}
+		return err
+	})
+	registerHandler(router, kindOrder, r.handleOrder)
+	registerHandler(router, kindResult, func(from hostid.Node, received *result) error {
+		if err := cmp.Or(checkInventories(received.Inventory), checkCounts(received.SettledCount, received.ExportCount)); err != nil {
+			return err
+		}
+		return calls.handleResult(from, *received)
+	})
+}
+
+func (r *Refill) handleOrder(from hostid.Node, received *order) error {
+	if err := checkCounts(received.Count, received.UrgentCount, received.Count-received.UrgentCount, received.MaxPartSize); err != nil {
+		return err
+	}
+	reply := func(answer result) {
+		answer.ID = received.ID
+		r.host.Network.Send(from, kindResult, answer)
+	}
+	if received.Scope > scopeFleet {
+		return fmt.Errorf("refill: an order has scope %d", received.Scope)
+	}
+	if received.Scope != scopeHost {
+		r.matchmaker.handleOrder(*received, reply)
+		return nil
+	}
+	r.waiters.serve()
+	r.donor.fillOrder(*received, func(answer result) {
+		answer.Inventory = r.links.reporter.buildForOne()[0]
+		reply(answer)
+	})
+	return nil
+}
+
+type messageRouter struct {
+	network  messaging.Network
+	self     hostid.Node
+	timeouts *Timeouts
+}
+
+// registerHandler records each contact with a peer.
+func registerHandler[Body any](router messageRouter, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
+	messaging.Register(router.network, kind, func(from hostid.Node, body *Body) error {
+		if from != router.self {
+			router.timeouts.RecordContact()
+		}
 		return handle(from, body)
 	})
 }
 
-func checkSender(from, named hostid.Node) error {
-	if from != named {
-		return fmt.Errorf("supply: a message from node %s names node %s as its sender", from, named)
+func checkInventories(inventories ...inventory) error {
+	if slices.ContainsFunc(inventories, func(current inventory) bool { return !current.isValid() }) {
+		return errors.New("refill: an inventory has a negative or excessive count")
 	}
 	return nil
 }
 
-func checkLength(name string, length, limit int) error {
-	if length > limit {
-		return fmt.Errorf("supply: %d %s exceed the limit of %d per message", length, name, limit)
+func checkCounts(counts ...int) error {
+	if slices.Min(counts) < 0 || slices.Max(counts) > maxInventoryCount {
+		return fmt.Errorf("refill: one of the counts %v is negative or excessive", counts)
 	}
 	return nil
 }

@@ -11,17 +11,19 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/refilltest"
 )
 
 // The bodies are spelled out, so this test also fixes the wire format's kinds and keys.
 func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
-	cluster := newCluster(t, "10.32.0.0/24", 3)
+	cluster := refilltest.NewCluster(t, "10.32.0.0/24", 3)
 	cluster.Options.IsLarge = true // Interception would wrap each body.
 	cluster.Bootstrap()
 	sender, receiver := cluster.Hosts[0], cluster.Hosts[1]
 	self, other := ownership.Recipient{ID: sender.ID()}, ownership.Recipient{ID: cluster.Hosts[2].ID()}
 	ownOffer, otherOffer := []any{self.ID.Domain, self.ID.Node, 1, 1, 1}, []any{other.ID.Domain, other.ID.Node, 1, 1, 1}
 	outside := ring.Records{{Span: block.NewSpan(0, 300), Register: ring.Register{Version: ring.Version{Generation: 9}, Owner: self.ID, Author: self.ID}}}
+	negative := []int{1, 1, 1, -1, 1, 1, 1, 1}
 	type body = map[int]any
 	type testCase struct {
 		kindIndex messaging.Kind
@@ -33,21 +35,27 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 		{1, body{2: outside, 3: ownOffer}},
 		{3, otherOffer},
 		{4, body{1: slices.Repeat([]any{ownOffer}, 65)}},
-		{5, body{1: slices.Repeat([]any{[]int{0, 1, 1, 1}}, 1<<16+1)}},
-		{6, body{1: other, 2: []any{[]any{findLowestFree(receiver), ""}}}},
-		{6, body{1: self, 2: []any{[]any{findLowestFree(receiver), ""}, []any{uint32(math.MaxUint32), ""}}}},
-		{6, body{1: self, 2: slices.Repeat([]any{[]any{findLowestFree(receiver), ""}}, 1025)}},
+		{6, body{1: other, 2: []any{[]any{refilltest.FindLowestFree(receiver), ""}}}},
+		{6, body{1: self, 2: []any{[]any{refilltest.FindLowestFree(receiver), ""}, []any{uint32(math.MaxUint32), ""}}}},
+		{6, body{1: self, 2: slices.Repeat([]any{[]any{refilltest.FindLowestFree(receiver), ""}}, 1025)}},
 		{7, body{1: slices.Repeat([]any{[]any{1, "web"}}, 1025)}},
 		{10, body{1: other}},
 		{11, body{1: outside}},
+		{11, body{2: []any{[]any{1, []any{[]int{0, 300}}}}}},
+		{12, body{1: 3}},
+		{12, body{2: negative}},
+		{13, []any{negative}},
+		{14, body{2: self, 3: 1, 4: 2}},
+		{14, body{2: self, 3: 1, 5: 4}},
+		{15, body{2: -1}},
 	}
-	for kindIndex := range messaging.Kind(12) {
+	for _, kindIndex := range []messaging.Kind{0, 1, 2, 3, 4, 6, 7, 9, 10, 11, 12, 13, 14, 15} {
 		testCases = append(testCases, testCase{kindIndex, "text"})
 	}
 	digest := receiver.Node.Replica.Ring().Digest()
 	for index, current := range testCases {
 		sender.Node.Overlay.Send(receiver.ID().Node, messaging.SupplyKinds+current.kindIndex, current.body)
-		cluster.RunFor(settleTime)
+		cluster.RunFor(refilltest.SettleTime)
 		require.EqualValues(t, index+1, receiver.Counters["overlay.payloads_rejected"], "case %d", index)
 		require.Equal(t, digest, receiver.Node.Replica.Ring().Digest(), "case %d", index)
 	}

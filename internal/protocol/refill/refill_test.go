@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,47 +10,48 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
 func TestBurstIsRefilledBeforeAnyStartWaits(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/20", 12)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 12)
 	for _, host := range cluster.Hosts[:2] {
 		fillSlowly(t, cluster, host, 99)
 	}
 	startBurst(t, cluster, cluster.Hosts[:2]...)
 	counters := cluster.SumCounters()
-	require.Zero(t, counters["supply.requests_waited"])
-	require.LessOrEqual(t, counters["supply.grants_sent"], uint64(10))
+	require.Zero(t, counters["refill.requests_waited"])
+	require.LessOrEqual(t, counters["refill.grants_sent"], uint64(10))
 	for _, host := range cluster.Hosts {
-		require.GreaterOrEqual(t, countFree(host), 48, "%s gave up its reserve", host)
+		require.GreaterOrEqual(t, refilltest.CountFree(host), 48, "%s gave up its reserve", host)
 	}
 	for _, host := range cluster.Hosts[:2] {
-		require.Less(t, countFree(host), 350, "%s took more than it needs", host)
+		require.Less(t, refilltest.CountFree(host), 350, "%s took more than it needs", host)
 	}
-	requireQuiescence(t, cluster)
+	refilltest.RequireQuiescence(t, cluster)
 }
 
 func TestBurstHedgesPausedDonors(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/19", 12)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/19", 12)
 	fillSlowly(t, cluster, cluster.Hosts[0], 99)
 	for _, host := range cluster.Hosts[6:] {
 		host.Pause()
 	}
 	require.Less(t, startBurst(t, cluster, cluster.Hosts[0]), 10*time.Millisecond)
-	require.Positive(t, cluster.SumCounters()["supply.requests_hedged"])
+	require.Positive(t, cluster.SumCounters()["refill.requests_timed_out"])
 }
 
 func TestOneHostAllocatesTheWholeBlock(t *testing.T) {
 	for name, concurrency := range map[string]int{"sequential": 1, "concurrent": 64} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startCluster(t, "10.32.0.0/19", 6, 4, 2)
+			cluster := refilltest.StartCluster(t, "10.32.0.0/19", 6, 4, 2)
 			host := cluster.Hosts[7]
 			allocateRemainder(t, cluster, host, concurrency)
 			refused := host.AllocateNext().Wait()
 			require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
 			require.LessOrEqual(t, refused.Latency, refill.RequestTimeout)
-			requireQuiescence(t, cluster)
+			refilltest.RequireQuiescence(t, cluster)
 
 			// Addresses in their reuse delay are usable too, once there are no others.
 			for _, id := range host.ListContainers()[:300] {
@@ -60,43 +62,43 @@ func TestOneHostAllocatesTheWholeBlock(t *testing.T) {
 	}
 }
 
-// U15: an exhausted host without a reachable donor refuses instead of waiting forever.
-func TestU15IsolatedHostRefusesWithinOneSecond(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/24", 3, 3)
+// An exhausted host without a reachable donor refuses instead of waiting forever.
+func TestIsolatedHostRefusesWithinOneSecond(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3, 3)
 	host := cluster.Hosts[0]
 	cluster.Isolate(host)
-	require.Equal(t, countFree(host), host.AllocateMany(countFree(host)))
+	require.Equal(t, refilltest.CountFree(host), host.AllocateMany(refilltest.CountFree(host)))
 	for range 10 {
 		refused := host.AllocateNext().Wait()
 		require.ErrorIs(t, refused.Err, allocator.ErrNoSpace)
 		require.Less(t, refused.Latency, time.Second)
 	}
 	cluster.Heal()
-	cluster.RunFor(settleTime)
-	require.Positive(t, countFree(host), "the host must refill without a further request")
+	cluster.RunFor(refilltest.SettleTime)
+	require.Positive(t, refilltest.CountFree(host), "the host must refill without a further request")
 }
 
 func TestFindsTheOnlyReachableDonorJustAfterACut(t *testing.T) {
 	for _, donorIndex := range []int{1, 7, 13, 19} {
-		cluster := startCluster(t, "10.32.0.0/22", 20, 3)
+		cluster := refilltest.StartCluster(t, "10.32.0.0/22", 20, 3)
 		host, donor := cluster.Hosts[0], cluster.Hosts[donorIndex]
 		cluster.Isolate(host, donor)
-		expectedCount := countFree(host) + countFree(donor)
+		expectedCount := refilltest.CountFree(host) + refilltest.CountFree(donor)
 		require.Equal(t, expectedCount, host.AllocateMany(expectedCount+1))
 	}
 }
 
-func TestWantFindsSpaceThatHintsHide(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/24", 10, 10)
+func TestWantFindsSpaceThatNoMatchmakerKnows(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 10, 10)
 	holder := cluster.Hosts[19]
 	cluster.RequireFullAllocation(holder)
-	cluster.RunFor(settleTime)
-	dropMessages(cluster, func(message *simulator.Message) bool { return message.Type == "hintList" })
+	cluster.RunFor(refilltest.SettleTime)
+	dropMessages(cluster, func(message *simulator.Message) bool { return message.Type == "report" })
 	for _, id := range holder.ListContainers()[:15] {
 		holder.Release(id)
 	}
 	cluster.RunFor(time.Minute)
-	initialWantCount := cluster.SumCounters()["supply.wants_sent"]
+	initialWantCount := cluster.SumCounters()["refill.wants_sent"]
 	var calls []*simulator.Call[block.Offset]
 	for _, host := range cluster.Hosts[:15] {
 		calls = append(calls, host.AllocateNext())
@@ -105,20 +107,20 @@ func TestWantFindsSpaceThatHintsHide(t *testing.T) {
 	for _, call := range calls {
 		require.NoError(t, call.Wait().Err)
 	}
-	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["supply.wants_sent"]-initialWantCount, "15 hosts must share their wants")
+	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["refill.wants_sent"]-initialWantCount, "15 hosts must share their wants")
 }
 
 func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/22", 2)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 2)
 	requester, releaser := cluster.Hosts[0], cluster.Hosts[1]
 	cluster.RequireFullAllocation(requester)
 	for _, id := range requester.ListContainers()[:400] {
 		requester.Release(id)
 	}
-	cluster.RunFor(settleTime)
+	cluster.RunFor(refilltest.SettleTime)
 	newer := requester.Node.Allocator.CopySpace().Held
 	requester.ReleaseAll()
-	cluster.RunFor(settleTime)
+	cluster.RunFor(refilltest.SettleTime)
 	for range 200 {
 		call := releaser.AllocateNext().Wait()
 		require.NoError(t, call.Err)
@@ -126,12 +128,29 @@ func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {
 		require.False(t, newer.Contains(call.Result))
 	}
 	require.Zero(t, releaser.Node.Allocator.Counts().Ready)
-	cluster.RunFor(settleTime + time.Second)
-	require.Equal(t, countFree(releaser), releaser.Node.Allocator.Counts().Ready)
+	next := releaser.Node.Allocator.ListDelays()[0]
+	require.InDelta(t, 11, next.RemainingSeconds, 1)
+}
+
+func TestSiteGrantsReadyAddressesBeforeDelayedOnes(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/21", 8)
+	var delayed block.Set
+	for _, host := range cluster.Hosts[1:5] {
+		require.Equal(t, 200, host.AllocateMany(200))
+		delayed.Or(&host.Node.Allocator.CopySpace().Held.Bitmap)
+		host.ReleaseAll()
+	}
+	cluster.RunFor(2 * time.Second)
+	for range 700 {
+		call := cluster.Hosts[0].AllocateNext().Wait()
+		require.NoError(t, call.Err)
+		require.False(t, delayed.Contains(call.Result))
+		cluster.RunFor(20 * time.Millisecond)
+	}
 }
 
 func TestLostAndDuplicatedMessagesCauseNoRefusal(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/22", 4, 2)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 4, 2)
 	cluster.InterceptMessage = func(message *simulator.Message) {
 		deliveryCount := 1
 		if !message.Kind.IsCausal() {
@@ -144,26 +163,40 @@ func TestLostAndDuplicatedMessagesCauseNoRefusal(t *testing.T) {
 	cluster.RequireFullAllocation(cluster.Hosts[0])
 }
 
-func TestDonorWithoutQuorumStopsExporting(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/22", 5, 3)
-	donor, requester := cluster.Hosts[0], cluster.Hosts[5]
-	for _, host := range cluster.Hosts[1:5] {
+func TestSiteWithoutQuorumKeepsItsFreeAddresses(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 3, 7)
+	var survivors []*simulator.Host
+	sumFree := func() (freeCount int) {
+		for _, host := range survivors {
+			freeCount += refilltest.CountFree(host)
+		}
+		return freeCount
+	}
+	voters := cluster.Hosts[3].Node.Replica.Epoch(cluster.Hosts[3].ID().Domain).Voters
+	site := slices.Clone(cluster.Hosts[3:])
+	slices.SortStableFunc(site, func(first, second *simulator.Host) int {
+		return slices.Index(voters, first.ID()) - slices.Index(voters, second.ID())
+	})
+	survivors = site[:3]
+	for _, host := range site[3:] {
 		host.CutPower()
 	}
-	for requester.AllocateNext().Wait().Err == nil {
+	initialCount := sumFree()
+	for range 10 {
+		for _, host := range cluster.Hosts[:3] {
+			host.AllocateMany(100)
+		}
 	}
-	freeCount := countFree(donor)
-	require.Zero(t, requester.AllocateMany(100))
-	require.Positive(t, freeCount)
-	require.Equal(t, freeCount, countFree(donor))
+	require.Less(t, sumFree(), initialCount, "no export was attempted")
+	require.GreaterOrEqual(t, sumFree(), initialCount*9/10)
 }
 
 func TestJoinerGetsSpaceBeforeItsFirstRequest(t *testing.T) {
-	cluster := startCluster(t, "10.32.0.0/20", 3)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 3)
 	joiners := []*simulator.Host{cluster.AddHost("a"), cluster.AddHost("new-site")}
-	cluster.RunFor(settleTime)
+	cluster.RunFor(refilltest.SettleTime)
 	for _, joiner := range joiners {
-		require.GreaterOrEqual(t, countFree(joiner), 64)
+		require.GreaterOrEqual(t, refilltest.CountFree(joiner), 64)
 	}
 }
 

@@ -5,76 +5,101 @@ import (
 	"math/bits"
 	"slices"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
-	// maxBackgroundSpanCount and maxSpanCount limit the spans of one grant, without
-	// and with urgent demand.
-	maxBackgroundSpanCount = 64
-	maxSpanCount           = 1024
-	// maxAlignment is the largest block size that a cut is aligned to.
-	maxAlignment = 256
+	// maxBackgroundPartCount and maxUrgentPartCount limit the CIDRs of one grant.
+	maxBackgroundPartCount = 32
+	maxUrgentPartCount     = 1024
+	// minAgeClassSeconds is the width of the oldest class of delayed addresses.
+	minAgeClassSeconds = 4
 )
 
-// freeSpan is a maximal span of free addresses. Each cost is the number of ranges
-// that the ring gains at that end if the recipient receives the address there:
-// -1 next to the recipient, 1 next to the donor, and 0 otherwise.
-type freeSpan struct {
+// selectOffsets chooses at least minCount and at most maxCount free addresses for
+// recipient, as few CIDRs, oldest first. It leaves out excluded.
+func selectOffsets(host *transfer.Host, excluded *block.Set, recipient hostid.ID, maxCount, minCount int) *block.Set {
+	space := host.Allocator.CopySpace()
+	candidates := collectOldest(space.Ready, host.Allocator.ListDelays(), excluded, max(minCount, (maxCount+1)/2))
+	isNextToRecipient := func(span block.Span) bool { return slices.Contains(host.ListAdjacentOwners(span), recipient) }
+	return selectParts(listFreeCIDRs(candidates, space.Owned, isNextToRecipient), maxCount, minCount)
+}
+
+// collectOldest returns ready and the oldest of delays that make up minCount, without
+// excluded. It adds whole age classes, each twice as wide as the last, because the
+// strictly oldest addresses are scattered.
+func collectOldest(ready *block.Set, delays []allocator.Delay, excluded *block.Set, minCount int) *block.Set {
+	ready.AndNot(&excluded.Bitmap)
+	classEnd := uint32(0)
+	for _, delay := range delays {
+		if delay.RemainingSeconds > classEnd {
+			if ready.Count() >= minCount {
+				break
+			}
+			classEnd = delay.RemainingSeconds + max(minAgeClassSeconds, delay.RemainingSeconds-delays[0].RemainingSeconds)
+		}
+		ready.Or(&block.NewSet(delay.Spans...).Bitmap)
+		ready.AndNot(&excluded.Bitmap)
+	}
+	return ready
+}
+
+// freeCIDR is a maximal aligned span of free addresses.
+type freeCIDR struct {
 	block.Span
-	lowerCost, upperCost int
+	// enclosingCount is the size of the donor's CIDR that contains it. Giving away a
+	// part adds one CIDR to the routing table for each halving of that size.
+	enclosingCount    int
+	isNextToRecipient bool
 }
 
-// cutPart returns the cheapest part of at most count addresses, and the number
-// of ranges that granting it adds. The upper end wins a tie, because the donor
-// allocates from the lower.
-func (f freeSpan) cutPart(count int) (part block.Span, cost int) {
-	if f.Count() <= count {
-		return f.Span, f.lowerCost + f.upperCost
+func listFreeCIDRs(free, owned *block.Set, isNextToRecipient func(block.Span) bool) (cidrs []freeCIDR) {
+	enclosing := owned.ListAligned()
+	for _, span := range free.ListAligned() {
+		for enclosing[0].End <= span.First {
+			enclosing = enclosing[1:]
+		}
+		cidrs = append(cidrs, freeCIDR{span, enclosing[0].Count(), isNextToRecipient(span)})
 	}
-	// Aligned cuts keep the number of CIDRs per range low. They give up under a quarter of count.
-	mask := block.Offset(min(1<<bits.Len(uint(count/8)), maxAlignment) - 1)
-	if f.lowerCost < f.upperCost {
-		return block.NewSpan(f.First, (f.First+block.Offset(count))&^mask), f.lowerCost + 1
-	}
-	return block.NewSpan((f.End-block.Offset(count)+mask)&^mask, f.End), f.upperCost + 1
+	return cidrs
 }
 
-// computeScore rates the part for count: each added range halves its value.
-func (f freeSpan) computeScore(count int) int {
-	_, cost := f.cutPart(count)
-	return min(f.Count(), count) << (2 - cost)
+// cutPart returns the largest CIDR of at most count addresses at the upper end. The
+// donor allocates from the lower.
+func (f freeCIDR) cutPart(count int) block.Span {
+	return block.NewSpan(f.End-block.Offset(min(f.Count(), 1<<(bits.Len(uint(count))-1))), f.End)
 }
 
-// selectSpans chooses up to maxCount of candidates for request, so that the ring
-// gains few ranges. It stops once it has the urgent count and half of maxCount.
-func (s *Supply) selectSpans(candidates *block.Set, request *spaceRequest, maxCount int) []block.Span {
-	if maxCount == 0 {
-		return nil
+// computeScore returns the addresses that the part for count moves per CIDR that it adds.
+func (f freeCIDR) computeScore(count int) float64 {
+	size := f.cutPart(count).Count()
+	cost := float64(bits.Len(uint(f.enclosingCount / size)))
+	if f.isNextToRecipient {
+		cost -= 0.5
 	}
-	minCount := min(maxCount, int(request.UrgentCount))
-	costs := map[hostid.ID]int{request.Recipient.ID: -1, s.member.Self(): 1}
-	var free []freeSpan
-	for span := range candidates.Spans() {
-		below, above := s.lookupAdjacentOwners(span)
-		free = append(free, freeSpan{span, costs[below], costs[above]})
-	}
-	slices.SortFunc(free, func(left, right freeSpan) int {
-		return cmp.Or(cmp.Compare(right.computeScore(maxCount), left.computeScore(maxCount)), cmp.Compare(right.First, left.First))
+	return float64(size) / (cost + 1)
+}
+
+// selectParts takes the best parts of cidrs until it has minCount and over half of maxCount.
+func selectParts(cidrs []freeCIDR, maxCount, minCount int) *block.Set {
+	slices.SortFunc(cidrs, func(first, second freeCIDR) int {
+		return cmp.Or(cmp.Compare(second.computeScore(maxCount), first.computeScore(maxCount)), cmp.Compare(second.First, first.First))
 	})
-	var selected []block.Span
-	selectedCount := 0
-	for _, candidate := range free[:min(len(free), maxSpanCount)] {
-		if selectedCount >= minCount && (2*selectedCount >= maxCount || len(selected) >= maxBackgroundSpanCount) {
-			break
+	var selected block.Set
+	selectedCount, partCount := 0, 0
+	for _, candidate := range cidrs {
+		for !candidate.IsEmpty() {
+			isEnough := selectedCount >= minCount && (3*selectedCount >= 2*maxCount || partCount >= maxBackgroundPartCount)
+			if isEnough || partCount >= maxUrgentPartCount {
+				return &selected
+			}
+			part := candidate.cutPart(maxCount - selectedCount)
+			selected.AddSpan(part)
+			candidate.End, selectedCount, partCount = part.First, selectedCount+part.Count(), partCount+1
 		}
-		part, cost := candidate.cutPart(maxCount - selectedCount)
-		if selectedCount >= minCount && part.Count() < cost*int(request.MinCountPerRange) {
-			continue
-		}
-		selected = append(selected, part)
-		selectedCount += part.Count()
 	}
-	return selected
+	return &selected
 }

@@ -2,102 +2,132 @@ package refill
 
 import (
 	"slices"
-	"strings"
 	"time"
 
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
-// totalsLifetime is how long outdated totals are used. Computing them visits every member.
-const totalsLifetime = 500 * time.Millisecond
+const (
+	totalsInterval  = 50 * time.Millisecond
+	outlookInterval = 200 * time.Millisecond
+)
 
-// SiteSpace is the space of one site's active hosts.
-type SiteSpace struct {
-	Site                  string
-	HostCount, OwnedCount int
-	// FreeCount is an estimate from hints, which take up to 20 s to spread in a large fleet.
-	FreeCount int
+// totalsExchange keeps a matchmaker's tables current, and sends their sums on: the
+// group's to the site's other matchmakers, the site's to other sites, and the
+// outlook to the hosts.
+type totalsExchange struct {
+	host                  *transfer.Host
+	self                  hostid.Node
+	sources               *sourceTables
+	election              election
+	group, site, outlooks *publisher
 }
 
-// domainTotals sums over the active hosts of one domain.
-type domainTotals struct {
-	domain                           hostid.Domain
-	site                             string
-	hostCount, ownedCount, freeCount int
-}
-
-func (t domainTotals) computeMeanFree() int { return t.freeCount / max(t.hostCount, 1) }
-
-type totalsCache struct {
-	// domains is nil if it must be computed again.
-	domains    []domainTotals
-	isOutdated bool
-	computedAt time.Duration
-}
-
-// ListSiteSpace returns the space of every site, sorted by name.
-func (s *Supply) ListSiteSpace() []SiteSpace {
-	var sites []SiteSpace
-	for _, newest := range s.state.Epochs() {
-		totals := s.computeTotals(newest)
-		index, found := slices.BinarySearchFunc(sites, totals.site, func(site SiteSpace, name string) int { return strings.Compare(site.Site, name) })
-		if !found {
-			sites = slices.Insert(sites, index, SiteSpace{Site: totals.site})
+func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
+	e := &totalsExchange{host: host, self: self, sources: sources}
+	e.group = newPublisher(host, totalsInterval, func() []inventory { return []inventory{sources.hosts.sum()} },
+		func(current []inventory) { e.sendTotals(scopeGroup, current[0], e.listRecipients(scopeGroup)...) })
+	e.site = newPublisher(host, totalsInterval, func() []inventory {
+		if !canExport() {
+			return []inventory{sources.sumSite().stripOffer()}
 		}
-		sites[index].HostCount += totals.hostCount
-		sites[index].OwnedCount += totals.ownedCount
-		sites[index].FreeCount += totals.freeCount
-	}
-	return sites
-}
-
-// listTotals returns the totals of every domain.
-func (s *Supply) listTotals() []domainTotals {
-	if now := s.environment.Now(); s.totals.domains == nil || s.totals.isOutdated && now-s.totals.computedAt >= totalsLifetime {
-		s.totals = totalsCache{computedAt: now}
-		for _, newest := range s.state.Epochs() {
-			s.totals.domains = append(s.totals.domains, s.computeTotals(newest))
+		return []inventory{sources.sumSite()}
+	}, func(current []inventory) { e.sendTotals(scopeSite, current[0], e.listRecipients(scopeSite)...) })
+	e.outlooks = newPublisher(host, outlookInterval, func() []inventory { return sources.buildOutlook() }, func(current []inventory) {
+		for _, known := range sources.hosts.sources {
+			host.Network.Send(known.node, kindOutlook, outlook(current))
 		}
-	}
-	return s.totals.domains
+	})
+	return e
 }
 
-func (s *Supply) computeTotals(newest *epoch.Epoch) domainTotals {
-	totals := domainTotals{domain: newest.Domain, site: newest.Site}
-	for id := range iterateActiveMembers(newest) {
-		totals.hostCount++
-		totals.ownedCount += s.state.Ring().CountOwned(id)
-		if id.Node == s.self.Node {
-			totals.freeCount += s.local.Counts().Free
-		} else if newest.Site == s.self.Site {
-			totals.freeCount += s.estimateFreeCount(id)
-		}
+// attachInventory returns reply with the publisher's current inventory in each result.
+func (p *publisher) attachInventory(reply func(result)) func(result) {
+	return func(answer result) {
+		answer.Inventory = p.buildForOne()[0]
+		reply(answer)
 	}
-	if newest.Site != s.self.Site {
-		totals.freeCount = max(0, totals.ownedCount-int(s.hints.values[hintSubject{domain: newest.Domain}].usedCount))
-	}
-	return totals
 }
 
-func (s *Supply) getTotals(domain hostid.Domain) domainTotals {
-	for _, totals := range s.listTotals() {
-		if totals.domain == domain {
-			return totals
+// listRecipients returns the matchmakers of the election, and those that have
+// reported, which may have held another.
+func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
+	var nodes []hostid.Node
+	if described == scopeSite {
+		nodes = slices.Clone(e.election.counterparts)
+	} else if e.election.isElected {
+		nodes = slices.Clone(e.election.matchmakers)
+	}
+	for _, known := range e.sources.getTable(described).sources {
+		nodes = append(nodes, known.node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+func (e *totalsExchange) sendTotals(described scope, current inventory, nodes ...hostid.Node) {
+	for _, node := range nodes {
+		if node != e.self && canMatchWith(e.host, e.self, node) {
+			e.host.Network.Send(node, kindReport, report{Scope: described, Inventory: current})
 		}
 	}
-	return domainTotals{domain: domain}
 }
 
-func (s *Supply) getOwnTotals() domainTotals { return s.getTotals(s.member.Self().Domain) }
-
-// sumTotals returns the totals of the whole fleet.
-func (s *Supply) sumTotals() domainTotals {
-	var sum domainTotals
-	for _, totals := range s.listTotals() {
-		sum.hostCount += totals.hostCount
-		sum.ownedCount += totals.ownedCount
-		sum.freeCount += totals.freeCount
+// introduce sends node, which has just become reachable or known, the sum that it needs.
+func (e *totalsExchange) introduce(described scope, node hostid.Node) {
+	switch described {
+	case scopeGroup:
+		e.sendTotals(scopeGroup, e.group.buildForOne()[0], node)
+	case scopeSite:
+		e.sendTotals(scopeSite, e.site.buildForOne()[0], node)
+	default:
+		e.host.Network.Send(node, kindOutlook, e.sources.buildOutlook())
 	}
-	return sum
+}
+
+func (e *totalsExchange) setElection(current election) {
+	listAll := func() [][]hostid.Node {
+		return [][]hostid.Node{scopeGroup: e.listRecipients(scopeGroup), scopeSite: e.listRecipients(scopeSite)}
+	}
+	previous := listAll()
+	e.election = current
+	for described, nodes := range listAll() {
+		for _, node := range nodes {
+			if !slices.Contains(previous[described], node) {
+				e.introduce(scope(described), node)
+			}
+		}
+	}
+}
+
+// store reports whether node's free count has changed.
+func (e *totalsExchange) store(described scope, node hostid.Node, current inventory) bool {
+	table := e.sources.getTable(described)
+	known := table.find(node)
+	hasChanged := known == nil || known.FreeCount != current.FreeCount
+	if described == scopeHost && (current.HostCount == 0 || !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()) {
+		table.remove(node)
+	} else if table.store(node, current); known == nil {
+		e.introduce(described, node)
+	}
+	return hasChanged
+}
+
+func (e *totalsExchange) handleLinkChange(node hostid.Node) {
+	isLinked := canMatchWith(e.host, e.self, node)
+	for described := range scopeFleet {
+		if table := e.sources.getTable(described); !isLinked && table.find(node) != nil {
+			table.remove(node)
+			e.publish()
+		} else if isLinked && described != scopeHost && slices.Contains(e.listRecipients(described), node) {
+			e.introduce(described, node)
+		}
+	}
+}
+
+func (e *totalsExchange) publish() {
+	e.group.publish()
+	e.site.publish()
+	e.outlooks.publish()
 }

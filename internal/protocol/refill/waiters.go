@@ -7,106 +7,136 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
-	// maxWaiterCount limits the queued allocations, and separately the queued claims.
-	maxWaiterCount = 1 << 16
+	// RequestTimeout is the time from a request's arrival to its Deadline. The rest
+	// of the promised 2 s is for scheduling delays on an overloaded machine.
+	RequestTimeout = 1600 * time.Millisecond
+	// MaxWaiterCount limits the queued allocations, and separately the queued claims.
+	MaxWaiterCount = 1 << 16
 	// isolatedTimeout ends a request during which no peer has been heard from.
 	isolatedTimeout = 850 * time.Millisecond
 	// deadlineMargin absorbs a late timer, so that Done precedes the Deadline.
 	deadlineMargin = 100 * time.Millisecond
 )
 
-// waiter is a request that waits for a peer.
-type waiter struct {
+// Request is an allocation that the allocator refused with ErrNoSpace or ErrNotOwned.
+type Request struct {
+	ID string
+	// IsClaim selects the specific address at Offset.
+	IsClaim bool
+	Offset  block.Offset
+	// Deadline is the loop time by which Done must have been called.
+	Deadline time.Duration
+	// Done is called exactly once, on the loop. The error wraps one of package
+	// allocator's. The caller syncs Allocation.Sequence.
+	Done func(allocator.Allocation, error)
+}
+
+// Waiter is a request that waits for a peer.
+type Waiter struct {
 	Request
-	enqueuedAt time.Duration
+	EnqueuedAt time.Duration
+}
+
+// Timeouts decides when a Waiter is refused, and why.
+type Timeouts struct {
+	host *transfer.Host
+	// contactAt is when a peer was last heard from.
+	contactAt time.Duration
+}
+
+// RecordContact notes that a peer has been heard from.
+func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
+
+// ComputeTimeout returns the loop time at which queued is refused. A host that
+// hears from its peers uses all of its time, because an early refusal could be needless.
+func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
+	if t.contactAt > queued.EnqueuedAt {
+		return queued.Deadline - deadlineMargin
+	}
+	return min(queued.Deadline-deadlineMargin, queued.EnqueuedAt+isolatedTimeout)
+}
+
+// ExplainTimeout returns the local cause of a timeout if there is one, or else remoteCause.
+func (t *Timeouts) ExplainTimeout(queued Waiter, remoteCause string) string {
+	if !t.host.IsEligible() {
+		return "it may not ask its peers until a majority of its site's voters has admitted it again; see `ringlet status`"
+	}
+	if t.contactAt <= queued.EnqueuedAt && t.host.CountMembers() > 1 && len(t.host.Network.Neighbors()) == 0 {
+		return "it reaches no peer; restore its network links"
+	}
+	return remoteCause
 }
 
 // waiterQueue holds the allocations that wait for any address, oldest first.
 type waiterQueue struct {
-	queue []waiter
-	// nextTimeoutAt is no later than any timeout in queue.
+	host     *transfer.Host
+	timeouts *Timeouts
+	waiters  []Waiter
+	// nextTimeoutAt is no later than any timeout in waiters.
 	nextTimeoutAt time.Duration
 }
 
-func (s *Supply) enqueueWaiter(queued waiter) {
-	if len(s.waiters.queue) >= maxWaiterCount {
-		s.countEvent("supply.queue_overflows")
-		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d requests already wait for space; retry later", allocator.ErrNoSpace, maxWaiterCount))
+func (q *waiterQueue) count() int { return len(q.waiters) }
+
+func (q *waiterQueue) add(request Request) {
+	if len(q.waiters) >= MaxWaiterCount {
+		q.host.Counters.Increment("refill.queue_overflows")
+		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d requests already wait for space; retry later", allocator.ErrNoSpace, MaxWaiterCount))
 		return
 	}
-	s.countEvent("supply.requests_waited")
-	s.waiters.queue = append(s.waiters.queue, queued)
-	s.waiters.nextTimeoutAt = min(s.waiters.nextTimeoutAt, s.computeTimeout(queued))
-	s.postUpdate()
+	q.host.Counters.Increment("refill.requests_waited")
+	queued := Waiter{request, q.host.Now()}
+	q.waiters = append(q.waiters, queued)
+	q.nextTimeoutAt = min(q.nextTimeoutAt, q.timeouts.ComputeTimeout(queued))
 }
 
-func (s *Supply) serveWaiters() {
-	for len(s.waiters.queue) > 0 {
-		oldest := s.waiters.queue[0]
-		allocation, err := s.local.Allocate(oldest.ID)
+func (q *waiterQueue) serve() {
+	for len(q.waiters) > 0 {
+		oldest := q.waiters[0]
+		allocation, err := q.host.Allocator.Allocate(oldest.ID)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return
 		}
-		s.waiters.queue = s.waiters.queue[1:]
+		q.waiters = q.waiters[1:]
 		oldest.Done(allocation, err)
 	}
-	s.waiters = waiterQueue{nextTimeoutAt: distantFuture}
+	q.waiters, q.nextTimeoutAt = nil, distantFuture
 }
-
-// computeTimeout returns the loop time at which queued is refused. A host that
-// hears from its peers uses all of its time, because an early refusal could be needless.
-func (s *Supply) computeTimeout(queued waiter) time.Duration {
-	if s.hasContactSince(queued.enqueuedAt) {
-		return queued.Deadline - deadlineMargin
-	}
-	return min(queued.Deadline-deadlineMargin, queued.enqueuedAt+isolatedTimeout)
-}
-
-func (s *Supply) hasContactSince(since time.Duration) bool { return s.contactAt > since }
 
 // measureLongestWait returns the age of the oldest waiter, or 0.
-func (s *Supply) measureLongestWait() time.Duration {
-	if len(s.waiters.queue) == 0 {
+func (q *waiterQueue) measureLongestWait() time.Duration {
+	if len(q.waiters) == 0 {
 		return 0
 	}
-	return s.environment.Now() - s.waiters.queue[0].enqueuedAt
+	return q.host.Now() - q.waiters[0].EnqueuedAt
 }
 
-// refuseOverdueWaiters returns the loop time at which it must run again.
-func (s *Supply) refuseOverdueWaiters() time.Duration {
-	now := s.environment.Now()
-	if now < s.waiters.nextTimeoutAt {
-		return s.waiters.nextTimeoutAt
+// refuseOverdue returns the loop time at which it must run again.
+func (q *waiterQueue) refuseOverdue() time.Duration {
+	now := q.host.Now()
+	if now < q.nextTimeoutAt {
+		return q.nextTimeoutAt
 	}
-	var overdue []waiter
-	s.waiters.nextTimeoutAt = distantFuture
-	s.waiters.queue = slices.DeleteFunc(s.waiters.queue, func(queued waiter) bool {
-		timeoutAt := s.computeTimeout(queued)
+	var overdue []Waiter
+	q.nextTimeoutAt = distantFuture
+	q.waiters = slices.DeleteFunc(q.waiters, func(queued Waiter) bool {
+		timeoutAt := q.timeouts.ComputeTimeout(queued)
 		if timeoutAt <= now {
 			overdue = append(overdue, queued)
 			return true
 		}
-		s.waiters.nextTimeoutAt = min(s.waiters.nextTimeoutAt, timeoutAt)
+		q.nextTimeoutAt = min(q.nextTimeoutAt, timeoutAt)
 		return false
 	})
 	for _, queued := range overdue {
-		s.countEvent("supply.requests_refused")
-		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", allocator.ErrNoSpace,
-			s.explainTimeout(queued, "no reachable host has granted one; release addresses, or see `ringlet status` for space on unreachable hosts")))
+		q.host.Counters.Increment("refill.requests_refused")
+		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", allocator.ErrNoSpace, q.timeouts.ExplainTimeout(queued,
+			"no reachable host has granted one; release addresses, or see `ringlet status` for space on unreachable hosts")))
 	}
-	return s.waiters.nextTimeoutAt
-}
-
-// explainTimeout returns the local cause of a timeout if there is one, or else remoteCause.
-func (s *Supply) explainTimeout(queued waiter, remoteCause string) string {
-	if _, isEligible := s.owner.DescribeSelf(); !isEligible {
-		return "it may not ask its peers until a majority of its site's voters has admitted it again; see `ringlet status`"
-	}
-	if !s.hasContactSince(queued.enqueuedAt) && s.sumTotals().hostCount > 1 && len(s.network.Neighbors()) == 0 {
-		return "it reaches no peer; restore its network links"
-	}
-	return remoteCause
+	return q.nextTimeoutAt
 }

@@ -1,146 +1,114 @@
 package refill
 
 import (
-	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
-// One host at a time floods wants. It floods the offers that it receives as well,
-// so every other host with waiters suppresses its own want and uses those.
 const (
-	// wantDelay is how long a waiter relies on hints while a request is in flight.
-	wantDelay = 120 * time.Millisecond
-	// wantInterval is the least time between two wants of one host.
+	// wantInterval is how long a request waits before a want, the least time between
+	// two wants, and how long a host must have had space to answer one. Matchmaking
+	// takes space sooner than that, so a want in a full block has no answers.
 	wantInterval = 250 * time.Millisecond
 	// wantSuppression is how long another host's want replaces the own one. With
 	// jitter it still exceeds wantInterval, so the same host sends the next want.
 	wantSuppression = 420 * time.Millisecond
-	// offerInterval is the least time between two offers of one host, and between two offer lists.
-	offerInterval      = 100 * time.Millisecond
+	// maxOfferListLength is also the number of offers that a sampled want aims at.
 	maxOfferListLength = 64
-	// offerListLifetime is how long an offer list shows that wants are being answered.
-	offerListLifetime = 3 * wantInterval
-	// sampledOfferCount is the number of offers that a sampled want aims at.
-	sampledOfferCount = 64
 )
 
-type wantState struct {
+// wantFlood asks the whole fleet for offers. One host at a time floods wants. It
+// floods the offers that it receives as well, so the others suppress their own.
+type wantFlood struct {
+	host       *transfer.Host
+	self       hostid.Node
+	local      *donor
+	storeOffer func(offer)
+
 	nextAt, sentAt, offeredAt time.Duration
-	// listedAt and readyListedAt are the times of the last offerList, and of the last
-	// with an address past its reuse delay.
-	listedAt, readyListedAt time.Duration
-	// isUnanswered means that the last own want has yielded no address past its reuse delay.
+	// isUnanswered means that no offer has followed the last want of this host.
 	isUnanswered bool
-	// mustPublish means that no offerList has followed the last own want, and no lower
-	// node's want either. Only such a list is sent while floods exceed their budget.
-	mustPublish bool
-	// unpublished is a uniform sample of the unpublishedCount offers since the last offerList.
-	unpublished      []offer
-	unpublishedCount int
-	publishTask      *env.Task
+	unpublished  []offer
+	publishTask  *env.Task
 }
 
-// sendWantIfDue runs while there are waiters. It returns the loop time of the next want.
-func (s *Supply) sendWantIfDue(hasAttempt bool) time.Duration {
-	now, dueAt := s.environment.Now(), s.wants.nextAt
-	if hasAttempt {
-		dueAt = max(dueAt, s.waiters.queue[0].enqueuedAt+wantDelay)
-	}
-	if now < dueAt {
+func newWantFlood(host *transfer.Host, self hostid.Node, local *donor, storeOffer func(offer)) *wantFlood {
+	w := &wantFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast}
+	w.publishTask = env.NewTask(host, w.publishOffers)
+	return w
+}
+
+// sendIfDue runs while a request has waited for longestWait. It returns the loop time of the next want.
+func (w *wantFlood) sendIfDue(longestWait time.Duration) time.Duration {
+	now := w.host.Now()
+	if dueAt := max(w.nextAt, now-longestWait+wantInterval); now < dueAt {
 		return dueAt
 	}
-	if delay := s.network.DrawFloodDelay(); delay > 0 {
-		s.wants.nextAt = now + delay
-		return s.wants.nextAt
+	if delay := w.host.Network.DrawFloodDelay(); delay > 0 {
+		w.nextAt = now + delay
+		return w.nextAt
 	}
-	body := want{Domain: s.member.Self().Domain}
-	if fleet := s.sumTotals(); !s.wants.isUnanswered && fleet.computeMeanFree() > 0 {
-		body.SamplingPeriod = uint32(fleet.hostCount / sampledOfferCount)
+	body := want{Domain: w.host.Member.Self().Domain}
+	if !w.isUnanswered && w.local.demand.estimateMeanFree() > 0 {
+		body.SamplingPeriod = uint32(w.host.CountMembers() / maxOfferListLength)
 	}
-	s.countEvent("supply.wants_sent")
-	s.network.Broadcast(messaging.Fleet, kindWant, body)
-	s.wants.sentAt, s.wants.nextAt, s.wants.isUnanswered = now, now+wantInterval, true
-	s.wants.mustPublish = true
-	return s.wants.nextAt
+	w.host.Counters.Increment("refill.wants_sent")
+	w.host.Network.Broadcast(messaging.Fleet, kindWant, body)
+	w.sentAt, w.nextAt, w.isUnanswered = now, now+wantInterval, true
+	return w.nextAt
 }
 
-func (s *Supply) handleWant(from hostid.Node, body *want) error {
-	now := s.environment.Now()
+func (w *wantFlood) handleWant(from hostid.Node, body *want) error {
+	if from == w.self {
+		return nil
+	}
+	now := w.host.Now()
 	// Of the hosts that have sent wants concurrently, the lowest node continues.
-	if now-s.wants.sentAt > wantInterval || from < s.self.Node {
-		s.wants.nextAt = max(s.wants.nextAt, now+s.environment.AddJitter(wantSuppression))
-		s.wants.mustPublish = s.wants.mustPublish && from >= s.self.Node
-		if len(s.waiters.queue) > 0 {
-			s.countEvent("supply.wants_suppressed")
-		}
+	if now-w.sentAt > wantInterval || from < w.self {
+		w.nextAt = max(w.nextAt, now+w.host.AddJitter(wantSuppression))
 	}
-	isSampled := body.SamplingPeriod <= 1 || s.environment.Random.Uint32N(body.SamplingPeriod) == 0
-	if isSampled && now-s.wants.offeredAt >= offerInterval && s.local.Counts().Free > 0 && s.canDonateTo(body.Domain) {
-		s.countEvent("supply.offers_sent")
-		s.wants.offeredAt = now
-		s.network.Send(from, kindOffer, s.buildOffer(s.local.CopySpace()))
+	if body.SamplingPeriod > 1 && w.host.Random.Uint32N(body.SamplingPeriod) != 0 || now-w.offeredAt < probeInterval {
+		return nil
+	}
+	if own := w.local.buildOffer(body.Domain); own.FreeCount > 0 && now-w.local.availableSince >= wantInterval {
+		w.host.Counters.Increment("refill.offers_sent")
+		w.offeredAt = now
+		w.host.Network.Send(from, kindOffer, own)
 	}
 	return nil
 }
 
-func (s *Supply) handleOffer(from hostid.Node, received *offer) error {
-	if err := checkSender(from, received.Node); err != nil {
+func (w *wantFlood) handleOffer(from hostid.Node, received *offer) error {
+	if err := transfer.CheckSender(from, received.Node); err != nil {
 		return err
 	}
-	s.offers.store(*received, fromDonor, s.environment.Now())
-	s.wants.isUnanswered = s.wants.isUnanswered && received.ReadyCount == 0
-	s.wants.unpublishedCount++
-	if len(s.wants.unpublished) < maxOfferListLength {
-		s.wants.unpublished = append(s.wants.unpublished, *received)
-	} else if index := s.environment.Random.IntN(s.wants.unpublishedCount); index < maxOfferListLength {
-		s.wants.unpublished[index] = *received
+	w.isUnanswered = false
+	w.storeOffer(*received)
+	if len(w.unpublished) < maxOfferListLength {
+		w.unpublished = append(w.unpublished, *received)
 	}
-	s.wants.publishTask.ScheduleWithin(offerInterval)
-	s.postUpdate()
+	w.publishTask.ScheduleWithin(probeInterval)
 	return nil
 }
 
-func (s *Supply) publishOffers() {
-	if s.wants.mustPublish || s.network.DrawFloodDelay() == 0 {
-		s.countEvent("supply.offer_lists_sent")
-		s.network.Broadcast(messaging.Fleet, kindOfferList, offerList{s.wants.unpublished})
-		s.wants.mustPublish = false
+func (w *wantFlood) publishOffers() {
+	if w.host.Network.DrawFloodDelay() == 0 {
+		w.host.Counters.Increment("refill.offer_lists_sent")
+		w.host.Network.Broadcast(messaging.Fleet, kindOfferList, offerList{w.unpublished})
 	}
-	s.recordOfferList(s.wants.unpublished)
-	s.wants.unpublished, s.wants.unpublishedCount = nil, 0
+	w.unpublished = nil
 }
 
-func (s *Supply) recordOfferList(offers []offer) {
-	s.wants.listedAt = s.environment.Now()
-	if slices.ContainsFunc(offers, func(listed offer) bool { return listed.ReadyCount > 0 }) {
-		s.wants.readyListedAt = s.wants.listedAt
-	}
-}
-
-func (s *Supply) hasRecentOfferList() bool {
-	return s.environment.Now()-s.wants.listedAt < offerListLifetime
-}
-
-// isFleetExhausted reports whether the recent wants have found only addresses in
-// their reuse delay. Hints count those as free, so they are then misleading.
-func (s *Supply) isFleetExhausted() bool {
-	return s.hasRecentOfferList() && s.environment.Now()-s.wants.readyListedAt >= offerListLifetime
-}
-
-func (s *Supply) handleOfferList(_ hostid.Node, list *offerList) error {
-	if err := checkLength("offers", len(list.Offers), maxOfferListLength); err != nil {
+func (w *wantFlood) handleOfferList(from hostid.Node, list *offerList) error {
+	if err := transfer.CheckLength("offers", len(list.Offers), maxOfferListLength); err != nil || from == w.self {
 		return err
 	}
-	s.recordOfferList(list.Offers)
 	for _, received := range list.Offers {
-		s.offers.store(received, fromRelay, s.environment.Now())
-	}
-	if len(s.waiters.queue) > 0 {
-		s.postUpdate()
+		w.storeOffer(received)
 	}
 	return nil
 }

@@ -42,6 +42,9 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the cluster version is %d, and this daemon supports %d; once every host is upgraded, run `ringlet cluster-version raise`",
 			host.Replica.Version(), replica.MaxVersion))
 	}
+	for _, record := range host.Membership.PendingExports() {
+		overview.PendingExportCount += record.Count()
+	}
 	for _, problem := range host.Overlay.ListProblems() {
 		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})
 	}
@@ -66,6 +69,7 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 	}
 	for _, newest := range host.Replica.Epochs() {
 		getSite(newest.Site).MemberCount += len(newest.Members)
+		getSite(newest.Site).FreeEstimate += host.Refill.EstimateFreeCount(newest.Domain)
 	}
 	for _, report := range unreachable {
 		site := getSite(report.Site)
@@ -80,9 +84,6 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 				site.StrandedCount += ownedCount
 			}
 		}
-	}
-	for _, space := range host.Refill.ListSiteSpace() {
-		getSite(space.Site).FreeEstimate = space.FreeCount
 	}
 	sites := make([]api.Site, 0, len(byName))
 	for _, name := range slices.Sorted(maps.Keys(byName)) {

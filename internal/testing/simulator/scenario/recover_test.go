@@ -27,7 +27,7 @@ func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 				// Gossip sends this grant at once, and therefore delays the export.
 				d.AfterFunc(0, func() { d.transferSpan(donor, d.a[0], selectSpan(donor, 0)) })
 				d.AfterFunc(time.Millisecond, message.Deliver)
-			case "recordList":
+			case "Grant":
 				delayed = message
 			default:
 				d.filterMessage(message)

@@ -20,10 +20,10 @@ var rarePaths = []string{
 	"overlay.deltas_without_base", "overlay.endpoints_reassigned", "overlay.links_timed_out", "overlay.pulls_stalled",
 	"overlay.pushes_before_genesis", "overlay.redirects",
 	"ownership.writes_split_by_generation_cap",
-	"supply.balance_orders_sent", "supply.claims_redirected", "supply.drains_failed",
-	"supply.fragments_returned", "supply.requests_hedged", "supply.requests_refused", "supply.wants_sent",
+	"refill.imports_ordered", "claims.redirected", "refill.drains_failed",
+	"refill.fragments_returned", "refill.requests_timed_out", "refill.requests_refused", "refill.wants_sent",
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
-	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_spaceReply", "schedule.trapped_probe",
+	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_probe",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
 }
 

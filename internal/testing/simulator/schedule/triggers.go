@@ -59,7 +59,7 @@ func (r *run) interruptTransfer() {
 	space := donor.Node.Allocator.CopySpace()
 	space.Ready.Or(&space.Delayed.Bitmap)
 	recipient.Claim(space.Ready.Minimum())
-	name := drawChoice(r.Random, "supply.grants_sent", "supply.claims_granted")
+	name := drawChoice(r.Random, "refill.grants_sent", "claims.granted")
 	baseline := donor.Counters[name]
 	if !r.RunUntil(time.Second, func() bool { return donor.Counters[name] > baseline }) {
 		return

@@ -9,8 +9,10 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// GrantsSentCounter is the key in Status.Counters of the grants that a host made.
-const GrantsSentCounter = "supply.grants_sent"
+// CountGrantsSent returns the grants that a host made, under the counter's name in any release.
+func (s Status) CountGrantsSent() int64 {
+	return s.Counters["refill.grants_sent"] + s.Counters["supply.grants_sent"]
+}
 
 // RequestTimeout is far above the 2 s within which a daemon must answer.
 const RequestTimeout = 10 * time.Second

@@ -93,7 +93,7 @@ func (h *hostDriver) recordSample() {
 		status, err := h.daemon.Load().GetStatus()
 		return &history.Detail{
 			Status:     localapi.Status{State: status.State, RangeCount: status.RangeCount, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount},
-			GrantCount: status.Counters[localapi.GrantsSentCounter],
+			GrantCount: status.CountGrantsSent(),
 		}, err
 	})
 }

@@ -1,0 +1,219 @@
+// Package claims takes specific addresses from the hosts that own them. Like
+// package refill it is all policy: package ownership checks every transfer.
+package claims
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	claimRetryInterval = 600 * time.Millisecond
+	// A host asks at most maxClaimOwnerCount owners per claimPacingInterval, because
+	// each needs a connection and the overlay keeps only a few dozen.
+	maxClaimOwnerCount  = 28
+	claimPacingInterval = 100 * time.Millisecond
+)
+
+// claim is a request that waits for a specific address.
+type claim struct {
+	refill.Waiter
+	// askedNode received the last claimRequest, at askedAt.
+	askedNode hostid.Node
+	askedAt   time.Duration
+	// redirect is the newest owner that a reply has named.
+	redirect addressOwner
+	// failure is set once the claim cannot succeed.
+	failure error
+}
+
+// Claims holds the requests that wait for specific addresses.
+type Claims struct {
+	host      *transfer.Host
+	timeouts  Timeouts
+	claimBack *claimBack
+
+	queue []*claim
+	task  *env.Task
+	// askedOwnerCount counts the owners asked in the pacing interval that ends at pacingEnd.
+	askedOwnerCount int
+	pacingEnd       time.Duration
+}
+
+// Timeouts is the part of *refill.Timeouts that this package uses.
+type Timeouts interface {
+	RecordContact()
+	ComputeTimeout(queued refill.Waiter) time.Duration
+	ExplainTimeout(queued refill.Waiter, remoteCause string) string
+}
+
+// claimBatches holds the addresses to ask each owner for.
+type claimBatches map[hostid.Node][]addressHolder
+
+// New registers the handlers of both sides of a claim.
+func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
+	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host)}
+	c.task = env.NewTask(host, c.processClaims)
+	messaging.Register(host.Network, kindClaimRequest, (&owner{host, sender}).handleClaimRequest)
+	messaging.Register(host.Network, kindClaimReply, c.handleClaimReply)
+	return c
+}
+
+// Start follows the start of package ownership.
+func (c *Claims) Start() {
+	c.host.State.Subscribe(func(replica.Change) { c.claimBack.hasten() })
+	c.host.Member.Subscribe(func() {
+		c.postClaims()
+		c.claimBack.schedule()
+	})
+	c.host.Owner.Subscribe(func() {
+		// Claims complete synchronously, before an allocation can take their addresses.
+		if queuedCount := len(c.queue); queuedCount > 0 {
+			if c.completeClaims(); len(c.queue) < queuedCount {
+				c.timeouts.RecordContact()
+			}
+		}
+		c.claimBack.schedule()
+	})
+	c.claimBack.schedule()
+}
+
+// Enqueue serves request, which is a claim, as soon as the owner has granted its address.
+func (c *Claims) Enqueue(request refill.Request) {
+	if len(c.queue) >= refill.MaxWaiterCount {
+		c.host.Counters.Increment("claims.queue_overflows")
+		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d claims already wait for their owners; retry later", allocator.ErrNotOwned, refill.MaxWaiterCount))
+		return
+	}
+	c.queue = append(c.queue, &claim{Waiter: refill.Waiter{Request: request, EnqueuedAt: c.host.Now()}})
+	c.postClaims()
+}
+
+// postClaims runs processClaims after the events that are already queued, which batches them.
+func (c *Claims) postClaims() {
+	if len(c.queue) > 0 {
+		c.task.ScheduleWithin(0)
+	}
+}
+
+// completeClaims ends the claims whose address is adopted, and those that have failed.
+func (c *Claims) completeClaims() {
+	queue := c.queue
+	c.queue = nil
+	for _, pending := range queue {
+		allocation, err := c.host.Allocator.Claim(pending.ID, pending.Offset)
+		switch {
+		case !errors.Is(err, allocator.ErrNotOwned):
+			pending.Done(allocation, err)
+		case pending.failure != nil:
+			c.host.Counters.Increment("claims.failed")
+			pending.Done(allocator.Allocation{}, pending.failure)
+		default:
+			c.queue = append(c.queue, pending)
+		}
+	}
+}
+
+// processClaims sends the claims that are due and fails those that have timed out.
+func (c *Claims) processClaims() {
+	c.completeClaims()
+	now, isEligible := c.host.Now(), c.host.IsEligible()
+	batches, hasFailure := claimBatches{}, false
+	if now >= c.pacingEnd {
+		c.askedOwnerCount, c.pacingEnd = 0, now+claimPacingInterval
+	}
+	nextAt := c.pacingEnd
+	for _, pending := range c.queue {
+		owner := pending.redirect.Owner
+		if register := c.host.State.Ring().Lookup(pending.Offset); register.Version.Compare(pending.redirect.Version) >= 0 {
+			owner = register.Owner
+		}
+		timeoutAt := c.timeouts.ComputeTimeout(pending.Waiter)
+		if now >= timeoutAt {
+			cause := c.timeouts.ExplainTimeout(pending.Waiter, fmt.Sprintf("its owner %q (%s) has not granted it; retry once `ringlet members` shows that host as active, or reclaim it",
+				findHostName(c.host, owner.Node), owner))
+			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, c.host.State.Plan().ToAddress(pending.Offset), cause), true
+			continue
+		}
+		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
+		if isEligible && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
+			pending.askedNode, pending.askedAt = owner.Node, now
+			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
+		}
+		nextAt = min(nextAt, timeoutAt)
+	}
+	c.askedOwnerCount += len(batches)
+	batches.send(c.host)
+	if len(c.queue) > 0 {
+		c.task.ScheduleWithin(nextAt - now)
+	}
+	if hasFailure {
+		c.completeClaims()
+	}
+}
+
+// send skips the addresses of pools and of this host's earlier
+// identities, which a takeover must first give to a running host.
+func (batches claimBatches) send(host *transfer.Host) {
+	self, _ := host.Owner.DescribeSelf()
+	delete(batches, 0)
+	delete(batches, self.ID.Node)
+	for _, node := range slices.Sorted(maps.Keys(batches)) {
+		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
+			host.Counters.Increment("claims.batches_sent")
+			host.Network.Send(node, kindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
+		}
+	}
+}
+
+func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
+	if err := transfer.CheckLength("claim results", len(reply.Held)+len(reply.Moved), maxBatchSize); err != nil {
+		return err
+	}
+	c.timeouts.RecordContact()
+	hostName := findHostName(c.host, from)
+	holders := make(map[block.Offset]string, len(reply.Held))
+	for _, held := range reply.Held {
+		holders[held.Offset] = held.ContainerID
+		// For an adopted address the reply is a late duplicate.
+		if c.host.Allocator.CountOwned(block.NewSpan(held.Offset, held.Offset+1)) == 0 {
+			c.host.Owner.RecordRemoteHolder(held.Offset, hostName, held.ContainerID)
+		}
+	}
+	redirects := make(map[block.Offset]addressOwner, len(reply.Moved))
+	for _, moved := range reply.Moved {
+		redirects[moved.Offset] = moved
+	}
+	for _, pending := range c.queue {
+		if containerID, isHeld := holders[pending.Offset]; isHeld && pending.askedNode == from {
+			pending.failure = fmt.Errorf("%w: %q on host %q holds %s", allocator.ErrAddressInUse, containerID, hostName, c.host.State.Plan().ToAddress(pending.Offset))
+		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
+			c.host.Counters.Increment("claims.redirected")
+			pending.redirect = moved
+		}
+	}
+	c.postClaims()
+	return nil
+}
+
+// findHostName returns the name of node, or its number if it is in no member table.
+func findHostName(host *transfer.Host, node hostid.Node) string {
+	for _, newest := range host.State.Epochs() {
+		if members := newest.ListNodeMembers(node); len(members) > 0 {
+			return members[len(members)-1].Name
+		}
+	}
+	return node.String()
+}

@@ -1,0 +1,61 @@
+package claims
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// owner answers the claims of other hosts.
+type owner struct {
+	host   *transfer.Host
+	sender *transfer.Sender
+}
+
+func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) error {
+	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", len(request.Addresses), maxBatchSize)); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
+		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
+	}
+	isQuarantined := func(address addressHolder) bool {
+		_, found := o.host.Allocator.LookupQuarantined(address.Offset)
+		return found
+	}
+	if slices.ContainsFunc(request.Addresses, isQuarantined) {
+		o.host.Allocator.AwaitScan(func() { o.answerClaims(from, request) })
+	} else {
+		o.answerClaims(from, request)
+	}
+	return nil
+}
+
+func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
+	var reply claimReply
+	var free block.Set
+	for _, address := range request.Addresses {
+		register := o.host.State.Ring().Lookup(address.Offset)
+		if holder, isHeld := o.host.Allocator.LookupHolder(address.Offset); isHeld {
+			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder})
+			if address.ContainerID != "" {
+				o.host.Owner.RecordRemoteHolder(address.Offset, findHostName(o.host, from), address.ContainerID)
+			}
+		} else if register.Owner != o.host.Member.Self() {
+			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
+		} else {
+			free.Add(address.Offset)
+		}
+	}
+	if !free.IsEmpty() && o.sender.CanGiveTo(request.Recipient) {
+		o.host.Counters.Increment("claims.granted")
+		o.sender.Deliver(&free, request.Recipient)
+	}
+	if len(reply.Held)+len(reply.Moved) > 0 {
+		o.host.Network.Send(from, kindClaimReply, reply)
+	}
+}

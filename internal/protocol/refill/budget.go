@@ -1,0 +1,59 @@
+package refill
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	minOrderTimeout = 15 * time.Millisecond
+	// exportTimeout covers a round trip to another site and a quorum write. It also
+	// limits the timeout of an order, unless grants take even longer.
+	exportTimeout   = 350 * time.Millisecond
+	maxTimeoutScore = 8
+)
+
+// retryBudget sets how long a host relies on an order. Only a timeout causes a
+// retry or a dial, so their rate falls with the share of orders that are answered
+// in time, and overload lowers the work.
+type retryBudget struct {
+	// latency is a moving average of the time from an order to its grant inside the site.
+	latency time.Duration
+	// excessLatency averages the part of the time to any grant that is above
+	// exportTimeout. It is 0 unless disks are slow or donors are overloaded.
+	excessLatency time.Duration
+	// timeoutScore grows with each timeout, and halves with each timely answer.
+	timeoutScore float64
+}
+
+func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
+	timeout := exportTimeout
+	if !isExport {
+		timeout = min(timeout, time.Duration(float64(max(minOrderTimeout, 3*b.latency))*math.Pow(1.5, b.timeoutScore)))
+	}
+	return timeout + b.excessLatency
+}
+
+// recordTimeout counts an order less if its matchmaker has answered. A paused donor
+// is then more likely than overload.
+func (b *retryBudget) recordTimeout(isAnswered bool) {
+	weight := 1.0
+	if isAnswered {
+		weight = 0.25
+	}
+	b.timeoutScore = min(b.timeoutScore+weight, maxTimeoutScore)
+}
+
+func (b *retryBudget) recordTimelyAnswer() { b.timeoutScore /= 2 }
+
+func (b *retryBudget) recordGrant(latency time.Duration, isExport bool) {
+	b.excessLatency += (max(0, latency-exportTimeout) - b.excessLatency) / 2
+	if !isExport {
+		b.latency = averageLatency(b.latency, min(latency, exportTimeout))
+	}
+}
+
+// averageLatency limits sample, so that one host that was paused changes average little.
+func averageLatency(average, sample time.Duration) time.Duration {
+	return average + (min(sample, 4*average+minOrderTimeout)-average)/4
+}

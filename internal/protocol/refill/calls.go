@@ -1,0 +1,52 @@
+package refill
+
+import (
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// callLifetime is how long a reply can be matched with its request. Gossip
+// delivers the records of a later one.
+const callLifetime = 6 * time.Second
+
+// callTable matches replies with requests. A request can have several replies.
+type callTable struct {
+	host *transfer.Host
+	// calls have consecutive IDs, from firstID.
+	calls   []call
+	firstID uint32
+}
+
+type call struct {
+	node      hostid.Node
+	expiresAt time.Duration
+	handle    func(result) error
+}
+
+func newCallTable(host *transfer.Host) *callTable {
+	return &callTable{host: host, firstID: host.Random.Uint32()}
+}
+
+// register returns the ID of a new request to node.
+func (t *callTable) register(node hostid.Node, handle func(result) error) uint32 {
+	now := t.host.Now()
+	for len(t.calls) > 0 && t.calls[0].expiresAt <= now {
+		t.calls[0], t.calls, t.firstID = call{}, t.calls[1:], t.firstID+1
+	}
+	t.calls = append(t.calls, call{node, now + callLifetime, handle})
+	return t.firstID + uint32(len(t.calls)) - 1
+}
+
+func (t *callTable) sendOrder(node hostid.Node, sent order, handle func(result) error) {
+	sent.ID = t.register(node, handle)
+	t.host.Network.Send(node, kindOrder, sent)
+}
+
+func (t *callTable) handleResult(from hostid.Node, received result) error {
+	if index := received.ID - t.firstID; index < uint32(len(t.calls)) && t.calls[index].node == from {
+		return t.calls[index].handle(received)
+	}
+	return nil
+}

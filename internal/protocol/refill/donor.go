@@ -1,0 +1,101 @@
+package refill
+
+import (
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// donor gives the host's free addresses to other hosts.
+type donor struct {
+	host               *transfer.Host
+	sender             *transfer.Sender
+	demand             *demand
+	handleReserveTaken func()
+	// availableSince is since when every inventory has had available addresses, or distantFuture.
+	availableSince time.Duration
+}
+
+func (d *donor) buildInventory() inventory {
+	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
+	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
+	if d.sender.CanGive() {
+		freeCount := counts.Free - d.sender.CollectQueued().Count()
+		current.AvailableCount = max(0, freeCount-d.demand.rates.predictCount(urgentLeadTime))
+		current.SpareCount = max(0, freeCount-retainedCount)
+		current.ReadyCount, current.MaxSpareCount = min(current.SpareCount, counts.Ready), current.SpareCount
+	}
+	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
+		d.availableSince = distantFuture
+	}
+	return current
+}
+
+// buildOffer returns what the host could give to a host of domain.
+func (d *donor) buildOffer(domain hostid.Domain) offer {
+	current := d.buildInventory()
+	if !d.host.IsOwnDomain(domain) && !d.sender.CanExport() {
+		current = current.stripOffer()
+	}
+	available := uint32(current.AvailableCount)
+	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.SpareCount), ReadyCount: available, FreeCount: available}
+}
+
+// fillOrder settles all of received, with as many addresses as the host can give.
+func (d *donor) fillOrder(received order, reply func(result)) {
+	current := d.buildInventory()
+	count := min(received.Count, current.SpareCount)
+	if received.UrgentCount > 0 {
+		count = min(received.Count, current.AvailableCount)
+	}
+	if count == 0 || !d.sender.CanGiveTo(received.Recipient) {
+		d.host.Counters.Increment("refill.refusals_sent")
+		reply(result{SettledCount: received.Count})
+		return
+	}
+	offsets := selectOffsets(d.host, d.sender.CollectQueued(), received.Recipient.ID, count, min(count, received.UrgentCount))
+	if offsets.Count() > current.SpareCount {
+		d.host.Counters.Increment("refill.reserves_given_up")
+		d.handleReserveTaken()
+	}
+	d.give(offsets, received.Recipient, received.Count, reply)
+}
+
+// give transfers offsets, and settles settledCount with its last result.
+func (d *donor) give(offsets *block.Set, recipient ownership.Recipient, settledCount int, reply func(result)) {
+	d.sender.Give(offsets, recipient, func(grant transfer.Grant, isLast bool) {
+		answer := result{Donor: d.host.Member.Self().Node, Grant: grant}
+		if isLast {
+			answer.SettledCount = settledCount
+		}
+		reply(answer)
+	})
+}
+
+// handleSpaceRequest gives at most half of the host's addresses, unless more is
+// urgent. No matchmaker keeps a direct requester from asking several donors.
+func (d *donor) handleSpaceRequest(from hostid.Node, request *spaceRequest) error {
+	if err := transfer.CheckSender(from, request.Recipient.ID.Node); err != nil {
+		return err
+	}
+	reply := func(answer result) {
+		remaining := d.buildOffer(request.Recipient.ID.Domain)
+		if remaining.Node == 0 {
+			return
+		}
+		if request.Count > 0 && answer.Grant.IsEmpty() {
+			remaining = offer{Domain: remaining.Domain, Node: remaining.Node}
+		}
+		d.host.Network.Send(from, kindSpaceReply, spaceReply{ID: request.ID, Records: answer.Grant.Records, Delays: answer.Grant.Delays, Remaining: remaining})
+	}
+	if request.Count == 0 || request.IsBalancing {
+		reply(result{})
+		return nil
+	}
+	count := min(int(request.Count), max((d.buildInventory().FreeCount+1)/2, int(request.UrgentCount)))
+	d.fillOrder(order{Recipient: request.Recipient, Count: count, UrgentCount: min(count, int(request.UrgentCount))}, reply)
+	return nil
+}

@@ -1,0 +1,44 @@
+package refill
+
+import "ringlet/internal/protocol/refill/transfer"
+
+// exporter fills the orders of other sites. It collects the addresses on its own
+// host, so that they share quorum writes and no donor has to dial a voter.
+type exporter struct {
+	host   *transfer.Host
+	sender *transfer.Sender
+	local  *donor
+	match  func(order, func(result)) (rest order, exportCount int)
+}
+
+func (e *exporter) fillOrder(received order, reply func(result)) {
+	rest := received
+	if e.sender.CanGiveTo(received.Recipient) && e.sender.CanRequest() {
+		rest = e.fillFromOwnHost(rest, e.local.buildInventory().SpareCount, reply)
+		rest.Recipient, _ = e.host.Owner.DescribeSelf()
+		if rest.Count > 0 {
+			rest, _ = e.match(rest, func(answer result) { e.exportGrant(received, answer, reply) })
+		}
+		if rest.Recipient = received.Recipient; rest.UrgentCount > 0 {
+			rest = e.fillFromOwnHost(rest, min(rest.UrgentCount, e.local.buildInventory().AvailableCount), reply)
+		}
+	}
+	reply(result{SettledCount: rest.Count})
+}
+
+// fillFromOwnHost gives up to count addresses, and returns the rest of wanted.
+func (e *exporter) fillFromOwnHost(wanted order, count int, reply func(result)) order {
+	part, rest := wanted.split(count)
+	if part.Count > 0 {
+		e.local.fillOrder(part, reply)
+	}
+	return rest
+}
+
+func (e *exporter) exportGrant(received order, answer result, reply func(result)) {
+	if answer.Grant.IsEmpty() || e.sender.Receive(answer.Donor, answer.Grant) != nil {
+		reply(result{SettledCount: answer.SettledCount})
+		return
+	}
+	e.local.give(answer.Grant.CollectOffsets(), received.Recipient, answer.SettledCount, reply)
+}

@@ -1,0 +1,177 @@
+package handover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// fleetReturnRate limits the fragments that all hosts together return per
+	// second, because each is gossiped to every host.
+	fleetReturnRate = 250
+	// maxBatchSize limits the fragments of one round, each of which may need a dial.
+	maxBatchSize = 32
+	// A host that owns at most maxTidyCIDRCount CIDRs returns only whole ranges.
+	maxTidyCIDRCount = 4
+)
+
+// Policy says what the host can do without.
+type Policy interface {
+	// CountRetained returns the free addresses that the host needs itself.
+	CountRetained() int
+	// CountExportable returns the free addresses that it may give to other sites.
+	CountExportable() int
+	// IsScarce reports whether free addresses are about to move on demand anyway.
+	IsScarce() bool
+}
+
+// Defragmenter merges the host's adjacent ranges, and returns unused fragments to
+// the owners next to them. No return adds a range or a CIDR, and each removes one
+// or the other, so an idle fleet comes to rest.
+type Defragmenter struct {
+	host     *transfer.Host
+	sender   *transfer.Sender
+	consents *Consents
+	policy   Policy
+	timer    *roundTimer
+	// lastCounts and lastRoundAt describe the previous round.
+	lastCounts  allocator.Counts
+	lastRoundAt time.Duration
+	// credit is the number of fragments that the host's share of fleetReturnRate allows.
+	credit float64
+}
+
+// fragment is a span without containers, and the adjacent owner that should have it.
+type fragment struct {
+	span      block.Span
+	recipient hostid.ID
+}
+
+// NewDefragmenter returns a Defragmenter that is idle until Schedule.
+func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, consents *Consents, policy Policy) *Defragmenter {
+	d := &Defragmenter{host: host, sender: sender, consents: consents, policy: policy}
+	d.timer = newRoundTimer(host.Environment, d.runRound)
+	host.State.Subscribe(func(change replica.Change) {
+		// A neighbor's change can complete the other half of one of the host's CIDRs.
+		if len(change.Changed) > 0 {
+			d.timer.recordRingChange()
+		}
+	})
+	return d
+}
+
+// Schedule must follow every change of the host's free addresses, and of the member tables.
+func (d *Defragmenter) Schedule() { d.timer.schedule() }
+
+// runRound returns fragments from an idle host only if the ring is quiet. Otherwise
+// the returns themselves could keep it from ever being so.
+func (d *Defragmenter) runRound(isQuiet bool) {
+	if d.host.Allocator.Mode() != allocator.Open {
+		return
+	}
+	d.host.Owner.Coalesce()
+	counts, now := d.host.Allocator.Counts(), d.host.Now()
+	isIdle := counts.Created == d.lastCounts.Created && counts.Held == d.lastCounts.Held
+	d.credit = min(d.credit+fleetReturnRate*min(now-d.lastRoundAt, maxRoundWait).Seconds()/float64(d.host.CountMembers()), maxBatchSize)
+	if d.lastCounts, d.lastRoundAt = counts, now; isIdle && !isQuiet {
+		d.Schedule()
+		return
+	}
+	fragments := d.selectFragments()
+	if len(fragments) == 0 {
+		d.credit = min(d.credit, 1)
+		return
+	}
+	if d.credit < 1 {
+		d.Schedule()
+		return
+	}
+	var nodes []hostid.Node
+	for _, selected := range fragments[:min(len(fragments), int(d.credit))] {
+		nodes = append(nodes, selected.recipient.Node)
+	}
+	d.consents.collect(nodes, d.returnFragments)
+}
+
+// returnFragments selects again, because the host has allocated since its proposals.
+// A return changes the ring, which schedules the next round.
+func (d *Defragmenter) returnFragments(recipients []ownership.Recipient) {
+	planned, plannedCount := shares{}, 0
+	for _, selected := range d.selectFragments() {
+		hasConsented := slices.ContainsFunc(recipients, func(recipient ownership.Recipient) bool { return recipient.ID == selected.recipient })
+		if hasConsented && plannedCount < int(d.credit) {
+			planned[selected.recipient] = append(planned[selected.recipient], selected.span)
+			plannedCount++
+		}
+	}
+	returnedCount := planned.deliver(d.sender, recipients)
+	d.host.Counters["refill.fragments_returned"] += uint64(returnedCount)
+	d.credit -= float64(returnedCount)
+}
+
+// selectFragments returns the fragments that the host can spare, whole ranges first.
+// It keeps half of its free addresses, and enough that it needs no refill soon.
+// Addresses in their reuse delay show recent demand, so they stay.
+func (d *Defragmenter) selectFragments() (fragments []fragment) {
+	if !d.sender.CanRequest() || d.policy.IsScarce() {
+		return nil
+	}
+	space := d.host.Allocator.CopySpace()
+	freeCount := space.Ready.Count() + space.Delayed.Count()
+	spareCount, exportableCount := min(freeCount/2, freeCount-3*d.policy.CountRetained()/2), d.policy.CountExportable()
+	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
+		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })
+		for _, span := range spans {
+			if span.Count() > spareCount || space.Held.CountInSpan(span)+space.Delayed.CountInSpan(span) > 0 {
+				continue
+			}
+			recipient, found := findRecipient(span)
+			isExport := !d.host.IsOwnDomain(recipient.Domain)
+			if !found || isExport && (span.Count() > exportableCount || !d.sender.CanExport()) {
+				continue
+			}
+			fragments, spareCount = append(fragments, fragment{span, recipient}), spareCount-span.Count()
+			space.Owned.RemoveSpan(span)
+			if isExport {
+				exportableCount -= span.Count()
+			}
+		}
+	}
+	ranges := slices.Collect(space.Owned.Spans())
+	selectFrom(ranges, d.findAdjacentOwner)
+	// A founder's share stays as it is until it is used.
+	if cidrs := space.Owned.ListAligned(); len(cidrs) > maxTidyCIDRCount && (len(ranges) > 1 || !space.Held.IsEmpty()) {
+		selectFrom(cidrs, d.findSiblingOwner)
+	}
+	return fragments
+}
+
+// findAdjacentOwner prefers the own domain, and then the lower neighbor, which allocates from span last.
+func (d *Defragmenter) findAdjacentOwner(span block.Span) (hostid.ID, bool) {
+	owners := d.host.ListAdjacentOwners(span)
+	if len(owners) == 0 {
+		return hostid.ID{}, false
+	}
+	return owners[max(0, slices.IndexFunc(owners, func(id hostid.ID) bool { return d.host.IsOwnDomain(id.Domain) }))], true
+}
+
+// findSiblingOwner returns the active peer that owns all of the CIDR which, with
+// part, forms a CIDR of twice the size.
+func (d *Defragmenter) findSiblingOwner(part block.Span) (owner hostid.ID, found bool) {
+	size := block.Offset(part.Count())
+	for record := range d.host.State.Ring().Ranges(block.NewSpan(part.First^size, part.First^size+size)) {
+		if found && record.Owner != owner {
+			return owner, false
+		}
+		owner, found = record.Owner, true
+	}
+	return owner, found && d.host.IsActivePeer(owner)
+}

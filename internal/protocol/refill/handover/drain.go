@@ -1,0 +1,145 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	maxDrainRoundCount = 12
+	// From firstExportRound on, a drain also asks hosts of other domains.
+	firstExportRound = 3
+	// maxDrainProposalCount limits the adjacent owners that one round asks.
+	maxDrainProposalCount = 32
+)
+
+// ErrNoRecipient is the error of a Drain that no peer has consented to.
+var ErrNoRecipient = errors.New("no reachable peer takes the host's addresses")
+
+// Drainer gives all of a host's space away.
+type Drainer struct {
+	host     *transfer.Host
+	sender   *transfer.Sender
+	consents *Consents
+	// handleCancel runs when the host takes space again.
+	handleCancel func()
+
+	done       func(error)
+	roundCount int
+}
+
+// NewDrainer returns a Drainer that is idle until Drain.
+func NewDrainer(host *transfer.Host, sender *transfer.Sender, consents *Consents, handleCancel func()) *Drainer {
+	d := &Drainer{host: host, sender: sender, consents: consents, handleCancel: handleCancel}
+	host.Owner.Subscribe(d.resumeDrain)
+	return d
+}
+
+// Drain grants all owned space to reachable peers, stops refilling, and calls
+// done once, possibly before it returns. After an error the host resumes normal operation.
+func (d *Drainer) Drain(done func(error)) {
+	if d.done != nil {
+		done(errors.New("another drain is in progress"))
+		return
+	}
+	d.sender.IsDraining, d.done, d.roundCount = true, done, 0
+	d.continueDrain(nil)
+}
+
+// CancelDrain resumes normal operation after a successful Drain.
+func (d *Drainer) CancelDrain() {
+	if d.done == nil {
+		d.sender.IsDraining = false
+		d.handleCancel()
+	}
+}
+
+// resumeDrain passes on a grant that was in flight when the drain ended.
+func (d *Drainer) resumeDrain() {
+	if d.sender.IsDraining && d.done == nil {
+		d.roundCount = 0
+		d.continueDrain(nil)
+	}
+}
+
+// continueDrain ends one handover, to which recipients have consented, and starts the next.
+func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
+	if !d.sender.IsDraining {
+		return
+	}
+	if len(recipients) > 0 {
+		d.distributeSpace(recipients)
+	}
+	if !d.sender.CollectQueued().IsEmpty() {
+		// Without nodes, this waits for one timeout.
+		d.consents.collect(nil, d.continueDrain)
+		return
+	}
+	ownedCount := d.host.Allocator.Counts().Owned
+	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
+		d.roundCount++
+		d.consents.collect(d.listCandidates(), d.continueDrain)
+		return
+	}
+	done := d.done
+	d.done = nil
+	switch {
+	case done == nil:
+	case ownedCount == 0:
+		d.host.Counters.Increment("refill.drains_completed")
+		done(nil)
+	default:
+		d.host.Counters.Increment("refill.drains_failed")
+		d.CancelDrain()
+		done(fmt.Errorf("%w (%d remain); restore its links to a host that is not leaving, and retry", ErrNoRecipient, ownedCount))
+	}
+}
+
+func (d *Drainer) listCandidates() []hostid.Node {
+	var nodes []hostid.Node
+	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
+		for _, id := range d.host.ListAdjacentOwners(span) {
+			if d.host.IsOwnDomain(id.Domain) && len(nodes) < maxDrainProposalCount && !slices.Contains(nodes, id.Node) {
+				nodes = append(nodes, id.Node)
+			}
+		}
+	}
+	siteNodes := d.host.ListActiveNodes(d.host.Member.Self().Domain)
+	allowsExport := d.roundCount >= firstExportRound || len(siteNodes) <= 1
+	for _, peer := range d.host.Network.Neighbors() {
+		if allowsExport || slices.Contains(siteNodes, peer.Node) {
+			nodes = append(nodes, peer.Node)
+		}
+	}
+	// Every adjacent owner and neighbor may be leaving too.
+	for _, newest := range d.host.State.Epochs() {
+		if d.roundCount > 1 && len(newest.Members) > 0 && (allowsExport || d.host.IsOwnDomain(newest.Domain)) {
+			nodes = append(nodes, newest.Members[d.host.Random.IntN(len(newest.Members))].ID.Node)
+		}
+	}
+	return nodes
+}
+
+// distributeSpace gives each owned range to one of recipients, preferably an
+// adjacent owner. It exports only if none of them is of the own domain.
+func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
+	isRemote := func(recipient ownership.Recipient) bool { return !d.host.IsOwnDomain(recipient.ID.Domain) }
+	if sameDomain := slices.DeleteFunc(slices.Clone(recipients), isRemote); len(sameDomain) > 0 {
+		recipients = sameDomain
+	}
+	planned := shares{}
+	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
+		owners := d.host.ListAdjacentOwners(span)
+		index := slices.IndexFunc(recipients, func(recipient ownership.Recipient) bool { return slices.Contains(owners, recipient.ID) })
+		if index < 0 {
+			index = d.host.Random.IntN(len(recipients))
+		}
+		planned[recipients[index].ID] = append(planned[recipients[index].ID], span)
+	}
+	planned.deliver(d.sender, recipients)
+}

@@ -1,0 +1,108 @@
+// Package handover moves space on the donor's initiative: all of it before a
+// leave, and fragments to shrink the ring.
+package handover
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// Message kinds. Values are part of the wire format.
+const (
+	kindProposal = messaging.SupplyKinds + 9
+	kindConsent  = messaging.SupplyKinds + 10
+)
+
+// consentTimeout is how long a handover waits for the last consent.
+const consentTimeout = 400 * time.Millisecond
+
+// handoverProposal asks a host whether it takes space that it has not requested.
+type handoverProposal struct{}
+
+type handoverConsent struct {
+	Recipient ownership.Recipient `cbor:"1,keyasint"`
+}
+
+// Consents asks hosts whether they take space. A consent shows that the recipient
+// is reachable and not leaving, so the space stays usable.
+type Consents struct {
+	host   *transfer.Host
+	sender *transfer.Sender
+	task   *env.Task
+
+	awaitedNodes []hostid.Node
+	recipients   []ownership.Recipient
+	done         func([]ownership.Recipient)
+}
+
+// NewConsents registers the handlers for proposals and consents.
+func NewConsents(host *transfer.Host, sender *transfer.Sender) *Consents {
+	c := &Consents{host: host, sender: sender}
+	c.task = env.NewTask(host, func() {
+		recipients := c.recipients
+		c.awaitedNodes, c.recipients = nil, nil
+		c.done(recipients)
+	})
+	messaging.Register(host.Network, kindProposal, c.handleProposal)
+	messaging.Register(host.Network, kindConsent, c.handleConsent)
+	return c
+}
+
+// collect calls done with those of nodes that consent. It replaces any collection in progress.
+func (c *Consents) collect(nodes []hostid.Node, done func([]ownership.Recipient)) {
+	slices.Sort(nodes)
+	nodes = slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool { return node == c.host.Member.Self().Node })
+	c.awaitedNodes, c.recipients, c.done = nodes, nil, done
+	c.task.Reschedule(consentTimeout)
+	for _, node := range nodes {
+		c.host.Network.Send(node, kindProposal, handoverProposal{})
+	}
+}
+
+func (c *Consents) handleProposal(from hostid.Node, _ *handoverProposal) error {
+	if self, isEligible := c.host.Owner.DescribeSelf(); isEligible && !c.sender.IsDraining {
+		c.host.Network.Send(from, kindConsent, handoverConsent{self})
+	} else {
+		c.host.Counters.Increment("refill.handovers_declined")
+	}
+	return nil
+}
+
+func (c *Consents) handleConsent(from hostid.Node, consent *handoverConsent) error {
+	if err := transfer.CheckSender(from, consent.Recipient.ID.Node); err != nil {
+		return err
+	}
+	index := slices.Index(c.awaitedNodes, from)
+	if index < 0 {
+		return nil
+	}
+	if c.host.Owner.CanTransferTo(consent.Recipient) {
+		c.recipients = append(c.recipients, consent.Recipient)
+	}
+	if c.awaitedNodes = slices.Delete(c.awaitedNodes, index, index+1); len(c.awaitedNodes) == 0 {
+		c.task.Reschedule(0)
+	}
+	return nil
+}
+
+// shares holds the spans to give to each host.
+type shares map[hostid.ID][]block.Span
+
+// deliver makes all transfers in one event, so that they share one fsync and one
+// quorum write. It returns the number of spans that recipients had in s.
+func (s shares) deliver(sender *transfer.Sender, recipients []ownership.Recipient) (spanCount int) {
+	for _, recipient := range recipients {
+		if spans := s[recipient.ID]; len(spans) > 0 && sender.CanGiveTo(recipient) {
+			sender.Deliver(block.NewSet(spans...), recipient)
+			spanCount += len(spans)
+		}
+	}
+	return spanCount
+}

@@ -1,0 +1,143 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+)
+
+// inventory describes the addresses of one host, of a matchmaker's hosts or of a
+// site. It reserves nothing. A host reports to two matchmakers, so sums count it
+// twice, and only their means are exact.
+type inventory struct {
+	_                               struct{} `cbor:",toarray"`
+	Domain                          hostid.Domain
+	HostCount, HeldCount, FreeCount int
+	// AvailableCount is what urgent demand can take. SpareCount excludes the reserves,
+	// and ReadyCount also the addresses in their reuse delay.
+	AvailableCount, SpareCount, ReadyCount int
+	// MaxSpareCount is the highest SpareCount of one host.
+	MaxSpareCount int
+}
+
+// maxInventoryCount keeps sums of the counts in messages from overflowing.
+const maxInventoryCount = 1 << 40
+
+func (i inventory) isValid() bool {
+	counts := []int{i.HostCount, i.HeldCount, i.FreeCount, i.AvailableCount, i.SpareCount, i.ReadyCount, i.MaxSpareCount}
+	return slices.Min(counts) >= 0 && slices.Max(counts) <= maxInventoryCount
+}
+
+func (i inventory) add(other inventory) inventory {
+	i.HostCount += other.HostCount
+	i.HeldCount += other.HeldCount
+	i.FreeCount += other.FreeCount
+	i.AvailableCount += other.AvailableCount
+	i.SpareCount += other.SpareCount
+	i.ReadyCount += other.ReadyCount
+	i.MaxSpareCount = max(i.MaxSpareCount, other.MaxSpareCount)
+	return i
+}
+
+// debit subtracts count from what can be given. The statistics stay.
+func (i inventory) debit(count int) inventory {
+	i.AvailableCount, i.SpareCount, i.ReadyCount = max(0, i.AvailableCount-count), max(0, i.SpareCount-count), max(0, i.ReadyCount-count)
+	i.MaxSpareCount = min(i.MaxSpareCount, i.SpareCount)
+	return i
+}
+
+func (i inventory) stripOffer() inventory { return i.debit(maxInventoryCount) }
+
+func (i inventory) computeMeanFree() float64 {
+	return float64(i.FreeCount) / float64(max(i.HostCount, 1))
+}
+
+// isCloseTo reports whether no count has changed by over a quarter, or from or to zero.
+func (i inventory) isCloseTo(other inventory) bool {
+	isClose := func(first, second int) bool {
+		return (first == 0) == (second == 0) && max(first, second)-min(first, second) <= max(1, max(first, second)/4)
+	}
+	return i.Domain == other.Domain && isClose(i.HostCount, other.HostCount) && isClose(i.FreeCount, other.FreeCount) &&
+		isClose(i.AvailableCount, other.AvailableCount) && isClose(i.SpareCount, other.SpareCount) &&
+		isClose(i.ReadyCount, other.ReadyCount) && isClose(i.MaxSpareCount, other.MaxSpareCount)
+}
+
+// outlook holds one inventory for each domain that a matchmaker reaches.
+type outlook []inventory
+
+func (o outlook) find(domain hostid.Domain) inventory {
+	if index := slices.IndexFunc(o, func(site inventory) bool { return site.Domain == domain }); index >= 0 {
+		return o[index]
+	}
+	return inventory{}
+}
+
+func (o outlook) sum() (total inventory) {
+	for _, site := range o {
+		total = total.add(site)
+	}
+	return total
+}
+
+// computeTargetMean returns the fair number of free addresses per host of site. A
+// site's weight is its addresses in use plus a quarter of an even share for each
+// host, so hosts decide in an empty block and demand in a full one.
+func (o outlook) computeTargetMean(site inventory) float64 {
+	fleet := o.sum()
+	computeWeight := func(part inventory) float64 {
+		return float64(part.HeldCount)/float64(max(part.HostCount, 1)) + float64(fleet.HeldCount+fleet.FreeCount)/float64(4*max(fleet.HostCount, 1))
+	}
+	return fleet.computeMeanFree() * computeWeight(site) / max(computeWeight(fleet), 1)
+}
+
+// lazyIntervalFactor is how much longer a publisher delays a small change.
+const lazyIntervalFactor = 20
+
+// publisher sends inventories when they change, at most once per interval.
+type publisher struct {
+	loop     env.Loop
+	interval time.Duration
+	build    func() []inventory
+	send     func([]inventory)
+	task     *env.Task
+	sent     []inventory
+	sentAt   time.Duration
+	// isOutdated means that one recipient has got different counts since sent.
+	isOutdated bool
+}
+
+func newPublisher(loop env.Loop, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
+	p := &publisher{loop: loop, interval: interval, build: build, send: send, sentAt: distantPast}
+	p.task = env.NewTask(loop, p.publish)
+	return p
+}
+
+// publish must follow every change of the inventories.
+func (p *publisher) publish() {
+	now := p.loop.Now()
+	if now < p.sentAt+p.interval {
+		p.task.ScheduleWithin(p.sentAt + p.interval - now)
+		return
+	}
+	current, lazyAt := p.build(), p.sentAt+lazyIntervalFactor*p.interval
+	switch {
+	case !p.isOutdated && slices.Equal(current, p.sent):
+	case !p.isOutdated && now < lazyAt && slices.EqualFunc(current, p.sent, inventory.isCloseTo):
+		p.task.ScheduleWithin(lazyAt - now)
+	default:
+		p.sent, p.sentAt, p.isOutdated = current, now, false
+		p.send(current)
+	}
+}
+
+// buildForOne returns the current inventories, for a message to a single recipient.
+func (p *publisher) buildForOne() []inventory {
+	current := p.build()
+	if !slices.EqualFunc(current, p.sent, inventory.isCloseTo) {
+		p.isOutdated = true
+		p.task.ScheduleWithin(max(0, p.sentAt+p.interval-p.loop.Now()))
+	}
+	return current
+}

@@ -1,0 +1,174 @@
+package refill
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// linkCount is the number of matchmakers that a host reports to.
+	linkCount      = 2
+	reportInterval = 100 * time.Millisecond
+)
+
+type linkState uint8
+
+const (
+	// linkHealthy includes a matchmaker that has not been dialed yet.
+	linkHealthy linkState = iota
+	// linkSilent means that an order has timed out, and no message has followed.
+	linkSilent
+	// linkFailed means that the matchmaker is unreachable, or its release has no matchmaking.
+	linkFailed
+)
+
+// matchmakerLinks keeps the host's standing links, and reports its inventory over them.
+type matchmakerLinks struct {
+	host     *transfer.Host
+	self     hostid.Node
+	election election
+	states   map[hostid.Node]linkState
+	// selected are the matchmakers that the host reports to, in order of preference.
+	selected []hostid.Node
+	reporter *publisher
+}
+
+func newMatchmakerLinks(host *transfer.Host, self hostid.Node, buildInventory func() inventory) *matchmakerLinks {
+	l := &matchmakerLinks{host: host, self: self, states: make(map[hostid.Node]linkState)}
+	l.reporter = newPublisher(host, reportInterval, func() []inventory { return []inventory{buildInventory()} }, func(current []inventory) {
+		for _, node := range l.selected {
+			l.sendReport(node, current[0])
+		}
+	})
+	return l
+}
+
+// canMatchWith reports whether the host can exchange orders with node without a dial.
+func canMatchWith(host *transfer.Host, self, node hostid.Node) bool {
+	peer, isLinked := host.Network.FindLinkedPeer(node)
+	return node == self || isLinked && peer.Supports(replica.Version2)
+}
+
+func (l *matchmakerLinks) sendReport(node hostid.Node, current inventory) {
+	if canMatchWith(l.host, l.self, node) {
+		l.host.Network.Send(node, kindReport, report{Scope: scopeHost, Inventory: current})
+	}
+}
+
+// updateElection reports whether the member tables or the host's domain have changed.
+func (l *matchmakerLinks) updateElection() bool {
+	if l.election.domain == l.host.Member.Self().Domain && slices.Equal(l.election.epochs, l.host.State.Epochs()) {
+		return false
+	}
+	l.election = holdElection(l.host, l.self)
+	maps.DeleteFunc(l.states, func(node hostid.Node, _ linkState) bool { return !slices.Contains(l.election.matchmakers, node) })
+	l.selectLinks()
+	return true
+}
+
+// selectLinks follows the election's order until linkCount matchmakers have not
+// failed and one is healthy. It keeps the first linkCount in any state, so that
+// the host returns to them, and as many of the last.
+func (l *matchmakerLinks) selectLinks() {
+	previous := l.selected
+	l.selected = nil
+	usableCount, hasHealthy := 0, false
+	for index, node := range l.election.matchmakers {
+		if usableCount >= linkCount && hasHealthy {
+			break
+		}
+		if peer, isLinked := l.host.Network.FindLinkedPeer(node); isLinked && !peer.Supports(replica.Version2) {
+			l.states[node] = linkFailed
+		}
+		if l.states[node] != linkFailed {
+			usableCount++
+			hasHealthy = hasHealthy || l.states[node] == linkHealthy
+		} else if index >= linkCount {
+			continue
+		}
+		l.selected = append(l.selected, node)
+	}
+	if len(l.selected) > 2*linkCount {
+		l.selected = slices.Delete(l.selected, linkCount, len(l.selected)-linkCount)
+	}
+	for _, node := range previous {
+		if !slices.Contains(l.selected, node) {
+			l.sendReport(node, inventory{})
+		}
+	}
+	for _, node := range l.selected {
+		if !slices.Contains(previous, node) {
+			l.sendReport(node, l.reporter.buildForOne()[0])
+		}
+	}
+	l.keepLinks()
+}
+
+func (l *matchmakerLinks) keepLinks() {
+	nodes := slices.Concat(l.selected, l.election.counterparts)
+	for _, node := range l.election.matchmakers {
+		// Of two matchmakers of one site, the lower node dials.
+		if l.election.isElected && l.self < node {
+			nodes = append(nodes, node)
+		}
+	}
+	l.host.Network.KeepLinks(nodes)
+}
+
+func (l *matchmakerLinks) setState(node hostid.Node, state linkState) {
+	if l.states[node] != state && slices.Contains(l.election.matchmakers, node) {
+		l.states[node] = state
+		l.selectLinks()
+	}
+}
+
+// handleLinkChange reports whether one of the host's matchmakers has become usable.
+func (l *matchmakerLinks) handleLinkChange(node hostid.Node) bool {
+	if !slices.Contains(l.selected, node) {
+		return false
+	}
+	if !canMatchWith(l.host, l.self, node) {
+		l.setState(node, linkFailed)
+		return false
+	}
+	l.setState(node, linkHealthy)
+	l.sendReport(node, l.reporter.buildForOne()[0])
+	return true
+}
+
+func (l *matchmakerLinks) handleUnreachable(node hostid.Node) {
+	if slices.Contains(l.selected, node) && !canMatchWith(l.host, l.self, node) {
+		l.setState(node, linkFailed)
+	}
+}
+
+// forgetFailures tries all matchmakers again if too few are usable, as after a cut.
+func (l *matchmakerLinks) forgetFailures() {
+	if _, isHealthy := l.selectMatchmaker(); !isHealthy {
+		maps.DeleteFunc(l.states, func(node hostid.Node, _ linkState) bool { return !slices.Contains(l.selected, node) })
+		l.selectLinks()
+	}
+}
+
+// selectMatchmaker returns the first healthy matchmaker with a link, or else a
+// random silent one, or else 0.
+func (l *matchmakerLinks) selectMatchmaker() (selected hostid.Node, isHealthy bool) {
+	silentCount := 0
+	for _, node := range l.selected {
+		if !canMatchWith(l.host, l.self, node) {
+			continue
+		}
+		if l.states[node] == linkHealthy {
+			return node, true
+		}
+		if silentCount++; l.host.Random.IntN(silentCount) == 0 {
+			selected = node
+		}
+	}
+	return selected, false
+}

@@ -1,0 +1,166 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// maxPartCount limits the sources of one order.
+	maxPartCount = 8
+	// minReadyMean is the ready addresses per host from which they are looked for first.
+	minReadyMean = 4
+	// parkTime is how long an urgent order without a source waits for one.
+	parkTime = 400 * time.Millisecond
+)
+
+// matchmaker splits orders among the sources that report to it. Every host is one,
+// but only the elected hosts are reported to.
+type matchmaker struct {
+	host     *transfer.Host
+	calls    *callTable
+	sources  *sourceTables
+	exchange *totalsExchange
+	exporter *exporter
+	importer *importer
+	// parked holds at most one order per recipient, oldest first.
+	parked []parkedOrder
+}
+
+type parkedOrder struct {
+	order
+	reply     func(result)
+	expiresAt time.Duration
+}
+
+func newMatchmaker(host *transfer.Host, self hostid.Node, sender *transfer.Sender, calls *callTable, local *donor) *matchmaker {
+	m := &matchmaker{host: host, calls: calls, sources: newSourceTables(host)}
+	m.exchange = newTotalsExchange(host, self, m.sources, sender.CanExport)
+	m.exporter = &exporter{host: host, sender: sender, local: local, match: m.matchOrder}
+	m.importer = newImporter(host, sender, m.sources, m.forwardOrder)
+	return m
+}
+
+func (m *matchmaker) setElection(current election) {
+	m.exchange.setElection(current)
+	m.importer.election = current
+}
+
+func (m *matchmaker) handleLinkChange(node hostid.Node) {
+	m.exchange.handleLinkChange(node)
+}
+
+func (m *matchmaker) storeInventory(described scope, from hostid.Node, current inventory) {
+	if m.exchange.store(described, from, current) {
+		m.importer.schedule()
+	}
+	if current.AvailableCount > 0 {
+		m.matchParked()
+	}
+	m.exchange.publish()
+}
+
+func (m *matchmaker) handleOrder(received order, reply func(result)) {
+	switch received.Scope {
+	case scopeGroup:
+		m.matchAndAnswer(received, m.exchange.group.attachInventory(reply))
+	case scopeSite:
+		m.exporter.fillOrder(received, m.exchange.site.attachInventory(reply))
+	default:
+		m.parkOrder(m.matchAndAnswer(received, reply), reply)
+	}
+	m.exchange.publish()
+}
+
+// matchAndAnswer returns the part of received that has no source.
+func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
+	rest, exportCount := m.matchOrder(received, reply)
+	reply(result{SettledCount: rest.Count, ExportCount: exportCount, IsExhausted: rest.Count == received.Count})
+	if rest.Count < received.Count {
+		// The recipient orders again as soon as the other parts are settled.
+		rest.UrgentCount = 0
+	}
+	return rest
+}
+
+// matchOrder forwards parts of received until they cover its urgent count and half
+// of its count. It returns the rest, and the count that has gone to another site.
+func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exportCount int) {
+	rest = received
+	for range maxPartCount {
+		if rest.Count == 0 || rest.UrgentCount == 0 && 2*rest.Count <= received.Count && received.MaxPartSize == 0 {
+			break
+		}
+		selected, count := m.sources.selectSource(rest)
+		if selected == nil {
+			break
+		}
+		if received.MaxPartSize > 0 && selected.scope != scopeSite {
+			count = min(count, received.MaxPartSize)
+		}
+		var part order
+		part, rest = rest.split(count)
+		if selected.scope == scopeSite {
+			exportCount += part.Count
+		}
+		m.forwardOrder(selected, part, func(answer result) error {
+			reply(answer)
+			return nil
+		})
+	}
+	return rest, exportCount
+}
+
+// forwardOrder passes on every result that settles a part of sent or has a grant.
+func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(result) error) {
+	m.host.Counters.Increment("refill.orders_forwarded")
+	table, sentAt, isAnswered := m.sources.getTable(selected.scope), m.host.Now(), false
+	debitCount := sent.Count
+	if selected.scope != scopeHost {
+		debitCount *= linkCount
+	}
+	selected.inventory, selected.orderedAt = selected.debit(debitCount), min(selected.orderedAt, sentAt)
+	sent.Scope = selected.scope
+	m.calls.sendOrder(selected.node, sent, func(answer result) (err error) {
+		if !isAnswered {
+			isAnswered, table.latency = true, averageLatency(table.latency, m.host.Now()-sentAt)
+		}
+		if answer.SettledCount > 0 || !answer.Grant.IsEmpty() {
+			// One outdated total does not show that there is no source.
+			err = handle(result{SettledCount: answer.SettledCount, IsExport: sent.Scope == scopeSite, Donor: answer.Donor, Grant: answer.Grant})
+		}
+		if table.find(selected.node) != nil {
+			m.storeInventory(sent.Scope, selected.node, answer.Inventory)
+		}
+		return err
+	})
+}
+
+// parkOrder replaces the recipient's parked order with the urgent part of rest.
+func (m *matchmaker) parkOrder(rest order, reply func(result)) {
+	now := m.host.Now()
+	m.parked = slices.DeleteFunc(m.parked, func(parked parkedOrder) bool { return parked.expiresAt <= now })
+	rest.Count = rest.UrgentCount
+	added := parkedOrder{rest, reply, now + parkTime}
+	if index := slices.IndexFunc(m.parked, func(parked parkedOrder) bool { return parked.Recipient.ID == rest.Recipient.ID }); index >= 0 {
+		m.parked[index] = added
+	} else if rest.Count > 0 {
+		m.parked = append(m.parked, added)
+	}
+}
+
+func (m *matchmaker) matchParked() {
+	now := m.host.Now()
+	for len(m.parked) > 0 {
+		if oldest := m.parked[0]; oldest.Count > 0 && now < oldest.expiresAt {
+			if rest, _ := m.matchOrder(oldest.order, oldest.reply); rest.Count == oldest.Count {
+				return
+			}
+			m.host.Counters.Increment("refill.parked_orders_matched")
+		}
+		m.parked = m.parked[1:]
+	}
+}

@@ -1,0 +1,247 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// maxLocalOrderCount limits the orders in flight inside the site while demand is
+	// urgent, and maxOrderCount all of them.
+	maxLocalOrderCount = 2
+	maxOrderCount      = 6
+	// spreadCount is the number of donors that share an order while some are silent.
+	spreadCount = 4
+	// After maxFailureCount consecutive orders without a grant, a host without urgent
+	// demand waits for an event, and for at least idleRetryDelay.
+	maxFailureCount = 8
+	idleRetryDelay  = 2 * time.Second
+	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
+	reserveRetryDelay = 10 * time.Second
+)
+
+// pendingOrder is an order that the host relies on.
+type pendingOrder struct {
+	// matchmaker is 0 for a direct request.
+	matchmaker hostid.Node
+	sentAt     time.Duration
+	// exportCount is the part of pendingCount that comes from another site.
+	pendingCount, exportCount      int
+	isUrgent, isAnswered, hasGrant bool
+	// isParked means that the matchmaker had no source, and sends a result if it finds one.
+	isParked bool
+}
+
+// requester orders what the host lacks, and orders again after a timeout.
+type requester struct {
+	host   *transfer.Host
+	sender *transfer.Sender
+	calls  *callTable
+	budget *retryBudget
+	links  *matchmakerLinks
+	search *search
+	// handleProgress runs after each result.
+	handleProgress func()
+
+	orders []*pendingOrder
+	// failureCount counts the orders without a grant since the last one with.
+	failureCount int
+	// isMatchmakingFailing means that the last order to a matchmaker had no grant.
+	isMatchmakingFailing bool
+	// hasSilentDonors means that the last order to end was matched, and then timed out.
+	hasSilentDonors bool
+	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
+	// orders to a matchmaker.
+	retryAt, urgentRetryAt time.Duration
+	// needsEvent means that no timer is set for retryAt.
+	needsEvent bool
+}
+
+func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget,
+	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
+	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress}
+}
+
+// resume follows an event that may have made space available.
+func (r *requester) resume() { r.needsEvent = false }
+
+func (r *requester) postponeReserve() {
+	r.retryAt, r.needsEvent = r.host.Now()+r.host.AddJitter(reserveRetryDelay), false
+}
+
+// requestSpace sends the orders that need requires, if any. It returns the loop
+// time at which it must run again.
+func (r *requester) requestSpace(need shortage) time.Duration {
+	r.expireOrders()
+	nextAt := distantFuture
+	if need.missingCount > 0 {
+		nextAt = r.sendOrderIfDue(need)
+	}
+	if need.waiterCount > 0 {
+		nextAt = min(nextAt, r.search.searchFleet(need.longestWait))
+	}
+	for _, pending := range r.orders {
+		nextAt = min(nextAt, pending.sentAt+r.budget.computeTimeout(pending.exportCount == pending.pendingCount))
+	}
+	return nextAt
+}
+
+// sizeOrder returns the order for what the pending orders do not cover. Its Count may be 0.
+func (r *requester) sizeOrder(need shortage) order {
+	missingCount, urgentCount, localOrderCount := need.missingCount, need.urgentCount, 0
+	for _, pending := range r.orders {
+		missingCount -= pending.pendingCount
+		// Demand that has become urgent does not wait for an export while the site has reserves.
+		if urgentCount -= pending.pendingCount; !pending.isUrgent {
+			urgentCount += pending.exportCount
+		}
+		if pending.pendingCount > pending.exportCount {
+			localOrderCount++
+		}
+	}
+	var sized order
+	if len(r.orders) >= maxOrderCount || localOrderCount >= maxLocalOrderCount || urgentCount <= 0 && localOrderCount > 0 {
+		return sized
+	}
+	if urgentCount > 0 {
+		sized.UrgentCount = urgentCount + need.extraUrgentCount
+	}
+	if sized.Count = sized.UrgentCount; missingCount > 0 {
+		sized.Count = max(sized.Count, missingCount+need.extraCount)
+	}
+	sized.Recipient, _ = r.host.Owner.DescribeSelf()
+	return sized
+}
+
+func (r *requester) sendOrderIfDue(need shortage) time.Duration {
+	sized, now := r.sizeOrder(need), r.host.Now()
+	isUrgent := sized.UrgentCount > 0
+	if sized.Count == 0 || !isUrgent && now < r.retryAt && r.needsEvent {
+		return distantFuture
+	} else if !isUrgent && now < r.retryAt {
+		return r.retryAt
+	}
+	matchmaker, isHealthy := r.links.selectMatchmaker()
+	if !isHealthy || r.isMatchmakingFailing {
+		if selected, found := r.search.takeOffer(isUrgent); found {
+			pending := r.addOrder(0, sized)
+			if !r.host.IsOwnDomain(selected.Domain) {
+				pending.exportCount = sized.Count
+			}
+			r.search.sendRequest(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
+			return distantFuture
+		}
+		r.search.probeNeighbors(isHealthy)
+	}
+	if isUrgent && now < r.urgentRetryAt {
+		return r.urgentRetryAt
+	}
+	if matchmaker != 0 {
+		pending := r.addOrder(matchmaker, sized)
+		if sized.Scope = scopeFleet; r.hasSilentDonors {
+			sized.MaxPartSize = (sized.Count + spreadCount - 1) / spreadCount
+		}
+		r.calls.sendOrder(matchmaker, sized, func(answer result) error { return r.handleResult(pending, answer) })
+	}
+	return distantFuture
+}
+
+func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder {
+	r.host.Counters.Increment("refill.requests_sent")
+	pending := &pendingOrder{matchmaker: matchmaker, sentAt: r.host.Now(), pendingCount: sized.Count, isUrgent: sized.UrgentCount > 0}
+	r.orders = append(r.orders, pending)
+	return pending
+}
+
+// expireOrders stops relying on the parts whose timeout has passed. A late grant still counts.
+func (r *requester) expireOrders() {
+	for _, pending := range slices.Clone(r.orders) {
+		age := r.host.Now() - pending.sentAt
+		if age < r.budget.computeTimeout(pending.exportCount == pending.pendingCount) {
+			continue
+		}
+		r.host.Counters.Increment("refill.requests_timed_out")
+		if pending.exportCount == pending.pendingCount {
+			pending.exportCount = 0
+		} else {
+			r.budget.recordTimeout(pending.isAnswered)
+			r.hasSilentDonors = pending.isAnswered
+		}
+		if !pending.isAnswered {
+			r.links.setState(pending.matchmaker, linkSilent)
+		}
+		if pending.pendingCount = pending.exportCount; pending.pendingCount == 0 {
+			r.endOrder(pending)
+		}
+	}
+}
+
+func (r *requester) handleResult(pending *pendingOrder, answer result) error {
+	if err := r.sender.Receive(answer.Donor, answer.Grant); err != nil {
+		return err
+	}
+	pending.isAnswered = true
+	r.links.setState(pending.matchmaker, linkHealthy)
+	wasPending, isExport := pending.pendingCount > 0, answer.IsExport || pending.matchmaker == 0 && pending.exportCount > 0
+	if !answer.Grant.IsEmpty() {
+		r.host.Counters.Increment("refill.grants_received")
+		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
+		r.isMatchmakingFailing = r.isMatchmakingFailing && pending.matchmaker == 0
+		if !pending.isParked {
+			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
+		}
+	}
+	pending.settle(answer)
+	switch {
+	case wasPending && pending.pendingCount == 0:
+		r.budget.recordTimelyAnswer()
+		r.hasSilentDonors = false
+		if r.endOrder(pending); !pending.hasGrant {
+			r.delayRetry(pending.isUrgent, answer.IsExhausted)
+		}
+	case pending.isParked:
+		// The matchmaker has tried the parked order, and no longer holds it.
+		r.urgentRetryAt = 0
+	}
+	pending.isParked = pending.isParked || answer.IsExhausted
+	r.handleProgress()
+	return nil
+}
+
+func (p *pendingOrder) settle(answer result) {
+	p.pendingCount = max(0, p.pendingCount-answer.SettledCount)
+	if p.exportCount += answer.ExportCount; answer.IsExport {
+		p.exportCount = max(0, p.exportCount-answer.SettledCount)
+	}
+	p.exportCount = min(p.exportCount, p.pendingCount)
+}
+
+func (r *requester) endOrder(ended *pendingOrder) {
+	r.orders = slices.DeleteFunc(r.orders, func(pending *pendingOrder) bool { return pending == ended })
+	if !ended.hasGrant {
+		r.isMatchmakingFailing = r.isMatchmakingFailing || ended.matchmaker != 0
+		if r.failureCount++; r.failureCount >= maxFailureCount {
+			r.awaitEvent()
+		}
+	}
+}
+
+// delayRetry follows a refusal. The delay doubles with each failure.
+func (r *requester) delayRetry(wasUrgent, isExhausted bool) {
+	now := r.host.Now()
+	delay := r.host.AddJitter(time.Millisecond<<min(r.failureCount-1, maxFailureCount) - time.Millisecond)
+	r.retryAt, r.urgentRetryAt = max(r.retryAt, now+4*delay), max(r.urgentRetryAt, now+min(delay, parkTime/8))
+	if isExhausted && wasUrgent {
+		r.urgentRetryAt = now + parkTime*3/4
+	}
+	if isExhausted && !r.search.hasFirstReleaseNeighbor() {
+		r.awaitEvent()
+	}
+}
+
+func (r *requester) awaitEvent() {
+	r.retryAt, r.needsEvent = max(r.retryAt, r.host.Now()+r.host.AddJitter(idleRetryDelay)), true
+}

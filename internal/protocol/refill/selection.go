@@ -1,0 +1,115 @@
+package refill
+
+import (
+	"cmp"
+	"slices"
+
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// sourceTables holds all that a matchmaker knows: its hosts, the groups of its
+// site's other matchmakers, and the other sites.
+type sourceTables struct {
+	hosts, groups, sites sourceTable
+}
+
+func newSourceTables(host *transfer.Host) *sourceTables {
+	return &sourceTables{
+		hosts:  sourceTable{host: host, scope: scopeHost},
+		groups: sourceTable{host: host, scope: scopeGroup},
+		sites:  sourceTable{host: host, scope: scopeSite, latency: exportTimeout / 4},
+	}
+}
+
+func (t *sourceTables) getTable(described scope) *sourceTable {
+	return [...]*sourceTable{&t.hosts, &t.groups, &t.sites}[described]
+}
+
+func (t *sourceTables) sumSite() inventory { return t.hosts.sum().add(t.groups.sum()) }
+
+// buildOutlook takes each other site's inventory from its counterpart that knows the most hosts.
+func (t *sourceTables) buildOutlook() outlook {
+	sites := outlook{t.sumSite().stripOffer()}
+	for _, known := range t.sites.sources {
+		sites = append(sites, known.stripOffer())
+	}
+	slices.SortStableFunc(sites, func(first, second inventory) int {
+		return cmp.Or(cmp.Compare(first.Domain, second.Domain), cmp.Compare(second.HostCount, first.HostCount))
+	})
+	return slices.CompactFunc(sites, func(first, second inventory) bool { return first.Domain == second.Domain })
+}
+
+// selectSource returns the preferred source for wanted, or nil, and what to order
+// from it. It prefers ready addresses, then large grants, and takes reserves only
+// for urgent demand. At each step the own hosts come before the other groups.
+func (t *sourceTables) selectSource(wanted order) (*source, int) {
+	site := t.hosts.sum()
+	if wanted.Scope > scopeGroup {
+		site = site.add(t.groups.sum())
+	}
+	selectInSite := func(countUsable func(inventory) int) (*source, int) {
+		selected := t.hosts.selectBest(wanted.Recipient.ID.Node, func(current inventory) int {
+			if count := countUsable(current); count > 0 {
+				return 8*(min(count, wanted.Count)+min(current.ReadyCount, wanted.Count)) + count
+			}
+			return 0
+		})
+		if selected == nil && wanted.Scope > scopeGroup {
+			selected = t.groups.draw(countUsable)
+		}
+		if selected == nil {
+			return nil, 0
+		}
+		return selected, countUsable(selected.inventory)
+	}
+	if meanReady := site.ReadyCount / max(site.HostCount, 1); wanted.UrgentCount == 0 && meanReady >= minReadyMean {
+		if selected, count := selectInSite(func(current inventory) int { return zeroBelow(current.ReadyCount, min(meanReady, wanted.Count)) }); selected != nil {
+			return selected, count
+		}
+	}
+	largeCount := min(wanted.Count, site.MaxSpareCount) / 4
+	for _, minCount := range []int{largeCount, 0} {
+		selected, count := selectInSite(func(current inventory) int {
+			if current.MaxSpareCount < minCount {
+				return 0
+			}
+			return current.SpareCount
+		})
+		if selected != nil {
+			return selected, max(count, min(selected.AvailableCount, wanted.UrgentCount))
+		}
+	}
+	if wanted.UrgentCount > 0 {
+		if selected, count := selectInSite(func(current inventory) int { return current.AvailableCount }); selected != nil {
+			return selected, count
+		}
+	}
+	return t.selectSite(wanted, site)
+}
+
+// selectSite draws another site. Demand that is not urgent takes only spare
+// addresses, from a site that has more free ones per host than own.
+func (t *sourceTables) selectSite(wanted order, own inventory) (*source, int) {
+	countUsable := func(current inventory) int {
+		if wanted.UrgentCount > 0 {
+			return max(current.SpareCount, min(current.AvailableCount, wanted.UrgentCount*linkCount))
+		}
+		if current.computeMeanFree() > own.computeMeanFree() {
+			return current.SpareCount
+		}
+		return 0
+	}
+	if wanted.Scope == scopeFleet {
+		if selected := t.sites.draw(countUsable); selected != nil {
+			return selected, countUsable(selected.inventory)
+		}
+	}
+	return nil, 0
+}
+
+func zeroBelow(count, minCount int) int {
+	if count < minCount {
+		return 0
+	}
+	return count
+}

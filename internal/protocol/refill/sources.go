@@ -1,0 +1,96 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// source is a matchmaker's soft state about one donor or one other matchmaker.
+type source struct {
+	inventory
+	node  hostid.Node
+	scope scope
+	// orderedAt is the time of the oldest order that no message has followed, or distantFuture.
+	orderedAt time.Duration
+}
+
+// sourceTable holds the sources of one scope.
+type sourceTable struct {
+	host    *transfer.Host
+	scope   scope
+	sources []*source
+	// latency is a moving average of the time from an order to its first result.
+	latency time.Duration
+}
+
+func (t *sourceTable) find(node hostid.Node) *source {
+	if index := slices.IndexFunc(t.sources, func(known *source) bool { return known.node == node }); index >= 0 {
+		return t.sources[index]
+	}
+	return nil
+}
+
+// store replaces node's inventory, which ends its debits and its silence.
+func (t *sourceTable) store(node hostid.Node, current inventory) {
+	if known := t.find(node); known != nil {
+		known.inventory, known.orderedAt = current, distantFuture
+	} else {
+		t.sources = append(t.sources, &source{current, node, t.scope, distantFuture})
+	}
+}
+
+func (t *sourceTable) remove(node hostid.Node) {
+	t.sources = slices.DeleteFunc(t.sources, func(known *source) bool { return known.node == node })
+}
+
+// getInventory returns nothing to give while known has left an order unanswered for too long.
+func (t *sourceTable) getInventory(known *source, now time.Duration) inventory {
+	if now-known.orderedAt >= max(minOrderTimeout*4/5, 3*t.latency) {
+		return known.stripOffer()
+	}
+	return known.inventory
+}
+
+func (t *sourceTable) sum() inventory {
+	total, now := inventory{Domain: t.host.Member.Self().Domain}, t.host.Now()
+	for _, known := range t.sources {
+		total = total.add(t.getInventory(known, now))
+	}
+	return total
+}
+
+// selectBest returns a source with about the highest positive score, or nil. Noise
+// keeps two matchmakers from ordering from the same donor, and a source with an
+// unanswered order comes last.
+func (t *sourceTable) selectBest(excluded hostid.Node, computeScore func(inventory) int) (selected *source) {
+	bestScore, now := 0.0, t.host.Now()
+	for _, known := range t.sources {
+		score := float64(computeScore(t.getInventory(known, now)))
+		if score <= 0 || known.node == excluded {
+			continue
+		}
+		if score *= 1 + t.host.Random.Float64()/2; known.orderedAt < distantFuture {
+			score /= 1000
+		}
+		if score > bestScore {
+			selected, bestScore = known, score
+		}
+	}
+	return selected
+}
+
+// draw returns a source with a probability proportional to its weight, or nil.
+func (t *sourceTable) draw(computeWeight func(inventory) int) (selected *source) {
+	totalWeight, now := 0, t.host.Now()
+	for _, known := range t.sources {
+		if weight := computeWeight(t.getInventory(known, now)); weight > 0 {
+			if totalWeight += weight; t.host.Random.IntN(totalWeight) < weight {
+				selected = known
+			}
+		}
+	}
+	return selected
+}

@@ -1,0 +1,114 @@
+package transfer
+
+import (
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/ownership"
+)
+
+const (
+	// quorumLifetime is how long a completed export shows that the site has a quorum. Slow
+	// exports extend it, and stallTimeout.
+	quorumLifetime = time.Second
+	// Without that evidence, one batch takes at most the free count divided by
+	// trialDivisor, or one address.
+	trialDivisor = 16
+	// stallTimeout is how long a batch may be pending before the host accepts no further export.
+	stallTimeout = 500 * time.Millisecond
+	// queueTimeout is how long an export waits for its batch.
+	queueTimeout = 5 * time.Second
+)
+
+// exportQueue writes exports in batches, one batch at a time. An export cannot be
+// cancelled, so a host whose site has lost its quorum loses the use of one batch.
+type exportQueue struct {
+	host     *Host
+	transfer func(*block.Set, ownership.Recipient, func(Grant))
+	task     *env.Task
+	queued   []*queuedExport
+	// startedAt is when the last batch began, and latency how long the last completed one took.
+	startedAt, latency time.Duration
+	hasQuorumUntil     time.Duration
+}
+
+type queuedExport struct {
+	offsets   *block.Set
+	recipient ownership.Recipient
+	done      func(Grant, bool)
+	expiresAt time.Duration
+}
+
+func newExportQueue(host *Host, transfer func(*block.Set, ownership.Recipient, func(Grant))) *exportQueue {
+	q := &exportQueue{host: host, transfer: transfer}
+	q.task = env.NewTask(host, q.writeBatch)
+	return q
+}
+
+func (q *exportQueue) isStalled() bool {
+	return q.host.Now()-q.startedAt >= stallTimeout+2*q.latency && len(q.host.Member.PendingExports()) > 0
+}
+
+func (q *exportQueue) collectOffsets() *block.Set {
+	var offsets block.Set
+	for _, export := range q.queued {
+		offsets.Or(&export.offsets.Bitmap)
+	}
+	return &offsets
+}
+
+func (q *exportQueue) add(offsets *block.Set, recipient ownership.Recipient, done func(Grant, bool)) {
+	q.queued = append(q.queued, &queuedExport{offsets.Copy(), recipient, done, q.host.Now() + queueTimeout})
+	q.task.ScheduleWithin(0)
+}
+
+// writeBatch starts its exports in one event, so they share one quorum write.
+func (q *exportQueue) writeBatch() {
+	now, limit := q.host.Now(), 0
+	if len(q.host.Member.PendingExports()) == 0 {
+		q.startedAt, limit = now, int(q.host.State.Plan().Size())
+		if now >= q.hasQuorumUntil {
+			limit = max(1, q.host.Allocator.Counts().Free/trialDivisor)
+		}
+	}
+	for len(q.queued) > 0 && (limit > 0 || now >= q.queued[0].expiresAt) {
+		export := q.queued[0]
+		if now >= export.expiresAt {
+			export.offsets.Clear()
+		}
+		part := takeHighest(export.offsets, limit)
+		limit -= part.Count()
+		isLast := export.offsets.IsEmpty()
+		if isLast {
+			q.queued = q.queued[1:]
+		}
+		q.transfer(part, export.recipient, func(grant Grant) {
+			if !grant.IsEmpty() {
+				q.host.Counters.Increment("refill.exports_sent")
+				q.latency = min(q.host.Now()-now, queueTimeout/2)
+				q.hasQuorumUntil = q.host.Now() + quorumLifetime + q.latency
+			}
+			if len(q.queued) > 0 {
+				q.task.ScheduleWithin(0)
+			}
+			if isLast || !grant.IsEmpty() {
+				export.done(grant, isLast)
+			}
+		})
+	}
+	if len(q.queued) > 0 {
+		q.task.ScheduleWithin(q.queued[0].expiresAt - now)
+	}
+}
+
+// takeHighest removes up to count offsets from the upper end of offsets, and returns them.
+func takeHighest(offsets *block.Set, count int) *block.Set {
+	taken := offsets.Copy()
+	if keptCount := offsets.Count() - count; keptCount > 0 {
+		lastKept, _ := offsets.Select(uint32(keptCount - 1))
+		taken.RemoveSpan(block.NewSpan(0, lastKept+1))
+	}
+	offsets.AndNot(&taken.Bitmap)
+	return taken
+}

@@ -1,0 +1,180 @@
+// Package transfer sends and receives free addresses for the policies that move
+// them. It adds two things to package ownership: addresses keep their reuse
+// delay, and exports share quorum writes and risk little space.
+package transfer
+
+import (
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/ownership"
+)
+
+const kindGrant = messaging.SupplyKinds + 11
+
+// Grant tells a recipient of a transfer sooner than gossip does.
+type Grant struct {
+	Records ring.Records      `cbor:"1,keyasint,omitempty"`
+	Delays  []allocator.Delay `cbor:"2,keyasint,omitempty"`
+}
+
+// IsEmpty reports whether the grant has no address.
+func (g Grant) IsEmpty() bool { return len(g.Records) == 0 }
+
+// CollectOffsets returns the granted addresses.
+func (g Grant) CollectOffsets() *block.Set {
+	var offsets block.Set
+	for _, record := range g.Records {
+		offsets.AddSpan(record.Span)
+	}
+	return &offsets
+}
+
+// Host holds the components of the local host that every policy uses.
+type Host struct {
+	*env.Environment
+	Network   messaging.Network
+	State     *replica.Replica
+	Member    ownership.Membership
+	Owner     *ownership.Ownership
+	Allocator *allocator.Allocator
+}
+
+// IsOwnDomain reports whether a transfer to domain needs no quorum write.
+func (h *Host) IsOwnDomain(domain hostid.Domain) bool { return domain == h.Member.Self().Domain }
+
+// IsEligible reports whether the safety rules let the host request and transfer addresses.
+func (h *Host) IsEligible() bool {
+	_, isEligible := h.Owner.DescribeSelf()
+	return isEligible
+}
+
+// Sender transfers free addresses, and receives those of other hosts.
+type Sender struct {
+	host    *Host
+	exports *exportQueue
+	// IsDraining means that the host is leaving: it takes no space, and gives space
+	// away although its allocator is closed.
+	IsDraining bool
+}
+
+// NewSender registers the handler for the grants of Deliver.
+func NewSender(host *Host) *Sender {
+	s := &Sender{host: host}
+	s.exports = newExportQueue(host, s.transferNow)
+	messaging.Register(host.Network, kindGrant, func(from hostid.Node, grant *Grant) error { return s.Receive(from, *grant) })
+	return s
+}
+
+// CanRequest reports whether the host may move space on its own initiative. During
+// an import only claims move space.
+func (s *Sender) CanRequest() bool {
+	return s.host.IsEligible() && !s.IsDraining && s.host.Allocator.Mode() == allocator.Open
+}
+
+// CanGive reports whether the host may start a transfer inside its domain. The
+// allocator is Closed while a rebooted host checks whether its state is stale.
+func (s *Sender) CanGive() bool {
+	return s.host.IsEligible() && (s.IsDraining || s.host.Allocator.Mode() != allocator.Closed)
+}
+
+// CanExport reports whether the host may start a transfer to another domain.
+func (s *Sender) CanExport() bool { return s.CanGive() && !s.exports.isStalled() }
+
+// CanGiveTo reports whether Give would start a transfer to recipient.
+func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
+	return s.CanGive() && s.host.Owner.CanTransferTo(recipient) && (s.host.IsOwnDomain(recipient.ID.Domain) || s.CanExport())
+}
+
+// CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
+func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
+
+// Give transfers those of offsets that are still free. It calls done once for a
+// grant, before it returns, and once for each quorum write of an export. Only the
+// last grant can be empty.
+func (s *Sender) Give(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
+	switch {
+	case !s.CanGiveTo(recipient):
+		done(Grant{}, true)
+	case s.host.IsOwnDomain(recipient.ID.Domain):
+		s.transferNow(offsets, recipient, func(grant Grant) { done(grant, true) })
+	default:
+		s.exports.add(offsets, recipient, done)
+	}
+}
+
+// Deliver is Give with each grant sent to recipient in a message of its own.
+func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
+	s.Give(offsets, recipient, func(grant Grant, _ bool) {
+		if !grant.IsEmpty() {
+			// Gossip delivers any records beyond the limit.
+			grant.Records = grant.Records[:min(len(grant.Records), ring.BatchSize)]
+			s.host.Network.Send(recipient.ID.Node, kindGrant, grant)
+		}
+	})
+}
+
+// Receive adopts a grant that donor has written.
+func (s *Sender) Receive(donor hostid.Node, grant Grant) error {
+	for _, delay := range grant.Delays {
+		for _, span := range delay.Spans {
+			if err := span.Validate(s.host.State.Plan().Size()); err != nil {
+				return fmt.Errorf("transfer: delayed %w", err)
+			}
+		}
+	}
+	if err := s.host.Owner.ReceiveRecords(donor, grant.Records); err != nil {
+		return err
+	}
+	s.host.Allocator.ResumeDelays(grant.Delays)
+	return nil
+}
+
+// transferNow calls done once the records may be sent, or at once if there are none.
+func (s *Sender) transferNow(offsets *block.Set, recipient ownership.Recipient, done func(Grant)) {
+	space, delays := s.host.Allocator.CopySpace(), s.host.Allocator.ListDelays()
+	space.Owned.And(&offsets.Bitmap)
+	space.Owned.AndNot(&space.Held.Bitmap)
+	handleRecords := func(records ring.Records) {
+		s.host.Counters.Increment("refill.grants_sent")
+		grant := Grant{Records: records}
+		grant.Delays = intersectDelays(delays, grant.CollectOffsets())
+		done(grant)
+	}
+	if !s.CanGive() || s.host.Owner.Transfer(slices.Collect(space.Owned.Spans()), recipient, handleRecords) == 0 {
+		done(Grant{})
+	}
+}
+
+func intersectDelays(delays []allocator.Delay, granted *block.Set) (result []allocator.Delay) {
+	for _, delay := range delays {
+		offsets := block.NewSet(delay.Spans...)
+		if offsets.And(&granted.Bitmap); !offsets.IsEmpty() {
+			result = append(result, allocator.Delay{RemainingSeconds: delay.RemainingSeconds, Spans: slices.Collect(offsets.Spans())})
+		}
+	}
+	return result
+}
+
+// CheckSender returns an error if a message from one node names another as its sender.
+func CheckSender(from, named hostid.Node) error {
+	if from != named {
+		return fmt.Errorf("a message from node %s names node %s as its sender", from, named)
+	}
+	return nil
+}
+
+// CheckLength returns an error if a message has more than limit elements of the given name.
+func CheckLength(name string, length, limit int) error {
+	if length > limit {
+		return fmt.Errorf("%d %s exceed the limit of %d per message", length, name, limit)
+	}
+	return nil
+}
