@@ -39,6 +39,7 @@ type Overview struct {
 	PeerProblems     []PeerProblem `json:"peer_problems"`
 	Conflicts        []Conflict    `json:"conflicts"`
 	Routes           RouteStatus   `json:"routes"`
+	Kernel           KernelReport  `json:"kernel"`
 	// PendingExportCount counts the addresses that this host has given to other sites, and that wait for its site's voters.
 	PendingExportCount int `json:"pending_export_count"`
 	// Notices describe past events that may need the operator's attention.

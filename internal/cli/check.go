@@ -60,7 +60,7 @@ func (app *application) printCheckProgress(ctx context.Context, output io.Writer
 func printCheckResult(text *printer, result api.CheckResult) {
 	text.printLinef("Checked %s on %s of %s.", formatQuantity(result.AllocationCount, "allocation"),
 		formatCount(result.AnsweredCount), formatQuantity(result.AnsweredCount+len(result.Unreached), "host"))
-	if len(result.Duplicates)+result.UnexaminedCount+len(result.Disagreeing) == 0 {
+	if len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(result.Disagreeing) == 0 {
 		text.printLinef("These hosts share no address and agree on the ring.")
 	}
 	printSection(text, "DUPLICATES: stop all containers but one for each address", result.Duplicates, func(duplicate api.Duplicate) {
@@ -74,6 +74,12 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	})
 	if result.UnexaminedCount > 0 {
 		text.printLinef("  %s more suspected; repeat the check after resolving these", formatCount(result.UnexaminedCount))
+	}
+	printSection(text, kernelSectionTitle, result.Mismatched, func(report api.HostKernelReport) {
+		printKernelFindings(text, report.Host.String()+": ", &report.KernelReport)
+	})
+	if result.SuspectedLeakCount > 0 {
+		text.printLinef("Garbage collection is watching %s.", formatQuantity(result.SuspectedLeakCount, "suspected leak"))
 	}
 	printHost := func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) }
 	printSection(text, "Hosts whose ring persistently differs from this host's: run `ringlet status` on each", result.Disagreeing, printHost)

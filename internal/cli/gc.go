@@ -82,6 +82,6 @@ func printGCReport(text *printer, report gc.Report) {
 	if report.DryRun {
 		action = "Would release"
 	}
-	text.printLinef("%s %s. Kept %s live, %s too recent (see --min-age) and %s of other networks or origins.", action,
-		formatQuantity(len(report.Released), "address"), formatCount(report.LiveCount), formatCount(report.RecentCount), formatCount(report.OtherCount))
+	text.printLinef("%s %s. Kept %s live, %s unlisted but in use, %s too recent (see --min-age) and %s of other networks or origins.", action,
+		formatQuantity(len(report.Released), "address"), formatCount(report.LiveCount), formatCount(report.InUseCount), formatCount(report.RecentCount), formatCount(report.OtherCount))
 }

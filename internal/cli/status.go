@@ -24,6 +24,7 @@ func printOverview(text *printer, overview api.Overview) {
 	if overview.PendingExportCount > 0 {
 		text.printRow("  Pending exports", formatCount(overview.PendingExportCount)+" for other sites, unusable until a majority of this site's voters answers")
 	}
+	text.printRow("  Kernel", describeScan(&overview.Kernel))
 	if overview.ClusterID != "" {
 		text.printRow("  Cluster", fmt.Sprintf("%s, %s, %s", overview.ClusterID,
 			formatQuantity(overview.MemberCount, "host"), formatQuantity(overview.NeighborCount, "connected peer")))
@@ -33,13 +34,14 @@ func printOverview(text *printer, overview api.Overview) {
 	printSection(text, "CONFLICTS", overview.Conflicts, func(conflict api.Conflict) {
 		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)
 	})
+	printKernelStatus(text, &overview.Kernel)
 	printUnreachableHosts(text, overview.UnreachableHosts)
 	printPeerProblems(text, "Failed connections", overview.PeerProblems)
 	printSection(text, "Notices", overview.Notices, func(notice string) { text.printLinef("  %s", notice) })
 
 	steps := listNextSteps(&overview)
 	printSection(text, "Next steps", steps, func(step string) { text.printLinef("  - %s", step) })
-	if len(steps) == 0 && len(overview.Notices) == 0 {
+	if len(steps) == 0 && !overview.Kernel.HasFindings() && overview.Kernel.SuspectedLeakCount == 0 && len(overview.Notices) == 0 {
 		text.printRow()
 		text.printLinef("This host knows of no problem. `ringlet check` asks every host.")
 	}
@@ -69,7 +71,7 @@ func describeState(overview *api.Overview) string {
 	switch {
 	case overview.StorageError != "":
 		return "STORAGE FAILED"
-	case len(overview.Conflicts) > 0:
+	case len(overview.Conflicts)+overview.Kernel.DuplicateCount > 0:
 		return overview.State + ", WITH ADDRESS CONFLICTS"
 	default:
 		return overview.State

@@ -50,13 +50,14 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
+	allocation.IsImported = body.IsConfigured
 	if allocation.IsClaim {
 		if allocation.Offset, err = i.convertAddress(*body.Address); err != nil {
 			i.metrics.recordAllocation(0, false, err)
 			return reply, err
 		}
 	}
-	result, err := i.requests.Allocate(allocation)
+	result, err := i.allocateWithReplacement(allocation)
 	if err != nil {
 		return reply, convertRequestError(err)
 	}

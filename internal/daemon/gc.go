@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/platform/netns"
 	"ringlet/internal/runtime/gc"
 )
 
-const minGCInterval = time.Second
+const (
+	minGCInterval = time.Second
+	// dockerStartTime is how long Docker usually takes to configure an address.
+	dockerStartTime = time.Second
+)
 
 // GCConfig configures periodic garbage collection.
 type GCConfig struct {
@@ -23,68 +26,65 @@ type GCConfig struct {
 	Interval, MinAge time.Duration
 }
 
-// collector runs one garbage collection and returns the released allocations.
-type collector func() ([]gc.Candidate, error)
-
+// startGC looks for the runtimes' sockets in the parent of the runtime directory, which is /run by default.
 func (i *instance) startGC() error {
-	config := i.config.Runtimes.GC
-	isAutomatic := config.Runtime == "" || strings.EqualFold(config.Runtime, "auto")
-	switch {
-	case strings.EqualFold(config.Runtime, "none"):
-		return nil
-	case isAutomatic && (config.SocketPath != "" || len(config.Networks) > 0):
-		return errors.New("--gc-socket and --gc-network require --gc-runtime cri, docker or podman")
-	case config.Runtime == "" && config.Interval == 0:
-		// The zero GCConfig selects the defaults.
-		config.Interval, config.MinAge = gc.DefaultInterval, gc.DefaultMinAge
-	case config.Interval < minGCInterval:
-		return fmt.Errorf("--gc-interval is %s, expected at least %s", config.Interval, minGCInterval)
-	case config.MinAge < 0:
-		return fmt.Errorf("--gc-min-age %s is negative", config.MinAge)
-	}
-	if isAutomatic {
-		return i.startDetector(config)
-	}
-	source, err := gc.NewRuntimeSource(config.Runtime, config.SocketPath, config.Networks)
-	if err != nil {
-		return fmt.Errorf("--gc-runtime and --gc-network: %w", err)
-	}
-	i.scheduleCollector(config.Interval, func() ([]gc.Candidate, error) {
-		report, err := gc.CollectGarbage(i.lifetime, i.runtimes.gcStore, source, gc.Options{MinAge: config.MinAge})
-		return report.Released, err
-	})
-	return nil
-}
-
-// startDetector looks for the runtimes' sockets in the parent of the runtime directory, which is /run by default.
-func (i *instance) startDetector(config GCConfig) error {
 	runtimeDirectory, err := filepath.Abs(i.config.Storage.RuntimeDirectory)
 	if err != nil {
 		return err
 	}
-	detector := gc.NewDetector(i.runtimes.gcStore, gc.DetectorConfig{
-		RunDirectory: filepath.Dir(runtimeDirectory), DataDirectory: i.config.Storage.DataDirectory,
-		Interval: config.Interval, MinAge: config.MinAge, ListConfiguredAddresses: netns.ListProcessAddresses,
-	}, i.logger)
-	i.scheduleCollector(min(config.Interval, gc.ObservationInterval), func() ([]gc.Candidate, error) {
-		return detector.CollectIfDue(i.lifetime, time.Now())
+	config, err := i.config.Runtimes.GC.buildCollectorConfig()
+	if err != nil {
+		return err
+	}
+	config.RunDirectory, config.DataDirectory = filepath.Dir(runtimeDirectory), i.config.Storage.DataDirectory
+	collector := gc.NewCollector(i.runtimes.gcStore, config, i.logger)
+	i.runtimes.collector.Store(collector)
+	// Prometheus sees the first failure only if the counter starts at zero.
+	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
+	i.goroutines.Go(func() {
+		for i.awaitCollection(min(config.Interval, gc.ObservationInterval)) {
+			i.recordCollection(collector.CollectIfDue(i.lifetime))
+		}
 	})
 	return nil
 }
 
-func (i *instance) scheduleCollector(interval time.Duration, collectGarbage collector) {
-	// Prometheus sees the first failure only if the counter starts at zero.
-	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
-	i.goroutines.Go(func() {
-		for {
-			select {
-			case <-i.lifetime.Done():
-				return
-			case <-time.After(interval):
-				i.recordCollection(collectGarbage())
-			}
+func (c GCConfig) buildCollectorConfig() (config gc.CollectorConfig, err error) {
+	runtime := strings.ToLower(c.Runtime)
+	config = gc.CollectorConfig{Interval: c.Interval, MinAge: c.MinAge, IsDryRun: runtime == "none"}
+	switch {
+	case (runtime == "" || runtime == "auto") && (c.SocketPath != "" || len(c.Networks) > 0):
+		err = errors.New("--gc-socket and --gc-network require --gc-runtime cri, docker or podman")
+	case (runtime == "" || config.IsDryRun) && c.Interval == 0:
+		// The zero GCConfig selects the defaults.
+		config.Interval, config.MinAge = gc.DefaultInterval, gc.DefaultMinAge
+	case c.Interval < minGCInterval:
+		err = fmt.Errorf("--gc-interval is %s, expected at least %s", c.Interval, minGCInterval)
+	case c.MinAge < 0:
+		err = fmt.Errorf("--gc-min-age %s is negative", c.MinAge)
+	case runtime != "" && runtime != "auto" && !config.IsDryRun:
+		if config.Named, err = gc.NewRuntimeSource(runtime, c.SocketPath, c.Networks); err != nil {
+			err = fmt.Errorf("--gc-runtime and --gc-network: %w", err)
 		}
-	})
+	}
+	return config, err
+}
+
+// awaitCollection returns false once the instance stops. It returns early after a Docker
+// allocation, whose namespace only a scan can tell.
+func (i *instance) awaitCollection(interval time.Duration) bool {
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for dockerAllocated := i.runtimes.dockerAllocated; ; dockerAllocated = nil {
+		select {
+		case <-i.lifetime.Done():
+			return false
+		case <-timer.C:
+			return true
+		case <-dockerAllocated:
+			timer.Reset(dockerStartTime)
+		}
+	}
 }
 
 func (i *instance) recordCollection(released []gc.Candidate, err error) {

@@ -29,6 +29,9 @@ func (i *instance) setImportState(state api.ImportState) (api.Empty, error) {
 	if !state.IsComplete {
 		return api.Empty{}, convertStorageError(os.RemoveAll(i.getImportMarkerPath()))
 	}
+	if err := i.claimConfigured(); err != nil {
+		return api.Empty{}, fmt.Errorf("this host's import is incomplete: %w", err)
+	}
 	err := os.WriteFile(i.getImportMarkerPath(), nil, 0o600)
 	i.hasImported.Store(err == nil)
 	return api.Empty{}, convertStorageError(err)

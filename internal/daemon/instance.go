@@ -137,7 +137,12 @@ func (i *instance) monitorDataDirectory() {
 }
 
 func (i *instance) startNode(needsVerification bool) error {
+	scanner, err := i.newScanner()
+	if err != nil {
+		return err
+	}
 	i.node = node.New(node.Config{
+		Scanner: scanner, Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,

@@ -1,25 +1,28 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
-	"net/netip"
-	"time"
+	"strings"
+	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
+	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
 )
 
 // RuntimesConfig configures the integration with container runtimes.
 type RuntimesConfig struct {
+	// Scan is "all", "peers" or "off". Empty means "off", for tests.
+	Scan   string
 	Docker DockerConfig
 	GC     GCConfig
 }
@@ -29,15 +32,18 @@ type runtimes struct {
 	releaser   *release.Releaser
 	gcStore    *gc.LocalStore
 	stopDocker func()
+	// collector is nil until startRuntimes, while peers can already ask for a report.
+	collector       atomic.Pointer[gc.Collector]
+	dockerAllocated chan struct{}
 }
 
 // startRuntimes runs after the state is restored and before the instance serves requests.
 func (i *instance) startRuntimes() (err error) {
-	host := runtimeHost{i}
-	i.runtimes.gcStore = gc.NewLocalStore(host, i.logger)
-	i.runtimes.releaser = release.Open(host, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.logger)
+	i.runtimes.dockerAllocated = make(chan struct{}, 1)
+	i.runtimes.gcStore = gc.NewLocalStore(i.requests, i.config.getBoot(), i.logger)
+	i.runtimes.releaser = release.Open(i.requests, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.logger)
 	// A failing disk must not prevent the start: entries stay pending and are retried.
-	if err := i.runtimes.releaser.ApplyPending(); err != nil {
+	if err := errors.Join(i.runtimes.releaser.ApplyPending(), i.requests.Commit(releaseVersion1Holds)); err != nil {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
@@ -66,42 +72,37 @@ func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 }
 
 func (i *instance) applyPendingReleases(api.Empty) (api.Empty, error) {
-	return api.Empty{}, i.runtimes.releaser.ApplyPending()
+	return api.Empty{}, convertRequestError(i.runtimes.releaser.ApplyPending())
 }
 
 type inspection struct {
 	CanInspect bool `json:"can_inspect"`
 }
 
-func inspectNamespace(_ *instance, namespace netns.Reference) (inspection, error) {
-	_, err := namespace.ListAddresses()
-	return inspection{CanInspect: err == nil}, nil
+func inspectNamespace(i *instance, namespace netns.Reference) (inspection, error) {
+	return inspection{CanInspect: strings.EqualFold(i.config.Runtimes.Scan, "all") && namespace.CanInspect()}, nil
 }
 
-// runtimeHost adapts an instance to release.Host and docker.Host.
-type runtimeHost struct{ *instance }
-
-func (h runtimeHost) Allocator() *allocator.Allocator { return h.node.Allocator }
-
-func (h runtimeHost) Block() block.Block { return h.config.Block }
-
-func (h runtimeHost) Now() time.Duration { return h.loop.Now() }
-
-func (h runtimeHost) RecordRelease(id string) {
-	h.abandoned.removeAllocation(id)
-	h.metrics.recordRelease(nil)
-}
-
-// Sync fails on a stale instance, so that its successor applies the spool again.
-func (h runtimeHost) Sync(sequence uint64) error {
-	return convertRequestError(h.requests.Commit(func(*allocator.Allocator) (uint64, error) { return sequence, nil }))
-}
-
-func (h runtimeHost) AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
-	var body api.AllocationRequest
-	if requested.IsValid() {
-		body.Address = &requested
+// releaseVersion1Holds releases the allocations under which a daemon of cluster version 1
+// kept released addresses. The gate keeps them from now on.
+func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error) {
+	allocations, _ := local.ListAllocations()
+	for _, allocation := range allocations {
+		if strings.HasPrefix(allocation.ID, "releasing/") {
+			sequence, _ = local.Release(allocation.ID)
+		}
 	}
-	allocation, err := h.allocateAddress(id, body, caller)
-	return allocation.Address, err
+	return sequence, nil
+}
+
+// allocateWithReplacement frees the static address of a container that is gone, if a
+// new container asks for it.
+func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
+	isContainer := allocation.Namespace.IsKnown() || strings.HasPrefix(allocation.ID, docker.IDPrefix)
+	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
+		if holder, isHeld := i.node.Allocator.LookupOffset(allocation.Offset); isHeld && holder.ID != allocation.ID {
+			collector.ReleaseIfGone(i.lifetime, allocation.Offset)
+		}
+	}
+	return i.requests.Allocate(allocation)
 }

@@ -3,11 +3,13 @@ package daemon
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/docker"
 )
 
@@ -15,9 +17,8 @@ import (
 type DockerConfig struct {
 	// IsEnabled is off by default, because the socket is outside the runtime
 	// directory. Turn it on where dockerd runs. See journal/release-while-configured.md.
-	IsEnabled          bool
-	SocketPath         string
-	NamespaceDirectory string
+	IsEnabled  bool
+	SocketPath string
 }
 
 func (i *instance) startDockerDriver() error {
@@ -25,18 +26,33 @@ func (i *instance) startDockerDriver() error {
 	if !config.IsEnabled {
 		return nil
 	}
-	namespaceDirectory, err := filepath.Abs(config.NamespaceDirectory)
-	if err != nil {
-		return err
-	}
 	listener, err := listenForDocker(config.SocketPath)
 	if err != nil {
 		return err
 	}
 	pluginServer := server.New(i.logger, api.MaxConnectionCount)
-	docker.NewDriver(runtimeHost{i}, i.runtimes.releaser, namespaceDirectory).AddRoutes(pluginServer)
+	docker.NewDriver(dockerHost{i.requests, i}).AddRoutes(pluginServer)
 	i.runtimes.stopDocker = pluginServer.Start(listener)
 	return nil
+}
+
+// dockerHost implements docker.Host.
+type dockerHost struct {
+	*request.Service
+	instance *instance
+}
+
+func (h dockerHost) AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
+	var body api.AllocationRequest
+	if requested.IsValid() {
+		body.Address = &requested
+	}
+	allocation, err := h.instance.allocateAddress(id, body, caller)
+	select {
+	case h.instance.runtimes.dockerAllocated <- struct{}{}:
+	default:
+	}
+	return allocation.Address, err
 }
 
 // listenForDocker refuses a socket that is in use, since the lock on the runtime directory does not cover it.

@@ -49,6 +49,7 @@ func (i *instance) buildOverview() api.Overview {
 	}
 	i.slowSyncs.addNotice(&overview, i.config.Storage.DataDirectory)
 	i.checkAbandonedAllocations(&overview)
+	overview.Kernel = i.buildKernelReport()
 	i.reportRoutes(&overview)
 	return overview
 }

@@ -17,7 +17,7 @@ import (
 	"ringlet/internal/core/env"
 )
 
-// Errors of Allocate, Claim and Rename.
+// Errors of Allocate and Claim.
 var (
 	// ErrNotReady means that the Mode forbids the request.
 	ErrNotReady = errors.New("the host is not ready to allocate")
@@ -31,8 +31,6 @@ var (
 	ErrIDInUse = errors.New("the ID already holds another address")
 	// ErrReserved means that the requested address is never allocated.
 	ErrReserved = errors.New("the address is reserved or excluded")
-	// ErrNotFound means that the ID holds no address, or has another Revision.
-	ErrNotFound = errors.New("the ID holds no address")
 )
 
 // Mode selects the new allocations that are allowed. Repeated requests, lookups
@@ -91,7 +89,7 @@ type Allocator struct {
 	createdCount    uint64
 	watch           watch
 	buffer          []byte
-	quarantine      quarantine
+	gated           gatedSet
 	boot            Boot
 	savesAttributes bool
 }
@@ -125,11 +123,11 @@ func (a *Allocator) SetMode(mode Mode) {
 }
 
 // CloseIfEmpty atomically selects Closed if no address is allocated or
-// quarantined. It returns the count of those that are.
+// gated. It returns the count of those that are.
 func (a *Allocator) CloseIfEmpty() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count := len(a.byID) + len(a.quarantine.entries)
+	count := len(a.byID) + len(a.gated.entries)
 	if count == 0 {
 		a.mode = Closed
 	}
@@ -174,13 +172,13 @@ func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
 	case !a.owned.Contains(offset):
 		return Allocation{}, ErrNotOwned
 	}
-	if err := a.checkQuarantine(id, offset); err != nil {
+	if err := a.checkGate(id, offset); err != nil {
 		return Allocation{}, err
 	}
 	return a.createAllocation(id, offset), nil
 }
 
-// Release quarantines the address that id holds, if any. It returns the sequence
+// Release gates the address that id holds, if any. It returns the sequence
 // number to sync before replying; for an unknown id that covers a concurrent
 // release of the same id.
 func (a *Allocator) Release(id string) (sequence uint64, released bool) {
@@ -205,22 +203,6 @@ func (a *Allocator) ReleaseIfUnchanged(id string, revision uint64) (sequence uin
 	}
 	a.releaseAllocation(existing)
 	return a.lastSequence, true
-}
-
-// Rename atomically moves the address of id to newID, unless id has been
-// requested again since the caller read revision.
-func (a *Allocator) Rename(id string, revision uint64, newID string) (Allocation, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	existing := a.byID[id]
-	if existing == nil || existing.Revision != revision {
-		return Allocation{}, fmt.Errorf("%w: %q at revision %d", ErrNotFound, id, revision)
-	}
-	if other := a.byID[newID]; other != nil {
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, newID, a.Plan().ToAddress(other.Offset))
-	}
-	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], newID, existing.Offset))
-	return a.applyAssign(newID, existing.Offset), nil
 }
 
 func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation {
@@ -249,12 +231,12 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence}
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
-	a.quarantine.removeOffset(offset)
+	a.gated.removeOffset(offset)
 	a.free.removeOffset(offset)
 	return a.markRequested(allocation)
 }
 
-// applyRelease removes the holder of offset, if any, and quarantines the address.
+// applyRelease removes the holder of offset, if any, and gates the address.
 func (a *Allocator) applyRelease(offset block.Offset) {
 	var releasedID string
 	if allocation := a.byOffset[offset]; allocation != nil {
@@ -263,7 +245,7 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 		delete(a.byOffset, offset)
 		a.held.Remove(offset)
 	}
-	a.quarantineReleased(offset, releasedID)
+	a.gateReleased(offset, releasedID)
 }
 
 // freeOffset starts the reuse delay of an address that is on no interface.

@@ -44,6 +44,8 @@ type Attributes struct {
 	// Name is for display, such as a pod's NAMESPACE/NAME.
 	Name      string    `cbor:"1,keyasint,omitempty"`
 	Namespace Namespace `cbor:"2,keyasint,omitempty"`
+	// IsImported means that the container had the address before it was allocated.
+	IsImported bool `cbor:"4,keyasint,omitempty"`
 }
 
 type storedAttributes struct {
@@ -82,10 +84,11 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	existing := a.byID[allocation.ID]
-	if existing == nil || existing.Offset != allocation.Offset {
+	// A later request may have recorded a newer namespace.
+	if existing == nil || existing.Offset != allocation.Offset || existing.Revision != allocation.Revision && existing.Namespace != allocation.Namespace {
 		return allocation
 	}
-	attributes.Name = cmp.Or(attributes.Name, existing.Name)
+	attributes.Name, attributes.IsImported = cmp.Or(attributes.Name, existing.Name), attributes.IsImported || existing.IsImported
 	if existing.Boot == a.boot {
 		attributes.Namespace = cmp.Or(attributes.Namespace, existing.Namespace)
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// entryAssign is an offset followed by the bytes of the ID that holds it.
 	entryAssign = env.AllocatorEntries + iota
-	// entryRelease is an offset that enters the quarantine.
+	// entryRelease is an offset that becomes gated.
 	entryRelease
 	// entryAdopt is the first and end offsets of an adopted span.
 	entryAdopt
@@ -86,7 +86,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	defer a.mutex.Unlock()
 	markCut()
 	a.free.expireDelays(a.loop.Now())
-	return Snapshot{slices.Collect(a.owned.Spans()), append(a.free.delayed.ToArray(), a.quarantine.offsets.ToArray()...), a.copyAllocations(), a.boot, a.savesAttributes}
+	return Snapshot{slices.Collect(a.owned.Spans()), append(a.free.delayed.ToArray(), a.gated.offsets.ToArray()...), a.copyAllocations(), a.boot, a.savesAttributes}
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.

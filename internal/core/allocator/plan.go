@@ -26,7 +26,7 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	returned.And(&a.owned.Bitmap)
 	returned.AndNot(&a.held.Bitmap)
 	for _, offset := range returned.ToArray() {
-		a.quarantineReleased(offset, "")
+		a.gateReleased(offset, "")
 	}
 	a.checkWatch()
 }

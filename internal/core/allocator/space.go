@@ -18,12 +18,12 @@ func (a *Allocator) Adopt(span block.Span) {
 }
 
 // Relinquish gives up span, before a grant. It returns false and changes nothing
-// unless the host owns all of span and none of it is allocated or quarantined; a
+// unless the host owns all of span and none of it is allocated or gated; a
 // concurrent allocation may have taken an address since the caller chose span.
 func (a *Allocator) Relinquish(span block.Span) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.owned.CountInSpan(span) != span.Count() || a.held.CountInSpan(span) > 0 || a.quarantine.offsets.CountInSpan(span) > 0 {
+	if a.owned.CountInSpan(span) != span.Count() || a.held.CountInSpan(span) > 0 || a.gated.offsets.CountInSpan(span) > 0 {
 		return false
 	}
 	a.disownSpan(span)
@@ -51,7 +51,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 	added.AddSpan(span)
 	added.AndNot(&a.owned.Bitmap)
 	added.AndNot(&a.held.Bitmap)
-	added.AndNot(&a.quarantine.offsets.Bitmap)
+	added.AndNot(&a.gated.offsets.Bitmap)
 	added.AndNot(&a.unavailable.Bitmap)
 	a.free.ready.Or(&added.Bitmap)
 	a.owned.AddSpan(span)
@@ -66,10 +66,10 @@ func (a *Allocator) applyDisown(span block.Span) {
 type Space struct {
 	// Owned holds the adopted addresses, reserved ones included.
 	Owned *block.Set
-	// Held holds the addresses that cannot be given up: the allocated ones, and Quarantined.
+	// Held holds the addresses that cannot be given up: the allocated ones, and Gated.
 	Held *block.Set
-	// Quarantined holds the owned addresses that wait for a scan.
-	Quarantined *block.Set
+	// Gated holds the owned addresses that wait for a scan.
+	Gated *block.Set
 	// Ready holds the free addresses whose reuse delay has ended.
 	Ready *block.Set
 	// Delayed holds the other free addresses.
@@ -81,10 +81,10 @@ func (a *Allocator) CopySpace() Space {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	held, quarantined := a.held.Copy(), a.quarantine.offsets.Copy()
-	quarantined.And(&a.owned.Bitmap)
-	held.Or(&quarantined.Bitmap)
-	return Space{a.owned.Copy(), held, quarantined, a.free.ready.Copy(), a.free.delayed.Copy()}
+	held, gated := a.held.Copy(), a.gated.offsets.Copy()
+	gated.And(&a.owned.Bitmap)
+	held.Or(&gated.Bitmap)
+	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy()}
 }
 
 // CountOwned returns how many addresses of span the host has adopted.
@@ -100,8 +100,8 @@ type Counts struct {
 	Owned, Free, Held int
 	// Ready counts the free addresses whose reuse delay has ended.
 	Ready int
-	// Quarantined addresses are neither Free nor Held.
-	Quarantined int
+	// Gated addresses are neither Free nor Held.
+	Gated int
 	// Created is the number of allocations made since the process started.
 	Created uint64
 }
@@ -111,7 +111,7 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Quarantined: len(a.quarantine.entries), Created: a.createdCount}
+	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
 }
 
 // LastReleaseTime returns the loop time at which a release, or its replay from

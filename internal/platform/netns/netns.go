@@ -1,4 +1,4 @@
-// Package netns inspects the IPv4 addresses of other network namespaces.
+// Package netns inspects the addresses of other network namespaces.
 //
 // It never keeps a namespace open, since that would keep its interfaces alive.
 // The CNI plugin links this package, so it uses syscall instead of net.
@@ -8,10 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
+	"net/netip"
 	"runtime"
-	"strings"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,129 +29,113 @@ type Reference struct {
 	Cookie uint64 `json:"cookie,omitempty"`
 }
 
+// Resolve returns a reference to the namespace at path, or ErrNotVisible.
+func Resolve(path string) (Reference, error) {
+	descriptor, inode, err := openNamespace(path)
+	if err != nil {
+		return Reference{}, err
+	}
+	return Reference{Path: path, Inode: inode}, unix.Close(descriptor)
+}
+
 // Identify is Resolve with the Cookie, which requires CAP_SYS_ADMIN and Linux 5.14.
 func Identify(path string) (Reference, error) {
 	reference, err := Resolve(path)
 	if err == nil {
-		_ = reference.runInside(func() error {
-			socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-			if err != nil {
-				return err
-			}
-			reference.Cookie, _ = unix.GetsockoptUint64(socket, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
-			return unix.Close(socket)
+		_ = reference.useSocket(nil, func(socket routeSocket) error {
+			reference.Cookie = socket.getCookie()
+			return nil
 		})
 	}
 	return reference, err
 }
 
-// Resolve returns a reference to the namespace at path, or ErrNotVisible.
-func Resolve(path string) (Reference, error) {
-	file, inode, err := openNamespace(path)
-	if err != nil {
-		return Reference{}, err
-	}
-	return Reference{Path: path, Inode: inode}, file.Close()
+// CanInspect reports whether the caller sees the namespace at its path, and may enter it.
+func (r Reference) CanInspect() bool {
+	return r.useSocket(nil, func(routeSocket) error { return nil }) == nil
 }
 
-// MayBeHidden reports whether the namespace could be mounted at its path in
-// another mount namespace: the caller either lacks the path's directory, or sees
-// the mount point without a mount.
-func (r Reference) MayBeHidden() bool {
-	if _, err := Resolve(r.Path); err == nil || strings.HasPrefix(r.Path, "/proc/") {
-		return false
-	}
-	_, directoryErr := os.Stat(filepath.Dir(r.Path))
-	_, pathErr := os.Stat(r.Path)
-	return directoryErr != nil || pathErr == nil
-}
-
-// ListMounted returns the namespaces that are mounted in directory.
-func ListMounted(directory string) ([]Reference, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var references []Reference
-	for _, entry := range entries {
-		reference, err := Resolve(filepath.Join(directory, entry.Name()))
-		if err == nil {
-			references = append(references, reference)
-		} else if !errors.Is(err, ErrNotVisible) {
-			return nil, err
+// RemoveAddress removes address from every interface that has it.
+func (r Reference) RemoveAddress(address netip.Addr) error {
+	return r.useSocket(make([]byte, datagramBytes), func(socket routeSocket) error {
+		var messages [][]byte
+		err := socket.visitAddresses(noPeerID, func(configured netip.Addr, message []byte) {
+			if configured == address {
+				messages = append(messages, slices.Clone(message))
+			}
+		})
+		for _, message := range messages {
+			err = errors.Join(err, socket.sendRequest(unix.RTM_DELADDR, unix.NLM_F_ACK, message, nil))
 		}
-	}
-	return references, nil
+		return err
+	})
 }
 
-// IndexProcessNamespaces returns, by inode, the namespaces of the processes that
-// the caller may inspect. A process keeps its namespace alive after the
-// namespace's path has been unmounted.
-func IndexProcessNamespaces() (map[uint64]Reference, error) {
-	entries, err := os.ReadDir("/proc")
+// useSocket calls action with a socket of the namespace.
+func (r Reference) useSocket(buffer []byte, action func(routeSocket) error) error {
+	descriptor, inode, err := openNamespace(r.Path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	references := make(map[uint64]Reference)
-	for _, entry := range entries {
-		path := "/proc/" + entry.Name() + "/ns/net"
-		var status unix.Stat_t
-		if unix.Stat(path, &status) == nil {
-			references[status.Ino] = Reference{Path: path, Inode: status.Ino}
+	defer unix.Close(descriptor)
+	if inode != r.Inode {
+		return ErrNotVisible
+	}
+	return restoreNamespaceAfter(func() error {
+		socket, err := enterNamespace(descriptor, buffer)
+		if err != nil {
+			return fmt.Errorf("enter network namespace %q: %w", r.Path, err)
 		}
-	}
-	return references, nil
+		defer socket.closeSocket()
+		return action(socket)
+	})
 }
 
-func openNamespace(path string) (file *os.File, inode uint64, err error) {
-	file, err = os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+// enterNamespace moves the thread, which requires CAP_SYS_ADMIN, and opens a socket there.
+func enterNamespace(descriptor int, buffer []byte) (routeSocket, error) {
+	if err := unix.Setns(descriptor, unix.CLONE_NEWNET); err != nil {
+		return routeSocket{}, err
+	}
+	return openRouteSocket(buffer)
+}
+
+// restoreNamespaceAfter runs action on a thread that it may move to other namespaces.
+func restoreNamespaceAfter(action func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	original, err := unix.Open(currentThreadPath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", currentThreadPath, err)
+	}
+	defer unix.Close(original)
+	// A thread that may not enter its own namespace could leave it and not return.
+	if err := unix.Setns(original, unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter a network namespace: %w", err)
+	}
+	actionErr := action()
+	if err := unix.Setns(original, unix.CLONE_NEWNET); err != nil {
+		// The extra lock keeps other goroutines off a thread in the wrong namespace.
+		runtime.LockOSThread()
+		return fmt.Errorf("return to the original network namespace: %w", err)
+	}
+	return actionErr
+}
+
+func openNamespace(path string) (descriptor int, inode uint64, err error) {
+	descriptor, err = unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.ENOTDIR) {
-		return nil, 0, ErrNotVisible
+		return 0, 0, ErrNotVisible
 	} else if err != nil {
-		return nil, 0, err
+		return 0, 0, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	var status unix.Stat_t
 	var filesystem unix.Statfs_t
-	err = errors.Join(unix.Fstat(int(file.Fd()), &status), unix.Fstatfs(int(file.Fd()), &filesystem))
+	err = errors.Join(unix.Fstat(descriptor, &status), unix.Fstatfs(descriptor, &filesystem))
 	if err == nil && filesystem.Type != unix.NSFS_MAGIC {
 		err = ErrNotVisible
 	}
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return 0, 0, errors.Join(err, unix.Close(descriptor))
 	}
-	return file, status.Ino, nil
-}
-
-// runInside calls action on a thread that is in the namespace. Entering another
-// namespace requires CAP_SYS_ADMIN.
-func (r Reference) runInside(action func() error) error {
-	target, targetInode, err := openNamespace(r.Path)
-	if err != nil {
-		return err
-	}
-	defer target.Close()
-	if targetInode != r.Inode {
-		return ErrNotVisible
-	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	original, originalInode, err := openNamespace(currentThreadPath)
-	if err != nil {
-		// The error is not wrapped: ErrNotVisible would describe the wrong namespace.
-		return fmt.Errorf("open %s: %s", currentThreadPath, err.Error())
-	}
-	defer original.Close()
-	if originalInode == targetInode {
-		return action()
-	}
-	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err != nil {
-		return fmt.Errorf("enter network namespace %q: %w", r.Path, err)
-	}
-	actionErr := action()
-	if err := unix.Setns(int(original.Fd()), unix.CLONE_NEWNET); err != nil {
-		// The extra lock keeps other goroutines off a thread in the wrong namespace.
-		runtime.LockOSThread()
-		return fmt.Errorf("leave network namespace %q: %w", r.Path, err)
-	}
-	return actionErr
+	return descriptor, status.Ino, nil
 }

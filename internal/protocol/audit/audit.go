@@ -28,6 +28,7 @@ type Self struct {
 	HasImported bool
 	// HasConflicts means that the host has a conflict alarm.
 	HasConflicts bool
+	Kernel       api.KernelReport
 }
 
 // Auditor answers the surveys of other hosts, and runs its own.

@@ -98,6 +98,12 @@ func (c *check) receiveReport(from hostid.Node, answer *report) {
 	if answer.HasConflicts {
 		c.alarmed[from] = answer.describeHost()
 	}
+	if answer.Kernel != nil {
+		c.result.SuspectedLeakCount += answer.Kernel.SuspectedLeakCount
+		if answer.Kernel.HasFindings() {
+			c.result.Mismatched = append(c.result.Mismatched, api.HostKernelReport{Host: answer.describeHost(), KernelReport: *answer.Kernel})
+		}
+	}
 	c.result.AllocationCount += answer.held.Count()
 	accumulateSet(&c.held, &c.heldTwice, &answer.held)
 	accumulateSet(&c.claimed, &c.claimedTwice, &answer.claimed)
@@ -175,9 +181,11 @@ func (c *check) buildResult() api.CheckResult {
 		slices.SortFunc(holders, func(left, right api.Holder) int { return view.CompareHosts(left.Host, right.Host) })
 		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Plan().ToAddress(offset), Holders: holders})
 	}
+	result.Mismatched = append([]api.HostKernelReport{}, result.Mismatched...)
+	slices.SortFunc(result.Mismatched, func(left, right api.HostKernelReport) int { return view.CompareHosts(left.Host, right.Host) })
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
-	result.HasPassed = len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(c.unreached) == 0
+	result.HasPassed = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(c.unreached) == 0
 	return result
 }

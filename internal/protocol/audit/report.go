@@ -32,6 +32,8 @@ type surveyRequest struct {
 	HeldSpan block.Span `cbor:"20,keyasint,omitzero"`
 }
 
+func (r *surveyRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
+
 type report struct {
 	SurveyID     uint64 `cbor:"1,keyasint"`
 	HostID       string `cbor:"2,keyasint,omitempty"`
@@ -48,6 +50,8 @@ type report struct {
 	Holdings []holding `cbor:"10,keyasint,omitempty"`
 	// MaxVersion is that of messaging.Peer.
 	MaxVersion replica.Version `cbor:"20,keyasint,omitempty"`
+	// Kernel is set in the first pass of a check, if it has findings or suspected leaks.
+	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -73,8 +77,15 @@ func (a *Auditor) handleSurvey(from hostid.Node, request *surveyRequest) error {
 	}
 	a.delayedReportCount++
 	a.environment.AfterFunc(time.Duration(a.environment.Random.Int64N(int64(request.MaxDelay)+1)), func() {
-		a.delayedReportCount--
-		a.network.Send(from, kindReport, a.buildReport(request))
+		sendReport := func() {
+			a.delayedReportCount--
+			a.network.Send(from, kindReport, a.buildReport(request))
+		}
+		if request.isFirstCheckPass() {
+			a.local.AwaitScan(sendReport)
+		} else {
+			sendReport()
+		}
 	})
 	return nil
 }
@@ -85,7 +96,11 @@ func (a *Auditor) buildReport(request *surveyRequest) *report {
 		SurveyID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
 		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion,
 	}
+	if request.isFirstCheckPass() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0) {
+		answer.Kernel = &self.Kernel
+	}
 	space := a.local.CopySpace()
+	space.Held.AndNot(&space.Gated.Bitmap)
 	if request.NeedsSets {
 		claimed := space.Owned.Copy()
 		claimed.Or(&space.Held.Bitmap)

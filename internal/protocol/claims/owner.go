@@ -23,11 +23,11 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
-	isQuarantined := func(address addressHolder) bool {
-		_, found := o.host.Allocator.LookupQuarantined(address.Offset)
+	isGated := func(address addressHolder) bool {
+		_, found := o.host.Allocator.LookupGated(address.Offset)
 		return found
 	}
-	if slices.ContainsFunc(request.Addresses, isQuarantined) {
+	if slices.ContainsFunc(request.Addresses, isGated) {
 		o.host.Allocator.AwaitScan(func() { o.answerClaims(from, request) })
 	} else {
 		o.answerClaims(from, request)

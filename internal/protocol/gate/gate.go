@@ -1,4 +1,4 @@
-// Package gate schedules the scans that end the allocator's quarantine, and compares
+// Package gate schedules the scans that pass the allocator's gated addresses, and compares
 // their results with the host's allocations.
 //
 // A released address becomes allocatable, grantable or claimable only after a complete
@@ -7,6 +7,7 @@ package gate
 
 import (
 	"errors"
+	"maps"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -27,50 +28,60 @@ const (
 type Scan struct {
 	// Configured holds the namespaces that have each address of the block.
 	Configured map[block.Offset][]allocator.Namespace
-	// Namespaces holds every namespace that was found.
+	// Namespaces holds every namespace that was found, and Host is the daemon's own.
 	Namespaces []allocator.Namespace
+	Host       allocator.Namespace
 	// Err is not nil if the scan may have missed a namespace that the next one can find.
 	Err error
 	// Restriction, if not empty, says why this daemon cannot inspect every namespace.
-	// Such a scan ends a quarantine, but does not show that a container is gone.
+	// Such a scan passes addresses, but does not show that a container is gone.
 	Restriction string
 }
 
 // Scanner starts a scan, and calls done on the event loop.
 type Scanner func(done func(Scan))
 
-// Claimer asks the owner of offset for it, and calls done with the result of allocator.Claim.
-type Claimer func(offset block.Offset, done func(error))
+// Host is the rest of the node.
+type Host struct {
+	// Claim asks the owner of offset for it, and calls done with the result of allocator.Claim.
+	Claim func(offset block.Offset, done func(error))
+	// IsImporting reports whether the cluster accepts only claims.
+	IsImporting func() bool
+}
 
 // Gate runs one scan at a time. It may be used only on the event loop.
 type Gate struct {
 	environment *env.Environment
 	local       *allocator.Allocator
 	scanner     Scanner
-	claimer     Claimer
+	host        Host
 	task        *env.Task
 
 	// isScanning is also true before Start. Requests meanwhile lower nextDelay.
 	isScanning bool
 	nextDelay  time.Duration
 	// restUntil delays urgent scans, which thus take at most half of one processor.
-	restUntil   time.Duration
-	latest      Scan
-	quarantined []allocator.Quarantined
+	restUntil time.Duration
+	latest    Scan
+	scannedAt time.Duration
+	gated     []allocator.GatedAddress
 	// claimErrors holds the latest failure to claim each configured address of another host.
-	claimErrors       map[block.Offset]error
-	pendingClaimCount int
-	claimWaiters      []func()
+	claimErrors  map[block.Offset]error
+	isClaiming   map[block.Offset]bool
+	claimWaiters []func()
 }
 
-// New enables the quarantine of local. A nil scanner finds no namespace.
-func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, claimer Claimer) *Gate {
+// New makes local gate its released addresses. A nil scanner finds no namespace.
+func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, host Host) *Gate {
 	if scanner == nil {
-		scanner = func(done func(Scan)) { done(Scan{Restriction: "scans are off"}) }
+		scanner = func(done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
 	}
-	g := &Gate{environment: environment, local: local, scanner: scanner, claimer: claimer, isScanning: true, claimErrors: map[block.Offset]error{}}
+	g := &Gate{
+		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
+		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{},
+	}
 	g.task = env.NewTask(environment, g.beginScan)
-	local.EnableQuarantine(g.requestScan)
+	local.EnableGate(g.requestScan)
 	return g
 }
 
@@ -104,12 +115,9 @@ func (g *Gate) beginScan() {
 	g.isScanning, g.nextDelay = true, idleInterval
 	ticket, beganAt := g.local.BeginScan(), g.environment.Now()
 	g.scanner(func(scan Scan) {
-		var configured block.Set
-		for offset := range scan.Configured {
-			configured.Add(offset)
-		}
 		g.recordScan(scan)
-		g.quarantined = g.local.FinishScan(ticket, &configured, scan.Err == nil)
+		g.scannedAt = beganAt
+		g.gated = g.local.FinishScan(ticket, g.selectConfigured(scan), scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.restUntil = false, now+min(now-beganAt, batchDelay)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
@@ -122,7 +130,7 @@ func (g *Gate) recordScan(scan Scan) {
 	if scan.Err != nil {
 		g.environment.Counters.Increment("gate.incomplete_scans")
 		if g.latest.Err == nil {
-			g.environment.Logger.Warn("the namespace scan is incomplete, so released addresses stay quarantined", "error", scan.Err)
+			g.environment.Logger.Warn("the namespace scan is incomplete, so released addresses stay gated", "error", scan.Err)
 		}
 	}
 	g.latest = scan
@@ -131,41 +139,39 @@ func (g *Gate) recordScan(scan Scan) {
 // computeRetryDelay backs off while an address stays on its interface.
 func (g *Gate) computeRetryDelay() time.Duration {
 	now, delay := g.environment.Now(), idleInterval
-	for _, entry := range g.quarantined {
-		delay = min(delay, max(batchDelay, (now-entry.Since)/2, entry.NotBefore-now))
+	for _, entry := range g.gated {
+		delay = min(delay, max(batchDelay, (now-entry.Since)/2))
 	}
 	return delay
 }
 
 // claimConfigured asks for the configured addresses that other hosts own. The claim
-// moves the ownership and allocates nothing, because the address is quarantined.
+// moves the ownership and allocates nothing, because the address is gated.
 func (g *Gate) claimConfigured() {
-	if g.pendingClaimCount > 0 || g.local.Mode() == allocator.Closed {
+	if g.local.Mode() == allocator.Closed {
 		return
 	}
-	var offsets []block.Offset
-	for _, entry := range g.quarantined {
-		if entry.IsConfigured && !g.isOwned(entry.Offset) && len(offsets) < maxPendingClaimCount {
-			offsets = append(offsets, entry.Offset)
+	maps.DeleteFunc(g.claimErrors, func(offset block.Offset, _ error) bool { return g.latest.Configured[offset] == nil })
+	for _, entry := range g.gated {
+		offset := entry.Offset
+		if !entry.IsConfigured || g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
+			continue
 		}
-	}
-	clear(g.claimErrors)
-	g.pendingClaimCount = len(offsets)
-	for _, offset := range offsets {
-		g.claimer(offset, func(err error) {
-			if errors.Is(err, allocator.ErrQuarantined) {
+		g.isClaiming[offset] = true
+		g.host.Claim(offset, func(err error) {
+			if errors.Is(err, allocator.ErrGated) {
 				g.environment.Counters.Increment("gate.addresses_claimed")
 			} else if err != nil {
 				g.claimErrors[offset] = err
 			}
-			g.pendingClaimCount--
+			delete(g.isClaiming, offset)
 			g.notifyClaimWaiters()
 		})
 	}
 }
 
 func (g *Gate) notifyClaimWaiters() {
-	if g.pendingClaimCount == 0 {
+	if len(g.isClaiming) == 0 {
 		for _, done := range g.claimWaiters {
 			g.environment.Post(done)
 		}

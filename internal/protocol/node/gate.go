@@ -30,7 +30,7 @@ func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 		ID: id, IsClaim: true, Offset: offset, Deadline: n.environment.Now() + refill.RequestTimeout,
 		Done: func(allocation allocator.Allocation, err error) {
 			if allocation.IsNew {
-				// The address has left its interface, and the quarantine, during the claim.
+				// The address has left its interface, and passed the gate, during the claim.
 				n.Allocator.ReleaseIfUnchanged(id, allocation.Revision)
 			}
 			done(err)

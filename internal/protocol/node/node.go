@@ -82,7 +82,7 @@ type Node struct {
 func New(config Config, environment *env.Environment, transport env.Transport) *Node {
 	n := &Node{config: config, environment: environment, incarnation: environment.Random.Uint64() | 1}
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
-	n.Gate = gate.New(environment, n.Allocator, config.Scanner, n.claimConfigured)
+	n.Gate = gate.New(environment, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
 	var network messaging.Network = n.Overlay

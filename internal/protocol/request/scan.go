@@ -61,7 +61,7 @@ func (c *allocationCall) checkNamespace(err error) {
 
 // retryAfterScan reports whether err may change with a scan, and if so repeats the request after one.
 func (c *allocationCall) retryAfterScan(err error) bool {
-	if !errors.Is(err, allocator.ErrQuarantined) || c.hasScanned {
+	if !errors.Is(err, allocator.ErrGated) || c.hasScanned {
 		return false
 	}
 	c.hasScanned, c.hasWaited = true, true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 )
 
 // Observer learns the outcome of a Service's requests. It must be safe for concurrent use.
@@ -28,6 +29,9 @@ func NewService(path *Path, observer Observer) *Service {
 
 // Now returns the time on the clock of allocator.Allocation.RequestedAt.
 func (s *Service) Now() time.Duration { return s.path.driver.Now() }
+
+// Plan returns the address plan.
+func (s *Service) Plan() *block.Plan { return s.path.node.Allocator.Plan() }
 
 // Allocate is Path.Allocate.
 func (s *Service) Allocate(request Allocation) (result Result, err error) {

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
-	"ringlet/internal/runtime/release"
 )
 
 // IDPrefix starts the ID of every allocation made for Docker.
@@ -29,49 +29,52 @@ const (
 	// without a subnet. If the pool overlaps a route, Docker repeats that request
 	// until it fails.
 	maxUnnamedPoolCount = 16
-	// configurationDelay is the minimum age at which an address is freed. It guards
-	// against a duplicate release that releaseTracker does not expect.
-	configurationDelay = 3 * time.Second
-	holdPollInterval   = 10 * time.Millisecond
 )
 
-// Host is the daemon, as a Driver uses it.
+// Host is the part of request.Service that a Driver uses.
 type Host interface {
-	release.Host
-	// AllocateAddress durably assigns requested to id, or any address if
-	// requested is the zero address.
+	Now() time.Duration
+	Plan() *block.Plan
+	Lookup(request.Selector) ([]allocator.Allocation, error)
+	Commit(func(*allocator.Allocator) (sequence uint64, err error)) error
+	Release(id string, caller request.Caller) error
+	// AllocateAddress durably assigns requested to the new container id, or any
+	// address if requested is the zero address.
 	AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error)
 }
 
-// Driver serves the whole block as one pool.
+// Driver serves the first block of the plan as one pool.
 type Driver struct {
-	host               Host
-	releaser           *release.Releaser
-	namespaceDirectory string
-	releases           releaseTracker
+	host     Host
+	releases releaseState
 
 	mutex            sync.Mutex
 	unnamedPoolCount int
 }
 
-// NewDriver returns a driver for the Docker daemon that mounts its containers'
-// network namespaces in the absolute path namespaceDirectory.
-func NewDriver(host Host, releaser *release.Releaser, namespaceDirectory string) *Driver {
-	driver := &Driver{host: host, releaser: releaser, namespaceDirectory: namespaceDirectory}
-	driver.releases.expectedIDs = make(map[netip.Addr]string)
-	allocations, _ := host.Allocator().ListAllocations()
-	for _, allocation := range allocations {
-		if strings.HasPrefix(allocation.ID, IDPrefix) {
-			driver.releases.expectRelease(host.Block().ToAddress(allocation.Offset), allocation.ID)
+// NewDriver returns a driver that expects a release for each Docker allocation of host.
+func NewDriver(host Host) *Driver {
+	driver := &Driver{host: host}
+	driver.releases.expectedIDs, driver.releases.deferred = map[netip.Addr]string{}, map[netip.Addr]chan struct{}{}
+	// Unlike Lookup, Commit does not wait for the verification after a reboot.
+	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
+		allocations, _ := local.ListAllocations()
+		for _, allocation := range allocations {
+			if strings.HasPrefix(allocation.ID, IDPrefix) {
+				driver.releases.expectRelease(host.Plan().ToAddress(allocation.Offset), allocation.ID)
+			}
 		}
-	}
+		return 0, nil
+	})
 	return driver
 }
 
-func (d *Driver) getPoolID() string { return addressSpace + "/" + d.host.Block().Prefix.String() }
+func (d *Driver) getBlock() *block.Block { return &d.host.Plan().Entries[0].Block }
+
+func (d *Driver) getPoolID() string { return addressSpace + "/" + d.getBlock().Prefix.String() }
 
 func (d *Driver) requestPool(call methodCall) (response, error) {
-	pool := d.host.Block().Prefix.String()
+	pool := d.getBlock().Prefix.String()
 	switch {
 	case call.V6:
 		return nil, errors.New("ringlet allocates only IPv4 addresses; omit --ipv6")
@@ -104,52 +107,24 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 		return nil, err
 	}
 	address, err := d.assignAddress(requested, call)
-	return response{"Address": netip.PrefixFrom(address, d.host.Block().Prefix.Bits())}, err
+	return response{"Address": netip.PrefixFrom(address, d.getBlock().Prefix.Bits())}, err
 }
 
 func (d *Driver) assignAddress(requested netip.Addr, call methodCall) (netip.Addr, error) {
 	if call.Options[requestTypeOption] == gatewayType {
-		gateway := d.host.Block().Gateway
+		gateway := d.getBlock().Gateway
 		if requested.IsValid() && requested != gateway {
 			return gateway, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", requested, gateway)
 		}
 		return gateway, nil
 	}
 	id := IDPrefix + rand.Text()
-	d.waitForHold(requested)
+	d.releases.awaitDeferred(requested)
 	address, err := d.host.AllocateAddress(id, requested, call.caller)
 	if err == nil {
 		d.releases.expectRelease(address, id)
 	}
 	return address, err
-}
-
-// waitForHold lets a container with a static address restart at once.
-func (d *Driver) waitForHold(address netip.Addr) {
-	deadline := time.Now().Add(configurationDelay + time.Second)
-	for strings.HasPrefix(d.lookupHolder(address).ID, release.HoldPrefix) && time.Now().Before(deadline) {
-		time.Sleep(holdPollInterval)
-	}
-}
-
-// releaseAddress ignores the gateway, a free address and an address of another origin.
-func (d *Driver) releaseAddress(call methodCall) (response, error) {
-	address, err := d.parseAddress(call)
-	if err != nil {
-		return nil, err
-	}
-	holder, minAge := d.lookupHolder(address), configurationDelay
-	if d.releases.consumeRelease(address, holder.ID) {
-		minAge = release.MaxConfigurationDelay
-	}
-	if !strings.HasPrefix(holder.ID, IDPrefix) {
-		return response{}, nil
-	}
-	err = d.releaser.ReleaseWhenUnused(holder, d.namespaceDirectory, minAge)
-	if err != nil || call.caller.IsDisconnected() {
-		d.releases.expectRelease(address, holder.ID)
-	}
-	return response{}, err
 }
 
 // parseAddress returns the zero address if call names none.
@@ -161,16 +136,8 @@ func (d *Driver) parseAddress(call methodCall) (netip.Addr, error) {
 		return netip.Addr{}, nil
 	}
 	address, err := netip.ParseAddr(call.Address)
-	if prefix := d.host.Block().Prefix; err != nil || !prefix.Contains(address) {
+	if prefix := d.getBlock().Prefix; err != nil || !prefix.Contains(address) {
 		return netip.Addr{}, fmt.Errorf("%q is not an address in %s", call.Address, prefix)
 	}
 	return address, nil
-}
-
-// lookupHolder returns the zero Allocation if nothing holds address.
-func (d *Driver) lookupHolder(address netip.Addr) (holder allocator.Allocation) {
-	if offset, isInBlock := d.host.Block().ToOffset(address); isInBlock {
-		holder, _ = d.host.Allocator().LookupOffset(offset)
-	}
-	return holder
 }

@@ -11,7 +11,7 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/release"
-	"ringlet/internal/runtime/release/releasetest"
+	"ringlet/internal/runtime/runtimetest"
 )
 
 const (
@@ -28,11 +28,11 @@ func (c caller) IsDisconnected() bool { return c.isDisconnected }
 type fixture struct {
 	*Driver
 	t    *testing.T
-	host *releasetest.Host
+	host *runtimetest.Host
 }
 
 func newFixture(t *testing.T) fixture {
-	host := releasetest.NewHost(t)
+	host := runtimetest.NewHost(t)
 	releaser := release.Open(host, t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler))
 	return fixture{Driver: NewDriver(host, releaser, t.TempDir()), t: t, host: host}
 }

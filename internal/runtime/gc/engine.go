@@ -21,13 +21,15 @@ func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) 
 // dockerNetwork is the part of a network's description that names addresses.
 type dockerNetwork struct {
 	IPAM struct {
+		Driver string
 		Config []struct{ AuxiliaryAddresses map[string]string }
 	}
 	// Containers also has the endpoints that belong to no container.
 	Containers map[string]struct{ IPv4Address string }
 }
 
-// listDockerAddresses returns the endpoint and auxiliary addresses of every network.
+// listDockerAddresses returns the endpoint and auxiliary addresses of every network
+// that does not use Docker's own allocator.
 func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.Addr]bool, error) {
 	ids, err := listObjectIDs(ctx, socket, "/networks")
 	if err != nil {
@@ -50,6 +52,10 @@ func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.A
 }
 
 func (n dockerNetwork) addAddresses(isListed map[netip.Addr]bool) error {
+	// Swarm omits the endpoints of an overlay network. A plugin may have any name but this.
+	if n.IPAM.Driver == "default" {
+		return nil
+	}
 	if n.Containers == nil {
 		return errors.New("the field Containers is missing")
 	}

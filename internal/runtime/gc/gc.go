@@ -1,5 +1,5 @@
-// Package gc releases the allocations whose containers a runtime no
-// longer knows. Runtimes lose releases, most of all across a reboot, and the
+// Package gc releases the allocations whose containers are
+// gone. Runtimes lose releases, most of all across a reboot, and the
 // standard CNI plugins do not forward GC.
 package gc
 
@@ -24,6 +24,10 @@ type Candidate struct {
 	Revision uint64     `json:"revision"`
 	// Age is the time since the latest request for the ID, or since the daemon started.
 	Age time.Duration `json:"age_ns"`
+	// IsInUse means that the address is on an interface, or that its container's namespace exists.
+	IsInUse bool `json:"in_use,omitempty"`
+	// isGone means that the kernel shows the container to be gone.
+	isGone bool
 }
 
 // Batch is a list of candidates.
@@ -72,13 +76,15 @@ type Report struct {
 	// Released holds what was released, or in a dry run what would be.
 	Released  []Candidate `json:"released"`
 	LiveCount int         `json:"live_count"`
+	// InUseCount counts the unlisted allocations that the kernel shows to be in use.
+	InUseCount int `json:"in_use_count"`
 	// RecentCount counts the unlisted allocations that were too recent to release.
 	RecentCount int `json:"recent_count"`
 	// OtherCount counts the allocations that the source does not cover.
 	OtherCount int `json:"other_count"`
 }
 
-// CollectGarbage releases the allocations that source covers and does not list.
+// CollectGarbage releases the allocations that source covers and does not list, unless they are in use.
 // It lists the allocations first, so one that is made or repeated while it runs
 // is never released.
 func CollectGarbage(ctx context.Context, store Store, source Source, options Options) (Report, error) {
@@ -97,6 +103,8 @@ func CollectGarbage(ctx context.Context, store Store, source Source, options Opt
 			report.OtherCount++
 		case live.Contains(candidate):
 			report.LiveCount++
+		case candidate.IsInUse:
+			report.InUseCount++
 		case candidate.Age < options.MinAge+live.Age:
 			report.RecentCount++
 		default:

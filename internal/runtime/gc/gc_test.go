@@ -12,14 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/runtime/release/releasetest"
+	"ringlet/internal/runtime/runtimetest"
 )
 
 var defaultOptions = Options{MinAge: DefaultMinAge}
 
 // newStore returns a store in which each of ids was allocated an hour ago.
-func newStore(t *testing.T, ids ...string) (*releasetest.Host, *LocalStore) {
-	host := releasetest.NewHost(t)
+func newStore(t *testing.T, ids ...string) (*runtimetest.Host, *LocalStore) {
+	host := runtimetest.NewHost(t)
 	for _, id := range ids {
 		host.MustAllocate(t, id)
 	}

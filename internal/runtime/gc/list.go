@@ -15,7 +15,6 @@ import (
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/importer"
-	"ringlet/internal/runtime/release"
 )
 
 const (
@@ -42,7 +41,7 @@ func (s ListSource) Covers(id string) bool {
 		return isAttachment && slices.Contains(s.Networks, attachment.Network)
 	}
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(id, prefix) }
-	return !slices.ContainsFunc([]string{cni.IDPrefix, docker.IDPrefix, release.HoldPrefix, importer.InterfaceIDPrefix, importer.AnonymousIDPrefix}, hasPrefix)
+	return !slices.ContainsFunc([]string{cni.IDPrefix, docker.IDPrefix, importer.InterfaceIDPrefix, importer.AnonymousIDPrefix}, hasPrefix)
 }
 
 // ReadLiveSet implements Source. The age of a regular file counts from its modification time.

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +47,20 @@ func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, er
 		return nil, fmt.Errorf("the runtime %s requires the name of a CNI network that only it uses", runtime)
 	}
 	return source, nil
+}
+
+// listStandardSources returns the runtimes that may have their sockets in runDirectory.
+func listStandardSources(runDirectory string) map[runtimeSocket]Source {
+	locateSocket := func(path string) runtimeSocket { return runtimeSocket(filepath.Join(runDirectory, path)) }
+	dockerSocket, podmanSocket := locateSocket("docker.sock"), locateSocket("podman/podman.sock")
+	sources := map[runtimeSocket]Source{
+		dockerSocket: dockerSource{socket: dockerSocket},
+		podmanSocket: containerSource{socket: podmanSocket, listIDs: listPodmanIDs},
+	}
+	for _, path := range []string{"containerd/containerd.sock", "crio/crio.sock", "cri-dockerd.sock", "k3s/containerd/containerd.sock"} {
+		sources[locateSocket(path)] = containerSource{socket: locateSocket(path), listIDs: listSandboxIDs}
+	}
+	return sources
 }
 
 // containerSource is a runtime that uses CNI.
@@ -102,8 +118,26 @@ func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 // runtimeSocket is the path of a runtime's API socket.
 type runtimeSocket string
 
+// errDockerStopped prevents a connection that would make systemd start dockerd.
+var errDockerStopped = errors.New("dockerd is stopped: the socket's directory has no docker.pid")
+
+// checkActivation returns errDockerStopped for a standard socket that starts dockerd on demand.
+func (s runtimeSocket) checkActivation() error {
+	directory, name := filepath.Split(string(s))
+	if name != "docker.sock" && name != "cri-dockerd.sock" {
+		return nil
+	}
+	if _, err := os.Stat(filepath.Join(directory, "docker.pid")); err != nil {
+		return errDockerStopped
+	}
+	return nil
+}
+
 // sendRequest returns the body of a 200 response, and its headers merged with its trailers.
 func (s runtimeSocket) sendRequest(request *http.Request, protocols *http.Protocols) ([]byte, http.Header, error) {
+	if err := s.checkActivation(); err != nil {
+		return nil, nil, err
+	}
 	transport := &http.Transport{
 		Protocols:         protocols,
 		DisableKeepAlives: true,

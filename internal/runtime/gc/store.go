@@ -1,45 +1,105 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
+	"time"
 
-	"ringlet/internal/runtime/release"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/request"
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/docker"
+	"ringlet/internal/runtime/importer"
 )
 
 // ErrStaleBatch means that a batch's revisions are those of another allocator.
 var ErrStaleBatch = errors.New("the daemon restarted during garbage collection; run it again")
 
-// LocalStore is the Store inside the daemon.
+// Host is the part of request.Service that collection uses.
+type Host interface {
+	Now() time.Duration
+	Plan() *block.Plan
+	Lookup(request.Selector) ([]allocator.Allocation, error)
+	Scan() (gate.Scan, error)
+	ReleaseUnchanged([]allocator.Allocation) ([]allocator.Allocation, error)
+	Commit(func(*allocator.Allocator) (sequence uint64, err error)) error
+}
+
+// LocalStore is the Store inside the daemon. It is safe for concurrent use.
 type LocalStore struct {
-	host   release.Host
+	host   Host
+	boot   allocator.Boot
 	logger *slog.Logger
 	// instance is random, because revisions start again in each allocator.
 	instance string
 }
 
-// NewLocalStore returns a store that logs each release to logger.
-func NewLocalStore(host release.Host, logger *slog.Logger) *LocalStore {
-	return &LocalStore{host: host, logger: logger, instance: rand.Text()}
+// NewLocalStore returns a store that logs each release to logger. boot is the current one.
+func NewLocalStore(host Host, boot allocator.Boot, logger *slog.Logger) *LocalStore {
+	return &LocalStore{host: host, boot: boot, logger: logger, instance: rand.Text()}
+}
+
+// isCollectable is false for plain API allocations, which stay until they are released.
+func isCollectable(allocation allocator.Allocation) bool {
+	return strings.HasPrefix(allocation.ID, cni.IDPrefix) || strings.HasPrefix(allocation.ID, docker.IDPrefix) ||
+		allocation.IsImported && !strings.HasPrefix(allocation.ID, importer.InterfaceIDPrefix)
 }
 
 // ListCandidates implements Store.
 func (s *LocalStore) ListCandidates(context.Context) (Batch, error) {
 	now := s.host.Now()
-	allocations, _ := s.host.Allocator().ListAllocations()
-	addresses := s.host.Block()
-	batch := Batch{Instance: s.instance, Candidates: make([]Candidate, len(allocations))}
+	allocations, err := s.host.Lookup(request.SelectAll)
+	if err != nil {
+		return Batch{}, err
+	}
+	candidates, err := s.inspectAllocations(allocations, now)
+	return Batch{Instance: s.instance, Candidates: candidates}, err
+}
+
+func (s *LocalStore) describeAllocation(allocation allocator.Allocation, now time.Duration) Candidate {
+	return Candidate{ID: allocation.ID, Address: s.host.Plan().ToAddress(allocation.Offset), Revision: allocation.Revision, Age: now - allocation.RequestedAt}
+}
+
+// inspectAllocations compares allocations with a new scan. It records the namespace of
+// each that has none, or whose own is gone, if the scan finds its address in a container.
+func (s *LocalStore) inspectAllocations(allocations []allocator.Allocation, now time.Duration) ([]Candidate, error) {
+	candidates := make([]Candidate, len(allocations))
+	if len(allocations) == 0 {
+		return candidates, nil
+	}
+	scan, err := s.host.Scan()
+	if err = cmp.Or(err, scan.Err); err != nil {
+		return nil, fmt.Errorf("nothing was released, because the namespace scan is incomplete: %w", err)
+	}
+	var located []allocator.Allocation
 	for index, allocation := range allocations {
-		batch.Candidates[index] = Candidate{
-			ID:       allocation.ID,
-			Address:  addresses.ToAddress(allocation.Offset),
-			Revision: allocation.Revision,
-			Age:      now - allocation.RequestedAt,
+		holders, hasRebooted := scan.Configured[allocation.Offset], allocation.Boot != s.boot
+		isAlive := !hasRebooted && !allocation.Namespace.Matches(scan.Host) && slices.ContainsFunc(scan.Namespaces, allocation.Namespace.Matches)
+		candidate := s.describeAllocation(allocation, now)
+		candidate.IsInUse = isAlive || len(holders) > 0
+		// Without a namespace, only a CNI allocation is known to be a container's. Another may
+		// be Docker's auxiliary address or an imported router, which no interface here ever has.
+		isContainer := allocation.Namespace.IsKnown() || hasRebooted && strings.HasPrefix(allocation.ID, cni.IDPrefix)
+		candidate.isGone = isContainer && !candidate.IsInUse && scan.Restriction == ""
+		candidates[index] = candidate
+		if !isAlive && len(holders) == 1 && holders[0].IsKnown() && !holders[0].Matches(scan.Host) && isCollectable(allocation) {
+			located = append(located, allocation)
 		}
 	}
-	return batch, nil
+	return candidates, s.host.Commit(func(local *allocator.Allocator) (sequence uint64, _ error) {
+		for _, allocation := range located {
+			sequence = max(sequence, local.SetAttributes(allocation, allocator.Attributes{Namespace: scan.Configured[allocation.Offset][0]}).Sequence)
+		}
+		return sequence, nil
+	})
 }
 
 // ReleaseUnchanged implements Store.
@@ -47,14 +107,17 @@ func (s *LocalStore) ReleaseUnchanged(_ context.Context, batch Batch) (Batch, er
 	if batch.Instance != s.instance {
 		return Batch{}, ErrStaleBatch
 	}
+	allocations := make([]allocator.Allocation, len(batch.Candidates))
+	for index, candidate := range batch.Candidates {
+		allocations[index] = allocator.Allocation{ID: candidate.ID, Revision: candidate.Revision}
+	}
+	allocations, err := s.host.ReleaseUnchanged(allocations)
 	released := Batch{Instance: s.instance, Candidates: []Candidate{}}
-	var sequence uint64
 	for _, candidate := range batch.Candidates {
-		var isReleased bool
-		if sequence, isReleased = s.host.Allocator().ReleaseIfUnchanged(candidate.ID, candidate.Revision); isReleased {
+		if len(allocations) > 0 && allocations[0].ID == candidate.ID {
 			s.logger.Info("released a leaked address", "id", candidate.ID, "address", candidate.Address)
-			released.Candidates = append(released.Candidates, candidate)
+			released.Candidates, allocations = append(released.Candidates, candidate), allocations[1:]
 		}
 	}
-	return released, s.host.Sync(sequence)
+	return released, err
 }

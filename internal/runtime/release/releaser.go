@@ -1,9 +1,4 @@
-// Package release applies the releases that container runtimes request.
-//
-// A runtime may release an address that is still on an interface: ptp and
-// macvlan do so on every DEL, and a late release from Docker names the address
-// of a later container. Such an address moves to a hold, a durable allocation
-// that lasts until the address has left the network namespace.
+// Package release applies the releases that the CNI plugin leaves in the spool.
 package release
 
 import (
@@ -15,71 +10,48 @@ import (
 	"sync"
 	"time"
 
-	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 )
 
-const (
-	// The polling interval is a tenth of the time since the latest hold began,
-	// within these limits.
-	minPollInterval = 2 * time.Millisecond
-	maxPollInterval = 5 * time.Second
-)
+// pollInterval limits the delay of an entry whose plugin could not notify the daemon.
+const pollInterval = 5 * time.Second
 
-// Host is the daemon, as a Releaser uses it. Its methods are safe for concurrent use.
+// Host is the part of request.Service that a Releaser uses.
 type Host interface {
-	Allocator() *allocator.Allocator
-	Block() block.Block
-	// Now returns the time on the allocator's clock.
-	Now() time.Duration
-	// RecordRelease reports that a runtime has released id, which may hold no address.
-	RecordRelease(id string)
-	// Sync returns once the log is durable up to sequence.
-	Sync(sequence uint64) error
+	ReleaseAttachments([]request.Attachment) error
 }
 
-// Releaser applies the spool and ends holds. It is safe for concurrent use.
+// Releaser applies the spool. It is safe for concurrent use.
 type Releaser struct {
 	host             Host
 	logger           *slog.Logger
+	mutex            sync.Mutex
 	pending, durable spool.Spool
-	holdAdded        chan struct{}
-
-	mutex sync.Mutex
-	holds map[string]*hold
-	// isNewBoot is true in a boot's first daemon, until its first ApplyPending.
-	isNewBoot bool
 }
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
 // ApplyPending before it serves.
 func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger) *Releaser {
+	releaser := &Releaser{host: host, logger: logger, pending: spool.Locate(runtimeDirectory)}
 	_, linkErr := os.Lstat(string(spool.LocateDurable(runtimeDirectory)))
-	releaser := &Releaser{
-		isNewBoot: errors.Is(linkErr, fs.ErrNotExist),
-		host:      host,
-		logger:    logger,
-		pending:   spool.Locate(runtimeDirectory),
-		holdAdded: make(chan struct{}, 1),
-		holds:     make(map[string]*hold),
-	}
-	releaser.indexHolds()
-	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory); err != nil {
+	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory, errors.Is(linkErr, fs.ErrNotExist)); err != nil {
 		logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)
 	}
 	return releaser
 }
 
-// ApplyPending applies the spool and ends the holds whose address has left its
-// namespace. It returns once the results are durable.
+// ApplyPending applies the spool, and returns once the results are durable.
 func (r *Releaser) ApplyPending() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	paths, spoolSequence, spoolErr := r.applySpool()
-	r.isNewBoot = false
-	if sequence := max(spoolSequence, r.endHolds()); sequence > 0 {
-		if err := r.host.Sync(sequence); err != nil {
+	var attachments []request.Attachment
+	paths, spoolErr := r.visitEntries(r.pending, func(entry spool.Entry) error {
+		attachments = append(attachments, request.Attachment{ID: entry.ID, NamespaceInode: entry.Namespace.Inode})
+		return nil
+	})
+	if len(attachments) > 0 {
+		if err := r.host.ReleaseAttachments(attachments); err != nil {
 			return err
 		}
 	}
@@ -88,18 +60,11 @@ func (r *Releaser) ApplyPending() error {
 
 // Run calls ApplyPending repeatedly until ctx is done.
 func (r *Releaser) Run(ctx context.Context) {
-	latestHoldTime := time.Now()
 	for {
-		interval := maxPollInterval
-		if r.CountHolds() > 0 {
-			interval = min(max(time.Since(latestHoldTime)/10, minPollInterval), maxPollInterval)
-		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.holdAdded:
-			latestHoldTime = time.Now()
-		case <-time.After(interval):
+		case <-time.After(pollInterval):
 		}
 		if err := r.ApplyPending(); err != nil {
 			r.logger.Error("cannot apply pending releases", "error", err)

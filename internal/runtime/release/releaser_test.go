@@ -16,7 +16,7 @@ import (
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/spool"
-	"ringlet/internal/runtime/release/releasetest"
+	"ringlet/internal/runtime/runtimetest"
 )
 
 const attachmentID = "cni/pods/web/eth0"
@@ -24,12 +24,12 @@ const attachmentID = "cni/pods/web/eth0"
 type fixture struct {
 	*Releaser
 	t                               *testing.T
-	host                            *releasetest.Host
+	host                            *runtimetest.Host
 	runtimeDirectory, dataDirectory string
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, host: releasetest.NewHost(t), runtimeDirectory: t.TempDir(), dataDirectory: t.TempDir()}
+	f := &fixture{t: t, host: runtimetest.NewHost(t), runtimeDirectory: t.TempDir(), dataDirectory: t.TempDir()}
 	f.restartDaemon()
 	return f
 }

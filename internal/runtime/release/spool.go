@@ -14,14 +14,14 @@ import (
 // entries count only if that link is missing, as it is after a reboot. Within one
 // boot the pending spool is authoritative, so an old copy of the data directory
 // cannot release the address of a running container.
-func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string) error {
+func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string, isNewBoot bool) error {
 	directory, err := filepath.Abs(filepath.Join(dataDirectory, "releases"))
 	if err != nil {
 		return err
 	}
 	r.durable = spool.Spool(directory)
 	link := string(spool.LocateDurable(runtimeDirectory))
-	if r.isNewBoot {
+	if isNewBoot {
 		if _, err := r.visitEntries(r.durable, r.pending.Write); err != nil {
 			return err
 		}
@@ -34,22 +34,6 @@ func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string) erro
 	return errors.Join(os.MkdirAll(directory, 0o700), r.pruneDurableSpool(nil))
 }
 
-// applySpool returns the paths of the entries that it has applied, and the
-// sequence number that must be durable before they are removed.
-func (r *Releaser) applySpool() (paths []string, sequence uint64, err error) {
-	paths, err = r.visitEntries(r.pending, func(entry spool.Entry) error {
-		r.host.RecordRelease(entry.ID)
-		if allocation, found := r.host.Allocator().LookupID(entry.ID); found && entry.Namespace.Path != "" {
-			holdSequence, err := r.beginHold(allocation, entry.Namespace, 0)
-			sequence = max(sequence, holdSequence)
-			return err
-		}
-		sequence, _ = r.host.Allocator().Release(entry.ID)
-		return nil
-	})
-	return paths, sequence, err
-}
-
 // visitEntries returns the paths of the entries that visit accepted or that are malformed.
 func (r *Releaser) visitEntries(directory spool.Spool, visit func(spool.Entry) error) (visited []string, err error) {
 	paths, err := directory.ListPaths()
@@ -59,7 +43,7 @@ func (r *Releaser) visitEntries(directory spool.Spool, visit func(spool.Entry) e
 			entryErr = visit(entry)
 		}
 		if errors.Is(entryErr, spool.ErrMalformed) {
-			r.logger.Error("discarding a pending release; `ringlet gc` recovers its address", "error", entryErr)
+			r.logger.Error("discarding a pending release; garbage collection recovers its address", "error", entryErr)
 		} else if entryErr != nil {
 			err = entryErr
 			continue

@@ -26,7 +26,7 @@ func (h *Host) checkAllocator() {
 	h.checkedAppendCount = h.countAllocatorEntries()
 	space := h.Node.Allocator.CopySpace()
 	h.checkReservations(space)
-	space.Held.AndNot(&space.Quarantined.Bitmap)
+	space.Held.AndNot(&space.Gated.Bitmap)
 	if idCount := h.Node.Allocator.Counts().Held; idCount != space.Held.Count() {
 		h.cluster.ReportViolation(Uniqueness, "%d containers of %s share %d addresses", idCount, h, space.Held.Count())
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/runtime/release/releasetest"
+	"ringlet/internal/runtime/runtimetest"
 )
 
 const criSocketName = "crio/crio.sock"
@@ -20,7 +20,7 @@ const criSocketName = "crio/crio.sock"
 type detectorFixture struct {
 	*Detector
 	t    *testing.T
-	host *releasetest.Host
+	host *runtimetest.Host
 }
 
 func newDetectorFixture(t *testing.T, ids ...string) *detectorFixture {

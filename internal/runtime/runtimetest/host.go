@@ -1,7 +1,8 @@
-// Package releasetest provides an in-memory host with a real allocator, for tests.
-package releasetest
+// Package runtimetest provides an in-memory host with a real allocator, for tests.
+package runtimetest
 
 import (
+	"cmp"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 )
 
@@ -20,6 +22,7 @@ type Host struct {
 	env.Loop
 	// SyncError is returned by Sync.
 	SyncError error
+	NextScan  gate.Scan
 
 	addresses        block.Block
 	allocator        *allocator.Allocator
@@ -41,8 +44,8 @@ func NewHost(t testing.TB) *Host {
 // Allocator returns the host's allocator.
 func (h *Host) Allocator() *allocator.Allocator { return h.allocator }
 
-// Block returns the host's block.
-func (h *Host) Block() block.Block { return h.addresses }
+// Plan returns the address plan.
+func (h *Host) Plan() *block.Plan { return h.allocator.Plan() }
 
 // Now returns the sum of the durations passed to AdvanceClock.
 func (h *Host) Now() time.Duration { return time.Duration(h.now.Load()) }
@@ -53,8 +56,44 @@ func (h *Host) AdvanceClock(duration time.Duration) { h.now.Add(int64(duration))
 // Append counts a log entry.
 func (h *Host) Append(env.EntryKind, []byte) uint64 { return h.appended.Add(1) }
 
-// RecordRelease does nothing, since the host has no metrics.
-func (h *Host) RecordRelease(string) {}
+// Scan returns NextScan.
+func (h *Host) Scan() (gate.Scan, error) { return h.NextScan, nil }
+
+// Lookup returns the selected allocations.
+func (h *Host) Lookup(selector request.Selector) ([]allocator.Allocation, error) {
+	allocations, _ := selector(h.allocator)
+	return allocations, nil
+}
+
+// Commit runs change and syncs it.
+func (h *Host) Commit(change func(*allocator.Allocator) (uint64, error)) error {
+	sequence, err := change(h.allocator)
+	return cmp.Or(h.Sync(sequence), err)
+}
+
+// Release frees the address of id.
+func (h *Host) Release(id string, _ request.Caller) error {
+	return h.ReleaseAttachments([]request.Attachment{{ID: id}})
+}
+
+// ReleaseAttachments applies attachments.
+func (h *Host) ReleaseAttachments(attachments []request.Attachment) error {
+	var sequence uint64
+	for _, attachment := range attachments {
+		sequence = max(sequence, attachment.Apply(h.allocator))
+	}
+	return h.Sync(sequence)
+}
+
+// ReleaseUnchanged frees and returns the allocations whose revision is current.
+func (h *Host) ReleaseUnchanged(allocations []allocator.Allocation) (released []allocator.Allocation, err error) {
+	for _, allocation := range allocations {
+		if sequence, isReleased := h.allocator.ReleaseIfUnchanged(allocation.ID, allocation.Revision); isReleased {
+			released, err = append(released, allocation), h.Sync(sequence)
+		}
+	}
+	return released, err
+}
 
 // Sync records that sequence is durable, unless SyncError is set.
 func (h *Host) Sync(sequence uint64) error {

@@ -1,0 +1,232 @@
+package allocator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/block"
+)
+
+// ErrGated means that the requested address waits for a scan. It comes with
+// ErrAddressInUse if the latest scan found the address, and else with ErrNotReady.
+var ErrGated = errors.New("it stays unused")
+
+// gatedSet holds the addresses that have no allocation but may be on an interface:
+// the released ones, and those that a scan has found. None can be allocated, claimed
+// or relinquished. The only exit is a complete scan that began after the entry.
+type gatedSet struct {
+	offsets block.Set
+	entries map[block.Offset]gatedEntry
+	// entryCount numbers the entries, and unscannedCount counts those that are newer than the latest scan.
+	entryCount     uint64
+	unscannedCount int
+	// claimants holds the IDs of PermitClaim.
+	claimants   map[block.Offset]string
+	requestScan func(isUrgent bool)
+	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
+	isRequested, isUrgent bool
+	scanWaiters           []func()
+}
+
+type gatedEntry struct {
+	number uint64
+	GatedAddress
+}
+
+// GatedAddress describes one gated address.
+type GatedAddress struct {
+	Offset block.Offset
+	// ReleasedID held the address last. It is empty if that is unknown.
+	ReleasedID string
+	// Since is the loop time of the entry.
+	Since time.Duration
+	// IsConfigured means that the latest scan found the address.
+	IsConfigured bool
+}
+
+// ScanTicket identifies the instant at which a scan began.
+type ScanTicket struct {
+	entryCount uint64
+	waiters    []func()
+}
+
+// EnableGate must precede Restore. The allocator then posts requestScan to the
+// event loop when it needs a scan. Without it, a released address is free at once.
+func (a *Allocator) EnableGate(requestScan func(isUrgent bool)) {
+	a.gated = gatedSet{requestScan: requestScan, entries: map[block.Offset]gatedEntry{}, claimants: map[block.Offset]string{}}
+}
+
+// AwaitScan runs callback on the event loop after an urgent scan that begins after
+// this call, whether or not that scan is complete.
+func (a *Allocator) AwaitScan(callback func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.gated.requestScan == nil {
+		a.loop.Post(callback)
+		return
+	}
+	a.gated.scanWaiters = append(a.gated.scanWaiters, callback)
+	a.postScanRequest(true)
+}
+
+// BeginScan must return before the scan reads anything. Scans must not overlap.
+func (a *Allocator) BeginScan() ScanTicket {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	gated := &a.gated
+	ticket := ScanTicket{entryCount: gated.entryCount, waiters: gated.scanWaiters}
+	gated.scanWaiters, gated.unscannedCount, gated.isRequested, gated.isUrgent = nil, 0, false, false
+	return ticket
+}
+
+// FinishScan gates the addresses of configured that have no allocation. If the
+// scan is complete, it frees the others that were gated before ticket, and
+// starts their reuse delay. It returns the addresses that remain, oldest first.
+func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	unallocated := configured.Copy()
+	unallocated.AndNot(&a.held.Bitmap)
+	unallocated.AndNot(&a.gated.offsets.Bitmap)
+	for _, offset := range unallocated.ToArray() {
+		if !a.Plan().IsReserved(offset) {
+			a.addGated(offset, "")
+		}
+	}
+	for _, entry := range a.gated.listEntries() {
+		isFound := configured.Contains(entry.Offset)
+		if isComplete && !isFound && entry.number <= ticket.entryCount {
+			a.gated.removeOffset(entry.Offset)
+			a.freeOffset(entry.Offset)
+			continue
+		}
+		entry.IsConfigured = isFound || entry.IsConfigured && !isComplete
+		a.gated.entries[entry.Offset] = entry
+		remaining = append(remaining, entry.GatedAddress)
+	}
+	a.checkWatch()
+	for _, callback := range ticket.waiters {
+		a.loop.Post(callback)
+	}
+	return remaining
+}
+
+// PermitClaim lets id claim the gated offset, until revoke is called. It
+// is for a caller who states that the interface with that address is the one of id.
+func (a *Allocator) PermitClaim(id string, offset block.Offset) (revoke func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.gated.claimants != nil {
+		a.gated.claimants[offset] = id
+	}
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.gated.claimants[offset] == id {
+			delete(a.gated.claimants, offset)
+		}
+	}
+}
+
+// LookupGated returns the entry of a gated offset.
+func (a *Allocator) LookupGated(offset block.Offset) (GatedAddress, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	entry, found := a.gated.entries[offset]
+	return entry.GatedAddress, found
+}
+
+// LookupHolder returns the ID that holds offset, or else a description of an
+// interface that has the address.
+func (a *Allocator) LookupHolder(offset block.Offset) (holder string, isHeld bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if allocation := a.byOffset[offset]; allocation != nil {
+		return allocation.ID, true
+	}
+	return "an interface without an allocation", a.gated.entries[offset].IsConfigured && a.owned.Contains(offset)
+}
+
+// CountUnconfigured returns the number of owned, gated addresses that no scan
+// has found. A request that needs one of them gets it after a scan.
+func (a *Allocator) CountUnconfigured() (count int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for offset, entry := range a.gated.entries {
+		if !entry.IsConfigured && a.owned.Contains(offset) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkGate returns an error if offset is gated, and id has no permission to claim it.
+func (a *Allocator) checkGate(id string, offset block.Offset) error {
+	entry, found := a.gated.entries[offset]
+	switch {
+	case !found || a.gated.claimants[offset] == id:
+		return nil
+	case entry.IsConfigured:
+		return fmt.Errorf("%w: %s is on an interface of this host, so %w; see `ringlet check`", ErrAddressInUse, a.Plan().ToAddress(offset), ErrGated)
+	default:
+		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly", ErrNotReady, a.Plan().ToAddress(offset), ErrGated)
+	}
+}
+
+// gateReleased handles an address that has lost its allocation.
+func (a *Allocator) gateReleased(offset block.Offset, releasedID string) {
+	if a.gated.requestScan == nil {
+		a.freeOffset(offset)
+		return
+	}
+	a.addGated(offset, releasedID)
+	a.gated.unscannedCount++
+	a.requestScanIfNeeded()
+}
+
+func (a *Allocator) addGated(offset block.Offset, releasedID string) {
+	gated := &a.gated
+	a.free.removeOffset(offset)
+	gated.entryCount++
+	gated.offsets.Add(offset)
+	gated.entries[offset] = gatedEntry{gated.entryCount, GatedAddress{Offset: offset, ReleasedID: releasedID, Since: a.loop.Now()}}
+}
+
+// requestScanIfNeeded makes the scan urgent once it would more than double the free addresses.
+func (a *Allocator) requestScanIfNeeded() {
+	if unscannedCount := a.gated.unscannedCount; unscannedCount > 0 {
+		a.postScanRequest(unscannedCount > a.free.count())
+	}
+}
+
+// requestScanForShortage runs when no address is free. A gated one may have left its interface.
+func (a *Allocator) requestScanForShortage() {
+	if len(a.gated.entries) > 0 {
+		a.postScanRequest(true)
+	}
+}
+
+func (a *Allocator) postScanRequest(isUrgent bool) {
+	if gated := &a.gated; !gated.isRequested || isUrgent && !gated.isUrgent {
+		gated.isRequested, gated.isUrgent = true, isUrgent
+		a.loop.Post(func() { gated.requestScan(isUrgent) })
+	}
+}
+
+func (gated *gatedSet) removeOffset(offset block.Offset) {
+	if gated.offsets.CheckedRemove(offset) {
+		delete(gated.entries, offset)
+	}
+}
+
+func (gated *gatedSet) listEntries() []gatedEntry {
+	entries := make([]gatedEntry, 0, len(gated.entries))
+	for _, entry := range gated.entries {
+		entries = append(entries, entry)
+	}
+	slices.SortFunc(entries, func(left, right gatedEntry) int { return cmp.Compare(left.number, right.number) })
+	return entries
+}

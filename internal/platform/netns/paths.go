@@ -1,0 +1,154 @@
+package netns
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxProcessPassCount limits the listings of /proc in one scan.
+const maxProcessPassCount = 32
+
+// scanMounts reads the namespaces that are mounted in the caller's mount namespace,
+// and in that of PID 1, which is the host's if the caller runs in a container.
+func (s *scanner) scanMounts() error {
+	err := s.scanMountTable("/proc/self/mountinfo", "")
+	own, _ := os.Readlink("/proc/self/ns/mnt")
+	if first, _ := os.Readlink("/proc/1/ns/mnt"); first != own && first != "" {
+		err = errors.Join(err, s.scanMountTable("/proc/1/mountinfo", "/proc/1/root"))
+	}
+	return err
+}
+
+func (s *scanner) scanMountTable(tablePath, root string) error {
+	table, err := os.ReadFile(tablePath)
+	if err != nil {
+		return err
+	}
+	for line := range bytes.Lines(table) {
+		if !bytes.Contains(line, []byte(" - nsfs ")) {
+			continue
+		}
+		// The fourth field is the mount's root, and the fifth its mount point.
+		fields := strings.SplitN(string(line), " ", 6)
+		if inode, isNetwork := parseLink(fields[3]); isNetwork {
+			if err := s.readNamespace(root+unescapeMountPoint(fields[4]), inode); s.isFailure(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unescapeMountPoint decodes the four octal escapes that the kernel writes.
+func unescapeMountPoint(path string) string {
+	if !strings.Contains(path, `\`) {
+		return path
+	}
+	return strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace(path)
+}
+
+// isFailure is false for a namespace that is gone, and for one that the caller may not read.
+func (s *scanner) isFailure(err error) bool {
+	if errors.Is(err, fs.ErrPermission) {
+		s.restrict(err.Error())
+		return false
+	}
+	return err != nil && !errors.Is(err, ErrNotVisible)
+}
+
+// scanProcesses lists /proc until no new process has exited before it was read, since
+// such a process may have left its namespace to a child that is not in the listing.
+func (s *scanner) scanProcesses() error {
+	isListed := map[string]bool{}
+	for range maxProcessPassCount {
+		firstPID, firstErr := readLastPID()
+		names, listErr := listDirectory("/proc")
+		lastPID, lastErr := readLastPID()
+		if err := errors.Join(firstErr, listErr, lastErr); err != nil {
+			return err
+		}
+		// The listing is in ascending order, so it misses a child only if the PIDs wrap around.
+		isComplete := lastPID >= firstPID
+		// The newest processes are the most likely to exit.
+		for index := len(names) - 1; index >= 0; index-- {
+			if name := names[index]; name[0] <= '9' && !isListed[name] {
+				isListed[name] = true
+				err := s.readProcess(name)
+				if s.isFailure(err) {
+					return err
+				}
+				isComplete = isComplete && !errors.Is(err, ErrNotVisible)
+			}
+		}
+		if isComplete {
+			return nil
+		} else if lastPID < firstPID {
+			clear(isListed)
+		}
+	}
+	return fmt.Errorf("processes exited during each of %d listings of /proc", maxProcessPassCount)
+}
+
+// readProcess returns ErrNotVisible if the process has exited.
+func (s *scanner) readProcess(pid string) error {
+	err := s.readTask("/proc/" + pid)
+	if errors.Is(err, ErrNotVisible) {
+		// A process outlives its first thread.
+		threads, _ := listDirectory("/proc/" + pid + "/task")
+		for _, thread := range threads {
+			if err = s.readTask("/proc/" + pid + "/task/" + thread); !errors.Is(err, ErrNotVisible) {
+				break
+			}
+		}
+	}
+	return err
+}
+
+func (s *scanner) readTask(directory string) error {
+	path := directory + "/ns/net"
+	var link [32]byte
+	length, err := unix.Readlink(path, link[:])
+	if err == nil {
+		inode, _ := parseLink(string(link[:length]))
+		err = s.readNamespace(path, inode)
+	} else {
+		err = &fs.PathError{Op: "readlink", Path: path, Err: err}
+	}
+	// The kernel also answers EACCES for a task that has just been reaped.
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EACCES) && unix.Access(directory, unix.F_OK) != nil {
+		return ErrNotVisible
+	}
+	return err
+}
+
+// parseLink returns the inode in net:[INODE].
+func parseLink(link string) (inode uint64, isNetwork bool) {
+	text, isNetwork := strings.CutPrefix(link, "net:[")
+	inode, err := strconv.ParseUint(strings.TrimSuffix(text, "]"), 10, 64)
+	return inode, isNetwork && err == nil
+}
+
+// readLastPID returns the PID that the kernel assigned last.
+func readLastPID() (int, error) {
+	content, err := os.ReadFile("/proc/loadavg")
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(bytes.TrimSpace(content[bytes.LastIndexByte(content, ' ')+1:])))
+}
+
+func listDirectory(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Readdirnames(0)
+}

@@ -1,0 +1,59 @@
+package gate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+)
+
+// teardownTime is how long a released address may stay on its interface without a
+// finding. The ptp and macvlan plugins release first.
+const teardownTime = 2 * time.Second
+
+// Finding is an address on which the kernel and the allocations disagree.
+type Finding struct {
+	Offset     block.Offset
+	Namespaces []allocator.Namespace
+	// IsUnallocated means that no ID of this host holds the address. ReleasedID may name the last that did.
+	IsUnallocated bool
+	ReleasedID    string
+	// ClaimErr says why the host has not obtained an unallocated address from its owner.
+	ClaimErr error
+}
+
+// IsDuplicate reports whether several namespaces have the address.
+func (f Finding) IsDuplicate() bool { return len(f.Namespaces) > 1 }
+
+// ListFindings compares the latest scan with the allocations. The result is sorted by offset.
+func (g *Gate) ListFindings() (findings []Finding) {
+	for offset, namespaces := range g.latest.Configured {
+		finding := Finding{Offset: offset, Namespaces: namespaces}
+		if entry, isGated := g.local.LookupGated(offset); isGated && entry.IsConfigured {
+			finding.IsUnallocated = entry.ReleasedID == "" || g.scannedAt-entry.Since >= teardownTime
+			finding.ReleasedID = entry.ReleasedID
+			if !g.isOwned(offset) {
+				finding.ClaimErr = cmp.Or(g.claimErrors[offset], allocator.ErrNotOwned)
+			}
+		}
+		if finding.IsUnallocated || finding.IsDuplicate() && !g.local.Plan().IsReserved(offset) {
+			findings = append(findings, finding)
+		}
+	}
+	slices.SortFunc(findings, func(left, right Finding) int { return cmp.Compare(left.Offset, right.Offset) })
+	return findings
+}
+
+// selectConfigured omits the addresses on the host's own interfaces that other hosts may
+// share, such as a bridge's gateway. An import gives each to one host.
+func (g *Gate) selectConfigured(scan Scan) *block.Set {
+	var configured block.Set
+	for offset, namespaces := range scan.Configured {
+		if len(namespaces) > 1 || !namespaces[0].Matches(scan.Host) || g.isOwned(offset) && !g.host.IsImporting() {
+			configured.Add(offset)
+		}
+	}
+	return &configured
+}

@@ -1,0 +1,100 @@
+package docker
+
+import (
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/request"
+)
+
+// configurationDelay is the time that Docker has to put an address on its interface.
+const configurationDelay = 3 * time.Second
+
+// releaseState exists because a release names only an address, so a late one hits the
+// next holder. The gate protects a holder that has configured its address, and this
+// state one that is still starting. It is safe for concurrent use.
+type releaseState struct {
+	mutex sync.Mutex
+	// expectedIDs holds, for each address, the oldest allocation for which Docker
+	// may still send a release.
+	expectedIDs map[netip.Addr]string
+	// deferred holds a channel for each deferred release, which is closed at its end.
+	deferred map[netip.Addr]chan struct{}
+}
+
+// expectRelease records that Docker may send a release for id.
+func (s *releaseState) expectRelease(address netip.Addr, id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.expectedIDs[address] == "" {
+		s.expectedIDs[address] = id
+	}
+}
+
+// consumeRelease records a release of address, and reports whether it can be
+// that of another allocation than holderID.
+func (s *releaseState) consumeRelease(address netip.Addr, holderID string) (isAmbiguous bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	expectedID := s.expectedIDs[address]
+	delete(s.expectedIDs, address)
+	return expectedID != holderID
+}
+
+// deferRelease calls release after delay, unless a release of address is deferred already.
+func (s *releaseState) deferRelease(address netip.Addr, delay time.Duration, release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.deferred[address] != nil {
+		return
+	}
+	s.deferred[address] = make(chan struct{})
+	time.AfterFunc(delay, func() {
+		release()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		close(s.deferred[address])
+		delete(s.deferred, address)
+	})
+}
+
+// awaitDeferred lets a container with a static address restart at once.
+func (s *releaseState) awaitDeferred(address netip.Addr) {
+	s.mutex.Lock()
+	finished := s.deferred[address]
+	s.mutex.Unlock()
+	if finished != nil {
+		<-finished
+	}
+}
+
+// releaseAddress ignores the gateway, a free address and an address of another origin.
+// Collection frees a holder whose release is ambiguous, or is deferred at a crash.
+func (d *Driver) releaseAddress(call methodCall) (response, error) {
+	address, err := d.parseAddress(call)
+	offset, isInside := d.host.Plan().ToOffset(address)
+	if !isInside {
+		return response{}, err
+	}
+	holders, err := d.host.Lookup(request.SelectOffset(offset))
+	if err != nil {
+		return nil, err
+	}
+	holder := append(holders, allocator.Allocation{})[0]
+	isAmbiguous := d.releases.consumeRelease(address, holder.ID)
+	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
+	case !strings.HasPrefix(holder.ID, IDPrefix):
+		return response{}, nil
+	case holder.Namespace.IsKnown() || delay <= 0 && !isAmbiguous:
+		err = d.host.Release(holder.ID, nil)
+	case !isAmbiguous:
+		d.releases.deferRelease(address, delay, func() { _ = d.host.Release(holder.ID, nil) })
+	}
+	if err != nil || call.caller.IsDisconnected() {
+		d.releases.expectRelease(address, holder.ID)
+	}
+	return response{}, err
+}
