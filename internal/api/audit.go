@@ -38,7 +38,7 @@ type CheckResult struct {
 	// Disagreeing lists the hosts whose ring persistently differs from the local one.
 	Disagreeing []Host `json:"disagreeing_hosts"`
 	// Mismatched lists the hosts whose network namespaces disagree with their allocations.
-	Mismatched         []HostKernelReport `json:"mismatched_hosts"`
+	Mismatched         []HostKernelReport `json:"mismatched_hosts,omitempty"`
 	SuspectedLeakCount int                `json:"suspected_leak_count"`
 	// Alarmed lists the hosts whose status shows conflicts.
 	Alarmed   []Host `json:"alarmed_hosts"`

@@ -98,7 +98,7 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 		if err := app.beginImport(command.Context(), input); err != nil {
 			return err
 		}
-		input.ClaimEntries(command.Context(), app.newClient().Allocate)
+		input.ClaimEntries(command.Context(), app.newClient().Import)
 		err = app.setImportState(command.Context(), len(input.Failures) == 0)
 	}
 	if len(input.Failures) > 0 {

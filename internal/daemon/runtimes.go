@@ -96,7 +96,7 @@ func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error)
 }
 
 // allocateWithReplacement frees the static address of a container that is gone, if a
-// new container asks for it.
+// new container asks for it. During an import, any other claim is that of a running one.
 func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
 	isContainer := allocation.Namespace.IsKnown() || strings.HasPrefix(allocation.ID, docker.IDPrefix)
 	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
@@ -104,5 +104,6 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 			collector.ReleaseIfGone(i.lifetime, allocation.Offset)
 		}
 	}
+	allocation.IsConfigured = allocation.IsConfigured || !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly
 	return i.requests.Allocate(allocation)
 }

@@ -31,8 +31,13 @@ func (i *instance) startDockerDriver() error {
 		return err
 	}
 	pluginServer := server.New(i.logger, api.MaxConnectionCount)
-	docker.NewDriver(dockerHost{i.requests, i}).AddRoutes(pluginServer)
-	i.runtimes.stopDocker = pluginServer.Start(listener)
+	driver := docker.NewDriver(dockerHost{i.requests, i})
+	driver.AddRoutes(pluginServer)
+	stopServer := pluginServer.Start(listener)
+	i.runtimes.stopDocker = func() {
+		stopServer()
+		driver.AwaitReleases()
+	}
 	return nil
 }
 

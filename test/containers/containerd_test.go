@@ -15,7 +15,7 @@ import (
 
 var containerdPrograms = []string{"containerd", "ctr", "runc"}
 
-func startContainerd(t *testing.T) {
+func startContainerd(t *testing.T) process {
 	createImage(t)
 	writeFile(t, "/etc/containerd/config.toml", `version = 2
 		[plugins."io.containerd.grpc.v1.cri"]
@@ -26,8 +26,13 @@ func startContainerd(t *testing.T) {
 		snapshotter = "native"
 		[plugins."io.containerd.grpc.v1.cri".cni]
 		bin_dir = "`+pluginDirectory+`"`)
-	startProcess(t, "containerd")
+	return restartContainerd(t)
+}
+
+func restartContainerd(t *testing.T) process {
+	containerd := startProcess(t, "containerd")
 	waitForSuccess(t, "ctr", "version")
+	return containerd
 }
 
 func TestContainerd(t *testing.T) {
@@ -57,7 +62,7 @@ func TestContainerdCRI(t *testing.T) {
 		host.waitForAllocationCount(1)
 		require.Equal(t, expected, host.listAllocations())
 
-		// S13: the sandbox is deleted while the daemon is down.
+		// The sandbox is deleted while the daemon is down.
 		host.stop(os.Kill)
 		removeSandbox(t, id)
 		host.arguments = append(host.arguments, "--gc-min-age", "1h")
@@ -66,7 +71,7 @@ func TestContainerdCRI(t *testing.T) {
 	})
 }
 
-// S15 without a configured runtime: a sandbox is removed and its DEL is lost.
+// Without a configured runtime: a sandbox is removed and its DEL is lost.
 func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
 	runIsolated(t, containerdPrograms, func() {
 		host := startSingleHost(t, fleetBlock)
@@ -94,8 +99,22 @@ func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
 }
 
 // startCRI starts containerd with the sandbox image.
-func startCRI(t *testing.T) {
-	startContainerd(t)
+func startCRI(t *testing.T) process {
+	containerd := startContainerd(t)
+	importSandboxImage(t)
+	return containerd
+}
+
+// wipeContainerd restarts containerd without its store. Its sandboxes keep running.
+func wipeContainerd(t *testing.T, containerd process) process {
+	containerd.stop(os.Kill)
+	runCommand(t, "mv", "/var/lib/containerd", "/var/lib/containerd-"+rand.Text())
+	containerd = restartContainerd(t)
+	importSandboxImage(t)
+	return containerd
+}
+
+func importSandboxImage(t *testing.T) {
 	runCommand(t, "ctr", "--namespace", "k8s.io", "images", "import", "--snapshotter", "native", imageArchive)
 	waitUntil(t, "CRI lists the image", func() bool {
 		images, _ := callCRI(t, "ImageService/ListImages", "")
@@ -112,12 +131,19 @@ func removeSandbox(t *testing.T, id string) {
 
 // runSandbox starts a pod sandbox and returns its ID.
 func runSandbox(t *testing.T, name string) string {
+	id, errorMessage := tryRunSandbox(t, name)
+	require.Empty(t, errorMessage)
+	return id
+}
+
+func tryRunSandbox(t *testing.T, name string) (id, errorMessage string) {
 	metadata := encodeField(1, name) + encodeField(2, "uid") + encodeField(3, "default")
 	linuxConfig := encodeField(1, "/")
 	response, errorMessage := callCRI(t, "RuntimeService/RunPodSandbox", encodeField(1, encodeField(1, metadata)+encodeField(8, linuxConfig)))
-	require.Empty(t, errorMessage)
-	id, _ := protowire.ConsumeString(response[1:])
-	return id
+	if errorMessage == "" {
+		id, _ = protowire.ConsumeString(response[1:])
+	}
+	return id, errorMessage
 }
 
 func encodeField(number protowire.Number, value string) string {

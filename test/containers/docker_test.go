@@ -47,6 +47,7 @@ func TestDocker(t *testing.T) {
 		dockerd = startDockerd(t)
 		require.Equal(t, expected, host.listAllocations())
 		require.NotEqual(t, address, parseProbe(t, runCommand(t, "docker", "run", "--rm", "--network", "pods", imageName, "sh", "-c", probeScript)))
+		host.waitForAllocationCount(len(expected))
 
 		host.runRinglet("allocate", "docker/leaked", "--address", "10.40.0.10")
 		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))

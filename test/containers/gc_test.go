@@ -28,7 +28,7 @@ func (h *host) collectGarbage(input string, flags ...string) (addresses []string
 	return addresses
 }
 
-// S15: a host reboots 50 times; its containers get new IDs and no DEL arrives.
+// A host reboots 50 times; its containers get new IDs and no DEL arrives.
 func TestGCCommandRecoversTheLeaksOfReboots(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
@@ -44,7 +44,7 @@ func TestGCCommandRecoversTheLeaksOfReboots(t *testing.T) {
 	require.Equal(t, expected, host.listAllocations())
 }
 
-// S16: an allocation is made after the list was taken, or the list is absent.
+// An allocation is made after the list was taken, or the list is absent.
 func TestGCCommandKeepsAnAllocationNewerThanTheList(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)

@@ -45,6 +45,10 @@ func startHost(t testing.TB, wrapper []string, flags ...string) *host {
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	started := &host{t: t, runtimeDirectory: filepath.Join(directory, "run"), dataDirectory: filepath.Join(directory, "data")}
 	started.arguments = slices.Concat(wrapper, started.formatCommand("daemon", "--site", "a", "--key-file", getKeyPath(), "--data-dir", started.dataDirectory), flags)
+	if os.Getenv(binaryDirectoryVariable) == "" {
+		// Concurrent tests share the machine's namespaces, and use the same block.
+		started.arguments = append(started.arguments, "--scan", "off")
+	}
 	started.process = startProcess(t, started.arguments...)
 	waitUntil(t, "the daemon answers", func() bool { return started.getState() != "" })
 	return started

@@ -159,7 +159,7 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 		createSwitch(t)
 		flags := []string{"--install-routes", "all", "--cidr", fleetBlock, "--join", routerAddress + ":6790,192.0.2.11:6790"}
 		remote := startRoutedHost(t, 1, flags...)
-		local := startHost(t, nil, append(flags, "--docker", "--name", "docker", "--listen", routerAddress+":6790")...)
+		local := startHost(t, nil, append(flags, "--docker", "--scan", "peers", "--name", "docker", "--listen", routerAddress+":6790")...)
 		local.runRinglet("init")
 		remote.waitUntilServing()
 		remote.writeNetwork(remote.address, ptpNetwork)
@@ -207,7 +207,7 @@ func startRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	started.namespace.Run("ip", "link", "set", "lo", "up")
 	started.namespace.Run("ip", "address", "add", started.address+"/24", "dev", "uplink")
 	started.namespace.Run("ip", "route", "add", "default", "via", routerAddress)
-	started.host = startHost(t, started.namespace.Command().Args, slices.Concat(flags, []string{"--name", name, "--listen", started.address + ":6790"})...)
+	started.host = startHost(t, started.namespace.Command().Args, slices.Concat(flags, []string{"--scan", "peers", "--name", name, "--listen", started.address + ":6790"})...)
 	return started
 }
 

@@ -61,7 +61,7 @@ func addAndCheckContainer(t *testing.T, host *host, call pluginCall) {
 	}
 }
 
-// S17: DEL arrives before the interface is removed, and no other address is free.
+// DEL arrives before the interface is removed, and no other address is free.
 func TestConfiguredAddressIsNotReused(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, smallBlock)
@@ -87,7 +87,7 @@ func TestConfiguredAddressIsNotReused(t *testing.T) {
 	})
 }
 
-// S17, with a daemon that lacks the capability to enter the namespace.
+// The daemon lacks the capability to enter the namespace.
 func TestPluginRemovesAnAddressThatTheDaemonCannotObserve(t *testing.T) {
 	runIsolated(t, []string{"setpriv"}, func() {
 		host := startSingleHost(t, fleetBlock)

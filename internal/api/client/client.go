@@ -41,6 +41,15 @@ func (c *Client) Allocate(ctx context.Context, id string, requested netip.Addr) 
 	if requested.IsValid() {
 		body.Address = &requested
 	}
+	return c.putAllocation(ctx, id, body)
+}
+
+// Import assigns to id the address that its container already has.
+func (c *Client) Import(ctx context.Context, id string, address netip.Addr) (api.Allocation, error) {
+	return c.putAllocation(ctx, id, api.AllocationRequest{Address: &address, IsConfigured: true})
+}
+
+func (c *Client) putAllocation(ctx context.Context, id string, body api.AllocationRequest) (api.Allocation, error) {
 	var allocation api.Allocation
 	err := c.Do(ctx, fasthttp.MethodPut, api.AllocationPrefix+url.PathEscape(id), body, &allocation)
 	return allocation, err

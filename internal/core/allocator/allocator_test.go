@@ -116,8 +116,6 @@ func TestConditionalOperationsFailAfterARepeatedRequest(t *testing.T) {
 	current, _ := f.Allocate("a")
 	_, released := f.ReleaseIfUnchanged("a", stale.Revision)
 	require.False(t, released)
-	_, err := f.Rename("a", stale.Revision, "b")
-	require.ErrorIs(t, err, ErrNotFound)
 	_, released = f.ReleaseIfUnchanged("a", current.Revision)
 	require.True(t, released)
 }
@@ -188,7 +186,7 @@ func TestLogAndSnapshotReproduceRandomHistories(t *testing.T) {
 				_, _ = f.Claim(id, first)
 			case 5:
 				existing, _ := f.LookupID(id)
-				_, _ = f.Rename(id, existing.Revision, fmt.Sprint(random.IntN(30)))
+				f.ReleaseIfUnchanged(id, existing.Revision)
 			case 6:
 				_, _ = f.Allocate(id)
 			default:

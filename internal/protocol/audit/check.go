@@ -181,7 +181,6 @@ func (c *check) buildResult() api.CheckResult {
 		slices.SortFunc(holders, func(left, right api.Holder) int { return view.CompareHosts(left.Host, right.Host) })
 		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Plan().ToAddress(offset), Holders: holders})
 	}
-	result.Mismatched = append([]api.HostKernelReport{}, result.Mismatched...)
 	slices.SortFunc(result.Mismatched, func(left, right api.HostKernelReport) int { return view.CompareHosts(left.Host, right.Host) })
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })

@@ -3,14 +3,12 @@ package docker
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/runtime/release"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/runtimetest"
 )
 
@@ -33,8 +31,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	host := runtimetest.NewHost(t)
-	releaser := release.Open(host, t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler))
-	return fixture{Driver: NewDriver(host, releaser, t.TempDir()), t: t, host: host}
+	return fixture{Driver: NewDriver(host), t: t, host: host}
 }
 
 func (f fixture) sendCall(method, body string) (result reply) {
@@ -56,9 +53,10 @@ func (f fixture) sendAddressCall(method, address, options string) reply {
 	return f.sendCall(method, fmt.Sprintf(`{"PoolID":"ringlet/10.32.0.0/24","Address":%q,"Options":%s}`, address, options))
 }
 
-func (f fixture) countHeldAfter(duration time.Duration) int {
-	f.host.AdvanceClock(duration)
-	require.NoError(f.t, f.releaser.ApplyPending())
+// countHeldAfterRelease sends a release of 10.32.0.2 once its holder has age.
+func (f fixture) countHeldAfterRelease(age time.Duration) int {
+	f.host.AdvanceClock(age)
+	require.Empty(f.t, f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null").Err)
 	return len(f.host.ListIDs())
 }
 
@@ -116,25 +114,20 @@ func TestHeldAddressIsNeverReturnedAgain(t *testing.T) {
 func TestReleaseIgnoresOtherOrigins(t *testing.T) {
 	f := newFixture(t)
 	require.Empty(t, f.sendAddressCall("ReleaseAddress", f.host.MustAllocate(t, "cni/pods/web/eth0"), "null").Err)
-	require.Equal(t, 1, f.countHeldAfter(time.Hour))
+	require.Len(t, f.host.ListIDs(), 1)
 }
 
-// S17: a late release arrives after reuse, even before the successor has configured the address.
-func TestLateReleaseFreesNothingOfItsSuccessor(t *testing.T) {
+// A late release can arrive after reuse, before the successor has configured the address.
+func TestReleaseOfAStartingContainerIsDeferred(t *testing.T) {
 	f := newFixture(t)
-	namespace := netnstest.Create(t, f.namespaceDirectory, "successor")
-	address := f.sendAddressCall("RequestAddress", "", endpointOptions).Address
-	require.Empty(t, f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null").Err)
+	f.sendAddressCall("RequestAddress", "", endpointOptions)
+	require.Equal(t, 1, f.countHeldAfterRelease(0))
+	require.Equal(t, reply{Address: "10.32.0.2/24"}, f.sendAddressCall("RequestAddress", "10.32.0.2", endpointOptions))
+	require.Zero(t, f.countHeldAfterRelease(configurationDelay))
 	require.True(t, f.host.IsDurable())
-	require.Equal(t, 1, f.countHeldAfter(time.Second))
-	namespace.AddInterface(address)
-	require.Equal(t, 1, f.countHeldAfter(time.Hour))
-	namespace.DeleteInterface()
-	require.Zero(t, f.countHeldAfter(0))
 }
 
-// S17: a late release arrives while the successor takes minutes to configure the address.
-func TestLateReleaseWaitsForASlowSuccessor(t *testing.T) {
+func TestLateReleaseSparesASlowSuccessor(t *testing.T) {
 	for name, freePredecessor := range map[string]func(fixture){
 		"garbage collection": func(f fixture) { f.host.Allocator().Release(f.host.ListIDs()[0]) },
 		"lost response": func(f fixture) {
@@ -143,28 +136,14 @@ func TestLateReleaseWaitsForASlowSuccessor(t *testing.T) {
 	} {
 		f := newFixture(t)
 		address := f.sendAddressCall("RequestAddress", "", endpointOptions).Address
+		f.host.AdvanceClock(configurationDelay)
 		freePredecessor(f)
-		require.Zero(t, f.countHeldAfter(configurationDelay), name)
+		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address, name)
+		require.Equal(t, 1, f.countHeldAfterRelease(time.Hour), name)
 
-		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
-		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
-		require.Equal(t, 1, f.countHeldAfter(release.MaxConfigurationDelay-time.Second), name)
-		require.Zero(t, f.countHeldAfter(time.Second), name)
-
-		require.Equal(t, address, f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
-		f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
-		require.Zero(t, f.countHeldAfter(configurationDelay), "%s: the next release is unambiguous", name)
+		// A scan has found the successor's address, so the gate protects it from now on.
+		successor, _ := f.host.Allocator().LookupOffset(2)
+		f.host.Allocator().SetAttributes(successor, allocator.Attributes{Namespace: allocator.Namespace{Inode: 1}})
+		require.Zero(t, f.countHeldAfterRelease(0), name)
 	}
-}
-
-func TestRestartDoesNotShortenAHold(t *testing.T) {
-	f := newFixture(t)
-	runtimeDirectory, dataDirectory, logger := t.TempDir(), t.TempDir(), slog.New(slog.DiscardHandler)
-	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
-	f.sendAddressCall("RequestAddress", "", endpointOptions)
-	f.sendAddressCall("ReleaseAddress", "10.32.0.2", "null")
-	f.releaser = release.Open(f.host, runtimeDirectory, dataDirectory, logger)
-	require.Equal(t, 1, f.countHeldAfter(time.Minute))
-	f.releaser = release.Open(f.host, t.TempDir(), dataDirectory, logger)
-	require.Zero(t, f.countHeldAfter(0), "no container start survives a reboot")
 }

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"maps"
 	"net/netip"
 	"strings"
 	"sync"
@@ -67,6 +68,16 @@ func (s *releaseState) awaitDeferred(address netip.Addr) {
 	finished := s.deferred[address]
 	s.mutex.Unlock()
 	if finished != nil {
+		<-finished
+	}
+}
+
+// AwaitReleases returns once no release is deferred. The driver must serve no more calls.
+func (d *Driver) AwaitReleases() {
+	d.releases.mutex.Lock()
+	deferred := maps.Clone(d.releases.deferred)
+	d.releases.mutex.Unlock()
+	for _, finished := range deferred {
 		<-finished
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,41 +11,76 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/runtime/runtimetest"
 )
 
-const criSocketName = "crio/crio.sock"
+const (
+	criSocketName = "crio/crio.sock"
+	// firstOffset is that of a fixture's first allocation.
+	firstOffset block.Offset = 2
+)
 
-type detectorFixture struct {
-	*Detector
+var sandbox = allocator.Namespace{Path: "/run/netns/sandbox", Inode: 7, Cookie: 70}
+
+type collectorFixture struct {
+	*Collector
 	t    *testing.T
 	host *runtimetest.Host
+	boot allocator.Boot
 }
 
-func newDetectorFixture(t *testing.T, ids ...string) *detectorFixture {
+func newCollectorFixture(t *testing.T, ids ...string) *collectorFixture {
 	// The path of t.TempDir can be too long for a socket.
 	directory, err := os.MkdirTemp("", "run")
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
-	host, store := newStore(t, ids...)
-	return &detectorFixture{t: t, host: host, Detector: NewDetector(store, DetectorConfig{
-		RunDirectory: directory, DataDirectory: t.TempDir(), Interval: time.Minute, MinAge: DefaultMinAge,
-		ListConfiguredAddresses: func() (map[netip.Addr]bool, error) { return map[netip.Addr]bool{}, nil },
-	}, slog.New(slog.DiscardHandler))}
+	config := CollectorConfig{RunDirectory: directory, DataDirectory: t.TempDir(), Interval: time.Minute, MinAge: DefaultMinAge}
+	f := &collectorFixture{t: t, host: runtimetest.NewHost(t), Collector: &Collector{config: config}}
+	f.rebootHost()
+	for _, id := range ids {
+		f.host.MustAllocate(t, id)
+	}
+	return f
 }
 
-func (f *detectorFixture) restartDaemon() {
-	f.Detector = NewDetector(f.store, f.config, slog.New(slog.DiscardHandler))
+func (f *collectorFixture) restartDaemon() {
+	logger := slog.New(slog.DiscardHandler)
+	f.Collector = NewCollector(NewLocalStore(f.host, f.boot, logger), f.config, logger)
+}
+
+func (f *collectorFixture) rebootHost() {
+	f.boot++
+	f.host.Allocator().SetBoot(f.boot)
+	f.restartDaemon()
+}
+
+func (f *collectorFixture) setAttributes(id string, attributes allocator.Attributes) {
+	allocation, _ := f.host.Allocator().LookupID(id)
+	f.host.Allocator().SetAttributes(allocation, attributes)
+}
+
+// configureFirst makes each scan find the first allocation's address in sandbox.
+func (f *collectorFixture) configureFirst() {
+	f.host.NextScan = gate.Scan{Namespaces: []allocator.Namespace{sandbox}, Configured: map[block.Offset][]allocator.Namespace{firstOffset: {sandbox}}}
 }
 
 // replaceSocket serves bodies in turn at the relative path name.
-func (f *detectorFixture) replaceSocket(name string, bodies ...string) {
+func (f *collectorFixture) replaceSocket(name string, bodies ...string) {
 	path := filepath.Join(f.config.RunDirectory, name)
 	require.NoError(f.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.RemoveAll(path)))
 	serveBodies(f.t, path, "0", bodies...)
 }
 
-func (f *detectorFixture) serveSandboxes(ids ...string) {
+// serveDocker answers one listing, with network as the only one.
+func (f *collectorFixture) serveDocker(network string) {
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.config.RunDirectory, "docker.pid"), nil, 0o600))
+	f.replaceSocket("docker.sock", `[{"Id":"n"}]`, network)
+}
+
+func (f *collectorFixture) serveSandboxes(ids ...string) {
 	var message string
 	for _, id := range ids {
 		message += encodeField(1, encodeField(1, id))
@@ -54,20 +88,25 @@ func (f *detectorFixture) serveSandboxes(ids ...string) {
 	f.replaceSocket(criSocketName, encodeFrame(message))
 }
 
-func (f *detectorFixture) collectAfter(duration time.Duration) error {
+func (f *collectorFixture) collectAfter(duration time.Duration) error {
 	f.host.AdvanceClock(duration)
-	_, err := f.CollectIfDue(f.t.Context(), time.Time{}.Add(f.host.Now()))
+	_, err := f.CollectIfDue(f.t.Context())
 	return err
 }
 
-// S14 and S15: over 50 reboots without a DEL, sandboxes get new IDs, while
-// containers of Podman and Nomad on the same network keep theirs.
-func TestDetectorReleasesOnlyWhatTheSameRuntimeListed(t *testing.T) {
+func (f *collectorFixture) countHeldAfter(duration time.Duration) int {
+	require.NoError(f.t, f.collectAfter(duration))
+	return len(f.host.ListIDs())
+}
+
+// Over 50 restarts without a DEL, sandboxes get new IDs, while containers of
+// Podman and Nomad on the same network keep theirs.
+func TestRuntimeFreesOnlyWhatItListed(t *testing.T) {
 	kept := []string{formatID(liveID), formatID("0b7e5c1a-nomad"), "manual"}
-	f := newDetectorFixture(t, kept...)
-	for bootIndex := range 50 {
+	f := newCollectorFixture(t, kept...)
+	for index := range 50 {
 		f.restartDaemon()
-		id := fmt.Sprintf("%064x", bootIndex)
+		id := fmt.Sprintf("%064x", index)
 		f.host.MustAllocate(t, formatID(id))
 		f.serveSandboxes(id)
 		require.NoError(t, f.collectAfter(DefaultMinAge))
@@ -75,47 +114,141 @@ func TestDetectorReleasesOnlyWhatTheSameRuntimeListed(t *testing.T) {
 	}
 }
 
-func TestDetectorObservesANewAllocationBeforeTheInterval(t *testing.T) {
-	f := newDetectorFixture(t)
+func TestNewAllocationIsObservedBeforeTheInterval(t *testing.T) {
+	f := newCollectorFixture(t)
 	require.NoError(t, f.collectAfter(0))
-	address := f.host.MustAllocate(t, "docker/a")
-	f.replaceSocket("docker.sock", `[{"Id":"n"}]`, `{"Containers":{"a":{"IPv4Address":"`+address+`/24"}}}`)
+	f.serveDocker(`{"Containers":{"a":{"IPv4Address":"` + f.host.MustAllocate(t, "docker/a") + `/24"}}}`)
 	require.NoError(t, f.collectAfter(ObservationInterval))
 
-	f.replaceSocket("docker.sock", `[{"Id":"n"}]`, `{"Containers":{}}`, `[{"Id":"n"}]`, `{"Containers":{}}`)
-	require.NoError(t, f.collectAfter(time.Minute))
-	require.Len(t, f.host.ListIDs(), 1, "the allocation is younger than MinAge")
-	require.NoError(t, f.collectAfter(DefaultMinAge))
-	require.Empty(t, f.host.ListIDs())
+	f.serveDocker(`{"Containers":{}}`)
+	require.Equal(t, 1, f.countHeldAfter(time.Minute), "the allocation is younger than MinAge")
+	f.serveDocker(`{"Containers":{}}`)
+	require.Zero(t, f.countHeldAfter(DefaultMinAge))
 }
 
-// S16: the list is malformed, or omits a container that still runs.
-func TestDetectorKeepsAnAddressThatMayBeInUse(t *testing.T) {
-	f := newDetectorFixture(t, formatID(liveID))
-	f.serveSandboxes(liveID)
-	require.NoError(t, f.collectAfter(time.Hour))
+// CRI-O lists no sandbox until it has started, and containerd none after it has lost its store.
+func TestRuntimeFreesNothingThatTheKernelShows(t *testing.T) {
+	for _, isNamed := range []bool{false, true} {
+		f := newCollectorFixture(t, formatID(liveID))
+		if isNamed {
+			f.config.Named = f.sources[runtimeSocket(filepath.Join(f.config.RunDirectory, criSocketName))]
+			f.restartDaemon()
+		}
+		f.setAttributes(formatID(liveID), allocator.Attributes{Namespace: sandbox})
+		f.configureFirst()
+		f.serveSandboxes(liveID)
+		require.Equal(t, 1, f.countHeldAfter(time.Hour))
+		f.serveSandboxes()
+		require.Equal(t, 1, f.countHeldAfter(2*time.Hour), "the address is configured")
 
-	f.replaceSocket(criSocketName, "malformed")
-	f.replaceSocket("podman/podman.sock", `[]`)
-	require.ErrorContains(t, f.collectAfter(time.Hour), criSocketName)
+		f.host.NextScan.Configured = nil
+		f.serveSandboxes()
+		require.Equal(t, 1, f.countHeldAfter(2*time.Hour), "the namespace exists, as with gVisor or a slow setup")
 
-	f.config.ListConfiguredAddresses = func() (map[netip.Addr]bool, error) { return nil, os.ErrPermission }
-	f.serveSandboxes()
-	require.ErrorIs(t, f.collectAfter(time.Hour), os.ErrPermission)
+		f.host.NextScan = gate.Scan{Err: os.ErrDeadlineExceeded}
+		require.ErrorIs(t, f.collectAfter(2*time.Hour), os.ErrDeadlineExceeded)
 
-	f.config.ListConfiguredAddresses = func() (map[netip.Addr]bool, error) {
-		return map[netip.Addr]bool{netip.MustParseAddr("10.32.0.2"): true}, nil
+		f.host.NextScan = gate.Scan{}
+		f.replaceSocket(criSocketName, "malformed")
+		f.aliveAt[formatID(liveID)] = f.host.Now()
+		require.ErrorContains(t, f.collectAfter(DefaultMinAge), criSocketName)
+		require.Len(t, f.host.ListIDs(), 1)
+
+		f.serveSandboxes()
+		require.Zero(t, f.countHeldAfter(time.Minute))
 	}
-	f.serveSandboxes()
-	require.NoError(t, f.collectAfter(time.Hour))
-	require.Len(t, f.host.ListIDs(), 1)
 }
 
-func TestDetectorIgnoresCorruptedObservations(t *testing.T) {
-	f := newDetectorFixture(t, formatID(liveID))
-	require.NoError(t, os.WriteFile(f.getObservationsPath(), []byte(`{"`+formatID(liveID)), 0o600))
+func TestCollectionWithoutARuntime(t *testing.T) {
+	reusedInode := allocator.Namespace{Path: "/run/netns/other", Inode: sandbox.Inode, Cookie: sandbox.Cookie + 1}
+	located, imported := allocator.Attributes{Namespace: sandbox}, allocator.Attributes{IsImported: true}
+	for name, test := range map[string]struct {
+		id                               string
+		attributes                       allocator.Attributes
+		scan                             gate.Scan
+		wasConfigured, reboots, isLeaked bool
+	}{
+		"namespace gone":           {id: formatID("a"), attributes: located, isLeaked: true},
+		"inode reused":             {id: formatID("a"), attributes: located, scan: gate.Scan{Namespaces: []allocator.Namespace{reusedInode}}, isLeaked: true},
+		"namespace exists":         {id: formatID("a"), attributes: located, scan: gate.Scan{Namespaces: []allocator.Namespace{sandbox}}},
+		"same cookie in next boot": {id: formatID("a"), attributes: located, scan: gate.Scan{Namespaces: []allocator.Namespace{sandbox}}, reboots: true, isLeaked: true},
+		"restricted scan":          {id: formatID("a"), attributes: located, scan: gate.Scan{Restriction: "no capability"}, reboots: true},
+		"namespace unknown":        {id: formatID("a")},
+		"unknown and rebooted":     {id: formatID("a"), reboots: true, isLeaked: true},
+		"plain API":                {id: "vm", attributes: located, wasConfigured: true, reboots: true},
+		"Docker container":         {id: "docker/a", wasConfigured: true, isLeaked: true},
+		"Docker auxiliary address": {id: "docker/a", reboots: true},
+		"imported container":       {id: "web", attributes: imported, wasConfigured: true, isLeaked: true},
+		"imported router":          {id: "router", attributes: imported, reboots: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCollectorFixture(t, test.id)
+			f.setAttributes(test.id, test.attributes)
+			if test.wasConfigured {
+				f.configureFirst()
+				require.Equal(t, 1, f.countHeldAfter(0))
+			}
+			if f.host.NextScan = test.scan; test.reboots {
+				f.rebootHost()
+			}
+			require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+			if test.isLeaked {
+				require.Equal(t, 1, f.CountSuspectedLeaks())
+			}
+			require.Equal(t, test.isLeaked, f.countHeldAfter(time.Minute) == 0)
+		})
+	}
+}
+
+func TestReturningContainerRestartsTheAbsence(t *testing.T) {
+	f := newCollectorFixture(t, formatID("a"))
+	f.rebootHost()
+	f.configureFirst()
+	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	require.Zero(t, f.CountSuspectedLeaks())
+	f.host.NextScan = gate.Scan{}
+	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	require.Zero(t, f.countHeldAfter(time.Minute))
+}
+
+func TestUnobservedDockerAllocationNeedsDockerAndAnHour(t *testing.T) {
+	f := newCollectorFixture(t, "docker/a")
+	f.serveDocker(`{"Containers":{}}`)
+	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+
+	f.serveDocker(`{"Containers":{}}`)
+	pidPath := filepath.Join(f.config.RunDirectory, "docker.pid")
+	require.NoError(t, os.Rename(pidPath, pidPath+".stopped"))
+	require.Equal(t, 1, f.countHeldAfter(time.Hour), "a connection to the socket would start dockerd")
+	require.NoError(t, os.Rename(pidPath+".stopped", pidPath))
+	require.Zero(t, f.countHeldAfter(time.Minute), "the socket's only listing is still unread")
+}
+
+func TestStaticAddressIsTakenOnlyFromAContainerThatIsGone(t *testing.T) {
+	f := newCollectorFixture(t, formatID("a"), "docker/router", "vm")
+	f.setAttributes(formatID("a"), allocator.Attributes{Namespace: sandbox})
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset), "the holder may be starting")
+	f.host.AdvanceClock(minReplacedAge)
+	for _, f.host.NextScan = range []gate.Scan{{Namespaces: []allocator.Namespace{sandbox}}, {Err: os.ErrClosed}, {Restriction: "no capability"}} {
+		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset))
+	}
+	f.host.NextScan = gate.Scan{}
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset))
+
+	f.serveDocker(`{"Containers":{}}`)
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1), "Docker lists no endpoint that is starting")
+	f.rebootHost()
+	f.serveDocker(`{"IPAM":{"Config":[{"AuxiliaryAddresses":{"router":"10.32.0.3"}}]},"Containers":{}}`)
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1))
+	f.serveDocker(`{"Containers":{}}`)
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset+1))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+2))
+}
+
+func TestCorruptedObservationsAreIgnored(t *testing.T) {
+	f := newCollectorFixture(t, formatID(liveID))
+	require.NoError(t, os.WriteFile(f.observations.path, []byte(`{"`+formatID(liveID)), 0o600))
 	f.restartDaemon()
 	f.serveSandboxes()
-	require.NoError(t, f.collectAfter(time.Hour))
-	require.Len(t, f.host.ListIDs(), 1)
+	require.Equal(t, 1, f.countHeldAfter(time.Hour))
 }

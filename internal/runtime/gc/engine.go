@@ -20,7 +20,8 @@ func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) 
 
 // dockerNetwork is the part of a network's description that names addresses.
 type dockerNetwork struct {
-	IPAM struct {
+	Scope string
+	IPAM  struct {
 		Driver string
 		Config []struct{ AuxiliaryAddresses map[string]string }
 	}
@@ -52,8 +53,8 @@ func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.A
 }
 
 func (n dockerNetwork) addAddresses(isListed map[netip.Addr]bool) error {
-	// Swarm omits the endpoints of an overlay network. A plugin may have any name but this.
-	if n.IPAM.Driver == "default" {
+	// A Swarm network has null for its endpoints.
+	if n.IPAM.Driver == "default" || n.Scope == "swarm" && n.Containers == nil {
 		return nil
 	}
 	if n.Containers == nil {

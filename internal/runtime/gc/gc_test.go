@@ -24,7 +24,7 @@ func newStore(t *testing.T, ids ...string) (*runtimetest.Host, *LocalStore) {
 		host.MustAllocate(t, id)
 	}
 	host.AdvanceClock(time.Hour)
-	return host, NewLocalStore(host, slog.New(slog.DiscardHandler))
+	return host, NewLocalStore(host, 0, slog.New(slog.DiscardHandler))
 }
 
 func newListSource(t *testing.T, content string, networks ...string) ListSource {
@@ -39,7 +39,7 @@ func newListSource(t *testing.T, content string, networks ...string) ListSource 
 func formatID(containerID string) string { return "cni/pods/" + containerID + "/eth0" }
 
 func TestOnlyCoveredUnlistedAllocationsAreReleased(t *testing.T) {
-	kept := []string{formatID("live"), "cni/other/dead/eth0", "docker/A", "releasing/10.32.0.9/1/run/netns/a", "manual"}
+	kept := []string{formatID("live"), "cni/other/dead/eth0", "docker/A", "interface/10.32.0.9", "manual"}
 	host, store := newStore(t, append(kept, formatID("dead"))...)
 
 	report, err := CollectGarbage(t.Context(), store, newListSource(t, "live\n", "pods"), Options{DryRun: true})
@@ -55,7 +55,7 @@ func TestOnlyCoveredUnlistedAllocationsAreReleased(t *testing.T) {
 }
 
 func TestListWithoutNetworksCoversAPIAllocations(t *testing.T) {
-	kept := []string{"web 1", "#2", formatID("a"), "docker/A", "releasing/10.32.0.9/1/run/netns/a"}
+	kept := []string{"web 1", "#2", formatID("a"), "docker/A"}
 	host, store := newStore(t, append(kept, "web")...)
 	_, err := CollectGarbage(t.Context(), store, newListSource(t, "web 1\n#2"), defaultOptions)
 	require.NoError(t, err)
@@ -79,7 +79,7 @@ func TestListToleratesFormattingAndAbbreviation(t *testing.T) {
 	require.Equal(t, kept, host.ListIDs())
 }
 
-// S15: a host reboots 50 times; its containers get new IDs and no DEL arrives.
+// A host reboots 50 times; its containers get new IDs and no DEL arrives.
 func TestHeldCountReturnsToLiveCountAfterReboots(t *testing.T) {
 	host, store := newStore(t)
 	var liveIDs []string
@@ -108,7 +108,7 @@ func (s racingSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 	return s.Source.ReadLiveSet(ctx)
 }
 
-// S16: an allocation is made, or repeated, between taking the list and applying it.
+// An allocation is made, or repeated, between taking the list and applying it.
 func TestAllocationDuringCollectionSurvives(t *testing.T) {
 	host, store := newStore(t, "live", "repeated", "recreated", "dead")
 	source := racingSource{newListSource(t, "live"), func() {
@@ -124,7 +124,7 @@ func TestAllocationDuringCollectionSurvives(t *testing.T) {
 	require.Equal(t, []string{"live", "repeated", "recreated", "new"}, host.ListIDs())
 }
 
-// S16: the list is a file that is older than an allocation.
+// The list is a file that is older than an allocation.
 func TestAllocationNewerThanTheListSurvives(t *testing.T) {
 	for _, listAge := range []time.Duration{2 * time.Hour, time.Hour - time.Minute} {
 		host, store := newStore(t, "live", "newer")
@@ -147,7 +147,7 @@ func TestBatchOfAnEarlierDaemonIsRefused(t *testing.T) {
 	require.Len(t, host.ListIDs(), 1)
 }
 
-// S16: the list is empty, malformed or of something else.
+// The list is empty, malformed or of something else.
 func TestBadListReleasesNothing(t *testing.T) {
 	host, store := newStore(t, formatID("a"), formatID("b"))
 	for content, expected := range map[string]string{

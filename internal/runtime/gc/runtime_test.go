@@ -56,6 +56,15 @@ func encodeFrame(message string) string {
 	return string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message)))) + message
 }
 
+func TestSwarmNetworkDoesNotStopDockerCollection(t *testing.T) {
+	host, store := newStore(t, "docker/live", "docker/dead")
+	source := startRuntime(t, "docker", "", `[{"Id":"overlay"},{"Id":"pods"}]`, `{"Scope":"swarm","IPAM":{"Driver":"default"},"Containers":null}`,
+		`{"IPAM":{"Driver":"ringlet"},"Containers":{"a":{"IPv4Address":"10.32.0.2/24"}}}`)
+	_, err := CollectGarbage(t.Context(), store, source, defaultOptions)
+	require.NoError(t, err)
+	require.Equal(t, []string{"docker/live"}, host.ListIDs())
+}
+
 func TestRuntimeSourcesReleaseOnlyTheirOwnLeaks(t *testing.T) {
 	ids := []string{"docker/live", "docker/auxiliary", "docker/dead", formatID(liveID), formatID(deadID), formatID("default-ctr"), "cni/other/" + deadID + "/eth0"}
 	for _, testCase := range []struct {
@@ -74,7 +83,7 @@ func TestRuntimeSourcesReleaseOnlyTheirOwnLeaks(t *testing.T) {
 	}
 }
 
-// S16: the runtime's list is absent or malformed.
+// The runtime's list is absent or malformed.
 func TestBadRuntimeReplyReleasesNothing(t *testing.T) {
 	frame := encodeFrame(encodeField(1, encodeField(1, liveID)))
 	absent, err := NewRuntimeSource("cri", filepath.Join(t.TempDir(), "absent"), []string{"pods"})

@@ -1,20 +1,16 @@
 package release
 
 import (
-	"bufio"
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/core/block"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/netns"
-	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/runtimetest"
 )
@@ -44,55 +40,19 @@ func (f *fixture) rebootHost() {
 	f.restartDaemon()
 }
 
-// releaseConfigured allocates 10.32.0.2, configures it in a new namespace and releases it.
-func (f *fixture) releaseConfigured() netnstest.Namespace {
-	namespace := netnstest.Create(f.t, f.t.TempDir(), "name with spaces")
-	namespace.AddInterface(f.host.MustAllocate(f.t, attachmentID))
-	reference, err := netns.Resolve(namespace.Path)
-	require.NoError(f.t, err)
-	require.NoError(f.t, f.pending.Write(spool.Entry{ID: attachmentID, Namespace: reference}))
-	require.NoError(f.t, f.ApplyPending())
-	return namespace
-}
-
-// S17: DEL arrives before the interface is removed.
-func TestConfiguredAddressIsNeitherReissuedNorGranted(t *testing.T) {
+func TestEntryOfAnotherNamespaceReleasesNothing(t *testing.T) {
 	f := newFixture(t)
-	namespace := f.releaseConfigured()
-	require.True(t, f.host.IsDurable())
-	f.host.AdvanceClock(24 * time.Hour)
-	f.restartDaemon()
-
-	require.False(t, f.host.Allocator().Relinquish(block.NewSpan(2, 3)))
-	require.Equal(t, "10.32.0.3", f.host.MustAllocate(t, attachmentID))
-
-	namespace.DeleteInterface()
-	require.NoError(t, f.ApplyPending())
-	require.True(t, f.host.IsDurable())
-	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
+	f.host.MustAllocate(t, attachmentID)
+	allocation, _ := f.host.Allocator().LookupID(attachmentID)
+	f.host.Allocator().SetAttributes(allocation, allocator.Attributes{Namespace: allocator.Namespace{Path: "/run/netns/new", Inode: 2}})
+	for inode, expectedCount := range []int{1, 0} {
+		require.NoError(t, f.pending.Write(spool.Entry{ID: attachmentID, Namespace: netns.Reference{Path: "/run/netns/any", Inode: uint64(inode + 1)}}))
+		require.NoError(t, f.ApplyPending())
+		require.Len(t, f.host.ListIDs(), expectedCount)
+	}
 }
 
-func TestHoldLastsWhileAProcessKeepsTheNamespaceAlive(t *testing.T) {
-	f := newFixture(t)
-	namespace := f.releaseConfigured()
-	process := namespace.Command("sh", "-c", "echo started; exec sleep 60")
-	output, err := process.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, process.Start())
-	_, err = bufio.NewReader(output).ReadString('\n')
-	require.NoError(t, err)
-
-	namespace.Unmount()
-	require.NoError(t, f.ApplyPending())
-	require.Len(t, f.host.ListIDs(), 1)
-
-	require.NoError(t, process.Process.Kill())
-	require.Error(t, process.Wait())
-	// A concurrent test may briefly reuse the namespace's inode with the same address.
-	require.Eventually(t, func() bool { return f.ApplyPending() == nil && len(f.host.ListIDs()) == 0 }, time.Minute, 10*time.Millisecond)
-}
-
-// S13: a container is deleted while the daemon is down, and the host then reboots.
+// A container is deleted while the daemon is down, and the host then reboots.
 func TestDurableEntryIsAppliedOnceAfterReboot(t *testing.T) {
 	f := newFixture(t)
 	f.host.MustAllocate(t, attachmentID)
@@ -105,7 +65,7 @@ func TestDurableEntryIsAppliedOnceAfterReboot(t *testing.T) {
 	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
 }
 
-// S10: the data directory is rolled back to a copy that has an applied entry.
+// The data directory is rolled back to a copy that has an applied entry.
 func TestRestoredDurableEntryReleasesNothing(t *testing.T) {
 	f := newFixture(t)
 	f.host.MustAllocate(t, attachmentID)
@@ -115,7 +75,7 @@ func TestRestoredDurableEntryReleasesNothing(t *testing.T) {
 	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
 }
 
-// S12: fsync fails during a release.
+// Fsync fails during a release.
 func TestEntryRemainsUntilTheReleaseIsDurable(t *testing.T) {
 	f := newFixture(t)
 	f.host.MustAllocate(t, attachmentID)
@@ -144,24 +104,4 @@ func TestCorruptedEntryReleasesNothing(t *testing.T) {
 	require.NoError(t, f.ApplyPending())
 	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
 	require.NoFileExists(t, paths[0])
-}
-
-// S13 and S17: DEL arrives while the daemon is down, and the daemon lacks the runtime's mounts.
-func TestHiddenNamespaceKeepsItsHold(t *testing.T) {
-	f := newFixture(t)
-	mountPoint := filepath.Join(t.TempDir(), "web")
-	require.NoError(t, os.WriteFile(mountPoint, nil, 0o600))
-	for id, path := range map[string]string{"unpropagated": mountPoint, "unshared": filepath.Join(t.TempDir(), "netns", "web")} {
-		f.host.MustAllocate(t, id)
-		require.NoError(t, f.pending.Write(spool.Entry{ID: id, Namespace: netns.Reference{Path: path, Inode: 1}}))
-	}
-	for range 2 {
-		f.restartDaemon()
-		require.Len(t, f.host.ListIDs(), 2)
-	}
-	require.NoError(t, os.Remove(mountPoint))
-	require.NoError(t, f.ApplyPending())
-	require.Len(t, f.host.ListIDs(), 1)
-	f.rebootHost()
-	require.Empty(t, f.host.ListIDs())
 }

@@ -35,6 +35,7 @@ type Host struct {
 	Node    *node.Node
 	Machine *network.Machine
 	Disk    *disk.Disk
+	Kernel  Kernel
 	// Counters accumulates over all processes.
 	Counters env.Counters
 	// Successor is the host that replaced this one on its machine, if any.
@@ -148,6 +149,7 @@ func (h *Host) Start() {
 
 func (h *Host) completeConfig() node.Config {
 	config := h.Config
+	config.Scanner = h.scanKernel
 	if config.Seeds == nil {
 		config.Seeds = h.cluster.Seeds
 	}

@@ -84,6 +84,9 @@ func (h *Host) recordContainer(id string, offset block.Offset) {
 	if previous, found := h.containers[id]; found && previous != offset {
 		h.cluster.ReportViolation(Durability, "%s moved container %q from offset %d to offset %d", h, id, previous, offset)
 	}
+	if _, isRepeated := h.containers[id]; !isRepeated {
+		h.checkNotConfigured(id, offset)
+	}
 	h.containers[id], h.lastHolders[offset] = offset, id
 	h.checkContainer(id, offset)
 }
