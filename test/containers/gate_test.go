@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -31,8 +32,13 @@ func (h *host) awaitCollections() {
 	waitUntil(h.t, "the daemon has scanned six times", func() bool { return h.getCounter("gate.scans") >= expected })
 }
 
-func (h *host) readMetrics() string {
-	return runCommand(h.t, "curl", "--silent", "--unix-socket", h.runtimeDirectory+"/ringlet.sock", "http://localhost/metrics")
+func (h *host) readSocket(path string) string {
+	response, err := newSocketClient(h.runtimeDirectory+"/ringlet.sock", nil).Get("http://localhost" + path)
+	require.NoError(h.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(h.t, err)
+	return string(body)
 }
 
 func TestRunningSandboxKeepsItsAddressWhenContainerdLosesItsStore(t *testing.T) {
@@ -92,7 +98,7 @@ func TestRepeatedAddInAnotherNamespace(t *testing.T) {
 }
 
 func TestPausedPodmanContainerKeepsItsAddress(t *testing.T) {
-	runIsolated(t, append([]string{"curl"}, podmanPrograms...), func() {
+	runIsolated(t, podmanPrograms, func() {
 		configurePodman(t)
 		host := startSingleHost(t, smallBlock)
 		host.writeBridgeNetwork()
@@ -112,7 +118,7 @@ func TestPausedPodmanContainerKeepsItsAddress(t *testing.T) {
 			output, _ := newCommand(host.formatCommand("check")...).Output()
 			return strings.Contains(string(output), address+": configured in")
 		})
-		require.Contains(t, host.readMetrics(), "ringlet_configured_unallocated_addresses 1\n")
+		require.Contains(t, host.readSocket("/metrics"), "ringlet_configured_unallocated_addresses 1\n")
 
 		runCommand(t, "podman", "unpause", id)
 		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
@@ -130,7 +136,7 @@ func crashPodmanContainer(t *testing.T, id string) {
 }
 
 func TestPodmanWithoutItsSocketLeaksNothing(t *testing.T) {
-	runIsolated(t, append([]string{"curl"}, podmanPrograms...), func() {
+	runIsolated(t, podmanPrograms, func() {
 		configurePodman(t)
 		host := startStandardHost(t, fleetBlock)
 		host.writeNetwork("pods", `"type": "ptp", "capabilities": {"ips": true}`)
@@ -150,7 +156,7 @@ func TestPodmanWithoutItsSocketLeaksNothing(t *testing.T) {
 		crashPodmanContainer(t, strings.TrimSpace(string(successor)))
 		host.arguments = append(host.arguments, "--gc-interval", "1s", "--gc-min-age", "700ms")
 		host.reboot()
-		waitUntil(t, "a metric counts the leak", func() bool { return strings.Contains(host.readMetrics(), "ringlet_suspected_leaks 1\n") })
+		waitUntil(t, "a metric counts the leak", func() bool { return strings.Contains(host.readSocket("/metrics"), "ringlet_suspected_leaks 1\n") })
 		host.waitForAllocationCount(1)
 		require.Contains(t, host.listAllocations(), "router")
 	})
@@ -165,7 +171,7 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		run := []string{"docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName}
 		loseRelease := func(id string) {
-			waitUntil(t, "the daemon has recorded the namespace", func() bool { return strings.Contains(host.runRinglet("list", "--json"), "/run/docker/netns/") })
+			waitUntil(t, "the daemon has recorded the namespace", func() bool { return strings.Contains(host.readSocket("/v1/allocations"), "/run/docker/netns/") })
 			host.stop(os.Kill)
 			// Another host takes the release, and ignores it.
 			other := startSingleHost(t, fleetBlock, "--docker")
@@ -189,12 +195,12 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		host.restart()
 		host.waitForAllocationCount(1)
 		host.awaitCollections()
-		require.Contains(t, host.runRinglet("list"), "10.40.0.1")
+		require.Contains(t, host.readSocket("/v1/allocations"), "10.40.0.1")
 	})
 }
 
 func TestCheckAndStatusShowADuplicateInTheKernel(t *testing.T) {
-	runIsolated(t, []string{"curl"}, func() {
+	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
 		first, second := netnstest.Create(t, "/run", "first"), netnstest.Create(t, "/run", "second")
 		address := host.addContainer(pluginCall{containerID: "web", namespacePath: first.Path})
@@ -206,7 +212,7 @@ func TestCheckAndStatusShowADuplicateInTheKernel(t *testing.T) {
 		second.Run("ip", "address", "add", address, "dev", "eth0")
 		require.Contains(t, host.failRinglet("check"), address+": DUPLICATE in 2 namespaces")
 		require.Contains(t, host.runRinglet("status"), address+": DUPLICATE in 2 namespaces")
-		require.Contains(t, host.readMetrics(), "ringlet_configured_duplicate_addresses 1\n")
+		require.Contains(t, host.readSocket("/metrics"), "ringlet_configured_duplicate_addresses 1\n")
 	})
 }
 

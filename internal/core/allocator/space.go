@@ -43,6 +43,7 @@ func (a *Allocator) Revoke(span block.Span) {
 func (a *Allocator) disownSpan(span block.Span) {
 	a.appendEntry(entryDisown, encodeSpan(a.buffer[:0], span))
 	a.applyDisown(span)
+	a.requestScanIfNeeded()
 	a.checkWatch()
 }
 

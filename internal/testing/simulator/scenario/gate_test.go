@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -118,8 +119,16 @@ func TestGateUnderRandomChurn(t *testing.T) {
 			}
 			s.RunFor(time.Duration(s.Random.IntN(100)) * time.Millisecond)
 		}
+		s.RunFor(simulator.ReplyTimeout)
 		for _, target := range hosts {
 			target.Kernel.FailsScans = false
+			// A crash loses replies, and their runtimes then send a release.
+			allocations, _ := target.Node.Allocator.ListAllocations()
+			for _, allocation := range allocations {
+				if !slices.Contains(target.ListContainers(), allocation.ID) {
+					target.Release(allocation.ID)
+				}
+			}
 		}
 		s.RunFor(2 * time.Minute)
 		s.requireRecovery()
