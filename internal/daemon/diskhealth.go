@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/storage"
 )
 
 const (
@@ -43,15 +45,22 @@ func (s *slowSyncs) addNotice(overview *api.Overview, dataDirectory string) {
 	}
 }
 
+// errOverloaded is the error of a sync that missed its deadline while the disk was mostly idle.
+var errOverloaded = api.NewError(api.NotReady, "the daemon was paused or short of CPU time until the request's deadline; check the host's load and retry")
+
 // syncRequest is Store.SyncBefore for a local request. It records a delay that the disk caused.
 func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {
-	initialWriteTime := i.store.GetWriteTime()
+	start, initialWriteTime := time.Now(), i.store.GetWriteTime()
 	err := i.store.SyncBefore(sequence, deadline)
-	if diskTime := i.store.GetWriteTime() - initialWriteTime; diskTime > lateThreshold {
+	diskTime := i.store.GetWriteTime() - initialWriteTime
+	if diskTime > lateThreshold {
 		i.metrics.slowSyncs.Inc()
 		i.slowSyncs.addSync(time.Now(), diskTime)
 	}
-	return err
+	if errors.Is(err, storage.ErrStalled) && i.store.Err() == nil && diskTime <= max(time.Since(start)/2, lateThreshold) {
+		return errOverloaded
+	}
+	return convertStorageError(err)
 }
 
 func (i *instance) monitorStorageHealth() {

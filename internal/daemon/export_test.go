@@ -1,5 +1,7 @@
 package daemon
 
+import "time"
+
 // BlockLoop occupies the event loop until the returned function is called.
 func (d *Daemon) BlockLoop() (unblock func()) {
 	blocked, unblocked := make(chan struct{}), make(chan struct{})
@@ -18,4 +20,14 @@ func (d *Daemon) SaveSnapshot() error { return d.current.Load().saveSnapshot() }
 func (d *Daemon) AllocateWithoutSync(id string) error {
 	_, err := d.current.Load().node.Allocator.Allocate(id)
 	return err
+}
+
+// SyncAfterDeadline allocates for id, and syncs as a request that has already used up its time.
+func (d *Daemon) SyncAfterDeadline(id string) error {
+	i := d.current.Load()
+	allocation, err := i.node.Allocator.Allocate(id)
+	if err != nil {
+		return err
+	}
+	return i.syncRequest(allocation.Sequence, time.Now().Add(-time.Second))
 }

@@ -1,7 +1,9 @@
 package daemon_test
 
 import (
+	"fmt"
 	"net/netip"
+	"strings"
 	"sync"
 	"testing"
 
@@ -45,4 +47,16 @@ func TestRequestsOnAHungDiskFailWithItsName(t *testing.T) {
 	resumeDisk()
 	waitUntilDiskRecovers(host)
 	require.Equal(t, expected, host.ListAddresses())
+}
+
+func TestMissedDeadlineDoesNotBlameAnIdleDisk(t *testing.T) {
+	t.Parallel()
+	host := startSingleHost(t, testCIDR)
+	// A flush may win the race against the deadline, or be slow on a loaded machine.
+	attemptCount := 0
+	host.WaitUntil("a refusal that names the CPU", func(api.Overview) bool {
+		attemptCount++
+		err := host.Daemon.SyncAfterDeadline(fmt.Sprint("web-", attemptCount))
+		return err != nil && api.ConvertError(err).Code == api.NotReady && strings.Contains(err.Error(), "CPU")
+	})
 }
