@@ -2,11 +2,16 @@ package overlay
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
+
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator/network"
 )
 
-// BenchmarkGossip and BenchmarkCut simulate 1,800 hosts in three sites, 80 ms apart. Their custom
+// These benchmarks simulate 1,800 hosts in three sites, 80 ms apart. Their custom
 // metrics are in virtual time, and are the worst of all iterations, each of which
 // has its own random seed. Run them with -benchtime 3x.
 
@@ -26,22 +31,97 @@ func runFleetBenchmark(b *testing.B, name string, measure func(*fleet) map[strin
 }
 
 func BenchmarkGossip(b *testing.B) {
-	for _, load := range []struct{ grantsPerSecond, seconds int }{{10, 10}, {50, 10}, {2000, 1}} {
-		runFleetBenchmark(b, fmt.Sprintf("grants_per_second=%d", load.grantsPerSecond), func(f *fleet) map[string]float64 {
-			var convergence time.Duration
-			traffic := f.measureTraffic(func() {
-				f.runGrants(load.grantsPerSecond, time.Duration(load.seconds)*time.Second)
-				convergence = f.runUntil(time.Minute, "convergence", f.isConverged)
-				f.runFor(settleTime)
-			})
-			hostCount := float64(len(f.hosts))
+	const seconds = 4
+	for _, grantsPerSecond := range []int{10, 100, 1000} {
+		runFleetBenchmark(b, fmt.Sprintf("grants_per_second=%d", grantsPerSecond), func(f *fleet) map[string]float64 {
+			f.network.ResetTraffic()
+			arrivals := f.trackArrivals()
+			f.runGrants(grantsPerSecond, seconds*time.Second)
+			f.runUntil(time.Minute, "convergence", f.isConverged)
+			var maxHostBytes uint64
+			for _, current := range f.hosts {
+				maxHostBytes = max(maxHostBytes, current.machine.Sent.Bytes)
+			}
+			hostSeconds := float64(len(f.hosts) * seconds)
 			return map[string]float64{
-				"B/host/grant":  float64(traffic.Bytes) / hostCount / float64(load.grantsPerSecond*load.seconds),
-				"frames/host/s": float64(traffic.Frames) / hostCount / (float64(load.seconds) + convergence.Seconds()),
-				"convergence-s": convergence.Seconds(),
-				"site-hops":     float64(measureDepth(f.hosts[:900])),
+				"B/host/s":      float64(f.network.Sent.Bytes) / hostSeconds,
+				"max-B/host/s":  float64(maxHostBytes) / seconds,
+				"B/site-pair/s": float64(f.network.Path("a", "b").Sent.Bytes+f.network.Path("b", "a").Sent.Bytes) / seconds,
+				"frames/host/s": float64(f.network.Sent.Frames) / hostSeconds,
+				"max-delay-s":   arrivals.computeMaxDelay(0).Seconds(),
 			}
 		})
+	}
+}
+
+// arrivalLog holds when each record, by its counter, reached the first and the last host.
+type arrivalLog struct{ first, last map[uint32]time.Duration }
+
+func (f *fleet) trackArrivals() *arrivalLog {
+	arrivals := &arrivalLog{map[uint32]time.Duration{}, map[uint32]time.Duration{}}
+	for _, current := range f.hosts {
+		current.state.Subscribe(func(change replica.Change) {
+			for _, record := range change.Changed {
+				if change.Source == replica.Local {
+					arrivals.first[record.Version.Counter] = f.scheduler.Now()
+				}
+				arrivals.last[record.Version.Counter] = f.scheduler.Now()
+			}
+		})
+	}
+	return arrivals
+}
+
+// computeMaxDelay counts the delay of an earlier record from start.
+func (a *arrivalLog) computeMaxDelay(start time.Duration) (delay time.Duration) {
+	for counter, arrivedAt := range a.last {
+		delay = max(delay, arrivedAt-max(start, a.first[counter]))
+	}
+	return delay
+}
+
+// listFaults returns functions that inject a fault which healFaults ends.
+func listFaults() map[string]func(*fleet) {
+	return map[string]func(*fleet){
+		"site_split":  func(f *fleet) { f.partitionHosts(f.listSite("a")) },
+		"random_half": func(f *fleet) { f.partitionHosts(f.shuffleHosts()[:len(f.hosts)/2]) },
+		"one_host":    func(f *fleet) { f.partitionHosts(f.shuffleHosts()[:1]) },
+		"one_way": func(f *fleet) {
+			f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site == "a" && to.Site != "a" })
+		},
+		"paused_site":  func(f *fleet) { f.pauseHosts(f.listSite("b")...) },
+		"paused_tenth": func(f *fleet) { f.pauseHosts(f.shuffleHosts()[:len(f.hosts)/10]...) },
+	}
+}
+
+// measureHeal returns the longest delay of a record after a fault of the given duration has healed under load.
+func (f *fleet) measureHeal(injectFault func(*fleet), duration time.Duration, grantsPerSecond int) time.Duration {
+	arrivals := f.trackArrivals()
+	injectFault(f)
+	f.runGrants(grantsPerSecond, duration)
+	f.healFaults()
+	healedAt := f.scheduler.Now()
+	f.network.ResetTraffic()
+	clear(f.counters)
+	f.runGrants(grantsPerSecond, 2*time.Second)
+	f.runUntil(time.Minute, "convergence", f.isConverged)
+	return arrivals.computeMaxDelay(healedAt)
+}
+
+func BenchmarkHeal(b *testing.B) {
+	faults := listFaults()
+	for _, name := range slices.Sorted(maps.Keys(faults)) {
+		for _, duration := range []time.Duration{time.Second, 3 * time.Second, 12 * time.Second} {
+			runFleetBenchmark(b, fmt.Sprintf("%s/%s", name, duration), func(f *fleet) map[string]float64 {
+				delay, hostCount := f.measureHeal(faults[name], duration, 100), float64(len(f.hosts))
+				return map[string]float64{
+					"convergence-s":    delay.Seconds(),
+					"B/host":           float64(f.network.Sent.Bytes) / hostCount,
+					"dials/host":       float64(f.network.Sent.Dials) / hostCount,
+					"comparisons/host": float64(f.counters["overlay.ring_comparisons"]) / hostCount,
+				}
+			})
+		}
 	}
 }
 

@@ -159,6 +159,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
 		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
+		"lazy_pulls", "links_grafted", "pushes_without_table",
 	} {
 		assert.NotZero(t, totals["overlay."+name], "no schedule reached the path %s", name)
 	}

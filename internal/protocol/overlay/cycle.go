@@ -24,6 +24,10 @@ const (
 	gatewayCount = 2
 )
 
+// siteDistances selects the sites that a site dials if there are more others than
+// this, so that even a site of one host stays within its limits on links.
+var siteDistances = [...]int{1, 2, 3, 5, 8, 13, 21, 34}
+
 // walk lists the members of one site in the order of one cycle, from a position.
 type walk struct {
 	epochs     []*epoch.Epoch
@@ -31,6 +35,10 @@ type walk struct {
 	cycleIndex int
 	start      uint64
 	excluded   hostid.Node
+	// fallback, if not nil, is the walk through the next site, for when this one is unreachable.
+	fallback *walk
+	// firstRank is the rank of the first member. It subjects a fallback to the scan rate.
+	firstRank int
 	// successors holds the members within radius of start. A walk rarely passes
 	// its first member, so it sorts more of the site only on demand.
 	successors []successor
@@ -65,21 +73,45 @@ func buildPlan(epochs []*epoch.Epoch, self messaging.Peer) *plan {
 	for cycleIndex := range localCount {
 		result.local = append(result.local, newWalk(self.Site, cycleIndex))
 	}
-	isPlanned := map[string]bool{self.Site: true}
-	for _, newest := range epochs {
-		if isPlanned[newest.Site] {
-			continue
-		}
-		isPlanned[newest.Site] = true
-		for cycleIndex := range remoteCount {
-			remote := newWalk(newest.Site, cycleIndex)
+	sites := listOtherSites(epochs, self.Site)
+	for cycleIndex := range remoteCount {
+		walks := make([]*walk, len(sites))
+		for index, site := range sites {
+			walks[index] = newWalk(site, cycleIndex)
 			if result.member != nil {
-				remote.start = xxh3.HashStringSeed(self.Site+"\x00"+newest.Site, uint64(cycleIndex))
+				walks[index].start = xxh3.HashStringSeed(self.Site+"\x00"+site, uint64(cycleIndex))
 			}
-			result.remote = append(result.remote, remote)
 		}
+		result.addRemoteWalks(walks)
 	}
 	return result
+}
+
+// listOtherSites returns the other sites in the circular order of their names, from ownSite on.
+func listOtherSites(epochs []*epoch.Epoch, ownSite string) []string {
+	sites := []string{ownSite}
+	for _, newest := range epochs {
+		sites = append(sites, newest.Site)
+	}
+	slices.Sort(sites)
+	sites = slices.Compact(sites)
+	index := slices.Index(sites, ownSite)
+	return slices.Concat(sites[index+1:], sites[:index])
+}
+
+// addRemoteWalks plans walks, one per other site, or those at siteDistances if there are more.
+func (p *plan) addRemoteWalks(walks []*walk) {
+	if len(walks) <= len(siteDistances) {
+		p.remote = append(p.remote, walks...)
+		return
+	}
+	for index, current := range walks {
+		if slices.Contains(siteDistances[:], index+1) {
+			p.remote = append(p.remote, current)
+		} else {
+			current.firstRank, walks[index-1].fallback = priorityRankCount, current
+		}
+	}
 }
 
 // computePosition is part of the wire format: all hosts must agree on the cycles.
@@ -96,7 +128,7 @@ func (w *walk) iterateSuccessors() iter.Seq2[int, successor] {
 			for rank == len(w.successors) && w.radius < math.MaxUint64 {
 				w.extendRadius()
 			}
-			if rank == len(w.successors) || !yield(rank, w.successors[rank]) {
+			if rank == len(w.successors) || !yield(w.firstRank+rank, w.successors[rank]) {
 				return
 			}
 		}

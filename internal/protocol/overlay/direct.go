@@ -23,6 +23,7 @@ type directLinks struct {
 	*localHost
 	links     *linkTable
 	observers *observerList
+	budget    *dialBudget
 	// findSeedEndpoint locates a probed seed, which may be in no member table.
 	findSeedEndpoint func(hostid.Node) string
 }
@@ -38,12 +39,14 @@ func (d *directLinks) dialDirectLink(target hostid.Node) *link {
 	if endpoint == "" {
 		return nil
 	}
-	if d.links.countSlowHandshakes() >= maxSlowHandshakeCount {
+	if d.links.countSlowHandshakes() >= maxSlowHandshakeCount || !d.budget.takeCredit() {
 		d.countEvent("overlay.direct_dials_suppressed")
 		return nil
 	}
 	d.countEvent("overlay.direct_dials")
-	l := d.links.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
+	var l *link
+	l = d.links.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
+		d.budget.settleDial(l)
 		if err != nil && !errors.Is(err, errDialCanceled) && member != nil {
 			d.observers.reportUnreachable(target)
 		}

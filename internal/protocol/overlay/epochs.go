@@ -6,6 +6,8 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/compact"
 )
 
 const (
@@ -13,7 +15,8 @@ const (
 	// are a few epochs behind. Other peers receive whole epochs.
 	maxDeltaHistoryBytes = 64 << 10
 	// maxAnswerEpochBytes limits the epochs in one answer, unless one is larger by itself.
-	maxAnswerEpochBytes = 3 << 20
+	maxAnswerEpochBytes   = 3 << 20
+	maxReplacedEpochCount = 8
 )
 
 // epochExchange encodes epochs for peers, and applies theirs.
@@ -21,9 +24,31 @@ type epochExchange struct {
 	*localHost
 	// updates holds the most recent deltas of all domains, oldest first.
 	updates []epochUpdate
+	// replaced holds the most recently replaced epochs, to which pushes in flight may refer.
+	replaced []*epoch.Epoch
 }
 
-func (e *epochExchange) addDelta(delta *epoch.Delta) *epochUpdate {
+// findRecentEpoch returns the newest or a recently replaced epoch, or nil.
+func (e *epochExchange) findRecentEpoch(name compact.Table) *epoch.Epoch {
+	for _, epochs := range [...][]*epoch.Epoch{e.state.Epochs(), e.replaced} {
+		for _, candidate := range epochs {
+			if candidate.Domain == name.Domain && candidate.Number == name.Number {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// recordChange remembers the change of an epoch, and returns its encoded delta, if it has one.
+func (e *epochExchange) recordChange(change replica.Change) *epochUpdate {
+	if change.Previous != nil {
+		e.replaced = append(slices.Delete(e.replaced, 0, max(0, len(e.replaced)+1-maxReplacedEpochCount)), change.Previous)
+	}
+	delta := change.Delta
+	if delta == nil {
+		return nil
+	}
 	update := epochUpdate{Domain: delta.Domain, Number: delta.Number, IsDelta: true, Body: codec.Encode(delta)}
 	e.updates = append(e.updates, update)
 	for excess := countUpdateBytes(e.updates) - maxDeltaHistoryBytes; excess > 0; {

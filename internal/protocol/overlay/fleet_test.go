@@ -166,7 +166,7 @@ func (f *fleet) killHosts(hosts ...*host) {
 }
 
 func (h *host) getID() hostid.ID {
-	return hostid.ID{Domain: hostid.Domain(h.peer.Site[0]) << 24, Epoch: 1, Node: h.peer.Node}
+	return hostid.ID{Domain: hostid.Domain([]rune(h.peer.Site)[0]) << 24, Epoch: 1, Node: h.peer.Node}
 }
 
 func (h *host) buildMember() *epoch.Member {
@@ -251,6 +251,26 @@ func (f *fleet) partitionHosts(groups ...[]*host) {
 }
 
 func (f *fleet) healNetwork() { f.network.SetFilter(nil) }
+
+func (f *fleet) pauseHosts(hosts ...*host) {
+	for _, current := range hosts {
+		current.loop.Pause()
+	}
+	f.network.UpdateLinks()
+}
+
+func (f *fleet) healFaults() {
+	for _, current := range f.hosts {
+		if current.loop.IsPaused() {
+			current.loop.Resume()
+		}
+	}
+	f.healNetwork()
+}
+
+func (f *fleet) listSite(site string) []*host {
+	return slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.peer.Site != site })
+}
 
 func (f *fleet) runFor(duration time.Duration) { runScheduler(&f.scheduler, duration) }
 
@@ -350,7 +370,9 @@ func (f *fleet) measureTraffic(action func()) network.Traffic {
 // runGrants writes records on random hosts at the given rate.
 func (f *fleet) runGrants(grantsPerSecond int, duration time.Duration) {
 	for range int(duration.Seconds() * float64(grantsPerSecond)) {
-		f.writeRecords(f.pickHost(), 1)
+		if author := f.pickHost(); !author.loop.IsPaused() {
+			f.writeRecords(author, 1)
+		}
 		f.runFor(time.Second / time.Duration(grantsPerSecond))
 	}
 }

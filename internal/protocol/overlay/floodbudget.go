@@ -12,6 +12,8 @@ import (
 const (
 	// floodCostPerHost allows 20 fleet-wide floods a second among 1,800 hosts.
 	floodCostPerHost = 28 * time.Microsecond
+	// minFloodShare is the least share of that rate. The share is that of the host's quick handshakes.
+	minFloodShare = 0.25
 	// floodAllowance is the backlog that postpones no flood.
 	floodAllowance = 500 * time.Millisecond
 	// maxFloodBacklog bounds how long one peak postpones later floods.
@@ -20,6 +22,7 @@ const (
 
 type floodBudget struct {
 	*localHost
+	dials *dialBudget
 	// backlogEnd is when the floods seen so far stop counting against the budget.
 	backlogEnd time.Duration
 }
@@ -28,9 +31,10 @@ type floodBudget struct {
 func (b *floodBudget) chargeFlood(scope messaging.Scope) {
 	now := b.environment.Now()
 	backlog := max(0, b.backlogEnd-now)
+	cost := time.Duration(float64(floodCostPerHost) / max(minFloodShare, 1-b.dials.getFailureShare()))
 	for _, newest := range b.state.Epochs() {
 		if scope == messaging.Fleet || newest.Site == b.self.Site {
-			backlog += time.Duration(len(newest.Members)) * floodCostPerHost
+			backlog += time.Duration(len(newest.Members)) * cost
 		}
 	}
 	b.backlogEnd = now + min(backlog, maxFloodBacklog)

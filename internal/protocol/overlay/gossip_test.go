@@ -17,8 +17,10 @@ func TestJoinerFetchesStateOnce(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 10)
 	f.writeRecords(f.hosts[5], 20_000)
-	spread := f.measureTraffic(func() { f.runFor(settleTime) })
+	f.runFor(settleTime)
 	assert.True(t, f.isConverged())
+	assert.InEpsilon(t, 9*20_000, int(f.counters["overlay.records_pushed"]), 0.1, "a large change must reach each host once")
+	assert.Zero(t, f.counters["overlay.ring_comparisons"])
 
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
@@ -31,7 +33,6 @@ func TestJoinerFetchesStateOnce(t *testing.T) {
 	ringBytes := countEncodedBytes(joiner)
 	assert.GreaterOrEqual(t, connectedCount, seedLinkCount)
 	assert.InEpsilon(t, ringBytes, int(join.Bytes), 0.1)
-	assert.InEpsilon(t, 9*ringBytes, int(spread.Bytes), 0.1, "a large change must reach each host once")
 }
 
 func countEncodedBytes(holder *host) int {
@@ -96,7 +97,13 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	const burstDuration = 2 * time.Second
 	maxFrameCount := 0
 	for _, current := range f.hosts {
-		maxFrameCount += len(current.Neighbors()) * int(1+burstDuration/current.pushes.selectRecordPushInterval())
+		for _, l := range current.links.gossip {
+			interval := current.pushes.selectInterval(l)
+			if interval == wavePushInterval {
+				interval = rootPushInterval
+			}
+			maxFrameCount += int(1 + burstDuration/interval)
+		}
 	}
 	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
 	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")

@@ -45,6 +45,8 @@ type link struct {
 	// The stages of a link, in order. Only a dial has the first.
 	isAccepted, isUp, isEstablished, isClosed bool
 	openedAt, establishedAt                   time.Duration
+	// receivedAt is when the last frame arrived.
+	receivedAt time.Duration
 	// usedAt is when a direct link last carried a message.
 	usedAt time.Duration
 	// closeAt is when a surplus gossip link closes.
@@ -58,6 +60,7 @@ type link struct {
 	receivedPreamble *preamble
 	// unsent holds the messages that wait for a direct link to connect.
 	unsent messageQueue
+	treeState
 	pushState
 	pullState
 }
@@ -187,6 +190,7 @@ func (t *linkTable) HandleLinkDown(id env.LinkID, cause error) {
 // HandleFrame implements env.LinkHandler.
 func (t *linkTable) HandleFrame(id env.LinkID, frame []byte) {
 	if l := t.byID[id]; l != nil {
+		l.receivedAt = t.environment.Now()
 		if err := t.dispatchFrame(l, frame); err != nil {
 			t.countEvent("overlay.frames_rejected")
 			t.refuseLink(l, err)

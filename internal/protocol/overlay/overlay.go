@@ -2,7 +2,7 @@
 // and routes messages. It is deterministic and runs on the event loop.
 //
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
-//	gossip    pusher, pushTree, puller, epochExchange, package ringdiff
+//	gossip    pusher, pushTree, puller, epochExchange, packages compact and ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
 //	topology  topology, seedLinks, seedWatch
 //
@@ -46,6 +46,7 @@ type Overlay struct {
 	clusters     *clusterGuard
 	incarnations *incarnationGuard
 
+	tree   *pushTree
 	pushes *pusher
 	pulls  *puller
 
@@ -90,29 +91,33 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 
 func (o *Overlay) assembleGossip() {
 	epochs := &epochExchange{localHost: o.localHost}
+	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: longAgo}
 	o.pulls = &puller{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues, observers: o.observers}
-	o.pushes = &pusher{localHost: o.localHost, links: o.links, epochs: epochs, pulls: o.pulls, flushedAt: longAgo}
+	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs, pulls: o.pulls}
+	o.tree.handleLazinessChange = o.pushes.handleLazinessChange
+	o.tree.task, o.tree.timeoutTask = env.NewTask(o.environment, o.tree.updateTree), env.NewTask(o.environment, o.tree.checkAcknowledgement)
 	o.pulls.task = env.NewTask(o.environment, o.pulls.startPulls)
-	o.pushes.task = env.NewTask(o.environment, o.pushes.flushAllLinks)
+	o.pushes.task = env.NewTask(o.environment, o.pushes.flushDueLinks)
 }
 
 func (o *Overlay) assembleMessages() {
-	o.floodBudget = &floodBudget{localHost: o.localHost}
+	dials := &dialBudget{clock: o.environment}
+	o.floodBudget = &floodBudget{localHost: o.localHost, dials: dials}
 	o.standing = &standingLinks{localHost: o.localHost, links: o.links, observers: o.observers}
 	o.standing.task = env.NewTask(o.environment, o.standing.maintainLinks)
 	direct := &directLinks{
-		localHost: o.localHost, links: o.links, observers: o.observers,
+		localHost: o.localHost, links: o.links, observers: o.observers, budget: dials,
 		findSeedEndpoint: func(node hostid.Node) string { return o.seeds.probedEndpoints[node] },
 	}
 	o.router = &router{
-		localHost: o.localHost, links: o.links, pushes: o.pushes, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
+		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
 		handlers: make(map[messaging.Kind]messaging.Handler),
 		sequence: o.environment.Random.Uint64(),
 		floods:   expiringCache[floodID, struct{}]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
 		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
 		warnedAt: longAgo,
 	}
-	o.pulls.routeMessage = o.router.routeMessage
+	o.pulls.routeMessage, o.pulls.isDuplicate = o.router.routeMessage, o.router.isDuplicate
 }
 
 func (o *Overlay) assembleHandshakes() {
@@ -142,6 +147,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 	o.pushes.queueChange(change)
 	if change.Genesis != nil {
 		o.links.refuseForeignLinks()
+		o.tree.scheduleUpdate()
 	}
 	if change.Flags != 0 {
 		o.links.refuseOlderDaemons()
@@ -162,6 +168,7 @@ func (o *Overlay) handleDialUp(l *link) {
 func (o *Overlay) handleEstablished(l *link) {
 	if l.purpose.isGossip() {
 		o.pushes.startPushing(l)
+		o.tree.scheduleUpdate()
 		o.maintenance.scheduleRun()
 	}
 	o.observers.reportLinkChange(l.peer.Node)
@@ -173,6 +180,8 @@ func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
 		return decodeAndHandle(l, body, o.handshakes.handleHello)
 	case frameSummary:
 		return decodeAndHandle(l, body, o.pulls.handleSummary)
+	case frameTreeNotice:
+		return decodeAndHandle(l, body, o.tree.handleNotice)
 	case framePush:
 		return decodeAndHandle(l, body, o.pushes.handlePush)
 	case frameQuery:
@@ -190,6 +199,7 @@ func (o *Overlay) handleLinkRemoved(l *link, wasNeighbor bool, cause error) {
 	o.queues.takeMessages(&l.unsent)
 	o.pulls.cancelPull(l)
 	if wasNeighbor {
+		o.tree.scheduleUpdate()
 		o.incarnations.resumeHeldLinks(l.peer.Node)
 		o.topology.handleNeighborLoss(l.peer.Node, cause)
 	}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,6 +20,18 @@ const (
 	digestHistorySize = 256
 )
 
+// The tree is expected to deliver what a lazy summary describes, so its pull starts only after one of these delays.
+const (
+	// lazyFloodDelay applies if a flood waits for the pull, and has not arrived over another link.
+	lazyFloodDelay = 25 * time.Millisecond
+	// lazyEpochDelay applies if the summary names a newer epoch.
+	lazyEpochDelay = 100 * time.Millisecond
+	// lazyQuietDelay counts from the last change or summary. It exceeds the time to the peer's next summary.
+	lazyQuietDelay = 2 * lazySummaryInterval
+	// maxLazyDelay counts from the first of a series of summaries that all had an unknown digest.
+	maxLazyDelay = 30 * time.Second
+)
+
 // puller runs one pull at a time, so that a difference that several peers
 // announce is transferred once.
 type puller struct {
@@ -29,6 +42,8 @@ type puller struct {
 	observers *observerList
 	// routeMessage receives the held messages whose pull is complete.
 	routeMessage func(source *link, m *message)
+	// isDuplicate reports whether a flood has been routed already.
+	isDuplicate func(m *message) bool
 
 	// waiting holds the links that have a nextPull, oldest first.
 	waiting []*link
@@ -39,6 +54,7 @@ type puller struct {
 	// ring that has one of these digests.
 	digests     [digestHistorySize]uint64
 	digestIndex int
+	changedAt   time.Duration
 }
 
 // pull is a state of the peer's replica that the local replica has to include.
@@ -53,6 +69,12 @@ type pull struct {
 	session *ringdiff.Session
 	// held are the causal messages that depend on this state.
 	held messageQueue
+
+	// isLazy means that only lazy summaries, from createdAt to describedAt, have asked for the pull.
+	isLazy                 bool
+	createdAt, describedAt time.Duration
+	// heldAt is when the first of held arrived, and epochsMissedAt, unless 0, when the host first lacked one of epochs.
+	heldAt, epochsMissedAt time.Duration
 }
 
 // pullState is what the local replica may lack of one peer's. If both pulls are
@@ -68,7 +90,7 @@ type pullState struct {
 
 func (p *puller) recordDigest(digest uint64) {
 	p.digestIndex = (p.digestIndex + 1) % digestHistorySize
-	p.digests[p.digestIndex] = digest
+	p.digests[p.digestIndex], p.changedAt = digest, p.environment.Now()
 }
 
 func (p *pull) requireEpochs(numbers epochNumbers) error {
@@ -82,11 +104,48 @@ func (p *pull) requireEpochs(numbers epochNumbers) error {
 // requestPull returns the link's nextPull, which it creates if necessary.
 func (p *puller) requestPull(l *link) *pull {
 	if l.nextPull == nil {
-		l.nextPull = &pull{epochs: epochNumbers{}}
+		l.nextPull = &pull{epochs: epochNumbers{}, createdAt: p.environment.Now()}
 		p.waiting = append(p.waiting, l)
+	}
+	l.nextPull.isLazy = false
+	p.task.ScheduleWithin(0)
+	return l.nextPull
+}
+
+// holdMessage queues a causal message if l has an incomplete pull, and reports whether it has.
+func (p *puller) holdMessage(l *link, m *message) bool {
+	incomplete := cmp.Or(l.nextPull, l.activePull)
+	if incomplete == nil {
+		return false
+	}
+	p.countEvent("overlay.messages_held")
+	if len(incomplete.held) == 0 {
+		incomplete.heldAt = p.environment.Now()
+	}
+	p.queues.queueMessage(&incomplete.held, m)
+	if incomplete.isLazy {
+		incomplete.isLazy = m.Scope != 0
 		p.task.ScheduleWithin(0)
 	}
-	return l.nextPull
+	return true
+}
+
+// computeLazyDeadline returns when the link's lazy nextPull starts.
+func (p *puller) computeLazyDeadline(l *link) time.Duration {
+	next := l.nextPull
+	deadline := min(max(p.changedAt, next.describedAt)+lazyQuietDelay, next.createdAt+maxLazyDelay)
+	for _, held := range p.queues.takeMessages(&next.held) {
+		if !p.isDuplicate(held) {
+			p.queues.queueMessage(&next.held, held)
+			deadline = min(deadline, next.heldAt+lazyFloodDelay)
+		}
+	}
+	if !p.needsEpochs(l, next) {
+		next.epochsMissedAt = 0
+		return deadline
+	}
+	next.epochsMissedAt = cmp.Or(next.epochsMissedAt, p.environment.Now())
+	return min(deadline, next.epochsMissedAt+lazyEpochDelay)
 }
 
 // cancelPull drops the pulls of a closed link, with the messages that they hold.
@@ -109,7 +168,9 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
+	isLazy := body.IsLazy && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
+	next.isLazy, next.describedAt = isLazy, p.environment.Now()
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	return next.requireEpochs(body.Epochs)
 }
@@ -133,7 +194,16 @@ func (p *puller) startPulls() {
 		if l.isClosed || l.activePull != nil {
 			continue
 		}
-		if latest := p.latest; latest != nil && latest.activePull != nil && (p.needsEpochs(l, l.nextPull) || p.needsRecords(l.nextPull)) {
+		needsQuery := p.needsEpochs(l, l.nextPull) || p.needsRecords(l.nextPull)
+		if needsQuery && l.nextPull.isLazy {
+			if delay := p.computeLazyDeadline(l) - p.environment.Now(); delay > 0 {
+				p.task.ScheduleWithin(delay)
+				continue
+			}
+			p.countEvent("overlay.lazy_pulls")
+			l.nextPull.isLazy = false
+		}
+		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
 			if delay := latest.queriedAt + pullStallTimeout - p.environment.Now(); delay > 0 {
 				p.task.ScheduleWithin(delay)
 				continue
@@ -141,6 +211,7 @@ func (p *puller) startPulls() {
 			p.countEvent("overlay.pulls_stalled")
 		}
 		l.activePull, l.nextPull = l.nextPull, nil
+		l.activePull.isLazy = false
 		if err := p.advancePull(l); err != nil {
 			p.links.refuseLink(l, err)
 		}

@@ -2,55 +2,56 @@ package overlay
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/compact"
+)
+
+// The mean of the least time from one push on a link to the next. A change after a
+// longer pause leaves at once. Records rise to the root quickly, and descend in
+// waves: the root sets the pace, and every other host forwards its parent's push
+// at once. So a host sends about ten pushes a second, whatever the rate of change.
+const (
+	upwardPushInterval = 25 * time.Millisecond
+	rootPushInterval   = 100 * time.Millisecond
+	// wavePushInterval applies while no push arrives from the parent.
+	wavePushInterval = 2 * rootPushInterval
+	// version1PushInterval is the pace of the daemons of replica.Version1, which push on every link.
+	version1PushInterval = 400 * time.Millisecond
+	// urgentPushInterval applies to all changes but records.
+	urgentPushInterval = 20 * time.Millisecond
+	// lazySummaryInterval applies to the summaries on a lazy link.
+	lazySummaryInterval = time.Second
 )
 
 const (
-	// The mean of the least time from one push to the next: for records, for
-	// records on the few hosts that link two sites, and for all other changes. A
-	// change after a longer pause leaves at once.
-	recordPushInterval  = 400 * time.Millisecond
-	gatewayPushInterval = 100 * time.Millisecond
-	urgentPushInterval  = 20 * time.Millisecond
-	// A push reaches a host over several links, but a pull over one. Changes above
-	// these sizes are therefore announced by a summary.
+	// Outside the tree a push can reach a host over several links, but a pull over
+	// one. Changes above these sizes are therefore announced by a summary.
 	maxPushRecordCount = 8192
 	maxPushDeltaBytes  = 8 << 10
+	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
+	pushBatchSize = 1024
+
+	never time.Duration = math.MaxInt64
 )
 
-// linkSet is a set of gossip links, with one bit for each.
-type linkSet uint64
-
-// pusher holds the changes that some gossip link has not carried yet.
+// pusher describes the local replica's changes to the peers.
 type pusher struct {
 	*localHost
 	links  *linkTable
+	tree   *pushTree
 	epochs *epochExchange
 	pulls  *puller
+	task   *env.Task
 
-	changes []queuedChange
-	// indexes locates each record in changes.
-	indexes map[ring.Record]int
-	// version counts all changes of the replica.
-	version   uint64
-	task      *env.Task
-	flushedAt time.Duration
-	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
-	// all hosts would flush in phase, and every hop would cost a whole interval.
-	intervalScale float64
-}
-
-// queuedChange is an epoch delta or, if delta is nil, a record.
-type queuedChange struct {
-	delta  *epochUpdate
-	record ring.Record
-	// holders are the links whose peer is known to have the change.
-	holders linkSet
+	journal journal
+	// changeCount counts all changes of the replica.
+	changeCount uint64
 }
 
 // pushState is what one link has been told about the local replica.
@@ -58,13 +59,20 @@ type pushState struct {
 	// bit is 0 unless the link is a gossip link.
 	bit              linkSet
 	announcedCluster replica.ClusterID
-	// nextChangeIndex is the first element of pusher.changes that the link has
-	// not carried. It is meaningful only if hasSummary is true.
+	// hasSummary is false if the link's next description must be a summary.
+	hasSummary bool
+	// nextChangeIndex is the journal's first change that a link which isPushing has not carried.
 	nextChangeIndex int
-	hasSummary      bool
-	// summaryVersion is the pusher.version that the last summary described.
-	summaryVersion uint64
+	// describedCount is the pusher.changeCount that the frames so far describe.
+	describedCount      uint64
+	owesAcknowledgement bool
+	flushedAt, flushAt  time.Duration
+	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
+	// all hosts would flush in phase, and every hop would cost a whole interval.
+	intervalScale float64
 }
+
+func (l *link) isPushing() bool { return l.hasSummary && !l.isLazy && l.purpose.isGossip() }
 
 // startPushing assigns a free bit to a new gossip link and sends its first summary.
 func (p *pusher) startPushing(l *link) {
@@ -72,123 +80,152 @@ func (p *pusher) startPushing(l *link) {
 	for _, other := range p.links.gossip {
 		used |= other.bit
 	}
-	l.bit = ^used & (used + 1)
+	l.bit, l.flushedAt, l.flushAt = ^used&(used+1), longAgo, never
 	p.sendSummary(l)
 }
 
+// handleLazinessChange resumes pushes after a summary, whose pull replaces those that the link has omitted.
+func (p *pusher) handleLazinessChange(l *link) {
+	if l.isLazy {
+		p.scheduleFlush(l, lazySummaryInterval)
+	} else {
+		p.sendSummary(l)
+	}
+}
+
 func (p *pusher) queueChange(change replica.Change) {
-	p.version++
+	p.changeCount++
 	var delta *epochUpdate
-	if change.Delta != nil {
-		delta = p.epochs.addDelta(change.Delta)
+	if change.Epoch != nil {
+		delta = p.epochs.recordChange(change)
 	}
 	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil &&
-		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes) &&
-		len(p.changes)+len(change.Changed) <= maxPushRecordCount
-	if isPushable {
+		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes)
+	source := p.links.byID[change.Source]
+	isWave := source != nil && source == p.tree.parent
+	isNeeded, isIndexed := false, false
+	for _, l := range p.links.gossip {
+		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed)
+		if l.isPushing() && (!isPushable || !isTreeLink && pendingCount > maxPushRecordCount) {
+			p.countEvent("overlay.changes_summarized")
+			l.hasSummary = false
+		}
+		isNeeded, isIndexed = isNeeded || l.isPushing(), isIndexed || l.isPushing() && !isTreeLink
+		switch {
+		case !isPushable || delta != nil || !l.hasSummary:
+			p.scheduleFlush(l, urgentPushInterval)
+		case l.isPushing() && (isWave && l.peer.Supports(replica.Version2) || isTreeLink && pendingCount >= pushBatchSize):
+			p.scheduleFlush(l, 0)
+		default:
+			p.scheduleFlush(l, p.selectInterval(l))
+		}
+	}
+	if isNeeded {
 		var holders linkSet
-		if source := p.links.byID[change.Source]; source != nil {
+		if source != nil {
 			holders = source.bit
 		}
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
-		p.add(delta, change.Changed, holders)
-	} else {
-		p.countEvent("overlay.changes_summarized")
-		for _, l := range p.links.gossip {
-			l.hasSummary = false
+		p.journal.addChanges(delta, change.Changed, holders, isIndexed)
+	}
+}
+
+func (p *pusher) selectInterval(l *link) time.Duration {
+	switch {
+	case l.isLazy:
+		return lazySummaryInterval
+	case l == p.tree.parent:
+		return upwardPushInterval
+	case !l.peer.Supports(replica.Version2) && l.peer.Site == p.self.Site:
+		return version1PushInterval
+	case p.tree.parent == nil || !l.peer.Supports(replica.Version2):
+		return rootPushInterval
+	default:
+		return wavePushInterval
+	}
+}
+
+func (p *pusher) scheduleFlush(l *link, interval time.Duration) {
+	l.flushAt = min(l.flushAt, l.flushedAt+time.Duration(l.intervalScale*float64(interval)))
+	p.task.ScheduleWithin(max(0, l.flushAt-p.environment.Now()))
+}
+
+func (p *pusher) flushDueLinks() {
+	now, neededIndex, scale := p.environment.Now(), p.journal.getEndIndex(), 0.5+p.environment.Random.Float64()
+	for _, l := range p.links.gossip {
+		if l.flushAt <= now {
+			l.flushAt = never
+			if p.flushLink(l) {
+				l.flushedAt, l.intervalScale = now, scale
+			}
+		} else if l.flushAt != never {
+			p.task.ScheduleWithin(l.flushAt - now)
 		}
-		p.clearPushQueue()
+		if l.isPushing() {
+			neededIndex = min(neededIndex, l.nextChangeIndex)
+		}
 	}
-	if isPushable && delta == nil {
-		p.scheduleFlush(p.selectRecordPushInterval())
-	} else {
-		p.scheduleFlush(urgentPushInterval)
-	}
-}
-
-func (p *pusher) selectRecordPushInterval() time.Duration {
-	if slices.ContainsFunc(p.links.gossip, func(l *link) bool { return l.peer.Site != p.self.Site }) {
-		return gatewayPushInterval
-	}
-	return recordPushInterval
-}
-
-func (p *pusher) scheduleFlush(interval time.Duration) {
-	deadline := p.flushedAt + time.Duration(p.intervalScale*float64(interval))
-	p.task.ScheduleWithin(max(0, deadline-p.environment.Now()))
-}
-
-func (p *pusher) add(delta *epochUpdate, records ring.Records, holders linkSet) {
-	if delta != nil {
-		p.changes = append(p.changes, queuedChange{delta: delta, holders: holders})
-	}
-	if p.indexes == nil {
-		p.indexes = make(map[ring.Record]int)
-	}
-	for _, record := range records {
-		p.indexes[record] = len(p.changes)
-		p.changes = append(p.changes, queuedChange{record: record, holders: holders})
-	}
-}
-
-func (p *pusher) clearPushQueue() {
-	p.changes, p.indexes = nil, nil
-	for _, l := range p.links.gossip {
-		l.nextChangeIndex = 0
-	}
-}
-
-func (p *pusher) flushAllLinks() {
-	for _, l := range p.links.gossip {
-		p.flushLink(l)
-	}
-	p.clearPushQueue()
-	p.flushedAt, p.intervalScale = p.environment.Now(), 0.5+p.environment.Random.Float64()
+	p.journal.discardBefore(neededIndex)
 }
 
 // flushLink ensures that the frames sent on l describe the whole local replica.
-func (p *pusher) flushLink(l *link) {
+func (p *pusher) flushLink(l *link) (hasSent bool) {
 	switch {
-	case !l.hasSummary, !l.purpose.isGossip() && l.summaryVersion != p.version:
+	case l.isPushing():
+		return p.sendPushes(l)
+	case l.hasSummary && l.describedCount == p.changeCount:
+		return false
+	default:
 		p.sendSummary(l)
-	case l.purpose.isGossip():
-		p.sendPush(l)
+		return true
 	}
 }
 
 func (p *pusher) sendSummary(l *link) {
-	l.hasSummary, l.summaryVersion, l.nextChangeIndex = true, p.version, len(p.changes)
+	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.getEndIndex()
 	l.announcedCluster = p.getCluster()
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
-		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(),
+		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,
 	}))
 }
 
-func (p *pusher) sendPush(l *link) {
-	var body push
-	unsent := p.changes[l.nextChangeIndex:]
-	for index, change := range unsent {
-		switch {
-		case change.holders&l.bit != 0:
-		case change.delta != nil:
-			body.Epochs = append(body.Epochs, *change.delta)
-		default:
-			body.Records = append(slices.Grow(body.Records, len(unsent)-index), change.record)
+func (p *pusher) sendPushes(l *link) (hasSent bool) {
+	deltas, records := p.journal.listChanges(l.nextChangeIndex, l.bit)
+	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.getEndIndex()
+	hasChanges := len(deltas)+len(records) > 0
+	if !hasChanges && !l.owesAcknowledgement {
+		return false
+	}
+	l.owesAcknowledgement = false
+	p.environment.Counters["overlay.records_pushed"] += uint64(len(records))
+	if len(records) == 0 {
+		p.links.sendFrame(l, encodeFrame(framePush, push{Epochs: deltas}))
+	}
+	for batch := range slices.Chunk(records, pushBatchSize) {
+		body := push{Epochs: deltas, Records: batch}
+		if l.peer.Supports(replica.Version2) {
+			body.Records, body.Compact = nil, compact.Encode(batch, p.state.Epoch)
 		}
-	}
-	l.nextChangeIndex = len(p.changes)
-	if len(body.Epochs)+len(body.Records) > 0 {
 		p.links.sendFrame(l, encodeFrame(framePush, body))
+		deltas = nil
 	}
+	if hasChanges && l == p.tree.parent {
+		p.tree.expectAcknowledgement()
+	}
+	return true
 }
 
 func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
 	}
-	// A push can overtake the pull of the genesis or of a delta's base. A further
-	// pull then replaces it, and holds back the causal messages that follow.
+	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Compact != nil) {
+		l.owesAcknowledgement = true
+		p.scheduleFlush(l, wavePushInterval)
+	}
+	// A push can overtake the pull of the genesis, of a delta's base or of a member
+	// table. A further pull then replaces it, and holds back the causal messages that follow.
 	for _, update := range body.Epochs {
 		if err := p.epochs.applyEpochUpdate(l, update); errors.Is(err, replica.ErrMissingBase) {
 			p.countEvent("overlay.deltas_without_base")
@@ -199,18 +236,24 @@ func (p *pusher) handlePush(l *link, body *push) error {
 			return err
 		}
 	}
-	if p.state.Genesis() == nil {
+	records, err := p.decodeRecords(body)
+	switch {
+	case p.state.Genesis() == nil:
 		p.countEvent("overlay.pushes_before_genesis")
-		p.pulls.requestPull(l).isDigestUnknown = true
-		return nil
+	case errors.Is(err, compact.ErrUnknownTable):
+		p.countEvent("overlay.pushes_without_table")
+	case err != nil:
+		return err
+	default:
+		return p.state.MergeRecords(p.journal.markHeld(records, l.bit), l.id)
 	}
-	unknown := body.Records[:0]
-	for _, record := range body.Records {
-		if index, found := p.indexes[record]; found {
-			p.changes[index].holders |= l.bit
-		} else {
-			unknown = append(unknown, record)
-		}
+	p.pulls.requestPull(l).isDigestUnknown = true
+	return nil
+}
+
+func (p *pusher) decodeRecords(body *push) (ring.Records, error) {
+	if body.Compact == nil {
+		return body.Records, nil
 	}
-	return p.state.MergeRecords(unknown, l.id)
+	return body.Compact.Decode(p.epochs.findRecentEpoch)
 }

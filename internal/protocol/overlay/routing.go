@@ -34,6 +34,7 @@ type router struct {
 	*localHost
 	links       *linkTable
 	pushes      *pusher
+	pulls       *puller
 	direct      *directLinks
 	queues      *messageQueues
 	floodBudget *floodBudget
@@ -112,10 +113,9 @@ func (r *router) handleMessage(l *link, m *message) error {
 		return fmt.Errorf("a causal message of kind %#x precedes the link's first summary", m.Kind)
 	}
 	l.usedAt = r.environment.Now()
-	switch incomplete := cmp.Or(l.nextPull, l.activePull); {
-	case m.Kind.IsCausal() && incomplete != nil:
-		r.countEvent("overlay.messages_held")
-		r.queues.queueMessage(&incomplete.held, m)
+	switch {
+	case r.isDuplicate(m):
+	case m.Kind.IsCausal() && r.pulls.holdMessage(l, m):
 	case l.peerCluster != 0 && r.state.Genesis() == nil:
 		// The host may yet join another cluster than the sender's.
 		r.countEvent("overlay.messages_before_genesis")
@@ -125,17 +125,18 @@ func (r *router) handleMessage(l *link, m *message) error {
 	return nil
 }
 
+func (r *router) isDuplicate(m *message) bool {
+	_, isKnown := r.floods.get(floodID{m.Origin, m.Sequence})
+	return isKnown || m.Origin == r.self.Node
+}
+
 // routeMessage relays and delivers a message whose causal dependencies are met.
 func (r *router) routeMessage(source *link, m *message) {
-	if m.Origin == r.self.Node {
+	if r.isDuplicate(m) {
 		return
 	}
 	if m.Scope != 0 {
-		id := floodID{m.Origin, m.Sequence}
-		if _, isDuplicate := r.floods.get(id); isDuplicate {
-			return
-		}
-		r.floods.put(id, struct{}{})
+		r.floods.put(floodID{m.Origin, m.Sequence}, struct{}{})
 	}
 	if known, found := r.routes.get(m.Origin); !found || known.sequence-m.Sequence > maxReorderDistance {
 		r.routes.put(m.Origin, route{source.id, m.Sequence, r.environment.Now()})
@@ -182,8 +183,8 @@ func (r *router) forwardUnicast(source *link, m *message) {
 // selectNextHop returns the cheapest link toward target, which may be a new dial, or nil.
 func (r *router) selectNextHop(source *link, target hostid.Node, kind messaging.Kind) *link {
 	adjacent := cmp.Or(r.links.findLastingLink(target), findLink(r.links.direct, target))
-	// A causal message costs a ring comparison on any link but a gossip link.
-	if adjacent != nil && adjacent.isUp && (adjacent.purpose != purposeStanding || !kind.IsCausal()) {
+	// A causal message costs a ring comparison on a link that carries no pushes.
+	if adjacent != nil && adjacent.isUp && (!kind.IsCausal() || adjacent.purpose != purposeStanding && !adjacent.isLazy) {
 		return adjacent
 	}
 	if known, found := r.routes.get(target); found && (source != nil || r.environment.Now()-known.learnedAt < routeLifetime) {

@@ -164,10 +164,19 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
 		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
-			t.followWalk(current, remote, hasLostAllLinks)
+			t.followSites(current, remote, hasLostAllLinks)
 		}
 	}
 	return silentCount
+}
+
+// followSites follows path, and its fallbacks up to the first site that is not unreachable.
+func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure bool) {
+	for ; path != nil; path = path.fallback {
+		if result := t.followWalk(current, path, hasFailure); result.isConnected || !result.hasFailure && result.distance < math.MaxUint64 {
+			return
+		}
+	}
 }
 
 // followWalk visits members up to the first that has a link. Ahead of n silent

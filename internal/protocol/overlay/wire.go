@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/compact"
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
@@ -24,6 +25,7 @@ const (
 	frameMessage
 	// The following types go only to daemons that support replica.Version2.
 	framePreamble
+	frameTreeNotice
 )
 
 func encodeFrame(kind frameType, body any) []byte {
@@ -89,6 +91,8 @@ type summary struct {
 	Flags   replica.Flags     `cbor:"2,keyasint,omitempty"`
 	Epochs  epochNumbers      `cbor:"3,keyasint,omitempty"`
 	Digest  uint64            `cbor:"4,keyasint,omitempty"`
+	// IsLazy means that no pushes follow, and that the tree is expected to deliver the same state.
+	IsLazy bool `cbor:"5,keyasint,omitempty"`
 }
 
 // epochNumbers holds the number of each domain's newest epoch.
@@ -107,6 +111,8 @@ type epochUpdate struct {
 type push struct {
 	Epochs  []epochUpdate `cbor:"1,keyasint,omitempty"`
 	Records ring.Records  `cbor:"2,keyasint,omitzero"`
+	// Compact replaces Records toward a daemon that supports replica.Version2.
+	Compact *compact.Batch `cbor:"3,keyasint,omitempty"`
 }
 
 // query is one step of a pull. A link has at most one unanswered query per direction.

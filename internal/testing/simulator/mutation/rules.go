@@ -73,7 +73,7 @@ var Mutations = []Mutation{
 	removeRule("no-causal-flush",
 		Edit{"protocol/overlay/routing.go", "if kind.IsCausal() || ", "if !l.hasSummary || "}),
 	removeRule("no-causal-hold",
-		Edit{"protocol/overlay/routing.go", "m.Kind.IsCausal() && incomplete != nil", "false"}),
+		Edit{"protocol/overlay/routing.go", "m.Kind.IsCausal() && r.pulls.holdMessage(l, m)", "false"}),
 	removeRule("grant-without-relinquish",
 		returnEarly("protocol/ownership/rules.go", "relinquishSpan(span block.Span) bool", "true")),
 	removeRule("grant-to-suspended-host",

@@ -1,0 +1,233 @@
+// Package compact encodes the records of a push in about 10 bytes each, by naming
+// a host with its index in a member table that both sides hold.
+//
+// Each record is, with every number a uvarint:
+//
+//	header        1 byte: the flags below, and in the high four bits a length below 16
+//	gap           zigzag distance from the previous record's end
+//	length        unless the header holds it
+//	generation    unless hasSameGeneration
+//	counter
+//	owner, author unless hasSameHosts: 1 + the index in the concatenated tables,
+//	              or 0 followed by domain, epoch and node
+//	author epoch  if hasExplicitEpoch
+package compact
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+const (
+	hasSameHosts = 1 << iota
+	hasSameGeneration
+	// hasTableEpoch means that the author epoch is the number of the author's table.
+	// With neither flag, it is 0.
+	hasTableEpoch
+	hasExplicitEpoch
+
+	lengthShift     = 4
+	maxHeaderLength = 15
+)
+
+var (
+	// ErrUnknownTable means that the decoder lacks a table of the batch, or holds another under its number.
+	ErrUnknownTable = errors.New("compact: a member table of the batch is unknown")
+	errMalformed    = errors.New("compact: truncated or malformed record list")
+)
+
+// Batch is an encoded list of records.
+type Batch struct {
+	_      struct{} `cbor:",toarray"`
+	Tables []Table
+	// Checksum covers the identities that Rows refers to.
+	Checksum uint64
+	Rows     []byte
+}
+
+// Table names the epoch whose members a batch refers to.
+type Table struct {
+	_      struct{} `cbor:",toarray"`
+	Domain hostid.Domain
+	Number uint32
+}
+
+// hostList holds the tables of a batch, and the checksum of the references so far.
+type hostList struct {
+	tables   []*epoch.Epoch
+	checksum uint64
+}
+
+func (h *hostList) addToChecksum(id hostid.ID) {
+	var buffer [16]byte
+	binary.LittleEndian.PutUint64(buffer[:], uint64(id.Domain)<<32|uint64(id.Epoch))
+	binary.LittleEndian.PutUint64(buffer[8:], uint64(id.Node))
+	h.checksum = xxh3.HashSeed(buffer[:], h.checksum)
+}
+
+// findTable returns the table of domain, or nil, and the reference of its first member.
+func (h *hostList) findTable(domain hostid.Domain) (table *epoch.Epoch, firstReference int) {
+	firstReference = 1
+	for _, table := range h.tables {
+		if table.Domain == domain {
+			return table, firstReference
+		}
+		firstReference += len(table.Members)
+	}
+	return nil, firstReference
+}
+
+// Encode encodes records against the epochs that findEpoch returns, which may be nil.
+func Encode(records ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch) *Batch {
+	var hosts hostList
+	var previous ring.Record
+	rows := make([]byte, 0, 12*len(records))
+	for _, record := range records {
+		headerIndex, header := len(rows), byte(0)
+		gap := int32(record.First - previous.End)
+		rows = binary.AppendUvarint(append(rows, 0), uint64(uint32(gap<<1^gap>>31)))
+		if length := record.Count(); length <= maxHeaderLength {
+			header |= byte(length) << lengthShift
+		} else {
+			rows = binary.AppendUvarint(rows, uint64(length))
+		}
+		if record.Version.Generation == previous.Version.Generation {
+			header |= hasSameGeneration
+		} else {
+			rows = binary.AppendUvarint(rows, uint64(record.Version.Generation))
+		}
+		rows = binary.AppendUvarint(rows, uint64(record.Version.Counter))
+		if record.Owner == previous.Owner && record.Author == previous.Author {
+			header |= hasSameHosts
+		} else {
+			rows = hosts.appendID(hosts.appendID(rows, record.Owner, findEpoch), record.Author, findEpoch)
+		}
+		if table, _ := hosts.findTable(record.Author.Domain); table != nil && table.Number == record.AuthorEpoch {
+			header |= hasTableEpoch
+		} else if record.AuthorEpoch != 0 {
+			header |= hasExplicitEpoch
+			rows = binary.AppendUvarint(rows, uint64(record.AuthorEpoch))
+		}
+		rows[headerIndex], previous = header, record
+	}
+	batch := &Batch{Checksum: hosts.checksum, Rows: rows}
+	for _, table := range hosts.tables {
+		batch.Tables = append(batch.Tables, Table{Domain: table.Domain, Number: table.Number})
+	}
+	return batch
+}
+
+func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Domain) *epoch.Epoch) []byte {
+	h.addToChecksum(id)
+	table, firstReference := h.findTable(id.Domain)
+	if table == nil {
+		if table = findEpoch(id.Domain); table != nil {
+			h.tables = append(h.tables, table)
+		}
+	}
+	if table != nil {
+		index, found := slices.BinarySearchFunc(table.Members, id, func(member *epoch.Member, id hostid.ID) int { return member.ID.Compare(id) })
+		if found {
+			return binary.AppendUvarint(rows, uint64(firstReference+index))
+		}
+	}
+	rows = append(rows, 0)
+	for _, field := range [...]uint64{uint64(id.Domain), uint64(id.Epoch), uint64(id.Node)} {
+		rows = binary.AppendUvarint(rows, field)
+	}
+	return rows
+}
+
+// Decode returns the records, which the caller must validate. findEpoch returns nil for an epoch that it lacks.
+func (b *Batch) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, error) {
+	input := decoder{data: b.Rows}
+	for _, name := range b.Tables {
+		table := findEpoch(name)
+		if table == nil {
+			return nil, ErrUnknownTable
+		}
+		input.tables = append(input.tables, table)
+	}
+	records := make(ring.Records, 0, min(len(b.Rows)/8, ring.BatchSize))
+	var record ring.Record
+	for len(input.data) > 0 && input.err == nil {
+		if len(records) == ring.BatchSize {
+			return nil, errMalformed
+		}
+		input.readRecord(&record)
+		records = append(records, record)
+	}
+	if input.err == nil && input.checksum != b.Checksum {
+		return nil, ErrUnknownTable
+	}
+	return records, input.err
+}
+
+// decoder consumes rows. After an error it sets err and returns zeros.
+type decoder struct {
+	hostList
+	data []byte
+	err  error
+}
+
+// readRecord replaces the previous record with the next.
+func (d *decoder) readRecord(record *ring.Record) {
+	header := d.data[0]
+	d.data = d.data[1:]
+	gap, length := d.readUint32(), uint32(header>>lengthShift)
+	if length == 0 {
+		length = d.readUint32()
+	}
+	record.First = record.End + (gap>>1 ^ -(gap & 1))
+	record.End = record.First + length
+	if header&hasSameGeneration == 0 {
+		record.Version.Generation = d.readUint32()
+	}
+	record.Version.Counter = d.readUint32()
+	if header&hasSameHosts == 0 {
+		record.Owner = d.readID()
+		record.Author = d.readID()
+	}
+	record.AuthorEpoch = 0
+	if header&hasExplicitEpoch != 0 {
+		record.AuthorEpoch = d.readUint32()
+	} else if table, _ := d.findTable(record.Author.Domain); header&hasTableEpoch != 0 && table != nil {
+		record.AuthorEpoch = table.Number
+	}
+}
+
+func (d *decoder) readID() (id hostid.ID) {
+	defer func() { d.addToChecksum(id) }()
+	index := int(d.readUint32()) - 1
+	if index < 0 {
+		return hostid.ID{Domain: hostid.Domain(d.readUint32()), Epoch: d.readUint32(), Node: hostid.Node(d.readNumber(math.MaxUint64))}
+	}
+	for _, table := range d.tables {
+		if index < len(table.Members) {
+			return table.Members[index].ID
+		}
+		index -= len(table.Members)
+	}
+	d.err = ErrUnknownTable
+	return id
+}
+
+func (d *decoder) readUint32() uint32 { return uint32(d.readNumber(math.MaxUint32)) }
+
+func (d *decoder) readNumber(limit uint64) uint64 {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 || value > limit {
+		d.err = errMalformed
+		return 0
+	}
+	d.data = d.data[length:]
+	return value
+}

@@ -1,0 +1,88 @@
+package compact
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+const memberCount = 600
+
+type tableSet map[hostid.Domain]*epoch.Epoch
+
+func createTables() tableSet {
+	tables := tableSet{}
+	for domain := hostid.Domain(1); domain <= 3; domain++ {
+		tables[domain] = &epoch.Epoch{Domain: domain, Number: 5000}
+		for node := range hostid.Node(memberCount) {
+			tables[domain].Members = append(tables[domain].Members, &epoch.Member{ID: hostid.ID{Domain: domain, Node: node + 1}})
+		}
+	}
+	return tables
+}
+
+func (s tableSet) encode(records ring.Records) *Batch {
+	return Encode(records, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
+}
+
+func (s tableSet) decode(batch *Batch) (ring.Records, error) {
+	return batch.Decode(func(name Table) *epoch.Epoch { return s[name.Domain] })
+}
+
+// generateRecords draws hosts from domainCount domains of nodeCount nodes, which may exceed the tables.
+func generateRecords(random *rand.Rand, domainCount uint32, nodeCount uint64, authorEpochs ...uint32) (records ring.Records) {
+	drawID := func() hostid.ID {
+		return hostid.ID{Domain: hostid.Domain(1 + random.Uint32N(domainCount)), Node: hostid.Node(1 + random.Uint64N(nodeCount))}
+	}
+	for range 200 {
+		first := random.Uint32N(1 << 20)
+		records = append(records, ring.Record{Span: block.NewSpan(first, first+1+random.Uint32N(18)), Register: ring.Register{
+			Version: ring.Version{Generation: 1 + random.Uint32N(3), Counter: random.Uint32N(100)},
+			Owner:   drawID(), Author: drawID(), AuthorEpoch: authorEpochs[random.IntN(len(authorEpochs))],
+		}})
+	}
+	return records
+}
+
+func TestRecordsSurviveEncoding(t *testing.T) {
+	tables, random := createTables(), rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		records := generateRecords(random, 1+random.Uint32N(4), 1<<random.IntN(12), 0, 7, 5000)
+		decoded, err := tables.decode(tables.encode(records))
+		require.NoError(t, err)
+		require.Equal(t, records, decoded)
+	}
+}
+
+func TestScatteredGrantTakesAboutTenBytes(t *testing.T) {
+	records := generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 5000)
+	require.Less(t, len(createTables().encode(records).Rows), 11*len(records))
+}
+
+func TestOtherTableYieldsNoRecords(t *testing.T) {
+	tables := createTables()
+	batch := tables.encode(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 0))
+	slices.Reverse(tables[2].Members)
+	_, err := tables.decode(batch)
+	require.ErrorIs(t, err, ErrUnknownTable)
+	delete(tables, 2)
+	_, err = tables.decode(batch)
+	require.ErrorIs(t, err, ErrUnknownTable)
+}
+
+func TestTruncatedBatchIsRejected(t *testing.T) {
+	tables := createTables()
+	batch := tables.encode(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 7))
+	for len(batch.Rows) > 0 {
+		batch.Rows = batch.Rows[:len(batch.Rows)-1]
+		_, err := tables.decode(batch)
+		require.Error(t, err)
+	}
+}

@@ -1,0 +1,135 @@
+package overlay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/messaging"
+)
+
+// measureCopies returns how often the average host is sent each record.
+func (f *fleet) measureCopies() float64 {
+	const grantsPerSecond = 200
+	before := f.counters["overlay.records_pushed"]
+	f.runGrants(grantsPerSecond, time.Second)
+	f.runUntil(3*time.Second, "convergence", f.isConverged)
+	f.runFor(time.Second)
+	return float64(f.counters["overlay.records_pushed"]-before) / float64(grantsPerSecond*len(f.listRunning()))
+}
+
+func (f *fleet) findRoot() *host {
+	return f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.isRunning && current.tree.parent == nil })]
+}
+
+func TestEachRecordReachesEachHostAboutOnce(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
+	assert.InDelta(t, 1, f.measureCopies(), 0.1)
+	f.runFor(settleTime)
+	assert.Zero(t, f.counters["overlay.ring_comparisons"])
+}
+
+func TestTreeRepairsItselfAfterLosingRoots(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 200)
+	for range 5 {
+		root := f.findRoot()
+		f.killHosts(root)
+		f.runFor(settleTime)
+		f.hosts = f.listRunning()
+		require.InDelta(t, 1, f.measureCopies(), 0.01)
+	}
+}
+
+func TestPausedHostsDelayRecordsLessThanTheirLinksTakeToFail(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(5) {
+		f := startCluster(t, randomSeed, fleetCIDR, 200)
+		paused := append(f.shuffleHosts()[:10], f.findRoot())
+		f.pauseHosts(paused...)
+		f.hosts = slices.DeleteFunc(f.hosts, func(current *host) bool { return current.loop.IsPaused() })
+		f.handleMessage = func(receiver *host, _ delivery) { assert.NotZero(t, receiver.state.Ring().Digest()) }
+		f.writeRecords(f.hosts[0], 1)
+		f.hosts[0].Broadcast(messaging.Site, causalKind, 0)
+		f.runUntil(10*lazyFloodDelay, "a causal flood passes the paused hosts", func() bool {
+			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return len(current.deliveries) == 0 })
+		})
+		f.runGrants(100, time.Second)
+		f.runUntil(3*time.Second, "convergence", f.isConverged)
+		require.Zero(t, f.counters["overlay.links_failed"])
+	}
+}
+
+func TestTreeWorksAroundOlderDaemons(t *testing.T) {
+	t.Parallel()
+	for _, olderCount := range []int{1, 30, 90} {
+		f := newFleet(t, 1, fleetCIDR, 60, 40)
+		for _, current := range f.shuffleHosts()[:olderCount] {
+			current.peer.MaxVersion = 0
+		}
+		f.startHosts(f.hosts...)
+		f.foundCluster(1, f.hosts, f.hosts...)
+		f.runFor(settleTime)
+		assert.Less(t, f.measureCopies(), 1.2+5*float64(olderCount)/100)
+	}
+}
+
+func TestLoadedFleetConvergesWithinOneSecondOfAnyHeal(t *testing.T) {
+	t.Parallel()
+	faults := listFaults()
+	for _, name := range slices.Sorted(maps.Keys(faults)) {
+		for _, duration := range []time.Duration{2 * time.Second, 9 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", duration), func(t *testing.T) {
+				f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
+				assert.LessOrEqual(t, f.measureHeal(faults[name], duration, 100), time.Second)
+			})
+		}
+	}
+}
+
+func TestManySitesKeepLinksWithoutRedialing(t *testing.T) {
+	t.Parallel()
+	for _, siteSize := range []int{1, 3} {
+		f := startCluster(t, 1, smallCIDR, slices.Repeat([]int{siteSize}, 80)...)
+		f.runFor(settleTime)
+		require.True(t, isConnected(f.hosts))
+		assert.Zero(t, f.measureTraffic(func() { f.runFor(time.Minute) }))
+
+		// Neither site dials the other while the sites between them are reachable.
+		side := slices.Concat(f.hosts[:siteSize], f.hosts[40*siteSize:41*siteSize])
+		f.partitionHosts(side)
+		f.runUntil(20*time.Second, "the two sites are linked", func() bool { return isConnected(side) })
+		f.healNetwork()
+		f.runFor(3 * settleTime)
+		assert.Zero(t, f.measureTraffic(func() { f.runFor(time.Minute) }))
+	}
+}
+
+func TestSlowHandshakesShrinkTheBudgets(t *testing.T) {
+	t.Parallel()
+	countDials := func(extraDelay time.Duration) (dialCount uint64, floodDelay time.Duration) {
+		f := startCluster(t, 1, smallCIDR, 400)
+		sender := f.hosts[0]
+		sender.machine.ExtraDelay = extraDelay
+		for _, target := range f.hosts[1:] {
+			sender.Send(target.peer.Node, nonCausalKind, 0)
+			f.runFor(50 * time.Millisecond)
+		}
+		for range 30 {
+			sender.Broadcast(messaging.Site, nonCausalKind, 0)
+		}
+		return f.counters["overlay.direct_dials"], sender.DrawFloodDelay()
+	}
+	dialCount, floodDelay := countDials(0)
+	assert.Greater(t, int(dialCount), 390)
+	assert.Zero(t, floodDelay)
+	dialCount, floodDelay = countDials(slowHandshakeTime / 2)
+	assert.LessOrEqual(t, int(dialCount), maxDialCredit+20*dialCreditRate)
+	assert.Positive(t, floodDelay)
+}
