@@ -11,12 +11,14 @@ import (
 const (
 	// quorumLifetime is how long a completed export shows that the site has a quorum. Slow
 	// exports extend it, and stallTimeout.
-	quorumLifetime = time.Second
+	quorumLifetime = 3 * time.Second
 	// Without that evidence, one batch takes at most the free count divided by
 	// trialDivisor, or one address.
 	trialDivisor = 16
 	// stallTimeout is how long a batch may be pending before the host accepts no further export.
 	stallTimeout = 500 * time.Millisecond
+	// poolDelay is how long an export waits for others to share its batch.
+	poolDelay = 10 * time.Millisecond
 	// queueTimeout is how long an export waits for its batch.
 	queueTimeout = 5 * time.Second
 )
@@ -60,7 +62,7 @@ func (q *exportQueue) collectOffsets() *block.Set {
 
 func (q *exportQueue) add(offsets *block.Set, recipient ownership.Recipient, done func(Grant, bool)) {
 	q.queued = append(q.queued, &queuedExport{offsets.Copy(), recipient, done, q.host.Now() + queueTimeout})
-	q.task.ScheduleWithin(0)
+	q.task.ScheduleWithin(poolDelay)
 }
 
 // writeBatch starts its exports in one event, so they share one quorum write.
