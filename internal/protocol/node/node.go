@@ -53,7 +53,7 @@ type Config struct {
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
 	HandleStale func(reason string)
-	// WrapNetwork, if not nil, decorates the network that membership and supply use.
+	// WrapNetwork, if not nil, decorates the network that membership and refill use.
 	WrapNetwork func(messaging.Network) messaging.Network
 }
 

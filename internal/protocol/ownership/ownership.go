@@ -1,6 +1,6 @@
 // Package ownership enforces the rules for adopting and writing ring records. It
 // is the only component that changes the allocator's adopted addresses, and it
-// holds no policy: package supply decides what to transfer and when.
+// holds no policy: packages refill and claims decide what to transfer and when.
 //
 // The invariant is that every adopted address is one that the local ring gives
 // to the current identity. The safety rules are in rules.go.

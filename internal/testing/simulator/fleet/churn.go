@@ -26,7 +26,7 @@ type ChurnOptions struct {
 	// The split separates all sites, from two sevenths of Duration.
 	Duration, SplitDuration time.Duration
 	// UsesCompleteNodes runs node.Node on package simulator. Otherwise an ideal
-	// network replaces the overlay, and a fixed policy replaces package supply.
+	// network replaces the overlay, and a fixed policy replaces package refill.
 	UsesCompleteNodes bool
 }
 

@@ -16,7 +16,7 @@ import (
 // synchronize and for the resulting rounds to finish.
 const settleTime = 12 * time.Second
 
-// transferDriver is a script that makes every transfer itself, because all supply
+// transferDriver is a script that makes every transfer itself, because all refill
 // messages are dropped, and that can stop a round of site "a" before its decision.
 //
 // These scripts also run against mutants. They assert outcomes only at the end,
