@@ -1,0 +1,50 @@
+/*
+ * The guards against evidence that names a live host by mistake:
+ * internal/protocol/membership/fencehook.go, poller.go and storagewatch.go.
+ * Hosts 0 and 1 have one machine ID. The network is connected, and an operator may
+ * name any host whose daemon runs. A host that is not destroyed has containers.
+ */
+
+#include "../check.pml"
+
+/* The violation, and an event that shows that true evidence still has its effect. */
+mtype = { live_host_fenced, dead_host_fenced };
+
+/* Rules. */
+mtype = {
+  answer_without_log,  /* A host says that it is alive without waiting for its disk. */
+  ignore_shared_id,    /* The fence hook is not asked about a machine ID that two members have, */
+  remember_shared_id   /* or that an epoch has recorded as shared. */
+};
+
+byte members = BIT(0) | BIT(1);
+byte running = BIT(0) | BIT(1);
+byte destroyed, failed_disks;
+bit is_recorded_as_shared;
+
+#define ANSWERS(host) (CONTAINS(running, host) && (!CONTAINS(failed_disks, host) || IS_ENFORCED(answer_without_log)))
+#define IS_SHARED (IS_ENFORCED(ignore_shared_id) && (COUNT(members) > 1 || is_recorded_as_shared))
+
+/* The rounds that fence and retire a host. The first of them records the shared ID. */
+inline retire_host(host) {
+  if
+  :: CONTAINS(destroyed, host) -> report_event(dead_host_fenced)
+  :: else -> report_violation(live_host_fenced)
+  fi;
+  is_recorded_as_shared = is_recorded_as_shared || COUNT(members) > 1 && IS_ENFORCED(remember_shared_id);
+  REMOVE(members, host)
+}
+
+active [2] proctype host() {
+  do
+  :: d_step { !CONTAINS(destroyed, _pid) -> running = running ^ BIT(_pid) }
+  :: d_step { failed_disks = failed_disks ^ BIT(_pid) }
+  :: d_step { REMOVE(running, _pid); ADD(destroyed, _pid) }
+  :: d_step { /* reclaim --destroyed */
+       CONTAINS(members & (running | destroyed), _pid) && !ANSWERS(_pid) -> retire_host(_pid)
+     }
+  :: d_step { /* The inventory lists the machine ID once either host is destroyed. */
+       CONTAINS(members, _pid) && destroyed != 0 && !ANSWERS(_pid) && !IS_SHARED -> retire_host(_pid)
+     }
+  od
+}
