@@ -28,7 +28,9 @@ type LookupResult struct {
 // CheckResult is the reply of CheckPath.
 type CheckResult struct {
 	// HasPassed means that every host answered and all the lists are empty.
-	HasPassed       bool `json:"passed"`
+	HasPassed bool `json:"passed"`
+	// HasFindings means that the check has found a fault, whether or not every host answered.
+	HasFindings     bool `json:"has_findings"`
 	AnsweredCount   int  `json:"answered_count"`
 	AllocationCount int  `json:"allocation_count"`
 	// Duplicates lists the addresses that several hosts hold or own.
@@ -43,6 +45,9 @@ type CheckResult struct {
 	// Alarmed lists the hosts whose status shows conflicts.
 	Alarmed   []Host `json:"alarmed_hosts"`
 	Unreached []Host `json:"unreached_hosts"`
+	// SitesWithoutQuorum lists the sites of which too few voters answered. It is a
+	// finding only if the hosts that did not answer could not complete the quorum.
+	SitesWithoutQuorum []string `json:"sites_without_quorum"`
 }
 
 // Duplicate is an address with more than one holder.

@@ -27,7 +27,7 @@ type ReclaimRequest struct {
 // HostReport describes the reclaim of one host's space.
 type HostReport struct {
 	Member
-	// Missing is "evidence", "quorum", "blockers" or empty.
+	// Missing is "evidence", "quorum", "blockers", "absent_hosts", "storage" (the host is alive) or empty.
 	Missing  string `json:"missing"`
 	Blockers []Host `json:"blockers,omitempty"`
 	// IsRefused means that no evidence was recorded for the host.
@@ -52,6 +52,8 @@ type RecoverRequest struct {
 type RecoverResult struct {
 	// Sites lists the sites that received new voters.
 	Sites []string `json:"sites"`
+	// Absent lists the hosts that did not answer. The space of the destroyed hosts waits for them.
+	Absent []Host `json:"absent_hosts"`
 }
 
 // ImportFinishRequest is the body of ImportFinishPath.

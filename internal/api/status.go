@@ -63,6 +63,8 @@ type Site struct {
 	FreeEstimate int `json:"free_estimate"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`
+	// QuorumError is set if the site seems to have no quorum.
+	QuorumError string `json:"quorum_error,omitempty"`
 }
 
 // PeerProblem is a recent failure to connect with a peer.

@@ -18,9 +18,16 @@ import (
 
 const progressInterval = 500 * time.Millisecond
 
+// missingAnswersError makes the exit code 2.
+type missingAnswersError struct{ error }
+
+func (e missingAnswersError) Unwrap() error { return e.error }
+
 func (app *application) newCheckCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "check", Short: "Audit the whole fleet for duplicate addresses and disagreement; fails unless every host passes", Args: cobra.NoArgs,
+		Use: "check", Short: "Audit the whole fleet for duplicate addresses and disagreement", Args: cobra.NoArgs,
+		Long: "Audit the whole fleet for duplicate addresses and disagreement.\n\n" +
+			"The exit code is 1 for a finding, and 2 if there is none but answers are missing.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			var progress sync.WaitGroup
 			progressContext, stopProgress := context.WithCancel(command.Context())
@@ -33,10 +40,16 @@ func (app *application) newCheckCommand() *cobra.Command {
 			if err == nil {
 				err = app.printResult(result, func(text *printer) { printCheckResult(text, result) })
 			}
-			if err == nil && !result.HasPassed {
+			switch {
+			case err != nil:
+				return missingAnswersError{err}
+			case result.HasPassed:
+				return nil
+			case result.HasFindings:
 				return errors.New("the check did not pass")
+			default:
+				return missingAnswersError{fmt.Errorf("the check found no fault, but %s did not answer", formatQuantity(len(result.Unreached), "host"))}
 			}
-			return err
 		},
 	}
 }
@@ -84,6 +97,8 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	printHost := func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) }
 	printSection(text, "Hosts whose ring persistently differs from this host's: run `ringlet status` on each", result.Disagreeing, printHost)
 	printSection(text, "Hosts with conflict alarms: run `ringlet status` on each", result.Alarmed, printHost)
+	printSection(text, "Sites without a quorum: bring back their voters, or run `ringlet recover` if most are gone for good", result.SitesWithoutQuorum,
+		func(site string) { text.printRow("", "site "+site) })
 	printSection(text, "Hosts that did not answer, and are not checked", result.Unreached, printHost)
 }
 

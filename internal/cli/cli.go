@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
@@ -44,6 +45,9 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, diagn
 		failure.Message = string(failure.Code) + ": " + failure.Message
 	}
 	_, _ = fmt.Fprintln(diagnostics, "ringlet:", failure.Message)
+	if errors.As(err, new(missingAnswersError)) {
+		return 2
+	}
 	return 1
 }
 

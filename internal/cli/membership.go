@@ -61,7 +61,7 @@ func (app *application) newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "recover", Short: "Give new voters to a site that has lost a majority of them for good",
 		Long: "Give new voters to every site that has lost a majority of them for good.\n\n" +
-			"Every host of the fleet must either answer or be listed in --destroyed.",
+			"More than half of the hosts that are not listed in --destroyed must answer.\nThe space of the destroyed hosts returns once the others have answered too, at any later time.",
 		Example: "  ringlet recover --no-unknown-daemons --destroyed c-001,c-002",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
@@ -77,11 +77,15 @@ func (app *application) newRecoverCommand() *cobra.Command {
 				for _, site := range result.Sites {
 					text.printLinef("Site %s has new voters.", site)
 				}
+				if len(result.Sites) > 0 {
+					printSection(text, "The destroyed hosts' space returns once these hosts have answered or have been declared destroyed", result.Absent,
+						func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) })
+				}
 			})
 			return err
 		},
 	}
 	command.Flags().StringSliceVar(&request.Destroyed, "destroyed", nil, "every host that is gone for good with its containers, as `HOST,...`")
-	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that no host unknown to the fleet runs a daemon or containers (required)")
+	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that silent hosts are down, not cut off, and that no host unknown to the fleet runs a daemon or containers (required)")
 	return command
 }

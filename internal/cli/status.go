@@ -35,7 +35,7 @@ func printOverview(text *printer, overview api.Overview) {
 		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)
 	})
 	printKernelStatus(text, &overview.Kernel)
-	printUnreachableHosts(text, overview.UnreachableHosts)
+	printUnreachableHosts(text, overview.Sites, overview.UnreachableHosts)
 	printPeerProblems(text, "Failed connections", overview.PeerProblems)
 	printSection(text, "Notices", overview.Notices, func(notice string) { text.printLinef("  %s", notice) })
 
@@ -52,8 +52,8 @@ func printPeerProblems(text *printer, title string, problems []api.PeerProblem) 
 }
 
 // printUnreachableHosts prints one line for all hosts of a site without a quorum, since they share their explanation.
-func printUnreachableHosts(text *printer, reports []api.HostReport) {
-	var siteExplanations []string
+func printUnreachableHosts(text *printer, sites []api.Site, reports []api.HostReport) {
+	siteExplanations := listQuorumErrors(sites)
 	var hosts []api.HostReport
 	for _, report := range reports {
 		if report.Missing != "quorum" {
@@ -65,6 +65,16 @@ func printUnreachableHosts(text *printer, reports []api.HostReport) {
 	printSection(text, "Unreachable sites", siteExplanations, func(explanation string) { text.printLinef("  %s", explanation) })
 	slices.SortStableFunc(hosts, func(left, right api.HostReport) int { return right.OwnedCount - left.OwnedCount })
 	printSection(text, "Unreachable hosts", hosts, func(report api.HostReport) { printHostReport(text, "  ", report) })
+}
+
+func listQuorumErrors(sites []api.Site) []string {
+	var explanations []string
+	for _, site := range sites {
+		if site.QuorumError != "" {
+			explanations = append(explanations, site.QuorumError)
+		}
+	}
+	return explanations
 }
 
 func describeState(overview *api.Overview) string {
@@ -122,18 +132,19 @@ func listNextSteps(overview *api.Overview) []string {
 	}
 	refusalCount := len(listRefusals(overview))
 	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
-	addStepIf(len(overview.PeerProblems) > refusalCount, "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")
+	addStepIf(len(overview.PeerProblems) > refusalCount && overview.StorageError == "", "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")
 	if overview.ClusterID == "" && len(overview.PeerProblems) > 0 {
 		// The daemon's explanation would repeat the failed connections.
 		steps = append(steps, "this host joins by itself once it reaches the cluster; only if none exists yet, run `ringlet init`")
 	} else {
 		addStepIf(overview.Explanation != "", overview.Explanation)
 	}
-	addStepIf(overview.MemberCount > 1 && overview.NeighborCount == 0,
+	addStepIf(overview.MemberCount > 1 && overview.NeighborCount == 0 && overview.StorageError == "",
 		"this host reaches no peer and allocates only from its own space: check the network")
 	addStepIf(isMissing("evidence"), "repair each unreachable host; if its machine is gone for good, run `ringlet reclaim HOST --destroyed`")
 	addStepIf(isMissing("blockers"), "bring back or reclaim the hosts that are named as blockers")
-	addStepIf(isMissing("quorum"), "reconnect the site's voters; if most of them are gone for good, run `ringlet recover`")
+	addStepIf(isMissing("storage"), "repair the disk of each host whose storage failed")
+	addStepIf(isMissing("quorum") || len(listQuorumErrors(overview.Sites)) > 0, "reconnect the site's voters; if most of them are gone for good, run `ringlet recover`")
 	addStepIf(total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
 		fmt.Sprintf("less than %d%% of the block is free: reclaim stranded space, and look for leaks with `ringlet gc`", lowSpacePercent))
 	return steps

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/view"
 )
 
@@ -46,15 +47,19 @@ func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, 
 func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult, error) {
 	if !request.HasNoUnknownDaemons {
 		return api.RecoverResult{}, api.NewError(api.InvalidRequest,
-			"recovery is safe only if every running daemon appears in `ringlet members` or is reachable; confirm that with --no-unknown-daemons")
+			"recovery is safe only if each host that does not answer is down rather than cut off, and appears in `ringlet members`; confirm that with --no-unknown-daemons")
 	}
 	return runOperation(i, func(done func(api.RecoverResult, error)) {
-		i.node.Membership.Recover(membership.RecoverOptions{Destroyed: request.Destroyed}, func(result membership.RecoverResult, err error) {
+		i.node.Recovery.Recover(request.Destroyed, func(result recovery.Result, err error) {
 			sites := make([]string, len(result.Epochs))
 			for index, recovered := range result.Epochs {
 				sites[index] = recovered.Site
 			}
-			done(api.RecoverResult{Sites: sites}, err)
+			absent := make([]api.Host, len(result.Absent))
+			for index, member := range result.Absent {
+				absent[index] = view.DescribeHost(i.node.Replica, member.ID)
+			}
+			done(api.RecoverResult{Sites: sites, Absent: absent}, err)
 		})
 	})
 }

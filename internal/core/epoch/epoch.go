@@ -47,6 +47,10 @@ type Epoch struct {
 	Recovery Recovery `cbor:"11,keyasint,omitzero"`
 	// Plan is set only in the epoch that changes the address plan.
 	Plan *block.Plan `cbor:"20,keyasint,omitempty"`
+	// Absence and SharedMachineIDs are set only from cluster version 2.
+	Absence Absence `cbor:"12,keyasint,omitzero"`
+	// SharedMachineIDs lists the members' machine IDs that another host has or has had.
+	SharedMachineIDs []string `cbor:"13,keyasint,omitempty"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 
@@ -141,6 +145,9 @@ func (e *Epoch) Validate(blockSize uint32) error {
 func (e *Epoch) validateHeader(blockSize uint32) error {
 	if e == nil || e.Domain == 0 || e.Number == 0 || len(e.Site) > MaxFieldBytes {
 		return fmt.Errorf("epoch: the domain and the number must be non-zero, and the site at most %d bytes", MaxFieldBytes)
+	}
+	if !slices.IsSorted(e.Absence.Nodes) {
+		return e.wrapError(errors.New("the absent nodes are not sorted"))
 	}
 	blockSize, err := e.validatePlan(blockSize)
 	if err != nil {

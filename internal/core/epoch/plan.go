@@ -20,7 +20,7 @@ const NetworkOffset block.Offset = 0
 func (e *Epoch) addPlan(poll *PollResult) {
 	plan, owners := poll.Plan, e.listNewOwners(poll)
 	switch {
-	case plan == nil:
+	case plan == nil || e.AwaitsAbsentHosts():
 		return
 	case plan.Domain == 0 && e.takesOver(NetworkOffset):
 		selected := *plan

@@ -20,6 +20,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.removeRetired(e)
 	next.replaceVoters(next.selectVoters(poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || !slices.Equal(e.Voters, next.Voters)
+	next.Absence = next.computeAbsence(e, poll)
 	next.Records = next.computeRecords(poll)
 	next.addPlan(poll)
 	return next
@@ -27,7 +28,8 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 
 // ComputeRecovered returns the successor of e that a recovery commits. It
 // retires nobody and takes nothing over, and its poll needs only its own voters.
-func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
+// absent is sorted, and holds the hosts that neither answered nor were destroyed.
+func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot, absent []hostid.Node) *Epoch {
 	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
 	extended := *poll
 	extended.Admissions = slices.Concat(poll.Admissions, inferAdmissions(merged))
@@ -38,7 +40,10 @@ func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot) *Epoch {
 		next.Members[index] = next.assumeAdmission(member, next.Number-1)
 	}
 	next.Recovery = Recovery{Number: next.Number, Ballot: ballot}
-	// Every running host has answered, so a silent voter will not return.
+	if len(absent) > 0 {
+		next.Absence = Absence{next.Number, absent}
+	}
+	// Only a host that has answered can store the merged ring.
 	next.Voters = slices.DeleteFunc(slices.Clone(e.Voters), func(id hostid.ID) bool {
 		_, hasAnswered := poll.Responders[id]
 		return !hasAnswered
@@ -96,6 +101,7 @@ func (e *Epoch) computeTable(poll *PollResult) *Epoch {
 			next.Refuted = append(next.Refuted, member.ID)
 		}
 	}
+	next.SharedMachineIDs = next.SelectMachineIDs(poll.SharedMachineIDs)
 	return next
 }
 

@@ -16,7 +16,7 @@ const maxTakeoverCount = 16384
 // IsReclaimable reports whether a round after e takes over the ranges of owner:
 // e's pool, or a retired identity of e's domain.
 func (e *Epoch) IsReclaimable(owner hostid.ID) bool {
-	return owner.Domain == e.Domain && (owner.IsPool() || e.IsRetired(owner))
+	return owner.Domain == e.Domain && (owner.IsPool() || e.IsRetired(owner)) && !e.IsTakeoverDeferred(owner)
 }
 
 // computeRecords returns the exports and takeovers of e, whose members and

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/protocol/view"
 )
 
@@ -185,6 +186,25 @@ func (c *check) buildResult() api.CheckResult {
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
-	result.HasPassed = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(c.unreached) == 0
+	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed) > 0
+	c.checkQuorums(&result)
+	result.HasPassed = !result.HasFindings && len(c.unreached) == 0
 	return result
+}
+
+func (c *check) checkQuorums(result *api.CheckResult) {
+	answered, remaining := paxos.NodeSet{}, paxos.NodeSet{}
+	for node := range c.answered {
+		answered[node], remaining[node] = true, true
+	}
+	for node := range c.unreached {
+		remaining[node] = true
+	}
+	result.SitesWithoutQuorum = []string{}
+	for _, newest := range c.state.Epochs() {
+		if !newest.IsPollQuorum(answered) && !newest.IsSuperseded(c.state.Epochs(), c.state.Ring()) {
+			result.SitesWithoutQuorum = append(result.SitesWithoutQuorum, newest.Site)
+			result.HasFindings = result.HasFindings || !newest.IsPollQuorum(remaining)
+		}
+	}
 }

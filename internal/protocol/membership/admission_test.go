@@ -10,7 +10,7 @@ import (
 )
 
 func TestManyJoinersShareFewFloodsAndRounds(t *testing.T) {
-	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 60)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 60)
 	cluster.AddHosts("a", 100)
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(2*time.Second, cluster.ExplainStrandedSpace)
@@ -19,7 +19,7 @@ func TestManyJoinersShareFewFloodsAndRounds(t *testing.T) {
 }
 
 func TestSiteFoundedOnBothSidesOfSplitKeepsWorking(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 3, 3)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
 	left, right := cluster.AddHost("c"), cluster.AddHost("c")
 	left.Config.Seeds, right.Config.Seeds = []string{sites[0][0].Config.Endpoint}, []string{sites[1][0].Config.Endpoint}
 	cluster.Partition(append([]*simulator.Host{left}, sites[0]...), append([]*simulator.Host{right}, sites[1]...))
@@ -37,7 +37,7 @@ func TestSiteFoundedOnBothSidesOfSplitKeepsWorking(t *testing.T) {
 }
 
 func TestRenamedHostUpdatesItsRow(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 3)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	host, id := sites[0][2], sites[0][2].ID()
 	host.Crash()
 	host.Config.Name = "renamed"
@@ -48,7 +48,7 @@ func TestRenamedHostUpdatesItsRow(t *testing.T) {
 
 func TestDomainWithoutQuorumBacksOffAndResumesAfterHealing(t *testing.T) {
 	for seed := range uint64(5) {
-		cluster, sites := createCluster(t, simulator.Options{Seed: seed}, 24)
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 24)
 		joiner := cluster.AddHost("a")
 		cluster.Partition(append([]*simulator.Host{joiner}, sites[0][:8]...), sites[0][8:16], sites[0][16:])
 		cluster.RunFor(2 * time.Minute)

@@ -66,3 +66,24 @@ func (m *Membership) CheckLeave() error { return m.leaver.checkLeave() }
 // Leave waits for pending exports and for replacement as a voter, durably marks
 // the identity as left, publishes that, and calls done once.
 func (m *Membership) Leave(done func(error)) { m.leaver.startLeave(done) }
+
+// ListMissingQuorums maps each site that seems to have no quorum to an explanation. It sends nothing.
+func (m *Membership) ListMissingQuorums() map[string]string { return m.reporter.listMissingQuorums() }
+
+// ListNotices describes shared machine IDs, and recoveries that wait for absent hosts.
+func (m *Membership) ListNotices() []string { return m.reporter.listNotices() }
+
+// SetStorageFailed tells whether the log cannot be synced. While it cannot, the host
+// announces that to its peers, and does not blame them for its failed connections.
+func (m *Membership) SetStorageFailed(hasFailed bool) {
+	if m.storage.hasFailed != hasFailed {
+		m.storage.hasFailed = hasFailed
+		clear(m.health.suspects)
+		m.storage.announceFailure()
+	}
+}
+
+// GetRecoveryPort returns the interface for package recovery.
+func (m *Membership) GetRecoveryPort() RecoveryPort {
+	return RecoveryPort{&m.process, m.commands, m.poller, m.freezer, m.domains}
+}

@@ -77,7 +77,7 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 		case len(matches) == 0:
 			return nil, fmt.Errorf("no member has the name or identity %q; a host whose space was reclaimed is no longer a member, see `ringlet members`", target)
 		case len(matches) > 1:
-			return nil, fmt.Errorf("the name %q is ambiguous; use one of the identities of %s", target, formatMembers(matches))
+			return nil, fmt.Errorf("the name %q is ambiguous; use one of the identities of %s", target, FormatMembers(matches))
 		case !isResolved[matches[0].ID]:
 			isResolved[matches[0].ID] = true
 			members = append(members, matches[0])
@@ -101,7 +101,8 @@ func (c *commandChecker) resolveIdentity(id hostid.ID) []*epoch.Member {
 	}
 }
 
-func formatMembers(members []*epoch.Member) string {
+// FormatMembers names the first of members, and counts the rest.
+func FormatMembers(members []*epoch.Member) string {
 	var names []string
 	for _, member := range members[:min(len(members), maxListedCount)] {
 		names = append(names, member.String())
@@ -119,7 +120,7 @@ func (c *commandChecker) checkCommand() error {
 		return fmt.Errorf("the data directory is an old copy (%s); run the command on another host", c.identity.StaleReason)
 	case c.replica.Genesis() == nil:
 		return errors.New(c.reporter.explainNotReady())
-	case len(c.poller.probes)+len(c.waitList.waiters) >= maxCommandCount:
+	case len(c.poller.polls)+len(c.waitList.waiters) >= maxCommandCount:
 		return fmt.Errorf("the limit of %d concurrent commands is reached; retry when one has finished", maxCommandCount)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 )
 
 func (m *Membership) registerHandlers() {
@@ -32,8 +33,12 @@ func (m *Membership) registerHandlers() {
 	})
 	registerHandler(m, kindResume, m.resumer.handleResume)
 	registerHandler(m, kindDomainRequest, m.founder.handleDomainRequest)
-	registerHandler(m, kindProbe, m.poller.handleProbe)
-	registerHandler(m, kindProbeAnswer, m.poller.handleProbeAnswer)
+	registerHandler(m, kindLivenessRequest, m.poller.handleRequest)
+	registerHandler(m, kindLivenessAnswer, m.poller.handleAnswer)
+	registerHandler(m, kindUnsyncedAnswer, m.poller.handleUnsyncedAnswer)
+	// These promise nothing, so a host that may not vote handles them too.
+	messaging.Register(m.network, kindUnsyncedRequest, m.poller.handleUnsyncedRequest)
+	messaging.Register(m.network, kindStorageFailure, m.storage.handleStorageFailure)
 }
 
 // dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is frozen.
@@ -79,7 +84,7 @@ func (m *Membership) handleSplitReport(_ hostid.Node, message *splitReport) erro
 	}
 	state, now := m.domains.getDomain(message.Domain).split, m.environment.Now()
 	state.task.Cancel()
-	state.expiry, state.earliestProbe = 0, now+splitProbeInterval
+	state.expiry, state.earliestPoll = 0, now+splitPollInterval
 	if message.IsUnreachable {
 		state.expiry = now + splitRetention
 	}

@@ -84,15 +84,15 @@ func (t *domainTable) scheduleTakeovers(changed ring.Records) {
 	}
 }
 
-// scheduleSplitProbe probes the remote domain of node if a dial to it contradicts
+// scheduleSplitPoll polls the remote domain of node if a dial to it contradicts
 // what is known about that domain, or if that knowledge is getting old.
-func (t *domainTable) scheduleSplitProbe(node hostid.Node, isConnected bool) {
+func (t *domainTable) scheduleSplitPoll(node hostid.Node, isConnected bool) {
 	for _, newest := range t.replica.Epochs() {
 		if newest.Site == t.self.Site || findActiveMember(newest, node) == nil || !t.replica.HasMember(t.self.Node) {
 			continue
 		}
-		if d := t.getDomain(newest.Domain); isConnected && d.split.isUnreachable() || !isConnected && t.environment.Now() >= d.split.earliestProbe {
-			d.split.task.ScheduleWithin(t.drawDelay(splitProbeJitter))
+		if d := t.getDomain(newest.Domain); isConnected && d.split.isUnreachable() || !isConnected && t.environment.Now() >= d.split.earliestPoll {
+			d.split.task.ScheduleWithin(t.drawDelay(splitPollJitter))
 		}
 	}
 }

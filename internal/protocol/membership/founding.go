@@ -37,7 +37,9 @@ func (f *domainFounder) handleDomainRequest(from hostid.Node, request *domainReq
 }
 
 func (f *domainFounder) canFoundDomain(site string) bool {
-	return !f.identity.getAdmittedID().IsZero() && !f.identity.isLeaving && f.findSiteDomain(site) == nil && len(f.replica.Epochs()) < replica.MaxDomainCount
+	self := f.identity.getAdmittedID()
+	return !self.IsZero() && !epoch.IsKnownInactive(f.replica.Epochs(), self) &&
+		!f.identity.isLeaving && f.findSiteDomain(site) == nil && len(f.replica.Epochs()) < replica.MaxDomainCount
 }
 
 // computeFoundingDelay orders the first voter of each domain before all other

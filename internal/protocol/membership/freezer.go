@@ -8,6 +8,8 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 )
 
 // recoveryPromise is what this host has durably promised to recoveries.
@@ -68,8 +70,8 @@ func (f *freezer) isExcluded(newest *epoch.Epoch, member *epoch.Member) bool {
 
 // answerFreezeRequest makes the promise, unless a higher one exists, and only
 // then reports. The replica, which accompanies the reply, is the report,
-// with the stored writes: one may have completed at a host that the census missed.
-func (f *freezer) answerFreezeRequest(request *freezeRequest, reply *probeAnswer) {
+// with the stored writes: one may have completed at a host that the first poll missed.
+func (f *freezer) answerFreezeRequest(request *FreezeRequest, reply *LivenessAnswer) {
 	if request.Ballot.Compare(f.promise.Ballot) > 0 {
 		f.promiseRecovery(request)
 	}
@@ -83,7 +85,7 @@ func (f *freezer) answerFreezeRequest(request *freezeRequest, reply *probeAnswer
 	f.storePolledEpoch()
 }
 
-func (f *freezer) promiseRecovery(request *freezeRequest) {
+func (f *freezer) promiseRecovery(request *FreezeRequest) {
 	f.countEvent("recovery_promised")
 	next := recoveryPromise{Ballot: request.Ballot, Domains: make(map[hostid.Domain]paxos.Ballot)}
 	maps.Copy(next.Domains, f.promise.Domains)
@@ -111,8 +113,22 @@ func (f *freezer) closeOtherLinks(incarnations []uint64) {
 }
 
 // hasReachedQuorum reports whether the hosts that answered can run a round after
-// probed, or after an epoch that was decided during the probe.
-func (f *freezer) hasReachedQuorum(probed *epoch.Epoch, answered paxos.NodeSet) bool {
-	newest := f.replica.Epoch(probed.Domain)
-	return !f.isFrozen(newest) && (probed.IsPollQuorum(answered) || newest.IsPollQuorum(answered))
+// polled, or after an epoch that was decided during the poll.
+func (f *freezer) hasReachedQuorum(polled *epoch.Epoch, answered paxos.NodeSet) bool {
+	newest := f.replica.Epoch(polled.Domain)
+	return !f.isFrozen(newest) && (polled.IsPollQuorum(answered) || newest.IsPollQuorum(answered))
+}
+
+// syncUnreportedRecords makes a change durable before it is passed on, if a recovery may still need
+// its records. A crash could otherwise leave them only with hosts that have already reported.
+func (f *freezer) syncUnreportedRecords(change replica.Change) {
+	for _, newest := range f.replica.Epochs() {
+		mayBeUnreported := func(record ring.Record) bool {
+			author := f.replica.Epoch(record.Author.Domain)
+			return author == nil || !author.HasState(record.Author, epoch.Active) || newest.Absence.Contains(record.Author.Node)
+		}
+		if f.isFrozen(newest) || newest.AwaitsAbsentHosts() && (change.Epoch == newest || slices.ContainsFunc(change.Changed, mayBeUnreported)) {
+			f.environment.Log.RaiseBarrier()
+		}
+	}
 }

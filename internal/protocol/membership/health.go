@@ -30,6 +30,7 @@ type suspect struct {
 type healthTracker struct {
 	*process
 	domains *domainTable
+	storage *storageWatch
 
 	suspects map[hostid.Node]*suspect
 }
@@ -44,7 +45,10 @@ func (h *healthTracker) pruneSuspects() {
 }
 
 func (h *healthTracker) handleUnreachable(node hostid.Node) {
-	h.domains.scheduleSplitProbe(node, false)
+	if h.storage.hasFailed {
+		return
+	}
+	h.domains.scheduleSplitPoll(node, false)
 	if !h.isSuspected(node) {
 		h.suspects[node] = &suspect{}
 	}

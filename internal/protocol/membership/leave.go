@@ -15,7 +15,7 @@ const leaveTimeout = 15 * time.Second
 
 // ErrLastHost is the error of Leave when no other host could hold the cluster's state.
 var ErrLastHost = errors.New("this is the last active host of the cluster, so no host can take over its space and its vote; " +
-	"to end the cluster, stop the daemon and delete its data directory")
+	"to end the cluster, stop the daemon and run `ringlet reset`")
 
 // leaver runs `ringlet leave`.
 type leaver struct {
@@ -37,7 +37,7 @@ func (l *leaver) startLeave(done func(error)) {
 	case l.identity.hasLeft():
 		l.publishLeave(done)
 	default:
-		l.probeBeforeLeave(done)
+		l.pollBeforeLeave(done)
 	}
 }
 
@@ -62,17 +62,17 @@ func (l *leaver) isLastHost() bool {
 	})
 }
 
-// probeBeforeLeave refuses a leave that a domain could not record, while it can still be undone.
-func (l *leaver) probeBeforeLeave(done func(error)) {
+// pollBeforeLeave refuses a leave that a domain could not record, while it can still be undone.
+func (l *leaver) pollBeforeLeave(done func(error)) {
 	epochs := append(l.listVotingEpochs(), l.identity.findOwnDomain())
 	findWithoutQuorum := func(answered paxos.NodeSet) int {
-		return slices.IndexFunc(epochs, func(probed *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(probed, answered) })
+		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
 	}
-	l.poller.startProbe(&probeRun{
-		targets: listRecentVoters(epochs...), timeout: 2 * probeTimeout,
-		isSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
-		done: func(answers probeAnswers) {
-			if index := findWithoutQuorum(answers.collectNodes()); index >= 0 {
+	l.poller.startPoll(&LivenessPoll{
+		Targets: ListRecentVoters(epochs...), Timeout: 2 * livenessTimeout,
+		IsSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
+		Done: func(answers LivenessAnswers) {
+			if index := findWithoutQuorum(answers.CollectNodes()); index >= 0 {
 				l.refuseLeave(errors.New(l.reporter.explainMissingQuorum(epochs[index])), done)
 			} else {
 				l.awaitReplacement(done)

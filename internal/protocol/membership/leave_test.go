@@ -13,7 +13,7 @@ import (
 
 func TestWholeSiteLeavesAtOnce(t *testing.T) {
 	for seed := range uint64(10) {
-		cluster, sites := createCluster(t, simulator.Options{Seed: seed}, 3, 1+int(seed%5))
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 3, 1+int(seed%5))
 		var calls []*simulator.Call[struct{}]
 		for _, host := range sites[1] {
 			calls = append(calls, host.Leave())
@@ -28,7 +28,7 @@ func TestWholeSiteLeavesAtOnce(t *testing.T) {
 }
 
 func TestLastHostOfClusterCannotLeave(t *testing.T) {
-	cluster, _ := createCluster(t, simulator.Options{}, 2, 2)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 2, 2)
 	for _, host := range cluster.Hosts[1:] {
 		require.NoError(t, host.Leave().Wait().Err)
 		cluster.RequireWithin(5*time.Second, cluster.ExplainStrandedSpace)
@@ -38,7 +38,7 @@ func TestLastHostOfClusterCannotLeave(t *testing.T) {
 }
 
 func TestLeaveWithoutQuorumIsRefusedAndHostServesAgain(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	host := sites[0][4]
 	cluster.Isolate(sites[0][3:]...)
 	cluster.RunFor(10 * time.Second)
@@ -50,7 +50,7 @@ func TestLeaveWithoutQuorumIsRefusedAndHostServesAgain(t *testing.T) {
 }
 
 func TestInvitedHostWaitsForRoundBeforeLeaving(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 4, 1)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 1)
 	invited := sites[0][slices.IndexFunc(sites[0], func(host *simulator.Host) bool { return !getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })]
 	hasAnswered := false
 	cluster.InterceptMessage = func(message *simulator.Message) {

@@ -13,7 +13,6 @@
 package membership
 
 import (
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -22,25 +21,26 @@ import (
 // Membership is one host's part in the membership protocol.
 type Membership struct {
 	process
-	fenceHook    FenceHook
-	isRecovering bool
+	fenceHook FenceHook
 
-	identity  *identityKeeper
-	staleness *staleDetector
-	admission *admitter
-	exports   *exporter
-	writer    *writeSender
-	leaver    *leaver
-	health    *healthTracker
-	resumer   *resumer
-	founder   *domainFounder
-	freezer   *freezer
-	poller    *poller
-	waitList  *waitList
-	commands  *commandChecker
-	reporter  *reporter
-	reclaimer *reclaimer
-	domains   *domainTable
+	identity   *identityKeeper
+	staleness  *staleDetector
+	admission  *admitter
+	exports    *exporter
+	writer     *writeSender
+	leaver     *leaver
+	health     *healthTracker
+	resumer    *resumer
+	founder    *domainFounder
+	freezer    *freezer
+	poller     *poller
+	waitList   *waitList
+	commands   *commandChecker
+	reporter   *reporter
+	reclaimer  *reclaimer
+	domains    *domainTable
+	storage    *storageWatch
+	machineIDs *machineIDIndex
 }
 
 // Start begins to join, as self.
@@ -72,6 +72,7 @@ func (m *Membership) Subscribe(observer func()) {
 func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
 func (m *Membership) handleChange(change replica.Change) {
+	m.freezer.syncUnreportedRecords(change)
 	if !m.isRunning() || m.staleness.detectStaleRecords(change) || m.staleness.detectLostRanges(change) {
 		return
 	}
@@ -101,11 +102,9 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 	if id == m.identity.ID.Domain {
 		m.exports.restartExports()
 	}
-	// The epoch may have suspended or added a host that a small domain borrows.
+	// Any domain may borrow a host of this one, wait for it, or share its machine ID.
 	for _, newest := range m.replica.Epochs() {
-		if newest.Domain == id || newest.HasBorrowedVoters() || len(newest.Voters) <= epoch.MinVoterCount {
-			m.domains.getDomain(newest.Domain).scheduler.scheduleRound()
-		}
+		m.domains.getDomain(newest.Domain).scheduler.scheduleRound()
 	}
 	m.health.pruneSuspects()
 	m.waitList.scheduleWaiters()
@@ -114,7 +113,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	delete(m.health.suspects, peer.Node)
 	m.resumer.scheduleResume(peer)
-	m.domains.scheduleSplitProbe(peer.Node, true)
+	m.domains.scheduleSplitPoll(peer.Node, true)
 }
 
 func (m *Membership) handleSynchronized(messaging.Peer) {

@@ -22,14 +22,22 @@ const (
 	kindNotice
 	kindResume
 	kindDomainRequest
-	kindProbe
-	kindProbeAnswer
+	kindLivenessRequest
+	kindLivenessAnswer
 	_ // Package bootstrap uses these four.
 	_
 	_
 	_
 	kindHeartbeat
 	kindSplitReport
+	_ // Package recovery uses this one.
+)
+
+// The kinds that are not causal, so that a host with a failed disk can send and handle them.
+const (
+	kindStorageFailure messaging.Kind = 0x90 + iota
+	kindUnsyncedRequest
+	kindUnsyncedAnswer
 )
 
 // validator is implemented by the messages that can be malformed after decoding.
@@ -234,13 +242,14 @@ func validateSite(site string) error {
 	return nil
 }
 
-// probe asks hosts whether they are running. With Freeze it also asks for a recovery's promise.
-type probe struct {
+// livenessRequest asks hosts whether they are running. With Freeze it also asks for a recovery's promise.
+type livenessRequest struct {
 	Token  uint64         `cbor:"1,keyasint"`
-	Freeze *freezeRequest `cbor:"2,keyasint,omitempty"`
+	Freeze *FreezeRequest `cbor:"2,keyasint,omitempty"`
 }
 
-type freezeRequest struct {
+// FreezeRequest asks a host for the promise of a recovery.
+type FreezeRequest struct {
 	Ballot    paxos.Ballot    `cbor:"1,keyasint"`
 	Domains   []hostid.Domain `cbor:"2,keyasint"`
 	Destroyed []hostid.ID     `cbor:"3,keyasint,omitempty"`
@@ -248,7 +257,8 @@ type freezeRequest struct {
 	Incarnations []uint64 `cbor:"4,keyasint"`
 }
 
-type probeAnswer struct {
+// LivenessAnswer is the answer of one host to a LivenessPoll.
+type LivenessAnswer struct {
 	Token       uint64       `cbor:"1,keyasint"`
 	Host        introduction `cbor:"2,keyasint"`
 	Incarnation uint64       `cbor:"3,keyasint"`
@@ -259,6 +269,17 @@ type probeAnswer struct {
 	Writes []storedWrite `cbor:"6,keyasint,omitempty"`
 }
 
-func (a *probeAnswer) validate(from hostid.Node, blockSize uint32) error {
+func (a *LivenessAnswer) validate(from hostid.Node, blockSize uint32) error {
 	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
+}
+
+// unsyncedAnswer says only that the host runs, so it does not wait for the log.
+type unsyncedAnswer struct {
+	Token uint64    `cbor:"1,keyasint"`
+	ID    hostid.ID `cbor:"2,keyasint,omitzero"`
+}
+
+// storageFailure says that hosts are alive but cannot write to their disks. Without Nodes it means the sender.
+type storageFailure struct {
+	Nodes []hostid.Node `cbor:"1,keyasint,omitempty"`
 }

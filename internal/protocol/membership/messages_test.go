@@ -25,7 +25,7 @@ func TestMalformedMessageChangesNothing(t *testing.T) {
 		{"not a host of domain", kindWriteRequest, createExportRequest(foreignID, 110)},
 		{"requests the admission of", kindWriteRequest, admission},
 		{"not an identity of that node", kindAnswer, answer{Host: introduction{ID: localID}}},
-		{"describes host", kindProbeAnswer, probeAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
+		{"describes host", kindLivenessAnswer, LivenessAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
 		{"checksum", kindProposal, proposal{Header: firstHeader, Value: codec.Encode(epoch.Delta{Domain: 1, Number: 2})}},
 		{"exceeds the limit", kindDomainRequest, domainRequest{Site: string(make([]byte, 1025))}},
 	} {
@@ -56,8 +56,8 @@ func FuzzMessage(f *testing.F) {
 		kindSplitReport:          splitReport{1, true},
 		kindResume:               resume{},
 		kindDomainRequest:        domainRequest{Site: "b"},
-		kindProbe:                probe{1, &freezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
-		kindProbeAnswer:          probeAnswer{Host: host, Writes: writes},
+		kindLivenessRequest:      livenessRequest{1, &FreezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
+		kindLivenessAnswer:       LivenessAnswer{Host: host, Writes: writes},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))
 	}

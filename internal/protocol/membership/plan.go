@@ -24,7 +24,8 @@ func (m *Membership) SchedulePlanRound(domain hostid.Domain) {
 
 // needsPlanRound reports whether a change is proposed, or a block has no owners.
 func (d domainScope) needsPlanRound() bool {
-	return d.replica.Plan().Domain == d.id && (d.findProposedPlan() != nil || d.replica.Ring().CountOwned(hostid.ID{}) > 0)
+	return d.replica.Plan().Domain == d.id && !d.getNewestEpoch().AwaitsAbsentHosts() &&
+		(d.findProposedPlan() != nil || d.replica.Ring().CountOwned(hostid.ID{}) > 0)
 }
 
 func (d domainScope) findProposedPlan() *block.Plan {

@@ -13,39 +13,61 @@ import (
 )
 
 const (
-	probeTimeout = 1500 * time.Millisecond
-	// probeAttemptCount is how often a probe is sent within its timeout.
-	probeAttemptCount = 3
+	livenessTimeout = 1500 * time.Millisecond
+	// livenessAttemptCount is how often a poll is sent within its timeout.
+	livenessAttemptCount = 3
+	// maxUnsyncedCount limits the connections that one attempt opens to declared hosts.
+	maxUnsyncedCount = 512
 )
 
-// probeRun finds out which hosts are reachable, for an operator command.
-type probeRun struct {
-	// targets lists the hosts to ask. Nil asks every host, until the timeout.
-	targets []hostid.Node
-	freeze  *freezeRequest
-	timeout time.Duration
-	// isSufficient, if set, ends the run before all targets have answered.
-	isSufficient func(answered paxos.NodeSet) bool
-	done         func(answers probeAnswers)
+// LivenessPoll finds out which hosts are reachable. Unlike the poll of a round, it decides nothing.
+type LivenessPoll struct {
+	// Targets lists the hosts to ask. Nil asks every host, until the timeout.
+	Targets []hostid.Node
+	// Declared lists the hosts that an operator calls destroyed. If they are silent,
+	// they are also asked in a way that does not depend on their disks.
+	Declared []hostid.ID
+	Freeze   *FreezeRequest
+	Timeout  time.Duration
+	// IsSufficient, if set, ends the poll before all targets have answered.
+	IsSufficient func(answered paxos.NodeSet) bool
+	Done         func(answers LivenessAnswers)
 
+	storage *storageWatch
+	// unsynced holds the identities of the hosts that have sent an unsyncedAnswer.
+	unsynced     map[hostid.Node]hostid.ID
 	token        uint64
-	answers      probeAnswers
+	answers      LivenessAnswers
 	attemptCount int
 	timer        env.Timer
 }
 
-type probeAnswers map[hostid.Node]*probeAnswer
+// IsAlive reports whether the finished poll has shown that the identity id still runs.
+func (p *LivenessPoll) IsAlive(id hostid.ID) bool {
+	if answer := p.answers[id.Node]; answer != nil {
+		return answer.Host.ID == id
+	}
+	if current, found := p.unsynced[id.Node]; found {
+		return current == id
+	}
+	return p.storage.hasFailedStorage(id.Node)
+}
+
+// LivenessAnswers holds the answer of each host.
+type LivenessAnswers map[hostid.Node]*LivenessAnswer
 
 // poller asks hosts whether they are running, and answers that question.
 type poller struct {
 	*process
 	freezer  *freezer
 	identity *identityKeeper
+	storage  *storageWatch
 
-	probes map[uint64]*probeRun
+	polls map[uint64]*LivenessPoll
 }
 
-func (a probeAnswers) collectNodes() paxos.NodeSet {
+// CollectNodes returns the hosts that answered.
+func (a LivenessAnswers) CollectNodes() paxos.NodeSet {
 	nodes := make(paxos.NodeSet, len(a))
 	for node := range a {
 		nodes[node] = true
@@ -53,36 +75,77 @@ func (a probeAnswers) collectNodes() paxos.NodeSet {
 	return nodes
 }
 
-func (a probeAnswers) listNodes() []hostid.Node { return slices.Sorted(maps.Keys(a)) }
-
-func (p *poller) startProbe(run *probeRun) {
-	run.token, run.answers = p.environment.Random.Uint64(), probeAnswers{}
-	run.targets = slices.Compact(slices.Sorted(slices.Values(run.targets)))
-	p.probes[run.token] = run
-	p.sendProbe(run)
+// BuildPollResult returns what the answers to a FreezeRequest report.
+func (a LivenessAnswers) BuildPollResult() *epoch.PollResult {
+	result := &epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder)}
+	for _, node := range a.ListNodes() {
+		addToPollResult(result, a[node].Host, a[node].Writes)
+	}
+	return result
 }
 
-func (p *poller) sendProbe(run *probeRun) {
-	if run.attemptCount == probeAttemptCount {
-		p.finishProbe(run)
+// ListNodes returns the hosts that answered, sorted.
+func (a LivenessAnswers) ListNodes() []hostid.Node { return slices.Sorted(maps.Keys(a)) }
+
+func (p *poller) startPoll(run *LivenessPoll) {
+	run.token, run.answers = p.environment.Random.Uint64(), LivenessAnswers{}
+	run.Targets = slices.Compact(slices.Sorted(slices.Values(run.Targets)))
+	run.storage, run.unsynced = p.storage, make(map[hostid.Node]hostid.ID)
+	p.polls[run.token] = run
+	p.sendRequest(run)
+}
+
+func (p *poller) sendRequest(run *LivenessPoll) {
+	if run.attemptCount == livenessAttemptCount {
+		p.finishPoll(run)
 		return
 	}
+	if run.attemptCount > 0 {
+		p.askWithoutLog(run)
+	}
 	run.attemptCount++
-	run.timer = p.environment.AfterFunc(run.timeout/probeAttemptCount, func() { p.sendProbe(run) })
-	if message := (probe{run.token, run.freeze}); run.targets == nil {
-		p.network.Broadcast(messaging.Fleet, kindProbe, message)
+	run.timer = p.environment.AfterFunc(run.Timeout/livenessAttemptCount, func() { p.sendRequest(run) })
+	if message := (livenessRequest{run.token, run.Freeze}); run.Targets == nil {
+		p.network.Broadcast(messaging.Fleet, kindLivenessRequest, message)
 	} else {
-		p.network.Multicast(messaging.Fleet, slices.Clone(run.targets), kindProbe, message)
+		p.network.Multicast(messaging.Fleet, slices.Clone(run.Targets), kindLivenessRequest, message)
 	}
 }
 
-func (p *poller) finishProbe(run *probeRun) {
-	delete(p.probes, run.token)
-	run.done(run.answers)
+// askWithoutLog asks the silent declared hosts over connections that wait for neither host's log.
+func (p *poller) askWithoutLog(run *LivenessPoll) {
+	silent := slices.DeleteFunc(slices.Clone(run.Declared), func(id hostid.ID) bool {
+		_, hasAnswered := run.unsynced[id.Node]
+		return hasAnswered || run.answers[id.Node] != nil || p.hasEnded(id)
+	})
+	// Successive attempts begin at opposite ends of a long list.
+	if run.attemptCount%2 == 0 {
+		slices.Reverse(silent)
+	}
+	for _, id := range silent[:min(len(silent), maxUnsyncedCount)] {
+		p.network.SendUnsynced(id.Node, kindUnsyncedRequest, livenessRequest{Token: run.token})
+	}
 }
 
-func (p *poller) handleProbe(from hostid.Node, message *probe) error {
-	reply := probeAnswer{Token: message.Token, Incarnation: p.self.Incarnation}
+func (p *poller) handleUnsyncedRequest(from hostid.Node, message *livenessRequest) error {
+	p.network.SendUnsynced(from, kindUnsyncedAnswer, unsyncedAnswer{message.Token, p.identity.ID})
+	return nil
+}
+
+func (p *poller) handleUnsyncedAnswer(from hostid.Node, message *unsyncedAnswer) error {
+	if run := p.polls[message.Token]; run != nil {
+		run.unsynced[from] = message.ID
+	}
+	return nil
+}
+
+func (p *poller) finishPoll(run *LivenessPoll) {
+	delete(p.polls, run.token)
+	run.Done(run.answers)
+}
+
+func (p *poller) handleRequest(from hostid.Node, message *livenessRequest) error {
+	reply := LivenessAnswer{Token: message.Token, Incarnation: p.self.Incarnation}
 	if message.Freeze != nil {
 		p.freezer.answerFreezeRequest(message.Freeze, &reply)
 	} else if p.identity.hasIdentity() {
@@ -92,30 +155,30 @@ func (p *poller) handleProbe(from hostid.Node, message *probe) error {
 	for _, newest := range p.freezer.listFrozenEpochs() {
 		reply.Frozen = append(reply.Frozen, newest.Domain)
 	}
-	p.network.Send(from, kindProbeAnswer, reply)
+	p.network.Send(from, kindLivenessAnswer, reply)
 	return nil
 }
 
-func (p *poller) handleProbeAnswer(from hostid.Node, message *probeAnswer) error {
-	run := p.probes[message.Token]
+func (p *poller) handleAnswer(from hostid.Node, message *LivenessAnswer) error {
+	run := p.polls[message.Token]
 	if run == nil {
 		return nil
 	}
 	run.answers[from] = message
-	index, isTarget := slices.BinarySearch(run.targets, from)
+	index, isTarget := slices.BinarySearch(run.Targets, from)
 	if !isTarget {
 		return nil
 	}
-	run.targets = slices.Delete(run.targets, index, index+1)
-	if len(run.targets) == 0 || run.isSufficient != nil && run.isSufficient(run.answers.collectNodes()) {
+	run.Targets = slices.Delete(run.Targets, index, index+1)
+	if len(run.Targets) == 0 || run.IsSufficient != nil && run.IsSufficient(run.answers.CollectNodes()) {
 		run.timer.Stop()
-		p.finishProbe(run)
+		p.finishPoll(run)
 	}
 	return nil
 }
 
-// listRecentVoters returns the nodes that a poll of each epoch needs.
-func listRecentVoters(epochs ...*epoch.Epoch) []hostid.Node {
+// ListRecentVoters returns the nodes that a poll of each epoch needs.
+func ListRecentVoters(epochs ...*epoch.Epoch) []hostid.Node {
 	var nodes []hostid.Node
 	for _, newest := range epochs {
 		nodes = slices.Concat(nodes, listNodes(newest.Voters), listNodes(newest.PreviousVoters))

@@ -100,10 +100,10 @@ func (d domainScope) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id
 
 func (d domainScope) isVoter() bool { return d.getNewestEpoch().Voters.Contains(d.self.Node) }
 
-// findSiteDomain returns the newest epoch of the lowest domain of site, or nil.
+// findSiteDomain returns the newest epoch of the lowest domain of site that a host can join, or nil.
 func (p *process) findSiteDomain(site string) *epoch.Epoch {
 	for _, newest := range p.replica.Epochs() {
-		if newest.Site == site {
+		if newest.Site == site && !newest.IsDefunct(p.replica.Epochs()) {
 			return newest
 		}
 	}

@@ -19,7 +19,7 @@ type reclaimRun struct {
 	members     []*epoch.Member
 	isDestroyed bool
 	hasQuorum   map[hostid.Domain]bool
-	// isAlive holds the targets that answered the probe or refuted the evidence.
+	// isAlive holds the targets that answered the poll or refuted the evidence.
 	isAlive map[hostid.ID]bool
 	// declaredUnder maps each target whose evidence was published to the epoch at that time.
 	declaredUnder map[hostid.ID]uint32
@@ -47,28 +47,31 @@ func (r *reclaimer) reclaimHosts(targets []string, destroyed bool, done func([]H
 	}
 	run := &reclaimRun{r, members, destroyed, map[hostid.Domain]bool{}, map[hostid.ID]bool{}, map[hostid.ID]uint32{}}
 	var nodes []hostid.Node
+	var declared []hostid.ID
 	var epochs []*epoch.Epoch
 	for _, member := range members {
 		if !r.hasEnded(member.ID) {
-			nodes = append(nodes, member.ID.Node)
+			nodes, declared = append(nodes, member.ID.Node), append(declared, member.ID)
 		}
 		if newest := r.replica.Epoch(member.ID.Domain); !slices.Contains(epochs, newest) {
 			epochs = append(epochs, newest)
 		}
 	}
-	r.poller.startProbe(&probeRun{targets: append(nodes, listRecentVoters(epochs...)...), timeout: probeTimeout, done: func(answers probeAnswers) {
-		for _, probed := range epochs {
-			run.hasQuorum[probed.Domain] = r.freezer.hasReachedQuorum(probed, answers.collectNodes())
+	liveness := &LivenessPoll{Targets: append(nodes, ListRecentVoters(epochs...)...), Timeout: livenessTimeout, Declared: declared}
+	liveness.Done = func(answers LivenessAnswers) {
+		for _, polled := range epochs {
+			run.hasQuorum[polled.Domain] = r.freezer.hasReachedQuorum(polled, answers.CollectNodes())
 		}
-		run.publishEvidence(answers)
+		run.publishEvidence(liveness)
 		r.waitList.waitUntil(declarationTimeout, run.isSettled, func(bool) { done(run.createReports(), nil) })
-	}})
+	}
+	r.poller.startPoll(liveness)
 }
 
-func (r *reclaimRun) publishEvidence(answers probeAnswers) {
+func (r *reclaimRun) publishEvidence(liveness *LivenessPoll) {
 	for _, member := range r.members {
 		id := member.ID
-		r.isAlive[id] = answers[id.Node] != nil && answers[id.Node].Host.ID == id
+		r.isAlive[id] = liveness.IsAlive(id)
 		if r.isDestroyed && r.acceptsDeclaration(id) {
 			r.declaredUnder[id] = r.reclaimer.replica.Epoch(id.Domain).Number
 			r.reclaimer.domains.declareDestroyed(id)
@@ -111,7 +114,7 @@ func (r *reclaimRun) createReports() []HostReport {
 		report := r.reclaimer.reporter.createReport(newest, member, blockers[member], r.hasQuorum[newest.Domain])
 		report.IsRefused = r.isDestroyed && !r.reclaimer.hasEnded(member.ID)
 		switch {
-		case r.reclaimer.hasEnded(member.ID):
+		case r.reclaimer.hasEnded(member.ID), report.Missing == NeedsStorage && r.declaredUnder[member.ID] == 0:
 		case r.isAlive[member.ID]:
 			report.Missing = NeedsEvidence
 			report.Explanation = "the host is alive: it has just answered; to remove it, run `ringlet leave` on it"

@@ -14,10 +14,10 @@ import (
 )
 
 func TestReportsNameWhatIsMissing(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 5, 3)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)
 	blocker, remote := sites[0][3], sites[1][0]
 	blocker.Pause()
-	dead := destroyHosts(sites[0][4])[0]
+	dead := simulator.DestroyHosts(sites[0][4])[0]
 	cluster.RunFor(20 * time.Second)
 
 	report := remote.Reclaim(false, dead).Wait().Result[0]
@@ -46,10 +46,10 @@ func TestReportsNameWhatIsMissing(t *testing.T) {
 }
 
 func TestHostThatMissesProbeRefutesEvidenceInPoll(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	alive := sites[0][4]
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.To != alive || message.Type != "probe" {
+		if message.To != alive || message.Type != "poll" {
 			message.Deliver()
 		}
 	}
@@ -63,7 +63,7 @@ func TestHostThatMissesProbeRefutesEvidenceInPoll(t *testing.T) {
 }
 
 func TestReclaimResolvesNames(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 7)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
 	runReclaim := func(targets ...string) (reports []membership.HostReport, err error) {
 		isDone := false
 		sites[0][0].Node.Membership.Reclaim(targets, true, func(result []membership.HostReport, cause error) {
@@ -72,7 +72,7 @@ func TestReclaimResolvesNames(t *testing.T) {
 		require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
 		return reports, err
 	}
-	dead, wiped := destroyHosts(sites[0][6])[0], sites[0][5].ID()
+	dead, wiped := simulator.DestroyHosts(sites[0][6])[0], sites[0][5].ID()
 	_, err := runReclaim("a-6", "a-66")
 	require.ErrorContains(t, err, `"a-66"`)
 	for range 2 {
@@ -89,9 +89,9 @@ func TestReclaimResolvesNames(t *testing.T) {
 }
 
 func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 6)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 6)
 	voters := listVoters(cluster, sites[0][0])
-	dead := destroyHosts(voters[5])[0]
+	dead := simulator.DestroyHosts(voters[5])[0]
 	voters[4].Node.Membership.SetFenceHook(func(hosts []*epoch.Member, done func([]hostid.ID)) {
 		require.Len(t, hosts, 1)
 		done([]hostid.ID{dead, voters[0].ID()})
@@ -101,7 +101,7 @@ func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {
 }
 
 func TestEveryHostReportsUnreachableSite(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 12, 4)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 12, 4)
 	cluster.IsolateSite("b")
 	for _, duration := range []time.Duration{30 * time.Second, 5 * time.Minute} {
 		cluster.RunFor(duration)

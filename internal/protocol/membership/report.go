@@ -6,7 +6,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
 )
 
 // Requirement names what the reclaim of a host's space is waiting for.
@@ -18,6 +17,10 @@ const (
 	NeedsEvidence Requirement = "evidence"
 	NeedsQuorum   Requirement = "quorum"
 	NeedsBlockers Requirement = "blockers"
+	// NeedsStorage means that the host is alive, and that its disk has failed.
+	NeedsStorage Requirement = "storage"
+	// NeedsAbsentHosts means that a recovery still waits for the rings of hosts that did not answer it.
+	NeedsAbsentHosts Requirement = "absent_hosts"
 )
 
 const stateRetired = "retired"
@@ -42,19 +45,25 @@ type HostReport struct {
 // reporter explains to the operator what the host is waiting for.
 type reporter struct {
 	*process
-	domains  *domainTable
-	health   *healthTracker
-	freezer  *freezer
-	identity *identityKeeper
+	storage    *storageWatch
+	machineIDs *machineIDIndex
+	domains    *domainTable
+	health     *healthTracker
+	freezer    *freezer
+	identity   *identityKeeper
 }
 
 func (r *reporter) listUnreachableHosts() []HostReport {
+	if r.storage.hasFailed {
+		// No frame leaves this host, so its peers only seem silent.
+		return nil
+	}
 	var reports []HostReport
 	for _, newest := range r.replica.Epochs() {
 		isUnreachable := r.domains.getDomain(newest.Domain).split.isUnreachable()
 		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && r.estimateQuorum(newest)
 		for _, member := range newest.Members {
-			if member.State != epoch.Active || isUnreachable || r.health.isSuspected(member.ID.Node) {
+			if member.State != epoch.Active || isUnreachable || r.health.isSuspected(member.ID.Node) || r.storage.hasFailedStorage(member.ID.Node) {
 				reports = append(reports, r.createReport(newest, member, blockers[member], hasQuorum))
 			}
 		}
@@ -63,12 +72,10 @@ func (r *reporter) listUnreachableHosts() []HostReport {
 }
 
 // estimateQuorum is false if polls of newest keep failing, or if this host has
-// failed to dial too many of its voters.
+// failed to dial too many of the voters that are still active.
 func (r *reporter) estimateQuorum(newest *epoch.Epoch) bool {
-	unsuspected := paxos.NodeSet{}
-	for _, node := range listRecentVoters(newest) {
-		unsuspected[node] = !r.health.isSuspected(node)
-	}
+	unsuspected := newest.CollectActiveVoters(r.replica.Epochs())
+	maps.DeleteFunc(unsuspected, func(node hostid.Node, _ bool) bool { return r.health.isSuspected(node) })
 	rounds := r.domains.getDomain(newest.Domain).scheduler
 	isFailing := rounds.pollCount >= stalledAttemptCount && r.environment.Now() < rounds.roundExpiry+stallRetention
 	return !isFailing && !r.freezer.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
@@ -87,16 +94,25 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 	switch {
 	case isRetired && report.OwnedCount == 0:
 		report.Explanation = "the host is retired and its space has been reclaimed"
+	case r.storage.hasFailedStorage(member.ID.Node) && !newest.IsFencedOrRetired(member.ID):
+		report.Missing = NeedsStorage
+		report.Explanation = fmt.Sprintf("storage failed: the host was alive within the last %s, but cannot write to its disk; "+
+			"its containers keep their addresses, so repair the disk and do not declare it destroyed", storageFailureRetention)
 	case !hasQuorum:
 		report.Missing, report.Explanation = NeedsQuorum, r.explainMissingQuorum(newest)
 	case !newest.IsFencedOrRetired(member.ID):
 		report.Missing = NeedsEvidence
 		report.Explanation = fmt.Sprintf("the host is unreachable, but there is no evidence that it is gone; "+
 			"if its machine and containers are gone for good, run `ringlet reclaim %s --destroyed`", member.ID)
+		if r.machineIDs.getShared()[member.MachineID] {
+			report.Explanation += fmt.Sprintf("; the fence hook is not asked, because another host has or had its machine ID %q", member.MachineID)
+		}
 	case len(blockers) > 0:
 		report.Missing = NeedsBlockers
 		report.Explanation = fmt.Sprintf("the host is fenced, but these blockers may hold an unreported grant from it: %s; "+
-			"start them, or declare them destroyed if they are gone for good", formatMembers(blockers))
+			"start them, or declare them destroyed if they are gone for good", FormatMembers(blockers))
+	case newest.IsTakeoverDeferred(member.ID):
+		report.Missing, report.Explanation = NeedsAbsentHosts, r.explainAbsence(newest)
 	default:
 		report.Explanation = "nothing is missing; the next rounds reclaim the host's space"
 	}
@@ -140,4 +156,39 @@ func (r *reporter) findAllBlockers() map[*epoch.Member][]*epoch.Member {
 		maps.Copy(blockers, newest.FindBlockers())
 	}
 	return blockers
+}
+
+// listMissingQuorums maps each site that seems to have no quorum to an explanation.
+func (r *reporter) listMissingQuorums() map[string]string {
+	explanations := make(map[string]string)
+	for _, newest := range r.replica.Epochs() {
+		isMissing := r.domains.getDomain(newest.Domain).split.isUnreachable() || !r.estimateQuorum(newest)
+		if isMissing && !r.storage.hasFailed && !newest.IsSuperseded(r.replica.Epochs(), r.replica.Ring()) {
+			explanations[newest.Site] = r.explainMissingQuorum(newest)
+		}
+	}
+	return explanations
+}
+
+func (r *reporter) listNotices() []string {
+	notices := r.machineIDs.explainShared()
+	for _, newest := range r.replica.Epochs() {
+		if newest.AwaitsAbsentHosts() {
+			notices = append(notices, r.explainAbsence(newest))
+		}
+	}
+	return notices
+}
+
+func (r *reporter) explainAbsence(recovered *epoch.Epoch) string {
+	var absent []*epoch.Member
+	for _, newest := range r.replica.Epochs() {
+		for _, member := range newest.Members {
+			if member.State != epoch.Fenced && recovered.Absence.Contains(member.ID.Node) {
+				absent = append(absent, member)
+			}
+		}
+	}
+	return fmt.Sprintf("site %q was recovered, and its stranded space returns once these hosts have answered or have been declared destroyed: %s",
+		recovered.Site, FormatMembers(absent))
 }

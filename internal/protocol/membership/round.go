@@ -221,7 +221,7 @@ func (r *round) handleTimeout() {
 func (r *round) sendProposal() {
 	r.coordinator.countEvent("proposal_sent")
 	value := r.proposer.SelectValue(func() []byte {
-		r.result.Checkpoint, r.result.Epochs = r.coordinator.replica.Ring(), r.coordinator.replica.Epochs()
+		r.coordinator.scheduler.completeResult(&r.result)
 		r.coordinator.addPlanToPoll(&r.result)
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})

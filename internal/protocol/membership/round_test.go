@@ -10,7 +10,7 @@ import (
 )
 
 func TestFailedRoundsDoNotSlowReclaimAfterHealing(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{HasFenceHook: true}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, 5)
 	cluster.Partition(sites[0][:2], sites[0][2:])
 	sites[0][4].Destroy()
 	cluster.RunFor(10 * time.Minute)
@@ -21,7 +21,7 @@ func TestFailedRoundsDoNotSlowReclaimAfterHealing(t *testing.T) {
 
 // Every message waits for up to 3 s, as on a machine without spare CPU.
 func TestMassJoinFinishesWhenMessagesAreSlow(t *testing.T) {
-	cluster, _ := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 3)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 3)
 	noticeCount := 0
 	cluster.InterceptMessage = func(message *simulator.Message) {
 		if message.To == cluster.Hosts[0] && message.Type == "notice" {

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -34,12 +35,15 @@ const (
 	reasonRetirement roundReason = "retirement"
 	reasonTakeover   roundReason = "takeover"
 	reasonVoters     roundReason = "voters"
+	reasonAbsence    roundReason = "absence"
+	reasonMachineID  roundReason = "machine_id"
 )
 
 // scheduler decides when this host, as a voter, coordinates a round. Only
 // liveness depends on it.
 type scheduler struct {
 	domainScope
+	machineIDs  *machineIDIndex
 	freezer     *freezer
 	voter       *voter
 	coordinator *coordinator
@@ -48,6 +52,8 @@ type scheduler struct {
 	task     *env.Task
 	evidence map[hostid.ID]heldEvidence
 	slowdown slowdown
+	// reports maps the absent hosts whose rings this process has received to their epoch.Absence.Since.
+	reports map[hostid.Node]uint32
 	epochState
 }
 
@@ -89,6 +95,10 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonUndecided
 	case s.voter.holdsUnrecordedAdmission():
 		return reasonAdmission
+	case len(s.reports) > 0 || newest.Absence.HaveAllEnded(s.replica.Epochs()):
+		return reasonAbsence
+	case s.machineIDs.needsRecording(newest):
+		return reasonMachineID
 	case hasUnblockedMember(newest):
 		return reasonRetirement
 	case s.hasReclaimableRange():
@@ -197,12 +207,15 @@ func (s *scheduler) resetScheduler(isUnchanged bool) {
 	newest, previous := s.getNewestEpoch(), *s
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
+	maps.DeleteFunc(s.reports, func(node hostid.Node, since uint32) bool {
+		return since != newest.Absence.Since || !newest.Absence.Contains(node)
+	})
 	s.epochState = epochState{}
 	s.slowdown.exponent = max(0, previous.slowdown.exponent-1)
 	if !isUnchanged {
 		return
 	}
-	if reason := s.findRoundReason(); reason == reasonTakeover || reason == reasonVoters {
+	if reason := s.findRoundReason(); reason == reasonTakeover || reason == reasonVoters || reason == reasonMachineID {
 		s.ineffectiveReason, s.ineffectiveCount = reason, previous.ineffectiveCount+1
 	}
 }
@@ -218,5 +231,21 @@ func (s *scheduler) holdEvidence(from hostid.Node, ids []hostid.ID) {
 		if isUnfencedMember(s.getNewestEpoch(), id) {
 			s.evidence[id] = heldEvidence{s.environment.Now() + evidenceRetention, id.Node == from}
 		}
+	}
+}
+
+func (s *scheduler) holdReport(node hostid.Node, since uint32) {
+	s.reports[node] = since
+	s.scheduleRound()
+}
+
+// completeResult adds to the answers of a poll what the coordinator itself knows.
+func (s *scheduler) completeResult(result *epoch.PollResult) {
+	result.Checkpoint, result.Epochs, result.Reported = s.replica.Ring(), s.replica.Epochs(), make(map[hostid.Node]bool)
+	for node := range s.reports {
+		result.Reported[node] = true
+	}
+	if s.replica.Version() >= replica.Version2 {
+		result.SharedMachineIDs = s.machineIDs.getShared()
 	}
 }

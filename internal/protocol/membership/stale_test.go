@@ -24,7 +24,7 @@ func TestFounderRestoredFromBeforeInitAdoptsNothing(t *testing.T) {
 }
 
 func TestAnswerThatLogLacksProvesStateStale(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{CIDR: "10.32.0.0/16"}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 5)
 	host := sites[0][4]
 	image := host.Disk.CopyImage()
 	sites[0][3].CutPower()
@@ -36,7 +36,7 @@ func TestAnswerThatLogLacksProvesStateStale(t *testing.T) {
 }
 
 func TestCoalescedGrantThatLogLacksProvesStateStale(t *testing.T) {
-	cluster, sites := createCluster(t, simulator.Options{}, 3)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	// The first voter owns the first share, next to that of the second.
 	voters := listVoters(cluster, sites[0][0])
 	recipient, donor := voters[0], voters[1]

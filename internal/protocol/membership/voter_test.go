@@ -42,12 +42,12 @@ func TestRecoveryPromiseFreezesDomainAcrossRestart(t *testing.T) {
 	h := newMockHost(t)
 	require.True(t, h.AcceptsFrom(peerID.Node))
 	require.NoError(t, h.deliverMessage(peerID, kindWriteRequest, createExportRequest(peerID, 110)))
-	freeze := probe{Freeze: &freezeRequest{Ballot: paxos.Ballot{Counter: 1}, Domains: []hostid.Domain{1}, Destroyed: []hostid.ID{peerID}}}
-	require.NoError(t, h.deliverMessage(foreignID, kindProbe, freeze))
+	freeze := livenessRequest{Freeze: &FreezeRequest{Ballot: paxos.Ballot{Counter: 1}, Domains: []hostid.Domain{1}, Destroyed: []hostid.ID{peerID}}}
+	require.NoError(t, h.deliverMessage(foreignID, kindLivenessRequest, freeze))
 	for _, restarted := range restartBothWays(t, h) {
 		require.False(t, restarted.AcceptsFrom(peerID.Node))
-		require.NoError(t, restarted.deliverMessage(foreignID, kindProbe, freeze))
-		require.Len(t, restarted.sent[0].(probeAnswer).Writes, 1, "the export may have completed")
+		require.NoError(t, restarted.deliverMessage(foreignID, kindLivenessRequest, freeze))
+		require.Len(t, restarted.sent[0].(LivenessAnswer).Writes, 1, "the export may have completed")
 		for kind, body := range map[messaging.Kind]any{
 			kindPoll: poll{Header: firstHeader}, kindWriteRequest: createExportRequest(peerID, 110), kindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
 		} {

@@ -12,23 +12,25 @@ import (
 // New returns a component that is idle until Start.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica) *Membership {
 	m := &Membership{
-		process:   process{environment: environment, network: network, replica: state},
-		identity:  new(identityKeeper),
-		staleness: new(staleDetector),
-		admission: new(admitter),
-		exports:   new(exporter),
-		writer:    new(writeSender),
-		leaver:    new(leaver),
-		health:    new(healthTracker),
-		resumer:   new(resumer),
-		founder:   new(domainFounder),
-		freezer:   new(freezer),
-		poller:    new(poller),
-		waitList:  new(waitList),
-		commands:  new(commandChecker),
-		reporter:  new(reporter),
-		reclaimer: new(reclaimer),
-		domains:   new(domainTable),
+		process:    process{environment: environment, network: network, replica: state},
+		identity:   new(identityKeeper),
+		staleness:  new(staleDetector),
+		admission:  new(admitter),
+		exports:    new(exporter),
+		writer:     new(writeSender),
+		leaver:     new(leaver),
+		health:     new(healthTracker),
+		resumer:    new(resumer),
+		founder:    new(domainFounder),
+		freezer:    new(freezer),
+		poller:     new(poller),
+		waitList:   new(waitList),
+		commands:   new(commandChecker),
+		reporter:   new(reporter),
+		reclaimer:  new(reclaimer),
+		domains:    new(domainTable),
+		storage:    new(storageWatch),
+		machineIDs: new(machineIDIndex),
 	}
 	p := &m.process
 	p.isRunning = m.isRunning
@@ -38,20 +40,23 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.exports = exporter{process: p, writer: m.writer, identity: m.identity, domains: m.domains, waitList: m.waitList}
 	*m.writer = writeSender{process: p, identity: m.identity, health: m.health}
 	*m.leaver = leaver{process: p, identity: m.identity, commands: m.commands, reporter: m.reporter, domains: m.domains, freezer: m.freezer, poller: m.poller, exports: m.exports, waitList: m.waitList}
-	*m.health = healthTracker{process: p, domains: m.domains}
+	*m.health = healthTracker{process: p, domains: m.domains, storage: m.storage}
 	*m.resumer = resumer{process: p, domains: m.domains}
 	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity}
 	*m.freezer = freezer{process: p, identity: m.identity, domains: m.domains}
-	*m.poller = poller{process: p, freezer: m.freezer, identity: m.identity}
+	*m.poller = poller{process: p, freezer: m.freezer, identity: m.identity, storage: m.storage}
 	*m.waitList = waitList{process: p}
 	*m.commands = commandChecker{process: p, identity: m.identity, reporter: m.reporter, poller: m.poller, waitList: m.waitList}
-	*m.reporter = reporter{process: p, domains: m.domains, health: m.health, freezer: m.freezer, identity: m.identity}
+	*m.reporter = reporter{process: p, domains: m.domains, health: m.health, freezer: m.freezer, identity: m.identity, storage: m.storage, machineIDs: m.machineIDs}
 	*m.reclaimer = reclaimer{process: p, commands: m.commands, poller: m.poller, freezer: m.freezer, waitList: m.waitList, domains: m.domains, reporter: m.reporter}
 	*m.domains = domainTable{process: p, freezer: m.freezer}
+	*m.storage = storageWatch{process: p, expiries: make(map[hostid.Node]time.Duration), unrelayed: make(map[hostid.Node]bool)}
+	*m.machineIDs = machineIDIndex{process: p}
+	m.storage.announceTask, m.storage.relayTask = env.NewTask(environment, m.storage.announceFailure), env.NewTask(environment, m.storage.relayFailures)
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
 	m.health.suspects = make(map[hostid.Node]*suspect)
 	m.founder.foundings = make(map[string]bool)
-	m.poller.probes = make(map[uint64]*probeRun)
+	m.poller.polls = make(map[uint64]*LivenessPoll)
 	m.resumer.task = p.newTask(m.resumer.broadcastResume)
 	m.admission.retry = m.resumer.newRetry(admissionRetryDelay, m.admission.requestAdmission)
 	m.exports.retry = m.resumer.newRetry(exportRetryDelay, m.exports.resendExports)
@@ -74,18 +79,19 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	scope := domainScope{&m.process, id}
 	*d.voter = voter{domainScope: scope, scheduler: d.scheduler}
 	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler}
-	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices}
+	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
 	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter}
 	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health}
-	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains}
-	*d.split = splitDetector{domainScope: scope, poller: m.poller}
+	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains, storage: m.storage, machineIDs: m.machineIDs}
+	*d.split = splitDetector{domainScope: scope, poller: m.poller, storage: m.storage}
 	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
+	d.scheduler.reports = make(map[hostid.Node]uint32)
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
 	d.notices.reportTask = m.newTask(d.notices.reportUnreachable)
 	d.notices.declarations = make(map[hostid.ID]time.Duration)
-	d.split.task = m.newTask(d.split.probeSplit)
+	d.split.task = m.newTask(d.split.pollVoters)
 	d.hook.task, d.hook.fenceHook = m.newTask(d.hook.runFenceHook), &m.fenceHook
 	return d
 }

@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/planning"
+	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -65,6 +66,7 @@ type Node struct {
 	Overlay    *overlay.Overlay
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
+	Recovery   *recovery.Recovery
 	Ownership  *ownership.Ownership
 	Planner    *planning.Planner
 	Refill     *refill.Refill
@@ -90,6 +92,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		network = config.WrapNetwork(network)
 	}
 	n.Membership = membership.New(environment, network, n.Replica)
+	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership.GetRecoveryPort())
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.Membership.MarkSynchronized,
@@ -131,6 +134,7 @@ func (n *Node) Start(afterReboot bool) error {
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)
+	n.Recovery.Start()
 	n.Ownership.Start()
 	n.Refill.Start(self.Node)
 	n.Claims.Start()

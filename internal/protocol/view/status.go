@@ -45,6 +45,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	for _, record := range host.Membership.PendingExports() {
 		overview.PendingExportCount += record.Count()
 	}
+	overview.Notices = append(overview.Notices, host.Membership.ListNotices()...)
 	for _, problem := range host.Overlay.ListProblems() {
 		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})
 	}
@@ -70,6 +71,9 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 	for _, newest := range host.Replica.Epochs() {
 		getSite(newest.Site).MemberCount += len(newest.Members)
 		getSite(newest.Site).FreeEstimate += host.Refill.EstimateFreeCount(newest.Domain)
+	}
+	for name, explanation := range host.Membership.ListMissingQuorums() {
+		getSite(name).QuorumError = explanation
 	}
 	for _, report := range unreachable {
 		site := getSite(report.Site)

@@ -122,8 +122,18 @@ func (h *Host) BreakDisk() {
 	h.Disk.SetBroken(true)
 }
 
-// RepairDisk undoes BreakDisk.
+// HangDisk makes every fsync block, as on a frozen file system.
+func (h *Host) HangDisk() {
+	h.Tracef("disk hung")
+	h.Disk.SetHung(true)
+}
+
+// RepairDisk undoes BreakDisk and HangDisk.
 func (h *Host) RepairDisk() {
+	if h.Disk.IsHung() {
+		h.Tracef("disk resumed")
+		h.Disk.SetHung(false)
+	}
 	if h.Disk.IsBroken() {
 		h.Tracef("disk repaired")
 		h.Disk.SetBroken(false)

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/recovery"
 )
 
 // fenceHookLatency is the run time of the simulated fence hook.
@@ -50,9 +51,9 @@ func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membershi
 }
 
 // Recover runs `ringlet recover` with evidence for destroyedIDs.
-func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[membership.RecoverResult] {
-	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[membership.RecoverResult]) {
-		h.Node.Membership.Recover(membership.RecoverOptions{Destroyed: formatIDs(destroyedIDs)}, call.sendDurableReply)
+func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[recovery.Result] {
+	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[recovery.Result]) {
+		h.Node.Recovery.Recover(formatIDs(destroyedIDs), call.sendDurableReply)
 	})
 }
 

@@ -18,6 +18,9 @@ var ErrFailed = errors.New("simulated disk: the write or the fsync failed")
 // ErrTimeout is the result of a sync that has not finished at a request's deadline.
 var ErrTimeout = errors.New("simulated disk: the fsync did not finish in time")
 
+// stallTimeout is how long a sync waits for a hung device before it fails.
+const stallTimeout = 1500 * time.Millisecond
+
 // minCompactionBytes is the least log size that triggers a snapshot.
 const minCompactionBytes = 256 << 10
 
@@ -52,6 +55,8 @@ type Disk struct {
 	// isBroken is the state of the device. hasFailed is set by the first sync on
 	// a broken device, and cleared by a snapshot on a working one.
 	isBroken, hasFailed bool
+	// isHung means that the device completes nothing. isStalled is set once a sync has waited stallTimeout for it.
+	isHung, isStalled bool
 }
 
 // Open attaches a process and replays the stored entries into restore.
@@ -64,7 +69,7 @@ func (d *Disk) Open(process Process, restore func(env.EntryKind, []byte) error) 
 func (d *Disk) Crash(survivorCount int) {
 	d.image.dropSuffix(d.CountUnsynced() - survivorCount)
 	d.durable += uint64(survivorCount)
-	d.last = d.durable
+	d.last, d.isStalled = d.durable, false
 	d.process, d.waiters, d.isSyncing, d.hasFailed = Process{}, nil, false, false
 }
 
@@ -93,8 +98,8 @@ func (d *Disk) Sync(sequence uint64, done func(error)) {
 	switch {
 	case d.IsDurable(sequence):
 		done(nil)
-	case d.hasFailed:
-		done(ErrFailed)
+	case d.Err() != nil:
+		done(d.Err())
 	default:
 		d.waiters = append(d.waiters, waiter{sequence, done})
 		if !d.isSyncing {
@@ -106,11 +111,22 @@ func (d *Disk) Sync(sequence uint64, done func(error)) {
 }
 
 func (d *Disk) finishSync(target uint64) {
-	if d.isBroken {
+	switch {
+	case d.isHung:
+		d.process.Loop.PostAfter(stallTimeout, func() {
+			d.isStalled = d.isHung
+			d.resumeWaiters()
+		})
+		return
+	case d.isBroken:
 		d.hasFailed = true
-	} else {
+	default:
 		d.durable = max(d.durable, target)
 	}
+	d.resumeWaiters()
+}
+
+func (d *Disk) resumeWaiters() {
 	waiters := d.waiters
 	d.waiters, d.isSyncing = nil, false
 	for _, next := range waiters {
@@ -118,12 +134,34 @@ func (d *Disk) finishSync(target uint64) {
 	}
 }
 
-// Err returns ErrFailed from a failed sync until the snapshot that repairs the log.
+// Err returns ErrFailed from a failed sync until the snapshot that repairs the log,
+// and ErrTimeout while a sync is stalled.
 func (d *Disk) Err() error {
 	if d.hasFailed {
 		return ErrFailed
 	}
+	if d.isStalled {
+		return ErrTimeout
+	}
 	return nil
+}
+
+// IsHung reports whether the device completes no write.
+func (d *Disk) IsHung() bool { return d.isHung }
+
+// SetHung makes the device complete nothing, or ends that. The entries of a sync
+// that has failed meanwhile then become durable after all.
+func (d *Disk) SetHung(isHung bool) {
+	d.isHung = isHung
+	if !isHung && d.isStalled {
+		d.process.Loop.Post(func() {
+			d.isStalled = d.isStalled && d.isHung
+			d.Sync(d.last, func(error) {})
+		})
+	}
+	if !isHung && d.hasFailed {
+		d.RequestSnapshot()
+	}
 }
 
 // IsBroken reports whether the device fails writes.
@@ -153,7 +191,7 @@ func (d *Disk) CompactIfLarge() {
 }
 
 func (d *Disk) writeSnapshot() {
-	if d.isBroken {
+	if d.isBroken || d.isHung {
 		return
 	}
 	d.process.Snapshot(func() { d.image = Image{} }, d.image.appendEntry)

@@ -35,7 +35,7 @@ type idealHost struct {
 	peer         messaging.Peer
 	loop         *clock.Loop
 	disk         disk.Disk
-	handlers     [messaging.SupplyKinds]messaging.Handler
+	handlers     [256]messaging.Handler
 	observer     messaging.Observer
 	appliedCount int
 

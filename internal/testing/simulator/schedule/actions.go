@@ -44,6 +44,7 @@ var allActions = []action{
 	{"schedule.heal", 4, func(r *run) { r.Heal() }},
 
 	{"schedule.failed_fsync", 1, (*run).breakDisk},
+	{"schedule.hung_fsync", 1, func(r *run) { r.interruptHost((*simulator.Host).HangDisk, (*simulator.Host).RepairDisk) }},
 	{"schedule.snapshot", 2, func(r *run) { r.drawHost().Disk.RequestSnapshot() }},
 	{"schedule.empty_disk", 1, (*run).wipeDisk},
 	{"schedule.copy_disk", 1, (*run).copyDisk},
@@ -58,6 +59,8 @@ var allActions = []action{
 	{"schedule.evidence", 3, func(r *run) { r.declareEvidence(r.drawHost()) }},
 	{initAction, 1, func(r *run) { r.drawHost().Init() }},
 	{"schedule.recover", 3, (*run).recoverIfPermitted},
+	{"schedule.lose_quorum", 1, (*run).loseQuorumDuringRepair},
+	{"schedule.empty_site", 1, (*run).emptySite},
 }
 
 // allocateBurst asks for more than the host has, so that space must move.
@@ -175,9 +178,11 @@ func (r *run) copyDisk() {
 	r.images[host] = host.Disk.CopyImage()
 }
 
-func (r *run) joinHost() {
+func (r *run) joinHost() { r.joinSite(drawElement(r, r.sites)) }
+
+func (r *run) joinSite(site string) {
 	if len(r.FilterHosts((*simulator.Host).IsAlive)) < maxHostCount {
-		host := r.AddHost(drawElement(r, r.sites))
+		host := r.AddHost(site)
 		r.configureHost(host)
 		r.AfterFunc(0, func() { host.AllocateNext() })
 	}

@@ -6,8 +6,8 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -52,7 +52,7 @@ func (r *run) startRecovery(coordinator *simulator.Host) {
 	call := coordinator.Recover(r.listEvidence(coordinator)...)
 	if r.isHealed {
 		// A call that is still running may freeze a domain again after this one succeeds.
-		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[membership.RecoverResult]) bool { return !earlier.IsRunning() })
+		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[recovery.Result]) bool { return !earlier.IsRunning() })
 	}
 	r.recoveries = append(r.recoveries, call)
 }
@@ -60,7 +60,7 @@ func (r *run) startRecovery(coordinator *simulator.Host) {
 // hasUnfinishedRecovery reports whether a recover has not succeeded. It may have
 // left domains frozen, so the operator must run it again.
 func (r *run) hasUnfinishedRecovery() bool {
-	return slices.ContainsFunc(r.recoveries, func(call *simulator.Call[membership.RecoverResult]) bool { return !call.IsDone || call.Err != nil })
+	return slices.ContainsFunc(r.recoveries, func(call *simulator.Call[recovery.Result]) bool { return !call.IsDone || call.Err != nil })
 }
 
 // runOperatorCommands does what a healed cluster cannot do by itself. It never

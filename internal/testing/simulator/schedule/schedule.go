@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -40,7 +40,7 @@ type run struct {
 	// hasLostHosts is true once a host has vanished without leaving.
 	hasLostHosts bool
 	traps        []*messageTrap
-	recoveries   []*simulator.Call[membership.RecoverResult]
+	recoveries   []*simulator.Call[recovery.Result]
 	isHealed     bool
 	images       map[*simulator.Host]disk.Image
 }

@@ -1,0 +1,44 @@
+package epoch
+
+import (
+	"slices"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/ring"
+)
+
+// IsKnownInactive reports whether epochs show id as suspended, fenced or retired,
+// and no other identity of its node as active.
+func IsKnownInactive(epochs []*Epoch, id hostid.ID) bool {
+	return !hasNodeRow(epochs, id.Node, func(member *Member) bool { return member.State == Active }) &&
+		slices.ContainsFunc(epochs, func(newest *Epoch) bool {
+			return newest.Domain == id.Domain && (newest.FindMember(id) != nil || newest.IsRetired(id))
+		})
+}
+
+// CollectActiveVoters returns the recent voters of e that epochs do not show as inactive.
+func (e *Epoch) CollectActiveVoters(epochs []*Epoch) paxos.NodeSet {
+	active := paxos.NodeSet{}
+	for _, voter := range slices.Concat(e.Voters, e.PreviousVoters) {
+		if !IsKnownInactive(epochs, voter) {
+			active[voter.Node] = true
+		}
+	}
+	return active
+}
+
+// IsDefunct reports whether the domain has neither members nor a quorum. A new host
+// of its site then joins another domain, which a member founds if necessary.
+func (e *Epoch) IsDefunct(epochs []*Epoch) bool {
+	return !slices.ContainsFunc(e.Members, func(member *Member) bool { return member.State != Fenced }) &&
+		!e.IsPollQuorum(e.CollectActiveVoters(epochs))
+}
+
+// IsSuperseded reports whether nothing needs the domain's quorum: it is defunct, owns
+// no address of state, and its site has a domain that is not defunct.
+func (e *Epoch) IsSuperseded(epochs []*Epoch, state *ring.Ring) bool {
+	return e.IsDefunct(epochs) &&
+		!slices.ContainsFunc(state.ListOwners(), func(owner hostid.ID) bool { return owner.Domain == e.Domain }) &&
+		slices.ContainsFunc(epochs, func(other *Epoch) bool { return other.Site == e.Site && !other.IsDefunct(epochs) })
+}
