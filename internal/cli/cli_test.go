@@ -82,7 +82,7 @@ func TestCommandsNameAnUnreachableHost(t *testing.T) {
 	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
 	address := hosts[2].MustAllocate("web-1")
 	hosts[2].Stop()
-	require.Regexp(t, `did not answer.*\n +a-3`, runOnHost(t, hosts[0], 1, "check"))
+	require.Regexp(t, `did not answer.*\n +a-3`, runOnHost(t, hosts[0], 2, "check"))
 	require.Regexp(t, `(?s)unknown.*a-3`, runOnHost(t, hosts[0], 1, "lookup", address.String()))
 	overview := hosts[0].WaitUntil("an unreachable host", func(overview api.Overview) bool { return len(overview.UnreachableHosts) == 1 })
 	require.Positive(t, overview.Sites[0].StrandedCount)

@@ -65,6 +65,7 @@ func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {
 
 func (i *instance) monitorStorageHealth() {
 	i.store.MonitorHealth(i.lifetime, func(err error) {
+		i.loop.Post(func() { i.node.Membership.SetStorageFailed(err != nil) })
 		if err != nil {
 			i.logger.Error("storage has failed", "error", err)
 		} else {

@@ -80,11 +80,11 @@ func TestRecoveredEpochRetiresNobodyAndOutranksLostEpochs(t *testing.T) {
 	for _, id := range destroyed {
 		poll.Evidence[id] = true
 	}
-	lost := h.ComputeRecovered(poll, paxos.Ballot{Counter: 1})
+	lost := h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}, nil)
 	require.Greater(t, lost.Number, h.Number+epoch.RecoveryGap)
 	require.Greater(t, lost.Generation, uint32(40+epoch.RecoveryGap))
 
-	h.Epoch = h.ComputeRecovered(poll, paxos.Ballot{Counter: 2})
+	h.Epoch = h.ComputeRecovered(poll, paxos.Ballot{Counter: 2}, nil)
 	require.NoError(t, h.Validate(blockSize))
 	require.Equal(t, lost.Number+epoch.RecoveryGap, h.Number)
 	require.Len(t, h.Members, 5)

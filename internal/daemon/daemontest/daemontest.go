@@ -47,7 +47,7 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	require.NoError(t, err)
 	site, _, _ := strings.Cut(name, "-")
 	host := &Host{t: t, Config: daemon.Config{
-		Name: name, Site: site, Listen: "127.0.0.1:0", KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
+		Name: name, Site: site, MachineID: directory, Listen: "127.0.0.1:0", KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
 		InitListenDuration: time.Millisecond,
 		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run")},
 	}}

@@ -145,7 +145,7 @@ func TestCheckReportsEachKindOfFault(t *testing.T) {
 	var progress api.CheckProgress
 	fleet.scheduler.AfterFunc(time.Second, func() { progress = hosts[0].GetProgress() })
 	require.Equal(t, api.CheckResult{
-		AnsweredCount: 31, AllocationCount: 32,
+		HasFindings: true, SitesWithoutQuorum: []string{}, AnsweredCount: 31, AllocationCount: 32,
 		Duplicates: []api.Duplicate{
 			{Address: netip.MustParseAddr("10.32.8.5"), Holders: []api.Holder{{Host: hosts[1].self.Host, AllocationID: "container"}, {Host: hosts[2].self.Host, AllocationID: "duplicate"}}},
 			{Address: netip.MustParseAddr("10.32.0.9"), Holders: []api.Holder{{Host: hosts[0].self.Host}, {Host: hosts[3].self.Host}}},

@@ -43,7 +43,7 @@ type hookCaller struct {
 func (h *hookCaller) scheduleFenceHook() {
 	var suspended []*epoch.Member
 	if newest := h.getNewestEpoch(); *h.fenceHook != nil && (h.isVoter() || newest.HasState(h.identity.getAdmittedID(), epoch.Active)) {
-		suspended = slices.DeleteFunc(listMembersInState(newest, epoch.Suspended), func(member *epoch.Member) bool { return !h.isIdentifiable(member) })
+		suspended = slices.DeleteFunc(listMembersInState(newest, epoch.Suspended), func(member *epoch.Member) bool { return !h.machineIDs.isIdentifiable(member) })
 	}
 	if !slices.Equal(suspended, h.suspended) {
 		h.suspended, h.callCount = suspended, 0
@@ -77,17 +77,11 @@ func (h *hookCaller) runFenceHook() {
 	(*h.fenceHook)(slices.Clone(asked), func(destroyed []hostid.ID) {
 		h.isCalling = false
 		for _, member := range asked {
-			if slices.Contains(destroyed, member.ID) && h.isIdentifiable(member) && !h.storage.hasFailedStorage(member.ID.Node) {
+			if slices.Contains(destroyed, member.ID) && h.machineIDs.isIdentifiable(member) && !h.storage.hasFailedStorage(member.ID.Node) {
 				h.countEvent("fence_hook_evidence")
 				h.domains.declareDestroyed(member.ID)
 			}
 		}
 		h.scheduleHookCall()
 	})
-}
-
-// isIdentifiable reports whether an inventory's answer about member can only mean that host. A row
-// that a recovery has inferred names no machine, which an inventory could report as deleted.
-func (h *hookCaller) isIdentifiable(member *epoch.Member) bool {
-	return member.Name != "" && !h.machineIDs.getShared()[member.MachineID]
 }

@@ -48,3 +48,9 @@ func (i *machineIDIndex) explainShared() []string {
 	}
 	return explanations
 }
+
+// isIdentifiable reports whether an inventory's answer about member can only mean that host. A row
+// that a recovery has inferred names no machine, which an inventory could report as deleted.
+func (i *machineIDIndex) isIdentifiable(member *epoch.Member) bool {
+	return member.Name != "" && !i.getShared()[member.MachineID]
+}

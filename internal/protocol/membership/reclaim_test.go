@@ -45,11 +45,11 @@ func TestReportsNameWhatIsMissing(t *testing.T) {
 	require.Empty(t, remote.Node.Membership.ListUnreachableHosts())
 }
 
-func TestHostThatMissesProbeRefutesEvidenceInPoll(t *testing.T) {
+func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	alive := sites[0][4]
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.To != alive || message.Type != "poll" {
+		if message.To != alive || message.Type != "livenessRequest" {
 			message.Deliver()
 		}
 	}

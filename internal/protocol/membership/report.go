@@ -36,6 +36,8 @@ type HostReport struct {
 	Missing    Requirement
 	// Blockers lists the unfenced members that may hold an unreported grant.
 	Blockers []*epoch.Member
+	// IsUnidentifiable means that the fence hook is not asked about the host.
+	IsUnidentifiable bool
 	// IsRefused means that Reclaim recorded no evidence for the host.
 	IsRefused bool
 	// Explanation states the situation, or the reason for a refusal, and the next step.
@@ -86,6 +88,7 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 	report := HostReport{
 		ID: member.ID, Name: member.Name, Site: newest.Site, Endpoint: member.Endpoint,
 		State: member.State.String(), OwnedCount: r.replica.Ring().CountOwned(member.ID), Blockers: blockers,
+		IsUnidentifiable: !r.machineIDs.isIdentifiable(member),
 	}
 	isRetired := newest.IsRetired(member.ID)
 	if isRetired {

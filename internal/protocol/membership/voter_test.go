@@ -72,3 +72,16 @@ func TestFullTableRefusesOnlyFirstAdmissions(t *testing.T) {
 		require.Len(t, h.sent[0].(writeAcknowledgement).Tokens, expectedTokenCount)
 	}
 }
+
+func TestUnreportedRecordIsDurableBeforeItIsPassedOn(t *testing.T) {
+	h := newMockHost(t)
+	recovered := *h.replica.Epoch(1)
+	recovered.Number, recovered.Absence, h.identity.AnsweredEpoch = 2, epoch.Absence{Since: 2, Nodes: []hostid.Node{foreignID.Node}}, 1
+	require.NoError(t, h.replica.StoreEpoch(&recovered, 1))
+	require.NoError(t, h.replica.MergeRecords(createExportRequest(peerID, 120).Writes[0].Exports, 1))
+	require.Less(t, h.environment.Log.Barrier(), uint64(len(h.entries)), "an active host's record is on that host's disk")
+	export := createExportRequest(fencedID, 110).Writes[0].Exports
+	export[0].Version.Counter++
+	require.NoError(t, h.replica.MergeRecords(export, 1))
+	require.Equal(t, uint64(len(h.entries)), h.environment.Log.Barrier())
+}

@@ -136,3 +136,16 @@ func TestEpochsOfLostVotersDoNotOverrideRecovery(t *testing.T) {
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 	require.True(t, lost[0].Node.Replica.Epoch(destroyed[0].Domain).IsRetired(destroyed[0]))
 }
+
+// A frame of a destroyed host may wait in the socket of a paused host, and so arrive after its report.
+func TestAbsentHostClosesItsLinksBeforeItReports(t *testing.T) {
+	cluster, sites, destroyed := createLostQuorum(t, 1)
+	absent := sites[0][3]
+	absent.CutPower()
+	require.NoError(t, sites[0][0].Recover(destroyed...).Wait().Err)
+	absent.Start()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return absent.Counters["recovery.reports_sent"] > 0 }))
+	require.Empty(t, absent.Node.Overlay.Neighbors())
+	require.False(t, absent.Node.Membership.AcceptsFrom(destroyed[0].Node))
+	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
+}

@@ -9,12 +9,6 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-func destroyHosts(hosts ...*host) {
-	for _, target := range hosts {
-		target.Destroy()
-	}
-}
-
 // A whole site is destroyed, and the message with its last export is
 // handled only after a recovery, by a recipient that is then cut off.
 func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
@@ -35,7 +29,7 @@ func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 		}
 		recipient.Claim(offset)
 		d.waitUntil("the export is sent", func() bool { return delayed != nil })
-		destroyHosts(d.a...)
+		simulator.DestroyHosts(d.a...)
 		d.RunFor(settleTime)
 		d.Equal(donor.ID(), recipient.Node.Replica.Ring().Lookup(offset).Owner)
 		d.NoError(d.b[0].Recover(listIDs(d.a...)...).Wait().Err)
@@ -56,7 +50,7 @@ func TestOnwardExportSurvivesRecovery(t *testing.T) {
 		d.True(d.transferSpan(donor, relay, span))
 		d.waitForExports(donor)
 		d.Isolate(donor, relay)
-		destroyHosts(d.a[:2]...)
+		simulator.DestroyHosts(d.a[:2]...)
 		d.waitUntil("the export arrives", func() bool { return hasAdopted(relay, span) })
 		donor.Destroy()
 		d.True(d.transferSpan(relay, recipient, span))
@@ -74,7 +68,7 @@ func TestOnwardExportSurvivesRecovery(t *testing.T) {
 // Every survivor of a lost quorum runs recover at the same time.
 func TestConcurrentRecoveriesAgree(t *testing.T) {
 	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
-		destroyHosts(d.a[2:]...)
+		simulator.DestroyHosts(d.a[2:]...)
 		d.RunFor(settleTime)
 		for _, survivor := range d.FilterHosts((*host).IsRunning) {
 			survivor.Recover(listIDs(d.a[2:]...)...)
@@ -90,7 +84,7 @@ func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
 		joiner, span := d.AddHost("a"), selectSpan(d.b[0], 0)
 		d.waitUntil("the joiner is admitted", joiner.IsServing)
-		destroyHosts(d.a...)
+		simulator.DestroyHosts(d.a...)
 		d.shouldDrop = nil
 		d.True(d.transferSpan(d.b[0], joiner, span))
 		d.waitUntil("the export arrives", func() bool { return hasAdopted(joiner, span) })
@@ -129,7 +123,7 @@ func TestFrozenVoterReportsStoredExport(t *testing.T) {
 		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
 		d.Equal(span.Count(), recipient.AllocateMany(span.Count()))
 		recipient.Crash()
-		destroyHosts(d.a[1:]...)
+		simulator.DestroyHosts(d.a[1:]...)
 		d.separateGroups()
 
 		d.NoError(voter.Recover(listIDs(d.a[1:]...)...).Wait().Err)
@@ -154,7 +148,7 @@ func TestStoredAdmissionSurvivesRecovery(t *testing.T) {
 		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
 		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
 		joiner.CutPower()
-		destroyHosts(d.a[1:]...)
+		simulator.DestroyHosts(d.a[1:]...)
 		d.shouldDrop = nil
 		d.RunFor(settleTime)
 

@@ -84,16 +84,15 @@ func (r *run) runOperatorCommands() {
 		} else if !r.Options.HasFenceHook {
 			r.declareEvidence(host)
 		} else {
-			r.reclaimUnnamedMembers(host)
+			r.reclaimUnidentifiable(host)
 		}
 	}
 }
 
-// reclaimUnnamedMembers declares the destroyed hosts whose rows a recovery has
-// inferred from the ring. The fence hook is not asked about them.
-func (r *run) reclaimUnnamedMembers(host *simulator.Host) {
+// reclaimUnidentifiable declares the destroyed hosts that the fence hook is not asked about.
+func (r *run) reclaimUnidentifiable(host *simulator.Host) {
 	for _, report := range host.Node.Membership.ListUnreachableHosts() {
-		if report.Name == "" && r.HasEvidence(report.ID) {
+		if report.IsUnidentifiable && r.HasEvidence(report.ID) {
 			host.Reclaim(true, report.ID)
 		}
 	}

@@ -9,17 +9,24 @@ import (
 
 // Erase kills the daemon and removes its data and runtime directories.
 func (h *Host) Erase() error {
+	h.installationCount.Add(1)
 	return errors.Join(h.Kill(), os.RemoveAll(h.DataDirectory), os.RemoveAll(h.RuntimeDirectory))
 }
 
 // WipeDisk empties the data directory. The daemon may be running.
-func (h *Host) WipeDisk() error { return clearDirectory(h.DataDirectory) }
+func (h *Host) WipeDisk() error {
+	h.installationCount.Add(1)
+	return clearDirectory(h.DataDirectory)
+}
 
 // SnapshotDisk copies the data directory file by file, as a backup would.
 func (h *Host) SnapshotDisk() error { return ReplaceDirectory(h.snapshotDirectory, h.DataDirectory) }
 
 // RestoreDisk replaces the contents of the data directory with the last snapshot.
-func (h *Host) RestoreDisk() error { return ReplaceDirectory(h.DataDirectory, h.snapshotDirectory) }
+func (h *Host) RestoreDisk() error {
+	h.installationCount.Add(1)
+	return ReplaceDirectory(h.DataDirectory, h.snapshotDirectory)
+}
 
 // ReplaceDirectory replaces the contents of destination with a copy of the
 // regular files under source. A daemon may be using either directory, so files

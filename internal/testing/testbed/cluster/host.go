@@ -37,6 +37,9 @@ type Host struct {
 
 	cluster           *Cluster
 	snapshotDirectory string
+	// installationCount changes the machine ID whenever the identity may end, because a
+	// machine ID that two identities share is no evidence for the fence hook.
+	installationCount atomic.Int64
 	process           atomic.Pointer[process] // nil until the first Start
 	isOld             atomic.Bool
 
@@ -79,6 +82,9 @@ func (h *Host) Start(ctx context.Context) error {
 	}
 	config := &h.cluster.config
 	arguments := []string{h.getExecutable(), "daemon"}
+	if h.Flags["machine-id"] == "" {
+		arguments = append(arguments, fmt.Sprintf("--machine-id=%s-%d", h.Name, h.installationCount.Load()))
+	}
 	for name, value := range h.Flags {
 		arguments = append(arguments, "--"+name+"="+value)
 	}
@@ -227,3 +233,6 @@ func (h *Host) Destroy() error {
 	}
 	return h.cluster.MarkDestroyed(h.Name, h.Identities()...)
 }
+
+// GetPID returns the process ID of the daemon, which must have been started.
+func (h *Host) GetPID() int { return h.process.Load().pid }

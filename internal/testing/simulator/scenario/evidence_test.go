@@ -1,0 +1,97 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/simulator"
+)
+
+// An operator declares a running host destroyed, before and after it has noticed that its disk is hung or full.
+func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
+	for name, failDisk := range map[string]func(*host){"hung": (*host).HangDisk, "full": (*host).BreakDisk} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, simulator.Options{}, func(s *script) {
+				a, b := s.AddHosts("a", 4), s.AddHosts("b", 3)
+				s.Bootstrap()
+				s.RunFor(settleTime)
+				failed, id := a[3], a[3].ID()
+				failDisk(failed)
+				failed.RunOnLoop("raise the barrier", func() { s.NoError(failed.Node.FinishImport()) })
+				early := s.getReport(a[0], true, id)
+				s.RunFor(time.Minute)
+				late := s.getReport(b[0], true, id)
+				s.RunFor(time.Minute)
+				s.True(early.IsRefused && late.IsRefused)
+				s.Equal(membership.NeedsStorage, late.Missing)
+				s.Contains(b[1].Node.Membership.ListUnreachableHosts()[0].Explanation, "storage failed")
+				s.Empty(failed.Node.Membership.ListUnreachableHosts())
+				s.Empty(failed.Node.Membership.ListMissingQuorums())
+
+				// Once the machine is really gone, the evidence counts.
+				failed.Destroy()
+				s.RunFor(settleTime)
+				s.declareDestroyed(a[0], id)
+				s.requireRecovery()
+			})
+		})
+	}
+}
+
+// The inventory lists a machine ID as destroyed that a stopped host of another site
+// has too. It still lists it after the destroyed host has been reclaimed.
+func TestSharedMachineIDIsNoEvidence(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a, b := s.AddHosts("a", 4), s.AddHosts("b", 4)
+		destroyed, stopped := a[3], b[3]
+		stopped.Config.MachineID = destroyed.Config.MachineID
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		s.Contains(a[0].Node.Membership.ListNotices()[0], stopped.String())
+		for _, caller := range s.Hosts {
+			caller.Node.Membership.SetFenceHook(func(members []*epoch.Member, done func([]hostid.ID)) {
+				var ids []hostid.ID
+				for _, member := range members {
+					if member.MachineID == destroyed.Config.MachineID {
+						ids = append(ids, member.ID)
+					}
+				}
+				done(ids)
+			})
+		}
+		stopped.Crash()
+		s.declareDestroyed(a[0], simulator.DestroyHosts(destroyed)...)
+		s.RunFor(2 * time.Minute)
+		stopped.Start()
+		s.requireRecovery()
+	})
+}
+
+// Every host of a site leaves, and the voters that it has borrowed are destroyed together.
+func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a, closed := s.AddHosts("a", 7), s.AddHosts("b", 1)[0]
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		id := closed.ID()
+		s.NoError(closed.Leave().Wait().Err)
+		s.RunFor(settleTime)
+		for _, voter := range getEpoch(a[0], id).Voters {
+			s.FindHost(voter.Node).Destroy()
+		}
+		s.RunFor(promisedTimeout)
+		survivors := s.FilterHosts((*host).IsRunning)
+		missing := survivors[0].Node.Membership.ListMissingQuorums()
+		s.SetSeeds(survivors...)
+		joiner := s.AddHost("b")
+		if !s.RunUntil(promisedTimeout, joiner.IsServing) {
+			s.ReportViolation(simulator.Liveness, "%s cannot join", joiner)
+		}
+		s.Contains(missing, "b")
+		s.RunFor(settleTime)
+		s.Empty(joiner.Node.Membership.ListMissingQuorums())
+	})
+}

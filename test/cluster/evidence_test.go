@@ -1,0 +1,162 @@
+package cluster_test
+
+import (
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+func (f *fixture) mustRun(host *cluster.Host, arguments ...string) string {
+	output, err := host.RunCommand(f.newContext(), arguments...)
+	require.NoError(f.t, err)
+	return output
+}
+
+func (f *fixture) waitForStatusText(host *cluster.Host, pattern string) {
+	f.waitUntil(func(t *assert.CollectT) {
+		output, _ := host.RunCommand(f.t.Context(), "status")
+		require.Regexp(t, pattern, output)
+	})
+}
+
+func (f *fixture) requireCheckExitCode(host *cluster.Host, expected int) string {
+	output, err := host.RunCommand(f.newContext(), "check")
+	var exit *exec.ExitError
+	require.ErrorAs(f.t, err, &exit)
+	require.Equal(f.t, expected, exit.ExitCode(), output)
+	return output
+}
+
+// Two hosts share a machine ID. One is destroyed and listed in the inventory, and the daemon of the other is stopped.
+func TestSharedMachineIDFencesNoHost(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 7)
+	observer, destroyed, stopped, control := f.FindHost("a1"), f.FindHost("a5"), f.FindHost("a6"), f.FindHost("a7")
+	hook := filepath.Join(t.TempDir(), "hook")
+	script := "#!/bin/sh\ntr '{' '\\n' | grep '\"machine_id\":\"listed-' | cut -d '\"' -f 4\n"
+	require.NoError(t, os.WriteFile(hook, []byte(script), 0o700))
+	destroyed.Flags["machine-id"], stopped.Flags["machine-id"], control.Flags["machine-id"] = "listed-image", "listed-image", "listed-unique"
+	for _, host := range f.Hosts() {
+		host.Flags["fence-hook"] = hook
+		require.NoError(t, host.Start(f.newContext()))
+	}
+	f.foundCluster()
+	f.startContainers(stopped, 10)
+	require.NoError(t, stopped.Kill())
+	f.destroyHost(destroyed)
+	f.destroyHost(control)
+	// The hook has answered for all three once it has fenced the host whose ID is unique.
+	f.waitForStatusText(observer, `a7 .*: fenced|^a1(?s:.*)Cluster +\w+, [45] hosts`)
+	status := f.mustRun(observer, "status")
+	require.Regexp(t, `a6 .*: suspended`, status)
+	require.Contains(t, status, `the machine ID "listed-image" is shared`)
+
+	f.mustRun(observer, "reclaim", destroyed.Name, "--destroyed")
+	f.startServing(stopped)
+	f.requireWholeBlockUsable(observer)
+	f.requireAllocationsKept(stopped)
+	require.Len(t, stopped.Identities(), 1)
+}
+
+// An operator declares a running host destroyed whose disk takes no more writes.
+func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 4, 3)
+	failed, peer, remote := f.FindHost("a4"), f.FindHost("a1"), f.FindHost("b1")
+	f.startContainers(failed, 10)
+	// Every write at a positive file offset now fails with EFBIG.
+	require.NoError(t, unix.Prlimit(failed.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1, Max: unix.RLIM_INFINITY}, nil))
+	require.NotEqual(t, localapi.OK, f.startContainer(failed, netip.Addr{}).Outcome)
+	// The round for a new host makes the failed host log an answer, which holds up all of its frames.
+	f.startServing(f.addHost("a5"))
+	f.waitForStatusText(peer, `a4 .*: suspended`)
+	for _, operator := range []*cluster.Host{peer, remote} {
+		_, err := operator.RunCommand(f.newContext(), "reclaim", failed.Name, "--destroyed")
+		require.ErrorContains(t, err, "alive")
+		f.waitForStatusText(operator, "storage failed")
+		require.NotContains(t, f.mustRun(operator, "status"), "--destroyed")
+	}
+	status, _ := failed.RunCommand(f.newContext(), "status")
+	require.Contains(t, status, "STORAGE FAILED")
+	require.NotRegexp(t, "Unreachable|ringlet reclaim|ringlet recover|check the network", status)
+
+	require.NoError(t, unix.Prlimit(failed.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}, nil))
+	f.requireWholeBlockUsable(remote)
+	require.Len(t, failed.Identities(), 1)
+}
+
+// The only host of a site leaves, and the voters that the site has borrowed are destroyed together.
+func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 3, 1)
+	require.NoError(t, f.FindHost("b1").Leave(f.newContext()))
+	f.waitForReclaim(f.FindHost("a1"), f.FindHost("b1"))
+	// Site b keeps the three voters that it has borrowed, while site a grows to seven.
+	for _, name := range []string{"a4", "a5", "a6", "a7"} {
+		f.startServing(f.addHost(name))
+	}
+	observer := f.FindHost("a1")
+	f.waitUntil(func(t *assert.CollectT) {
+		output, _ := observer.RunCommand(f.t.Context(), "members", "--json")
+		require.Len(t, regexp.MustCompile(`"voter": ?true`).FindAllString(output, -1), 7)
+	})
+	lost := []*cluster.Host{f.FindHost("a2"), f.FindHost("a3")}
+	for _, host := range lost {
+		require.NoError(t, host.Pause())
+	}
+	for _, host := range lost {
+		f.destroyHost(host)
+	}
+	for _, host := range lost {
+		f.waitForReclaim(observer, host)
+	}
+	assert.Contains(t, f.mustRun(observer, "status"), `of site "b"`)
+	if output, err := observer.RunCommand(f.newContext(), "check"); assert.ErrorContains(t, err, "exit status 1") {
+		assert.Regexp(t, `Sites without a quorum.*\n +site b`, output)
+	}
+
+	f.requireWholeBlockUsable(f.startServing(f.addHost("b2")))
+	f.waitUntil(func(t *assert.CollectT) {
+		_, err := observer.RunCommand(f.t.Context(), "check")
+		require.NoError(t, err)
+	})
+}
+
+// A site is lost while a host of another site is in repair.
+func TestRecoverWhileAHostIsInRepair(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 5, 3)
+	operator, absent := f.FindHost("a1"), f.FindHost("a5")
+	f.startContainers(absent, 10)
+	require.NoError(t, absent.Kill())
+	assert.Contains(t, f.requireCheckExitCode(operator, 2), "a5")
+
+	names := []string{"b1", "b2", "b3"}
+	for _, name := range names {
+		f.destroyHost(f.FindHost(name))
+	}
+	assert.Regexp(t, `Sites without a quorum.*\n +site b`, f.requireCheckExitCode(operator, 2))
+	require.Regexp(t, `(?s)Site b has new voters.*a5`, f.mustRun(operator, "recover", "--no-unknown-daemons", "--destroyed", strings.Join(names, ",")))
+	joiner := f.startServing(f.addHost("b4"))
+	f.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, localapi.OK, f.startContainer(joiner, netip.Addr{}).Outcome)
+	})
+	f.waitForStatusText(operator, `site "b" was recovered.*"a5"`)
+	require.NotEmpty(t, listOwnedRanges(t, operator, f.FindHost("b1")))
+
+	f.startServing(absent)
+	f.requireWholeBlockUsable(joiner)
+	f.requireAllocationsKept(absent)
+	f.mustRun(operator, "check")
+}
