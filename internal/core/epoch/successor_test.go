@@ -102,5 +102,5 @@ func TestRecoveredEpochIncludesReportedExports(t *testing.T) {
 	h.assignRange(0, 100, createID(3))
 	poll := h.createPoll(createID(3))
 	poll.Exports = ring.Records{createRecord(0, 10, ring.Version{Generation: 1, Counter: 1}, createID(3), createForeignID(2, 9))}
-	require.Equal(t, poll.Exports, h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}).Records)
+	require.Equal(t, poll.Exports, h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}, nil).Records)
 }
