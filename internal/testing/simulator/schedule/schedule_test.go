@@ -23,7 +23,7 @@ var rarePaths = []string{
 	"refill.imports_ordered", "claims.redirected", "refill.drains_failed",
 	"refill.fragments_returned", "refill.requests_timed_out", "refill.requests_refused", "refill.wants_sent",
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
-	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_probe",
+	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_livenessRequest",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
 }
 
