@@ -36,7 +36,9 @@ type Result struct {
 // allocationCall is one running Allocate.
 type allocationCall struct {
 	Allocation
-	path                  *Path
+	path *Path
+	// number orders the call among all requests.
+	number                uint64
 	arrival, deadline     time.Duration
 	hasWaited, hasScanned bool
 	done                  func(Result, error)
@@ -46,7 +48,7 @@ type allocationCall struct {
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	arrival := p.driver.Now()
 	call := &allocationCall{Allocation: request, path: p, arrival: arrival, deadline: arrival + Timeout, hasWaited: p.node.IsVerifying(), done: done}
-	p.rollback.beginRequest(request.ID)
+	call.number = p.rollback.beginRequest(request.ID)
 	if request.IsClaim && request.IsConfigured {
 		revoke := p.node.Allocator.PermitClaim(request.ID, request.Offset)
 		call.done = func(result Result, err error) {
@@ -65,10 +67,15 @@ func (c *allocationCall) assignAddress(err error) {
 		return
 	case isDisconnected(c.Caller):
 		err = ErrAbandoned
-	case c.IsClaim:
-		allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
 	default:
-		allocation, err = c.path.node.Allocator.Allocate(c.ID)
+		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
+			if c.IsClaim {
+				allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
+			} else {
+				allocation, err = c.path.node.Allocator.Allocate(c.ID)
+			}
+			return err
+		})
 	}
 	if c.retryAfterScan(err) {
 		return
@@ -95,7 +102,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		queued.Done = func(assigned allocator.Allocation, err error) {
-			allocation, refusal = assigned, err
+			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return err })
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
 		}
@@ -132,7 +139,7 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 	switch {
 	case err == nil:
 		c.done(Result{allocation, c.hasWaited}, nil)
-	case errors.Is(err, ErrAbandoned):
+	case errors.Is(err, ErrAbandoned), errors.Is(err, ErrSuperseded):
 		// The allocation may be durable, so a crash would leak it unless its rollback is too.
 		c.path.syncResult(rollbackSequence, err, c.deadline, func(err error) { c.done(Result{HasWaited: c.hasWaited}, err) })
 	default:

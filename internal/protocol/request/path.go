@@ -28,6 +28,8 @@ const (
 var (
 	// ErrAbandoned means that the request had no effect, because its caller had disconnected.
 	ErrAbandoned = errors.New("the caller has disconnected")
+	// ErrSuperseded means that an allocation had no effect, because a later release of its ID did not wait for it.
+	ErrSuperseded = errors.New("the ID was released while this request waited")
 	// ErrStale means that a peer has proved the host's state to be an old copy.
 	ErrStale = fmt.Errorf("%w: its state is an old copy, and it is rejoining under a new identity; retry shortly", allocator.ErrNotReady)
 	// ErrLoopTimeout is the error of a Driver.Await that reached its deadline.

@@ -2,15 +2,21 @@ package request
 
 import "ringlet/internal/core/allocator"
 
-// Release durably frees the address of id, if it holds one. caller may be nil.
+// Release durably frees the address of id, if it holds one, and supersedes the
+// allocation requests for id that still wait. caller may be nil.
 func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err error)) {
 	var wasHeld bool
 	p.Commit(func(local *allocator.Allocator) (sequence uint64, err error) {
+		lastNumber := p.rollback.lastNumber.Load()
+		if isDisconnected(caller) {
+			return 0, ErrAbandoned
+		}
+		p.rollback.supersedeRequests(id, lastNumber)
 		for {
 			// A caller disconnects before it sends its next request. So that request is
 			// either noticed here, or changes the revision after the lookup.
 			allocation, found := local.LookupID(id)
-			if isDisconnected(caller) {
+			if found && isDisconnected(caller) {
 				return 0, ErrAbandoned
 			}
 			if sequence, wasHeld = local.ReleaseIfUnchanged(id, allocation.Revision); wasHeld || !found {

@@ -236,14 +236,19 @@ func TestAbandonedRequestWritesNothing(t *testing.T) {
 // The process is paused just after it has found the caller connected. The caller
 // times out, and its next request is served first.
 func TestAbandonedReleaseSparesTheCallersNextRequest(t *testing.T) {
+	checkPausedRelease(t, 1)
+	checkPausedRelease(t, 2)
+}
+
+func checkPausedRelease(t *testing.T, pausedCheckNumber int) {
 	f := newFixture(t)
 	var next *reply
+	checkCount := 0
 	outcome := f.startRelease("existing", caller(func() bool {
-		if next != nil {
-			return true
+		if checkCount++; checkCount == pausedCheckNumber {
+			next = f.startPut("existing")
 		}
-		next = f.startPut("existing")
-		return false
+		return checkCount > pausedCheckNumber
 	}))
 	f.endAllSyncs()
 	require.Equal(t, newSuccess("existing"), next)
@@ -289,6 +294,35 @@ func TestWaitingRequestsAreServedAfterVerification(t *testing.T) {
 	repeated, lookup := f.startPut("existing"), f.startLookup(request.SelectAll)
 	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return repeated.IsDone && lookup.IsDone }))
 	require.Equal(t, []*reply{newSuccess("existing"), newSuccess("existing")}, []*reply{repeated, lookup})
+}
+
+func TestReleaseSupersedesARequestThatWaitsForVerification(t *testing.T) {
+	f := newFixture(t)
+	f.hosts[0].Reboot()
+	f.attachNode()
+	earlier, release, later := f.startPut("web"), f.startRelease("web", nil), f.startPut("other")
+	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return f.isAllocated("other") }))
+	f.endAllSyncs()
+	require.Equal(t, []*reply{newSuccess(), newSuccess("other")}, []*reply{release, later})
+	require.ErrorIs(t, earlier.Err, request.ErrSuperseded)
+	require.False(t, f.isAllocated("web"))
+}
+
+func TestReleaseSupersedesOnlyEarlierRequestsThatWaitForSpace(t *testing.T) {
+	for _, hasLaterRequest := range []bool{false, true} {
+		f := newFixture(t)
+		claim := request.Allocation{ID: "web", IsClaim: true, Offset: f.hosts[1].Node.Allocator.CopySpace().Ready.Maximum()}
+		earlier, later := f.startAllocation(claim), newSuccess("web")
+		f.startRelease("web", nil)
+		if hasLaterRequest {
+			later = f.startAllocation(claim)
+		}
+		f.cluster.RunFor(request.Timeout)
+		f.endAllSyncs()
+		require.ErrorIs(t, earlier.Err, request.ErrSuperseded)
+		require.Equal(t, newSuccess("web"), later)
+		require.Equal(t, hasLaterRequest, f.isAllocated("web"))
+	}
 }
 
 func TestStaleStateAnswersNoRequest(t *testing.T) {

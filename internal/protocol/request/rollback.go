@@ -2,16 +2,20 @@ package request
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"ringlet/internal/core/allocator"
 )
 
 // rollbackTable releases each new allocation that no caller was told about, once
-// the last running request for its ID has ended.
+// the last running request for its ID has ended. It also lets a release supersede the
+// requests for its ID that began earlier and still wait.
 type rollbackTable struct {
 	local *allocator.Allocator
 	mutex sync.Mutex
 	byID  map[string]rollbackEntry
+	// lastNumber is the number of the newest request.
+	lastNumber atomic.Uint64
 }
 
 // rollbackEntry describes the running requests of one ID. An allocation's Sequence
@@ -19,14 +23,37 @@ type rollbackTable struct {
 type rollbackEntry struct {
 	requestCount                      int
 	createdSequence, reportedSequence uint64
+	// supersededNumber is the newest request that began before a release of the ID.
+	supersededNumber uint64
 }
 
-func (t *rollbackTable) beginRequest(id string) {
+func (t *rollbackTable) beginRequest(id string) (number uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := t.byID[id]
 	entry.requestCount++
 	t.byID[id] = entry
+	return t.lastNumber.Add(1)
+}
+
+// supersedeRequests applies to the running requests of id up to number.
+func (t *rollbackTable) supersedeRequests(id string, number uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry, isRunning := t.byID[id]; isRunning {
+		entry.supersededNumber = max(entry.supersededNumber, number)
+		t.byID[id] = entry
+	}
+}
+
+// runUnlessSuperseded calls assign, if request number is not superseded. No release can come in between.
+func (t *rollbackTable) runUnlessSuperseded(id string, number uint64, assign func() error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if number <= t.byID[id].supersededNumber {
+		return ErrSuperseded
+	}
+	return assign()
 }
 
 // endRequest ends a request that obtained allocation, which may be zero. It returns
