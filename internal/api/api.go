@@ -28,6 +28,7 @@ const (
 	MembersPath        = "/v1/members"
 	RoutesPath         = "/v1/routes"
 	InitPath           = "/v1/init"
+	ConfirmStatePath   = "/v1/confirm-state"
 	LeavePath          = "/v1/leave"
 	ReclaimPath        = "/v1/reclaim"
 	RecoverPath        = "/v1/recover"

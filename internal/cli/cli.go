@@ -84,7 +84,7 @@ func (app *application) newRootCommand() *cobra.Command {
 	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand(), app.newMapCommand(), app.newCheckCommand())
 	addGroup("Maintenance", append(app.newRuntimesCommands(),
 		app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newClearConflictsCommand(),
-		app.newClusterVersionCommand(), app.newAdoptStateCommand(), app.newResetCommand(), newFenceHookCommand())...)
+		app.newClusterVersionCommand(), app.newConfirmStateCommand(), app.newAdoptStateCommand(), app.newResetCommand(), newFenceHookCommand())...)
 	return root
 }
 

@@ -19,6 +19,20 @@ func (app *application) newAdoptStateCommand() *cobra.Command {
 	}, daemon.AdoptState, "The state belongs to this machine. Start the daemon.")
 }
 
+func (app *application) newConfirmStateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "confirm-state", Short: "Declare that this rebooted host's disk is no old copy and no clone", Args: cobra.NoArgs,
+		Long: "Declare that this rebooted host's disk is no old copy and no clone, so that it\n" +
+			"allocates and votes although no peer answers. A false declaration can give one\naddress to two containers.",
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := postAndPrint(command.Context(), app, api.ConfirmStatePath, nil, func(text *printer, _ api.Empty) {
+				text.printLinef("The state is confirmed.")
+			})
+			return err
+		},
+	}
+}
+
 func (app *application) newResetCommand() *cobra.Command {
 	return app.addOfflineAction(&cobra.Command{
 		Use: "reset", Short: "Set the saved state aside, so that the host joins under a new identity",

@@ -1,12 +1,10 @@
 package daemon
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -26,8 +24,6 @@ const (
 	maxSiteBytes     = 63
 	maxEndpointBytes = 255
 	maxSeedCount     = 256
-	// routeLookupTimeout limits the name resolution that the default of Advertise needs.
-	routeLookupTimeout = time.Second
 )
 
 // Config is the configuration of a daemon. docs/configuration.md describes each value.
@@ -98,39 +94,4 @@ func validateEndpoint(flag, endpoint string) error {
 		return fmt.Errorf("%s %q is not an endpoint that a peer can dial; write HOST:PORT", flag, endpoint)
 	}
 	return api.ValidateText(flag, endpoint, maxEndpointBytes)
-}
-
-// selectEndpoint returns the HOST:PORT that peers dial to reach a listener bound to address.
-func (c *Config) selectEndpoint(address net.Addr) (string, error) {
-	if c.Advertise != "" {
-		return c.Advertise, nil
-	}
-	host, port, err := net.SplitHostPort(address.String())
-	if err == nil && net.ParseIP(host).IsUnspecified() {
-		if host = findSourceAddress(c.Seeds); host == "" {
-			host, err = os.Hostname()
-		}
-	}
-	return net.JoinHostPort(host, port), err
-}
-
-// findSourceAddress returns the local address of the route to a seed, which is a
-// loopback address only if no seed has another route. It is empty if there is no route.
-func findSourceAddress(seeds []string) string {
-	deadline, cancel := context.WithTimeout(context.Background(), routeLookupTimeout)
-	defer cancel()
-	source := ""
-	for _, seed := range seeds {
-		// Connecting a UDP socket selects a route and sends nothing.
-		socket, err := new(net.Dialer).DialContext(deadline, "udp", seed)
-		if err != nil {
-			continue
-		}
-		local, _ := socket.LocalAddr().(*net.UDPAddr)
-		_ = socket.Close()
-		if source = local.IP.String(); !local.IP.IsLoopback() {
-			break
-		}
-	}
-	return source
 }

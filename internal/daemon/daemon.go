@@ -44,7 +44,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 		return nil, err
 	}
 	if config.Storage.Machine == (storage.MachineIdentity{}) {
-		if config.Storage.Machine, err = storage.ReadMachineIdentity(); err != nil {
+		if config.Storage.Machine, err = storage.ReadMachineIdentity(config.Storage.DataDirectory); err != nil {
 			return nil, err
 		}
 	}
@@ -78,6 +78,7 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-current.left:
 		case <-current.stale:
+		case <-current.moved:
 		}
 		// The proof of staleness is only in memory, so it takes precedence over a signal.
 		switch {
@@ -89,6 +90,11 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			d.logger.Info("left the cluster")
 			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
+		case isClosed(current.moved) && ctx.Err() == nil:
+			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
+			if err := errors.Join(current.shutDown(""), d.replaceInstance()); err != nil {
+				return errors.Join(err, d.shutDown(""))
+			}
 		default:
 			d.logger.Info("stopping")
 			return d.shutDown("")
@@ -125,7 +131,11 @@ func ListFingerprints(keys clusterkey.Keyring) []string {
 func (d *Daemon) replaceInstance() error {
 	d.keyMutex.Lock()
 	defer d.keyMutex.Unlock()
-	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys)
+	var route seedRoute
+	if previous := d.current.Load(); previous != nil {
+		route = previous.nextSeedRoute
+	}
+	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys, route)
 	if err == nil {
 		d.current.Store(next)
 	}
@@ -134,7 +144,7 @@ func (d *Daemon) replaceInstance() error {
 
 // abandonInstance sets a stale state aside and starts an empty one.
 func (d *Daemon) abandonInstance(stale *instance) error {
-	d.logger.Error("the saved state is an old copy; rejoining under a new identity", "reason", stale.staleReason)
+	d.logger.Error("the saved state is an old copy or a clone; rejoining under a new identity", "reason", stale.staleReason)
 	if err := stale.recordAbandonedAllocations(); err != nil {
 		d.logger.Error("cannot save the allocations of the old identity for the conflict check", "error", err)
 	}

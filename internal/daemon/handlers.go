@@ -28,6 +28,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 	}
 	for path, handler := range map[string]server.Handler{
 		api.InitPath:           newOperationHandler(d, (*instance).initCluster),
+		api.ConfirmStatePath:   newOperationHandler(d, (*instance).confirmState),
 		api.LeavePath:          newOperationHandler(d, (*instance).leaveCluster),
 		api.ReclaimPath:        newOperationHandler(d, (*instance).reclaimHosts),
 		api.RecoverPath:        newOperationHandler(d, (*instance).recoverQuorum),

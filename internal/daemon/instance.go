@@ -22,6 +22,7 @@ import (
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/routes"
 )
 
@@ -62,6 +63,12 @@ type instance struct {
 	// has left the cluster, and stale after staleReason is set.
 	verified, left, stale chan struct{}
 	staleReason           string
+	hasRival              bool
+	startLastAlive        sync.Once
+
+	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
+	moved                    chan struct{}
+	seedRoute, nextSeedRoute seedRoute
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -74,7 +81,7 @@ type rejection struct {
 	time time.Time
 }
 
-func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring) (*instance, error) {
+func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring, route seedRoute) (*instance, error) {
 	store, recovery, err := storage.Open(config.Storage)
 	if err != nil {
 		return nil, err
@@ -85,6 +92,7 @@ func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics,
 		abandoned:    loadAbandonedList(config.Storage.RuntimeDirectory, logger),
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
+		moved: make(chan struct{}), seedRoute: route,
 	}
 	i.lifetime, i.cancel = context.WithCancel(context.Background())
 	i.environment = newEnvironment(i.loop, store, logger)
@@ -101,7 +109,7 @@ func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.E
 }
 
 func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
-	needsVerification, err := i.beginVerification()
+	progress, err := i.loadProgress()
 	if err != nil {
 		return err
 	}
@@ -112,11 +120,11 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	if err != nil {
 		return err
 	}
-	if i.endpoint, err = i.config.selectEndpoint(i.transport.Address()); err != nil {
+	if i.endpoint, err = i.selectEndpoint(i.transport.Address()); err != nil {
 		return err
 	}
 	started := make(chan error)
-	i.loop.Post(func() { started <- i.startNode(needsVerification) })
+	i.loop.Post(func() { started <- i.startNode(progress) })
 	if err := <-started; err != nil {
 		return err
 	}
@@ -136,7 +144,7 @@ func (i *instance) monitorDataDirectory() {
 	}
 }
 
-func (i *instance) startNode(needsVerification bool) error {
+func (i *instance) startNode(progress verification.Progress) error {
 	scanner, err := i.newScanner()
 	if err != nil {
 		return err
@@ -146,7 +154,10 @@ func (i *instance) startNode(needsVerification bool) error {
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
+		SaveProgress: i.saveProgress,
 		HandleStale: func(reason string) {
+			// A confirmed state can become stale only through another process with its identity.
+			i.hasRival = i.node.Verifier.RivalReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
 			i.staleReason = reason
 			close(i.stale)
 		},
@@ -163,13 +174,12 @@ func (i *instance) startNode(needsVerification bool) error {
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
-	if err := i.node.Start(needsVerification); err != nil {
+	if err := i.node.Start(progress); err != nil {
 		// No link event may reach a node that has not started.
 		i.transport.Shutdown()
 		return err
 	}
 	i.loadImportState()
-	i.pollVerification()
 	i.resumeLeave()
 	return nil
 }

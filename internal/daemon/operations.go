@@ -38,6 +38,10 @@ func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, 
 		return api.ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name")
 	}
 	return runOperation(i, func(done func(api.ReclaimResult, error)) {
+		if err := i.node.CheckConfirmed(); err != nil && request.IsDestroyed {
+			done(api.ReclaimResult{}, api.NewError(api.NotReady, "%v", err))
+			return
+		}
 		i.node.Membership.Reclaim(request.Hosts, request.IsDestroyed, func(reports []membership.HostReport, err error) {
 			done(api.ReclaimResult{Hosts: view.ConvertHostReports(reports)}, err)
 		})
@@ -50,6 +54,10 @@ func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult,
 			"recovery is safe only if each host that does not answer is down rather than cut off, and appears in `ringlet members`; confirm that with --no-unknown-daemons")
 	}
 	return runOperation(i, func(done func(api.RecoverResult, error)) {
+		if err := i.node.CheckConfirmed(); err != nil {
+			done(api.RecoverResult{}, api.NewError(api.NotReady, "%v", err))
+			return
+		}
 		i.node.Recovery.Recover(request.Destroyed, func(result recovery.Result, err error) {
 			sites := make([]string, len(result.Epochs))
 			for index, recovered := range result.Epochs {

@@ -1,51 +1,94 @@
 package daemon
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
-	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/verification"
 )
 
-const verificationPollInterval = 5 * time.Millisecond
+const (
+	// LastAliveFileName names the file in the data directory that holds the host's endpoint. Its
+	// modification time is when the host was last known to be allocating.
+	LastAliveFileName = "last-alive"
+	lastAliveInterval = 30 * time.Second
+)
 
-// getVerifiedMarkerPath names an empty file that exists once the state has been
-// compared with a peer's during this boot. The mirror does not prove that: the
-// store creates it before the comparison, and the daemon may be killed in between.
-func (i *instance) getVerifiedMarkerPath() string {
+// getProgressPath names the file that holds this boot's verification.Progress once
+// the host allocates. The mirror does not show that: the store creates it before
+// the verification, and the daemon may be killed in between.
+func (i *instance) getProgressPath() string {
 	return filepath.Join(i.config.Storage.RuntimeDirectory, "verified-"+i.config.Storage.Machine.BootID)
 }
 
-// beginVerification reports whether the node must ask its peers before it serves.
-func (i *instance) beginVerification() (needsVerification bool, err error) {
-	if i.recovery.Outcome == storage.IntactWithoutMirror {
-		return true, os.RemoveAll(i.getVerifiedMarkerPath())
-	}
-	_, err = os.Stat(i.getVerifiedMarkerPath())
-	return err != nil, nil
+func (i *instance) getLastAlivePath() string {
+	return filepath.Join(i.config.Storage.DataDirectory, LastAliveFileName)
 }
 
-// pollVerification runs on the event loop, for at most the node's verification timeout.
-func (i *instance) pollVerification() {
-	switch i.node.State() {
-	case node.Verifying:
-		i.loop.AfterFunc(verificationPollInterval, i.pollVerification)
-	case node.Stale:
-	default:
-		if err := os.WriteFile(i.getVerifiedMarkerPath(), nil, 0o600); err != nil {
+// loadProgress returns the progress from which the node starts.
+func (i *instance) loadProgress() (verification.Progress, error) {
+	if outcome := i.recovery.Outcome; outcome != storage.Intact && outcome != storage.RestoredFromMirror {
+		if err := os.RemoveAll(i.getProgressPath()); err != nil {
+			return verification.Progress{}, err
+		}
+	}
+	// A daemon of cluster version 1 leaves the file empty.
+	progress := verification.Progress{Phase: verification.Confirmed}
+	if encoded, err := os.ReadFile(i.getProgressPath()); err == nil && (len(encoded) == 0 || json.Unmarshal(encoded, &progress) == nil) {
+		return progress, nil
+	}
+	var lastAlive time.Time
+	if info, err := os.Stat(i.getLastAlivePath()); err == nil {
+		lastAlive = info.ModTime()
+	}
+	lastEndpoint, _ := os.ReadFile(i.getLastAlivePath()) // The member table has the endpoint too.
+	return verification.BeginBoot(time.Now(), lastAlive, string(lastEndpoint)), nil
+}
+
+// saveProgress runs on the event loop.
+func (i *instance) saveProgress(progress verification.Progress) {
+	if progress.Phase.AllowsAllocation() {
+		encoded, err := json.Marshal(progress)
+		// An empty file would count as confirmed, so the file appears whole.
+		temporaryPath := i.getProgressPath() + ".tmp"
+		if err = errors.Join(err, os.WriteFile(temporaryPath, encoded, 0o600)); err == nil {
+			err = os.Rename(temporaryPath, i.getProgressPath())
+		}
+		if err != nil {
 			i.logger.Warn("cannot record the verification; the next start repeats it", "error", err)
 		}
+		i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) })
+	}
+	if progress.Phase != verification.Confirmed {
+		i.logger.Warn("no peer has confirmed the state since the reboot", "phase", progress.Phase)
+	}
+	if !isClosed(i.verified) {
 		close(i.verified)
 	}
 }
 
-// awaitVerification delays requests after a reboot. The allocator answers a
-// repeated request in every mode, but a stale state may hold an address that has
-// since gone to another container.
+// recordLastAlive never runs on a host that may not allocate, whose next boot would
+// otherwise find a short downtime. An update that is lost only lengthens the downtime.
+func (i *instance) recordLastAlive() {
+	for isWritten := false; ; {
+		if !isWritten || os.Chtimes(i.getLastAlivePath(), time.Time{}, time.Now()) != nil {
+			isWritten = os.WriteFile(i.getLastAlivePath(), []byte(i.endpoint), 0o600) == nil
+		}
+		select {
+		case <-i.lifetime.Done():
+			return
+		case <-time.After(lastAliveInterval):
+		}
+	}
+}
+
+// awaitVerification delays a query whose answer a stale state would falsify.
 func (i *instance) awaitVerification() error {
 	if !isClosed(i.verified) {
 		select {
@@ -59,4 +102,11 @@ func (i *instance) awaitVerification() error {
 		return errInstanceStopped
 	}
 	return nil
+}
+
+func (i *instance) confirmState(api.Empty) (api.Empty, error) {
+	return runOperation(i, func(done func(api.Empty, error)) {
+		i.logger.Warn("the operator confirms the state", "phase", i.node.Verifier.Progress().Phase)
+		done(api.Empty{}, i.node.ConfirmState())
+	})
 }

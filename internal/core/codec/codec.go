@@ -42,3 +42,6 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// Raw is an encoded value, which Encode returns unchanged.
+type Raw = cbor.RawMessage

@@ -134,11 +134,11 @@ func TestS9MachineIdentity(t *testing.T) {
 		machine MachineIdentity
 		outcome Outcome
 	}{
-		"other DMI UUID":                {MachineIdentity{"uuid-2", "machine-1", "boot-2"}, StateSetAside},
-		"other machine ID":              {MachineIdentity{"uuid-1", "machine-2", "boot-2"}, StateSetAside},
-		"no DMI UUID, other machine ID": {MachineIdentity{"", "machine-2", "boot-2"}, StateSetAside},
-		"no DMI UUID":                   {MachineIdentity{"", "machine-1", "boot-1"}, Intact},
-		"no identifiers":                {MachineIdentity{"", "", "boot-2"}, IntactWithoutMirror},
+		"other DMI UUID":                {MachineIdentity{HardwareUUID: "uuid-2", MachineID: "machine-1", BootID: "boot-2"}, StateSetAside},
+		"other machine ID":              {MachineIdentity{HardwareUUID: "uuid-1", MachineID: "machine-2", BootID: "boot-2"}, StateSetAside},
+		"no DMI UUID, other machine ID": {MachineIdentity{HardwareUUID: "", MachineID: "machine-2", BootID: "boot-2"}, StateSetAside},
+		"no DMI UUID":                   {MachineIdentity{HardwareUUID: "", MachineID: "machine-1", BootID: "boot-1"}, Intact},
+		"no identifiers":                {MachineIdentity{HardwareUUID: "", MachineID: "", BootID: "boot-2"}, IntactWithoutMirror},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := startHost(t)

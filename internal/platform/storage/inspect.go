@@ -78,7 +78,10 @@ func (d *directories) inspectState(directory string) (result inspection, err err
 		return result, nil
 	}
 	binding, err := d.readBinding(result.marker)
-	if result.reason = describeMove(result.contents.Header.Binding, binding); result.reason != "" {
+	if result.reason = describeMove(result.contents.Header.Binding, binding); result.reason == "" && err == nil {
+		result.reason, err = d.describeDiskChange(directory)
+	}
+	if result.reason != "" {
 		result.cause = CauseMoved
 	}
 	return result, err

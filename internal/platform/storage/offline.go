@@ -142,5 +142,5 @@ func (w *writer) rebindState(contents logformat.Contents) error {
 	if err := w.rewriteState(contents.Header.StateID, contents.State); err != nil {
 		return err
 	}
-	return w.removeMirror()
+	return errors.Join(w.recordDiskSerial(), w.removeMirror())
 }

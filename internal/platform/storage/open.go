@@ -48,6 +48,9 @@ func Open(options Options) (*Store, Recovery, error) {
 	}
 	w := &writer{directories: locked}
 	state, recovery, err := w.recoverState()
+	if err == nil {
+		err = w.recordDiskSerial()
+	}
 	if err != nil {
 		w.closeFiles()
 		return nil, Recovery{}, fmt.Errorf("storage: %w", err)

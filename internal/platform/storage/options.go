@@ -43,12 +43,14 @@ type MachineIdentity struct {
 	HardwareUUID string
 	// MachineID is the content of /etc/machine-id, or empty if it is unavailable.
 	MachineID string
+	// DiskSerial identifies the disk of the data directory, or is empty. A cloud volume that is restored from a snapshot gets a new one.
+	DiskSerial string
 	// BootID changes at every boot.
 	BootID string
 }
 
-// ReadMachineIdentity returns the identity of this machine.
-func ReadMachineIdentity() (MachineIdentity, error) {
+// ReadMachineIdentity returns the identity of this machine, with the disk of dataDirectory.
+func ReadMachineIdentity(dataDirectory string) (MachineIdentity, error) {
 	bootID, err := readIdentifier("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return MachineIdentity{}, fmt.Errorf("read the boot ID: %w", err)
@@ -57,7 +59,7 @@ func ReadMachineIdentity() (MachineIdentity, error) {
 	// none, and containers often have no machine ID.
 	hardwareUUID, _ := readIdentifier("/sys/class/dmi/id/product_uuid")
 	machineID, _ := readIdentifier("/etc/machine-id")
-	return MachineIdentity{HardwareUUID: hardwareUUID, MachineID: machineID, BootID: bootID}, nil
+	return MachineIdentity{HardwareUUID: hardwareUUID, MachineID: machineID, DiskSerial: readDiskSerial(dataDirectory), BootID: bootID}, nil
 }
 
 func readIdentifier(path string) (string, error) {
@@ -76,7 +78,7 @@ func (options *Options) applyDefaults() (err error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Machine == (MachineIdentity{}) {
-		options.Machine, err = ReadMachineIdentity()
+		options.Machine, err = ReadMachineIdentity(options.DataDirectory)
 	}
 	return err
 }

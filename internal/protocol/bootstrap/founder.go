@@ -15,8 +15,9 @@ import (
 // EntryInitVote holds a paxos.Acceptor as CBOR. Its value is part of the on-disk format.
 const EntryInitVote = env.MembershipEntries + 5
 
-// DefaultListenDuration spans three of the redials and seed probes with which a cluster finds a reinstalled host.
-const DefaultListenDuration = 3 * time.Second
+// DefaultListenDuration exceeds the longest time between two dials of a member to a
+// reinstalled host, 3.75 s after a handshake that its previous daemon did not finish.
+const DefaultListenDuration = 5 * time.Second
 
 // Config configures a Founder.
 type Config struct {

@@ -3,22 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/verification"
 )
-
-// verificationTimeout is how long a rebooted host waits for a peer that could
-// prove its state stale. A host that is cut off serves after it.
-const verificationTimeout = time.Second
-
-// verifierCount is the number of members whose replicas end the verification
-// early. The first one may have been down or cut off itself.
-const verifierCount = 2
 
 // State is the host's stage in its life cycle.
 type State string
@@ -31,13 +20,15 @@ const (
 	Joining State = "joining"
 	// Verifying means that the host has rebooted and is asking its peers whether its state is stale.
 	Verifying State = "verifying"
+	// Unconfirmed means that no peer has answered after a long downtime, so the host returns only existing allocations.
+	Unconfirmed State = "unconfirmed"
 	// Importing means that the cluster accepts only claims.
 	Importing State = "importing"
 	// Serving means that the host has joined, with or without free space.
 	Serving State = "serving"
 	// Leaving means that Leave has been called.
 	Leaving State = "leaving"
-	// Stale means that a peer has proved the state to be an old copy.
+	// Stale means that a peer has proved the state to be an old copy or a clone.
 	Stale State = "stale"
 )
 
@@ -45,21 +36,15 @@ const (
 var ErrHasAllocations = errors.New("the host still has allocations, or addresses on interfaces")
 
 type lifecycle struct {
-	isVerifying, isLeaving, isStale bool
-	verifiers                       []hostid.Node
+	isLeaving, isStale bool
 	// deferred holds the requests that wait for the host to become ready.
 	deferred []*deferredRequest
 }
 
-// startLifecycle verifies state that may be an old copy, even if it lists no
-// other member: the copy may predate init, or the first join.
-func (n *Node) startLifecycle(mayBeStale bool) {
-	if mayBeStale {
+func (n *Node) startLifecycle() {
+	if n.Verifier.Progress().Phase != verification.Confirmed {
 		// A host whose state is known to be current loses a range only through another host's fault.
 		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
-		n.isVerifying = true
-		n.environment.AfterFunc(verificationTimeout, n.endVerification)
-		n.Overlay.Subscribe(messaging.Observer{Synchronized: n.recordVerifier})
 	}
 	n.Membership.Subscribe(n.applyState)
 	n.Replica.Subscribe(func(change replica.Change) {
@@ -67,25 +52,10 @@ func (n *Node) startLifecycle(mayBeStale bool) {
 			n.applyState()
 		}
 	})
+	if n.Verifier.Progress().Phase != verification.Pending {
+		n.handleVerificationChange()
+	}
 	n.applyState()
-}
-
-// recordVerifier ends the verification once enough members have shown their
-// replicas. A host that is still joining may not have the whole ring yet.
-func (n *Node) recordVerifier(peer messaging.Peer) {
-	if !n.isVerifying || slices.Contains(n.verifiers, peer.Node) || !n.Replica.HasMember(peer.Node) {
-		return
-	}
-	if n.verifiers = append(n.verifiers, peer.Node); len(n.verifiers) >= min(verifierCount, n.CountMembers()-1) {
-		n.endVerification()
-	}
-}
-
-func (n *Node) endVerification() {
-	if n.isVerifying {
-		n.isVerifying = false
-		n.applyState()
-	}
 }
 
 // CountMembers returns the number of members in the newest epochs of all domains.
@@ -94,7 +64,7 @@ func (n *Node) CountMembers() int { return n.Replica.CountMembers() }
 // State returns the current state.
 func (n *Node) State() State {
 	switch {
-	case n.Membership.StaleReason() != "":
+	case n.StaleReason() != "":
 		return Stale
 	case n.isLeaving || n.Membership.HasLeft():
 		return Leaving
@@ -102,8 +72,10 @@ func (n *Node) State() State {
 		return Waiting
 	case n.Membership.Self().IsZero():
 		return Joining
-	case n.isVerifying:
+	case n.Verifier.Progress().Phase == verification.Pending:
 		return Verifying
+	case n.Verifier.Progress().Phase == verification.Blocked:
+		return Unconfirmed
 	case n.Replica.IsImporting():
 		return Importing
 	default:
@@ -116,7 +88,7 @@ func (n *Node) State() State {
 func (n *Node) ExplainState() string {
 	switch n.State() {
 	case Stale:
-		return "the data directory is an old copy (" + n.Membership.StaleReason() + "); the host is rejoining under a new identity, retry shortly"
+		return "the data directory is a copy (" + n.StaleReason() + "); the host is rejoining under a new identity, retry shortly"
 	case Leaving:
 		return "the host is leaving the cluster; start the container on another host"
 	case Waiting, Joining:
@@ -124,8 +96,8 @@ func (n *Node) ExplainState() string {
 			return n.Membership.ExplainNotReady() + "; " + problems
 		}
 		return n.Membership.ExplainNotReady()
-	case Verifying:
-		return "the host has rebooted and is comparing its state with its peers; retry in one second"
+	case Verifying, Unconfirmed:
+		return n.Verifier.Explain()
 	case Importing:
 		return "the cluster is importing existing allocations; run `ringlet import --finish` once every host has imported"
 	default:
@@ -150,7 +122,7 @@ func (n *Node) applyState() {
 	}
 	if state == Stale && !n.isStale {
 		n.isStale = true
-		n.config.HandleStale(n.Membership.StaleReason())
+		n.config.HandleStale(n.StaleReason())
 	}
 }
 
@@ -165,8 +137,8 @@ func (n *Node) leaveIfEmpty(done func(error)) {
 		done(errors.New("another leave is in progress"))
 		return
 	}
-	if n.State() == Verifying {
-		done(errors.New(n.ExplainState()))
+	if err := n.CheckConfirmed(); err != nil {
+		done(err)
 		return
 	}
 	if count := n.Allocator.CloseIfEmpty(); count > 0 {

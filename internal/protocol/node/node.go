@@ -26,6 +26,7 @@ import (
 	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
+	"ringlet/internal/protocol/verification"
 )
 
 // DefaultReuseDelay is how long a released address stays unused by default,
@@ -54,6 +55,8 @@ type Config struct {
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
 	HandleStale func(reason string)
+	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
+	SaveProgress func(verification.Progress)
 	// WrapNetwork, if not nil, decorates the network that membership and refill use.
 	WrapNetwork func(messaging.Network) messaging.Network
 }
@@ -64,6 +67,7 @@ type Node struct {
 	Gate       *gate.Gate
 	Replica    *replica.Replica
 	Overlay    *overlay.Overlay
+	Verifier   *verification.Verifier
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
 	Recovery   *recovery.Recovery
@@ -74,6 +78,7 @@ type Node struct {
 
 	config      Config
 	environment *env.Environment
+	heldNetwork *verification.HeldNetwork
 	stored      storedNode
 	incarnation uint64
 	published   publishedState
@@ -91,12 +96,17 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	if config.WrapNetwork != nil {
 		network = config.WrapNetwork(network)
 	}
+	// Only the founder, which decides nothing about a saved state, bypasses the held network.
+	unheldNetwork := network
+	n.heldNetwork = verification.NewHeldNetwork(environment, network)
+	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handleVerificationChange)
+	network = n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership.GetRecoveryPort())
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
-		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.Membership.MarkSynchronized,
-	}, environment, network, n.Replica)
+		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.handleFounded,
+	}, environment, unheldNetwork, n.Replica)
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
@@ -107,10 +117,9 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	return n
 }
 
-// Start begins to take part in the cluster. afterReboot means that the restored
-// state could not be compared with a runtime mirror, so the host asks its peers
-// whether the state is stale before it serves.
-func (n *Node) Start(afterReboot bool) error {
+// Start begins to take part in the cluster. progress is the last one that
+// Config.SaveProgress received during this boot, or else verification.BeginBoot's.
+func (n *Node) Start(progress verification.Progress) error {
 	// A host belongs to its domain for life, but may change site until it joins.
 	if n.Replica.Genesis() != nil && n.stored.Site != n.config.Site {
 		return fmt.Errorf("the data directory belongs to site %q, but --site is %q; to move the host, run `ringlet leave` in its old site first",
@@ -120,7 +129,9 @@ func (n *Node) Start(afterReboot bool) error {
 		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s; correct it, or stop this host's containers and run `ringlet reset`",
 			genesis.Cluster, n.config.ClusterID)
 	}
-	mayBeStale := afterReboot && n.stored.Node != 0
+	if n.stored.Node == 0 || n.mayBeClone(progress) {
+		n.stored.Node, progress.Phase = 0, verification.Confirmed
+	}
 	if n.stored.Node == 0 || n.stored.Site != n.config.Site {
 		for n.stored.Node == 0 {
 			n.stored.Node = hostid.Node(n.environment.Random.Uint64())
@@ -131,6 +142,8 @@ func (n *Node) Start(afterReboot bool) error {
 	self := n.Peer()
 	n.startGate()
 	n.Overlay.ExpectCluster(n.config.ClusterID)
+	n.Verifier.Start(self, n.config.Seeds, progress)
+	n.restrictUnconfirmed()
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)
@@ -138,7 +151,7 @@ func (n *Node) Start(afterReboot bool) error {
 	n.Ownership.Start()
 	n.Refill.Start(self.Node)
 	n.Claims.Start()
-	n.startLifecycle(mayBeStale)
+	n.startLifecycle()
 	return nil
 }
 

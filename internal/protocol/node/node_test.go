@@ -12,31 +12,6 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-func TestRebootedHostServesAfterVerificationOrItsTimeout(t *testing.T) {
-	cluster := simulator.NewForTest(t, simulator.Options{})
-	host := cluster.AddHosts("a", 4)[3]
-	cluster.Bootstrap()
-	require.NoError(t, host.AllocateNext().Wait().Err)
-
-	host.CutPower()
-	cluster.RunFor(5 * time.Second)
-	host.Start()
-	require.Equal(t, node.Verifying, host.Node.State())
-	connected := host.AllocateNext().Wait()
-	require.NoError(t, connected.Err)
-	require.Less(t, connected.Latency, 100*time.Millisecond)
-
-	cluster.Isolate(host)
-	host.Reboot()
-	isolated := host.AllocateNext().Wait()
-	require.NoError(t, isolated.Err)
-	require.InDelta(t, 1.0, isolated.Latency.Seconds(), 0.1)
-
-	host.Crash()
-	host.Start()
-	require.Equal(t, node.Serving, host.Node.State(), "a restart in the same boot needs no verification")
-}
-
 func TestWaitingHostRefusesInTimeAndNamesUnreachableSeed(t *testing.T) {
 	cluster := simulator.NewForTest(t, simulator.Options{SeedHostCount: 1})
 	hosts := cluster.AddHosts("a", 2)

@@ -14,9 +14,8 @@ import (
 const (
 	// maxDeferredCount limits the requests that wait for the host to become ready.
 	maxDeferredCount = 4096
-	// deferralTimeout exceeds verificationTimeout, so that a request that arrives
-	// just after a reboot is served even on a host that is cut off.
-	deferralTimeout = verificationTimeout + 200*time.Millisecond
+	// deferralTimeout is how long a request waits for that.
+	deferralTimeout = 1200 * time.Millisecond
 )
 
 type deferredRequest struct {

@@ -45,7 +45,7 @@ type Ownership struct {
 	member      Membership
 	local       *allocator.Allocator
 
-	isStarted bool
+	isStarted, isReadOnly bool
 	// self is the identity under which adopted is held.
 	self hostid.ID
 	// adopted mirrors the allocator's set, so that gossip never takes its mutex.
@@ -100,6 +100,14 @@ func (o *Ownership) Start() {
 	o.isStarted = true
 	o.adopted = o.local.CopySpace().Owned
 	o.reconcileAll()
+}
+
+// SetReadOnly stops or resumes every adoption and every write of a record.
+func (o *Ownership) SetReadOnly(isReadOnly bool) {
+	wasReadOnly := o.isReadOnly
+	if o.isReadOnly = isReadOnly; o.isStarted && wasReadOnly && !isReadOnly {
+		o.reconcileAll()
+	}
 }
 
 // Subscribe registers an observer that runs synchronously after addresses have

@@ -67,7 +67,7 @@ func (o *Ownership) mayReceiveFrom(sender hostid.Node) bool {
 }
 
 // mayWrite is the rule that a host adopts and writes only under an admitted
-// identity, and never from a state that is known to be an old copy.
+// identity, and never from a state that may be an old copy.
 func (o *Ownership) mayWrite() bool {
-	return !o.self.IsZero() && o.self == o.member.Self() && o.member.StaleReason() == "" && o.state.Epoch(o.self.Domain) != nil
+	return !o.isReadOnly && !o.self.IsZero() && o.self == o.member.Self() && o.member.StaleReason() == "" && o.state.Epoch(o.self.Domain) != nil
 }

@@ -54,6 +54,9 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 			Addresses: host.Replica.Plan().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
 		})
 	}
+	if host.State() == node.Serving && host.Verifier.Explain() != "" {
+		overview.Notices = append(overview.Notices, host.Verifier.Explain())
+	}
 	if message := host.Overlay.ExplainForeignCluster(); message != "" {
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{Addresses: host.Replica.Block().Prefix.String(), Message: message})
 	}

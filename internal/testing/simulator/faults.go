@@ -42,6 +42,7 @@ func (h *Host) CrashKeeping(survivorCount int) {
 		return
 	}
 	h.Tracef("crash, keeping %d of %d unsynced entries", survivorCount, h.Disk.CountUnsynced())
+	h.recordLastAlive()
 	h.state = stopped
 	h.loop.Stop()
 	h.transport.Shutdown()
@@ -56,7 +57,7 @@ func (h *Host) CutPower() {
 	if h.IsAlive() {
 		h.Tracef("power off")
 		h.cluster.Network.SetPower(h.Machine, false)
-		h.hasRebooted = true
+		h.boot.progress = nil
 		h.Crash()
 	}
 }

@@ -41,14 +41,14 @@ type Host struct {
 	// Successor is the host that replaced this one on its machine, if any.
 	Successor *Host
 
-	cluster     *Cluster
-	state       hostState
-	loop        *clock.Loop
-	transport   *network.Transport
-	requests    *request.Path
-	log         *env.Log
-	pauseCount  int
-	hasRebooted bool
+	cluster    *Cluster
+	state      hostState
+	loop       *clock.Loop
+	transport  *network.Transport
+	requests   *request.Path
+	log        *env.Log
+	pauseCount int
+	boot       bootState
 	// isRolledBack is true from a rollback of the disk until the host serves.
 	isRolledBack bool
 	isExcluded   bool
@@ -62,7 +62,9 @@ type Host struct {
 	released map[string]bool
 	// lastRequests maps an ID to the number of its newest unfinished request.
 	lastRequests map[string]int
-	requestCount int
+	// waitingCounts holds, by ID, the number of allocations that the process has not answered.
+	waitingCounts map[string]int
+	requestCount  int
 
 	adopted, held       *block.Set
 	checkedAppendCount  uint64
@@ -115,7 +117,7 @@ func (h *Host) Start() {
 	}
 	c := h.cluster
 	h.Tracef("start")
-	h.state = running
+	h.state, h.waitingCounts = running, make(map[string]int)
 	h.loop = clock.NewLoop(&c.Scheduler, h.ClockRate, h.finishEvent)
 	c.Network.SetPower(h.Machine, true)
 	h.transport = c.Network.Listen(h.Machine, h.loop, h.Disk)
@@ -135,13 +137,15 @@ func (h *Host) Start() {
 	}
 	err := h.Disk.Open(disk.Process{Loop: h.loop, Snapshot: h.Node.EmitSnapshot}, h.Node.Restore)
 	if err == nil {
-		err = h.Node.Start(h.hasRebooted)
+		err = h.Node.Start(h.loadProgress())
 	}
 	if err != nil {
 		c.ReportViolation(Durability, "%s cannot start from its disk: %v", h, err)
 	}
-	h.hasRebooted = false
-	c.byNode[h.Node.Peer().Node] = h
+	if id := h.Node.Peer().Node; c.byNode[id] == nil {
+		// A clone does not displace its original.
+		c.byNode[id] = h
+	}
 	h.checkAllocator()
 	h.checkContainers()
 	h.checkReleases()
@@ -156,6 +160,7 @@ func (h *Host) completeConfig() node.Config {
 	if !h.cluster.Options.IsLarge {
 		config.WrapNetwork = h.wrapNetwork
 	}
+	config.SaveProgress = h.saveProgress
 	config.HandleStale = func(reason string) {
 		h.Tracef("stale: %s", reason)
 		h.Counters.Increment("simulator.stale_state_detected")

@@ -100,6 +100,4 @@ var Mutations = []Mutation{
 		Edit{"core/paxos/acceptor.go", "ballot.Compare(a.Promised) < 0", "false"}),
 	removeRule("init-without-every-seed",
 		returnEarly("protocol/bootstrap/init.go", "includesEveryAcceptor(nodes paxos.NodeSet) bool", "len(nodes) > 0")),
-	removeRule("serve-before-verification",
-		Edit{"protocol/node/lifecycle.go", "n.isVerifying = true", ""}),
 }

@@ -27,6 +27,7 @@ var allActions = []action{
 
 	{"schedule.crash", 3, func(r *run) { r.interruptHost((*simulator.Host).Crash, (*simulator.Host).Start) }},
 	{"schedule.power_loss", 2, func(r *run) { r.interruptHost((*simulator.Host).CutPower, (*simulator.Host).Start) }},
+	{"schedule.long_power_loss", 1, (*run).cutPowerForLong},
 	{"schedule.pause", 3, func(r *run) { r.interruptHost((*simulator.Host).Pause, (*simulator.Host).Resume) }},
 	{"schedule.reboot_all", 1, (*run).rebootAll},
 	{"schedule.clock_rate", 1, (*run).changeClockRate},
@@ -126,7 +127,9 @@ func (r *run) changeClockRate() {
 
 // isRemovable reports whether host may disappear. Until the cluster is founded
 // every machine must stay, because init needs all seeds.
-func (r *run) isRemovable(host *simulator.Host) bool { return host != r.permanentSeed && r.isFounded }
+func (r *run) isRemovable(host *simulator.Host) bool {
+	return host != r.permanentSeed && !r.isFirstSeed(host) && r.isFounded
+}
 
 func (r *run) destroyHost(host *simulator.Host) {
 	if r.isRemovable(host) {
@@ -166,6 +169,10 @@ func (r *run) breakDisk() {
 
 func (r *run) wipeDisk() {
 	if host := r.drawHost(); host != r.permanentSeed {
+		if r.isFirstSeed(host) {
+			// Only --cluster-id keeps init on seeds that are empty and cut off from founding again.
+			host.Config.ClusterID = r.permanentSeed.Node.Replica.Genesis().Cluster
+		}
 		host.WipeDisk()
 		r.hasLostHosts = true
 		r.scheduleUndo(host.Destroy)

@@ -78,6 +78,7 @@ func (r *run) runOperatorCommands() {
 			host.Leave()
 		}
 	}
+	r.confirmLastMembers()
 	if serving := r.FilterHosts((*simulator.Host).IsServing); len(serving) > 0 {
 		if host := drawElement(r, serving); r.hasUnfinishedRecovery() || r.hasLostHosts && r.hasLostQuorum(host) {
 			r.startRecovery(host)

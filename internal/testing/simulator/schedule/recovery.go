@@ -37,7 +37,7 @@ func (r *run) healFaults() {
 func (r *run) requireRecovery() {
 	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	r.requireIdleCluster()
-	if r.rollBackDisk() {
+	if r.injectIdentityFault() {
 		r.requireIdleCluster()
 	}
 	for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {
@@ -72,24 +72,6 @@ func (r *run) requireIdleCluster() {
 
 func (r *run) isHealthy() bool {
 	return !r.hasUnfinishedRecovery() && r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.permanentSeed)
-}
-
-// rollBackDisk boots one host from an image taken during the faults, and asks it
-// for addresses at once. It runs on a healed cluster because a rolled-back
-// machine image is detectable only while an up-to-date peer is reachable.
-func (r *run) rollBackDisk() bool {
-	host := r.drawHost()
-	image, found := r.images[host]
-	if !found || host == r.permanentSeed {
-		return false
-	}
-	host.RestoreDisk(image)
-	r.hasLostHosts = true
-	for range r.Block.Size() / 2 {
-		host.AllocateNext()
-	}
-	r.RunFor(3 * time.Second)
-	return true
 }
 
 // releaseUnacknowledged does the work of garbage collection: it releases the

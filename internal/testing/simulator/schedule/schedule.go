@@ -30,8 +30,7 @@ type Result struct {
 type run struct {
 	*simulator.Cluster
 	profile
-	// permanentSeed is a seed that keeps its disk, so that the cluster survives, every
-	// joiner can find it, and repeating init is legitimate.
+	// permanentSeed is the one host that keeps its disk, so that the cluster survives.
 	permanentSeed *simulator.Host
 	// isFounded is true once permanentSeed durably belongs to the cluster.
 	isFounded bool
@@ -78,6 +77,7 @@ func (r *run) createHosts() {
 	r.permanentSeed = r.Hosts[0]
 	if !r.hasFaultyBootstrap {
 		r.Bootstrap()
+		r.permanentSeed = drawElement(r, r.Hosts)
 		r.permanentSeed.AllocateNext().Wait()
 	}
 }

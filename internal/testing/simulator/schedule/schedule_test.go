@@ -25,13 +25,14 @@ var rarePaths = []string{
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
 	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_livenessRequest",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
+	"overlay.contacts_followed", "overlay.superseded", "verification.blocked", "verification.provisional", "verification.messages_held",
 }
 
 func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	summary := Campaign{FirstSeed: 1, SeedCount: 1500, MaxFailureCount: 5}.Run()
 	require.Empty(t, summary.Failures, "replay a seed with: go run ./tools/simulate trace SEED")
 	expectedNames := slices.Concat(rarePaths, triggerCounters)
-	for _, known := range allActions {
+	for _, known := range slices.Concat(allActions, identityFaults) {
 		expectedNames = append(expectedNames, known.name)
 	}
 	for _, name := range expectedNames {

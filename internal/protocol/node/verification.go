@@ -1,0 +1,60 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+
+	"ringlet/internal/protocol/verification"
+)
+
+// StaleReason is not empty once the host must give its identity up.
+func (n *Node) StaleReason() string {
+	return cmp.Or(n.Verifier.RivalReason(), n.Membership.StaleReason())
+}
+
+// ConfirmState takes the operator's word that the disk is no old copy and no clone.
+func (n *Node) ConfirmState() error {
+	if n.State() == Stale {
+		return errors.New(n.ExplainState())
+	}
+	n.Verifier.Confirm()
+	return nil
+}
+
+// CheckConfirmed refuses an operation that needs the host's peers before one has confirmed its state.
+func (n *Node) CheckConfirmed() error {
+	if explanation := n.Verifier.Explain(); explanation != "" {
+		return errors.New(explanation)
+	}
+	return nil
+}
+
+// mayBeClone reports whether a rebooted host should draw a new Node: an image of a
+// daemon that never joined is common, and nothing refers to its Node yet.
+func (n *Node) mayBeClone(progress verification.Progress) bool {
+	return progress.Phase == verification.Pending && n.Replica.Genesis() == nil && !n.Founder.HasVoted()
+}
+
+// restrictUnconfirmed keeps a state that may be an old copy from voting and from writing records.
+func (n *Node) restrictUnconfirmed() {
+	isRestricted := n.Verifier.Progress().Phase != verification.Confirmed || n.Verifier.RivalReason() != ""
+	if !isRestricted && n.Membership.StaleReason() != "" {
+		return
+	}
+	n.heldNetwork.SetHolding(isRestricted)
+	n.Ownership.SetReadOnly(isRestricted)
+}
+
+func (n *Node) handleVerificationChange() {
+	n.restrictUnconfirmed()
+	if n.StaleReason() == "" && n.config.SaveProgress != nil {
+		n.config.SaveProgress(n.Verifier.Progress())
+	}
+	n.applyState()
+}
+
+// handleFounded runs when this host has decided the first state, which is therefore current.
+func (n *Node) handleFounded() {
+	n.Verifier.Confirm()
+	n.Membership.MarkSynchronized()
+}

@@ -1,0 +1,269 @@
+// Package verification decides what a host may do after a reboot. Its disk may
+// then be a restored image or a clone, which only a peer can reveal. Until one has
+// confirmed the state, the host sends and handles no protocol message and writes no record.
+package verification
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+const (
+	// MaxDowntime is the downtime from which a host allocates only after a confirmation.
+	MaxDowntime = 10 * time.Minute
+	// PeerTimeout is how long a rebooted host waits for its peers before it answers requests.
+	PeerTimeout = 5 * time.Second
+	// witnessCount members confirm a state at once. Fewer do after WitnessTimeout:
+	// the first may have been down or cut off itself.
+	witnessCount = 2
+	// WitnessTimeout also replaces PeerTimeout on a host that knows of no other host.
+	WitnessTimeout = time.Second
+)
+
+// Phase is the stage of the verification. Values are stored in the runtime directory.
+type Phase string
+
+// The phases.
+const (
+	// Pending means that requests wait for the peers.
+	Pending Phase = "pending"
+	// Blocked means that no peer has answered after a long or unknown downtime.
+	// The host returns existing allocations only.
+	Blocked Phase = "blocked"
+	// Provisional means that no peer has answered after a short downtime. The host allocates.
+	Provisional Phase = "provisional"
+	// Confirmed means that a peer or the operator has confirmed the state, or that it needed no confirmation.
+	Confirmed Phase = "confirmed"
+)
+
+// AllowsAllocation reports whether a host in phase p makes new allocations.
+func (p Phase) AllowsAllocation() bool { return p == Provisional || p == Confirmed }
+
+// Progress is what a driver keeps, for the current boot only, across restarts of the daemon.
+type Progress struct {
+	Phase Phase `json:"phase"`
+	// BootMilliseconds is messaging.Boot.UnixMilliseconds.
+	BootMilliseconds int64 `json:"boot_milliseconds"`
+	// IsRecent means that the downtime is known to be under MaxDowntime.
+	IsRecent bool `json:"-"`
+	// LastEndpoint is the endpoint of the disk's host before this boot, or empty.
+	LastEndpoint string `json:"-"`
+}
+
+// BeginBoot returns the progress of a boot's first start. lastAlive is the last
+// time at which the disk's host is known to have been allocating, or zero.
+func BeginBoot(now, lastAlive time.Time, lastEndpoint string) Progress {
+	downtime := now.Sub(lastAlive)
+	return Progress{
+		Phase: Pending, LastEndpoint: lastEndpoint,
+		BootMilliseconds: max(now.UnixMilli(), lastAlive.UnixMilli()+1), IsRecent: downtime >= 0 && downtime < MaxDowntime,
+	}
+}
+
+// Overlay is the part of *overlay.Overlay that this package uses.
+type Overlay interface {
+	Subscribe(observer messaging.Observer)
+	Neighbors() []messaging.Peer
+	SetBoot(boot messaging.Boot)
+	OnSuperseded(handle func(by messaging.Peer))
+	ProbeRival(endpoint string, done func(isUndecided bool))
+}
+
+// Verifier runs the verification of one process.
+type Verifier struct {
+	environment  *env.Environment
+	overlay      Overlay
+	state        *replica.Replica
+	handleChange func()
+	task         *env.Task
+	self         messaging.Peer
+	hasSeeds     bool
+
+	progress  Progress
+	startedAt time.Duration
+	// witnesses holds the neighbors whose replicas the local one includes.
+	witnesses   []hostid.Node
+	witnessedAt time.Duration
+	// previousEndpoint is the host's endpoint before the boot, while a rival may run there.
+	previousEndpoint string
+	isProbing        bool
+	rivalReason      string
+}
+
+// New returns a verifier that is idle until Start. It calls handleChange after
+// the result of Progress or RivalReason has changed.
+func New(environment *env.Environment, overlay Overlay, state *replica.Replica, handleChange func()) *Verifier {
+	v := &Verifier{environment: environment, overlay: overlay, state: state, handleChange: handleChange}
+	v.task = env.NewTask(environment, v.updatePhase)
+	return v
+}
+
+// Start continues from progress. It must follow the subscription of every
+// component that detects stale state. seeds is the --join list.
+func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress) {
+	v.self, v.progress, v.startedAt = self, progress, v.environment.Now()
+	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
+	v.announceBoot()
+	v.overlay.OnSuperseded(v.handleRival)
+	if progress.Phase == Confirmed {
+		return
+	}
+	v.overlay.Subscribe(messaging.Observer{Synchronized: v.recordWitness})
+	v.state.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil && v.progress.Phase != Confirmed {
+			v.task.ScheduleWithin(0)
+		}
+	})
+	for _, newest := range v.state.Epochs() {
+		for _, member := range newest.ListNodeMembers(self.Node) {
+			if member.Endpoint != self.Endpoint {
+				v.previousEndpoint = member.Endpoint
+			}
+		}
+	}
+	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
+		v.previousEndpoint = progress.LastEndpoint
+	}
+	v.environment.Post(func() {
+		v.probePreviousEndpoint()
+		v.updatePhase()
+	})
+}
+
+// Progress returns the current progress.
+func (v *Verifier) Progress() Progress { return v.progress }
+
+// RivalReason is not empty once another process has precedence for the host's identity.
+func (v *Verifier) RivalReason() string { return v.rivalReason }
+
+// Confirm ends the verification without a peer.
+func (v *Verifier) Confirm() { v.setPhase(Confirmed) }
+
+// Explain describes a phase other than Confirmed, and the next step.
+func (v *Verifier) Explain() string {
+	const advice = "restore its connection to any member or, if you are certain that this disk is no old copy and no clone, run `ringlet confirm-state`"
+	switch {
+	case v.progress.Phase == Confirmed:
+		return ""
+	case v.progress.Phase == Pending:
+		return fmt.Sprintf("the host has rebooted and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
+	case v.isProbing:
+		return fmt.Sprintf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer; "+
+			"resume or stop that process, or run `ringlet confirm-state` if it is no copy of this host", v.previousEndpoint)
+	case v.progress.Phase == Blocked:
+		return fmt.Sprintf("the host was down for over %s, or for an unknown time, and makes no new allocation until a peer confirms its state; %s", MaxDowntime, advice)
+	default:
+		return "no peer has confirmed the host's state since its reboot, so it neither votes nor moves space; " + advice
+	}
+}
+
+// probePreviousEndpoint finds an original that has no link to this host's peers, or
+// is paused. It runs again after the first witness, since the network may have been down before.
+func (v *Verifier) probePreviousEndpoint() {
+	if v.previousEndpoint == "" || v.isProbing || v.progress.Phase == Confirmed {
+		return
+	}
+	v.isProbing = true
+	hadWitness := len(v.witnesses) > 0
+	v.overlay.ProbeRival(v.previousEndpoint, func(isUndecided bool) {
+		v.isProbing = false
+		if isUndecided || !hadWitness && len(v.witnesses) > 0 {
+			v.probePreviousEndpoint()
+		} else if hadWitness {
+			v.previousEndpoint = ""
+		}
+		v.updatePhase()
+	})
+}
+
+func (v *Verifier) handleRival(rival messaging.Peer) {
+	if v.rivalReason == "" {
+		v.rivalReason = fmt.Sprintf("this host is a clone: host %q at %s runs under the same identity", rival.Name, rival.Endpoint)
+		v.handleChange()
+	}
+}
+
+// recordWitness counts only gossip links, because only those are checked for a rival.
+func (v *Verifier) recordWitness(peer messaging.Peer) {
+	isNeighbor := slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == peer.Node })
+	if v.progress.Phase != Confirmed && isNeighbor && !slices.Contains(v.witnesses, peer.Node) {
+		v.witnesses, v.witnessedAt = append(v.witnesses, peer.Node), v.environment.Now()
+		v.probePreviousEndpoint()
+		v.updatePhase()
+	}
+}
+
+func (v *Verifier) updatePhase() {
+	switch {
+	case v.progress.Phase == Confirmed:
+	case !v.isProbing && v.isWitnessed():
+		v.setPhase(Confirmed)
+	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
+	case v.progress.IsRecent && !v.isProbing:
+		v.setPhase(Provisional)
+	default:
+		v.setPhase(Blocked)
+	}
+}
+
+// isWitnessed reports whether enough members have shown their replicas. A host
+// that is still joining may not have the whole ring yet.
+func (v *Verifier) isWitnessed() bool {
+	memberCount, otherCount := 0, v.countOtherMembers()
+	for _, node := range v.witnesses {
+		if v.state.HasMember(node) {
+			memberCount++
+		}
+	}
+	switch {
+	case memberCount > 0:
+		return memberCount >= min(witnessCount, otherCount) || v.hasElapsed(v.witnessedAt+WitnessTimeout)
+	case otherCount > 0 || v.state.Genesis() == nil:
+		return false
+	// The disk may predate the second member, which then dials this host.
+	case v.hasSeeds:
+		return v.hasElapsed(v.startedAt + PeerTimeout)
+	default:
+		return v.hasElapsed(v.startedAt + WitnessTimeout)
+	}
+}
+
+func (v *Verifier) countOtherMembers() (count int) {
+	for _, newest := range v.state.Epochs() {
+		for _, member := range newest.Members {
+			if member.ID.Node != v.self.Node && member.State != epoch.Fenced {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// hasElapsed schedules updatePhase for a deadline that is still ahead.
+func (v *Verifier) hasElapsed(deadline time.Duration) bool {
+	remaining := deadline - v.environment.Now()
+	if remaining > 0 {
+		v.task.ScheduleWithin(remaining)
+	}
+	return remaining <= 0
+}
+
+func (v *Verifier) setPhase(next Phase) {
+	if v.progress.Phase != next && v.rivalReason == "" {
+		v.environment.Counters.Increment("verification." + string(next))
+		v.progress.Phase = next
+		v.announceBoot()
+		v.handleChange()
+	}
+}
+
+func (v *Verifier) announceBoot() {
+	v.overlay.SetBoot(messaging.Boot{UnixMilliseconds: v.progress.BootMilliseconds, IsUnverified: !v.progress.Phase.AllowsAllocation()})
+}

@@ -1,0 +1,157 @@
+package verification_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/simulator"
+)
+
+func startCluster(t *testing.T, hostCount int) (*simulator.Cluster, []*simulator.Host) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", hostCount)
+	cluster.Bootstrap()
+	cluster.RunFor(10 * time.Second)
+	return cluster, hosts
+}
+
+func rebootAfterLongDowntime(hosts ...*simulator.Host) {
+	for _, host := range hosts {
+		host.CutPower()
+		host.AgeDisk()
+		host.Start()
+	}
+}
+
+func TestRebootedHostServesAfterVerificationOrItsTimeout(t *testing.T) {
+	cluster, hosts := startCluster(t, 4)
+	host := hosts[3]
+	host.CutPower()
+	cluster.RunFor(5 * time.Second)
+	host.Start()
+	require.Equal(t, node.Verifying, host.Node.State())
+	connected := host.AllocateNext().Wait()
+	require.NoError(t, connected.Err)
+	require.Less(t, connected.Latency, 100*time.Millisecond)
+
+	cluster.Isolate(host)
+	host.Reboot()
+	cluster.RunFor(verification.PeerTimeout - time.Millisecond)
+	require.Equal(t, node.Verifying, host.Node.State())
+	require.NoError(t, host.AllocateNext().Wait().Err)
+
+	host.Crash()
+	host.Start()
+	require.Equal(t, node.Serving, host.Node.State(), "a restart in the same boot does not wait again")
+	require.Error(t, host.Node.CheckConfirmed())
+}
+
+func TestLongDowntimeBlocksOnlyNewAllocations(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	host := hosts[2]
+	expected := host.Allocate("web").Wait().Result
+	cluster.Isolate(host)
+	rebootAfterLongDowntime(host)
+	cluster.RunFor(time.Hour)
+	repeated := host.Allocate("web").Wait()
+	require.NoError(t, repeated.Err)
+	require.Equal(t, expected, repeated.Result)
+	refused := host.AllocateNext().Wait()
+	require.ErrorIs(t, refused.Err, allocator.ErrNotReady)
+	require.ErrorContains(t, refused.Err, "confirm-state")
+	require.NoError(t, host.ConfirmState().Wait().Err)
+	require.NoError(t, host.AllocateNext().Wait().Err)
+}
+
+func TestRebootedHostsConfirmEachOther(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	cluster.Isolate(hosts[3:]...)
+	rebootAfterLongDowntime(hosts...)
+	cluster.RunFor(verification.PeerTimeout)
+	for _, host := range hosts {
+		require.NoError(t, host.Node.CheckConfirmed())
+	}
+}
+
+func TestOnlyHostNeedsNoConfirmation(t *testing.T) {
+	_, hosts := startCluster(t, 1)
+	rebootAfterLongDowntime(hosts...)
+	require.NoError(t, hosts[0].AllocateNext().Wait().Err)
+}
+
+// The joiner is no member, so it confirms nothing, but it asks the rebooted voter to store its admission.
+func TestUnconfirmedHostDoesNotVote(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	cluster.Isolate(hosts[1:]...)
+	hosts[0].Reboot()
+	cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	require.True(t, hosts[0].IsServing())
+	require.Zero(t, hosts[0].Counters["membership.write_stored"])
+	hosts[0].ConfirmState()
+	cluster.RunFor(time.Minute)
+	require.Positive(t, hosts[0].Counters["membership.write_stored"])
+}
+
+func TestUnconfirmedHostWritesNoRecord(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	cluster.Isolate(hosts[0])
+	hosts[0].Reboot()
+	cluster.RunFor(2 * verification.PeerTimeout)
+	recipient, _ := hosts[1].Node.Ownership.DescribeSelf()
+	require.False(t, hosts[0].Node.Ownership.CanTransferTo(recipient))
+	hosts[0].ConfirmState().Wait()
+	require.True(t, hosts[0].Node.Ownership.CanTransferTo(recipient))
+}
+
+func TestPeersTurnAwayCloneThatCannotReachItsOriginal(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	original, id := hosts[4], hosts[4].ID()
+	clone := original.Clone(original.Disk.CopyImage())
+	cluster.Partition([]*simulator.Host{original}, []*simulator.Host{clone})
+	cluster.RunFor(time.Second / 2)
+	require.NotNil(t, clone.Successor)
+	cluster.RequireConvergence(time.Minute)
+	require.Equal(t, id, original.ID())
+}
+
+// A recent clone that boots with no peer in reach is undetectable until the split heals.
+func TestEarlierOfTwoServingIncarnationsKeepsTheIdentity(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	original := hosts[4]
+	clone := original.Clone(original.Disk.CopyImage())
+	clone.ExcludeFromLedger()
+	cluster.Isolate(clone)
+	cluster.RunFor(2 * verification.PeerTimeout)
+	require.True(t, clone.IsServing())
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.NotNil(t, clone.Successor)
+	require.True(t, original.IsServing())
+}
+
+func TestImageOfHostThatNeverJoinedGivesDistinctHosts(t *testing.T) {
+	cluster, _ := startCluster(t, 3)
+	template := cluster.AddHost("a")
+	cluster.Isolate(template)
+	cluster.RunFor(time.Second)
+	first, second := template.Clone(template.Disk.CopyImage()), template.Clone(template.Disk.CopyImage())
+	cluster.RunFor(10 * time.Second)
+	require.True(t, first.IsServing() && second.IsServing())
+	require.NotEqual(t, first.ID(), second.ID())
+}
+
+func TestClockThatRunsBackwardsIsNoShortDowntime(t *testing.T) {
+	now := time.Unix(1_000_000_000, 0)
+	for downtime, expected := range map[time.Duration]bool{0: true, verification.MaxDowntime - 1: true, verification.MaxDowntime: false, -time.Second: false} {
+		progress := verification.BeginBoot(now, now.Add(-downtime), "")
+		require.Equal(t, expected, progress.IsRecent, downtime)
+		require.Greater(t, progress.BootMilliseconds, now.Add(-downtime).UnixMilli())
+	}
+	require.False(t, verification.BeginBoot(now, time.Time{}, "").IsRecent)
+}

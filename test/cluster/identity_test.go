@@ -1,0 +1,250 @@
+package cluster_test
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/daemon"
+	"ringlet/internal/testing/testbed/cluster"
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+// installImage gives a stopped host the data directory in source as a disk image
+// would: every local check passes, and the runtime directory is empty.
+func (f *fixture) installImage(host *cluster.Host, source string) {
+	require.NoError(f.t, host.Erase())
+	require.NoError(f.t, cluster.ReplaceDirectory(host.DataDirectory, source))
+	_, err := host.RunCommand(f.newContext(), "adopt-state", "--data-dir", host.DataDirectory)
+	require.NoError(f.t, err)
+	f.forgetContainers(host)
+}
+
+func (f *fixture) captureImage(host *cluster.Host) string {
+	image := f.t.TempDir()
+	require.NoError(f.t, cluster.ReplaceDirectory(image, host.DataDirectory))
+	return image
+}
+
+// ageDisk makes the last use of a stopped host's disk an hour ago.
+func (f *fixture) ageDisk(host *cluster.Host) {
+	path := filepath.Join(host.DataDirectory, daemon.LastAliveFileName)
+	require.NoError(f.t, os.WriteFile(path, nil, 0o600))
+	require.NoError(f.t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+}
+
+func (f *fixture) getClusterID(host *cluster.Host) string {
+	output, err := host.RunCommand(f.newContext(), "init", "--json")
+	require.NoError(f.t, err)
+	_, id, _ := strings.Cut(strings.ReplaceAll(output, " ", ""), `"cluster_id":"`)
+	return id[:16]
+}
+
+// startClusterWithOneSeed makes a1 the only seed.
+func startClusterWithOneSeed(t *testing.T) (*fixture, *cluster.Host) {
+	f := newFixture(t, 4)
+	seed := f.FindHost("a1")
+	for _, host := range f.Hosts() {
+		host.Flags["join"] = seed.Advertise.String()
+		require.NoError(t, host.Start(f.newContext()))
+	}
+	return f.foundCluster(), seed
+}
+
+func TestReinstalledSeedRejoinsAndInitFoundsNothing(t *testing.T) {
+	t.Parallel()
+	for name, isReclaimed := range map[string]bool{"while it is a member": false, "after its reclaim": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, seed := startClusterWithOneSeed(t)
+			member := f.FindHost("a2")
+			expected := f.getClusterID(member)
+			f.startContainers(member, 30)
+			require.NoError(t, seed.Erase())
+			if isReclaimed {
+				f.waitUntil(func(t *assert.CollectT) {
+					_, err := member.RunCommand(f.t.Context(), "reclaim", seed.Identities()[0], "--destroyed")
+					require.NoError(t, err)
+				})
+				f.waitForReclaim(member, seed)
+			}
+			require.NoError(t, seed.Start(f.newContext()))
+			require.Equal(t, expected, f.getClusterID(seed))
+			require.NoError(t, seed.WaitUntilServing(f.newContext()))
+			f.exhaustSpace(seed)
+		})
+	}
+}
+
+func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
+	t.Parallel()
+	f, seed := startClusterWithOneSeed(t)
+	seed.Flags["cluster-id"] = f.getClusterID(seed)
+	require.NoError(t, seed.Erase())
+	f.isolateHosts(seed.Name)
+	require.NoError(t, seed.Start(f.newContext()))
+	_, err := seed.RunCommand(f.newContext(), "init")
+	require.ErrorContains(t, err, "never founds")
+	require.NoError(t, f.Heal())
+	require.NoError(t, seed.WaitUntilServing(f.newContext()))
+
+	seed.Flags["cluster-id"] = "0123456789abcdef"
+	require.ErrorContains(t, seed.Start(f.newContext()), "but --cluster-id is")
+}
+
+func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
+	t.Parallel()
+	f, seed := startClusterWithOneSeed(t)
+	require.NoError(t, seed.Erase())
+	f.isolateHosts(seed.Name)
+	require.NoError(t, seed.Start(f.newContext()))
+	foreignID := f.getClusterID(seed)
+	require.NoError(t, f.Heal())
+	f.waitUntil(func(t *assert.CollectT) {
+		_, err := seed.RunCommand(f.t.Context(), "check")
+		require.Error(t, err)
+	})
+	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")
+	f.waitForOutput(f.FindHost("a2"), "belongs to cluster "+foreignID+", which allocates", "status")
+}
+
+func TestInitWithoutSeedsNeedsStandalone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	host := f.FindHost("a1")
+	host.Flags["join"], host.Flags["listen"] = "", "0.0.0.0:0"
+	require.NoError(t, host.Start(f.newContext()))
+	_, err := host.RunCommand(f.newContext(), "init")
+	require.ErrorContains(t, err, "--standalone")
+	_, err = host.RunCommand(f.newContext(), "init", "--standalone")
+	require.NoError(t, err)
+	f.startContainers(host, 1)
+}
+
+func TestHostWhoseAddressIsInTheBlockIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 3)
+	inside := f.FindHost("a3")
+	original := inside.Flags["advertise"]
+	inside.Flags["advertise"] = "10.32.0.9:" + strconv.Itoa(int(inside.Advertise.Port()))
+	require.NoError(t, inside.Start(f.newContext()))
+	_, err := inside.RunCommand(f.newContext(), "init")
+	require.ErrorContains(t, err, "is inside --cidr")
+	inside.Flags["advertise"] = original
+	require.NoError(t, inside.Start(f.newContext()))
+	f.foundCluster()
+
+	joiner := f.addHost("a4")
+	joiner.Flags["advertise"] = "10.32.0.9:6790"
+	require.NoError(t, joiner.Start(f.newContext()))
+	f.waitForOutput(joiner, "is inside --cidr", "status")
+	require.Equal(t, "waiting", f.getStatus(joiner).State)
+}
+
+func TestCloneOfRunningHostJoinsAsNewHost(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 4)
+	original, clone := f.FindHost("a4"), f.addHost("a5")
+	f.startContainers(original, 5)
+	expected := f.getStatus(original).HostID
+	f.installImage(clone, f.captureImage(original))
+	f.startContainers(original, 5)
+	f.startServing(clone)
+	require.NotEqual(t, expected, f.getStatus(clone).HostID)
+	f.startContainers(clone, 10)
+	f.startContainers(original, 10)
+	require.Equal(t, []string{expected}, original.Identities())
+	f.requireAllocationsKept(original)
+	f.requireWholeBlockUsable(clone)
+}
+
+// restoreOutdatedImage returns a stopped, isolated host whose image owns addresses that containers elsewhere hold.
+func restoreOutdatedImage(t *testing.T) (*fixture, *cluster.Host) {
+	f := startCluster(t, 3)
+	host := f.FindHost("a3")
+	image := f.captureImage(host)
+	f.requireWholeBlockUsable(f.FindHost("a1"))
+	f.isolateHosts(host.Name)
+	f.installImage(host, image)
+	return f, host
+}
+
+func TestRestoredImageWaitsForItsNetwork(t *testing.T) {
+	t.Parallel()
+	f, host := restoreOutdatedImage(t)
+	require.NoError(t, host.Start(f.newContext()))
+	healed := make(chan error)
+	time.AfterFunc(1500*time.Millisecond, func() { healed <- f.Heal() })
+	for range 5 {
+		f.startContainer(host, netip.Addr{})
+	}
+	require.NoError(t, <-healed)
+	require.NoError(t, host.WaitUntilServing(f.newContext()))
+	f.exhaustSpace(host)
+}
+
+func TestOldImageAllocatesNothingWhileCutOff(t *testing.T) {
+	t.Parallel()
+	f, host := restoreOutdatedImage(t)
+	f.ageDisk(host)
+	for range 2 {
+		require.NoError(t, host.Reboot(f.newContext()))
+		f.waitForOutput(host, "confirm-state", "status")
+		require.Equal(t, localapi.NotReady, f.startContainer(host, netip.Addr{}).Outcome)
+	}
+	require.NoError(t, f.Heal())
+	require.NoError(t, host.WaitUntilServing(f.newContext()))
+	require.Len(t, host.Identities(), 2)
+}
+
+func TestOperatorConfirmsStateAfterLongDowntime(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 3)
+	host := f.FindHost("a3")
+	f.startContainers(host, 5)
+	f.isolateHosts(host.Name)
+	require.NoError(t, host.Kill())
+	f.ageDisk(host)
+	require.NoError(t, host.Reboot(f.newContext()))
+	f.waitForOutput(host, "confirm-state", "status")
+	f.requireAllocationsKept(host)
+	_, err := host.RunCommand(f.newContext(), "confirm-state")
+	require.NoError(t, err)
+	f.startContainers(host, 5)
+
+	// The host has been allocating, so the next downtime is short.
+	f.waitUntil(func(t *assert.CollectT) {
+		info, err := os.Stat(filepath.Join(host.DataDirectory, daemon.LastAliveFileName))
+		require.NoError(t, err)
+		require.Less(t, time.Since(info.ModTime()), waitTimeout*2)
+	})
+	require.NoError(t, host.Reboot(f.newContext()))
+	require.NoError(t, host.WaitUntilServing(f.newContext()))
+}
+
+func TestFleetServesAfterLongPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 2, 2, 1)
+	for _, host := range f.Hosts() {
+		f.startContainers(host, 5)
+	}
+	for _, host := range f.Hosts() {
+		require.NoError(t, host.Kill())
+		f.ageDisk(host)
+	}
+	for _, host := range f.Hosts() {
+		require.NoError(t, host.Reboot(f.newContext()))
+	}
+	for _, host := range f.Hosts() {
+		require.NoError(t, host.WaitUntilServing(f.newContext()))
+		f.requireAllocationsKept(host)
+	}
+	f.requireWholeBlockUsable(f.FindHost("c1"))
+}
