@@ -3,13 +3,10 @@ package main
 import (
 	"net/netip"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"ringlet/internal/testing/testbed/floor"
 )
 
 // burstInterval gives the 500 requests a second of a host in a deploy.
@@ -80,27 +77,9 @@ func runBurstSuite(f *fixture) error {
 	return f.measureRows(rows...)
 }
 
-// newFloorRow sends a burst to the minimal group-commit server.
-func (f *fixture) newFloorRow() (*row, error) {
-	target := service{socketPath: filepath.Join(f.runtimeRoot, "floor.sock")}
-	processID, err := f.startProcess(locateTool("ringlet-testbed"), floor.Command, target.socketPath, filepath.Join(f.diskRoot, "floor.log"))
-	if err == nil {
-		err = f.waitForSocket(target.socketPath)
-	}
-	if err != nil {
-		return nil, err
-	}
-	callers := make([]func() error, concurrentCallerCount)
-	for index := range callers {
-		client := f.openClient(target)
-		callers[index] = func() error { return checkReply(client.Allocate(newContainerID(), netip.Addr{})) }
-	}
-	return newOpenLoopRow("floor", processID, callers...), nil
-}
-
 // runLateSuite compares the share of late allocations in a deploy with the floor's.
 func runLateSuite(f *fixture) error {
-	floorRow, err := f.newFloorRow()
+	processID, callers, err := f.startFloorServer()
 	if err != nil {
 		return err
 	}
@@ -108,7 +87,7 @@ func runLateSuite(f *fixture) error {
 	if err != nil {
 		return err
 	}
-	rows := []*row{floorRow}
+	rows := []*row{newOpenLoopRow("floor", processID, callers...)}
 	for _, host := range hosts {
 		rows = append(rows, f.newBurstRow(host.label, host.service, true))
 	}

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/testbed/floor"
 )
 
 const (
@@ -60,6 +63,20 @@ func (f *fixture) newSocketFloor(isDurable bool) (func() error, error) {
 		}
 		return err
 	}, nil
+}
+
+// startFloorServer starts the minimal group-commit server, and returns concurrent callers of it.
+func (f *fixture) startFloorServer() (processID int, callers []func() error, err error) {
+	target := service{socketPath: filepath.Join(f.runtimeRoot, "floor.sock")}
+	processID, err = f.startProcess(locateTool("ringlet-testbed"), floor.Command, target.socketPath, filepath.Join(f.diskRoot, "floor.log"))
+	if err == nil {
+		err = f.waitForSocket(target.socketPath)
+	}
+	for err == nil && len(callers) < concurrentCallerCount {
+		client := f.openClient(target)
+		callers = append(callers, func() error { return checkReply(client.Allocate(newContainerID(), netip.Addr{})) })
+	}
+	return processID, callers, err
 }
 
 // serveEcho syncs a file in directory before each reply, unless directory is empty.

@@ -35,7 +35,7 @@ type row struct {
 	runSlice func(duration time.Duration) ([]time.Duration, error)
 	// requestsPerSample, if not 0, adds the request rate to the report.
 	requestsPerSample int
-	// processID, if not 0, adds that process's usage per sample to the report.
+	// processID, if not 0, adds that process's usage per request to the report.
 	processID int
 
 	latencies []time.Duration
@@ -130,10 +130,10 @@ func printRows(rows ...*row) error {
 		timelyCount, _ := slices.BinarySearch(current.latencies, lateThreshold)
 		fmt.Fprintf(table, "%.3f%%\t", 100*float64(count-timelyCount)/float64(count))
 		if current.requestsPerSample != 0 {
-			fmt.Fprintf(table, "%.0f/s", float64(count*current.requestsPerSample)/current.elapsed.Seconds())
+			fmt.Fprintf(table, "%.0f/s ", float64(count*current.requestsPerSample)/current.elapsed.Seconds())
 		}
 		if current.processID != 0 {
-			fmt.Fprint(table, current.usage.formatMean(count))
+			fmt.Fprint(table, current.usage.formatMean(count*max(1, current.requestsPerSample)))
 		}
 		fmt.Fprintln(table)
 	}

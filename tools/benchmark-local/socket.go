@@ -95,7 +95,7 @@ func (f *fixture) newSocketRows(target service, heldCount int) (rows []*row) {
 			callers[index] = target.ledger.newCycle(f.openClient(target), allocationPhase)
 		}
 		added := newRow(fmt.Sprintf("%s %d x%d", target.label, heldCount, callerCount), callers...)
-		added.requestsPerSample = 2
+		added.requestsPerSample, added.processID = 2, target.processID
 		rows = append(rows, added)
 	}
 	return rows
@@ -105,11 +105,21 @@ func (f *fixture) newSocketTable() ([]*row, error) {
 	syncFile, syncErr := f.newSyncFloor()
 	exchangeMessage, socketErr := f.newSocketFloor(false)
 	exchangeDurably, durableErr := f.newSocketFloor(true)
-	if err := errors.Join(syncErr, socketErr, durableErr); err != nil {
+	floorProcessID, floorCallers, floorErr := f.startFloorServer()
+	if err := errors.Join(syncErr, socketErr, durableErr, floorErr); err != nil {
 		return nil, err
 	}
 	rows := []*row{
 		newRow("fdatasync", timeCall(syncFile)), newRow("round trip", timeCall(exchangeMessage)), newRow("durable echo", timeCall(exchangeDurably)),
+	}
+	for _, callerCount := range []int{1, concurrentCallerCount} {
+		var callers []operation
+		for _, call := range floorCallers[:callerCount] {
+			callers = append(callers, timeCall(call))
+		}
+		added := newRow(fmt.Sprint("floor x", callerCount), callers...)
+		added.requestsPerSample, added.processID = 1, floorProcessID
+		rows = append(rows, added)
 	}
 	for _, heldCount := range f.heldCounts {
 		hosts, err := f.startHosts(heldCount)

@@ -50,6 +50,11 @@ func (t *operationTimer) getDurations() (running, total time.Duration) {
 	return running, t.finishedTime + running
 }
 
+func (s *Store) startTimer(timer *operationTimer) {
+	timer.start()
+	signal(s.healthChecks)
+}
+
 // GetWriteTime returns the total time spent in writing and syncing the log. Its
 // increase across a call of Sync is the disk's share of that call's latency.
 func (s *Store) GetWriteTime() time.Duration {
@@ -80,18 +85,29 @@ func (s *Store) waitForDisk(done <-chan struct{}, deadline time.Time) error {
 	if err := s.checkStall(); err != nil {
 		return err
 	}
-	timeout, initialWriteTime := max(0, time.Until(deadline)), s.GetWriteTime()
-	timer := time.NewTimer(timeout)
+	wait := s.beginWait(deadline)
+	timer := time.NewTimer(wait.timeout)
 	defer timer.Stop()
 	select {
 	case <-done:
 		return nil
 	case <-timer.C:
+		return s.explainTimeout(wait)
 	}
-	if diskTime := max(s.GetWriteTime()-initialWriteTime, s.getRunningTime()); diskTime > timeout/2 {
+}
+
+// diskWait is the start of a wait for a flush.
+type diskWait struct{ timeout, initialWriteTime time.Duration }
+
+func (s *Store) beginWait(deadline time.Time) diskWait {
+	return diskWait{timeout: max(0, time.Until(deadline)), initialWriteTime: s.GetWriteTime()}
+}
+
+func (s *Store) explainTimeout(wait diskWait) error {
+	if diskTime := max(s.GetWriteTime()-wait.initialWriteTime, s.getRunningTime()); diskTime > wait.timeout/2 {
 		return s.newStallError("the disk has not completed the write within", diskTime)
 	}
-	return s.newStallError("the disk is idle, but the process had no CPU time to start the write within", timeout)
+	return s.newStallError("the disk is idle, but the process had no CPU time to start the write within", wait.timeout)
 }
 
 // MonitorHealth calls report with the result of Err each time that it changes

@@ -43,7 +43,7 @@ type Store struct {
 
 	// commitMutex serializes Snapshot.Commit and Close.
 	commitMutex sync.Mutex
-	// writerToken is a semaphore that guards writer. It is held during I/O, so no caller of Sync takes it.
+	// writerToken is a semaphore that guards writer. It is held during I/O, so no caller of Sync waits for it.
 	writerToken chan struct{}
 	writer      *writer
 	// writerTimer runs while writerToken is held, and markerSyncTimer during syncMarkerName.

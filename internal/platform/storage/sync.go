@@ -12,45 +12,60 @@ func (s *Store) Sync(sequence uint64) error {
 	return s.SyncBefore(sequence, time.Now().Add(StallTimeout))
 }
 
-// SyncBefore returns nil once all entries up to sequence are durable. The caller
-// does no I/O itself: it shares a flush with all other waiting callers. It fails
-// with ErrStalled at deadline, or at once if the store is already stalled, and the
-// entries may then still become durable.
+// SyncBefore returns nil once all entries up to sequence are durable. An idle store
+// flushes at once; otherwise the caller shares a flush with all other waiting
+// callers. It fails with ErrStalled at deadline, even if a system call hangs, or at
+// once if the store is already stalled. The entries may then still become durable.
 func (s *Store) SyncBefore(sequence uint64, deadline time.Time) error {
 	for sequence > s.durableSequence.Load() {
-		flushDone, err := s.subscribeToFlush(sequence)
-		if flushDone == nil {
-			return err
+		flushDone, hasWriter, err := s.subscribeToFlush(sequence)
+		switch {
+		case hasWriter:
+			wait := s.beginWait(deadline)
+			if !runBefore(deadline, s.flushAndRelease) {
+				err = s.explainTimeout(wait)
+			}
+		case flushDone != nil:
+			err = s.waitForDisk(flushDone, deadline)
 		}
-		if err := s.waitForDisk(flushDone, deadline); err != nil && sequence > s.durableSequence.Load() {
+		if err != nil && sequence > s.durableSequence.Load() {
 			return err
 		}
 	}
 	return nil
 }
 
-// subscribeToFlush returns a channel that is closed at the end of the flush that
-// covers sequence. It returns no channel if sequence is durable or cannot become durable.
-func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, err error) {
+func (s *Store) flushAndRelease() {
+	_ = s.flushPending() // The callers read the error from s.failure.
+	s.releaseWriter()
+}
+
+// subscribeToFlush acquires the writer if the store is idle, or else returns a channel
+// that is closed at the end of the flush that covers sequence. It does neither if
+// sequence is durable or cannot become durable.
+func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, hasWriter bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
 	case sequence <= s.durableSequence.Load():
-		return nil, nil
+		return nil, false, nil
 	case s.failure != nil:
-		return nil, s.failure
+		return nil, false, s.failure
 	case sequence > s.lastSequence:
-		return nil, fmt.Errorf("storage: sequence %d is after the last appended sequence %d", sequence, s.lastSequence)
+		return nil, false, fmt.Errorf("storage: sequence %d is after the last appended sequence %d", sequence, s.lastSequence)
 	case s.runningFlushDone != nil && sequence <= s.runningFlushSequence:
-		return s.runningFlushDone, nil
-	case s.nextFlushDone == nil:
-		s.nextFlushDone = make(chan struct{})
-		signal(s.flushRequests)
+		return s.runningFlushDone, false, nil
+	case s.nextFlushDone != nil:
+		return s.nextFlushDone, false, nil
+	case s.tryAcquireWriter():
+		return nil, true, nil
 	}
-	return s.nextFlushDone, nil
+	s.nextFlushDone = make(chan struct{})
+	signal(s.flushRequests)
+	return s.nextFlushDone, false, nil
 }
 
-// serveFlushRequests flushes for the callers of SyncBefore until the store is closed.
+// serveFlushRequests flushes for the callers that found the writer busy, until the store is closed.
 func (s *Store) serveFlushRequests() {
 	for range s.flushRequests {
 		s.acquireWriter()
@@ -58,9 +73,10 @@ func (s *Store) serveFlushRequests() {
 		hasWaiters := s.nextFlushDone != nil
 		s.mutex.Unlock()
 		if hasWaiters {
-			_ = s.flushPending() // The waiters read the error from s.failure.
+			s.flushAndRelease()
+		} else {
+			s.releaseWriter()
 		}
-		s.releaseWriter()
 	}
 }
 
@@ -98,8 +114,7 @@ func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, err error) {
 
 func (s *Store) syncMarkerName() {
 	markerSequence := s.durableSequence.Load()
-	s.markerSyncTimer.start()
-	signal(s.healthChecks)
+	s.startTimer(&s.markerSyncTimer)
 	err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
 	s.markerSyncTimer.stop()
 
@@ -116,8 +131,17 @@ func (s *Store) syncMarkerName() {
 
 func (s *Store) acquireWriter() {
 	s.writerToken <- struct{}{}
-	s.writerTimer.start()
-	signal(s.healthChecks)
+	s.startTimer(&s.writerTimer)
+}
+
+func (s *Store) tryAcquireWriter() bool {
+	select {
+	case s.writerToken <- struct{}{}:
+		s.startTimer(&s.writerTimer)
+		return true
+	default:
+		return false
+	}
 }
 
 func (s *Store) releaseWriter() {
