@@ -34,7 +34,7 @@ func (f *fixture) requireCheckExitCode(host *cluster.Host, expected int) string 
 	output, err := host.RunCommand(f.newContext(), "check")
 	var exit *exec.ExitError
 	require.ErrorAs(f.t, err, &exit)
-	require.Equal(f.t, expected, exit.ExitCode(), output)
+	assert.Equal(f.t, expected, exit.ExitCode(), output)
 	return output
 }
 

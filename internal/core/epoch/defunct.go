@@ -42,3 +42,16 @@ func (e *Epoch) IsSuperseded(epochs []*Epoch, state *ring.Ring) bool {
 		!slices.ContainsFunc(state.ListOwners(), func(owner hostid.ID) bool { return owner.Domain == e.Domain }) &&
 		slices.ContainsFunc(epochs, func(other *Epoch) bool { return other.Site == e.Site && !other.IsDefunct(epochs) })
 }
+
+// IsObsolete reports whether the domain is superseded and has lost its quorum for
+// good. Its remaining voters then neither run rounds nor wait to be replaced.
+func (e *Epoch) IsObsolete(epochs []*Epoch, state *ring.Ring) bool {
+	if !e.IsSuperseded(epochs, state) {
+		return false
+	}
+	remaining := paxos.NodeSet{}
+	for _, voter := range slices.Concat(e.Voters, e.PreviousVoters) {
+		remaining[voter.Node] = !IsKnownInactive(epochs, voter) || hasNodeRow(epochs, voter.Node, func(member *Member) bool { return member.State != Fenced })
+	}
+	return !e.IsPollQuorum(remaining)
+}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	kindSurvey = messaging.AuditKinds + iota
+	kindPoll = messaging.AuditKinds + iota
 	kindReport
 )
 
@@ -31,7 +31,7 @@ type Self struct {
 	Kernel       api.KernelReport
 }
 
-// Auditor answers the surveys of other hosts, and runs its own.
+// Auditor answers the polls of other hosts, and runs its own.
 type Auditor struct {
 	environment  *env.Environment
 	network      messaging.Network
@@ -39,7 +39,7 @@ type Auditor struct {
 	local        *allocator.Allocator
 	describeSelf func() Self
 
-	surveys map[uint64]*survey
+	polls map[uint64]*poll
 	// latestCheck is nil while no check runs.
 	latestCheck *check
 	checkCount  int
@@ -49,8 +49,8 @@ type Auditor struct {
 
 // New registers the auditor's handlers with network.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, describeSelf func() Self) *Auditor {
-	a := &Auditor{environment: environment, network: network, state: state, local: local, describeSelf: describeSelf, surveys: map[uint64]*survey{}}
-	messaging.Register(network, kindSurvey, a.handleSurvey)
+	a := &Auditor{environment: environment, network: network, state: state, local: local, describeSelf: describeSelf, polls: map[uint64]*poll{}}
+	messaging.Register(network, kindPoll, a.handlePoll)
 	messaging.Register(network, kindReport, a.handleReport)
 	return a
 }
@@ -67,7 +67,7 @@ func (a *Auditor) GetImportStatus(done func(ImportStatus, error)) {
 		return
 	}
 	var notImported []api.Host
-	a.surveyFleet(surveyRequest{}, a.listTargets(), func(_ hostid.Node, answer *report) {
+	a.pollFleet(pollRequest{}, a.listTargets(), func(_ hostid.Node, answer *report) {
 		if !answer.HasImported {
 			notImported = append(notImported, answer.describeHost())
 		}

@@ -121,7 +121,7 @@ func runOperation[Result any](fleet *testFleet, start func(done func(Result, err
 		continue
 	}
 	require.Len(fleet.t, results, 1)
-	require.Empty(fleet.t, fleet.hosts[0].surveys)
+	require.Empty(fleet.t, fleet.hosts[0].polls)
 	return results[0]
 }
 
@@ -212,7 +212,7 @@ func TestUsageAndImportStatusNameUnreachedHosts(t *testing.T) {
 
 func FuzzReport(f *testing.F) {
 	fleet := newTestFleet(f)
-	request := &surveyRequest{NeedsSets: true, NeedsHashes: true, Offsets: []block.Offset{5}}
+	request := &pollRequest{NeedsSets: true, NeedsHashes: true, Offsets: []block.Offset{5}}
 	f.Add(codec.Encode(fleet.hosts[0].buildReport(request)))
 	f.Add(codec.Encode(&report{Hashes: make([]uint32, segmentCount), Held: []byte{1, 2, 3}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -39,7 +39,7 @@ type check struct {
 	done   func(api.CheckResult, error)
 	result api.CheckResult
 	pass   int
-	survey *survey
+	poll   *poll
 
 	answered, unreached, alarmed targetSet
 	// held and claimed are the unions of the first pass's sets. heldTwice and
@@ -76,8 +76,8 @@ func (a *Auditor) GetProgress() api.CheckProgress {
 	if c == nil {
 		return api.CheckProgress{}
 	}
-	answeredCount := len(c.survey.hasAnswered)
-	return api.CheckProgress{Pass: c.pass, AnsweredCount: answeredCount, HostCount: answeredCount + len(c.survey.pending)}
+	answeredCount := len(c.poll.hasAnswered)
+	return api.CheckProgress{Pass: c.pass, AnsweredCount: answeredCount, HostCount: answeredCount + len(c.poll.pending)}
 }
 
 func (c *check) startPass(targets targetSet) {
@@ -86,7 +86,7 @@ func (c *check) startPass(targets targetSet) {
 	for _, offset := range c.suspects {
 		c.holders[offset] = nil
 	}
-	c.survey = c.surveyFleet(surveyRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects}, targets, c.receiveReport, c.finishPass)
+	c.poll = c.pollFleet(pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects}, targets, c.receiveReport, c.finishPass)
 }
 
 func (c *check) receiveReport(from hostid.Node, answer *report) {

@@ -38,7 +38,7 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 			result.State, result.Name = api.AddressAllocated, answer.Holdings[0].Name
 		}
 	}
-	s := a.startSurvey(surveyRequest{Offsets: []block.Offset{offset}}, targetSet{owner.Node: result.Owner}, receiveReport, func(unreached targetSet) {
+	p := a.startPoll(pollRequest{Offsets: []block.Offset{offset}}, targetSet{owner.Node: result.Owner}, receiveReport, func(unreached targetSet) {
 		if len(unreached) == 0 && result.State == api.AddressUnknown && attemptNumber < maxLookupAttemptCount {
 			// The host has granted the address, and the record has not arrived here yet.
 			a.environment.AfterFunc(reportTimeout, func() { a.queryOwner(offset, attemptNumber+1, done) })
@@ -46,5 +46,5 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 		}
 		done(result)
 	})
-	a.network.Send(owner.Node, kindSurvey, &s.request)
+	a.network.Send(owner.Node, kindPoll, &p.request)
 }

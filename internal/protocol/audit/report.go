@@ -12,7 +12,7 @@ import (
 
 // Limits on what a peer may ask.
 const (
-	// MaxSuspectCount limits the addresses whose holders one survey asks for.
+	// MaxSuspectCount limits the addresses whose holders one poll asks for.
 	MaxSuspectCount       = 1024
 	maxReportDelay        = 3 * time.Second
 	maxDelayedReportCount = 64
@@ -21,7 +21,7 @@ const (
 // segmentCount is the number of parts of the ring that are compared separately.
 const segmentCount = 64
 
-type surveyRequest struct {
+type pollRequest struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// MaxDelay spreads the reports of a large fleet over time.
 	MaxDelay    time.Duration  `cbor:"2,keyasint,omitempty"`
@@ -32,10 +32,10 @@ type surveyRequest struct {
 	HeldSpan block.Span `cbor:"20,keyasint,omitzero"`
 }
 
-func (r *surveyRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
+func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
 
 type report struct {
-	SurveyID     uint64 `cbor:"1,keyasint"`
+	PollID       uint64 `cbor:"1,keyasint"`
 	HostID       string `cbor:"2,keyasint,omitempty"`
 	Name         string `cbor:"3,keyasint,omitempty"`
 	Site         string `cbor:"4,keyasint,omitempty"`
@@ -66,13 +66,13 @@ type holding struct {
 
 func (r *report) describeHost() api.Host { return api.Host{ID: r.HostID, Name: r.Name, Site: r.Site} }
 
-func (a *Auditor) handleSurvey(from hostid.Node, request *surveyRequest) error {
+func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 	if len(request.Offsets) > MaxSuspectCount || request.MaxDelay < 0 || request.MaxDelay > maxReportDelay {
-		return fmt.Errorf("audit: a survey has %d offsets and a delay of %s; the limits are %d and %s",
+		return fmt.Errorf("audit: a poll has %d offsets and a delay of %s; the limits are %d and %s",
 			len(request.Offsets), request.MaxDelay, MaxSuspectCount, maxReportDelay)
 	}
 	if a.delayedReportCount >= maxDelayedReportCount {
-		a.environment.Counters.Increment("audit.surveys_dropped")
+		a.environment.Counters.Increment("audit.polls_dropped")
 		return nil // The sender retries.
 	}
 	a.delayedReportCount++
@@ -90,10 +90,10 @@ func (a *Auditor) handleSurvey(from hostid.Node, request *surveyRequest) error {
 	return nil
 }
 
-func (a *Auditor) buildReport(request *surveyRequest) *report {
+func (a *Auditor) buildReport(request *pollRequest) *report {
 	self := a.describeSelf()
 	answer := &report{
-		SurveyID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
+		PollID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
 		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion,
 	}
 	if request.isFirstCheckPass() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0) {
@@ -132,9 +132,9 @@ func (a *Auditor) hashSegments() []uint32 {
 }
 
 // decodeFields checks the report against its request, and decodes its bitmaps.
-func (r *report) decodeFields(request *surveyRequest, blockSize uint32) error {
+func (r *report) decodeFields(request *pollRequest, blockSize uint32) error {
 	if request.NeedsHashes && len(r.Hashes) != segmentCount || len(r.Holdings) > len(request.Offsets)+request.HeldSpan.Count() {
-		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its survey", len(r.Hashes), len(r.Holdings))
+		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its poll", len(r.Hashes), len(r.Holdings))
 	}
 	if !request.NeedsSets {
 		return nil

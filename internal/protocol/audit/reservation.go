@@ -67,8 +67,8 @@ func (c *confirmation) askOwners() {
 		c.finishAttempt(nil)
 		return
 	}
-	s := a.startSurvey(surveyRequest{NeedsSets: true, HeldSpan: c.span}, targets, c.addReport, c.finishAttempt)
-	a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(targets)), kindSurvey, &s.request)
+	p := a.startPoll(pollRequest{NeedsSets: true, HeldSpan: c.span}, targets, c.addReport, c.finishAttempt)
+	a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(targets)), kindPoll, &p.request)
 }
 
 func (c *confirmation) listUnconfirmedDomains() []*epoch.Epoch {

@@ -17,7 +17,7 @@ func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
 	}
 	var held, claimed block.Set
 	allocatedBySite := map[string]int{}
-	a.surveyFleet(surveyRequest{NeedsSets: true}, a.listTargets(), func(_ hostid.Node, answer *report) {
+	a.pollFleet(pollRequest{NeedsSets: true}, a.listTargets(), func(_ hostid.Node, answer *report) {
 		held.Or(&answer.held.Bitmap)
 		claimed.Or(&answer.claimed.Bitmap)
 		allocatedBySite[answer.Site] += answer.held.Count()

@@ -13,7 +13,7 @@ func (a *Auditor) GetClusterVersion(done func(api.ClusterVersion, error)) {
 		return
 	}
 	outdated := []api.Host{}
-	a.surveyFleet(surveyRequest{}, a.listTargets(), func(_ hostid.Node, answer *report) {
+	a.pollFleet(pollRequest{}, a.listTargets(), func(_ hostid.Node, answer *report) {
 		if answer.MaxVersion < replica.MaxVersion {
 			outdated = append(outdated, answer.describeHost())
 		}

@@ -80,7 +80,7 @@ type heldEvidence struct {
 
 func (s *scheduler) findRoundReason() roundReason {
 	newest, now := s.getNewestEpoch(), s.environment.Now()
-	if !s.isVoter() || s.freezer.isFrozen(newest) {
+	if !s.isVoter() || s.freezer.isFrozen(newest) || newest.IsObsolete(s.replica.Epochs(), s.replica.Ring()) {
 		return ""
 	}
 	maps.DeleteFunc(s.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })

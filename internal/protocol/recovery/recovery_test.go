@@ -149,3 +149,21 @@ func TestAbsentHostClosesItsLinksBeforeItReports(t *testing.T) {
 	require.False(t, absent.Node.Membership.AcceptsFrom(destroyed[0].Node))
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }
+
+// BenchmarkFleetReportsAgain measures, in simulated time, the return of a lost
+// site's space after the one absent host of a large fleet is declared destroyed.
+func BenchmarkFleetReportsAgain(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		cluster, sites := simulator.NewBootstrapped(b, simulator.Options{Seed: seed, CIDR: "10.32.0.0/12", IsLarge: true}, 600, 600, 600)
+		operator := sites[0][0]
+		destroyed, absent := simulator.DestroyHosts(sites[2]...), simulator.DestroyHosts(sites[1][300])
+		cluster.RunFor(time.Minute)
+		startedAt := cluster.Now()
+		require.NoError(b, operator.Recover(destroyed...).Wait().Err)
+		recoveryTime := cluster.Now() - startedAt
+		cluster.RunFor(time.Minute)
+		operator.Reclaim(true, absent...)
+		takeoverTime := cluster.RequireWithin(5*time.Minute, cluster.ExplainStrandedSpace)
+		b.Logf("seed %d: recover took %v, the takeover %v, %d reports", seed, recoveryTime, takeoverTime, cluster.SumCounters()["recovery.reports_sent"])
+	}
+}

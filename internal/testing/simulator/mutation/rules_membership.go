@@ -21,4 +21,6 @@ var membershipMutations = []Mutation{
 		Edit{"core/epoch/machineid.go", "isShared[machineID] = true", "_ = machineID"}),
 	removeLivenessRule("join-defunct-domain",
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
+	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
+		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: func(uint64) error { return nil }"}),
 }

@@ -79,9 +79,8 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		id := closed.ID()
 		s.NoError(closed.Leave().Wait().Err)
 		s.RunFor(settleTime)
-		for _, voter := range getEpoch(a[0], id).Voters {
-			s.FindHost(voter.Node).Destroy()
-		}
+		voters := getEpoch(a[0], id).Voters
+		lost := simulator.DestroyHosts(s.FindHost(voters[0].Node), s.FindHost(voters[1].Node))
 		s.RunFor(promisedTimeout)
 		survivors := s.FilterHosts((*host).IsRunning)
 		missing := survivors[0].Node.Membership.ListMissingQuorums()
@@ -93,5 +92,8 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		s.Contains(missing, "b")
 		s.RunFor(settleTime)
 		s.Empty(joiner.Node.Membership.ListMissingQuorums())
+		s.declareDestroyed(joiner, lost...)
+		s.True(s.WaitForQuiescence(5 * time.Minute))
+		s.NoError(s.FindHost(voters[2].Node).Leave().Wait().Err)
 	})
 }
