@@ -34,6 +34,9 @@ const (
 	// one. Changes above these sizes are therefore announced by a summary.
 	maxPushRecordCount = 8192
 	maxPushDeltaBytes  = 8 << 10
+	// maxReplayCount limits the changes that precede a causal message on a direct or
+	// standing link. More cost as much as the ring comparison after a summary.
+	maxReplayCount = 1024
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
 
@@ -50,6 +53,8 @@ type pusher struct {
 	task   *env.Task
 
 	journal journal
+	// replayLinks are the links outside the gossip that are pushing, but only before causal messages.
+	replayLinks []*link
 	// changeCount counts all changes of the replica.
 	changeCount uint64
 }
@@ -72,7 +77,7 @@ type pushState struct {
 	intervalScale float64
 }
 
-func (l *link) isPushing() bool { return l.hasSummary && !l.isLazy && l.purpose.isGossip() }
+func (l *link) isPushing() bool { return l.hasSummary && !l.isLazy }
 
 // startPushing assigns a free bit to a new gossip link and sends its first summary.
 func (p *pusher) startPushing(l *link) {
@@ -103,7 +108,11 @@ func (p *pusher) queueChange(change replica.Change) {
 		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes)
 	source := p.links.byID[change.Source]
 	isWave := source != nil && source == p.tree.parent
-	isNeeded, isIndexed := false, false
+	p.replayLinks = slices.DeleteFunc(p.replayLinks, func(l *link) bool {
+		l.hasSummary = isPushable && !l.isClosed && p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
+		return !l.hasSummary
+	})
+	isNeeded, isIndexed := len(p.replayLinks) > 0, false
 	for _, l := range p.links.gossip {
 		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed)
 		if l.isPushing() && (!isPushable || !isTreeLink && pendingCount > maxPushRecordCount) {
@@ -128,6 +137,8 @@ func (p *pusher) queueChange(change replica.Change) {
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
 		p.journal.addChanges(delta, change.Changed, holders, isIndexed)
+		// Without a gossip link, nothing else would discard the journal.
+		p.task.ScheduleWithin(lazySummaryInterval)
 	}
 }
 
@@ -166,6 +177,9 @@ func (p *pusher) flushDueLinks() {
 			neededIndex = min(neededIndex, l.nextChangeIndex)
 		}
 	}
+	for _, l := range p.replayLinks {
+		neededIndex = min(neededIndex, l.nextChangeIndex)
+	}
 	p.journal.discardBefore(neededIndex)
 }
 
@@ -183,6 +197,9 @@ func (p *pusher) flushLink(l *link) (hasSent bool) {
 }
 
 func (p *pusher) sendSummary(l *link) {
+	if !l.purpose.isGossip() {
+		p.replayLinks = append(p.replayLinks, l)
+	}
 	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.getEndIndex()
 	l.announcedCluster = p.getCluster()
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{

@@ -133,3 +133,18 @@ func TestSlowHandshakesShrinkTheBudgets(t *testing.T) {
 	assert.LessOrEqual(t, int(dialCount), maxDialCredit+20*dialCreditRate)
 	assert.Positive(t, floodDelay)
 }
+
+func TestFrequentCausalMessagesOnDirectLinkCompareRingsOnce(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 100)
+	sender := f.hosts[0]
+	receiver := f.findNonNeighbor(sender)
+	for range 20 {
+		f.runGrants(500, 100*time.Millisecond)
+		f.writeRecords(sender, 1)
+		sender.Send(receiver.peer.Node, causalKind, 0)
+	}
+	f.runFor(settleTime)
+	assert.Len(t, receiver.deliveries, 20)
+	assert.LessOrEqual(t, f.counters["overlay.ring_comparisons"], uint64(1))
+}
