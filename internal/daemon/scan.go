@@ -31,9 +31,6 @@ var (
 		func(overview *api.Overview) bool { return overview.Kernel.Restriction != "" })
 )
 
-// scanFunctions holds the values of --scan. The empty one is "off".
-var scanFunctions = map[string]func() netns.Scan{"all": netns.ScanAll, "peers": netns.ScanPeers, "off": nil, "": nil}
-
 func (c *Config) getBoot() allocator.Boot {
 	return allocator.Boot(xxh3.HashString(c.Storage.Machine.BootID))
 }
@@ -41,22 +38,40 @@ func (c *Config) getBoot() allocator.Boot {
 // newScanner returns a scanner that runs off the event loop, except for its first
 // scan, which must end before the first allocation.
 func (i *instance) newScanner() (gate.Scanner, error) {
-	scanNamespaces, isValid := scanFunctions[strings.ToLower(i.config.Runtimes.Scan)]
-	if !isValid {
-		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
-	} else if scanNamespaces == nil {
+	var scanner netns.Scanner
+	switch strings.ToLower(i.config.Runtimes.Scan) {
+	case "off", "":
 		return nil, nil
+	case "peers":
+		scanner.ReadsOnlyPeers = true
+	case "all":
+	default:
+		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
 	}
-	isFirst := true
+	readNamespaces := func() gate.Scan {
+		plan := i.node.Allocator.Plan()
+		return convertScan(scanner.ReadNamespaces(plan.IPv6Prefix.IsValid()), plan)
+	}
+	// The gate runs one scan at a time, so a send never blocks.
+	requests, isFirst := make(chan func(gate.Scan), 1), true
 	return func(done func(gate.Scan)) {
-		if isFirst {
-			isFirst = false
-			done(convertScan(scanNamespaces(), i.node.Allocator.Plan()))
+		if !isFirst {
+			requests <- done
 			return
 		}
+		isFirst = false
+		done(readNamespaces())
 		go func() {
-			scan := convertScan(scanNamespaces(), i.node.Allocator.Plan())
-			i.loop.Post(func() { done(scan) })
+			defer scanner.Close()
+			for {
+				select {
+				case <-i.lifetime.Done():
+					return
+				case done := <-requests:
+					scan := readNamespaces()
+					i.loop.Post(func() { done(scan) })
+				}
+			}
 		}()
 	}, nil
 }

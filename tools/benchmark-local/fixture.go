@@ -102,7 +102,6 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 	if err != nil {
 		return nil, err
 	}
-	namespaceDirectory := filepath.Join(workDirectory, "netns")
 	config := cluster.Config{
 		CIDR: addressBlock, NetworkMode: network.ModeProxy, WorkDirectory: workDirectory,
 		RingletPath: filepath.Join(buildDirectory, "ringlet"), TestbedPath: locateTool("ringlet-testbed"),
@@ -112,7 +111,7 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 	if hostCount == 1 {
 		// An older build ignores an unknown variable, but not an unknown flag.
 		config.DaemonEnvironment = append(config.DaemonEnvironment,
-			"RINGLET_DOCKER=true", "RINGLET_DOCKER_PLUGIN_SOCKET="+dockerSocketPath, "RINGLET_DOCKER_NETNS_DIR="+namespaceDirectory)
+			"RINGLET_DOCKER=true", "RINGLET_DOCKER_PLUGIN_SOCKET="+dockerSocketPath)
 	}
 	for index := range hostCount {
 		config.Founders = append(config.Founders, trace.Host{Name: fmt.Sprint("a-", index), Site: "a"})
@@ -136,7 +135,7 @@ func (f *fixture) startCluster(buildDirectory string, hostCount, heldCount int) 
 		host.label = filepath.Base(buildDirectory)
 	}
 	f.addCleanup(func() error { return host.checkDurability(f.ctx) })
-	return host, errors.Join(err, os.Mkdir(namespaceDirectory, 0o700), host.holdAddresses(heldCount))
+	return host, errors.Join(err, host.holdAddresses(heldCount))
 }
 
 // startHosts starts a cluster of one host for each build.

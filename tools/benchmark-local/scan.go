@@ -105,16 +105,19 @@ func (h *scanHost) createSandboxes() error {
 
 func (h *scanHost) measureScans() error {
 	durations := make([]time.Duration, scanCount)
+	var scanner netns.Scanner
+	defer scanner.Close()
 	for index := range durations {
 		time.Sleep(100 * time.Millisecond)
 		start := time.Now()
-		scan := netns.ScanAll()
+		scan := scanner.ReadNamespaces(false)
 		durations[index] = time.Since(start)
 		if scan.Err != nil || len(scan.Namespaces) != 1+scanNamespaceCount {
 			return fmt.Errorf("a scan found %d namespaces, expected %d; error: %w", len(scan.Namespaces), 1+scanNamespaceCount, scan.Err)
 		}
 	}
-	printDurations("scan", durations)
+	printDurations("first scan", durations[:1])
+	printDurations("later scans", durations[1:])
 	return nil
 }
 

@@ -75,10 +75,11 @@ func (s routeSocket) sendRequest(kind, flags uint16, payload []byte, visit func(
 	}
 }
 
-// visitAddresses calls visit with each IPv4 and IPv6 address of the namespace with
+// visitAddresses calls visit with each address of family in the namespace with
 // peerID, on interfaces that are up or down, and with the message that describes it.
-func (s routeSocket) visitAddresses(peerID int32, visit func(address netip.Addr, message []byte)) error {
+func (s routeSocket) visitAddresses(family uint8, peerID int32, visit func(address netip.Addr, message []byte)) error {
 	payload := make([]byte, unix.SizeofIfAddrmsg)
+	payload[0] = family
 	if peerID != noPeerID {
 		payload = appendAttribute(payload, unix.IFA_TARGET_NETNSID, peerID)
 	}
@@ -95,10 +96,10 @@ func (s routeSocket) visitAddresses(peerID int32, visit func(address netip.Addr,
 }
 
 // listAddresses omits loopback and link-local IPv6 addresses, which every namespace has.
-func (s routeSocket) listAddresses(peerID int32) (addresses []netip.Addr, err error) {
+func (s routeSocket) listAddresses(family uint8, peerID int32) (addresses []netip.Addr, err error) {
 	for range maxDumpAttempts {
 		addresses = nil
-		err = s.visitAddresses(peerID, func(address netip.Addr, _ []byte) {
+		err = s.visitAddresses(family, peerID, func(address netip.Addr, _ []byte) {
 			if address.Is4() || address.IsGlobalUnicast() {
 				addresses = append(addresses, address)
 			}
@@ -108,15 +109,6 @@ func (s routeSocket) listAddresses(peerID int32) (addresses []netip.Addr, err er
 		}
 	}
 	return addresses, err
-}
-
-// visitPeerIDs calls visit with the peer ID in each reply to RTM_GETNSID with attributes.
-func (s routeSocket) visitPeerIDs(flags uint16, attributes []byte, visit func(peerID int32)) error {
-	// The header, struct rtgenmsg, has one byte and padding.
-	const headerBytes = unix.NLMSG_ALIGNTO
-	return s.sendRequest(unix.RTM_GETNSID, flags, append(make([]byte, headerBytes), attributes...), func(message []byte) {
-		visit(int32(binary.NativeEndian.Uint32(findAttribute(message[headerBytes:], unix.NETNSA_NSID))))
-	})
 }
 
 func appendAttribute(payload []byte, kind uint16, value int32) []byte {

@@ -59,7 +59,7 @@ func (r Reference) CanInspect() bool {
 func (r Reference) RemoveAddress(address netip.Addr) error {
 	return r.useSocket(make([]byte, datagramBytes), func(socket routeSocket) error {
 		var messages [][]byte
-		err := socket.visitAddresses(noPeerID, func(configured netip.Addr, message []byte) {
+		err := socket.visitAddresses(unix.AF_UNSPEC, noPeerID, func(configured netip.Addr, message []byte) {
 			if configured == address {
 				messages = append(messages, slices.Clone(message))
 			}

@@ -19,6 +19,9 @@ import (
 
 const isolationVariable = "NETNS_TEST_IS_ISOLATED"
 
+// scanner serves the one test of an isolated process.
+var scanner Scanner
+
 // runIsolated runs body in a copy of the test process with its own namespaces and /run.
 func runIsolated(t *testing.T, body func()) {
 	if os.Getenv(isolationVariable) != "" {
@@ -82,7 +85,8 @@ func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 		defer descriptor.Close()
 		runScript(t, "ip netns delete peer4")
 
-		scan := ScanAll()
+		scan, cachedScan := scanner.ReadNamespaces(true), scanner.ReadNamespaces(true)
+		require.ElementsMatch(t, scan.Namespaces, cachedScan.Namespaces)
 		for _, address := range strings.Fields("10.32.0.2 fd00::2 10.99.0.1 10.32.0.3 10.32.0.4 fd00::4 10.32.0.5 fd00::5 10.32.0.6") {
 			require.Equal(t, 1, countNamespaces(t, scan, address), address)
 		}
@@ -91,7 +95,23 @@ func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.NotZero(t, reference.Cookie)
 		require.Equal(t, reference, scan.Namespaces[1].Reference)
-		require.Len(t, ScanPeers().Namespaces, 3)
+		require.Len(t, (&Scanner{ReadsOnlyPeers: true}).ReadNamespaces(false).Namespaces, 3)
+	})
+}
+
+// A new namespace takes the path and the inode of a cached one, and has no peer ID.
+func TestScanFindsANamespaceThatReusesAnInode(t *testing.T) {
+	runIsolated(t, func() {
+		for range 20 {
+			runScript(t, "ip netns add pod; ip link add veth type veth peer name eth0 netns pod")
+			require.Len(t, scanner.ReadNamespaces(false).Namespaces, 2)
+			runScript(t, `ip netns delete pod; while ip link show veth; do sleep 0.01; done; sleep 0.05
+				ip netns add other; ip netns add pod; ip link add veth type veth peer name eth0 netns pod
+				ip -n other address add 10.32.0.2/32 dev lo; ip -n pod address add 10.32.0.3/32 dev lo`)
+			scan := scanner.ReadNamespaces(false)
+			require.Equal(t, []int{1, 1}, []int{countNamespaces(t, scan, "10.32.0.2"), countNamespaces(t, scan, "10.32.0.3")})
+			runScript(t, "ip -all netns delete; while ip link show veth; do sleep 0.01; done")
+		}
 	})
 }
 
@@ -105,7 +125,7 @@ func TestScanFindsANamespaceWhoseProcessesKeepExiting(t *testing.T) {
 		startScript(t, namespace, "echo; exec sh /run/fork")
 		namespace.Unmount()
 		for completeCount := 0; completeCount < 300; {
-			if scan := ScanAll(); scan.Err == nil {
+			if scan := scanner.ReadNamespaces(true); scan.Err == nil {
 				require.Equal(t, 1, countNamespaces(t, scan, "10.32.0.2"))
 				completeCount++
 			}
@@ -129,7 +149,7 @@ func TestScanFindsMorePeersThanOneDumpLists(t *testing.T) {
 			}
 			return nil
 		}))
-		scan := ScanAll()
+		scan := scanner.ReadNamespaces(true)
 		require.NoError(t, scan.Err)
 		require.Equal(t, 1+namespaceCount, len(scan.Namespaces), fmt.Sprint("last: ", scan.Namespaces[len(scan.Namespaces)-1].Path))
 	})

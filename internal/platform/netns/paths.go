@@ -12,12 +12,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxProcessPassCount limits the listings of /proc in one scan.
-const maxProcessPassCount = 32
+const (
+	// maxProcessPassCount limits the listings of /proc in one scan.
+	maxProcessPassCount = 32
+	// maxLinkCount limits the descriptors of processLinks.
+	maxLinkCount = 3072
+)
 
 // scanMounts reads the namespaces that are mounted in the caller's mount namespace,
 // and in that of PID 1, which is the host's if the caller runs in a container.
-func (s *scanner) scanMounts() error {
+func (s *runningScan) scanMounts() error {
 	err := s.scanMountTable("/proc/self/mountinfo", "")
 	own, _ := os.Readlink("/proc/self/ns/mnt")
 	if first, _ := os.Readlink("/proc/1/ns/mnt"); first != own && first != "" {
@@ -26,7 +30,7 @@ func (s *scanner) scanMounts() error {
 	return err
 }
 
-func (s *scanner) scanMountTable(tablePath, root string) error {
+func (s *runningScan) scanMountTable(tablePath, root string) error {
 	table, err := os.ReadFile(tablePath)
 	if err != nil {
 		return err
@@ -55,7 +59,7 @@ func unescapeMountPoint(path string) string {
 }
 
 // isFailure is false for a namespace that is gone, and for one that the caller may not read.
-func (s *scanner) isFailure(err error) bool {
+func (s *runningScan) isFailure(err error) bool {
 	if errors.Is(err, fs.ErrPermission) {
 		s.restrict(err.Error())
 		return false
@@ -65,8 +69,9 @@ func (s *scanner) isFailure(err error) bool {
 
 // scanProcesses lists /proc until no new process has exited before it was read, since
 // such a process may have left its namespace to a child that is not in the listing.
-func (s *scanner) scanProcesses() error {
+func (s *runningScan) scanProcesses() error {
 	isListed := map[string]bool{}
+	defer s.links.retain(isListed)
 	for range maxProcessPassCount {
 		firstPID, firstErr := readLastPID()
 		names, listErr := listDirectory("/proc")
@@ -97,7 +102,10 @@ func (s *scanner) scanProcesses() error {
 }
 
 // readProcess returns ErrNotVisible if the process has exited.
-func (s *scanner) readProcess(pid string) error {
+func (s *runningScan) readProcess(pid string) error {
+	if s.isRead[s.links.readInode(pid)] {
+		return nil
+	}
 	err := s.readTask("/proc/" + pid)
 	if errors.Is(err, ErrNotVisible) {
 		// A process outlives its first thread.
@@ -111,7 +119,7 @@ func (s *scanner) readProcess(pid string) error {
 	return err
 }
 
-func (s *scanner) readTask(directory string) error {
+func (s *runningScan) readTask(directory string) error {
 	path := directory + "/ns/net"
 	var link [32]byte
 	length, err := unix.Readlink(path, link[:])
@@ -126,6 +134,49 @@ func (s *scanner) readTask(directory string) error {
 		return ErrNotVisible
 	}
 	return err
+}
+
+// processLinks holds descriptors of the links /proc/PID/ns/net, by PID, which saves
+// most of the cost of reading them. A link keeps no namespace alive.
+type processLinks map[string]int
+
+// readInode returns the current namespace of the process, or else zero.
+func (l *processLinks) readInode(pid string) uint64 {
+	descriptor, isOpen := (*l)[pid]
+	if !isOpen {
+		var err error
+		if len(*l) >= maxLinkCount {
+			return 0
+		} else if descriptor, err = unix.Open("/proc/"+pid+"/ns/net", unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err != nil {
+			return 0
+		} else if *l == nil {
+			*l = processLinks{}
+		}
+		(*l)[pid] = descriptor
+	}
+	var link [32]byte
+	length, err := unix.Readlinkat(descriptor, "", link[:])
+	if err != nil {
+		// The process has exited, and another may have its PID.
+		l.closeLink(pid)
+		return 0
+	}
+	inode, _ := parseLink(string(link[:length]))
+	return inode
+}
+
+func (l *processLinks) closeLink(pid string) {
+	_ = unix.Close((*l)[pid])
+	delete(*l, pid)
+}
+
+// retain closes the links of the processes that are not listed.
+func (l *processLinks) retain(isListed map[string]bool) {
+	for pid := range *l {
+		if !isListed[pid] {
+			l.closeLink(pid)
+		}
+	}
 }
 
 // parseLink returns the inode in net:[INODE].

@@ -14,11 +14,6 @@ import (
 )
 
 const (
-	// Linux 6.9 and later end a dump of peer IDs after its first datagram, without an
-	// error. One of fullDumpCount IDs may thus be truncated. The kernel assigns the lowest
-	// free ID, so the scan then tries all IDs up to maxPeerID.
-	fullDumpCount = 800
-	maxPeerID     = 16384
 	// initialPIDNamespace is the kernel's PROC_PID_INIT_INO.
 	initialPIDNamespace = 0xeffffffc
 	// initialNetworkPath exists only in the initial network namespace.
@@ -32,7 +27,7 @@ type Namespace struct {
 	Addresses []netip.Addr
 }
 
-// Scan is the result of ScanAll or ScanPeers.
+// Scan is the result of Scanner.ReadNamespaces.
 type Scan struct {
 	// Namespaces starts with the caller's own.
 	Namespaces []Namespace
@@ -42,55 +37,78 @@ type Scan struct {
 	Restriction string
 }
 
-// ScanAll reads every network namespace that is mounted, has a process, or has a peer
-// ID in the caller's. Unless Err or Restriction is set, it finds each such namespace
-// that exists throughout the call.
-func ScanAll() Scan {
-	return runScan(func(s *scanner) error {
-		if !canListProcesses() {
-			s.restrict("it has its own PID namespace (in Kubernetes, set hostPID)")
-		}
-		// Mounts come first: a process can enter a mounted namespace before it is unmounted.
-		err := restoreNamespaceAfter(func() error { return errors.Join(s.scanMounts(), s.scanProcesses()) })
-		if errors.Is(err, fs.ErrPermission) {
-			s.restrict("it lacks CAP_SYS_ADMIN: " + err.Error())
-			return nil
-		}
-		return err
-	})
+// Scanner reads network namespaces. The zero value is ready, and is not safe for concurrent use.
+type Scanner struct {
+	// ReadsOnlyPeers limits a scan to the caller's namespace, and those with a peer ID in it.
+	ReadsOnlyPeers bool
+	peers          peerCache
+	links          processLinks
+	buffer         []byte
 }
 
-// ScanPeers reads only the caller's namespace, and those with a peer ID in it.
-func ScanPeers() Scan {
-	return runScan(func(s *scanner) error {
-		s.restrict("it scans only peer namespaces")
-		return nil
-	})
+// Close releases the descriptors that the scanner keeps between scans.
+func (s *Scanner) Close() {
+	s.peers.closeCache()
+	s.links.retain(nil)
 }
 
-// scanner is one running scan.
-type scanner struct {
+// runningScan is one call of ReadNamespaces.
+type runningScan struct {
+	*Scanner
 	Scan
+	family uint8
 	// own stays in the caller's namespace while the thread moves.
 	own    routeSocket
 	isRead map[uint64]bool
-	// unreadPeerIDs holds the peer IDs whose namespace has not been found by a path.
+	// unreadPeerIDs holds the peer IDs whose namespace has not been read.
 	unreadPeerIDs map[int32]bool
 }
 
-func runScan(scanPaths func(*scanner) error) Scan {
-	own, err := openRouteSocket(make([]byte, datagramBytes))
+// ReadNamespaces reads every network namespace that is mounted, has a process, or has a peer
+// ID in the caller's. Unless Err or Restriction is set, it finds each such namespace that
+// exists throughout the call.
+func (s *Scanner) ReadNamespaces(includesIPv6 bool) Scan {
+	if s.buffer == nil {
+		s.buffer = make([]byte, datagramBytes)
+	}
+	own, err := openRouteSocket(s.buffer)
 	if err != nil {
 		return Scan{Err: fmt.Errorf("open a netlink socket: %w", err)}
 	}
 	defer own.closeSocket()
-	s := &scanner{own: own, isRead: map[uint64]bool{}, unreadPeerIDs: map[int32]bool{}}
+	running := &runningScan{Scanner: s, family: unix.AF_INET, own: own, isRead: map[uint64]bool{}, unreadPeerIDs: map[int32]bool{}}
+	if includesIPv6 {
+		running.family = unix.AF_UNSPEC
+	}
 	// The first read also tells the kernel the buffer's size, which the next dump needs.
-	s.Err = errors.Join(s.readOwnNamespace(), s.listPeerIDs(), scanPaths(s), s.scanPeers())
-	return s.Scan
+	err = errors.Join(running.readOwnNamespace(), running.listPeerIDs(), running.scanPaths())
+	running.Err = errors.Join(err, running.readPeers(slices.Sorted(maps.Keys(running.unreadPeerIDs))))
+	return running.Scan
 }
 
-func (s *scanner) restrict(reason string) { s.Restriction = cmp.Or(s.Restriction, reason) }
+func (s *runningScan) scanPaths() error {
+	if s.ReadsOnlyPeers {
+		s.restrict("it scans only peer namespaces")
+		return nil
+	}
+	if !canListProcesses() {
+		s.restrict("it has its own PID namespace (in Kubernetes, set hostPID)")
+	}
+	// Mounts come first: a process can enter a mounted namespace before it is unmounted.
+	err := restoreNamespaceAfter(func() error { return errors.Join(s.scanMounts(), s.scanProcesses()) })
+	if errors.Is(err, fs.ErrPermission) {
+		s.restrict("it lacks CAP_SYS_ADMIN: " + err.Error())
+		return nil
+	}
+	return err
+}
+
+func (s *runningScan) addNamespace(reference Reference, addresses []netip.Addr) {
+	s.isRead[reference.Inode] = true
+	s.Namespaces = append(s.Namespaces, Namespace{reference, addresses})
+}
+
+func (s *runningScan) restrict(reason string) { s.Restriction = cmp.Or(s.Restriction, reason) }
 
 // canListProcesses is false in a container that has a PID namespace of its own.
 func canListProcesses() bool {
@@ -99,17 +117,16 @@ func canListProcesses() bool {
 	return hasInitialPIDs || os.Getpid() != 1 && unix.Access(initialNetworkPath, unix.F_OK) != nil
 }
 
-func (s *scanner) readOwnNamespace() error {
+func (s *runningScan) readOwnNamespace() error {
 	reference, resolveErr := Resolve(currentThreadPath)
 	reference.Path, reference.Cookie = "/proc/self/ns/net", s.own.getCookie()
-	addresses, err := s.own.listAddresses(noPeerID)
-	s.isRead[reference.Inode] = true
-	s.Namespaces = append(s.Namespaces, Namespace{reference, addresses})
+	addresses, err := s.own.listAddresses(s.family, noPeerID)
+	s.addNamespace(reference, addresses)
 	return errors.Join(resolveErr, err)
 }
 
 // readNamespace moves the thread to the namespace at path, unless that has been read.
-func (s *scanner) readNamespace(path string, expectedInode uint64) error {
+func (s *runningScan) readNamespace(path string, expectedInode uint64) error {
 	if s.isRead[expectedInode] {
 		return nil
 	}
@@ -126,54 +143,11 @@ func (s *scanner) readNamespace(path string, expectedInode uint64) error {
 		return fmt.Errorf("enter network namespace %q: %w", path, err)
 	}
 	defer socket.closeSocket()
-	addresses, err := socket.listAddresses(noPeerID)
+	addresses, err := socket.listAddresses(s.family, noPeerID)
 	if err != nil {
 		return fmt.Errorf("list the addresses of network namespace %q: %w", path, err)
 	}
-	s.isRead[inode] = true
-	s.Namespaces = append(s.Namespaces, Namespace{Reference{path, inode, socket.getCookie()}, addresses})
-	if len(s.unreadPeerIDs) == 0 {
-		return nil
-	}
-	return s.own.visitPeerIDs(0, appendAttribute(nil, unix.NETNSA_FD, int32(descriptor)), func(peerID int32) { delete(s.unreadPeerIDs, peerID) })
-}
-
-func (s *scanner) listPeerIDs() error {
-	// Without strict checking, the kernel would ignore IFA_TARGET_NETNSID.
-	if unix.SetsockoptInt(s.own.descriptor, unix.SOL_NETLINK, unix.NETLINK_GET_STRICT_CHK, 1) != nil {
-		s.restrict("the kernel is older than Linux 4.20")
-		return nil
-	}
-	var lastID int32
-	err := s.own.visitPeerIDs(unix.NLM_F_DUMP, nil, func(peerID int32) { s.unreadPeerIDs[peerID], lastID = true, peerID })
-	if len(s.unreadPeerIDs) >= fullDumpCount {
-		for peerID := lastID + 1; peerID <= maxPeerID; peerID++ {
-			s.unreadPeerIDs[peerID] = true
-		}
-	} else if err != nil {
-		return fmt.Errorf("list the peer IDs of network namespaces: %w", err)
-	}
-	// A namespace can have a peer ID in itself.
-	descriptor, _, err := openNamespace(currentThreadPath)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(descriptor)
-	return s.own.visitPeerIDs(0, appendAttribute(nil, unix.NETNSA_FD, int32(descriptor)), func(peerID int32) { delete(s.unreadPeerIDs, peerID) })
-}
-
-// scanPeers reads the namespaces that only a descriptor, a socket or a hidden mount keeps alive.
-func (s *scanner) scanPeers() error {
-	for _, peerID := range slices.Sorted(maps.Keys(s.unreadPeerIDs)) {
-		switch addresses, err := s.own.listAddresses(peerID); {
-		case err == nil:
-			s.Namespaces = append(s.Namespaces, Namespace{Reference{Path: fmt.Sprint("peer ID ", peerID)}, addresses})
-		case errors.Is(err, unix.EINVAL): // No namespace has the ID.
-		case errors.Is(err, fs.ErrPermission):
-			s.restrict("it lacks CAP_NET_ADMIN")
-		default:
-			return fmt.Errorf("list the addresses of the network namespace with peer ID %d: %w", peerID, err)
-		}
-	}
-	return nil
+	reference := Reference{path, inode, socket.getCookie()}
+	s.addNamespace(reference, addresses)
+	return s.recordPeerID(descriptor, reference)
 }

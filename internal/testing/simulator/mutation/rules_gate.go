@@ -13,4 +13,10 @@ var gateMutations = []Mutation{
 	removeGateRule("release-skips-gate", "gated.go", "a.addGated(offset, releasedID)", "a.freeOffset(offset)"),
 	removeGateRule("claim-skips-gate", "gated.go", "case !found || ", "case true || !found || "),
 	removeGateRule("configured-address-stays-free", "gated.go", `a.addGated(offset, "")`, ""),
+	removeTestedRule("scan-trusts-exited-process", Test{"internal/platform/netns", "TestScan"},
+		Edit{"platform/netns/paths.go", "isComplete && !errors.Is(err, ErrNotVisible)", "isComplete && true"}),
+	removeTestedRule("scan-keeps-ended-peer", Test{"internal/platform/netns", "TestScan"},
+		Edit{"platform/netns/peers.go", "delete(c.byID, parsePeerID(message.Data))", ""}),
+	removeTestedRule("scan-trusts-truncated-dump", Test{"internal/platform/netns", "TestScan"},
+		Edit{"platform/netns/peers.go", "len(s.unreadPeerIDs) >= fullDumpCount", "false"}),
 }
