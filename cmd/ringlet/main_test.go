@@ -58,7 +58,7 @@ log-format = "json"
 	t.Cleanup(func() { _ = systemd.Close() })
 	require.NoError(t, systemd.SetDeadline(time.Now().Add(time.Minute)))
 	return func() (*exec.Cmd, *bufio.Scanner) {
-		daemon := newCommand(t, "daemon")
+		daemon := newCommand(t, "daemon", "--scan", "off")
 		log, err := daemon.StderrPipe()
 		require.NoError(t, err)
 		require.NoError(t, daemon.Start())

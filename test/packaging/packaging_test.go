@@ -57,7 +57,7 @@ func startCluster(t *testing.T, ringlet string, variables ...string) string {
 
 	runCommand(t, "", ringlet, "keygen", directory+"/key")
 	daemon := exec.Command(ringlet, "daemon", "--key-file", directory+"/key", "--data-dir", directory+"/data", "--runtime-dir", directory+"/run",
-		"--listen", "127.0.0.1:0", "--metrics-listen", "127.0.0.1:0", "--join", "", "--gc-runtime", "cri", "--gc-network", "pods", "--gc-socket", directory+"/absent")
+		"--listen", "127.0.0.1:0", "--metrics-listen", "127.0.0.1:0", "--join", "", "--scan", "off", "--gc-runtime", "cri", "--gc-network", "pods", "--gc-socket", directory+"/absent")
 	daemon.Dir, daemon.Stderr = directory, t.Output()
 	daemon.Env = append([]string{"RINGLET_CONFIG=" + os.DevNull, "NOTIFY_SOCKET=" + directory + "/notify"}, variables...)
 	require.NoError(t, daemon.Start())

@@ -29,12 +29,9 @@ const (
 	// isolationVariable is set in the copy of the benchmark that has its own namespaces.
 	isolationVariable = "BENCHMARK_IS_ISOLATED"
 	// sandboxScript creates the sandbox $0 with a veth pair, the address $1 and three processes.
-	sandboxScript = `ip netns add $0; ip link add $0 up type veth peer name eth0 netns $0
-		ip -n $0 -batch - <<END
-		address add $1/12 dev eth0
-		link set eth0 up
-		link set lo up
-END
+	sandboxScript = `mkdir -p /run/netns; touch /run/netns/$0
+		unshare --net=/run/netns/$0 sh -ec "ip link add eth0 up type veth peer name $0 netns 1; ip address add $1/12 dev eth0; ip link set lo up"
+		ip link set $0 up
 		for prefix in "" "nsenter --net=/run/netns/$0" "nsenter --net=/run/netns/$0"; do $prefix sleep 3600 >/dev/null 2>&1 & done`
 )
 

@@ -31,11 +31,16 @@ func (s *runningScan) scanMounts() error {
 }
 
 func (s *runningScan) scanMountTable(tablePath, root string) error {
-	table, err := os.ReadFile(tablePath)
+	file, err := os.Open(tablePath)
 	if err != nil {
 		return err
 	}
-	for line := range bytes.Lines(table) {
+	defer file.Close()
+	s.mountTable.Reset()
+	if _, err := s.mountTable.ReadFrom(file); err != nil {
+		return err
+	}
+	for line := range bytes.Lines(s.mountTable.Bytes()) {
 		if !bytes.Contains(line, []byte(" - nsfs ")) {
 			continue
 		}
@@ -70,7 +75,7 @@ func (s *runningScan) isFailure(err error) bool {
 // scanProcesses lists /proc until no new process has exited before it was read, since
 // such a process may have left its namespace to a child that is not in the listing.
 func (s *runningScan) scanProcesses() error {
-	isListed := map[string]bool{}
+	isListed := make(map[string]bool, len(s.links))
 	defer s.links.retain(isListed)
 	for range maxProcessPassCount {
 		firstPID, firstErr := readLastPID()

@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -44,6 +45,7 @@ type Scanner struct {
 	peers          peerCache
 	links          processLinks
 	buffer         []byte
+	mountTable     bytes.Buffer
 }
 
 // Close releases the descriptors that the scanner keeps between scans.

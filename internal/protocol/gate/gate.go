@@ -18,8 +18,9 @@ import (
 const (
 	// batchDelay is the time from a release to its scan, while other addresses are free.
 	batchDelay = time.Second
-	// idleInterval is the longest time between two scans.
-	idleInterval = time.Minute
+	// idleInterval is the longest time between two scans. It exceeds the default interval
+	// of garbage collection, whose scans then suffice.
+	idleInterval = 75 * time.Second
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
