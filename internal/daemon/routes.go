@@ -4,7 +4,11 @@ import (
 	"fmt"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/daemon/metrics"
+	"ringlet/internal/platform/routetable"
 	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/routes"
 )
@@ -27,9 +31,11 @@ func (i *instance) installRoutes() {
 	case <-i.lifetime.Done():
 		return
 	}
-	i.routeInstaller.Run(i.lifetime, i.logger, func() routes.Ownership {
+	var changes routeChanges
+	i.loop.Post(func() { i.node.Replica.Subscribe(changes.recordChange) })
+	i.routeInstaller.Run(i.lifetime, i.logger, func(isComplete bool) routes.Ownership {
 		// After an error the ownership is unknown, and the installer retries.
-		ownership, _ := queryLoop(i, i.describeOwnership)
+		ownership, _ := queryLoop(i, func() routes.Ownership { return i.describeOwnership(&changes, isComplete) })
 		return ownership
 	})
 	if isClosed(i.left) {
@@ -39,17 +45,42 @@ func (i *instance) installRoutes() {
 	}
 }
 
+// routeChanges is what the installer has yet to learn. Only the event loop uses it.
+type routeChanges struct {
+	offsets block.Set
+	// isUnbounded means that an endpoint or the address plan may have changed.
+	isUnbounded bool
+	self        hostid.ID
+}
+
+func (c *routeChanges) recordChange(change replica.Change) {
+	c.isUnbounded = c.isUnbounded || change.Genesis != nil || change.Plan != nil || change.Epoch != nil
+	for _, record := range change.Changed {
+		c.offsets.AddSpan(record.Span)
+	}
+}
+
 // describeOwnership runs on the event loop.
-func (i *instance) describeOwnership() routes.Ownership {
-	self := i.node.Membership.Self()
-	ownership := routes.Ownership{IsKnown: !self.IsZero(), SelfID: self.String(), LocalChange: i.routeWatch.local.subscribe()}
+func (i *instance) describeOwnership(changes *routeChanges, isComplete bool) routes.Ownership {
+	self, includesPeers := i.node.Membership.Self(), i.config.InstallRoutes == routes.All
+	ownership := routes.Ownership{
+		IsKnown: !self.IsZero(), SelfID: self.String(), NeedsCompleteUpdate: !isComplete && (changes.isUnbounded || changes.self != self),
+		LocalChange: i.routeWatch.local.subscribe(),
+	}
+	if includesPeers {
+		ownership.FleetChange = i.routeWatch.fleet.subscribe()
+	}
 	switch {
 	case !ownership.IsKnown:
-	case i.config.InstallRoutes == routes.All:
-		ownership.Hosts, ownership.FleetChange = view.ListFleetRoutes(i.node), i.routeWatch.fleet.subscribe()
+	case !includesPeers:
+		// One host's routes are few.
+		ownership.Scope, ownership.Hosts, ownership.NeedsCompleteUpdate = routetable.Everything, view.ListLocalRoutes(i.node), false
+	case isComplete:
+		ownership.Hosts = view.ListFleetRoutes(i.node)
 	default:
-		ownership.Hosts = view.ListLocalRoutes(i.node)
+		ownership.Scope, ownership.Hosts = view.ListChangedRoutes(i.node, &changes.offsets)
 	}
+	*changes = routeChanges{self: self}
 	return ownership
 }
 

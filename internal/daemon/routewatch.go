@@ -59,7 +59,7 @@ func (i *instance) watchRoutes() {
 		i.routeWatch.fleet.notifySubscribers()
 		self := i.node.Membership.Self()
 		ownedCount := i.node.Replica.Ring().CountOwned(self)
-		isAffected := ownedCount != previousCount
+		isAffected := ownedCount != previousCount || change.Plan != nil
 		for _, record := range change.Changed {
 			isAffected = isAffected || record.Owner == self
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sort"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -51,9 +52,17 @@ func (r Route) getMetric() int {
 	return OwnMetric
 }
 
+// comparePrefixes is a faster Prefix.Compare for masked prefixes.
+func comparePrefixes(left, right netip.Prefix) int {
+	return cmp.Or(left.Addr().Compare(right.Addr()), left.Bits()-right.Bits())
+}
+
 // compareKeys orders routes by what identifies them in the kernel.
 func compareKeys(left, right Route) int {
-	return cmp.Or(left.Prefix.Compare(right.Prefix), cmp.Compare(left.getMetric(), right.getMetric()), cmp.Compare(left.getTable(), right.getTable()))
+	if order := comparePrefixes(left.Prefix, right.Prefix); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(left.getMetric(), right.getMetric()), cmp.Compare(left.getTable(), right.getTable()))
 }
 
 func (r Route) convertToNetlink() *netlink.Route {
@@ -119,7 +128,7 @@ func (t *Table) Networks() Networks { return t.networks }
 
 // Reload reads the installed routes and the connected networks from the kernel.
 func (t *Table) Reload() error {
-	var installed []Route
+	installed := t.installed[:0]
 	var networks Networks
 	err := t.handle.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 		switch converted := convertFromNetlink(&route); {
@@ -132,6 +141,7 @@ func (t *Table) Reload() error {
 		return true
 	})
 	if err != nil {
+		t.installed = nil
 		return fmt.Errorf("list the kernel's routes: %w", err)
 	}
 	// An added route counts only on a bridge, as in a migration. On a tunnel it leads to other hosts.
@@ -141,32 +151,54 @@ func (t *Table) Reload() error {
 	return nil
 }
 
-// Apply makes desired, which it sorts and keeps, the set of installed routes. It
-// adds before it deletes, so that no address lacks a route in between. It
-// continues after a failure, and returns the first.
-func (t *Table) Apply(desired []Route) error {
-	var firstErr error
+// Everything is the scope of all routes.
+var Everything = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+
+// Apply makes desired, which it sorts, the set of installed routes inside the
+// disjoint prefixes of scope. It continues after a failure, and returns the first.
+func (t *Table) Apply(scope []netip.Prefix, desired []Route) (firstErr error) {
+	slices.SortFunc(desired, compareKeys)
+	for _, prefix := range scope {
+		first, end := findInside(t.installed, prefix)
+		desiredFirst, desiredEnd := findInside(desired, prefix)
+		installed, err := t.replaceRoutes(t.installed[first:end], desired[desiredFirst:desiredEnd])
+		t.installed, firstErr = slices.Replace(t.installed, first, end, installed...), cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// findInside returns the indexes of the sorted routes that are inside prefix.
+func findInside(routes []Route, prefix netip.Prefix) (first, end int) {
+	first, _ = slices.BinarySearchFunc(routes, prefix, func(route Route, prefix netip.Prefix) int { return comparePrefixes(route.Prefix, prefix) })
+	return first, first + sort.Search(len(routes)-first, func(index int) bool { return !prefix.Contains(routes[first+index].Prefix.Addr()) })
+}
+
+// replaceRoutes returns the routes that are installed afterwards. All three lists
+// are sorted. It adds before it deletes, so that no address lacks a route in between.
+func (t *Table) replaceRoutes(previous, desired []Route) (installed []Route, firstErr error) {
+	if slices.Equal(previous, desired) {
+		return previous, nil
+	}
 	hasFailed := func(action string, route Route, err error) bool {
 		if err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("%s the route to %s: %w", action, route.Prefix, err)
 		}
 		return err != nil
 	}
-	slices.SortFunc(desired, compareKeys)
-	desired = slices.DeleteFunc(desired, func(route Route) bool {
-		index, isFound := slices.BinarySearchFunc(t.installed, route, compareKeys)
-		return (!isFound || t.installed[index] != route) && hasFailed("add", route, t.handle.RouteReplace(route.convertToNetlink()))
-	})
-	var undeleted []Route
-	for _, route := range t.installed {
-		if _, isDesired := slices.BinarySearchFunc(desired, route, compareKeys); !isDesired {
+	for _, route := range desired {
+		index, isFound := slices.BinarySearchFunc(previous, route, compareKeys)
+		if isFound && previous[index] == route || !hasFailed("add", route, t.handle.RouteReplace(route.convertToNetlink())) {
+			installed = append(installed, route)
+		}
+	}
+	addedCount := len(installed)
+	for _, route := range previous {
+		if _, isReplaced := slices.BinarySearchFunc(installed[:addedCount], route, compareKeys); !isReplaced {
 			if err := t.handle.RouteDel(route.convertToNetlink()); !errors.Is(err, unix.ESRCH) && hasFailed("delete", route, err) {
-				undeleted = append(undeleted, route)
+				installed = append(installed, route)
 			}
 		}
 	}
-	if t.installed = append(desired, undeleted...); len(undeleted) > 0 {
-		slices.SortFunc(t.installed, compareKeys)
-	}
-	return firstErr
+	slices.SortFunc(installed, compareKeys)
+	return installed, firstErr
 }

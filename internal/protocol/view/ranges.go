@@ -48,9 +48,15 @@ func ListLocalRoutes(host *node.Node) []api.HostRoutes {
 
 // ListFleetRoutes returns the routes of every owner, sorted by CompareHosts.
 func ListFleetRoutes(host *node.Node) []api.HostRoutes {
-	ownership, spansByOwner := host.Replica.Ring(), map[hostid.ID][]block.Span{}
-	for record := range ownership.Ranges(ownership.Span()) {
-		spansByOwner[record.Owner] = appendJoined(spansByOwner[record.Owner], record.Span)
+	return listRoutesIn(host, block.NewSet(host.Replica.Ring().Span()))
+}
+
+func listRoutesIn(host *node.Node, offsets *block.Set) []api.HostRoutes {
+	spansByOwner := map[hostid.ID][]block.Span{}
+	for span := range offsets.Spans() {
+		for record := range host.Replica.Ring().Ranges(span) {
+			spansByOwner[record.Owner] = appendJoined(spansByOwner[record.Owner], record.Span)
+		}
 	}
 	routes, unrouted := make([]api.HostRoutes, 0, len(spansByOwner)), collectUnrouted(host.Replica.Plan())
 	for owner, spans := range spansByOwner {

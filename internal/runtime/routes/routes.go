@@ -22,10 +22,10 @@ const (
 	// retryDelay follows a failure, and a state from which no routes follow yet.
 	retryDelay     = time.Second
 	resolveTimeout = time.Second
-	// A change of other hosts' routes waits for fleetChangeDelay, or for
-	// fleetDelayFactor times the cost of the last plan, which bounds the CPU share.
+	// fleetChangeDelay batches the changes between other hosts.
 	fleetChangeDelay = 20 * time.Millisecond
-	fleetDelayFactor = 50
+	// A complete update waits this many times the duration of the last, which bounds the CPU share.
+	reloadDelayFactor = 50
 )
 
 // Mode is the value of --install-routes.
@@ -56,8 +56,12 @@ type Ownership struct {
 	// SelfID is the ID of the local entry of Hosts.
 	SelfID string
 	Hosts  []api.HostRoutes
+	// Scope holds the prefixes to which Hosts is limited, unless the update is complete.
+	Scope []netip.Prefix
+	// NeedsCompleteUpdate means that routes outside Scope may have changed too.
+	NeedsCompleteUpdate bool
 	// LocalChange is closed by the next change that concerns the local host, and
-	// FleetChange, which may be nil, by the next change at all.
+	// FleetChange by the next change at all.
 	LocalChange, FleetChange <-chan struct{}
 }
 
@@ -81,7 +85,8 @@ func (i *Installer) GetStatus() (routeCount int, err error) {
 }
 
 // Run updates the kernel's routes until ctx ends, and leaves them installed.
-func (i *Installer) Run(ctx context.Context, logger *slog.Logger, getOwnership func() Ownership) {
+// Unless isComplete, getOwnership describes only what has changed since its last call.
+func (i *Installer) Run(ctx context.Context, logger *slog.Logger, getOwnership func(isComplete bool) Ownership) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	table, err := routetable.Open()
@@ -99,37 +104,56 @@ func (i *Installer) Run(ctx context.Context, logger *slog.Logger, getOwnership f
 			}
 		})
 	})
-	for reloadTime := time.Now(); ctx.Err() == nil; {
-		var err error
-		if !time.Now().Before(reloadTime) {
-			err, reloadTime = table.Reload(), time.Now().Add(reloadInterval)
-			i.addresses, i.devices = map[string]netip.Addr{}, map[int]bool{}
-		}
+	// A complete update is due at reloadTime, and no change makes it earlier than minReloadTime.
+	var reloadTime, minReloadTime time.Time
+	for ctx.Err() == nil {
 		startTime := time.Now()
-		ownership := getOwnership()
-		desired := planRoutes(ownership, table.Networks(), func(endpoint string) netip.Addr { return i.resolveEndpoint(ctx, endpoint) })
-		fleetDelay := min(max(fleetChangeDelay, fleetDelayFactor*time.Since(startTime)), reloadInterval)
-		if err == nil && ownership.IsKnown {
-			err = errors.Join(i.prepareDevices(table, desired), table.Apply(desired))
+		isComplete := !startTime.Before(reloadTime)
+		ownership, err := i.updateTable(ctx, table, isComplete, getOwnership)
+		if isComplete {
+			reloadTime, minReloadTime = time.Now().Add(reloadInterval), time.Now().Add(reloadDelayFactor*time.Since(startTime))
 		}
-		i.routeCount.Store(int64(table.CountRoutes()))
-		if i.recordResult(logger, err); err != nil || !ownership.IsKnown {
+		if i.routeCount.Store(int64(table.CountRoutes())); isComplete || err != nil {
+			i.recordResult(logger, err)
+		}
+		switch {
+		case (err != nil || !ownership.IsKnown) && isComplete:
 			reloadTime = time.Now().Add(retryDelay)
+		case err != nil || !ownership.IsKnown || ownership.NeedsCompleteUpdate:
+			reloadTime = minReloadTime
 		}
-		if waitForChange(ctx, ownership, networkChange, fleetDelay, reloadTime) {
+		if waitForChange(ctx, ownership, networkChange, reloadTime) {
 			reloadTime = time.Now()
 		}
 	}
 }
 
+func (i *Installer) updateTable(ctx context.Context, table *routetable.Table, isComplete bool, getOwnership func(bool) Ownership) (Ownership, error) {
+	if isComplete {
+		i.addresses, i.devices = map[string]netip.Addr{}, map[int]bool{}
+		if err := table.Reload(); err != nil {
+			return Ownership{}, err
+		}
+	}
+	ownership := getOwnership(isComplete)
+	if !ownership.IsKnown {
+		return ownership, nil
+	}
+	if isComplete {
+		ownership.Scope = routetable.Everything
+	}
+	desired := planRoutes(ownership, table.Networks(), func(endpoint string) netip.Addr { return i.resolveEndpoint(ctx, endpoint) })
+	return ownership, errors.Join(i.prepareDevices(table, desired), table.Apply(ownership.Scope, desired))
+}
+
 // waitForChange returns when the next update is due, at reloadTime at the latest.
-func waitForChange(ctx context.Context, ownership Ownership, networkChange <-chan struct{}, fleetDelay time.Duration, reloadTime time.Time) (hasNetworkChanged bool) {
+func waitForChange(ctx context.Context, ownership Ownership, networkChange <-chan struct{}, reloadTime time.Time) (hasNetworkChanged bool) {
 	timer := time.NewTimer(time.Until(reloadTime))
 	defer timer.Stop()
 	for fleetChange := ownership.FleetChange; ; fleetChange = nil {
 		select {
 		case <-fleetChange:
-			timer.Reset(min(fleetDelay, time.Until(reloadTime)))
+			timer.Reset(min(fleetChangeDelay, time.Until(reloadTime)))
 			continue
 		case <-networkChange:
 			return true
@@ -186,5 +210,5 @@ func RemoveAll() error {
 		return err
 	}
 	defer table.Close()
-	return errors.Join(table.Reload(), table.Apply(nil))
+	return errors.Join(table.Reload(), table.Apply(routetable.Everything, nil))
 }
