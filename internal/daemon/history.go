@@ -60,11 +60,7 @@ func (i *instance) logEvents(endTime time.Duration) int {
 			slog.New(i.config.HistoryHandler).Warn("dropped allocation lines because the log destination is too slow", "count", droppedCount)
 		}
 		for _, event := range events {
-			message := "allocated"
-			if event.IsRelease {
-				message = "released"
-			}
-			i.logAllocation(message, time.Now().Add(event.Time-i.loop.Now()), event.Allocation)
+			i.logAllocation(string(event.Kind), time.Now().Add(event.Time-i.loop.Now()), event.Allocation)
 		}
 		if len(events) < len(buffer) {
 			return waitingCount

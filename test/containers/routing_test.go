@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -160,6 +161,8 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 		flags := []string{"--install-routes", "all", "--cidr", fleetBlock, "--join", routerAddress + ":6790,192.0.2.11:6790"}
 		remote := startRoutedHost(t, 1, flags...)
 		local := startHost(t, nil, append(flags, "--docker", "--scan", "peers", "--name", "docker", "--listen", routerAddress+":6790")...)
+		// The daemon looks for Docker beside its runtime directory.
+		runCommand(t, "ln", "-s", "/run/docker.sock", "/run/docker.pid", filepath.Dir(local.runtimeDirectory))
 		local.runRinglet("init")
 		remote.waitUntilServing()
 		remote.writeNetwork(remote.address, ptpNetwork)
@@ -170,12 +173,13 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock,
 			"--opt", "com.docker.network.bridge.enable_ip_masquerade=false", "pods")
 		runCommand(t, "iptables", "--insert", "DOCKER-USER", "--source", fleetBlock, "--destination", fleetBlock, "--jump", "ACCEPT")
-		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName)
+		id := runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", imageName)
 		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
 
 		remote.namespace.Run("iptables", "--append", "FORWARD", "--in-interface", "uplink", "!", "--source", address, "--jump", "DROP")
 		waitForSuccess(t, "docker", "exec", id, "ping", "-c", "1", "-W", "1", remote.containerAddress)
 		runCommand(t, "podman", "exec", remote.containerID, "ping", "-c", "1", address)
+		waitUntil(t, "another host names the container", func() bool { return strings.Contains(remote.runRinglet("lookup", address), " web\n") })
 		runCommand(t, "docker", "rm", "--force", id)
 		dockerd.stop(os.Interrupt)
 		remote.removeContainer()

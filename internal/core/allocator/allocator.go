@@ -209,7 +209,7 @@ func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation 
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
 	result := a.applyAssign(id, offset)
 	result.IsNew = true
-	a.recordEvent(a.byOffset[offset], false)
+	a.recordEvent(a.byOffset[offset], Allocated)
 	a.createdCount++
 	a.requestScanIfNeeded()
 	a.checkWatch()
@@ -219,7 +219,7 @@ func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation 
 func (a *Allocator) releaseAllocation(allocation *Allocation) {
 	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
 	a.applyRelease(allocation.Offset)
-	a.recordEvent(allocation, true)
+	a.recordEvent(allocation, Released)
 	a.checkWatch()
 }
 

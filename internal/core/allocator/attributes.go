@@ -103,6 +103,20 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	return allocation
 }
 
+// SetName changes only the name of id's allocation, if it has one. It returns the sequence number to sync.
+func (a *Allocator) SetName(id, name string) uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if existing := a.byID[id]; existing != nil {
+		existing.Name = name
+		a.recordEvent(existing, Named)
+		if a.savesAttributes {
+			a.appendEntry(entryAttributes, encodeAttributes(a.buffer[:0], existing))
+		}
+	}
+	return a.lastSequence
+}
+
 // RestoreAttributes replays one log entry of env.AttributeEntries.
 func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error {
 	a.mutex.Lock()

@@ -7,18 +7,28 @@ import (
 // MaxEventCount limits the events that wait for TakeEvents.
 const MaxEventCount = 1 << 16
 
-// Event is the start or the end of an allocation.
+// EventKind says what happened to an allocation.
+type EventKind string
+
+// The kinds of event. Named is for a name that becomes known only after the start.
+const (
+	Allocated EventKind = "allocated"
+	Named     EventKind = "named"
+	Released  EventKind = "released"
+)
+
+// Event is one step in the life of an allocation.
 type Event struct {
 	// Time is on the loop's clock.
-	Time      time.Duration
-	IsRelease bool
+	Time time.Duration
+	Kind EventKind
 	Allocation
 }
 
 // pendingEvent refers to its allocation, whose attributes are set after its start.
 type pendingEvent struct {
 	time       time.Duration
-	isRelease  bool
+	kind       EventKind
 	allocation *Allocation
 }
 
@@ -38,13 +48,13 @@ func (a *Allocator) RecordEvents(notify func()) []Allocation {
 	return a.copyAllocations()
 }
 
-func (a *Allocator) recordEvent(allocation *Allocation, isRelease bool) {
+func (a *Allocator) recordEvent(allocation *Allocation, kind EventKind) {
 	switch h := &a.history; {
 	case h.notify == nil:
 	case len(h.events) == MaxEventCount:
 		h.droppedCount++
 	default:
-		if h.events = append(h.events, pendingEvent{a.loop.Now(), isRelease, allocation}); len(h.events) == 1 {
+		if h.events = append(h.events, pendingEvent{a.loop.Now(), kind, allocation}); len(h.events) == 1 {
 			h.notify()
 		}
 	}
@@ -61,7 +71,7 @@ func (a *Allocator) TakeEvents(buffer []Event, endTime time.Duration) (events []
 		if len(events) == len(buffer) || event.time > endTime {
 			break
 		}
-		events = append(events, Event{event.time, event.isRelease, *event.allocation})
+		events = append(events, Event{event.time, event.kind, *event.allocation})
 	}
 	clear(h.events[:len(events)])
 	if h.events = h.events[len(events):]; len(h.events) == 0 {

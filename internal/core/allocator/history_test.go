@@ -17,7 +17,7 @@ func TestEventsBeyondTheLimitAreCounted(t *testing.T) {
 	local, notificationCount := &Allocator{loop: stoppedClock{}}, 0
 	local.RecordEvents(func() { notificationCount++ })
 	for range MaxEventCount + 3 {
-		local.recordEvent(&Allocation{}, false)
+		local.recordEvent(&Allocation{}, Allocated)
 	}
 	require.Equal(t, 1, notificationCount)
 	events, waitingCount, droppedCount := local.TakeEvents(make([]Event, 10), 0)

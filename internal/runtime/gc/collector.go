@@ -108,7 +108,8 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 		if !allocation.Namespace.IsKnown() {
 			unlocated = append(unlocated, allocation)
 		}
-		if c.config.Named == nil && c.observations.socketByID[allocation.ID] == "" {
+		isUnnamed := allocation.Name == "" && strings.HasPrefix(allocation.ID, docker.IDPrefix)
+		if isUnnamed || c.config.Named == nil && c.observations.socketByID[allocation.ID] == "" {
 			unobserved = append(unobserved, c.store.describeAllocation(allocation, now))
 		}
 	}
@@ -149,6 +150,7 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 			}
 			continue
 		}
+		err = errors.Join(err, c.store.recordNames(covered, live.Names))
 		for _, candidate := range covered {
 			switch {
 			case live.Contains(candidate):

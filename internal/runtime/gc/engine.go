@@ -5,11 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 )
 
@@ -26,12 +24,12 @@ type dockerNetwork struct {
 		Config []struct{ AuxiliaryAddresses map[string]string }
 	}
 	// Containers also has the endpoints that belong to no container.
-	Containers map[string]struct{ IPv4Address string }
+	Containers map[string]struct{ IPv4Address, Name string }
 }
 
 // listDockerAddresses returns the endpoint and auxiliary addresses of every network
-// that does not use Docker's own allocator.
-func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.Addr]bool, error) {
+// that does not use Docker's own allocator, each with its container's name, if any.
+func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.Addr]string, error) {
 	ids, err := listObjectIDs(ctx, socket, "/networks")
 	if err != nil {
 		return nil, err
@@ -39,20 +37,20 @@ func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.A
 	if len(ids) == 0 {
 		return nil, errors.New("/networks is empty, but Docker always has predefined networks")
 	}
-	isListed := make(map[netip.Addr]bool)
+	names := make(map[netip.Addr]string)
 	for _, id := range ids {
 		var network dockerNetwork
 		if err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &network); err != nil {
 			return nil, err
 		}
-		if err := network.addAddresses(isListed); err != nil {
+		if err := network.addAddresses(names); err != nil {
 			return nil, fmt.Errorf("network %q: %w", id, err)
 		}
 	}
-	return isListed, nil
+	return names, nil
 }
 
-func (n dockerNetwork) addAddresses(isListed map[netip.Addr]bool) error {
+func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {
 	// A Swarm network has null for its endpoints.
 	if n.IPAM.Driver == "default" || n.Scope == "swarm" && n.Containers == nil {
 		return nil
@@ -60,21 +58,23 @@ func (n dockerNetwork) addAddresses(isListed map[netip.Addr]bool) error {
 	if n.Containers == nil {
 		return errors.New("the field Containers is missing")
 	}
-	var texts []string
+	nameByText := map[string]string{}
 	for _, config := range n.IPAM.Config {
-		texts = slices.AppendSeq(texts, maps.Values(config.AuxiliaryAddresses))
+		for _, text := range config.AuxiliaryAddresses {
+			nameByText[text] = ""
+		}
 	}
 	for _, endpoint := range n.Containers {
 		if text, _, _ := strings.Cut(endpoint.IPv4Address, "/"); text != "" {
-			texts = append(texts, text)
+			nameByText[text] = endpoint.Name
 		}
 	}
-	for _, text := range texts {
+	for text, name := range nameByText {
 		address, err := netip.ParseAddr(text)
 		if err != nil {
 			return err
 		}
-		isListed[address] = true
+		names[address] = name
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ type Source interface {
 // LiveSet is the containers that a source knew at one time.
 type LiveSet struct {
 	Contains func(candidate Candidate) bool
+	// Names has the container's name for some addresses.
+	Names map[netip.Addr]string
 	// Age is how long ago the set was taken, if that was before ReadLiveSet was called.
 	Age time.Duration
 	// RequiresMatch rejects the set as the wrong list unless it contains a candidate.

@@ -108,11 +108,14 @@ type dockerSource struct {
 func (dockerSource) Covers(id string) bool { return strings.HasPrefix(id, docker.IDPrefix) }
 
 func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
-	isListed, err := listDockerAddresses(ctx, s.socket)
+	names, err := listDockerAddresses(ctx, s.socket)
 	if err != nil {
 		return LiveSet{}, fmt.Errorf("list the endpoints at %s: %w", s.socket, err)
 	}
-	return LiveSet{Contains: func(candidate Candidate) bool { return isListed[candidate.Address] }}, nil
+	return LiveSet{Names: names, Contains: func(candidate Candidate) bool {
+		_, isListed := names[candidate.Address]
+		return isListed
+	}}, nil
 }
 
 // runtimeSocket is the path of a runtime's API socket.

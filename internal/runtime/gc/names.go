@@ -1,0 +1,26 @@
+package gc
+
+import (
+	"net/netip"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
+)
+
+// recordNames gives each candidate the name that its runtime lists for its address.
+// Docker tells its IPAM driver no name.
+func (s *LocalStore) recordNames(candidates []Candidate, names map[netip.Addr]string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	return s.host.Commit(func(local *allocator.Allocator) (sequence uint64, _ error) {
+		for _, candidate := range candidates {
+			name := names[candidate.Address]
+			allocation, isHeld := local.LookupID(candidate.ID)
+			if isHeld && allocation.Name != name && api.ValidateText("name", name, api.MaxAttributeBytes) == nil {
+				sequence = max(sequence, local.SetName(allocation.ID, name))
+			}
+		}
+		return sequence, nil
+	})
+}
