@@ -28,7 +28,7 @@ func (l *memoryLog) Append(kind env.EntryKind, payload []byte) uint64 {
 	return uint64(len(l.kinds))
 }
 
-func createBlock(t *testing.T, cidr string) block.Block {
+func createBlock(t testing.TB, cidr string) block.Block {
 	addresses, err := block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	require.NoError(t, err)
 	return addresses

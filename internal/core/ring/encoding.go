@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/flate"
 
@@ -43,61 +45,75 @@ var errMalformed = errors.New("ring: truncated or malformed record list")
 // MarshalBinary implements encoding.BinaryMarshaler. It never fails.
 func (records Records) MarshalBinary() ([]byte, error) { return records.Encode(), nil }
 
+// encoder holds the buffers of Encode, which would otherwise be most of a snapshot's garbage.
+type encoder struct {
+	indexes map[hostid.ID]uint32
+	hosts   []byte
+	columns [columnCount][]byte
+	// compressor is nil until a list is large enough.
+	compressor *flate.Writer
+}
+
+var encoderPool = sync.Pool{New: func() any { return &encoder{indexes: make(map[hostid.ID]uint32)} }}
+
 // Encode returns the binary encoding, which is smallest for sorted records.
 func (records Records) Encode() []byte {
-	indexes := make(map[hostid.ID]uint32)
-	var hosts []byte
-	internID := func(id hostid.ID) uint32 {
-		index, found := indexes[id]
-		if !found {
-			index = uint32(len(indexes))
-			indexes[id] = index
-			hosts = binary.LittleEndian.AppendUint32(hosts, uint32(id.Domain))
-			hosts = binary.LittleEndian.AppendUint64(hosts, uint64(id.Node))
-			hosts = binary.AppendUvarint(hosts, uint64(id.Epoch))
-		}
-		return index
+	e, _ := encoderPool.Get().(*encoder)
+	defer encoderPool.Put(e)
+	clear(e.indexes)
+	e.hosts = e.hosts[:0]
+	for column := range e.columns {
+		e.columns[column] = e.columns[column][:0]
 	}
-	rows := make([][columnCount]uint32, len(records))
 	var previousEnd uint32
-	for index, record := range records {
+	for _, record := range records {
 		gap := int32(record.First - previousEnd)
 		previousEnd = record.End
-		rows[index] = [columnCount]uint32{
+		for column, value := range [columnCount]uint32{
 			uint32(gap<<1 ^ gap>>31), record.End - record.First,
 			record.Version.Generation, record.Version.Counter,
-			internID(record.Owner), internID(record.Author), record.AuthorEpoch,
+			e.internID(record.Owner), e.internID(record.Author), record.AuthorEpoch,
+		} {
+			e.columns[column] = binary.AppendUvarint(e.columns[column], uint64(value))
 		}
 	}
+	e.hosts = binary.AppendUvarint(e.hosts, uint64(len(records)))
+	sections := append([][]byte{{formatPlain}, binary.AppendUvarint(nil, uint64(len(e.indexes))), e.hosts}, e.columns[:]...)
+	byteCount := 0
+	for _, section := range sections {
+		byteCount += len(section)
+	}
+	if byteCount < minCompressibleBytes {
+		return slices.Concat(sections...)
+	}
+	return e.compressSections(sections[1:], byteCount)
+}
 
-	plain := append(make([]byte, 0, 16+len(hosts)+12*len(rows)), formatPlain)
-	plain = append(binary.AppendUvarint(plain, uint64(len(indexes))), hosts...)
-	plain = binary.AppendUvarint(plain, uint64(len(rows)))
-	sectionEnds := append(make([]int, 0, columnCount+1), len(plain))
-	for column := range columnCount {
-		for index := range rows {
-			plain = binary.AppendUvarint(plain, uint64(rows[index][column]))
-		}
-		sectionEnds = append(sectionEnds, len(plain))
+func (e *encoder) internID(id hostid.ID) uint32 {
+	index, found := e.indexes[id]
+	if !found {
+		index = uint32(len(e.indexes))
+		e.indexes[id] = index
+		e.hosts = binary.LittleEndian.AppendUint32(e.hosts, uint32(id.Domain))
+		e.hosts = binary.LittleEndian.AppendUint64(e.hosts, uint64(id.Node))
+		e.hosts = binary.AppendUvarint(e.hosts, uint64(id.Epoch))
 	}
-	if len(plain) < minCompressibleBytes {
-		return plain
-	}
-	return compressSections(plain, sectionEnds)
+	return index
 }
 
 // compressSections gives the host list and each column their own Huffman code.
-func compressSections(plain []byte, sectionEnds []int) []byte {
-	compressed := bytes.NewBuffer([]byte{formatDeflate})
+func (e *encoder) compressSections(sections [][]byte, byteCount int) []byte {
+	compressed := bytes.NewBuffer(append(make([]byte, 0, byteCount), formatDeflate))
 	// The level is valid and a bytes.Buffer accepts every write, so no call fails.
-	writer, _ := flate.NewWriter(compressed, flate.HuffmanOnly)
-	start := 1
-	for _, end := range sectionEnds {
-		_, _ = writer.Write(plain[start:end])
-		_ = writer.Flush()
-		start = end
+	if e.compressor == nil {
+		e.compressor, _ = flate.NewWriter(nil, flate.HuffmanOnly)
 	}
-	_ = writer.Close()
+	e.compressor.Reset(compressed)
+	for _, section := range sections {
+		_, _ = e.compressor.Write(section)
+		_ = e.compressor.Flush()
+	}
+	_ = e.compressor.Close()
 	return compressed.Bytes()
 }
 
@@ -119,19 +135,22 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 		input.data = input.data[hostFixedBytes:]
 		hosts[index].Epoch = input.readUint32()
 	}
-	rows := make([][columnCount]uint32, input.readCount(columnCount))
-	for column := range columnCount {
-		for index := range rows {
-			rows[index][column] = input.readUint32()
-		}
+	decoded := make(Records, input.readCount(columnCount))
+	var columns [columnCount]varintReader
+	for column := range columns {
+		columns[column] = input.readColumn(len(decoded))
 	}
 	if input.failed || len(input.data) > 0 {
 		return errMalformed
 	}
-
-	decoded := make(Records, len(rows))
 	var previousEnd uint32
-	for index, row := range rows {
+	for index := range decoded {
+		var row [columnCount]uint32
+		for column := range columns {
+			if row[column] = columns[column].readUint32(); columns[column].failed {
+				return errMalformed
+			}
+		}
 		gap, length, owner, author := row[0], row[1], row[4], row[5]
 		if int(max(owner, author)) >= len(hosts) {
 			return fmt.Errorf("ring: record %d refers to host index %d of %d", index, max(owner, author), len(hosts))
@@ -154,7 +173,9 @@ func decompressBody(data []byte) ([]byte, error) {
 	case formatPlain:
 		return data[1:], nil
 	case formatDeflate:
-		body, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(data[1:])), maxDecodedBytes+1))
+		buffer := bytes.NewBuffer(make([]byte, 0, 2*len(data)))
+		_, err := buffer.ReadFrom(io.LimitReader(flate.NewReader(bytes.NewReader(data[1:])), maxDecodedBytes+1))
+		body := buffer.Bytes()
 		if err != nil {
 			return nil, fmt.Errorf("ring: decompress record list: %w", err)
 		}
@@ -181,6 +202,17 @@ func (r *varintReader) readUint32() uint32 {
 	}
 	r.data = r.data[length:]
 	return uint32(value)
+}
+
+// readColumn consumes count uvarints, and returns a reader of them.
+func (r *varintReader) readColumn(count int) varintReader {
+	length := 0
+	for ; count > 0 && length < len(r.data); length++ {
+		count -= int(^r.data[length] >> 7)
+	}
+	column := varintReader{data: r.data[:length]}
+	r.data, r.failed = r.data[length:], r.failed || count > 0
+	return column
 }
 
 // readCount reads an element count and checks that the remaining input can hold

@@ -50,10 +50,11 @@ func hashID(id hostid.ID) uint64 {
 	return hashWords(uint64(id.Domain)<<32|uint64(id.Epoch), uint64(id.Node))
 }
 
+// hashWords hashes up to four words.
 func hashWords(words ...uint64) uint64 {
-	buffer := make([]byte, 0, 32)
-	for _, word := range words {
-		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	var buffer [32]byte
+	for index, word := range words {
+		binary.LittleEndian.PutUint64(buffer[8*index:], word)
 	}
-	return xxh3.Hash(buffer)
+	return xxh3.Hash(buffer[:8*len(words)])
 }

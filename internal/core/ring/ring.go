@@ -6,6 +6,7 @@ package ring
 
 import (
 	"slices"
+	"sort"
 
 	"ringlet/internal/core/block"
 )
@@ -108,10 +109,25 @@ func (r *Ring) Load(records Records) { r.mergeRecords(records, nil) }
 // mergeRecords and mergeRecord describe their effect in result, unless it is nil.
 func (r *Ring) mergeRecords(records Records, result *MergeResult) {
 	for index := range records {
+		if bucketIndex := records[index].First / BucketSize; result == nil && (index == 0 || records[index-1].First/BucketSize != bucketIndex) {
+			r.reserveEntries(bucketIndex, records[index:])
+		}
 		r.mergeRecord(&records[index], result)
 	}
 	if r.hosts.needsCompaction() {
 		r.compactHosts()
+	}
+}
+
+// reserveEntries sizes a nearly empty bucket for the leading records that start in
+// it, so that loading a snapshot allocates each bucket once.
+func (r *Ring) reserveEntries(bucketIndex uint32, records Records) {
+	count, target := 0, &r.buckets[bucketIndex]
+	for count < len(records) && records[count].First/BucketSize == bucketIndex {
+		count++
+	}
+	if len(target.entries) <= 2 {
+		target.entries = slices.Grow(target.entries, min(count+1, BucketSize))
 	}
 }
 
@@ -177,11 +193,10 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 // findEntry returns the bucket and the index of the entry that cover offset.
 func (r *Ring) findEntry(offset block.Offset) (*bucket, int) {
 	target := &r.buckets[offset/BucketSize]
-	index, found := slices.BinarySearchFunc(target.entries, offset, func(candidate entry, offset block.Offset) int {
-		return int(candidate.first) - int(offset)
-	})
-	if !found {
-		index--
+	// Sorted records hit the last entry.
+	index := len(target.entries) - 1
+	if target.entries[index].first > offset {
+		index = sort.Search(index, func(index int) bool { return target.entries[index].first > offset }) - 1
 	}
 	return target, index
 }
