@@ -42,6 +42,11 @@ var (
 		func(site api.Site) int { return site.FreeEstimate })
 	_ = defineSiteGauge("site_stranded_addresses", "Addresses of each site's unreachable hosts.",
 		func(site api.Site) int { return site.StrandedCount })
+	_ = defineSiteGauge("site_without_quorum", "1 for a site that seems to have no quorum.", func(site api.Site) int {
+		return min(len(site.QuorumError), 1)
+	})
+	_ = metrics.DefineGauge("pending_export_addresses", "Addresses that this host has given to other sites, and that wait for its site's voters.",
+		func(o *api.Overview) int { return o.PendingExportCount })
 
 	_ = metrics.DefineCounter("peer_sent_bytes_total", "Bytes sent to peers, TLS included.",
 		func(o *api.Overview) uint64 { return o.BytesSent })

@@ -79,3 +79,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot list its runtime's containers, so leaked addresses stay allocated."
+      - alert: RingletDuplicateAddress
+        expr: ringlet_configured_duplicate_addresses > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Two containers on {{ $labels.instance }} have one address. `ringlet status` there names them."
+      - alert: RingletUnallocatedAddress
+        expr: ringlet_configured_unallocated_addresses > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A container on {{ $labels.instance }} has an address without an allocation. `ringlet status` there names it."
+      - alert: RingletScanFailing
+        expr: ringlet_scan_incomplete == 1 or ringlet_scan_restricted == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot inspect all of its network namespaces. `ringlet status` there says why."
+      - alert: RingletSuspectedLeaks
+        expr: ringlet_suspected_leaks > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps addresses whose containers seem to be gone."
+      - alert: RingletExportsPending
+        expr: ringlet_pending_export_addresses > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Addresses that {{ $labels.instance }} gave to another site wait for its own site's voters."
+      - alert: RingletSiteWithoutQuorum
+        expr: quantile by (ringlet_site) (0.5, ringlet_site_without_quorum) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.ringlet_site }} admits and reclaims no host, because too few of its voters answer."
+      - alert: RingletSlowDisk
+        expr: rate(ringlet_requests_delayed_by_disk_total[5m]) > 0.01 * (rate(ringlet_allocation_duration_seconds_count[5m]) + rate(ringlet_releases_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} delays over 1% of requests by more than 10 ms."

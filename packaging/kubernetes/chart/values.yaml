@@ -71,9 +71,11 @@ monitoring:
   # The labels by which Grafana finds the dashboard's ConfigMap. null installs none.
   dashboardLabels: {grafana_dashboard: "1"}
 
-# Set no CPU limit: throttling delays allocations.
+# The CPU request is the daemon's scheduling weight beside busy pods: it uses far less.
+# Raise it to 1 if the nodes have room. During an upgrade a node needs room for two such
+# requests, or else a pod is preempted. Set no CPU limit: throttling delays allocations.
 resources:
-  requests: {cpu: 100m, memory: 64Mi}
+  requests: {cpu: 500m, memory: 64Mi}
 nodeSelector: {kubernetes.io/os: linux}
 tolerations: [{operator: Exists}]
 # How many nodes upgrade at once.
