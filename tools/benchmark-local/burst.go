@@ -79,7 +79,7 @@ func runBurstSuite(f *fixture) error {
 
 // runLateSuite compares the share of late allocations in a deploy with the floor's.
 func runLateSuite(f *fixture) error {
-	processID, callers, err := f.startFloorServer()
+	floor, callers, err := f.startFloorServer()
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func runLateSuite(f *fixture) error {
 	if err != nil {
 		return err
 	}
-	rows := []*row{newOpenLoopRow("floor", processID, callers...)}
+	rows := []*row{newOpenLoopRow(floor.label, floor.processID, callers...)}
 	for _, host := range hosts {
 		rows = append(rows, f.newBurstRow(host.label, host.service, true))
 	}

@@ -66,9 +66,9 @@ func (f *fixture) newSocketFloor(isDurable bool) (func() error, error) {
 }
 
 // startFloorServer starts the minimal group-commit server, and returns concurrent callers of it.
-func (f *fixture) startFloorServer() (processID int, callers []func() error, err error) {
-	target := service{socketPath: filepath.Join(f.runtimeRoot, "floor.sock")}
-	processID, err = f.startProcess(locateTool("ringlet-testbed"), floor.Command, target.socketPath, filepath.Join(f.diskRoot, "floor.log"))
+func (f *fixture) startFloorServer() (target service, callers []func() error, err error) {
+	target = service{label: "floor", socketPath: filepath.Join(f.runtimeRoot, "floor.sock")}
+	target.processID, err = f.startProcess(locateTool("ringlet-testbed"), floor.Command, target.socketPath, filepath.Join(f.diskRoot, "floor.log"))
 	if err == nil {
 		err = f.waitForSocket(target.socketPath)
 	}
@@ -76,7 +76,7 @@ func (f *fixture) startFloorServer() (processID int, callers []func() error, err
 		client := f.openClient(target)
 		callers = append(callers, func() error { return checkReply(client.Allocate(newContainerID(), netip.Addr{})) })
 	}
-	return processID, callers, err
+	return target, callers, err
 }
 
 // serveEcho syncs a file in directory before each reply, unless directory is empty.

@@ -16,11 +16,11 @@ import (
 	flag "github.com/spf13/pflag"
 )
 
-const allSuites = "socket,etcd,plugin,cni,burst,late,interfaces,operations,ring,scan"
+const allSuites = "socket,etcd,plugin,cni,burst,late,interfaces,operations,ring,scan,idle"
 
 var suites = map[string]func(*fixture) error{
 	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite, "late": runLateSuite,
-	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite, "scan": runScanSuite,
+	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite, "idle": runIdleSuite, "scan": runScanSuite,
 }
 
 type options struct {

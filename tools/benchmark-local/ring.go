@@ -16,9 +16,10 @@ const (
 )
 
 // fragmenter splits a ring with real grants: one host claims every other address of another.
+// The donor holds the addresses between them, so that nothing can merge the ranges.
 type fragmenter struct {
-	claimant  service
-	addresses []netip.Addr
+	donor, claimant service
+	addresses       []netip.Addr
 }
 
 // newFragmenter uses the two other hosts of the cluster of host.
@@ -26,7 +27,10 @@ func newFragmenter(host *ringletHost) (*fragmenter, error) {
 	hosts := host.cluster.Hosts()
 	donor, statusErr := hosts[1].GetStatus()
 	ranges, ringErr := host.GetRing()
-	created := &fragmenter{claimant: service{socketPath: hosts[2].SocketPath, ledger: newLedger()}}
+	created := &fragmenter{
+		donor:    service{socketPath: hosts[1].SocketPath, ledger: newLedger()},
+		claimant: service{socketPath: hosts[2].SocketPath, ledger: newLedger()},
+	}
 	for _, owned := range ranges {
 		for address := owned.First.Next().Next(); owned.Owner == donor.HostID && address.Less(owned.Last); address = address.Next().Next() {
 			created.addresses = append(created.addresses, address)
@@ -41,6 +45,12 @@ func (g *fragmenter) claimAddresses(count int) error {
 	}
 	claimed := g.addresses[:count]
 	g.addresses = g.addresses[count:]
+	err := g.donor.sendConcurrently(count, func(client socketClient, index int) error {
+		return g.donor.holdAddress(client, claimed[index].Prev())
+	})
+	if err != nil {
+		return err
+	}
 	return g.claimant.sendConcurrently(count, func(client socketClient, index int) error {
 		return g.claimant.holdAddress(client, claimed[index])
 	})
@@ -92,7 +102,7 @@ func (f *fixture) measureMerge(host *ringletHost, grants *fragmenter) error {
 		return status.RangeCount >= largeRangeCount
 	})
 	if err := errors.Join(healErr, mergeErr, stop()); err != nil {
-		return err
+		return fmt.Errorf("with %d ranges: %w", status.RangeCount, err)
 	}
 	return errors.Join(printRows(merge), printState("merged", host))
 }
@@ -134,7 +144,8 @@ func printState(stage string, host *ringletHost) error {
 	first, firstErr := host.ReadUsage()
 	time.Sleep(settleTime)
 	second, secondErr := host.ReadUsage()
-	fmt.Printf("%s: %d ranges, %d snapshots, %.1f then %.1f MB\n", stage, status.RangeCount, status.Counters[snapshotCounter],
-		float64(first.ResidentBytes)/1e6, float64(second.ResidentBytes)/1e6)
-	return errors.Join(statusErr, firstErr, secondErr)
+	peakBytes, peakErr := readPeakMemory(second.PID)
+	fmt.Printf("%s: %d ranges, %d snapshots, %.1f then %.1f MB, peak %.1f MB\n", stage, status.RangeCount, status.Counters[snapshotCounter],
+		float64(first.ResidentBytes)/1e6, float64(second.ResidentBytes)/1e6, float64(peakBytes)/1e6)
+	return errors.Join(statusErr, firstErr, secondErr, peakErr)
 }

@@ -105,7 +105,7 @@ func (f *fixture) newSocketTable() ([]*row, error) {
 	syncFile, syncErr := f.newSyncFloor()
 	exchangeMessage, socketErr := f.newSocketFloor(false)
 	exchangeDurably, durableErr := f.newSocketFloor(true)
-	floorProcessID, floorCallers, floorErr := f.startFloorServer()
+	floor, floorCallers, floorErr := f.startFloorServer()
 	if err := errors.Join(syncErr, socketErr, durableErr, floorErr); err != nil {
 		return nil, err
 	}
@@ -118,16 +118,17 @@ func (f *fixture) newSocketTable() ([]*row, error) {
 			callers = append(callers, timeCall(call))
 		}
 		added := newRow(fmt.Sprint("floor x", callerCount), callers...)
-		added.requestsPerSample, added.processID = 1, floorProcessID
+		added.requestsPerSample, added.processID = 1, floor.processID
 		rows = append(rows, added)
 	}
+	rows = append(rows, newPolledRow(floor, 1))
 	for _, heldCount := range f.heldCounts {
 		hosts, err := f.startHosts(heldCount)
 		if err != nil {
 			return nil, err
 		}
 		for _, host := range hosts {
-			rows = append(rows, f.newSocketRows(host.service, heldCount)...)
+			rows = append(append(rows, f.newSocketRows(host.service, heldCount)...), newPolledRow(host.service, 2))
 		}
 	}
 	return rows, nil

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +41,37 @@ func readUsage(processID int, directory string) (total usage, err error) {
 	fields, err := readIntegers(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(status.Dev), unix.Minor(status.Dev)), 5)
 	total.writeCount = fields[4]
 	return total, err
+}
+
+// readPeakMemory returns the largest resident size that a process has had.
+func readPeakMemory(processID int) (int64, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+	var kibibytes int64
+	if _, field, _ := strings.Cut(string(text), "VmHWM:"); err == nil {
+		_, err = fmt.Sscan(field, &kibibytes)
+	}
+	return kibibytes << 10, err
+}
+
+// runIdleSuite reports the CPU time and memory of one of three hosts without requests.
+func runIdleSuite(f *fixture) error {
+	for _, directory := range f.buildDirectories {
+		host, err := f.startCluster(directory, 3, usualHeldCount)
+		if err != nil {
+			return err
+		}
+		time.Sleep(settleTime)
+		idleTime := 10 * f.duration
+		before, beforeErr := readUsage(host.processID, f.diskRoot)
+		time.Sleep(idleTime)
+		after, afterErr := readUsage(host.processID, f.diskRoot)
+		fmt.Printf("%s: %.3f%% of a core, %.0f switches/s\n", host.label,
+			100*(after.cpuTime-before.cpuTime).Seconds()/idleTime.Seconds(), float64(after.switchCount-before.switchCount)/idleTime.Seconds())
+		if err := errors.Join(beforeErr, afterErr, printState("idle", host)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readIntegers(path string, count int) ([]int64, error) {
