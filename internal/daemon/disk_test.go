@@ -59,9 +59,9 @@ func rebootHost(t *testing.T, host *daemontest.Host) {
 	host.Start()
 }
 
-// S12: the disk fails during an allocation and a release. The errors are clear,
+// The disk fails during an allocation and a release. The errors are clear,
 // nothing leaks, and the host recovers once the disk works.
-func TestS12DiskFailureDuringAllocationAndRelease(t *testing.T) {
+func TestDiskFailureDuringAllocationAndRelease(t *testing.T) {
 	t.Parallel()
 	host := daemontest.NewHost(t, "a-1", testCIDR)
 	disk := installFailingDisk(host)
@@ -87,8 +87,8 @@ func TestS12DiskFailureDuringAllocationAndRelease(t *testing.T) {
 	require.Equal(t, expected, host.ListAddresses())
 }
 
-// S12: the disk fails during a grant. The grant does not leave the donor until it is durable.
-func TestS12DiskFailureDuringGrant(t *testing.T) {
+// The disk fails during a grant. The grant does not leave the donor until it is durable.
+func TestDiskFailureDuringGrant(t *testing.T) {
 	t.Parallel()
 	donor := daemontest.NewHost(t, "a-1", testCIDR)
 	disk := installFailingDisk(donor)
@@ -110,8 +110,8 @@ func TestS12DiskFailureDuringGrant(t *testing.T) {
 	daemontest.RequireCode(t, api.AddressInUse, err)
 }
 
-// S10: the data directory is deleted while containers run. They keep their addresses.
-func TestS10WipedDataDirectoryIsRestoredFromTheMirror(t *testing.T) {
+// The data directory is deleted while containers run. They keep their addresses.
+func TestWipedDataDirectoryIsRestoredFromTheMirror(t *testing.T) {
 	host := startSingleHost(t, testCIDR)
 	expected, identity := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}, host.GetOverview().HostID
 	host.Stop()

@@ -28,8 +28,8 @@ func TestIsolatedHostServesAfterReboot(t *testing.T) {
 	f.requireAllocationsKept(host)
 }
 
-// S9: a data directory is cloned, and both copies run, split and then connected.
-func TestS9ClonedDataDirectory(t *testing.T) {
+// A data directory is cloned, and both copies run, split and then connected.
+func TestClonedDataDirectory(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 3)
 	original, clone := f.FindHost("a3"), f.addHost("a4")
@@ -49,9 +49,9 @@ func TestS9ClonedDataDirectory(t *testing.T) {
 	f.requireAllocationsKept(original)
 }
 
-// S10, U9: every data directory is deleted or rolled back while containers run,
+// Every data directory is deleted or rolled back while containers run,
 // under a stopped or a running daemon. The containers keep their addresses.
-func TestS10DamagedDataDirectories(t *testing.T) {
+func TestDamagedDataDirectories(t *testing.T) {
 	t.Parallel()
 	for name, damageDisk := range diskFaults {
 		t.Run(name, func(t *testing.T) {
@@ -74,9 +74,9 @@ func TestS10DamagedDataDirectories(t *testing.T) {
 	}
 }
 
-// U6 to U9: a host gives space away, then reboots, cut off, from an older or an
+// A host gives space away, then reboots, cut off, from an older or an
 // empty disk. It reissues nothing, then or after it has heard from its peers.
-func TestU6ToU9RebootWithStaleDisk(t *testing.T) {
+func TestRebootWithStaleDisk(t *testing.T) {
 	t.Parallel()
 	for name, damageDisk := range diskFaults {
 		t.Run(name, func(t *testing.T) {

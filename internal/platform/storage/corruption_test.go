@@ -11,9 +11,9 @@ import (
 	"ringlet/internal/testing/crashfs"
 )
 
-// S11: acknowledged bytes are bit-flipped or zeroed, at every offset. The mirror
+// Acknowledged bytes are bit-flipped or zeroed, at every offset. The mirror
 // restores them, or the state is set aside. It is never silently shortened.
-func TestS11DamageAtEveryOffset(t *testing.T) {
+func TestDamageAtEveryOffset(t *testing.T) {
 	t.Parallel()
 	workload := startMemoryWorkload(t)
 	require.NoError(t, workload.commitSnapshot())
@@ -45,8 +45,8 @@ func TestS11DamageAtEveryOffset(t *testing.T) {
 	}
 }
 
-// S11: the state file is truncated, or extended beyond the size limit.
-func TestS11ChangedFileSize(t *testing.T) {
+// The state file is truncated, or extended beyond the size limit.
+func TestChangedFileSize(t *testing.T) {
 	for _, size := range []int64{0, 10, logformat.HeaderSize, 150, 200, 1 << 32} {
 		host := startHost(t)
 		killStore(host.store)
@@ -78,8 +78,8 @@ func FuzzParseMirror(f *testing.F) {
 	})
 }
 
-// S12: the rewrite after a failure reports success but stores wrong bytes.
-func TestS12CorruptRewriteKeepsStoreFailed(t *testing.T) {
+// The rewrite after a failure reports success but stores wrong bytes.
+func TestCorruptRewriteKeepsStoreFailed(t *testing.T) {
 	workload := startMemoryWorkload(t)
 	workload.failOperations(false, crashfs.SyncData)
 	require.Error(t, workload.saveEntry(80, false))

@@ -21,7 +21,7 @@ const memoryPaddingSize = 4096
 func createMemoryOptions(fileSystem *crashfs.FileSystem) Options {
 	return Options{
 		DataDirectory: "/data", RuntimeDirectory: crashfs.VolatileDirectory,
-		FileSystem: fileSystem, Machine: testMachine, paddingSize: memoryPaddingSize,
+		FileSystem: fileSystem, Machine: testMachine, paddingSize: memoryPaddingSize, stallTimeout: testStallTimeout,
 	}
 }
 
@@ -195,10 +195,10 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 	t.Logf("%d crash points", operationCount.Load())
 }
 
-// S12: the disk is full or fails, once or until it is repaired, at each operation
+// The disk is full or fails, once or until it is repaired, at each operation
 // in turn. Callers get the error, nothing acknowledged is lost, and the store
 // works again after a snapshot.
-func TestS12FailureOfEveryOperation(t *testing.T) {
+func TestFailureOfEveryOperation(t *testing.T) {
 	t.Parallel()
 	for _, isPersistent := range []bool{false, true} {
 		t.Run(fmt.Sprintf("persistent=%t", isPersistent), func(t *testing.T) {

@@ -29,9 +29,9 @@ var directoryFaults = []struct {
 	{"state file replaced by rename", "mv backup/state.log data", CauseStale},
 }
 
-// S10: the data directory is deleted or rolled back while containers run. U6, U7
-// and U9: the same without a mirror must never yield the old identity's entries.
-func TestS10U6U7U9LostOrRolledBackDataDirectory(t *testing.T) {
+// The data directory is deleted or rolled back while containers run.
+// The same without a mirror must never yield the old identity's entries.
+func TestLostOrRolledBackDataDirectory(t *testing.T) {
 	for _, fault := range directoryFaults {
 		requireEmptyStore := func(host *testHost) {
 			if fault.cause == CauseMissing {
@@ -93,9 +93,9 @@ func TestS10U6U7U9LostOrRolledBackDataDirectory(t *testing.T) {
 	}
 }
 
-// S9: a data directory is cloned and both copies run. Only the original keeps
+// A data directory is cloned and both copies run. Only the original keeps
 // the state.
-func TestS9CloneIsSetAside(t *testing.T) {
+func TestCloneIsSetAside(t *testing.T) {
 	for name, script := range map[string]string{
 		"copy":             "cp -a data data2",
 		"hard links":       "cp -al data data2",
@@ -117,9 +117,9 @@ func TestS9CloneIsSetAside(t *testing.T) {
 	}
 }
 
-// S9: a directory that was moved away keeps its inodes, while the mirror restores
+// A directory that was moved away keeps its inodes, while the mirror restores
 // the same state at the old path.
-func TestS9MovedDirectoryIsSetAside(t *testing.T) {
+func TestMovedDirectoryIsSetAside(t *testing.T) {
 	host := startHost(t)
 	host.runScript("mv data data2")
 	host.saveEntries(1)
@@ -128,8 +128,8 @@ func TestS9MovedDirectoryIsSetAside(t *testing.T) {
 	require.Contains(t, host.openStore(StateSetAside).Reason, "another path")
 }
 
-// S9: a cloned disk image keeps every inode, so only the machine differs.
-func TestS9MachineIdentity(t *testing.T) {
+// A cloned disk image keeps every inode, so only the machine differs.
+func TestMachineIdentity(t *testing.T) {
 	for name, test := range map[string]struct {
 		machine MachineIdentity
 		outcome Outcome
@@ -149,9 +149,9 @@ func TestS9MachineIdentity(t *testing.T) {
 	}
 }
 
-// U6: a filesystem snapshot rolls back the marker's name and keeps its inode.
+// A filesystem snapshot rolls back the marker's name and keeps its inode.
 // Only the mirror or a peer can detect that.
-func TestU6FilesystemSnapshotRollback(t *testing.T) {
+func TestFilesystemSnapshotRollback(t *testing.T) {
 	const rollbackScript = `cp backup/state.log data; mv data/marker-* "data/$(basename backup/marker-*)"`
 	host := startHost(t)
 	host.runScript("cp -a data backup")

@@ -6,11 +6,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-const testKind = 7
+const (
+	testKind         = 7
+	testStallTimeout = time.Minute
+)
 
 var testMachine = MachineIdentity{HardwareUUID: "uuid-1", MachineID: "machine-1", BootID: "boot-1"}
 
@@ -24,7 +28,7 @@ type testHost struct {
 
 func createOptions(t testing.TB) Options {
 	root := t.TempDir()
-	return Options{DataDirectory: filepath.Join(root, "data"), RuntimeDirectory: filepath.Join(root, "run"), Machine: testMachine}
+	return Options{DataDirectory: filepath.Join(root, "data"), RuntimeDirectory: filepath.Join(root, "run"), Machine: testMachine, stallTimeout: testStallTimeout}
 }
 
 // startHost opens a fresh store and saves three entries.

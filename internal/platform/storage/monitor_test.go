@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// S10: the data directory of an idle store is lost twice, and the machine reboots before any write.
-func TestS10IdleStoreRestoresItsDataDirectory(t *testing.T) {
+// The data directory of an idle store is lost twice, and the machine reboots before any write.
+func TestIdleStoreRestoresItsDataDirectory(t *testing.T) {
 	for _, fault := range directoryFaults {
 		t.Run(fault.name, func(t *testing.T) { checkIdleRestore(t, (*Store).MonitorDataDirectory, fault.script) })
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 
@@ -58,6 +59,7 @@ func Open(options Options) (*Store, Recovery, error) {
 	store := &Store{
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
+		stallTimeout:     cmp.Or(options.stallTimeout, StallTimeout),
 		healthChecks:     make(chan struct{}, 1),
 		writer:           w,
 		snapshotRequests: make(chan struct{}, 1),

@@ -35,6 +35,8 @@ type Options struct {
 	paddingSize int
 	// lockTimeout defaults to defaultLockTimeout.
 	lockTimeout time.Duration
+	// stallTimeout defaults to StallTimeout. Tests raise it, because their interceptors are slow.
+	stallTimeout time.Duration
 }
 
 // MachineIdentity identifies a machine and its current boot.

@@ -70,7 +70,7 @@ func (s *Store) getRunningTime() time.Duration {
 }
 
 func (s *Store) checkStall() error {
-	if runningTime := s.getRunningTime(); runningTime >= StallTimeout {
+	if runningTime := s.getRunningTime(); runningTime >= s.stallTimeout {
 		return s.newStallError("the disk has not completed a write for", runningTime)
 	}
 	return nil

@@ -34,7 +34,7 @@ func TestBlockedOperationFailsCallersUntilItReturns(t *testing.T) {
 				require.ErrorIs(t, store.Err(), ErrStalled)
 				require.ErrorContains(t, store.Err(), "/data")
 				require.ErrorIs(t, workload.saveEntry(80, true), ErrStalled)
-				require.Equal(t, StallTimeout, time.Since(startTime), "a stalled store must refuse at once")
+				require.Equal(t, testStallTimeout, time.Since(startTime), "a stalled store must refuse at once")
 				require.NoError(t, store.Sync(1))
 
 				resume()
@@ -49,7 +49,7 @@ func TestBlockedOperationFailsCallersUntilItReturns(t *testing.T) {
 func TestDeadlineEndsOnlyItsOwnCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workload := startMemoryWorkload(t)
-		store, deadline := workload.store, time.Now().Add(StallTimeout/10)
+		store, deadline := workload.store, time.Now().Add(testStallTimeout/10)
 		resume := workload.blockOperations(crashfs.SyncData)
 		sequence, result := store.Append(testKind, nil), make(chan error, 1)
 		go func() { result <- store.Sync(sequence) }()
@@ -71,7 +71,7 @@ func TestMonitorHealthReportsFailureAndRecovery(t *testing.T) {
 		startTime := time.Now()
 		require.ErrorContains(t, workload.store.SyncBefore(workload.store.Append(testKind, nil), startTime.Add(time.Second)), "the disk has not")
 		require.ErrorIs(t, <-reports, ErrStalled)
-		require.InDelta(t, StallTimeout, time.Since(startTime), float64(healthInterval))
+		require.InDelta(t, testStallTimeout, time.Since(startTime), float64(healthInterval))
 		resume()
 		require.NoError(t, <-reports)
 

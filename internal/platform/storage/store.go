@@ -48,6 +48,7 @@ type Store struct {
 	writer      *writer
 	// writerTimer runs while writerToken is held, and markerSyncTimer during syncMarkerName.
 	writerTimer, markerSyncTimer operationTimer
+	stallTimeout                 time.Duration
 
 	// flushRequests is closed with the store, under mutex.
 	flushRequests    chan struct{}

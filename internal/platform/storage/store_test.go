@@ -161,8 +161,8 @@ func TestUnsyncedEntriesAreFlushedAndCompacted(t *testing.T) {
 	})
 }
 
-// S12: a failed fsync is sticky even if the next one would succeed.
-func TestS12FailureIsStickyUntilSnapshot(t *testing.T) {
+// A failed fsync is sticky even if the next one would succeed.
+func TestFailureIsStickyUntilSnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workload := startMemoryWorkload(t)
 		store := workload.store
@@ -216,9 +216,9 @@ func TestOutdatedMirrorThatCannotBeRemovedFailsSync(t *testing.T) {
 	require.NoError(t, workload.checkCrash(1))
 }
 
-// S10: the data directory is deleted and rolled back repeatedly, under load and
+// The data directory is deleted and rolled back repeatedly, under load and
 // during snapshots.
-func TestS10DataDirectoryChangesUnderLoad(t *testing.T) {
+func TestDataDirectoryChangesUnderLoad(t *testing.T) {
 	host := startHost(t)
 	host.runScript("cp -a data backup")
 	workload := &crashWorkload{store: host.store, appended: host.expected}

@@ -9,7 +9,7 @@ import (
 
 // Sync is SyncBefore with a deadline of StallTimeout from now.
 func (s *Store) Sync(sequence uint64) error {
-	return s.SyncBefore(sequence, time.Now().Add(StallTimeout))
+	return s.SyncBefore(sequence, time.Now().Add(s.stallTimeout))
 }
 
 // SyncBefore returns nil once all entries up to sequence are durable. An idle store
@@ -84,7 +84,7 @@ func (s *Store) serveFlushRequests() {
 // makes the marker durable, so that a restored copy without these entries is
 // detected even if power fails first.
 func (s *Store) SyncPromise(sequence uint64) error {
-	deadline := time.Now().Add(StallTimeout)
+	deadline := time.Now().Add(s.stallTimeout)
 	if err := s.SyncBefore(sequence, deadline); err != nil {
 		return err
 	}

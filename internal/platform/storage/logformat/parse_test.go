@@ -56,9 +56,9 @@ func TestEveryShortWriteIsTornTail(t *testing.T) {
 	}
 }
 
-// S11: these faults are detected from the file alone, which matters after a power
+// These faults are detected from the file alone, which matters after a power
 // loss, when the marker can be behind the log.
-func TestS11CorruptionIsNotTornTail(t *testing.T) {
+func TestCorruptionIsNotTornTail(t *testing.T) {
 	data, ends := encodeFile(createPayload(80), createPayload(2*SectorSize), createPayload(80))
 	for offset := range ends[2] {
 		for bit := range 8 {
