@@ -107,12 +107,10 @@ func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	require.NoError(t, seed.Start(f.newContext()))
 	foreignID := f.getClusterID(seed)
 	require.NoError(t, f.Heal())
-	f.waitUntil(func(t *assert.CollectT) {
-		_, err := seed.RunCommand(f.t.Context(), "check")
-		require.Error(t, err)
-	})
 	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")
-	f.waitForOutput(f.FindHost("a2"), "belongs to cluster "+foreignID+", which allocates", "status")
+	for _, host := range []*cluster.Host{seed, f.FindHost("a2")} {
+		f.waitForOutput(host, "exit status 1", "check")
+	}
 }
 
 func TestInitWithoutSeedsNeedsStandalone(t *testing.T) {

@@ -49,12 +49,13 @@ type incarnationGuard struct {
 }
 
 // ProbeRival looks for another process with the host's Node at endpoint.
-// isUndecided means that a process accepted the connection there but did not answer.
+// isUndecided means that a process accepted the connection there but did not
+// answer, or that this host canceled the dial.
 func (g *incarnationGuard) ProbeRival(endpoint string, done func(isUndecided bool)) {
 	var dial *link
 	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
-		isTimeout := errors.Is(err, errTimeout) || errors.Is(err, errDialCanceled) || err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
-		g.environment.Post(func() { done(dial.isAccepted && isTimeout) })
+		isTimeout := err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
+		g.environment.Post(func() { done(dial.isAccepted && isTimeout || errors.Is(err, errDialCanceled)) })
 	})
 }
 
