@@ -22,6 +22,8 @@ const (
 	// maxRecoveryAttemptCount limits the restarts after interference, such as a
 	// concurrent recovery or a restarted host.
 	maxRecoveryAttemptCount = 4
+	// lossCounterRange is what the loss of the whole fleet would add to a ballot's counter.
+	lossCounterRange = 256
 )
 
 // coordinator is the state of one call of Recover. An attempt polls the running
@@ -108,8 +110,22 @@ func (c *coordinator) selectDomains() error {
 	if len(c.bases) == 0 {
 		return skipped
 	}
+	c.request.Ballot.Counter = max(c.request.Ballot.Counter, c.computeMinCounter())
 	c.request.Ballot = c.request.Ballot.Next(c.environment.Random)
 	return nil
+}
+
+// computeMinCounter grows with the destroyed share of the fleet. If every running host
+// was absent from an earlier recovery, none knows its ballot. But some hosts that took
+// part in it must have been destroyed since, so this recovery still gets the higher one.
+func (c *coordinator) computeMinCounter() uint64 {
+	var recovered uint64
+	for _, newest := range c.replica.Epochs() {
+		recovered = max(recovered, newest.Recovery.Ballot.Counter)
+	}
+	memberCount := max(1, c.replica.CountMembers())
+	remaining := c.listUnfencedMembers(func(id hostid.ID) bool { return !c.isDestroyed[id] })
+	return recovered + uint64(lossCounterRange*(memberCount-len(remaining))/memberCount)
 }
 
 func (c *coordinator) listUnfencedMembers(isListed func(hostid.ID) bool) []*epoch.Member {

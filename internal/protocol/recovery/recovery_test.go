@@ -150,6 +150,31 @@ func TestAbsentHostClosesItsLinksBeforeItReports(t *testing.T) {
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }
 
+// The second recovery has no host in common with the first, and one host of the first comes back.
+func TestRecoveryOutranksAnEarlierOneThatNoResponderKnows(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)
+	first, second := sites[0][2:], sites[0][:2]
+	destroyed := simulator.DestroyHosts(sites[1]...)
+	for _, host := range second {
+		host.CutPower()
+	}
+	require.NoError(t, first[0].Recover(destroyed...).Wait().Err)
+	cluster.RunFor(time.Minute)
+	first[0].CutPower()
+	destroyed = append(destroyed, simulator.DestroyHosts(first[1:]...)...)
+	for _, host := range second {
+		host.Start()
+	}
+	cluster.RunFor(time.Minute)
+	require.NoError(t, second[0].Recover(destroyed...).Wait().Err)
+	joiner := cluster.AddHost("b")
+	cluster.RunFor(time.Minute)
+	require.NoError(t, joiner.AllocateNext().Wait().Err)
+	first[0].Start()
+	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
+	require.Zero(t, cluster.SumCounters()["membership.fenced_while_running"])
+}
+
 // BenchmarkFleetReportsAgain measures, in simulated time, the return of a lost
 // site's space after the one absent host of a large fleet is declared destroyed.
 func BenchmarkFleetReportsAgain(b *testing.B) {

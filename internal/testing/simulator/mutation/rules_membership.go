@@ -12,6 +12,8 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/recovery/reporter.go", "func(messaging.Peer) bool { return false }", "func(messaging.Peer) bool { return true }"}),
 	removeTestedRule("unreported-record-without-barrier", Test{"internal/protocol/membership", "TestUnreportedRecord"},
 		returnEarly("protocol/membership/freezer.go", "syncUnreportedRecords(change replica.Change)", "")),
+	removeTestedRule("recovery-ballot-ignores-losses", Test{"internal/protocol/recovery", "TestRecoveryOutranks"},
+		returnEarly("protocol/recovery/coordinator.go", "computeMinCounter() uint64", "0")),
 	removeRule("failed-disk-is-silence",
 		returnEarly("protocol/membership/poller.go", "askWithoutLog(run *LivenessPoll)", ""),
 		returnEarly("protocol/membership/storagewatch.go", "announceFailure()", "")),
