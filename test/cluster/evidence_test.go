@@ -70,13 +70,28 @@ func TestSharedMachineIDFencesNoHost(t *testing.T) {
 }
 
 // An operator declares a running host destroyed whose disk takes no more writes.
-func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
+func TestHostWithAFullDiskIsNotReclaimed(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 4, 3)
-	failed, peer, remote := f.FindHost("a4"), f.FindHost("a1"), f.FindHost("b1")
+	failed := f.FindHost("a4")
+	limitFileSize := func(byteCount uint64) {
+		require.NoError(t, unix.Prlimit(failed.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}, nil))
+	}
 	f.startContainers(failed, 10)
-	// Every write at a positive file offset now fails with EFBIG.
-	require.NoError(t, unix.Prlimit(failed.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 1, Max: unix.RLIM_INFINITY}, nil))
+	limitFileSize(1)
+	f.requireRefusedReclaim(failed, f.FindHost("b1"), func() { limitFileSize(unix.RLIM_INFINITY) })
+}
+
+func TestHostWithAFrozenDiskIsNotReclaimed(t *testing.T) {
+	t.Parallel()
+	f, failed, disk := startClusterWithLoopDisk(t)
+	f.startContainers(failed, 10)
+	f.requireRefusedReclaim(failed, f.FindHost("a2"), disk.FreezeWrites())
+}
+
+// requireRefusedReclaim declares failed, which is a4, destroyed on a1 and on remote, and then repairs its disk.
+func (f *fixture) requireRefusedReclaim(failed, remote *cluster.Host, repairDisk func()) {
+	t, peer := f.t, f.FindHost("a1")
 	require.NotEqual(t, localapi.OK, f.startContainer(failed, netip.Addr{}).Outcome)
 	// The round for a new host makes the failed host log an answer, which holds up all of its frames.
 	f.startServing(f.addHost("a5"))
@@ -91,7 +106,7 @@ func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
 	require.Contains(t, status, "STORAGE FAILED")
 	require.NotRegexp(t, "Unreachable|ringlet reclaim|ringlet recover|check the network", status)
 
-	require.NoError(t, unix.Prlimit(failed.GetPID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}, nil))
+	repairDisk()
 	f.requireWholeBlockUsable(remote)
 	require.Len(t, failed.Identities(), 1)
 }

@@ -31,6 +31,13 @@ const (
 	AuditKinds      Kind = 0x60
 )
 
+// LivenessKinds is the first of 16 kinds that say only that a host runs. They depend on
+// none of its state, so they wait neither for its log nor for its confirmation.
+const LivenessKinds Kind = 0x90
+
+// IsLiveness reports whether k is one of the LivenessKinds.
+func (k Kind) IsLiveness() bool { return k&0xf0 == LivenessKinds }
+
 // IsCausal reports whether messages of this kind need causal delivery.
 func (k Kind) IsCausal() bool { return k < SupplyKinds }
 

@@ -35,7 +35,7 @@ const (
 
 // The kinds that are not causal, so that a host with a failed disk can send and handle them.
 const (
-	kindStorageFailure messaging.Kind = 0x90 + iota
+	kindStorageFailure = messaging.LivenessKinds + iota
 	kindUnsyncedRequest
 	kindUnsyncedAnswer
 )

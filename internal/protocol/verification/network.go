@@ -71,7 +71,7 @@ func (n *HeldNetwork) Broadcast(scope messaging.Scope, kind messaging.Kind, body
 // SetHandler implements messaging.Network.
 func (n *HeldNetwork) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	n.Network.SetHandler(kind, func(from hostid.Node, payload []byte) error {
-		if !n.isHolding {
+		if !n.isHolding || kind.IsLiveness() {
 			return handler(from, payload)
 		}
 		n.holdMessage(len(payload), func() {

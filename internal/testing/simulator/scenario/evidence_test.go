@@ -64,6 +64,7 @@ func TestSharedMachineIDIsNoEvidence(t *testing.T) {
 		}
 		stopped.Crash()
 		s.declareDestroyed(a[0], simulator.DestroyHosts(destroyed)...)
+		s.AddHost("b") // Each epoch of the site makes its hosts select anew whom to ask about.
 		s.RunFor(2 * time.Minute)
 		stopped.Start()
 		s.requireRecovery()
