@@ -1,6 +1,6 @@
 /*
  * Grants, adoption, coalescing, exports, admission and rounds of one domain.
- * docs/safety.md lists the abstractions. A file in ../configurations sets the
+ * docs/internals/safety.md lists the abstractions. A file in ../configurations sets the
  * parameters below and includes this file.
  *
  * Each option of a process's loop is one event of a daemon, with its log write.

@@ -1,6 +1,6 @@
 /*
  * `ringlet recover` for one domain and one address: internal/protocol/recovery and
- * membership/freezer.go. docs/safety.md lists the abstractions. A file in
+ * membership/freezer.go. docs/internals/safety.md lists the abstractions. A file in
  * ../configurations sets these parameters and includes this file:
  *
  *   COORDINATORS       the set of hosts on which the command may run
