@@ -95,7 +95,7 @@ func convertRequestError(err error) error {
 		failure.Code = api.AddressInUse
 	case errors.Is(err, allocator.ErrNoSpace), errors.Is(err, allocator.ErrNotOwned):
 		failure.Code = api.NoSpace
-	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrAbandoned), errors.Is(err, request.ErrSuperseded):
+	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrDisconnected), errors.Is(err, request.ErrSuperseded):
 		failure.Code = api.NotReady
 	case errors.Is(err, allocator.ErrReserved):
 		failure.Code = api.InvalidRequest

@@ -64,8 +64,8 @@ func TestRefusedClaimsChangeNothing(t *testing.T) {
 	require.Equal(t, map[string]netip.Addr{"holder": held}, host.ListAddresses())
 }
 
-// S7: a host that starts before init refuses, and names what is missing.
-func TestS7AllocationBeforeInitNamesTheNextStep(t *testing.T) {
+// A host that starts before init refuses, and names what is missing.
+func TestAllocationBeforeInitNamesTheNextStep(t *testing.T) {
 	t.Parallel()
 	host := daemontest.NewHost(t, "a-1", testCIDR).Start()
 	_, err := host.Allocate(t.Context(), "web-1", netip.Addr{})

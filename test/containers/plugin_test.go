@@ -26,7 +26,7 @@ func TestPluginIsStaticAndLinksNoSlowPackage(t *testing.T) {
 	}
 }
 
-// S14: ADD is repeated with the same ID and no DEL, also after a reboot.
+// ADD is repeated with the same ID and no DEL, also after a reboot.
 func TestRepeatedAddReturnsTheSameAddress(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
@@ -40,7 +40,7 @@ func TestRepeatedAddReturnsTheSameAddress(t *testing.T) {
 	host.addContainer(pluginCall{containerID: strings.Repeat("c", 240), network: strings.Repeat("n", 240)})
 }
 
-// S13: containers are deleted while the daemon is down.
+// Containers are deleted while the daemon is down.
 func TestDeleteTakesEffectWhenTheDaemonReturns(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
@@ -58,7 +58,7 @@ func TestDeleteTakesEffectWhenTheDaemonReturns(t *testing.T) {
 	}
 }
 
-// S13: requests time out in the socket of a paused daemon, which then resumes.
+// Requests time out in the socket of a paused daemon, which then resumes.
 func TestRequestsToAPausedDaemonKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
@@ -118,7 +118,7 @@ func TestConcurrentPluginsLeakNothing(t *testing.T) {
 	require.Len(t, host.listAllocations(), containerCount)
 }
 
-// S17: under rapid churn, reuse waits for the reuse delay while other space is free.
+// Under rapid churn, reuse waits for the reuse delay while other space is free.
 func TestChurnUsesOtherSpaceBeforeReuse(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, smallBlock, "--reuse-delay", "1h")

@@ -66,7 +66,7 @@ func (c *allocationCall) assignAddress(err error) {
 		c.finishCall(allocation, err)
 		return
 	case isDisconnected(c.Caller):
-		err = ErrAbandoned
+		err = ErrDisconnected
 	default:
 		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
 			if c.IsClaim {
@@ -128,7 +128,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	}
 	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {
-			err = ErrAbandoned
+			err = ErrDisconnected
 		}
 		c.finishCall(allocation, err)
 	})
@@ -139,7 +139,7 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 	switch {
 	case err == nil:
 		c.done(Result{allocation, c.hasWaited}, nil)
-	case errors.Is(err, ErrAbandoned), errors.Is(err, ErrSuperseded):
+	case errors.Is(err, ErrDisconnected), errors.Is(err, ErrSuperseded):
 		// The allocation may be durable, so a crash would leak it unless its rollback is too.
 		c.path.syncResult(rollbackSequence, err, c.deadline, func(err error) { c.done(Result{HasWaited: c.hasWaited}, err) })
 	default:

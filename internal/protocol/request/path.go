@@ -26,8 +26,8 @@ const (
 
 // Errors of all requests. Others come from package allocator and from the Driver.
 var (
-	// ErrAbandoned means that the request had no effect, because its caller had disconnected.
-	ErrAbandoned = errors.New("the caller has disconnected")
+	// ErrDisconnected means that the request had no effect, because its caller had disconnected.
+	ErrDisconnected = errors.New("the caller has disconnected")
 	// ErrSuperseded means that an allocation had no effect, because a later release of its ID did not wait for it.
 	ErrSuperseded = errors.New("the ID was released while this request waited")
 	// ErrStale means that a peer has proved the host's state to be an old copy.

@@ -9,7 +9,7 @@ func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err err
 	p.Commit(func(local *allocator.Allocator) (sequence uint64, err error) {
 		lastNumber := p.rollback.lastNumber.Load()
 		if isDisconnected(caller) {
-			return 0, ErrAbandoned
+			return 0, ErrDisconnected
 		}
 		p.rollback.supersedeRequests(id, lastNumber)
 		for {
@@ -17,7 +17,7 @@ func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err err
 			// either noticed here, or changes the revision after the lookup.
 			allocation, found := local.LookupID(id)
 			if found && isDisconnected(caller) {
-				return 0, ErrAbandoned
+				return 0, ErrDisconnected
 			}
 			if sequence, wasHeld = local.ReleaseIfUnchanged(id, allocation.Revision); wasHeld || !found {
 				return sequence, nil

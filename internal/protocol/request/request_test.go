@@ -220,7 +220,7 @@ func TestAbandonedAllocationIsRolledBackDurably(t *testing.T) {
 	outcome := f.startAllocation(request.Allocation{ID: "web", Caller: caller(func() bool { return isDisconnected })})
 	isDisconnected = true
 	f.endAllSyncs()
-	require.ErrorIs(t, outcome.Err, request.ErrAbandoned)
+	require.ErrorIs(t, outcome.Err, request.ErrDisconnected)
 	require.False(t, f.isAllocated("web"))
 	require.Equal(t, f.hosts[0].Disk.LastSequence(), f.durable)
 }
@@ -228,8 +228,8 @@ func TestAbandonedAllocationIsRolledBackDurably(t *testing.T) {
 func TestAbandonedRequestWritesNothing(t *testing.T) {
 	f := newFixture(t)
 	disconnected := caller(func() bool { return true })
-	require.ErrorIs(t, f.startAllocation(request.Allocation{ID: "web", Caller: disconnected}).Err, request.ErrAbandoned)
-	require.ErrorIs(t, f.startRelease("existing", disconnected).Err, request.ErrAbandoned)
+	require.ErrorIs(t, f.startAllocation(request.Allocation{ID: "web", Caller: disconnected}).Err, request.ErrDisconnected)
+	require.ErrorIs(t, f.startRelease("existing", disconnected).Err, request.ErrDisconnected)
 	require.Equal(t, f.durable, f.hosts[0].Disk.LastSequence())
 }
 
@@ -252,7 +252,7 @@ func checkPausedRelease(t *testing.T, pausedCheckNumber int) {
 	}))
 	f.endAllSyncs()
 	require.Equal(t, newSuccess("existing"), next)
-	require.ErrorIs(t, outcome.Err, request.ErrAbandoned)
+	require.ErrorIs(t, outcome.Err, request.ErrDisconnected)
 	require.True(t, f.isAllocated("existing"))
 }
 
