@@ -1,5 +1,7 @@
 package replica
 
+import "slices"
+
 // Stage is an observer's position in the order of dispatch.
 type Stage uint8
 
@@ -47,13 +49,12 @@ func (r *Replica) notifyObservers(change Change) {
 		return
 	}
 	d.isDispatching = true
-	for index := 0; index < len(d.pending); index++ {
+	for ; len(d.pending) > 0; d.pending = slices.Delete(d.pending, 0, 1) {
 		for _, observers := range d.observers {
 			for _, observer := range observers {
-				observer(d.pending[index])
+				observer(d.pending[0])
 			}
 		}
 	}
-	clear(d.pending)
-	d.pending, d.isDispatching = d.pending[:0], false
+	d.isDispatching = false
 }

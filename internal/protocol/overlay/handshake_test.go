@@ -24,8 +24,8 @@ func requireRefusal(t *testing.T, refuser *host, expectedParts ...string) {
 	}
 }
 
-// S18: a host joins with another --cidr.
-func TestS18OtherBlockIsRefusedOnBothSides(t *testing.T) {
+// A host joins with another --cidr.
+func TestOtherBlockIsRefusedOnBothSides(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 1)
 	joiner := f.addHost("a")
 	joiner.block = parseBlock(t, "10.64.0.0/20")
@@ -41,8 +41,8 @@ func TestS18OtherBlockIsRefusedOnBothSides(t *testing.T) {
 	assert.Empty(t, f.hosts[0].ExplainProblems())
 }
 
-// S18: a host joins with another cluster's state, or gets one while it is linked.
-func TestS18OtherClusterIsRefusedOnBothSides(t *testing.T) {
+// A host joins with another cluster's state, or gets one while it is linked.
+func TestOtherClusterIsRefusedOnBothSides(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Second} {
 		t.Run(fmt.Sprint("founded after ", delay), func(t *testing.T) {
 			f := newFleet(t, 1, smallCIDR, 2)
@@ -62,8 +62,8 @@ func TestS18OtherClusterIsRefusedOnBothSides(t *testing.T) {
 	}
 }
 
-// S18: the hosts of a complete cluster restart with the seeds of another, which are down at first.
-func TestS18MemberReportsSeedsOfOtherCluster(t *testing.T) {
+// The hosts of a complete cluster restart with the seeds of another, which are down at first.
+func TestMemberReportsSeedsOfOtherCluster(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 2)
 	member, foreign := f.hosts[0], f.addHost("a")
 	f.killHosts(member)

@@ -278,8 +278,8 @@ func TestMembersRestartWithoutSeeds(t *testing.T) {
 	f.runUntil(time.Second, "the members are connected", func() bool { return isConnected(f.hosts[3:]) })
 }
 
-// S8: during a split, each site replaces every host that the other knows.
-func TestS8SitesWithOutdatedTablesReconnectThroughSeeds(t *testing.T) {
+// During a split, each site replaces every host that the other knows.
+func TestSitesWithOutdatedTablesReconnectThroughSeeds(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 1, 1)
 	f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site })
@@ -367,8 +367,8 @@ func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
 	assert.Zero(t, f.counters["overlay.dials_failed"]+f.counters["overlay.frames_rejected"])
 }
 
-// S19: hundreds of hosts join a small cluster at once.
-func TestS19JoinersKeepLinksBounded(t *testing.T) {
+// Hundreds of hosts join a small cluster at once.
+func TestJoinersKeepLinksBounded(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 3)
 	for index := range 500 {
