@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
+
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
@@ -56,10 +58,7 @@ func (i *instance) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {
 		encoded, err := json.Marshal(progress)
 		// An empty file would count as confirmed, so the file appears whole.
-		temporaryPath := i.getProgressPath() + ".tmp"
-		if err = errors.Join(err, os.WriteFile(temporaryPath, encoded, 0o600)); err == nil {
-			err = os.Rename(temporaryPath, i.getProgressPath())
-		}
+		err = errors.Join(err, renameio.WriteFile(i.getProgressPath(), encoded, 0o600))
 		if err != nil {
 			i.logger.Warn("cannot record the verification; the next start repeats it", "error", err)
 		}

@@ -128,7 +128,7 @@ func (r *run) changeClockRate() {
 // isRemovable reports whether host may disappear. Until the cluster is founded
 // every machine must stay, because init needs all seeds.
 func (r *run) isRemovable(host *simulator.Host) bool {
-	return host != r.permanentSeed && !r.isFirstSeed(host) && r.isFounded
+	return host != r.survivor && !r.isFirstSeed(host) && r.isFounded
 }
 
 func (r *run) destroyHost(host *simulator.Host) {
@@ -168,10 +168,10 @@ func (r *run) breakDisk() {
 }
 
 func (r *run) wipeDisk() {
-	if host := r.drawHost(); host != r.permanentSeed {
+	if host := r.drawHost(); host != r.survivor {
 		if r.isFirstSeed(host) {
 			// Only --cluster-id keeps init on seeds that are empty and cut off from founding again.
-			host.Config.ClusterID = r.permanentSeed.Node.Replica.Genesis().Cluster
+			host.Config.ClusterID = r.survivor.Node.Replica.Genesis().Cluster
 		}
 		host.WipeDisk()
 		r.hasLostHosts = true

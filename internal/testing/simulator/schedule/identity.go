@@ -32,7 +32,7 @@ func (r *run) injectIdentityFault() bool {
 		return false
 	}
 	fault := drawElement(r, identityFaults)
-	r.permanentSeed.Counters.Increment(fault.name)
+	r.survivor.Counters.Increment(fault.name)
 	fault.apply(r)
 	r.hasLostHosts = true
 	return true
@@ -40,7 +40,7 @@ func (r *run) injectIdentityFault() bool {
 
 // drawImage returns a host other than the survivor, and an image of its disk from the faults or from now.
 func (r *run) drawImage() (*simulator.Host, disk.Image) {
-	host := drawElement(r, r.FilterHosts(func(host *simulator.Host) bool { return host.IsRunning() && host != r.permanentSeed }))
+	host := drawElement(r, r.FilterHosts(func(host *simulator.Host) bool { return host.IsRunning() && host != r.survivor }))
 	if image, found := r.images[host]; found && r.Random.IntN(4) > 0 {
 		return host, image
 	}
@@ -50,7 +50,7 @@ func (r *run) drawImage() (*simulator.Host, disk.Image) {
 		host.AllocateNext().Wait()
 	case 1:
 		host.ReleaseAll()
-		r.permanentSeed.AllocateMany(int(r.Block.Size()) / 2)
+		r.survivor.AllocateMany(int(r.Block.Size()) / 2)
 	}
 	// The image must not predate a round or a transfer that is still running.
 	r.WaitForQuiescence(quiescenceTimeout)
@@ -145,7 +145,7 @@ func (r *run) isAloneOn(image disk.Image) bool {
 // reinstallSeeds empties every seed but the survivor, without --cluster-id, and runs init on one at once.
 func (r *run) reinstallSeeds() {
 	seeds := r.FilterHosts(func(host *simulator.Host) bool {
-		return host.IsAlive() && host != r.permanentSeed && slices.Contains(r.Seeds, host.Config.Endpoint)
+		return host.IsAlive() && host != r.survivor && slices.Contains(r.Seeds, host.Config.Endpoint)
 	})
 	if r.Random.IntN(2) == 0 {
 		// The old identities retire first, so that no member table names the seeds' endpoints.
@@ -162,7 +162,7 @@ func (r *run) reinstallSeeds() {
 	r.RunFor(time.Millisecond)
 	if len(seeds) > 0 {
 		call := drawElement(r, seeds).Init().Wait()
-		if expected := r.permanentSeed.Node.Replica.Genesis().Cluster; call.Err == nil && call.Result.Cluster != expected {
+		if expected := r.survivor.Node.Replica.Genesis().Cluster; call.Err == nil && call.Result.Cluster != expected {
 			r.ReportViolation(simulator.Uniqueness, "init founded cluster %s beside cluster %s", call.Result.Cluster, expected)
 		}
 	}

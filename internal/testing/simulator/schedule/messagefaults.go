@@ -48,7 +48,7 @@ func (r *run) trapMessages() {
 func (r *run) disturbMessage(message *simulator.Message) {
 	for _, trap := range r.traps {
 		if trap.matchesMessage(message) {
-			r.permanentSeed.Counters.Increment("schedule.trapped_" + message.Type)
+			r.survivor.Counters.Increment("schedule.trapped_" + message.Type)
 			trap.held = append(trap.held, message)
 			return
 		}
@@ -57,7 +57,7 @@ func (r *run) disturbMessage(message *simulator.Message) {
 		message.Deliver()
 		return
 	}
-	r.permanentSeed.Counters.Increment("schedule.disturb_message")
+	r.survivor.Counters.Increment("schedule.disturb_message")
 	if r.Random.IntN(3) == 0 {
 		message.Deliver()
 	}

@@ -66,8 +66,8 @@ func (r *run) hasUnfinishedRecovery() bool {
 // runOperatorCommands does what a healed cluster cannot do by itself. It never
 // runs recover unless hosts have vanished: orderly departures must keep every quorum.
 func (r *run) runOperatorCommands() {
-	if r.permanentSeed.Node.State() == node.Waiting {
-		r.permanentSeed.Init()
+	if r.survivor.Node.State() == node.Waiting {
+		r.survivor.Init()
 	}
 	for _, host := range r.Hosts {
 		switch {

@@ -30,9 +30,9 @@ type Result struct {
 type run struct {
 	*simulator.Cluster
 	profile
-	// permanentSeed is the one host that keeps its disk, so that the cluster survives.
-	permanentSeed *simulator.Host
-	// isFounded is true once permanentSeed durably belongs to the cluster.
+	// survivor is the one host that keeps its disk, so that the cluster survives.
+	survivor *simulator.Host
+	// isFounded is true once survivor durably belongs to the cluster.
 	isFounded bool
 	// focus is the host on which the last awaited protocol event happened, if any.
 	focus *simulator.Host
@@ -74,11 +74,11 @@ func (r *run) createHosts() {
 		}
 		r.configureHost(r.AddHost(site))
 	}
-	r.permanentSeed = r.Hosts[0]
+	r.survivor = r.Hosts[0]
 	if !r.hasFaultyBootstrap {
 		r.Bootstrap()
-		r.permanentSeed = drawElement(r, r.Hosts)
-		r.permanentSeed.AllocateNext().Wait()
+		r.survivor = drawElement(r, r.Hosts)
+		r.survivor.AllocateNext().Wait()
 	}
 }
 
@@ -93,9 +93,9 @@ func (r *run) injectFaults() {
 		r.InterceptMessage = r.disturbMessage
 	}
 	for range r.actionCount {
-		r.isFounded = r.isFounded || r.permanentSeed.CountContainers() > 0 || r.permanentSeed.IsServing() && r.permanentSeed.Disk.CountUnsynced() == 0
+		r.isFounded = r.isFounded || r.survivor.CountContainers() > 0 || r.survivor.IsServing() && r.survivor.Disk.CountUnsynced() == 0
 		next := drawElement(r, r.actions)
-		r.permanentSeed.Counters.Increment(next.name)
+		r.survivor.Counters.Increment(next.name)
 		next.apply(r)
 		r.focus = nil
 		switch draw := r.Random.Float64(); {

@@ -72,7 +72,7 @@ func (r *run) interruptTransfer() {
 	}
 	if r.isRemovable(donor) && r.Random.IntN(3) > 0 {
 		r.destroyHost(donor)
-		r.declareEvidence(r.permanentSeed)
+		r.declareEvidence(r.survivor)
 		r.RunFor(r.drawDuration(time.Second, 10*time.Second))
 	}
 }
