@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -109,4 +110,16 @@ func TestOperationWaitsForTheMarker(t *testing.T) {
 	defer failDirectorySyncs(host, disk)()
 	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, nil)
 	daemontest.RequireCode(t, api.StorageFailed, err)
+}
+
+// A host without a cluster writes nothing, so only the monitor can restore the file.
+func TestIdleDaemonRestoresItsDataDirectory(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", testCIDR).Start()
+	path := filepath.Join(host.Config.Storage.DataDirectory, "state.log")
+	require.NoError(t, os.Remove(path))
+	host.WaitUntil("a restored state file", func(api.Overview) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
 }

@@ -32,7 +32,7 @@ func newFragmenter(host *ringletHost) (*fragmenter, error) {
 		claimant: service{socketPath: hosts[2].SocketPath, ledger: newLedger()},
 	}
 	for _, owned := range ranges {
-		for address := owned.First.Next().Next(); owned.Owner == donor.HostID && address.Less(owned.Last); address = address.Next().Next() {
+		for address := owned.First.Next().Next().Next(); owned.Owner == donor.HostID && address.Less(owned.Last); address = address.Next().Next() {
 			created.addresses = append(created.addresses, address)
 		}
 	}

@@ -39,13 +39,16 @@ type crashWorkload struct {
 	promisedSequence     uint64
 }
 
-func (w *crashWorkload) saveEntry(size int, isPromise bool) error {
+func (w *crashWorkload) appendEntry(size int) uint64 {
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	payload := fmt.Sprintf("%0*d", size, len(w.appended))
 	w.appended = append(w.appended, payload)
-	sequence := w.store.Append(testKind, []byte(payload))
-	w.mutex.Unlock()
+	return w.store.Append(testKind, []byte(payload))
+}
 
+func (w *crashWorkload) saveEntry(size int, isPromise bool) error {
+	sequence := w.appendEntry(size)
 	syncEntry := w.store.Sync
 	if isPromise {
 		syncEntry = w.store.SyncPromise

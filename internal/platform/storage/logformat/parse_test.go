@@ -139,3 +139,12 @@ func FuzzVisitEntries(f *testing.F) {
 		}
 	})
 }
+
+func TestFrameOfAnotherOffsetOrFileIsNotReplayed(t *testing.T) {
+	data, ends := encodeFile(nil, createPayload(80))
+	frame := Frame{Sequence: 2, Entries: AppendEntry(nil, 1, nil)}
+	for _, foreign := range [][]byte{data[ends[0]:ends[1]], AppendFrame(nil, frame, testHeader.Salt+1, ends[1])} {
+		_, err := Parse(slices.Concat(data[:ends[1]], foreign, make([]byte, MinimumPadding)))
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+}
