@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// wantInterval is how long a request waits before a want, the least time between
-	// two wants, and how long a host must have had space to answer one. Matchmaking
-	// takes space sooner than that, so a want in a full block has no answers.
+	// wantInterval is how long a request waits before a want, and the least time between two wants.
 	wantInterval = 250 * time.Millisecond
+	// minOfferAge is how long a host must have had space to answer a want. Matchmaking
+	// takes space sooner than that, so a want in a full block has no answers.
+	minOfferAge = 800 * time.Millisecond
 	// wantSuppression is how long another host's want replaces the own one. With
 	// jitter it still exceeds wantInterval, so the same host sends the next want.
 	wantSuppression = 420 * time.Millisecond
@@ -74,7 +75,7 @@ func (w *wantFlood) handleWant(from hostid.Node, body *want) error {
 	if body.SamplingPeriod > 1 && w.host.Random.Uint32N(body.SamplingPeriod) != 0 || now-w.offeredAt < probeInterval {
 		return nil
 	}
-	if own := w.local.buildOffer(body.Domain); own.FreeCount > 0 && now-w.local.availableSince >= wantInterval {
+	if own := w.local.buildOffer(body.Domain); own.FreeCount > 0 && now-w.local.availableSince >= minOfferAge {
 		w.host.Counters.Increment("refill.offers_sent")
 		w.offeredAt = now
 		w.host.Network.Send(from, kindOffer, own)
