@@ -56,8 +56,6 @@ type requester struct {
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
 	// orders to a matchmaker.
 	retryAt, urgentRetryAt time.Duration
-	// directRetryAt keeps outdated offers from displacing a healthy matchmaker. A direct grant ends it.
-	directRetryAt time.Duration
 	// needsEvent means that no timer is set for retryAt.
 	needsEvent bool
 }
@@ -127,12 +125,9 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 		return r.retryAt
 	}
 	matchmaker, isHealthy := r.links.selectMatchmaker()
-	if !isHealthy || r.isMatchmakingFailing && now >= r.directRetryAt {
+	if !isHealthy || r.isMatchmakingFailing {
 		if selected, found := r.search.takeOffer(isUrgent); found {
 			pending := r.addOrder(0, sized)
-			if !r.search.hasFirstReleaseNeighbor() {
-				r.directRetryAt = now + 2*exportTimeout
-			}
 			if !r.host.IsOwnDomain(selected.Domain) {
 				pending.exportCount = sized.Count
 			}
@@ -194,11 +189,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 	if !answer.Grant.IsEmpty() {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
-		if pending.matchmaker == 0 {
-			r.directRetryAt = 0
-		} else {
-			r.isMatchmakingFailing = false
-		}
+		r.isMatchmakingFailing = r.isMatchmakingFailing && pending.matchmaker == 0
 		if !pending.isParked {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}

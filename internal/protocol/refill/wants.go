@@ -31,6 +31,8 @@ type wantFlood struct {
 	storeOffer func(offer)
 
 	nextAt, sentAt, offeredAt time.Duration
+	// waitedAt is when a request was last seen waiting.
+	waitedAt time.Duration
 	// isUnanswered means that no offer has followed the last want of this host.
 	isUnanswered bool
 	unpublished  []offer
@@ -38,7 +40,7 @@ type wantFlood struct {
 }
 
 func newWantFlood(host *transfer.Host, self hostid.Node, local *donor, storeOffer func(offer)) *wantFlood {
-	w := &wantFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast}
+	w := &wantFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast, waitedAt: distantPast}
 	w.publishTask = env.NewTask(host, w.publishOffers)
 	return w
 }
@@ -46,6 +48,7 @@ func newWantFlood(host *transfer.Host, self hostid.Node, local *donor, storeOffe
 // sendIfDue runs while a request has waited for longestWait. It returns the loop time of the next want.
 func (w *wantFlood) sendIfDue(longestWait time.Duration) time.Duration {
 	now := w.host.Now()
+	w.waitedAt = now
 	if dueAt := max(w.nextAt, now-longestWait+wantInterval); now < dueAt {
 		return dueAt
 	}
@@ -108,8 +111,10 @@ func (w *wantFlood) handleOfferList(from hostid.Node, list *offerList) error {
 	if err := transfer.CheckLength("offers", len(list.Offers), maxOfferListLength); err != nil || from == w.self {
 		return err
 	}
-	for _, received := range list.Offers {
-		w.storeOffer(received)
+	// Every waiting host gets the same list. One that tried all of it would lose
+	// race after race, and meanwhile send its matchmaker no order.
+	if len(list.Offers) > 0 && w.host.Now()-w.waitedAt <= 2*probeInterval {
+		w.storeOffer(list.Offers[w.host.Random.IntN(len(list.Offers))])
 	}
 	return nil
 }
