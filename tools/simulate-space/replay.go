@@ -54,7 +54,7 @@ func replayWorkload(selected options, output io.Writer) error {
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{
 		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true,
-		SiteDelay: 500 * time.Microsecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
+		SiteDelay: time.Millisecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
 	})
 	r.readyAt = make([]time.Duration, r.cluster.Block.Size())
 	for _, founder := range header.Hosts {

@@ -11,6 +11,8 @@ const (
 	// maxReserve is an idle host's low watermark while space is plentiful. It
 	// lasts 128 ms at 500 starts a second.
 	maxReserve = 64
+	// maxActiveReserve is the least low watermark of a host with recent starts, also in a nearly full block.
+	maxActiveReserve = 2
 	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
@@ -83,33 +85,27 @@ func (d *demand) observe() int {
 
 // estimateMeanFree returns the free addresses per host of the own site. Without an
 // outlook it assumes that the block is three quarters full.
-func (d *demand) estimateMeanFree() int {
+func (d *demand) estimateMeanFree() float64 {
 	if len(d.outlook) == 0 {
-		return int(d.host.State.Plan().Size()) / d.host.CountMembers() / 4
+		return float64(d.host.State.Plan().Size()) / float64(d.host.CountMembers()) / 4
 	}
 	own := d.outlook.find(d.host.Member.Self().Domain).computeMeanFree()
 	// A site without space still wants reserves if the others have plenty.
-	return int(max(own, d.outlook.sum().computeMeanFree()/2))
-}
-
-// computeReserve returns the low watermark of an idle host. With under two free
-// addresses per host, even a reserve of one only moves them around.
-func (d *demand) computeReserve() int {
-	mean := d.estimateMeanFree()
-	return min(max(mean/6, 1), mean/2, maxReserve)
+	return max(own, d.outlook.sum().computeMeanFree()/2)
 }
 
 // computeLowWatermark returns the free count below which the host asks for space.
+// Each term is bounded by the site's mean, so that no host starves its peers.
 func (d *demand) computeLowWatermark() int {
-	reserve := d.computeReserve()
-	// The bound keeps a host with slow grants from starving its peers in a nearly full block.
-	slowGrantMargin := min(int(d.rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds()), 2*d.estimateMeanFree())
-	return slowGrantMargin + max(
-		reserve,
-		min(int(min(d.rates.burst, d.rates.sustained)*stallLeadTime.Seconds()), maxStallWatermark, d.estimateMeanFree()/2),
-		min(d.rates.predictCount(burstLeadTime), maxBurstWatermark, 8*reserve),
-		d.rates.predictCount(max(urgentLeadTime/2, 2*d.budget.latency)),
-	)
+	mean, rates := d.estimateMeanFree(), d.rates
+	// With under two free addresses per host, an idle host's reserve would only move them around.
+	reserve := min(max(mean/6, 1), mean/2, maxReserve)
+	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, mean*4/3)
+	activeReserve := min(rates.sustained*sustainedWindow.Seconds(), maxActiveReserve, 4*mean)
+	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxStallWatermark, mean/2)
+	roundTripReserve := rates.burst * max(urgentLeadTime/2, 2*d.budget.latency).Seconds()
+	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), 2*mean)
+	return int(max(reserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
 }
 
 // CountRetained returns the free addresses that only urgent demand can take from the
@@ -136,7 +132,7 @@ func (d *demand) IsScarce() bool {
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
 func (d *demand) computeExtraCount() int {
-	mean := d.estimateMeanFree()
+	mean := int(d.estimateMeanFree())
 	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.State.Plan().Size()/256), maxReserve))
 	burstCount := min(max(d.rates.predictCount(burstLeadTime), d.rates.countRecent()), 2*mean)
 	return max(idleCount, burstCount, d.rates.predictCount(urgentLeadTime))
@@ -163,7 +159,7 @@ func (d *demand) predictNextChange() time.Duration {
 	switch {
 	case d.rates.predictCount(time.Second) > 0:
 		return d.host.Now() + 2*burstWindow
-	case counts.Ready < counts.Free || d.budget.excessLatency > 0 && d.rates.countRecent() > 0:
+	case counts.Ready < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}
 	return distantFuture

@@ -132,7 +132,7 @@ type offerList struct {
 func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 	router := messageRouter{r.host.Network, self, r.Timeouts}
 	registerHandler(router, kindSpaceRequest, r.donor.handleSpaceRequest)
-	registerHandler(router, kindSpaceReply, r.search.handleSpaceReply)
+	messaging.Register(r.host.Network, kindSpaceReply, r.search.handleSpaceReply)
 	registerHandler(router, kindWant, r.search.wants.handleWant)
 	registerHandler(router, kindOffer, r.search.wants.handleOffer)
 	registerHandler(router, kindOfferList, r.search.wants.handleOfferList)

@@ -100,6 +100,10 @@ func (s *search) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
 		reply.Records.Validate(s.host.State.Plan().Size())); err != nil {
 		return err
 	}
+	// An empty reply must not end the search for the other hosts on this side of a cut.
+	if len(reply.Records) > 0 || reply.Remaining.FreeCount > 0 {
+		s.timeouts.RecordContact()
+	}
 	for _, received := range append(reply.Referrals, reply.Remaining) {
 		s.storeOffer(received)
 	}

@@ -57,7 +57,7 @@ func (w *wantFlood) sendIfDue(longestWait time.Duration) time.Duration {
 		return w.nextAt
 	}
 	body := want{Domain: w.host.Member.Self().Domain}
-	if !w.isUnanswered && w.local.demand.estimateMeanFree() > 0 {
+	if !w.isUnanswered && w.local.demand.estimateMeanFree() >= 1 {
 		body.SamplingPeriod = uint32(w.host.CountMembers() / maxOfferListLength)
 	}
 	w.host.Counters.Increment("refill.wants_sent")
