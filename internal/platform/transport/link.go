@@ -41,6 +41,8 @@ type link struct {
 	id        env.LinkID
 	lifetime  context.Context
 	fail      context.CancelCauseFunc
+	// socket is nil until the connection is accepted.
+	socket atomic.Pointer[countedConn]
 	// session is nil until the handshake completes.
 	session atomic.Pointer[tls.Conn]
 	// isClosed records a call of Transport.Close. Only the event loop uses it.
@@ -67,6 +69,8 @@ func (l *link) acceptsEvents() bool { return !l.isClosed && l.transport.lifetime
 func (l *link) serveSocket(socket net.Conn, inbound bool, reportHandshake func(error)) error {
 	context.AfterFunc(l.lifetime, func() { _ = socket.Close() })
 	counted := &countedConn{Conn: socket, counter: &l.transport.traffic}
+	counted.readDeadline.setDeadline, counted.writeDeadline.setDeadline = socket.SetReadDeadline, socket.SetWriteDeadline
+	l.socket.Store(counted)
 	session, err := l.authenticatePeer(counted, inbound)
 	reportHandshake(err)
 	if err != nil && inbound {

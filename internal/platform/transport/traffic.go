@@ -4,9 +4,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"ringlet/internal/core/env"
 )
 
 // Traffic counts bytes at the socket, so it includes TLS handshakes and records.
@@ -52,10 +49,12 @@ type countedConn struct {
 	siteCounter atomic.Pointer[atomic.Uint64]
 	// unattributed counts the sent bytes that siteCounter does not include yet.
 	unattributed atomic.Uint64
+
+	readDeadline, writeDeadline lazyDeadline
 }
 
 func (c *countedConn) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(env.IdleTimeout)); err != nil {
+	if err := c.readDeadline.startOperation(); err != nil {
 		return 0, err
 	}
 	count, err := c.Conn.Read(buffer)
@@ -64,7 +63,7 @@ func (c *countedConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *countedConn) Write(buffer []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(env.IdleTimeout)); err != nil {
+	if err := c.writeDeadline.startOperation(); err != nil {
 		return 0, err
 	}
 	count, err := c.Conn.Write(buffer)

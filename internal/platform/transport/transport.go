@@ -204,6 +204,10 @@ func (t *Transport) sendHeartbeats() {
 		case <-ticker.C:
 		}
 		for _, current := range t.listLinks() {
+			if socket := current.socket.Load(); socket != nil {
+				socket.readDeadline.setIfNear()
+				socket.writeDeadline.setIfNear()
+			}
 			if current.session.Load() != nil {
 				current.enqueueFrame(nil, 0)
 			}
