@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -180,4 +181,22 @@ func TestIdleConnectionsDoNotExcludeAPeer(t *testing.T) {
 	}
 	connectHosts(t, client, server)
 	require.Less(t, server.CountLinks(), 2*maxHandshakeCount)
+}
+
+func TestSilentPeerFailsTheLinkButIdlePeerDoesNot(t *testing.T) {
+	t.Parallel()
+	resumed := make(chan struct{})
+	defer close(resumed)
+	client, idle := startHost(t, "127.0.0.1", skipSync, oldKey), startHost(t, "127.0.0.1", skipSync, oldKey)
+	silent := startHost(t, "127.0.0.1", func(uint64) error {
+		<-resumed
+		return nil
+	}, oldKey)
+	idleLink, _ := connectHosts(t, client, idle)
+	silentLink, _ := connectHosts(t, client, silent)
+	event := client.receiveEvent()
+	require.Equal(t, silentLink, event.link)
+	require.ErrorIs(t, event.cause, os.ErrDeadlineExceeded)
+	client.Send(idleLink, []byte("frame"), 0)
+	require.Equal(t, []byte("frame"), idle.receiveEvent().frame)
 }
