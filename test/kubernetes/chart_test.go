@@ -35,6 +35,7 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 		{"reset", c.checkReset},
 		{"reinstallation", c.checkReinstallation},
 		{"one cluster per site", c.checkSecondRelease},
+		{"migration", c.checkMigration},
 	} {
 		startTime := time.Now()
 		step.run()
@@ -277,7 +278,7 @@ func (c *cluster) checkSecondRelease() {
 	c.addNodes(secondReleaseNode)
 	c.runKubectl("create", "namespace", "second")
 	install := []string{"helm", "install", "ringlet", c.sharedDirectory + "/ringlet-" + newVersion + ".tgz", "--namespace", "second",
-		"--set", "nodeSelector.release=second,site=d,cidr=" + blockCIDR, "--set-string", "clusterID=" + c.getRecordedClusterID(),
+		"--set", "nodeSelector.release=" + secondReleaseNode + ",site=d,cidr=" + blockCIDR, "--set-string", "clusterID=" + c.getRecordedClusterID(),
 		"--set", "extraSeeds={" + getNodeAddress("a-3") + ":6790}"}
 	_, err := c.control.tryCommand(install...)
 	require.ErrorContains(c.t, err, "must hold the key of the cluster to join")
@@ -294,4 +295,21 @@ func (c *cluster) checkSecondRelease() {
 
 	c.runKubectl("delete", "deployment/web")
 	c.requireConsistentAddresses(0)
+}
+
+// A cluster of one node, on another block, imports the records of host-local.
+func (c *cluster) checkMigration() {
+	c.addNodes(migratedNode)
+	node := c.nodes[migratedNode]
+	node.runCommand("sh", "-c", `mkdir -p /var/lib/cni/networks/pods && printf 'old\r\neth0' >/var/lib/cni/networks/pods/10.48.0.9`)
+	c.control.runCommand("helm", "install", "ringlet", c.sharedDirectory+"/ringlet-"+newVersion+".tgz", "--namespace", "migrated", "--create-namespace",
+		"--set", "import=true,cidr=10.48.0.0/24,nodeSelector.release="+migratedNode)
+	c.control.waitForOutput("clusterID", "kubectl", "--namespace", "migrated", "get", "configmap", "ringlet-cluster", "--output", "yaml")
+	node.waitForOutput("", "sh", "-c", "grep -l RINGLET_CLUSTER_ID=[0-9a-f] /proc/$(busybox pidof ringlet)/environ")
+	node.waitForOutput(`"importing"`, "ringlet", "status", "--json")
+	c.runInRingletPod(migratedNode, "ringlet", "import", "/var/lib/cni/networks/pods")
+	require.Empty(c.t, node.runCommand("ls", "/etc/cni/net.d"))
+	c.runInRingletPod(migratedNode, "ringlet", "import", "--finish")
+	c.waitForReadyNodes()
+	require.Contains(c.t, node.runCommand("ringlet", "lookup", "10.48.0.9"), "cni/pods/old/eth0")
 }

@@ -25,8 +25,9 @@ const (
 	blockSize  = 1024
 	oldVersion = "1.0.0"
 	newVersion = "1.0.1"
-	// secondReleaseNode stands for another Kubernetes cluster.
+	// secondReleaseNode and migratedNode each stand for another Kubernetes cluster.
 	secondReleaseNode = "d-1"
+	migratedNode      = "e-1"
 	pluginDirectory   = "/usr/lib/cni"
 	siteCount         = 3
 )
@@ -76,8 +77,8 @@ func (c *cluster) addNodes(names ...string) {
 	}
 	c.runOnNodes(names, func(node *machine) error {
 		labels := "release=first,topology.kubernetes.io/zone=" + node.name[:1]
-		if node.name == secondReleaseNode {
-			labels = "release=second"
+		if node.name == secondReleaseNode || node.name == migratedNode {
+			labels = "release=" + node.name
 		}
 		_, err := node.tryCommand("testdata/node.sh", getNodeAddress(node.name), labels, pluginDirectory)
 		return err
@@ -117,8 +118,9 @@ func (c *cluster) runKubectl(arguments ...string) string {
 // runInRingletPod runs a command in the Ringlet pod of a node.
 func (c *cluster) runInRingletPod(nodeName string, arguments ...string) string {
 	c.t.Helper()
-	pod := c.runKubectl("--namespace", "kube-system", "get", "pods", "--field-selector", "spec.nodeName="+nodeName, "--output", "name")
-	return c.runKubectl(append([]string{"--namespace", "kube-system", "exec", pod, "--"}, arguments...)...)
+	pod := strings.Fields(c.runKubectl("get", "pods", "--all-namespaces", "--no-headers",
+		"--selector", "app.kubernetes.io/name=ringlet", "--field-selector", "spec.nodeName="+nodeName))
+	return c.runKubectl(append([]string{"--namespace", pod[0], "exec", pod[1], "--"}, arguments...)...)
 }
 
 func (c *cluster) installChart(version string) {
@@ -176,8 +178,9 @@ func (c *cluster) requireConsistentAddresses(expectedCount int) {
 		var all []string
 		for _, node := range c.nodes {
 			var configured, allocated []string
-			// A namespace that is being deleted fails the listing, and the next round corrects the result.
-			output, _ := node.tryCommand("ip", "-all", "netns", "exec", "ip", "-oneline", "address")
+			// While namespaces are deleted, a listing of their directory can repeat names, as
+			// `ip -all` then does, and entering one can fail. The next round corrects an omission.
+			output, _ := node.tryCommand("sh", "-c", `for name in $(ls /run/netns | sort -u); do ip -netns "$name" -oneline address; done`)
 			for _, match := range podAddressPattern.FindAllStringSubmatch(output, -1) {
 				configured = append(configured, match[1])
 			}
