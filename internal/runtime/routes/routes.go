@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// reloadInterval is how soon a route that another program deleted returns.
+	// reloadInterval is how soon a route that another program deleted returns, unless the table is large.
 	reloadInterval = 30 * time.Second
 	// retryDelay follows a failure, and a state from which no routes follow yet.
 	retryDelay     = time.Second
@@ -26,6 +26,8 @@ const (
 	fleetChangeDelay = 20 * time.Millisecond
 	// A complete update waits this many times the duration of the last, which bounds the CPU share.
 	reloadDelayFactor = 50
+	// idleDelayFactor extends that wait while nothing calls for a complete update.
+	idleDelayFactor = 10
 )
 
 // Mode is the value of --install-routes.
@@ -111,7 +113,8 @@ func (i *Installer) Run(ctx context.Context, logger *slog.Logger, getOwnership f
 		isComplete := !startTime.Before(reloadTime)
 		ownership, err := i.updateTable(ctx, table, isComplete, getOwnership)
 		if isComplete {
-			reloadTime, minReloadTime = time.Now().Add(reloadInterval), time.Now().Add(reloadDelayFactor*time.Since(startTime))
+			minDelay := min(reloadDelayFactor*time.Since(startTime), reloadInterval)
+			reloadTime, minReloadTime = time.Now().Add(max(reloadInterval, idleDelayFactor*minDelay)), time.Now().Add(minDelay)
 		}
 		if i.routeCount.Store(int64(table.CountRoutes())); isComplete || err != nil {
 			i.recordResult(logger, err)

@@ -1,0 +1,26 @@
+# The Helm chart and its agent
+
+On six real nodes, the old DaemonSet needed fixed seed names, one copy per site, a manual `init` and a manual CNI configuration. Two daemon restarts failed 16 pod starts, and the kubelet restarted a daemon that had left. The options below were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who calls the API server | The daemon, with client-go: memory, and allocations would share a process with it. A sidecar: it cannot restart the daemon with new settings. | A parent process, `ringlet-kubernetes`. It has 14 MB resident, measured on six nodes. |
+| Seeds | A headless Service: cluster DNS needs the pod network that Ringlet has yet to provide. Listing all pods: 1,800 lists of 1,800 pods in each rollout. | The first 32 pods |
+| Founding once | A post-install Job: GitOps tools run it on each sync. An ID chosen by Helm: a second founding would make two clusters with one ID. | `init` by one agent, then compare-and-swap on a ConfigMap, and no CNI configuration before that |
+| Upgrade | Delete, then create: the pod's start alone can exceed the 2 s for which ADD retries. | Surge, and a file lock that the new agent requests when it is ready to start |
+| Staying left | Exit status 0: a stop by signal has it too, and the kubelet restarts either way. | A marker that the daemon writes |
+| The list of terminated machines | Lines in one value: concurrent reporters overwrite each other. | One ConfigMap key per machine |
+
+The ConfigMaps are rendered without data, so Helm's merge never touches what agents write, and agents need no permission to create one. A deleted ConfigMap therefore stops founding instead of permitting it.
+
+## Costs of the surge
+
+A node holds two pods' requests during an upgrade. One CPU would be the better scheduling weight, but two such pods do not fit on a 2-core node, and its upgrade would never finish. The default is 500m, which was not measured. The pod also cannot declare a port, since the scheduler would see a conflict, so the PodMonitor sets the address by relabeling.
+
+## The allocation log
+
+The daemon's log writer drops the oldest of 1,024 lines, so a burst of allocations would have displaced errors. Logging in the request path would also have missed allocations that the scan or a rollback makes. The allocator instead appends a pointer to a bounded queue under the mutex that it already holds, and a goroutine writes the lines 100 ms later, with blocking writes.
+
+## A false duplicate
+
+One run of the test reported an address twice while all pods were being deleted. Only one allocation of it was released, and `ip -all netns exec` repeats namespaces while their directory changes, also without Ringlet. The test now lists each name once.
