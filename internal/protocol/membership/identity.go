@@ -97,6 +97,12 @@ func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
 		RequestedEpoch: newest.Number, Abandoned: k.Abandoned,
 	}
+	if k.isAbandoned(k.ID) {
+		// The host is back from another domain of its site, and this one has decided nothing since.
+		// So no evidence against the identity can exist, but the host may have answered under it.
+		k.Abandoned = slices.DeleteFunc(slices.Clone(k.Abandoned), func(id hostid.ID) bool { return id == k.ID })
+		k.AnsweredEpoch = newest.Number
+	}
 	k.setPhase(phasePending)
 	k.countEvent("identity_created")
 }

@@ -85,3 +85,13 @@ func TestUnreportedRecordIsDurableBeforeItIsPassedOn(t *testing.T) {
 	require.NoError(t, h.replica.MergeRecords(export, 1))
 	require.Equal(t, uint64(len(h.entries)), h.environment.Log.Barrier())
 }
+
+func TestHostResumesAnIdentityThatItAbandonedUnderTheSameEpoch(t *testing.T) {
+	h := newMockHost(t)
+	h.identity.createIdentity(h.replica.Epoch(1))
+	abandoned := h.identity.ID
+	h.identity.abandonIdentity()
+	h.identity.createIdentity(h.replica.Epoch(1))
+	require.Equal(t, abandoned, h.identity.ID)
+	require.Empty(t, h.identity.Abandoned, "the host would publish evidence against itself")
+}

@@ -9,13 +9,13 @@ import (
 
 // Erase kills the daemon and removes its data and runtime directories.
 func (h *Host) Erase() error {
-	h.installationCount.Add(1)
+	h.machineID.Add(1)
 	return errors.Join(h.Kill(), os.RemoveAll(h.DataDirectory), os.RemoveAll(h.RuntimeDirectory))
 }
 
 // WipeDisk empties the data directory. The daemon may be running.
 func (h *Host) WipeDisk() error {
-	h.installationCount.Add(1)
+	h.machineID.Add(1)
 	return clearDirectory(h.DataDirectory)
 }
 
@@ -24,7 +24,7 @@ func (h *Host) SnapshotDisk() error { return ReplaceDirectory(h.snapshotDirector
 
 // RestoreDisk replaces the contents of the data directory with the last snapshot.
 func (h *Host) RestoreDisk() error {
-	h.installationCount.Add(1)
+	h.machineID.Add(1)
 	return ReplaceDirectory(h.DataDirectory, h.snapshotDirectory)
 }
 

@@ -37,9 +37,9 @@ type Host struct {
 
 	cluster           *Cluster
 	snapshotDirectory string
-	// installationCount changes the machine ID whenever the identity may end, because a
-	// machine ID that two identities share is no evidence for the fence hook.
-	installationCount atomic.Int64
+	// machineID changes whenever the identity may end, because one that two
+	// identities share is no evidence for the fence hook.
+	machineID atomic.Uint64
 	process           atomic.Pointer[process] // nil until the first Start
 	isOld             atomic.Bool
 
@@ -58,6 +58,7 @@ func newHost(cluster *Cluster, location topology.Host, seeds []string) *Host {
 		cluster:           cluster,
 		snapshotDirectory: filepath.Join(config.WorkDirectory, "snapshots", fileName),
 	}
+	host.machineID.Store(uint64(time.Now().UnixNano()))
 	host.SocketPath = filepath.Join(host.RuntimeDirectory, "ringlet.sock")
 	host.Flags = map[string]string{
 		"cidr":        config.CIDR.String(),
@@ -83,7 +84,7 @@ func (h *Host) Start(ctx context.Context) error {
 	config := &h.cluster.config
 	arguments := []string{h.getExecutable(), "daemon"}
 	if h.Flags["machine-id"] == "" {
-		arguments = append(arguments, fmt.Sprintf("--machine-id=%s-%d", h.Name, h.installationCount.Load()))
+		arguments = append(arguments, fmt.Sprintf("--machine-id=%s-%d", h.Name, h.machineID.Load()))
 	}
 	for name, value := range h.Flags {
 		arguments = append(arguments, "--"+name+"="+value)
