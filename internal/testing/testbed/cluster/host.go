@@ -40,8 +40,8 @@ type Host struct {
 	// machineID changes whenever the identity may end, because one that two
 	// identities share is no evidence for the fence hook.
 	machineID atomic.Uint64
-	process           atomic.Pointer[process] // nil until the first Start
-	isOld             atomic.Bool
+	process   atomic.Pointer[process] // nil until the first Start
+	isOld     atomic.Bool
 
 	mutex      sync.Mutex
 	identities []string
