@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +58,45 @@ func serveDNS(t *testing.T, address string, delay time.Duration, records *atomic
 	}()
 }
 
+// newFixtureWithNameservers runs each daemon in a mount namespace with its own resolv.conf.
+func newFixtureWithNameservers(t *testing.T, nameservers ...string) *fixture {
+	config, directory := newConfig(t, 3), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "resolv.conf"), []byte("nameserver "+strings.Join(nameservers, "\nnameserver ")+"\n"), 0o600))
+	wrapper := fmt.Sprintf("#!/bin/sh\nexec unshare --mount sh -c 'mount --bind %s/resolv.conf /etc/resolv.conf && exec \"$@\"' sh %s \"$@\"\n", directory, config.RingletPath)
+	config.RingletPath = filepath.Join(directory, "ringlet")
+	// A child process writes the file, because a concurrent fork would keep it open and fail its execution.
+	runScript(t, fmt.Sprintf("cat >%s <<'END'\n%sEND\nchmod +x %[1]s", config.RingletPath, wrapper))
+	return startDaemons(t, config)
+}
+
+func TestConcurrentInitsThroughOneNameFoundOneCluster(t *testing.T) {
+	t.Parallel()
+	requireNamespace(t)
+	var records atomic.Pointer[[]netip.Addr]
+	f := newFixtureWithNameservers(t, "127.253.0.4")
+	var addresses []netip.Addr
+	for _, host := range f.Hosts() {
+		addresses = append(addresses, host.Advertise.Addr())
+	}
+	records.Store(&addresses)
+	serveDNS(t, "127.253.0.4", 0, &records)
+	for _, host := range f.Hosts() {
+		host.Flags["join"] = fmt.Sprintf("seeds.test.:%d", host.Advertise.Port())
+		require.NoError(t, host.Start(f.newContext()))
+	}
+	var group sync.WaitGroup
+	for _, host := range f.Hosts() {
+		group.Go(func() {
+			_, err := host.RunCommand(f.newContext(), "init")
+			assert.NoError(t, err)
+		})
+	}
+	group.Wait()
+	for _, host := range f.Hosts() {
+		require.Equal(t, f.getClusterID(f.FindHost("a1")), f.getClusterID(host))
+	}
+}
+
 // The first nameserver is silent, the second takes 2 s, and the name's first record is dead.
 func TestHostJoinsThroughSlowDNSWhoseRecordsChange(t *testing.T) {
 	t.Parallel()
@@ -64,12 +105,7 @@ func TestHostJoinsThroughSlowDNSWhoseRecordsChange(t *testing.T) {
 	records.Store(&[]netip.Addr{})
 	serveDNS(t, "127.253.0.1", time.Hour, &records)
 	serveDNS(t, "127.0.0.1", 2*time.Second, &records)
-	config, directory := newConfig(t, 3), t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "resolv.conf"), []byte("nameserver 127.253.0.1\nnameserver 127.0.0.1\n"), 0o600))
-	wrapper := fmt.Sprintf("#!/bin/sh\nexec unshare --mount sh -c 'mount --bind %s/resolv.conf /etc/resolv.conf && exec \"$@\"' sh %s \"$@\"\n", directory, config.RingletPath)
-	config.RingletPath = filepath.Join(directory, "ringlet")
-	runScript(t, fmt.Sprintf("cat >%s <<'END'\n%sEND\nchmod +x %[1]s", config.RingletPath, wrapper))
-	f := startDaemons(t, config).foundCluster()
+	f := newFixtureWithNameservers(t, "127.253.0.1", "127.0.0.1").foundCluster()
 	seed, joiner := f.FindHost("a1"), f.addHost("a4")
 	joiner.Flags["join"] = fmt.Sprintf("seeds.test.:%d", seed.Advertise.Port())
 	require.NoError(t, joiner.Start(f.newContext()))

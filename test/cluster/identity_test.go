@@ -92,6 +92,7 @@ func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
 	require.NoError(t, seed.Start(f.newContext()))
 	_, err := seed.RunCommand(f.newContext(), "init")
 	require.ErrorContains(t, err, "never founds")
+	require.NotContains(t, f.getStatus(seed).Explanation, "ringlet init")
 	require.NoError(t, f.Heal())
 	require.NoError(t, seed.WaitUntilServing(f.newContext()))
 

@@ -92,10 +92,15 @@ func (n *Node) ExplainState() string {
 	case Leaving:
 		return "the host is leaving the cluster; start the container on another host"
 	case Waiting, Joining:
-		if problems := n.Overlay.ExplainProblems(); problems != "" {
-			return n.Membership.ExplainNotReady() + "; " + problems
+		explanation := n.Membership.ExplainNotReady()
+		// A host that must not found a cluster does not suggest init.
+		if refusal := n.Overlay.CheckFounding(); refusal != nil && n.State() == Waiting {
+			explanation = refusal.Error()
 		}
-		return n.Membership.ExplainNotReady()
+		if problems := n.Overlay.ExplainProblems(); problems != "" {
+			return explanation + "; " + problems
+		}
+		return explanation
 	case Verifying, Unconfirmed:
 		return n.Verifier.Explain()
 	case Importing:

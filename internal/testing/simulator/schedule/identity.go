@@ -142,7 +142,8 @@ func (r *run) isAloneOn(image disk.Image) bool {
 	return state.Genesis() != nil && len(nodes) < 2
 }
 
-// reinstallSeeds empties every seed but the survivor, without --cluster-id, and runs init on one at once.
+// reinstallSeeds empties every seed but the survivor, and runs init on one at once. The
+// seeds are either in reach without --cluster-id, or cut off with it.
 func (r *run) reinstallSeeds() {
 	seeds := r.FilterHosts(func(host *simulator.Host) bool {
 		return host.IsAlive() && host != r.survivor && slices.Contains(r.Seeds, host.Config.Endpoint)
@@ -155,14 +156,21 @@ func (r *run) reinstallSeeds() {
 		r.hasLostHosts = true
 		r.requireIdleCluster()
 	}
+	expected, isCutOff := r.survivor.Node.Replica.Genesis().Cluster, r.Random.IntN(2) == 0
 	for index, seed := range seeds {
-		seed.Config.ClusterID = 0
+		if seed.Config.ClusterID = 0; isCutOff {
+			seed.Config.ClusterID = expected
+		}
 		seeds[index] = seed.Reinstall()
+	}
+	if isCutOff {
+		r.Isolate(seeds...)
+		defer r.Heal()
 	}
 	r.RunFor(time.Millisecond)
 	if len(seeds) > 0 {
 		call := drawElement(r, seeds).Init().Wait()
-		if expected := r.survivor.Node.Replica.Genesis().Cluster; call.Err == nil && call.Result.Cluster != expected {
+		if call.Err == nil && call.Result.Cluster != expected {
 			r.ReportViolation(simulator.Uniqueness, "init founded cluster %s beside cluster %s", call.Result.Cluster, expected)
 		}
 	}
