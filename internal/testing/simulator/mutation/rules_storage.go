@@ -26,5 +26,8 @@ var storageMutations = []Mutation{
 		"s.promisedSequence.Store(markerSequence)", "s.promisedSequence.Store(max(markerSequence, s.durableSequence.Load()))"),
 	removeStorageRule("snapshot-drops-tail", "compaction.go", "err = successor.appendFrame(tail)", "err = nil"),
 	removeStorageRule("snapshot-installed-before-sync", "compaction.go", "err := successor.file.SyncData(); err != nil", "err := error(nil); err != nil"),
+	removeStorageRule("recovery-drops-tail", "snapshot.go", "append(snapshot.state.Entries, tail...)", "append(snapshot.state.Entries, tail[:0]...)"),
+	removeTestedRule("snapshot-omits-quarantines", Test{"internal/protocol/node", "TestSnapshotHas"},
+		Edit{"protocol/node/persistence.go", "n.Ownership.EmitSnapshot(emit)", ""}),
 	removeStorageRule("timeout-acknowledges", "sync.go", "err != nil && sequence > s.durableSequence.Load() {\n\t\t\treturn err", "err != nil { return nil"),
 }

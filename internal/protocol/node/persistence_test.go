@@ -1,0 +1,29 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestSnapshotHasEntriesOfEveryComponent(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHosts("a", 1)[0]
+	cluster.Bootstrap()
+	// The ownership component saves only quarantines, which a correct cluster never has.
+	require.NoError(t, host.Node.Restore(env.OwnershipEntries, codec.Encode(map[int]block.Span{1: block.NewSpan(8, 9)})))
+	var kinds, components []env.EntryKind
+	host.Node.EmitSnapshot(func() {}, func(kind env.EntryKind, _ []byte) {
+		if kinds = append(kinds, kind); kind != bootstrap.EntryInitVote {
+			components = append(components, kind&env.ComponentMask)
+		}
+	})
+	require.Contains(t, kinds, bootstrap.EntryInitVote)
+	require.Subset(t, components, []env.EntryKind{env.NodeEntries, env.AllocatorEntries, env.ReplicaEntries, env.MembershipEntries, env.OwnershipEntries})
+}
