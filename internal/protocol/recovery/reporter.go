@@ -21,8 +21,8 @@ const (
 	maxReportDelay     = 16 * time.Second
 )
 
-// report brings the sender's ring, by causal delivery, to a voter of Domain.
-type report struct {
+// absenceReport brings the sender's ring, by causal delivery, to a voter of Domain.
+type absenceReport struct {
 	Domain hostid.Domain `cbor:"1,keyasint"`
 	// Since identifies the epoch.Absence that lists the sender.
 	Since uint32 `cbor:"2,keyasint"`
@@ -39,22 +39,22 @@ type reporter struct {
 }
 
 type pendingReport struct {
-	report
+	absenceReport
 	task         *env.Task
 	attemptCount int
 }
 
 func (r *reporter) scheduleReport(newest *epoch.Epoch) {
-	message, isAbsent := report{newest.Domain, newest.Absence.Since}, newest.Absence.Contains(r.member.GetNode())
+	message, isAbsent := absenceReport{newest.Domain, newest.Absence.Since}, newest.Absence.Contains(r.member.GetNode())
 	if previous := r.pending[newest.Domain]; previous != nil {
-		if isAbsent && previous.report == message {
+		if isAbsent && previous.absenceReport == message {
 			return
 		}
 		previous.task.Cancel()
 		delete(r.pending, newest.Domain)
 	}
 	if isAbsent {
-		pending := &pendingReport{report: message}
+		pending := &pendingReport{absenceReport: message}
 		pending.task = env.NewTask(r.environment, func() { r.sendReport(pending) })
 		pending.task.Reschedule(r.drawDelay(newest))
 		r.pending[newest.Domain] = pending
@@ -73,9 +73,9 @@ func (r *reporter) sendReport(pending *pendingReport) {
 		return
 	case pending.attemptCount == 0:
 		r.excludeEndedProcesses(newest)
-		r.network.Send(voters[0], kindReport, pending.report)
+		r.network.Send(voters[0], kindReport, pending.absenceReport)
 	case r.network.DrawFloodDelay() == 0:
-		r.network.Multicast(messaging.Fleet, voters, kindReport, pending.report)
+		r.network.Multicast(messaging.Fleet, voters, kindReport, pending.absenceReport)
 	}
 	pending.attemptCount++
 	r.environment.Counters.Increment("recovery.reports_sent")
@@ -89,7 +89,7 @@ func (r *reporter) excludeEndedProcesses(newest *epoch.Epoch) {
 	r.environment.Log.RaiseBarrier()
 }
 
-func (r *reporter) handleReport(from hostid.Node, message *report) error {
+func (r *reporter) handleReport(from hostid.Node, message *absenceReport) error {
 	if r.member.IsRunning() {
 		r.member.RecordReport(message.Domain, message.Since, from)
 	}

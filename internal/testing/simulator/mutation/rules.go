@@ -64,7 +64,7 @@ var Mutations = []Mutation{
 		Edit{"protocol/overlay/link.go", "t.environment.Log.Barrier()", "0"}),
 	removeRule("grant-without-barrier",
 		Edit{"core/replica/replica.go", "Local, r.log.AppendDurable)", "Local, r.log.Append)"}),
-	removeRule("vote-without-log",
+	removeTestedRule("vote-without-log", Test{"internal/protocol/membership", "TestRestartedVoter"},
 		Edit{"protocol/membership/voter.go", "v.appendDurable(entryVote, v.vote)", "v.environment.Log.RaiseBarrier()"}),
 	removeRule("quorum-write-without-log",
 		Edit{"protocol/membership/voter.go", "v.appendDurable(entryStoredWrite, stored)", ""}),
