@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 )
@@ -127,7 +126,7 @@ func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error 
 		return nil
 	}
 	if kind == entryAttributes && len(payload) > offsetBytes {
-		if existing := a.byOffset[block.Offset(binary.LittleEndian.Uint32(payload))]; existing != nil {
+		if existing := a.byOffset[binary.LittleEndian.Uint32(payload)]; existing != nil {
 			var stored storedAttributes
 			err := codec.Decode(payload[offsetBytes:], &stored)
 			existing.Attributes, existing.Boot = stored.Attributes, stored.Boot

@@ -3,6 +3,7 @@ package allocator
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -29,6 +30,19 @@ func (a *Allocator) ListAllocations() (allocations []Allocation, sequence uint64
 	a.mutex.Lock()
 	allocations, sequence = a.copyAllocations(), a.lastSequence
 	a.mutex.Unlock()
+	sortByOffset(allocations)
+	return allocations, sequence
+}
+
+// ListRequestedSince is ListAllocations for those requested after the loop time since.
+func (a *Allocator) ListRequestedSince(since time.Duration) (allocations []Allocation, sequence uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, allocation := range a.byOffset {
+		if allocation.RequestedAt > since {
+			allocations, sequence = append(allocations, *allocation), max(sequence, allocation.Sequence)
+		}
+	}
 	sortByOffset(allocations)
 	return allocations, sequence
 }

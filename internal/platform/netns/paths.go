@@ -108,6 +108,7 @@ func (s *runningScan) scanProcesses() error {
 
 // readProcess returns ErrNotVisible if the process has exited.
 func (s *runningScan) readProcess(pid string) error {
+	s.yieldProcessor()
 	if s.isRead[s.links.readInode(pid)] {
 		return nil
 	}

@@ -10,11 +10,16 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
+	// A scan yields its processor once per yieldInterval, because the kernel often wakes a
+	// request's thread there. After maxYieldingTime the host is busy, and the scan must end.
+	yieldInterval   = 400 * time.Microsecond
+	maxYieldingTime = 100 * time.Millisecond
 	// initialPIDNamespace is the kernel's PROC_PID_INIT_INO.
 	initialPIDNamespace = 0xeffffffc
 	// initialNetworkPath exists only in the initial network namespace.
@@ -58,7 +63,9 @@ func (s *Scanner) Close() {
 type runningScan struct {
 	*Scanner
 	Scan
-	family uint8
+	family       uint8
+	beganAt      time.Time
+	yieldedAfter time.Duration
 	// own stays in the caller's namespace while the thread moves.
 	own    routeSocket
 	isRead map[uint64]bool
@@ -78,7 +85,7 @@ func (s *Scanner) ReadNamespaces(includesIPv6 bool) Scan {
 		return Scan{Err: fmt.Errorf("open a netlink socket: %w", err)}
 	}
 	defer own.closeSocket()
-	running := &runningScan{Scanner: s, family: unix.AF_INET, own: own, isRead: map[uint64]bool{}, unreadPeerIDs: map[int32]bool{}}
+	running := &runningScan{Scanner: s, beganAt: time.Now(), family: unix.AF_INET, own: own, isRead: map[uint64]bool{}, unreadPeerIDs: map[int32]bool{}}
 	if includesIPv6 {
 		running.family = unix.AF_UNSPEC
 	}
@@ -105,7 +112,15 @@ func (s *runningScan) scanPaths() error {
 	return err
 }
 
+func (s *runningScan) yieldProcessor() {
+	if elapsed := time.Since(s.beganAt); elapsed-s.yieldedAfter >= yieldInterval && elapsed < maxYieldingTime {
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		s.yieldedAfter = time.Since(s.beganAt)
+	}
+}
+
 func (s *runningScan) addNamespace(reference Reference, addresses []netip.Addr) {
+	s.yieldProcessor()
 	s.isRead[reference.Inode] = true
 	s.Namespaces = append(s.Namespaces, Namespace{reference, addresses})
 }

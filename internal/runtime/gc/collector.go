@@ -74,15 +74,19 @@ func (c *Collector) CountSuspectedLeaks() int { return int(c.suspectCount.Load()
 // Other calls only record the namespace and the runtime of new allocations.
 func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err error) {
 	now := c.store.host.Now()
-	allocations, err := c.store.host.Lookup(request.SelectAll)
+	selector := request.SelectAll
+	if now < c.nextRunAt {
+		selector = selectRequestedSince(now - c.config.Interval)
+	}
+	allocations, err := c.store.host.Lookup(selector)
 	if err != nil {
 		return nil, err
 	}
 	allocations = slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !isCollectable(allocation) })
-	c.observations.retain(allocations)
 	if now < c.nextRunAt {
 		return nil, c.observeNew(ctx, allocations, now)
 	}
+	c.observations.retain(allocations)
 	c.nextRunAt = now + c.config.Interval
 	candidates, err := c.store.inspectAllocations(allocations, now)
 	if err != nil {
@@ -98,13 +102,16 @@ func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err
 	return released, err
 }
 
+func selectRequestedSince(since time.Duration) request.Selector {
+	return func(local *allocator.Allocator) ([]allocator.Allocation, uint64) {
+		return local.ListRequestedSince(since)
+	}
+}
+
 func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allocation, now time.Duration) error {
 	var unlocated []allocator.Allocation
 	var unobserved []Candidate
 	for _, allocation := range allocations {
-		if now-allocation.RequestedAt >= c.config.Interval {
-			continue
-		}
 		if !allocation.Namespace.IsKnown() {
 			unlocated = append(unlocated, allocation)
 		}
@@ -118,13 +125,12 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 	return errors.Join(scanErr, err)
 }
 
-// verdict is what the runtimes say about an allocation. A higher one overrides a lower one.
+// verdict is what the runtimes say about an allocation. Zero means nothing.
 type verdict int
 
 const (
-	noVerdict verdict = iota
 	// omittedByDocker means that Docker omits a docker/ allocation that it has never listed.
-	omittedByDocker
+	omittedByDocker verdict = iota + 1
 	// omittedByOwner means that the runtime that the container belongs to omits it.
 	omittedByOwner
 	listed

@@ -25,13 +25,13 @@ type observations struct {
 }
 
 func loadObservations(dataDirectory string, logger *slog.Logger) *observations {
-	loaded := &observations{path: filepath.Join(dataDirectory, observationsName)}
+	loaded := &observations{path: filepath.Join(dataDirectory, observationsName), socketByID: map[string]runtimeSocket{}}
 	encoded, err := os.ReadFile(loaded.path)
 	if err == nil {
 		err = json.Unmarshal(encoded, &loaded.savedSocketByID)
 	}
 	if err == nil {
-		loaded.socketByID = loaded.savedSocketByID
+		maps.Copy(loaded.socketByID, loaded.savedSocketByID)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("cannot read the observed containers, so earlier leaks return later", "path", loaded.path, "error", err)
 	}
@@ -60,6 +60,6 @@ func (o *observations) save() error {
 	if err := renameio.WriteFile(o.path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(o.path))); err != nil {
 		return fmt.Errorf("save the observed containers: %w", err)
 	}
-	o.savedSocketByID = o.socketByID
+	o.savedSocketByID = maps.Clone(o.socketByID)
 	return nil
 }
