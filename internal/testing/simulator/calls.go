@@ -113,8 +113,7 @@ func (h *Host) Release(id string) *Call[bool] {
 	requestNumber := h.beginRequest(id)
 	return startCall(h, "release "+id, func(call *Call[bool]) {
 		h.requests.Release(id, nil, func(wasHeld bool, err error) {
-			// A waiting allocation overlaps the release, and may take effect after it.
-			if h.endRequest(id, requestNumber) && err == nil && h.waitingCounts[id] == 0 {
+			if h.endRequest(id, requestNumber) && err == nil {
 				h.released[id] = true
 			}
 			call.sendReply(wasHeld, err)
@@ -165,11 +164,7 @@ func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset]
 				h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, id, ReplyTimeout)
 			}
 		})
-		h.waitingCounts[id]++
 		h.requests.Allocate(allocation, func(result request.Result, err error) {
-			if h.waitingCounts[id]--; h.waitingCounts[id] == 0 {
-				delete(h.waitingCounts, id)
-			}
 			timeout.Stop()
 			if h.endRequest(id, requestNumber) && err == nil {
 				h.recordContainer(id, result.Offset)

@@ -62,9 +62,7 @@ type Host struct {
 	released map[string]bool
 	// lastRequests maps an ID to the number of its newest unfinished request.
 	lastRequests map[string]int
-	// waitingCounts holds, by ID, the number of allocations that the process has not answered.
-	waitingCounts map[string]int
-	requestCount  int
+	requestCount int
 
 	adopted, held       *block.Set
 	checkedAppendCount  uint64
@@ -117,7 +115,7 @@ func (h *Host) Start() {
 	}
 	c := h.cluster
 	h.Tracef("start")
-	h.state, h.waitingCounts = running, make(map[string]int)
+	h.state = running
 	h.loop = clock.NewLoop(&c.Scheduler, h.ClockRate, h.finishEvent)
 	c.Network.SetPower(h.Machine, true)
 	h.transport = c.Network.Listen(h.Machine, h.loop, h.Disk)
