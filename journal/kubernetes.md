@@ -19,7 +19,7 @@ A node holds two pods' requests during an upgrade. One CPU would be the better s
 
 ## The allocation log
 
-The daemon's log writer drops the oldest of 1,024 lines, so a burst of allocations would have displaced errors. Logging in the request path would also have missed allocations that the scan or a rollback makes. The allocator instead appends a pointer to a bounded queue under the mutex that it already holds, and a goroutine writes the lines 100 ms later, with blocking writes.
+The daemon's log writer drops the oldest of 1,024 lines, so a burst of allocations would have displaced errors. Logging in the request path would also have missed allocations that the scan or a rollback makes. The allocator instead appends a pointer to a bounded queue under the mutex that it already holds, and a goroutine writes the lines 100 ms later, with blocking writes. With 64 clients, `benchmark-local` measured 114, 110 and 96 µs of CPU per request with the log, and 107, 102 and 100 µs without, alternately, on an overloaded machine. Its latencies were too noisy to compare.
 
 ## A false duplicate
 

@@ -122,6 +122,9 @@ func (i *instance) describeFinding(finding gate.Finding) api.Mismatch {
 	if finding.IsDuplicate() {
 		message = fmt.Sprintf("DUPLICATE in %d namespaces: %s and %q", len(finding.Namespaces), message, finding.Namespaces[1].Path)
 	}
+	if holder, isHeld := i.node.Allocator.LookupOffset(finding.Offset); isHeld {
+		message += ", allocated to " + allocator.DescribeHolder(holder.Name, holder.ID)
+	}
 	if finding.ReleasedID != "" {
 		message += fmt.Sprintf(", although %q has released it", finding.ReleasedID)
 	} else if finding.IsUnallocated {

@@ -26,7 +26,7 @@ const (
 	systemPath              = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 )
 
-// binaryDirectory holds ringlet, ringlet-ipam and a cluster key.
+// binaryDirectory holds the executables and a cluster key.
 var binaryDirectory = os.Getenv(binaryDirectoryVariable)
 
 func TestMain(m *testing.M) {
@@ -45,7 +45,7 @@ func createBinaryDirectory() (err error) {
 		return err
 	}
 	// The plugin must be static even if cgo is enabled.
-	for name, variables := range map[string][]string{"ringlet": {"CGO_ENABLED=0"}, "ringlet-ipam": {"CGO_ENABLED=1"}} {
+	for name, variables := range map[string][]string{"ringlet": {"CGO_ENABLED=0"}, "ringlet-kubernetes": {"CGO_ENABLED=0"}, "ringlet-ipam": {"CGO_ENABLED=1"}} {
 		command := exec.Command("go", "build", "-trimpath", "-o", binaryDirectory, "ringlet/cmd/"+name)
 		command.Env = append(os.Environ(), variables...)
 		if output, err := command.CombinedOutput(); err != nil {

@@ -180,6 +180,13 @@ func TestCheckLimitsTheDuplicatesThatItExamines(t *testing.T) {
 	require.Equal(t, shareSize-MaxSuspectCount, result.UnexaminedCount)
 }
 
+func TestCheckNamesTheHoldersOfADuplicate(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.hosts[3].holdAddress("copy", shareSize+5)
+	fleet.hosts[3].local.SetName("copy", "shop/web")
+	require.Contains(t, runOperation(fleet, fleet.hosts[0].Check).Duplicates[0].Holders, api.Holder{Host: fleet.hosts[3].self.Host, AllocationID: "copy", Name: "shop/web"})
+}
+
 func TestLookupReportsEachState(t *testing.T) {
 	fleet := newTestFleet(t)
 	hosts := fleet.hosts

@@ -66,6 +66,8 @@ func TestLostRangeRaisesAlarmUntilItsContainerEnds(t *testing.T) {
 	f.requireAdopted(10, 15)
 	require.Len(t, f.ListConflicts(), 1)
 	require.Contains(t, f.ListConflicts()[0].Message, `container "web" holds 10.32.0.16`)
+	f.local.SetName("web", "shop/web")
+	require.Contains(t, f.ListConflicts()[0].Message, `container "shop/web" ("web") holds 10.32.0.16`)
 
 	f.RecordRemoteHolder(16, "a-2", "db")
 	require.Len(t, f.ListConflicts(), 1)
