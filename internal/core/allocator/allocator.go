@@ -83,6 +83,7 @@ type Allocator struct {
 	// unavailable holds the reserved and the static addresses of the plan, which are never in free.
 	unavailable     block.Set
 	free            freeList
+	packing         packing
 	lastSequence    uint64
 	lastRevision    uint64
 	releasedAt      time.Duration
@@ -135,7 +136,7 @@ func (a *Allocator) CloseIfEmpty() int {
 }
 
 // Allocate returns the address that id holds, assigning one if it holds none:
-// the lowest whose reuse delay has ended, or else the least recently released.
+// one whose reuse delay has ended, or else the least recently released.
 func (a *Allocator) Allocate(id string) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -145,7 +146,7 @@ func (a *Allocator) Allocate(id string) (Allocation, error) {
 	if a.mode != Open {
 		return Allocation{}, ErrNotReady
 	}
-	offset, found := a.free.selectNext(a.loop.Now())
+	offset, found := a.selectNext()
 	if !found {
 		a.requestScanForShortage()
 		return Allocation{}, ErrNoSpace

@@ -71,17 +71,6 @@ func (f *freeList) expireDelays(now time.Duration) {
 	}
 }
 
-// selectNext returns the address to allocate. Lowest-first packs long-lived
-// containers together, which keeps the ring small.
-func (f *freeList) selectNext(now time.Duration) (block.Offset, bool) {
-	f.expireDelays(now)
-	if !f.ready.IsEmpty() {
-		return f.ready.Minimum(), true
-	}
-	oldest, found := f.getOldest()
-	return oldest.offset, found
-}
-
 func (f *freeList) getOldest() (delayedAddress, bool) {
 	if f.queue.Len() == 0 {
 		return delayedAddress{}, false

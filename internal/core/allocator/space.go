@@ -56,6 +56,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 	added.AndNot(&a.unavailable.Bitmap)
 	a.free.ready.Or(&added.Bitmap)
 	a.owned.AddSpan(span)
+	a.packing = packing{}
 }
 
 func (a *Allocator) applyDisown(span block.Span) {
