@@ -24,12 +24,17 @@ type retryBudget struct {
 	excessLatency time.Duration
 	// timeoutScore grows with each timeout, and halves with each timely answer.
 	timeoutScore float64
+	// hasWaiters means that a request's deadline leaves no time for excessLatency.
+	hasWaiters bool
 }
 
 func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
 	timeout := exportTimeout
 	if !isExport {
 		timeout = min(timeout, time.Duration(float64(max(minOrderTimeout, 3*b.latency))*math.Pow(1.5, b.timeoutScore)))
+	}
+	if b.hasWaiters {
+		return timeout
 	}
 	return timeout + b.excessLatency
 }

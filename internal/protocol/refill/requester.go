@@ -75,6 +75,7 @@ func (r *requester) postponeReserve() {
 // requestSpace sends the orders that need requires, if any. It returns the loop
 // time at which it must run again.
 func (r *requester) requestSpace(need shortage) time.Duration {
+	r.budget.hasWaiters = need.waiterCount > 0
 	r.expireOrders()
 	nextAt := distantFuture
 	if need.missingCount > 0 {

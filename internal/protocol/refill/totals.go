@@ -92,6 +92,11 @@ func (e *totalsExchange) setElection(current election) {
 	}
 	previous := listAll()
 	e.election = current
+	// A report that is handled after its link has closed leaves a source behind.
+	for described := range scopeFleet {
+		table := e.sources.getTable(described)
+		table.sources = slices.DeleteFunc(table.sources, func(known *source) bool { return !canMatchWith(e.host, e.self, known.node) })
+	}
 	for described, nodes := range listAll() {
 		for _, node := range nodes {
 			if !slices.Contains(previous[described], node) {
