@@ -1,5 +1,7 @@
 # Releases: while the address is configured, and while the daemon is down
 
+The holds described here have been replaced by [the gate](release-gate.md). The section on ordering still applies.
+
 ## Problem
 
 `ptp` and `macvlan` call the IPAM plugin's DEL before they delete the interface. The reuse delay does not cover that: a host without other space reuses or grants the address at once, and if the main plugin dies between its two steps the address stays configured indefinitely. Separately, containerd and CRI-O never repeat some failed DELs, so DEL must work without the daemon.
