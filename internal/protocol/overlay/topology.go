@@ -23,6 +23,11 @@ const (
 	redialInterval = 800 * time.Millisecond
 	// handshakeRedialInterval applies instead after a dial that was accepted and then failed.
 	handshakeRedialInterval = 3 * time.Second
+	// A host with up to maxSparseContactCount contacts has too few dials in progress
+	// to notice a heal soon. It redials a silent member every overlapInterval, while
+	// the earlier dials run on.
+	maxSparseContactCount = 24
+	overlapInterval       = 400 * time.Millisecond
 	// hedgeDelay is when a walk continues past a dial that is still in progress.
 	hedgeDelay = 250 * time.Millisecond
 	// priorityRankCount is the number of members at the start of a walk that are
@@ -237,6 +242,12 @@ func (t *topology) visitMember(current *maintenanceRun, member *epoch.Member, ra
 	current.contacts[node] = visited
 	switch {
 	case t.links.findGossipLink(node) != nil:
+	case visited.dial != nil && visited.failure != nil && visited.isSilent() && len(t.contacts) <= maxSparseContactCount:
+		if overlapAt := visited.dial.openedAt + overlapInterval; current.now < overlapAt {
+			t.maintenance.scheduleRunAt(overlapAt)
+		} else {
+			current.due = append(current.due, visited)
+		}
 	case visited.dial != nil:
 		if hedgeAt := visited.dial.openedAt + hedgeDelay; current.now < hedgeAt {
 			t.maintenance.scheduleRunAt(hedgeAt)
@@ -284,19 +295,26 @@ func (t *topology) dialContact(target *contact) {
 	}
 	node := target.member.ID.Node
 	target.retryAt = t.environment.Now() + t.environment.AddJitter(redialInterval)
-	target.dial = t.links.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+	var dial *link
+	dial = t.links.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
-		if target.wasAccepted = err != nil && target.dial.isAccepted; target.wasAccepted {
-			target.retryAt = target.dial.openedAt + t.environment.AddJitter(handshakeRedialInterval)
+		if target.dial == dial {
+			if target.wasAccepted = err != nil && dial.isAccepted; target.wasAccepted {
+				target.retryAt = dial.openedAt + t.environment.AddJitter(handshakeRedialInterval)
+			}
+			target.dial, target.failure = nil, err
 		}
-		target.dial, target.failure = nil, err
 		t.maintenance.scheduleRun()
 		if err != nil && !errors.Is(err, errPeerFull) {
 			t.observers.reportUnreachable(node)
 		}
 	})
+	target.dial = dial
+	if target.failure != nil && len(t.contacts) <= maxSparseContactCount {
+		t.maintenance.scheduleRunAt(dial.openedAt + overlapInterval)
+	}
 }
 
 // releaseSurplusLinks closes the outbound links that have not been required for

@@ -148,3 +148,11 @@ func TestFrequentCausalMessagesOnDirectLinkCompareRingsOnce(t *testing.T) {
 	assert.Len(t, receiver.deliveries, 20)
 	assert.LessOrEqual(t, f.counters["overlay.ring_comparisons"], uint64(1))
 }
+
+func TestTwoHostsConvergeWithinOneSecondOfHealing(t *testing.T) {
+	t.Parallel()
+	for step := range 12 {
+		f := startCluster(t, uint64(step), smallCIDR, 1, 1)
+		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), time.Second)
+	}
+}
