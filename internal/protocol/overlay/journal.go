@@ -58,9 +58,9 @@ func (j *journal) markHeld(records ring.Records, holder linkSet) ring.Records {
 	})
 }
 
-// listChanges returns the changes from firstIndex to endIndex that holder lacks.
-func (j *journal) listChanges(firstIndex, endIndex int, holder linkSet) (deltas []epochUpdate, records ring.Records) {
-	changes := j.changes[firstIndex-j.firstIndex : endIndex-j.firstIndex]
+// listChanges returns the changes from firstIndex on that holder lacks.
+func (j *journal) listChanges(firstIndex int, holder linkSet) (deltas []epochUpdate, records ring.Records) {
+	changes := j.changes[firstIndex-j.firstIndex:]
 	for index, change := range changes {
 		switch {
 		case change.holders&holder != 0:

@@ -16,9 +16,6 @@ import (
 const (
 	// pullStallTimeout is how long an unanswered query delays the pulls on other links.
 	pullStallTimeout = 300 * time.Millisecond
-	// maxFirstPullDelay spreads the ring comparisons of the links that a heal opens.
-	// The first to end sends the difference along the tree, and leaves little to the others.
-	maxFirstPullDelay = 300 * time.Millisecond
 	// digestHistorySize is the number of past ring digests that a host remembers.
 	digestHistorySize = 256
 )
@@ -84,8 +81,6 @@ type pull struct {
 // nil, it includes everything that the peer has described on the link.
 type pullState struct {
 	hasPeerSummary bool
-	// firstPullAt is the time before which only a causal message starts a pull.
-	firstPullAt time.Duration
 	// hasReportedConnected and hasReportedSynchronized record the messaging.Observer calls.
 	hasReportedConnected, hasReportedSynchronized bool
 	// activePull has an unanswered query, sent at queriedAt. nextPull follows it.
@@ -130,8 +125,8 @@ func (p *puller) holdMessage(l *link, m *message) bool {
 	p.queues.queueMessage(&incomplete.held, m)
 	if incomplete.isLazy {
 		incomplete.isLazy = m.Scope != 0
+		p.task.ScheduleWithin(0)
 	}
-	p.task.ScheduleWithin(0)
 	return true
 }
 
@@ -172,19 +167,12 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	if body.Cluster == 0 && (l.peerCluster != 0 || body.Flags != 0 || len(body.Epochs) > 0 || body.Digest != 0) {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
-	if !l.hasPeerSummary && l.purpose == purposeMember && p.hasNeighborInSync() {
-		l.firstPullAt = p.environment.Now() + time.Duration(p.environment.Random.Int64N(int64(maxFirstPullDelay)))
-	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
 	isLazy := body.IsLazy && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
 	next.isLazy, next.describedAt = isLazy, p.environment.Now()
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	return next.requireEpochs(body.Epochs)
-}
-
-func (p *puller) hasNeighborInSync() bool {
-	return slices.ContainsFunc(p.links.gossip, func(l *link) bool { return l.hasReportedSynchronized })
 }
 
 func (p *puller) needsEpochs(l *link, target *pull) bool {
@@ -214,10 +202,6 @@ func (p *puller) startPulls() {
 			}
 			p.countEvent("overlay.lazy_pulls")
 			l.nextPull.isLazy = false
-		}
-		if delay := l.firstPullAt - p.environment.Now(); delay > 0 && needsQuery && len(l.nextPull.held) == 0 {
-			p.task.ScheduleWithin(delay)
-			continue
 		}
 		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
 			if delay := latest.queriedAt + pullStallTimeout - p.environment.Now(); delay > 0 {

@@ -39,10 +39,6 @@ const (
 	maxReplayCount = 1024
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
-	// A larger backlog, as after a heal, leaves in up to maxPacedStepCount steps.
-	// Every host of the site merges it at the same time, and they may share processors.
-	pacedStepInterval = 20 * time.Millisecond
-	maxPacedStepCount = 15
 
 	never time.Duration = math.MaxInt64
 )
@@ -75,9 +71,7 @@ type pushState struct {
 	// describedCount is the pusher.changeCount that the frames so far describe.
 	describedCount      uint64
 	owesAcknowledgement bool
-	// stepSize is the number of changes in each step of a paced backlog, or 0.
-	stepSize           int
-	flushedAt, flushAt time.Duration
+	flushedAt, flushAt  time.Duration
 	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
 	// all hosts would flush in phase, and every hop would cost a whole interval.
 	intervalScale float64
@@ -129,7 +123,6 @@ func (p *pusher) queueChange(change replica.Change) {
 		switch {
 		case !isPushable || delta != nil || !l.hasSummary:
 			p.scheduleFlush(l, urgentPushInterval)
-		case l.stepSize > 0 && l.isPushing():
 		case l.isPushing() && (isWave && l.peer.Supports(replica.Version2) || isTreeLink && pendingCount >= pushBatchSize):
 			p.scheduleFlush(l, 0)
 		default:
@@ -174,13 +167,10 @@ func (p *pusher) flushDueLinks() {
 	for _, l := range p.links.gossip {
 		if l.flushAt <= now {
 			l.flushAt = never
-			if p.sendPacedStep(l) {
-				l.flushAt = now + pacedStepInterval
-			} else if p.flushLink(l) {
+			if p.flushLink(l) {
 				l.flushedAt, l.intervalScale = now, scale
 			}
-		}
-		if l.flushAt != never {
+		} else if l.flushAt != never {
 			p.task.ScheduleWithin(l.flushAt - now)
 		}
 		if l.isPushing() {
@@ -193,23 +183,11 @@ func (p *pusher) flushDueLinks() {
 	p.journal.discardBefore(neededIndex)
 }
 
-// sendPacedStep pushes a part of the link's backlog, unless one step would complete it.
-func (p *pusher) sendPacedStep(l *link) (hasSent bool) {
-	pendingCount := p.journal.getEndIndex() - l.nextChangeIndex
-	if l.stepSize = max(l.stepSize, pushBatchSize, pendingCount/maxPacedStepCount); !l.isPushing() || pendingCount < 2*l.stepSize {
-		l.stepSize = 0
-		return false
-	}
-	p.sendPushes(l, l.nextChangeIndex+l.stepSize)
-	return true
-}
-
 // flushLink ensures that the frames sent on l describe the whole local replica.
 func (p *pusher) flushLink(l *link) (hasSent bool) {
 	switch {
 	case l.isPushing():
-		l.describedCount = p.changeCount
-		return p.sendPushes(l, p.journal.getEndIndex())
+		return p.sendPushes(l)
 	case l.hasSummary && l.describedCount == p.changeCount:
 		return false
 	default:
@@ -229,9 +207,9 @@ func (p *pusher) sendSummary(l *link) {
 	}))
 }
 
-func (p *pusher) sendPushes(l *link, endIndex int) (hasSent bool) {
-	deltas, records := p.journal.listChanges(l.nextChangeIndex, endIndex, l.bit)
-	l.nextChangeIndex = endIndex
+func (p *pusher) sendPushes(l *link) (hasSent bool) {
+	deltas, records := p.journal.listChanges(l.nextChangeIndex, l.bit)
+	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.getEndIndex()
 	hasChanges := len(deltas)+len(records) > 0
 	if !hasChanges && !l.owesAcknowledgement {
 		return false
