@@ -45,6 +45,8 @@ The simulator found three holes in the first version (simulated):
 2. 1 of 12,000: a clone of a paused host served after 5 s without having probed. The previous endpoint came only from the member table, where a recent joiner has no row. `last-alive` now holds it too, and the schedules have not shown the case since.
 3. 1 of 20,000: an image with a recovery's promise closed all links at start, and the canceled probe counted as "nobody there".
 
+After those fixes, 130,000 schedules had no duplicate. 18 failed otherwise: 9 in refill, 3 on a claim that overtook the address plan, 4 on a second recovered epoch after every holder of the first was destroyed, and 2 in membership's liveness.
+
 A clone that meets the peers while the original's daemon is stopped takes the identity over, and the original then finds its own state stale. No peer can tell that from a reboot. The original raises the conflict alarm.
 
 ## Old disks
