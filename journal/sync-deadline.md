@@ -28,7 +28,11 @@ Two designs avoid the hand-offs:
 | Flushing goroutine | 472, 445, 468 | 315, 300, 313 | 5.8 |
 | Coroutine, with other changes to the request path | 424, 400, 438 | 248, 248, 266 | 4.0 |
 
-The switches are gone, but a gap of 20 to 55 µs to 4aa8a3e remains. It includes the log line, the attributes and the disconnection checks of each allocation; we did not separate them from the coroutine. With 64 callers, neither `GOMAXPROCS` of 3, 6 or 8 nor removing the timers changed the rate beyond the noise.
+The switches are gone. On 32 idle cores one caller takes 330, 318 and 332 µs, against 320, 323 and 311 for 4aa8a3e.
+
+With 64 callers the daemon is slower than 4aa8a3e: 54 to 57 µs of CPU per request against 42 to 44, and a p99 of 3.3 to 3.9 ms against 2.9. The profile is flat: the disconnection checks take 5%, the log lines 4%, the waiters' timers 2%. Without the log lines, polled callers reached 65, 74 and 62 thousand a second against 60, 63 and 58. `GOMAXPROCS` of 3, 6 or 8, removing the timers, and yielding between batches of log lines changed nothing beyond the noise.
+
+On 8 cores, 0.3 to 0.6% of the polled callers' allocations took 10 to 35 ms, and almost none did on 4aa8a3e. The flushing goroutine had this tail too; on 32 cores it was at most 0.1%. We did not find the cause. The first requests of new connections, our first guess, were no slower than before.
 
 ## Stall detection
 
