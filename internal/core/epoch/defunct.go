@@ -44,8 +44,9 @@ func (e *Epoch) IsSuperseded(epochs []*Epoch, state *ring.Ring) bool {
 }
 
 // IsObsolete reports whether the domain is superseded and has lost its quorum for
-// good. Its remaining voters then neither run rounds nor wait to be replaced.
-func (e *Epoch) IsObsolete(epochs []*Epoch, state *ring.Ring) bool {
+// good. Its remaining voters then neither run rounds nor wait to be replaced. running is
+// the caller's node, which still votes after a leave has ended its identity.
+func (e *Epoch) IsObsolete(epochs []*Epoch, state *ring.Ring, running hostid.Node) bool {
 	if !e.IsSuperseded(epochs, state) {
 		return false
 	}
@@ -53,5 +54,6 @@ func (e *Epoch) IsObsolete(epochs []*Epoch, state *ring.Ring) bool {
 	for _, voter := range slices.Concat(e.Voters, e.PreviousVoters) {
 		remaining[voter.Node] = !IsKnownInactive(epochs, voter) || hasNodeRow(epochs, voter.Node, func(member *Member) bool { return member.State != Fenced })
 	}
+	remaining[running] = true
 	return !e.IsPollQuorum(remaining)
 }

@@ -19,6 +19,8 @@ const (
 	coordinatorStagger = 300 * time.Millisecond
 	// roundTimeout is how long voters wait after a round's poll, heartbeat or proposal.
 	roundTimeout = 2 * time.Second
+	// obsoletePollCount failed polls end the rounds of an obsolete domain.
+	obsoletePollCount = 8
 	// maxIneffectiveDelay limits the back-off between rounds that change nothing.
 	maxIneffectiveDelay = time.Minute
 )
@@ -80,7 +82,9 @@ type heldEvidence struct {
 
 func (s *scheduler) findRoundReason() roundReason {
 	newest, now := s.getNewestEpoch(), s.environment.Now()
-	if !s.isVoter() || s.freezer.isFrozen(newest) || newest.IsObsolete(s.replica.Epochs(), s.replica.Ring()) {
+	// A voter that has left looks lost, but answers until a round has replaced it.
+	isObsolete := s.pollCount >= obsoletePollCount && newest.IsObsolete(s.replica.Epochs(), s.replica.Ring(), s.self.Node)
+	if !s.isVoter() || s.freezer.isFrozen(newest) || isObsolete {
 		return ""
 	}
 	maps.DeleteFunc(s.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })
