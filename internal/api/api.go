@@ -62,8 +62,10 @@ const (
 
 // AllocationRequest is the optional body of a PUT under AllocationPrefix.
 type AllocationRequest struct {
-	// Address, if not nil, selects a specific address.
+	// Address, if not nil, selects a specific address, of either family.
 	Address *netip.Addr `json:"address,omitempty"`
+	// IPv6Address selects a specific address too. With Address, both must be those of one allocation.
+	IPv6Address *netip.Addr `json:"ipv6_address,omitempty"`
 	// IsConfigured states that the ID's container already has Address on its interface.
 	IsConfigured bool `json:"configured,omitempty"`
 	Attributes
@@ -103,6 +105,10 @@ type Allocation struct {
 	Address      netip.Addr `json:"address"`
 	PrefixLength int        `json:"prefix_length"`
 	Gateway      netip.Addr `json:"gateway"`
+	// The IPv6 fields are set once the cluster has an IPv6 prefix.
+	IPv6Address      netip.Addr `json:"ipv6_address,omitzero"`
+	IPv6PrefixLength int        `json:"ipv6_prefix_length,omitempty"`
+	IPv6Gateway      netip.Addr `json:"ipv6_gateway,omitzero"`
 	Attributes
 	// Waited means that the request had to wait for admission or for a peer.
 	Waited bool `json:"waited,omitempty"`

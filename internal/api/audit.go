@@ -19,6 +19,7 @@ const (
 // LookupResult is the reply of LookupPath.
 type LookupResult struct {
 	Address      netip.Addr `json:"address"`
+	IPv6Address  netip.Addr `json:"ipv6_address,omitzero"`
 	State        string     `json:"state"`
 	Owner        Host       `json:"owner"`
 	AllocationID string     `json:"id,omitempty"`

@@ -10,12 +10,14 @@ type Status struct {
 	// StorageError is set while the host cannot save its state.
 	StorageError string `json:"storage_error,omitempty"`
 	// HostID is empty while the host has no admitted identity.
-	HostID          string            `json:"host_id"`
-	Name            string            `json:"name"`
-	Site            string            `json:"site"`
-	Endpoint        string            `json:"endpoint"`
-	ClusterID       string            `json:"cluster_id"`
-	CIDR            netip.Prefix      `json:"cidr"`
+	HostID    string       `json:"host_id"`
+	Name      string       `json:"name"`
+	Site      string       `json:"site"`
+	Endpoint  string       `json:"endpoint"`
+	ClusterID string       `json:"cluster_id"`
+	CIDR      netip.Prefix `json:"cidr"`
+	// AddedCIDRs lists the blocks after CIDR, and then the IPv6 prefix.
+	AddedCIDRs      []netip.Prefix    `json:"added_cidrs,omitempty"`
 	Version         string            `json:"version"`
 	ClusterVersion  int               `json:"cluster_version"`
 	RingDigest      string            `json:"ring_digest"`
@@ -140,3 +142,6 @@ type Routes struct {
 	// routes may have changed.
 	Revision string `json:"revision"`
 }
+
+// ListCIDRs returns the cluster's blocks and its IPv6 prefix.
+func (s *Status) ListCIDRs() []netip.Prefix { return append([]netip.Prefix{s.CIDR}, s.AddedCIDRs...) }

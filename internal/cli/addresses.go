@@ -57,9 +57,13 @@ func (app *application) newReleaseCommand() *cobra.Command {
 
 func (app *application) newAllocationsCommand() *cobra.Command {
 	return newQueryCommand(app, "allocations", "List this host's allocations", api.AllocationsPath, func(text *printer, list api.AllocationList) {
-		text.printRow("ADDRESS", "ID", "NAME")
+		header := []any{"ADDRESS", "ID", "NAME", "IPV6"}
+		if len(list.Allocations) == 0 || !list.Allocations[0].IPv6Address.IsValid() {
+			header = header[:len(header)-1]
+		}
+		text.printRow(header...)
 		for _, allocation := range list.Allocations {
-			text.printRow(allocation.Address, allocation.ID, cmp.Or(allocation.Name, "-"))
+			text.printRow([]any{allocation.Address, allocation.ID, cmp.Or(allocation.Name, "-"), allocation.IPv6Address}[:len(header)]...)
 		}
 	})
 }
@@ -84,6 +88,9 @@ func (app *application) newLookupCommand() *cobra.Command {
 
 func printLookupResult(text *printer, result api.LookupResult) {
 	text.printRow("Address", result.Address)
+	if result.IPv6Address.IsValid() {
+		text.printRow("IPv6", result.IPv6Address)
+	}
 	text.printRow("State", result.State)
 	if result.AllocationID != "" {
 		text.printRow("Held by", result.AllocationID)

@@ -141,7 +141,7 @@ func (app *application) beginImport(ctx context.Context, input *importer.Input) 
 	if err != nil {
 		return fmt.Errorf("list this host's interface addresses: %w", err)
 	}
-	input.AddInterfaceAddresses(interfaceAddresses, status.CIDR, func(address netip.Addr) (api.LookupResult, error) {
+	input.AddInterfaceAddresses(interfaceAddresses, status.ListCIDRs(), func(address netip.Addr) (api.LookupResult, error) {
 		return client.Post[api.LookupResult](ctx, app.newClient(), api.LookupPath, api.LookupRequest{Address: address})
 	})
 	return nil

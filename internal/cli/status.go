@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
 )
 
 // lowSpacePercent is the free share of the block below which status warns.
@@ -28,7 +29,7 @@ func printOverview(text *printer, overview api.Overview) {
 	if overview.ClusterID != "" {
 		text.printRow("  Cluster", fmt.Sprintf("%s, %s, %s", overview.ClusterID,
 			formatQuantity(overview.MemberCount, "host"), formatQuantity(overview.NeighborCount, "connected peer")))
-		text.printRow("  Ring", fmt.Sprintf("%s in %s, digest %s", overview.CIDR, formatQuantity(overview.RangeCount, "range"), overview.RingDigest))
+		text.printRow("  Ring", fmt.Sprintf("%s in %s, digest %s", block.JoinPrefixes(overview.ListCIDRs()), formatQuantity(overview.RangeCount, "range"), overview.RingDigest))
 		printSites(text, overview.Sites)
 	}
 	printSection(text, "CONFLICTS", overview.Conflicts, func(conflict api.Conflict) {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
@@ -48,11 +49,11 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 
 // allocateAddress durably assigns the requested address to id, or else any.
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
-	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
+	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
 	allocation.IsImported = body.IsConfigured
 	if allocation.IsClaim {
-		if allocation.Offset, err = i.convertAddress(*body.Address); err != nil {
+		if allocation.Offset, err = i.convertRequestedAddresses(body); err != nil {
 			i.metrics.recordAllocation(0, false, err)
 			return reply, err
 		}
@@ -69,10 +70,29 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 func (i *instance) describeAllocation(allocation allocator.Allocation) api.Allocation {
 	plan := i.node.Allocator.Plan()
 	addresses := &plan.FindEntry(allocation.Offset).Block
-	return api.Allocation{
+	described := api.Allocation{
 		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
 		Attributes: api.Attributes{Name: allocation.Name, Namespace: api.Namespace(allocation.Namespace)},
 	}
+	if plan.IPv6Prefix.IsValid() {
+		described.IPv6Address, described.IPv6PrefixLength, described.IPv6Gateway = plan.ToIPv6Address(allocation.Offset), plan.IPv6Prefix.Bits(), plan.GetIPv6Gateway()
+	}
+	return described
+}
+
+// convertRequestedAddresses requires body to name at least one address.
+func (i *instance) convertRequestedAddresses(body api.AllocationRequest) (block.Offset, error) {
+	offset, err := i.convertAddress(*cmp.Or(body.Address, body.IPv6Address))
+	if err != nil || body.IPv6Address == nil {
+		return offset, err
+	}
+	if _, err := i.convertAddress(*body.IPv6Address); err != nil {
+		return 0, err
+	}
+	if plan := i.node.Allocator.Plan(); plan.ToIPv6Address(offset) != *body.IPv6Address {
+		return 0, api.NewError(api.InvalidRequest, "the IPv6 address of %s is %s, not %s; request only one of them", plan.ToAddress(offset), plan.ToIPv6Address(offset), body.IPv6Address)
+	}
+	return offset, nil
 }
 
 func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {

@@ -70,8 +70,11 @@ func (i *instance) logEvents(endTime time.Duration) int {
 
 func (i *instance) logAllocation(message string, eventTime time.Time, allocation allocator.Allocation) {
 	record := slog.NewRecord(eventTime, slog.LevelInfo, message, 0)
-	record.AddAttrs(slog.String("address", i.node.Allocator.Plan().ToAddress(allocation.Offset).String()),
-		slog.String("name", allocation.Name), slog.String("id", allocation.ID))
+	plan := i.node.Allocator.Plan()
+	record.AddAttrs(slog.String("address", plan.ToAddress(allocation.Offset).String()), slog.String("name", allocation.Name), slog.String("id", allocation.ID))
+	if plan.IPv6Prefix.IsValid() {
+		record.AddAttrs(slog.String("ipv6_address", plan.ToIPv6Address(allocation.Offset).String()))
+	}
 	if i.config.HistoryHandler.Handle(context.Background(), record) != nil {
 		i.metrics.droppedHistoryLines.Inc()
 	}

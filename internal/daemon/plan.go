@@ -28,7 +28,7 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 		return result, err
 	}
 	return awaitLoop(i, operationTimeout, func(done func(api.PlanChangeResult, error)) {
-		i.auditor.ConfirmReservation(change.Reserved.Prefix, func(heldCount int, holders []api.ReservedHolder, err error) {
+		i.auditor.ConfirmReservation(*change.Reserved, func(heldCount int, holders []api.ReservedHolder, err error) {
 			result.HeldCount, result.Holders = heldCount, append(result.Holders, holders...)
 			done(result, err)
 		})

@@ -95,6 +95,18 @@ func TestReserveSucceedsOnlyOnceEveryOwnerKnows(t *testing.T) {
 	f.requireWholeBlockUsable(a1)
 }
 
+func TestReserveFailsOnAHostThatMissedTheUnreserve(t *testing.T) {
+	t.Parallel()
+	const reserved = "10.32.1.192/27"
+	f := startCluster(t, 3, 3)
+	a1, b1 := f.FindHost("a1"), f.FindHost("b1")
+	f.runCommand(b1, "reserve", reserved)
+	f.isolateHosts("b")
+	f.runCommand(a1, "unreserve", reserved)
+	_, err := b1.RunCommand(f.newContext(), "reserve", reserved)
+	require.ErrorContains(t, err, `site "a" have not confirmed it`)
+}
+
 func TestFleetGrowsUnderLoad(t *testing.T) {
 	t.Parallel()
 	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench growth --json --network proxy --work-dir work

@@ -64,8 +64,8 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	if err := ReadJSON(request, &body); err != nil {
 		return err
 	}
-	if body.Address != nil && !body.Address.IsValid() {
-		return api.NewError(api.InvalidRequest, "\"address\" is empty; omit it to request any address")
+	if body.Address != nil && !body.Address.IsValid() || body.IPv6Address != nil && !body.IPv6Address.IsValid() {
+		return api.NewError(api.InvalidRequest, "\"address\" or \"ipv6_address\" is empty; omit it to request any address")
 	}
 	if err := body.Validate(); err != nil {
 		return err

@@ -101,7 +101,7 @@ func (p *Plan) findReservation(prefix netip.Prefix) (index int, isFound bool, er
 		return 0, false, fmt.Errorf("cidr %s has host bits set; its network is %s", prefix, prefix.Masked())
 	}
 	if _, isInside := p.ToSpan(prefix); !isInside {
-		return 0, false, fmt.Errorf("cidr %s is not inside one of the cluster's IPv4 blocks: %s", prefix, p.FormatPrefixes())
+		return 0, false, fmt.Errorf("cidr %s is not inside one of the cluster's IPv4 blocks; its prefixes are %s", prefix, p.FormatPrefixes())
 	}
 	index, isFound = slices.BinarySearchFunc(p.Reservations, prefix, func(existing Reservation, prefix netip.Prefix) int {
 		if existing.Prefix.Overlaps(prefix) {

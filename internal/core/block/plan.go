@@ -73,6 +73,12 @@ func (p *Plan) ToIPv6Address(offset Offset) netip.Addr {
 	return netip.AddrFrom16(octets)
 }
 
+// GetIPv6Gateway returns the one gateway of IPv6Prefix: the IPv6 address of the first block's.
+func (p *Plan) GetIPv6Gateway() netip.Addr {
+	offset, _ := p.ToOffset(p.Entries[0].Block.Gateway)
+	return p.ToIPv6Address(offset)
+}
+
 // ipv6OffsetIndex is where the four bytes of an offset begin in an IPv6 address.
 const ipv6OffsetIndex = 12
 
@@ -153,11 +159,25 @@ func (p *Plan) FormatSpan(span Span) string {
 	return strings.Join(parts, " ")
 }
 
-// FormatPrefixes lists the blocks' CIDRs for messages.
-func (p *Plan) FormatPrefixes() string {
-	parts := make([]string, len(p.Entries))
-	for index, entry := range p.Entries {
-		parts[index] = entry.Block.Prefix.String()
+// ListPrefixes returns the blocks' CIDRs, and then any IPv6 prefix.
+func (p *Plan) ListPrefixes() (prefixes []netip.Prefix) {
+	for _, entry := range p.Entries {
+		prefixes = append(prefixes, entry.Block.Prefix)
+	}
+	if p.IPv6Prefix.IsValid() {
+		prefixes = append(prefixes, p.IPv6Prefix)
+	}
+	return prefixes
+}
+
+// FormatPrefixes lists the prefixes for messages.
+func (p *Plan) FormatPrefixes() string { return JoinPrefixes(p.ListPrefixes()) }
+
+// JoinPrefixes separates prefixes by commas.
+func JoinPrefixes(prefixes []netip.Prefix) string {
+	parts := make([]string, len(prefixes))
+	for index, prefix := range prefixes {
+		parts[index] = prefix.String()
 	}
 	return strings.Join(parts, ", ")
 }

@@ -22,6 +22,7 @@ func (a *Auditor) LookupOffset(offset block.Offset, done func(api.LookupResult, 
 func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(api.LookupResult)) {
 	owner := a.state.Ring().Lookup(offset).Owner
 	result := api.LookupResult{Address: a.state.Plan().ToAddress(offset), State: api.AddressUnknown, Owner: view.DescribeHost(a.state, owner)}
+	result.IPv6Address = a.state.Plan().ToIPv6Address(offset)
 	if a.state.Plan().IsReserved(offset) {
 		result.State = api.AddressReserved
 	}

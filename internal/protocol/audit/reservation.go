@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
 
 	"ringlet/internal/api"
@@ -20,13 +19,15 @@ const maxConfirmationAttemptCount = 4
 // confirmation asks the owners of a reserved span. A link carries the address plan
 // before any other frame, so a host that answers has the reservation, and so has
 // every host to which it later transfers an address. A majority of each owner's
-// voters must answer too, so that a takeover of the address knows the reservation.
+// voters must answer too, so that a takeover of the address knows the reservation, and
+// one of the deciding domain's, since the local plan may have missed an unreserve.
 type confirmation struct {
 	auditor *Auditor
 	// unconfirmed holds the addresses that no answering host has owned.
 	unconfirmed block.Set
 	span        block.Span
-	// ownerDomains holds the domains of the owners that were asked.
+	reservation block.Reservation
+	// ownerDomains holds the deciding domain and those of the owners that were asked.
 	ownerDomains map[hostid.Domain]bool
 	hasAnswered  map[hostid.Node]bool
 	heldCount    int
@@ -35,15 +36,15 @@ type confirmation struct {
 	done         func(heldCount int, holders []api.ReservedHolder, err error)
 }
 
-// ConfirmReservation calls done once no host can allocate from prefix, which the
-// local plan must reserve, with the containers that hold its addresses.
-func (a *Auditor) ConfirmReservation(prefix netip.Prefix, done func(heldCount int, holders []api.ReservedHolder, err error)) {
+// ConfirmReservation calls done once no host can allocate from reservation, which
+// the local plan must have, with the containers that hold its addresses.
+func (a *Auditor) ConfirmReservation(reservation block.Reservation, done func(heldCount int, holders []api.ReservedHolder, err error)) {
 	if err := a.admitOperation(); err != nil {
 		done(0, nil, err)
 		return
 	}
-	c := &confirmation{auditor: a, done: done, ownerDomains: map[hostid.Domain]bool{}, hasAnswered: map[hostid.Node]bool{}}
-	c.span, _ = a.state.Plan().ToSpan(prefix)
+	c := &confirmation{auditor: a, done: done, reservation: reservation, ownerDomains: map[hostid.Domain]bool{a.state.Plan().Domain: true}, hasAnswered: map[hostid.Node]bool{}}
+	c.span, _ = a.state.Plan().ToSpan(reservation.Prefix)
 	c.unconfirmed.AddSpan(c.span)
 	c.askOwners()
 }
@@ -73,7 +74,7 @@ func (c *confirmation) askOwners() {
 
 func (c *confirmation) listUnconfirmedDomains() []*epoch.Epoch {
 	return slices.DeleteFunc(slices.Clone(c.auditor.state.Epochs()), func(newest *epoch.Epoch) bool {
-		return !c.ownerDomains[newest.Domain] || newest.Voters.IsMajority(c.hasAnswered)
+		return !c.ownerDomains[newest.Domain] || len(newest.Voters) == 0 && newest.Domain == c.auditor.state.Plan().Domain || newest.Voters.IsMajority(c.hasAnswered)
 	})
 }
 
@@ -91,6 +92,8 @@ func (c *confirmation) addReport(from hostid.Node, answer *report) {
 
 func (c *confirmation) finishAttempt(unreached targetSet) {
 	switch domains := c.listUnconfirmedDomains(); {
+	case !slices.Contains(c.auditor.state.Plan().Reservations, c.reservation):
+		c.done(0, nil, fmt.Errorf("another command has ended or changed the reservation of %s; repeat this one to restore it", c.reservation.Prefix))
 	case c.unconfirmed.IsEmpty() && len(domains) > 0:
 		c.done(0, nil, fmt.Errorf("the reservation is recorded, but most voters of site %q have not confirmed it; repeat the command once they are reachable", domains[0].Site))
 	case c.unconfirmed.IsEmpty():

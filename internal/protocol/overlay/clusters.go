@@ -3,6 +3,7 @@ package overlay
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/replica"
@@ -55,11 +56,11 @@ func (g *clusterGuard) checkJoiners(remote *hello) error {
 }
 
 func (g *clusterGuard) checkJoinerAddress(name, endpoint string) error {
-	addresses := g.state.Block()
+	addresses := g.state.Plan()
 	parsed, err := netip.ParseAddrPort(endpoint)
 	if offset, isInside := addresses.ToOffset(parsed.Addr()); err == nil && isInside && !addresses.IsReserved(offset) {
-		return fmt.Errorf("the address %s of host %q is inside --cidr %s, so a container could get it; choose another block, or --exclude the hosts' network",
-			parsed.Addr(), name, addresses.Prefix)
+		return fmt.Errorf("the address %s of host %q is inside --cidr %s, so a container could get it; choose another block, or --exclude or `ringlet reserve` the hosts' network",
+			parsed.Addr(), name, addresses.FormatPrefixes())
 	}
 	return nil
 }
@@ -67,7 +68,7 @@ func (g *clusterGuard) checkJoinerAddress(name, endpoint string) error {
 // recordForeignCluster runs for every hello, also one that is refused.
 func (g *clusterGuard) recordForeignCluster(remote *hello) {
 	cluster := g.getCluster()
-	if cluster != 0 && remote.Cluster != 0 && remote.Cluster != cluster && remote.Block.Prefix.Overlaps(g.state.Block().Prefix) {
+	if cluster != 0 && remote.Cluster != 0 && remote.Cluster != cluster && slices.ContainsFunc(g.state.Plan().ListPrefixes(), remote.Block.Prefix.Overlaps) {
 		g.countEvent("overlay.foreign_cluster_met")
 		g.foreignContactAt = g.environment.Now()
 		g.foreignMessage = fmt.Sprintf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s; "+

@@ -94,7 +94,13 @@ func (p *Planner) RequestChange(change block.Change, done func(error)) {
 func (p *Planner) continueRequest(waiting *request) {
 	plan := p.state.Plan()
 	next, err := p.applyChange(waiting.change)
-	if err == nil && next != plan && p.environment.Now() >= waiting.deadline {
+	deciding := p.state.Epoch(plan.Domain)
+	switch {
+	case err != nil || next == plan:
+	case deciding != nil && deciding.AwaitsAbsentHosts():
+		err = fmt.Errorf("site %q decides the address plan, and waits for %d hosts that were absent from its recovery, since one may hold a newer plan; "+
+			"start or reclaim the hosts that `ringlet status` names, then repeat the command", deciding.Site, len(deciding.Absence.Nodes))
+	case p.environment.Now() >= waiting.deadline:
 		err = p.explainTimeout()
 	}
 	if err != nil || next == plan {
@@ -102,7 +108,7 @@ func (p *Planner) continueRequest(waiting *request) {
 		waiting.done(err)
 		return
 	}
-	if deciding := p.state.Epoch(plan.Domain); deciding != nil && len(deciding.Voters) > 0 {
+	if deciding != nil && len(deciding.Voters) > 0 {
 		p.sendProposal(deciding.Voters, waiting.attemptCount, &proposal{plan.Revision, waiting.change})
 	}
 	waiting.attemptCount++
@@ -132,8 +138,8 @@ func (p *Planner) applyChange(change block.Change) (*block.Plan, error) {
 	case err != nil || next == p.state.Plan():
 	case p.state.Version() < replica.Version2:
 		err = errors.New("a change needs cluster version 2; upgrade every host, then run `ringlet cluster-version raise`")
-	case change.AddedBlock != nil:
-		err = p.checkEndpoints(*change.AddedBlock)
+	default:
+		err = p.checkEndpoints(next)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
@@ -141,13 +147,17 @@ func (p *Planner) applyChange(change block.Change) (*block.Plan, error) {
 	return next, nil
 }
 
-// checkEndpoints refuses a block that would give a container a member's own address.
-func (p *Planner) checkEndpoints(added block.Block) error {
+// checkEndpoints refuses a plan that would newly give a container a member's own address.
+func (p *Planner) checkEndpoints(next *block.Plan) error {
+	isUsable := func(plan *block.Plan, address netip.Addr) bool {
+		offset, isInside := plan.ToOffset(address)
+		return isInside && !plan.IsReserved(offset)
+	}
 	for _, newest := range p.state.Epochs() {
 		for _, member := range newest.Members {
 			endpoint, _ := netip.ParseAddrPort(member.Endpoint) // A host name is inside no block.
-			if offset, isInside := added.ToOffset(endpoint.Addr()); isInside && !added.IsReserved(offset) {
-				return fmt.Errorf("cidr %s contains %s, the address of host %q; pass --exclude for the hosts' addresses", added.Prefix, endpoint.Addr(), member.Name)
+			if isUsable(next, endpoint.Addr()) && !isUsable(p.state.Plan(), endpoint.Addr()) {
+				return fmt.Errorf("a container could then get %s, the address of host %q; choose another CIDR, or pass --exclude for the hosts' addresses", endpoint.Addr(), member.Name)
 			}
 		}
 	}
@@ -157,8 +167,8 @@ func (p *Planner) checkEndpoints(added block.Block) error {
 func (p *Planner) explainTimeout() error {
 	const consequence = "the change may still take effect, and the command is safe to repeat"
 	if deciding := p.state.Epoch(p.state.Plan().Domain); deciding != nil {
-		return fmt.Errorf("site %q decides the address plan, and has not done so within %s: this host cannot reach it, it has no quorum, "+
-			"or it waits for hosts that were absent from a recovery; see `ringlet status`; %s", deciding.Site, ChangeTimeout, consequence)
+		return fmt.Errorf("site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
+			"or it has no quorum; see `ringlet status`; %s", deciding.Site, ChangeTimeout, consequence)
 	}
 	return fmt.Errorf("no site decides the address plan yet: the owner of %s selects one once it has learned of cluster version 2; "+
 		"see `ringlet lookup %[1]s`", p.state.Block().Prefix.Addr())

@@ -112,3 +112,40 @@ func TestStaticReservationIsAllocatedOnlyOnRequest(t *testing.T) {
 	cluster.RunFor(5 * time.Second)
 	require.Equal(t, 4, a[0].AllocateMany(5))
 }
+
+// Only the absent host knows the block that the destroyed voters added.
+func TestPlanDoesNotChangeWhileARecoveryAwaitsAbsentHosts(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/24"}, 5, 4)
+	a, b := sites[0], sites[1]
+	operator, absent := b[0], b[3]
+	cluster.Partition(append(slices.Clone(a[2:]), absent), slices.Concat(a[:2], b[:3]))
+	require.NoError(t, a[2].AddBlock("10.8.0.0/26").Wait().Err)
+	cluster.RequireWithin(time.Minute, func() string {
+		if len(absent.Node.Replica.Plan().Entries) == 1 {
+			return "the block has not reached the absent host"
+		}
+		return ""
+	})
+	destroyed := simulator.DestroyHosts(a[2:]...)
+	absent.CutPower()
+	cluster.Heal()
+
+	// The voters hold this proposal when the recovery ends, and the joiner causes a round.
+	recovery := operator.Recover(destroyed...)
+	for !cluster.RunUntil(time.Second, func() bool { return a[0].Node.Replica.Epoch(a[0].ID().Domain).AwaitsAbsentHosts() }) {
+		require.Less(t, cluster.Now(), 10*time.Minute)
+		a[0].AddBlock("10.9.0.0/26")
+	}
+	joiner := cluster.AddHost("a")
+	require.NoError(t, recovery.Wait().Err)
+	require.ErrorContains(t, operator.AddBlock("10.9.0.0/26").Wait().Err, "absent from its recovery")
+	cluster.RunFor(time.Minute)
+	require.Equal(t, "10.32.0.0/24", joiner.Node.Replica.Plan().FormatPrefixes())
+	require.NotZero(t, joiner.ID())
+
+	absent.Start()
+	requireIdle(cluster)
+	require.NoError(t, operator.AddBlock("10.9.0.0/26").Wait().Err)
+	requireIdle(cluster)
+	require.Equal(t, "10.32.0.0/24, 10.8.0.0/26, 10.9.0.0/26", joiner.Node.Replica.Plan().FormatPrefixes())
+}

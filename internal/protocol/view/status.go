@@ -16,7 +16,7 @@ func BuildStatus(host *node.Node) api.Status {
 	self, counts, ownership := host.Peer(), host.Allocator.Counts(), host.Replica.Ring()
 	status := api.Status{
 		State: string(host.State()), Explanation: host.ExplainState(),
-		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix,
+		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
 		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.CountUnconfigured(), AllocationCount: counts.Held,
@@ -58,7 +58,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 		overview.Notices = append(overview.Notices, host.Verifier.Explain())
 	}
 	if message := host.Overlay.ExplainForeignCluster(); message != "" {
-		overview.Conflicts = append(overview.Conflicts, api.Conflict{Addresses: host.Replica.Block().Prefix.String(), Message: message})
+		overview.Conflicts = append(overview.Conflicts, api.Conflict{Addresses: host.Replica.Plan().FormatPrefixes(), Message: message})
 	}
 	return overview
 }

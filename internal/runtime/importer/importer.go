@@ -57,7 +57,7 @@ func (input *Input) addEntry(entry Entry) {
 	sameAddress, hasSameAddress := input.byAddress[entry.Address]
 	switch err := api.ValidateID(entry.ID); {
 	case entry.Address.Is6():
-		input.addSkipped(entry.Location, fmt.Sprintf("%s is an IPv6 address", entry.Address))
+		input.addSkipped(entry.Location, fmt.Sprintf("%s is an IPv6 address, which follows from an allocation's IPv4 address", entry.Address))
 	case err != nil:
 		input.addFailure(entry.Location, err)
 	case hasSameID && sameID.Address == entry.Address:

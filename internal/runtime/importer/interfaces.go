@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/api"
 )
@@ -17,14 +18,14 @@ const (
 // LookupFunc returns the state of address in the cluster.
 type LookupFunc func(address netip.Addr) (api.LookupResult, error)
 
-// AddInterfaceAddresses adds the addresses of the host's own interfaces that are
-// in cidr. The old allocator has no record of a per-host gateway, which would
+// AddInterfaceAddresses adds the IPv4 addresses of the host's own interfaces that are
+// in cidrs. The old allocator has no record of a per-host gateway, which would
 // otherwise be handed to a container. Call it after reading all other input.
-func (input *Input) AddInterfaceAddresses(interfaceAddresses []net.Addr, cidr netip.Prefix, lookup LookupFunc) {
+func (input *Input) AddInterfaceAddresses(interfaceAddresses []net.Addr, cidrs []netip.Prefix, lookup LookupFunc) {
 	for _, interfaceAddress := range interfaceAddresses {
 		prefix, err := netip.ParsePrefix(interfaceAddress.String())
 		address := prefix.Addr()
-		if _, isListed := input.byAddress[address]; err != nil || isListed || !cidr.Contains(address) {
+		if _, isListed := input.byAddress[address]; err != nil || isListed || !address.Is4() || !slices.ContainsFunc(cidrs, func(cidr netip.Prefix) bool { return cidr.Contains(address) }) {
 			continue
 		}
 		id := InterfaceIDPrefix + address.String()

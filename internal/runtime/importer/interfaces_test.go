@@ -24,7 +24,7 @@ func TestInterfaceAddressesAreAddedUnlessAlreadyProtected(t *testing.T) {
 		"10.32.3.1": {State: api.AddressAllocated, AllocationID: "web-1"},
 	}
 	var input importer.Input
-	input.AddInterfaceAddresses(addresses, netip.MustParsePrefix("10.32.0.0/12"), func(address netip.Addr) (api.LookupResult, error) {
+	input.AddInterfaceAddresses(addresses, []netip.Prefix{netip.MustParsePrefix("10.200.0.0/24"), netip.MustParsePrefix("10.32.0.0/12")}, func(address netip.Addr) (api.LookupResult, error) {
 		if result, found := results[address.String()]; found {
 			return result, nil
 		}

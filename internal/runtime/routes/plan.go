@@ -28,10 +28,11 @@ func planRoutes(ownership Ownership, networks routetable.Networks, resolveEndpoi
 			continue
 		}
 		for _, cidr := range host.CIDRs {
-			// The kernel has no IPv6 route with an IPv4 gateway.
-			if cidr.Addr().Is4() || gateway.Is6() {
-				routes = append(routes, routetable.Route{Prefix: cidr, Gateway: gateway, DeviceIndex: network.DeviceIndex})
+			route := routetable.Route{Prefix: cidr, Gateway: gateway, DeviceIndex: network.DeviceIndex}
+			if cidr.Addr().Is6() && gateway.Is4() {
+				route.Gateway = routetable.DeriveNextHop(gateway)
 			}
+			routes = append(routes, route)
 		}
 	}
 	return routes

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type Installer struct {
 	addresses map[string]netip.Addr
 	// devices holds the interfaces that have been prepared since the last reload.
 	devices map[int]bool
+	// hasNextHop means that addNextHop has run since the last reload.
+	hasNextHop bool
 }
 
 // GetStatus returns the number of installed routes and the failure of the last
@@ -133,7 +136,7 @@ func (i *Installer) Run(ctx context.Context, logger *slog.Logger, getOwnership f
 
 func (i *Installer) updateTable(ctx context.Context, table *routetable.Table, isComplete bool, getOwnership func(bool) Ownership) (Ownership, error) {
 	if isComplete {
-		i.addresses, i.devices = map[string]netip.Addr{}, map[int]bool{}
+		i.addresses, i.devices, i.hasNextHop = map[string]netip.Addr{}, map[int]bool{}, false
 		if err := table.Reload(); err != nil {
 			return Ownership{}, err
 		}
@@ -146,7 +149,7 @@ func (i *Installer) updateTable(ctx context.Context, table *routetable.Table, is
 		ownership.Scope = routetable.Everything
 	}
 	desired := planRoutes(ownership, table.Networks(), func(endpoint string) netip.Addr { return i.resolveEndpoint(ctx, endpoint) })
-	return ownership, errors.Join(i.prepareDevices(table, desired), table.Apply(ownership.Scope, desired))
+	return ownership, errors.Join(i.prepareDevices(table, desired), i.addNextHop(ctx, table, ownership), table.Apply(ownership.Scope, desired))
 }
 
 // waitForChange returns when the next update is due, at reloadTime at the latest.
@@ -187,6 +190,21 @@ func (i *Installer) prepareDevices(table *routetable.Table, desired []routetable
 	return err
 }
 
+// addNextHop gives a host with IPv6 CIDRs and an IPv4 endpoint the address to which its peers route them.
+func (i *Installer) addNextHop(ctx context.Context, table *routetable.Table, ownership Ownership) error {
+	for _, host := range ownership.Hosts {
+		if i.hasNextHop || host.ID != ownership.SelfID || !slices.ContainsFunc(host.CIDRs, func(cidr netip.Prefix) bool { return cidr.Addr().Is6() }) {
+			continue
+		}
+		i.hasNextHop = true
+		address := i.resolveEndpoint(ctx, host.Endpoint)
+		if network := table.Networks().Find(netip.PrefixFrom(address, address.BitLen())); address.Is4() && network.DeviceIndex != 0 {
+			return table.AddNextHop(network.DeviceIndex, address)
+		}
+	}
+	return nil
+}
+
 // resolveEndpoint returns the zero address if endpoint is empty or does not resolve.
 func (i *Installer) resolveEndpoint(ctx context.Context, endpoint string) netip.Addr {
 	host, _, _ := net.SplitHostPort(endpoint)
@@ -213,5 +231,5 @@ func RemoveAll() error {
 		return err
 	}
 	defer table.Close()
-	return errors.Join(table.Reload(), table.Apply(routetable.Everything, nil))
+	return errors.Join(table.Reload(), table.Apply(routetable.Everything, nil), table.RemoveNextHops())
 }

@@ -5,7 +5,7 @@ image:
   tag: ""
   pullSecrets: []
 
-# The pods' addresses. These three are fixed when the cluster is founded.
+# The pods' addresses. These three are fixed when the cluster is founded. `ringlet block` adds blocks and IPv6.
 cidr: 10.32.0.0/12
 gateway: ""
 exclude: []
@@ -46,10 +46,10 @@ cni:
     name: pods
     plugins:
       - type: ptp
-        # Masquerades only the traffic that leaves the block.
+        # Masquerades only the traffic that leaves the pod's block. For several blocks, see address-plan.md.
         ipMasq: true
         capabilities: {ips: true, io.kubernetes.cri.pod-annotations: true}
-        ipam: {type: ringlet-ipam, routes: [{dst: 0.0.0.0/0}]}
+        ipam: {type: ringlet-ipam, routes: [{dst: 0.0.0.0/0}, {dst: "::/0"}]}
       - type: portmap
         capabilities: {portMappings: true}
 

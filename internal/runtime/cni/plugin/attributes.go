@@ -1,7 +1,6 @@
 package plugin
 
 import (
-	"net/netip"
 	"strconv"
 	"strings"
 
@@ -11,12 +10,14 @@ import (
 )
 
 // requestAllocation sends the PUT of an ADD, with the attributes of the container.
-func (c *invocation) requestAllocation(id string, staticAddress netip.Addr) (*fastjson.Value, error) {
+func (c *invocation) requestAllocation(id string, requested staticAddresses) (*fastjson.Value, error) {
 	body, required := c.describeContainer(), c.arena.NewObject()
-	if staticAddress.IsValid() {
-		address := c.arena.NewString(staticAddress.String())
-		body.Set("address", address)
-		required.Set("address", address)
+	for index, address := range requested {
+		if address.IsValid() {
+			key, value := families[index].keyPrefix+"address", c.arena.NewString(address.String())
+			body.Set(key, value)
+			required.Set(key, value)
+		}
 	}
 	reply, err := c.callDaemon("PUT", formatAllocationPath(id), body.String())
 	if getErrorCode(err) == codeInvalidConfig {

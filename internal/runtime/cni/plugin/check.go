@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/valyala/fastjson"
@@ -28,13 +29,21 @@ func (c *invocation) checkAttachment() error {
 	} else if err != nil {
 		return nil
 	}
-	prefix, err := decodePrefix(allocation)
+	assignments, err := decodeAssignments(allocation)
 	if err != nil || previousResult == nil {
 		return err
 	}
-	isAllocated := func(entry *fastjson.Value) bool { return string(entry.GetStringBytes("address")) == prefix.String() }
-	if !slices.ContainsFunc(previousResult.GetArray("ips"), isAllocated) {
-		return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, prefix)
+	// A container that started before IPv6 was enabled lists no IPv6 address.
+	for _, assigned := range assignments {
+		var listed []netip.Prefix
+		for _, entry := range previousResult.GetArray("ips") {
+			if prefix, err := netip.ParsePrefix(string(entry.GetStringBytes("address"))); err == nil && prefix.Overlaps(assigned.Prefix) {
+				listed = append(listed, prefix)
+			}
+		}
+		if (assigned.Addr().Is4() || len(listed) > 0) && !slices.Contains(listed, assigned.Prefix) {
+			return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, assigned.Prefix)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/runtime/cni/spool"
@@ -84,8 +85,9 @@ func (c *invocation) removeUnobservableAddress(entry *spool.Entry) error {
 	} else if err != nil {
 		return err
 	}
-	prefix, err := decodePrefix(allocation)
-	if err == nil && entry.Namespace.RemoveAddress(prefix.Addr()) == nil {
+	assignments, err := decodeAssignments(allocation)
+	remains := func(assigned assignment) bool { return entry.Namespace.RemoveAddress(assigned.Addr()) != nil }
+	if err == nil && !slices.ContainsFunc(assignments, remains) {
 		entry.Namespace = netns.Reference{}
 	}
 	return err

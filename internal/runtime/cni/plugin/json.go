@@ -73,3 +73,15 @@ func (c *invocation) encodeStrings(texts []string) *fastjson.Value {
 	}
 	return array
 }
+
+// setArray omits an empty array.
+func (c *invocation) setArray(object *fastjson.Value, key string, elements []*fastjson.Value) {
+	if len(elements) == 0 {
+		return
+	}
+	array := c.arena.NewArray()
+	for index, element := range elements {
+		array.SetArrayItem(index, element)
+	}
+	object.Set(key, array)
+}

@@ -188,7 +188,7 @@ func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
 		{variables: environment{"CNI_NETNS": ""}, code: 4, message: "CNI_NETNS"},
 		{variables: environment{"CNI_ARGS": "POD=web"}, code: 4, message: "IgnoreUnknown"},
 		{variables: environment{"CNI_ARGS": "IP"}, code: 4, message: "KEY=VALUE"},
-		{variables: environment{"CNI_ARGS": "IP=fd00::1"}, code: 4, message: "IPv4"},
+		{variables: environment{"CNI_ARGS": "IP=fd00::1,fd00::2"}, code: 4, message: "IPv4"},
 		{ipamFields: `, "resolvConf": "` + t.TempDir() + `/absent"`, code: 5, message: "resolvConf"},
 		{config: "{\"name\x01\xff", code: 6, message: "JSON"},
 		{config: `[]`, code: 6, message: "JSON object"},

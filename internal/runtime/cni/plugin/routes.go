@@ -6,43 +6,82 @@ import (
 	"github.com/valyala/fastjson"
 )
 
-// setRoutes validates ipam.routes and copies them to result.
-func (c *invocation) setRoutes(result *fastjson.Value) error {
-	configured, err := getArray(c.config, "ipam", "routes")
-	if err != nil || len(configured) == 0 {
-		return err
-	}
-	routes := c.arena.NewArray()
-	for index, value := range configured {
-		route, err := c.encodeRoute(value)
-		if err != nil {
-			return newError(getErrorCode(err), "ipam.routes[%d]: %v", index, err)
-		}
-		routes.SetArrayItem(index, route)
-	}
-	result.Set("routes", routes)
-	return nil
+// route is one valid entry of ipam.routes.
+type route struct {
+	destination netip.Prefix
+	encoded     *fastjson.Value
 }
 
-func (c *invocation) encodeRoute(configured *fastjson.Value) (*fastjson.Value, error) {
-	route := c.arena.NewObject()
+var defaultIPv6Route = netip.PrefixFrom(netip.IPv6Unspecified(), 0)
+
+// allocatedIPv6PrefixLength is that of a prefix which holds every address that the cluster
+// allocates, and is longer than any IPv6 prefix of a cluster.
+const allocatedIPv6PrefixLength = 97
+
+func (c *invocation) getRoutes() ([]route, error) {
+	configured, err := getArray(c.config, "ipam", "routes")
+	routes := make([]route, len(configured))
+	for index, value := range configured {
+		if routes[index], err = c.parseRoute(value); err != nil {
+			return nil, newError(getErrorCode(err), "ipam.routes[%d]: %v", index, err)
+		}
+	}
+	return routes, err
+}
+
+// selectRoutes returns the routes of the family of assigned, so that a configuration
+// can list IPv6 routes before the cluster has an IPv6 prefix.
+func (c *invocation) selectRoutes(configured []route, assigned assignment) (routes []*fastjson.Value) {
+	var defaultRoute *fastjson.Value
+	for _, candidate := range configured {
+		if candidate.destination.Addr().Is4() == assigned.Addr().Is4() {
+			routes = append(routes, candidate.encoded)
+		}
+		if candidate.destination == defaultIPv6Route {
+			defaultRoute = candidate.encoded
+		}
+	}
+	isDefaultGateway := findMember(c.config, "isDefaultGateway").GetBool()
+	if assigned.Addr().Is4() || !isDefaultGateway && !findMember(c.config, "isGateway").GetBool() {
+		return routes
+	}
+	// A container on a host's own bridge takes its prefix to be on the link, and IPv6 has no
+	// proxy ARP, so other hosts' containers need a route. The kernel refuses any later route
+	// through the gateway, so the bridge plugin must have no default route left to add.
+	if isDefaultGateway && defaultRoute == nil {
+		defaultRoute = c.encodeRoute(defaultIPv6Route)
+		routes = append(routes, defaultRoute)
+	}
+	if isDefaultGateway && !defaultRoute.Exists("gw") {
+		defaultRoute.Set("gw", assigned.gateway)
+	}
+	return append(routes, c.encodeRoute(netip.PrefixFrom(assigned.Addr(), allocatedIPv6PrefixLength).Masked()))
+}
+
+func (c *invocation) encodeRoute(destination netip.Prefix) *fastjson.Value {
+	encoded := c.arena.NewObject()
+	encoded.Set("dst", c.arena.NewString(destination.String()))
+	return encoded
+}
+
+func (c *invocation) parseRoute(configured *fastjson.Value) (parsed route, _ error) {
 	destination, err := getString(configured, "dst")
 	if err != nil {
-		return nil, err
+		return parsed, err
 	}
-	if prefix, err := netip.ParsePrefix(destination); err != nil || !prefix.Addr().Is4() {
-		return nil, newError(codeInvalidConfig, "dst is %q, expected an IPv4 CIDR", destination)
+	if parsed.destination, err = netip.ParsePrefix(destination); err != nil {
+		return parsed, newError(codeInvalidConfig, "dst is %q, expected a CIDR", destination)
 	}
-	route.Set("dst", c.arena.NewString(destination))
+	parsed.encoded = c.encodeRoute(parsed.destination)
 	gateway, err := getString(configured, "gw")
 	if err != nil {
-		return nil, err
+		return parsed, err
 	}
 	if gateway != "" {
-		if address, err := netip.ParseAddr(gateway); err != nil || !address.Is4() {
-			return nil, newError(codeInvalidConfig, "gw is %q, expected an IPv4 address", gateway)
+		if address, err := netip.ParseAddr(gateway); err != nil || address.Zone() != "" || address.Is4() != parsed.destination.Addr().Is4() {
+			return parsed, newError(codeInvalidConfig, "gw is %q, expected an address of the family of dst", gateway)
 		}
-		route.Set("gw", c.arena.NewString(gateway))
+		parsed.encoded.Set("gw", c.arena.NewString(gateway))
 	}
 	numericKeys := []string{"mtu", "advmss", "priority", "table", "scope"}
 	for _, key := range numericKeys {
@@ -51,9 +90,9 @@ func (c *invocation) encodeRoute(configured *fastjson.Value) (*fastjson.Value, e
 			continue
 		}
 		if _, err := number.Uint(); err != nil {
-			return nil, newError(codeInvalidConfig, "%s is %s, expected a non-negative integer", key, number)
+			return parsed, newError(codeInvalidConfig, "%s is %s, expected a non-negative integer", key, number)
 		}
-		route.Set(key, number)
+		parsed.encoded.Set(key, number)
 	}
-	return route, rejectUnknownFields(configured, "a route", append(numericKeys, "dst", "gw")...)
+	return parsed, rejectUnknownFields(configured, "a route", append(numericKeys, "dst", "gw")...)
 }

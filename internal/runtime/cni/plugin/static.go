@@ -8,48 +8,55 @@ import (
 // addressAnnotation is the annotation by which a pod requests a static address.
 const addressAnnotation = "ringlet/address"
 
-// getStaticAddress returns the address that the runtime requests, or the zero
-// address. The first of runtimeConfig.ips, args.cni.ips, IP in CNI_ARGS and
+// staticAddresses holds the requested address of each of families, or the zero address.
+type staticAddresses [len(families)]netip.Addr
+
+// getStaticAddresses returns the addresses that the runtime requests.
+// The first of runtimeConfig.ips, args.cni.ips, IP in CNI_ARGS and
 // addressAnnotation applies, so the runtime overrides the pod.
-func (c *invocation) getStaticAddress() (netip.Addr, error) {
+func (c *invocation) getStaticAddresses() (staticAddresses, error) {
 	environmentValues, err := parseArguments(c.getenv("CNI_ARGS"))
 	if err != nil {
-		return netip.Addr{}, err
+		return staticAddresses{}, err
 	}
 	for _, path := range [][]string{{"runtimeConfig", "ips"}, {"args", "cni", "ips"}} {
 		values, err := getStrings(c.config, path...)
 		if err != nil {
-			return netip.Addr{}, err
+			return staticAddresses{}, err
 		}
 		if len(values) > 0 {
-			return parseStaticAddress(values, strings.Join(path, "."), codeInvalidConfig)
+			return parseStaticAddresses(values, strings.Join(path, "."), codeInvalidConfig)
 		}
 	}
 	if len(environmentValues) > 0 {
-		return parseStaticAddress(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
+		return parseStaticAddresses(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
 	}
 	annotation, err := getString(c.config, "runtimeConfig", "io.kubernetes.cri.pod-annotations", addressAnnotation)
 	if err != nil || annotation == "" {
-		return netip.Addr{}, err
+		return staticAddresses{}, err
 	}
-	return parseStaticAddress([]string{annotation}, "the pod's annotation "+addressAnnotation, codeInvalidConfig)
+	return parseStaticAddresses(strings.Split(annotation, ","), "the pod's annotation "+addressAnnotation, codeInvalidConfig)
 }
 
-// parseStaticAddress ignores a prefix length: the result always has the block's.
+// parseStaticAddresses ignores a prefix length: the result always has the block's.
 // It accepts repetitions of one address, which `podman network reload` sends.
-func parseStaticAddress(values []string, source string, errorCode int) (address netip.Addr, err error) {
+func parseStaticAddresses(values []string, source string, errorCode int) (addresses staticAddresses, _ error) {
 	for _, value := range values {
 		text := strings.TrimSpace(value)
 		if !strings.Contains(text, "/") {
 			text += "/32"
 		}
 		prefix, err := netip.ParsePrefix(text)
-		if err != nil || !prefix.Addr().Is4() || address.IsValid() && address != prefix.Addr() {
-			return netip.Addr{}, newError(errorCode, "%s is %.200q, expected one IPv4 address", source, strings.Join(values, ","))
+		address := &addresses[0]
+		if prefix.Addr().Is6() {
+			address = &addresses[1]
 		}
-		address = prefix.Addr()
+		if err != nil || address.IsValid() && *address != prefix.Addr() {
+			return staticAddresses{}, newError(errorCode, "%s is %.200q, expected at most one IPv4 address and one IPv6 address", source, strings.Join(values, ","))
+		}
+		*address = prefix.Addr()
 	}
-	return address, nil
+	return addresses, nil
 }
 
 // parseArguments validates CNI_ARGS and returns the values of its IP key.

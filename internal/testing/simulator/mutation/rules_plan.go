@@ -10,6 +10,7 @@ var planMutations = []Mutation{
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"},
 		Edit{"protocol/membership/plan.go", "return d.replica.Plan().Domain == d.id &&",
 			"return d.replica.Plan().Domain == 0 && d.replica.Version() > replica.Version1 || d.replica.Plan().Domain == d.id &&"}),
+	removeTestedRule("plan-ignores-absent-hosts", planningTests, Edit{"core/epoch/plan.go", "plan == nil || e.AwaitsAbsentHosts():", "plan == nil:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
 	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
 	removeTestedRule("reserve-ignores-owners", Test{"test/cluster", "TestReserve"},
