@@ -1,11 +1,7 @@
 package cluster_test
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,25 +10,8 @@ import (
 	"ringlet/internal/testing/testbed/cluster"
 )
 
-// releasedCommit is the oldest release from which a fleet must upgrade host by host.
-const releasedCommit = "4aa8a3e"
-
-var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
-	directory := filepath.Join(os.Getenv(binaryDirectoryVariable), releasedCommit)
-	const script = `mkdir "$1" && git -C ../.. archive "$2" | tar -x -C "$1" && GOFLAGS= go build -C "$1" -trimpath ./cmd/ringlet`
-	if output, err := exec.Command("sh", "-c", script, "sh", directory, releasedCommit).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build commit %s: %w: %s", releasedCommit, err, output)
-	}
-	return filepath.Join(directory, "ringlet"), nil
-})
-
 func getReleasedExecutable(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run(); err != nil {
-		prerequisite.ReportMissing(t, "needs git, and commit %s in the history: %v", releasedCommit, err)
-	}
-	path, err := buildReleasedExecutable()
-	require.NoError(t, err)
-	return path
+	return prerequisite.BuildReleasedExecutable(t, os.Getenv(binaryDirectoryVariable))
 }
 
 // startReleasedCluster is startCluster with the released executable on every host.

@@ -35,7 +35,7 @@ type pluginResult struct {
 }
 
 func (h *host) formatIPAMField() string {
-	return fmt.Sprintf(`"ipam": {"type": "ringlet-ipam", "runtimeDir": %q, "routes": [{"dst": "0.0.0.0/0"}]}`, h.runtimeDirectory)
+	return fmt.Sprintf(`"ipam": {"type": "ringlet-ipam", "runtimeDir": %q, "routes": [{"dst": "0.0.0.0/0"}, {"dst": "::/0"}]}`, h.runtimeDirectory)
 }
 
 func (h *host) newPluginCommand(call pluginCall) *exec.Cmd {

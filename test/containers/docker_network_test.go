@@ -2,7 +2,6 @@ package containers
 
 import (
 	"bufio"
-	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -25,15 +24,13 @@ func TestDockerNetworks(t *testing.T) {
 		createNetwork := []string{"docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", smallBlock}
 		createWithRouter := slices.Concat(createNetwork, []string{"--aux-address", "router=" + routerAddress})
 
-		t.Log("a refused network leaves the auxiliary address of the first reserved")
+		t.Log("an auxiliary address is a reservation, which outlasts a refused network")
 		runCommand(t, slices.Concat(createWithRouter, []string{"pods"})...)
-		expected := host.listAllocations()
-		require.Equal(t, []string{routerAddress}, slices.Collect(maps.Values(expected)))
 		require.Error(t, newCommand(slices.Concat(createWithRouter, []string{"second"})...).Run())
-		require.Equal(t, expected, host.listAllocations())
+		require.Contains(t, host.runRinglet("reservations"), routerAddress)
 		output, err := newCommand("docker", "run", "--rm", "--network", "pods", "--ip", routerAddress, imageName, "sleep", "0").CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "in use")
+		require.Contains(t, string(output), "reserved")
 
 		t.Log("a retry without a body gets its true cause")
 		host.stop(syscall.SIGTERM)

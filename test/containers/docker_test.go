@@ -31,7 +31,7 @@ func TestDocker(t *testing.T) {
 		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName)
 		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
 		expected := host.listAllocations()
-		require.ElementsMatch(t, []string{address, "10.40.0.1"}, slices.Collect(maps.Values(expected)))
+		require.ElementsMatch(t, []string{address}, slices.Collect(maps.Values(expected)))
 		output, err = newCommand("docker", "run", "--rm", "--network", "pods", "--ip", address, imageName, "sleep", "0").CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), "in use")

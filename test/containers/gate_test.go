@@ -168,6 +168,8 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		startContainerd(t)
 		dockerd := startDockerd(t)
 		runCommand(t, "docker", "load", "--input", imageArchive)
+		// At cluster version 1, an auxiliary address is such an allocation.
+		host.runRinglet("allocate", "docker/auxiliary", "--address", "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		run := []string{"docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName}
 		loseRelease := func(id string) {

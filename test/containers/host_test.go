@@ -40,6 +40,12 @@ func startSingleHost(t testing.TB, cidr string, flags ...string) *host {
 
 // startHost starts a daemon as the argument of the command wrapper.
 func startHost(t testing.TB, wrapper []string, flags ...string) *host {
+	started := newHost(t, wrapper, flags...)
+	started.start()
+	return started
+}
+
+func newHost(t testing.TB, wrapper []string, flags ...string) *host {
 	directory, err := os.MkdirTemp("", "ringlet-host")
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
@@ -49,9 +55,12 @@ func startHost(t testing.TB, wrapper []string, flags ...string) *host {
 		// Concurrent tests share the machine's namespaces, and use the same block.
 		started.arguments = append(started.arguments, "--scan", "off")
 	}
-	started.process = startProcess(t, started.arguments...)
-	waitUntil(t, "the daemon answers", func() bool { return started.getState() != "" })
 	return started
+}
+
+func (h *host) start() {
+	h.process = startProcess(h.t, h.arguments...)
+	waitUntil(h.t, "the daemon answers", func() bool { return h.getState() != "" })
 }
 
 func getKeyPath() string { return filepath.Join(binaryDirectory, "cluster.key") }

@@ -27,7 +27,7 @@ const (
 type routedHost struct {
 	*host
 	namespace                     netnstest.Namespace
-	address                       string
+	address, site                 string
 	containerID, containerAddress string
 }
 
@@ -204,6 +204,12 @@ func startRoutedCluster(t *testing.T, flags ...string) []*routedHost {
 }
 
 func startRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
+	started := newRoutedHost(t, number, slices.Concat(flags, []string{"--scan", "peers"})...)
+	started.start()
+	return started
+}
+
+func newRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	name := fmt.Sprint("host", number)
 	started := &routedHost{namespace: netnstest.Create(t, "/run", name), address: fmt.Sprint("192.0.2.1", number)}
 	started.namespace.Run("ip", "link", "add", "uplink", "up", "type", "veth", "peer", "name", name, "netns", "1")
@@ -211,7 +217,7 @@ func startRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	started.namespace.Run("ip", "link", "set", "lo", "up")
 	started.namespace.Run("ip", "address", "add", started.address+"/24", "dev", "uplink")
 	started.namespace.Run("ip", "route", "add", "default", "via", routerAddress)
-	started.host = startHost(t, started.namespace.Command().Args, slices.Concat(flags, []string{"--scan", "peers", "--name", name, "--listen", started.address + ":6790"})...)
+	started.host = newHost(t, started.namespace.Command().Args, slices.Concat(flags, []string{"--name", name, "--listen", started.address + ":6790"})...)
 	return started
 }
 

@@ -120,7 +120,7 @@ func (r *replay) applyEvent(event trace.Event) error {
 			break
 		}
 		if offset, isClaim := r.cluster.Block.ToOffset(event.Address); isClaim {
-			r.containers[event.Container] = r.trackContainer(&container{host: target, call: target.Claim(offset)}, false)
+			r.containers[event.Container] = r.trackContainer(&container{host: target, call: target.Import(offset)}, false)
 		} else {
 			r.containers[event.Container] = r.startContainer(target, r.isMeasuring && target.isResponsive())
 		}

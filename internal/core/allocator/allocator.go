@@ -81,7 +81,9 @@ type Allocator struct {
 	// subset of owned unless Revoke has been called.
 	owned, held block.Set
 	// unavailable holds the reserved and the static addresses of the plan, which are never in free.
-	unavailable     block.Set
+	unavailable block.Set
+	// static holds the static addresses of the plan, and pinned the owned ones whose latest holder requested them.
+	static, pinned  block.Set
 	free            freeList
 	packing         packing
 	lastSequence    uint64
@@ -136,7 +138,7 @@ func (a *Allocator) CloseIfEmpty() int {
 }
 
 // Allocate returns the address that id holds, assigning one if it holds none:
-// one whose reuse delay has ended, or else the least recently released.
+// one whose reuse delay has ended, or else the least recently released, or else a pinned one.
 func (a *Allocator) Allocate(id string) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -152,6 +154,25 @@ func (a *Allocator) Allocate(id string) (Allocation, error) {
 		return Allocation{}, ErrNoSpace
 	}
 	return a.createAllocation(id, offset), nil
+}
+
+// AllocateIn is Allocate for a caller that can use only the addresses of allowed.
+func (a *Allocator) AllocateIn(id string, allowed *block.Set) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if existing := a.byID[id]; existing != nil {
+		return a.markRequested(existing), nil
+	}
+	if a.mode != Open {
+		return Allocation{}, ErrNotReady
+	}
+	if offset, found := a.free.selectNextIn(allowed, a.loop.Now()); found {
+		return a.createAllocation(id, offset), nil
+	}
+	if a.gated.offsets.Intersects(&allowed.Bitmap) {
+		return Allocation{}, fmt.Errorf("%w, and has a released one, but %w while an interface may have it", ErrNoSpace, ErrGated)
+	}
+	return Allocation{}, ErrNoSpace
 }
 
 // Claim assigns the address at offset to id. It ignores the reuse delay.
@@ -232,6 +253,7 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence}
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
+	a.pinned.Remove(offset)
 	a.gated.removeOffset(offset)
 	a.free.removeOffset(offset)
 	return a.markRequested(allocation)
@@ -251,7 +273,11 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 
 // freeOffset starts the reuse delay of an address that is on no interface.
 func (a *Allocator) freeOffset(offset block.Offset) {
-	if a.owned.Contains(offset) && !a.unavailable.Contains(offset) {
+	switch {
+	case !a.owned.Contains(offset) || a.unavailable.Contains(offset):
+	case a.pinned.Contains(offset):
+		a.free.pinned.Add(offset)
+	default:
 		a.releasedAt = a.loop.Now()
 		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)
 	}

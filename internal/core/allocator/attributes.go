@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 )
@@ -15,6 +16,8 @@ const (
 	entryAttributes = env.AttributeEntries + iota
 	// entryBoot is the Boot of all later allocations, in 8 bytes, little-endian.
 	entryBoot
+	// entryPin is an offset that is pinned until its next entryAssign or entryDisown.
+	entryPin
 )
 
 const bootBytes = 8
@@ -64,7 +67,7 @@ func (a *Allocator) SetBoot(boot Boot) {
 	}
 }
 
-// SaveAttributes makes the boot and all attributes durable from now on. Until then
+// SaveAttributes makes the boot, the pins and all attributes durable from now on. Until then
 // a restart forgets them, so that a daemon of cluster version 1 can still open the log.
 func (a *Allocator) SaveAttributes() {
 	a.mutex.Lock()
@@ -73,7 +76,7 @@ func (a *Allocator) SaveAttributes() {
 		a.savesAttributes = true
 		allocations := a.copyAllocations()
 		sortByOffset(allocations)
-		emitAttributes(a.boot, allocations, a.appendEntry)
+		emitAttributes(a.boot, allocations, a.pinned.ToArray(), a.appendEntry)
 	}
 }
 
@@ -125,6 +128,10 @@ func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error 
 		a.applyBoot(Boot(binary.LittleEndian.Uint64(payload)))
 		return nil
 	}
+	if kind == entryPin && len(payload) == offsetBytes && a.owned.Contains(binary.LittleEndian.Uint32(payload)) {
+		a.applyPin(binary.LittleEndian.Uint32(payload))
+		return nil
+	}
 	if kind == entryAttributes && len(payload) > offsetBytes {
 		if existing := a.byOffset[binary.LittleEndian.Uint32(payload)]; existing != nil {
 			var stored storedAttributes
@@ -152,8 +159,11 @@ func encodeAttributes(buffer []byte, allocation *Allocation) []byte {
 }
 
 // emitAttributes emits the entries that follow the assignments of allocations.
-func emitAttributes(boot Boot, allocations []Allocation, emit env.Emit) {
+func emitAttributes(boot Boot, allocations []Allocation, pinned []block.Offset, emit env.Emit) {
 	emit(entryBoot, encodeBoot(nil, boot))
+	for _, offset := range pinned {
+		emit(entryPin, encodeOffset(nil, offset))
+	}
 	for _, allocation := range allocations {
 		if allocation.Boot != boot || allocation.Attributes != (Attributes{}) {
 			emit(entryAttributes, encodeAttributes(nil, &allocation))

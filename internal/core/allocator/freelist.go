@@ -4,13 +4,16 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"ringlet/internal/core/block"
 )
 
 // freeList holds the owned, unreserved addresses that no container holds.
 type freeList struct {
-	// ready holds the addresses whose reuse delay has ended, delayed the others.
-	ready, delayed block.Set
+	// ready holds the addresses whose reuse delay has ended, and delayed those for which it has not.
+	// Neither has the pinned addresses, which are used last.
+	ready, delayed, pinned block.Set
 	// queue holds a delayedAddress for each member of delayed, oldest first.
 	queue    list.List
 	elements map[block.Offset]*list.Element
@@ -21,7 +24,7 @@ type delayedAddress struct {
 	readyAt time.Duration
 }
 
-func (f *freeList) count() int { return f.ready.Count() + f.queue.Len() }
+func (f *freeList) count() int { return f.ready.Count() + f.queue.Len() + f.pinned.Count() }
 
 func (f *freeList) addDelayed(offset block.Offset, readyAt time.Duration) {
 	f.removeOffset(offset)
@@ -47,6 +50,7 @@ func (f *freeList) insertDelayed(offsets *block.Set, readyAt time.Duration) {
 
 func (f *freeList) removeOffset(offset block.Offset) {
 	f.ready.Remove(offset)
+	f.pinned.Remove(offset)
 	if f.delayed.CheckedRemove(offset) {
 		f.queue.Remove(f.elements[offset])
 		delete(f.elements, offset)
@@ -55,6 +59,7 @@ func (f *freeList) removeOffset(offset block.Offset) {
 
 func (f *freeList) removeSpan(span block.Span) {
 	f.ready.RemoveSpan(span)
+	f.pinned.RemoveSpan(span)
 	var affected block.Set
 	affected.AddSpan(span)
 	affected.And(&f.delayed.Bitmap)
@@ -69,6 +74,23 @@ func (f *freeList) expireDelays(now time.Duration) {
 		f.removeOffset(oldest.offset)
 		f.ready.Add(oldest.offset)
 	}
+}
+
+// selectNextIn returns the address of allowed to allocate, in the order of Allocate.
+func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Offset, bool) {
+	f.expireDelays(now)
+	if ready := roaring.And(&f.ready.Bitmap, &allowed.Bitmap); !ready.IsEmpty() {
+		return ready.Minimum(), true
+	}
+	for element := f.queue.Front(); element != nil; element = element.Next() {
+		if offset := getDelayedAddress(element).offset; allowed.Contains(offset) {
+			return offset, true
+		}
+	}
+	if pinned := roaring.And(&f.pinned.Bitmap, &allowed.Bitmap); !pinned.IsEmpty() {
+		return pinned.Minimum(), true
+	}
+	return 0, false
 }
 
 func (f *freeList) getOldest() (delayedAddress, bool) {

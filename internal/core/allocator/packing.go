@@ -37,12 +37,14 @@ func (a *Allocator) selectReady(now time.Duration) block.Offset {
 	return block.Offset(a.free.ready.NextValue(a.packing.span.First))
 }
 
-// selectNext returns the address to allocate: a ready one, or else the least recently released.
+// selectNext returns the address to allocate: a ready one, or else the least recently released, or else a pinned one.
 func (a *Allocator) selectNext() (block.Offset, bool) {
 	now := a.loop.Now()
 	if a.free.expireDelays(now); !a.free.ready.IsEmpty() {
 		return a.selectReady(now), true
 	}
-	oldest, found := a.free.getOldest()
-	return oldest.offset, found
+	if oldest, found := a.free.getOldest(); found || a.free.pinned.IsEmpty() {
+		return oldest.offset, found
+	}
+	return a.free.pinned.Minimum(), true
 }

@@ -73,7 +73,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 // Snapshot is a copy of the allocator's durable state.
 type Snapshot struct {
 	owned           []block.Span
-	delayed         []block.Offset
+	delayed, pinned []block.Offset
 	allocations     []Allocation
 	boot            Boot
 	savesAttributes bool
@@ -86,7 +86,8 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	defer a.mutex.Unlock()
 	markCut()
 	a.free.expireDelays(a.loop.Now())
-	return Snapshot{slices.Collect(a.owned.Spans()), append(a.free.delayed.ToArray(), a.gated.offsets.ToArray()...), a.copyAllocations(), a.boot, a.savesAttributes}
+	released := slices.Concat(a.free.delayed.ToArray(), a.free.pinned.ToArray(), a.gated.offsets.ToArray())
+	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes}
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.
@@ -103,6 +104,6 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 		emit(entryAssign, encodeAssignment(buffer, allocation.ID, allocation.Offset))
 	}
 	if s.savesAttributes {
-		emitAttributes(s.boot, s.allocations, emit)
+		emitAttributes(s.boot, s.allocations, s.pinned, emit)
 	}
 }

@@ -17,7 +17,7 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	defer a.mutex.Unlock()
 	returned := a.unavailable.Copy()
 	a.plan.Store(plan)
-	a.unavailable = *unavailable
+	a.unavailable, a.static = *unavailable, *static
 	for span := range unavailable.Spans() {
 		a.free.removeSpan(span)
 	}

@@ -61,6 +61,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 
 func (a *Allocator) applyDisown(span block.Span) {
 	a.owned.RemoveSpan(span)
+	a.pinned.RemoveSpan(span)
 	a.free.removeSpan(span)
 }
 
@@ -74,8 +75,12 @@ type Space struct {
 	Gated *block.Set
 	// Ready holds the free addresses whose reuse delay has ended.
 	Ready *block.Set
-	// Delayed holds the other free addresses.
+	// Delayed holds the free addresses in their reuse delay.
 	Delayed *block.Set
+	// Pinned holds the other free addresses, whose latest holder requested them.
+	Pinned *block.Set
+	// Static holds the owned addresses of static reservations, which are never free.
+	Static *block.Set
 }
 
 // CopySpace returns the current address sets.
@@ -86,7 +91,9 @@ func (a *Allocator) CopySpace() Space {
 	held, gated := a.held.Copy(), a.gated.offsets.Copy()
 	gated.And(&a.owned.Bitmap)
 	held.Or(&gated.Bitmap)
-	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy()}
+	static := a.static.Copy()
+	static.And(&a.owned.Bitmap)
+	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.pinned.Copy(), static}
 }
 
 // CountOwned returns how many addresses of span the host has adopted.
@@ -102,6 +109,8 @@ type Counts struct {
 	Owned, Free, Held int
 	// Ready counts the free addresses whose reuse delay has ended.
 	Ready int
+	// Pinned counts the free addresses that are used last.
+	Pinned int
 	// Gated addresses are neither Free nor Held.
 	Gated int
 	// Created is the number of allocations made since the process started.
@@ -113,7 +122,7 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
+	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
 }
 
 // LastReleaseTime returns the loop time at which a release, or its replay from

@@ -20,6 +20,9 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", len(request.Addresses), maxBatchSize)); err != nil {
 		return err
 	}
+	if o.host.State.Genesis() == nil {
+		return nil // A host without a cluster owns nothing, and lacks the added blocks.
+	}
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}

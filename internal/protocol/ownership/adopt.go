@@ -10,7 +10,7 @@ import (
 )
 
 func (o *Ownership) handleChange(change replica.Change) {
-	if change.Plan != nil {
+	if change.Plan != nil || change.Genesis != nil {
 		o.local.SetPlan(o.state.Plan())
 	}
 	o.recordConflicts(change.Conflicts)

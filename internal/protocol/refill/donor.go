@@ -25,7 +25,7 @@ func (d *donor) buildInventory() inventory {
 	if d.sender.CanGive() {
 		freeCount := counts.Free - d.sender.CollectQueued().Count()
 		current.AvailableCount = max(0, freeCount-d.demand.rates.predictCount(urgentLeadTime))
-		current.SpareCount = max(0, freeCount-retainedCount)
+		current.SpareCount = max(0, freeCount-counts.Pinned-retainedCount)
 		current.ReadyCount, current.MaxSpareCount = min(current.SpareCount, counts.Ready), current.SpareCount
 	}
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {

@@ -57,7 +57,7 @@ func TestRestartedHostIsCountedAgain(t *testing.T) {
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 4, 3, 1)
 	for offset := block.Offset(5); offset < 4090; offset += 10 {
-		cluster.Hosts[cluster.Random.IntN(8)].Claim(offset)
+		cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
 	}
 	cluster.RunFor(2 * time.Second)
 	state := cluster.Hosts[0].Node.Replica.Ring()

@@ -20,10 +20,14 @@ const (
 )
 
 // selectOffsets chooses at least minCount and at most maxCount free addresses for
-// recipient, as few CIDRs, oldest first. It leaves out excluded.
+// recipient, as few CIDRs, oldest first. It leaves out excluded, and takes pinned
+// addresses only to reach minCount.
 func selectOffsets(host *transfer.Host, excluded *block.Set, recipient hostid.ID, maxCount, minCount int) *block.Set {
 	space := host.Allocator.CopySpace()
 	candidates := collectOldest(space.Ready, host.Allocator.ListDelays(), excluded, max(minCount, (maxCount+1)/2))
+	space.Pinned.AndNot(&excluded.Bitmap)
+	pinned := space.Pinned.ToArray()
+	candidates.AddMany(pinned[len(pinned)-min(len(pinned), max(0, minCount-candidates.Count())):])
 	isNextToRecipient := func(span block.Span) bool { return slices.Contains(host.ListAdjacentOwners(span), recipient) }
 	return selectParts(listFreeCIDRs(candidates, space.Owned, isNextToRecipient), maxCount, minCount)
 }

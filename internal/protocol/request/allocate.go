@@ -20,6 +20,8 @@ type Allocation struct {
 	Offset  block.Offset
 	// IsConfigured states that the interface that has the address at Offset is the one of ID.
 	IsConfigured bool
+	// Allowed, if not nil, limits a request that is no claim. Peers are not asked for such an address.
+	Allowed *block.Set
 	allocator.Attributes
 	// Caller may be nil.
 	Caller Caller
@@ -69,9 +71,12 @@ func (c *allocationCall) assignAddress(err error) {
 		err = ErrDisconnected
 	default:
 		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
-			if c.IsClaim {
+			switch {
+			case c.IsClaim:
 				allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
-			} else {
+			case c.Allowed != nil:
+				allocation, err = c.path.node.Allocator.AllocateIn(c.ID, c.Allowed)
+			default:
 				allocation, err = c.path.node.Allocator.Allocate(c.ID)
 			}
 			return err
@@ -80,7 +85,7 @@ func (c *allocationCall) assignAddress(err error) {
 	if c.retryAfterScan(err) {
 		return
 	}
-	if node.NeedsEnqueue(err) {
+	if node.NeedsEnqueue(err) && c.Allowed == nil {
 		c.awaitSpace(err)
 	} else {
 		c.syncAllocation(allocation, err)
@@ -125,6 +130,10 @@ func (c *allocationCall) awaitSpace(localErr error) {
 func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err error) {
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
+	}
+	// An imported container did not choose its address.
+	if err == nil && c.IsClaim && !c.IsConfigured {
+		allocation = c.path.node.Allocator.PinAddress(allocation)
 	}
 	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {

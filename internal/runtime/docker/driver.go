@@ -31,22 +31,25 @@ const (
 	maxUnnamedPoolCount = 16
 )
 
-// Host is the part of request.Service that a Driver uses.
+// Host is the daemon that a Driver serves.
 type Host interface {
 	Now() time.Duration
 	Plan() *block.Plan
 	Lookup(request.Selector) ([]allocator.Allocation, error)
 	Commit(func(*allocator.Allocator) (sequence uint64, err error)) error
 	Release(id string, caller request.Caller) error
-	// AllocateAddress durably assigns requested to the new container id, or any
-	// address if requested is the zero address.
-	AllocateAddress(id string, requested netip.Addr, caller request.Caller) (netip.Addr, error)
+	Allocate(request.Allocation) (request.Result, error)
+	// ReserveAddress returns once no host allocates address, unless a container has it.
+	ReserveAddress(address netip.Addr) error
+	// ListNetworkIDs returns the Docker networks that may use this driver.
+	ListNetworkIDs() ([]string, error)
 }
 
-// Driver serves the first block of the plan as one pool.
+// Driver serves blocks of the plan, and its IPv6 prefix, as pools.
 type Driver struct {
-	host     Host
-	releases releaseState
+	host      Host
+	releases  releaseState
+	creations creationState
 
 	mutex            sync.Mutex
 	unnamedPoolCount int
@@ -55,13 +58,13 @@ type Driver struct {
 // NewDriver returns a driver that expects a release for each Docker allocation of host.
 func NewDriver(host Host) *Driver {
 	driver := &Driver{host: host}
-	driver.releases.expectedIDs, driver.releases.deferred = map[netip.Addr]string{}, map[netip.Addr]chan struct{}{}
+	driver.releases.expectedIDs, driver.releases.deferred = map[block.Offset]string{}, map[block.Offset]chan struct{}{}
 	// Unlike Lookup, Commit does not wait for the verification after a reboot.
 	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
 		allocations, _ := local.ListAllocations()
 		for _, allocation := range allocations {
 			if strings.HasPrefix(allocation.ID, IDPrefix) {
-				driver.releases.expectRelease(host.Plan().ToAddress(allocation.Offset), allocation.ID)
+				driver.releases.expectRelease(allocation.Offset, allocation.ID)
 			}
 		}
 		return 0, nil
@@ -69,32 +72,33 @@ func NewDriver(host Host) *Driver {
 	return driver
 }
 
-func (d *Driver) getBlock() *block.Block { return &d.host.Plan().Entries[0].Block }
-
-func (d *Driver) getPoolID() string { return addressSpace + "/" + d.getBlock().Prefix.String() }
-
 func (d *Driver) requestPool(call methodCall) (response, error) {
-	pool := d.getBlock().Prefix.String()
-	switch {
-	case call.V6:
-		return nil, errors.New("ringlet allocates only IPv4 addresses; omit --ipv6")
-	case call.SubPool != "":
-		return nil, fmt.Errorf("ringlet allocates from all of %s; omit --ip-range %s", pool, call.SubPool)
-	case call.Pool != "" && call.Pool != pool:
-		return nil, fmt.Errorf("--subnet is %s, expected the cluster's block %s", call.Pool, pool)
-	case call.Pool == "":
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if d.unnamedPoolCount == maxUnnamedPoolCount {
-			return nil, fmt.Errorf("%s overlaps a route or another network of this host; pass --subnet %[1]s", pool)
-		}
-		d.unnamedPoolCount++
+	plan := d.host.Plan()
+	selected, err := selectPool(plan, call)
+	if err != nil {
+		return nil, err
 	}
-	return response{"PoolID": d.getPoolID(), "Pool": pool}, nil
+	if call.Pool == "" {
+		d.mutex.Lock()
+		isExhausted := d.unnamedPoolCount == maxUnnamedPoolCount
+		d.unnamedPoolCount = min(d.unnamedPoolCount+1, maxUnnamedPoolCount)
+		d.mutex.Unlock()
+		if isExhausted {
+			return nil, fmt.Errorf("%s overlaps a route or another network of this host; pass --subnet %[1]s", selected)
+		}
+	}
+	poolID := addressSpace + "/" + selected.String()
+	// A plan without a deciding domain cannot change, and a daemon of cluster version 1 refuses the suffix.
+	if plan.Domain != 0 && call.Pool != "" {
+		poolID += poolIDSeparator + rand.Text()
+		d.creations.beginCreation(poolID, d.host)
+	}
+	return response{"PoolID": poolID, "Pool": selected.String()}, nil
 }
 
 // releasePool frees no address: every network shares the pool.
-func (d *Driver) releasePool(methodCall) (response, error) {
+func (d *Driver) releasePool(call methodCall) (response, error) {
+	d.creations.endCreation(call.PoolID)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unnamedPoolCount = max(d.unnamedPoolCount-1, 0)
@@ -102,42 +106,47 @@ func (d *Driver) releasePool(methodCall) (response, error) {
 }
 
 func (d *Driver) requestAddress(call methodCall) (response, error) {
-	requested, err := d.parseAddress(call)
-	if err != nil {
-		return nil, err
-	}
-	address, err := d.assignAddress(requested, call)
-	return response{"Address": netip.PrefixFrom(address, d.getBlock().Prefix.Bits())}, err
-}
-
-func (d *Driver) assignAddress(requested netip.Addr, call methodCall) (netip.Addr, error) {
-	if call.Options[requestTypeOption] == gatewayType {
-		gateway := d.getBlock().Gateway
-		if requested.IsValid() && requested != gateway {
-			return gateway, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", requested, gateway)
+	selected, address, err := parseAddress(d.host.Plan(), call)
+	switch {
+	case err != nil:
+	case call.Options[requestTypeOption] == gatewayType:
+		if address.IsValid() && address != selected.gateway {
+			return nil, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", address, selected.gateway)
 		}
-		return gateway, nil
+		address = selected.gateway
+	case address.IsValid() && d.creations.isCreating(call.PoolID, d.host):
+		err = d.host.ReserveAddress(address)
+	default:
+		d.creations.endCreation(call.PoolID)
+		address, err = d.allocateAddress(selected, address, call.caller)
 	}
-	id := IDPrefix + rand.Text()
-	d.releases.awaitDeferred(requested)
-	address, err := d.host.AllocateAddress(id, requested, call.caller)
-	if err == nil {
-		d.releases.expectRelease(address, id)
-	}
-	return address, err
+	return response{"Address": netip.PrefixFrom(address, selected.Bits())}, err
 }
 
-// parseAddress returns the zero address if call names none.
-func (d *Driver) parseAddress(call methodCall) (netip.Addr, error) {
-	if call.PoolID != d.getPoolID() {
-		return netip.Addr{}, fmt.Errorf("PoolID is %q, expected %q; create the network again", call.PoolID, d.getPoolID())
+// allocateAddress assigns requested, or any address of selected if it is the zero address. Docker
+// does not say which requests are for one endpoint, so each family gets its own allocation.
+func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
+	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: caller}
+	if plan := d.host.Plan(); allocation.IsClaim {
+		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
+			return requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())
+		}
+		d.releases.awaitDeferred(allocation.Offset)
+	} else {
+		allocation.Allowed = selected.offsets
 	}
-	if call.Address == "" {
-		return netip.Addr{}, nil
+	result, err := d.host.Allocate(allocation)
+	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {
+		err = fmt.Errorf("%w; this network can use only %s of the cluster's %s: create one whose --subnet is another block, or contains them all",
+			err, selected, d.host.Plan().FormatPrefixes())
 	}
-	address, err := netip.ParseAddr(call.Address)
-	if prefix := d.getBlock().Prefix; err != nil || !prefix.Contains(address) {
-		return netip.Addr{}, fmt.Errorf("%q is not an address in %s", call.Address, prefix)
+	if err != nil {
+		return requested, err
 	}
+	address := selected.convertOffset(d.host.Plan(), result.Offset)
+	if !selected.Contains(address) {
+		return address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
+	}
+	d.releases.expectRelease(result.Offset, allocation.ID)
 	return address, nil
 }

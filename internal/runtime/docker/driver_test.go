@@ -2,13 +2,16 @@ package docker
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/runtime/runtimetest"
 )
 
@@ -26,11 +29,31 @@ func (c caller) IsDisconnected() bool { return c.isDisconnected }
 type fixture struct {
 	*Driver
 	t    *testing.T
-	host *runtimetest.Host
+	host *mockHost
+}
+
+// mockHost lists networkIDs as Docker's networks.
+type mockHost struct {
+	*runtimetest.Host
+	networkIDs []string
+	listErr    error
+}
+
+func (h *mockHost) ListNetworkIDs() ([]string, error) { return h.networkIDs, h.listErr }
+
+func (h *mockHost) ReserveAddress(address netip.Addr) error {
+	return h.changePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, 32)}})
+}
+
+func (h *mockHost) changePlan(change block.Change) error {
+	next, err := h.Plan().Apply(change)
+	next.Domain = 1
+	h.Allocator().SetPlan(next)
+	return err
 }
 
 func newFixture(t *testing.T) fixture {
-	host := runtimetest.NewHost(t)
+	host := &mockHost{Host: runtimetest.NewHost(t)}
 	return fixture{Driver: NewDriver(host), t: t, host: host}
 }
 
@@ -77,7 +100,7 @@ func TestInvalidCallsChangeNothing(t *testing.T) {
 	for _, testCase := range []struct{ method, body, expected string }{
 		{"RequestPool", `{"V6":true}`, "IPv4"},
 		{"RequestPool", `{"Pool":"10.1.0.0/24"}`, "expected the cluster's block 10.32.0.0/24"},
-		{"RequestPool", `{"SubPool":"10.32.0.0/28"}`, "--ip-range"},
+		{"RequestPool", `{"SubPool":"10.32.0.0/28"}`, "reserve --static"},
 		{"RequestAddress", `{"PoolID":"other"}`, "PoolID"},
 		{"RequestAddress", ``, "run the docker command again"},
 		{"RequestPool", ``, "run the docker command again"},
@@ -145,5 +168,54 @@ func TestLateReleaseSparesASlowSuccessor(t *testing.T) {
 		successor, _ := f.host.Allocator().LookupOffset(2)
 		f.host.Allocator().SetAttributes(successor, allocator.Attributes{Namespace: allocator.Namespace{Inode: 1}})
 		require.Zero(t, f.countHeldAfterRelease(0), name)
+	}
+}
+
+// newGrownFixture has the second block 10.32.1.0/30, with one usable address, and IPv6.
+func newGrownFixture(t *testing.T) fixture {
+	f := newFixture(t)
+	added, err := block.New(netip.MustParsePrefix("10.32.1.0/30"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	require.NoError(t, f.host.changePlan(block.Change{AddedBlock: &added}))
+	require.NoError(t, f.host.changePlan(block.Change{IPv6Prefix: netip.MustParsePrefix("fd00::/64")}))
+	f.host.Allocator().Adopt(f.host.Plan().Entries[1].Span())
+	return f
+}
+
+// createNetwork returns a function that requests an address from the pool subnet.
+func (f fixture) createNetwork(subnet string) func(address, options string) reply {
+	created := f.sendCall("RequestPool", fmt.Sprintf(`{"Pool":%q}`, subnet))
+	require.Equal(f.t, subnet, created.Pool, created.Err)
+	return func(address, options string) reply {
+		return f.sendCall("RequestAddress", fmt.Sprintf(`{"PoolID":%q,"Address":%q,"Options":%s}`, created.PoolID, address, options))
+	}
+}
+
+func TestNetworkGetsOnlyAddressesOfItsSubnet(t *testing.T) {
+	f := newGrownFixture(t)
+	second, both, ipv6 := f.createNetwork("10.32.1.0/30"), f.createNetwork("10.32.0.0/23"), f.createNetwork("fd00::/64")
+	require.Equal(t, "10.32.1.1/30", second("", gatewayOptions).Address)
+	require.Equal(t, "10.32.1.2/30", second("", endpointOptions).Address)
+	require.Contains(t, second("", endpointOptions).Err, "can use only 10.32.1.0/30")
+	require.Equal(t, "10.32.0.1/23", both("", gatewayOptions).Address)
+	require.Equal(t, "10.32.0.2/23", both("", endpointOptions).Address)
+	require.Contains(t, both("10.32.1.9", endpointOptions).Err, "outside")
+	require.Equal(t, "fd00::1/64", ipv6("", gatewayOptions).Address)
+	require.Equal(t, "fd00::3/64", ipv6("", endpointOptions).Address)
+	require.Contains(t, ipv6("fd00::2", endpointOptions).Err, "in use")
+}
+
+func TestOnlyAnUnlistedNetworkReservesAnAddress(t *testing.T) {
+	for name, endCreation := range map[string]func(*mockHost){
+		"listed":         func(host *mockHost) { host.networkIDs = []string{"new"} },
+		"listing failed": func(host *mockHost) { host.listErr = errors.New("timeout") },
+	} {
+		f := newGrownFixture(t)
+		requestAddress := f.createNetwork("10.32.0.0/24")
+		require.Equal(t, "10.32.0.9/24", requestAddress("10.32.0.9", endpointOptions).Address, name)
+		require.Empty(t, f.host.ListIDs(), name)
+		require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.9", endpointOptions).Err, "reserved", name)
+		endCreation(f.host)
+		require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "reserved", name)
 	}
 }

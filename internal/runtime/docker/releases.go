@@ -2,12 +2,12 @@ package docker
 
 import (
 	"maps"
-	"net/netip"
 	"strings"
 	"sync"
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
 )
 
@@ -21,51 +21,51 @@ type releaseState struct {
 	mutex sync.Mutex
 	// expectedIDs holds, for each address, the oldest allocation for which Docker
 	// may still send a release.
-	expectedIDs map[netip.Addr]string
+	expectedIDs map[block.Offset]string
 	// deferred holds a channel for each deferred release, which is closed at its end.
-	deferred map[netip.Addr]chan struct{}
+	deferred map[block.Offset]chan struct{}
 }
 
 // expectRelease records that Docker may send a release for id.
-func (s *releaseState) expectRelease(address netip.Addr, id string) {
+func (s *releaseState) expectRelease(offset block.Offset, id string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.expectedIDs[address] == "" {
-		s.expectedIDs[address] = id
+	if s.expectedIDs[offset] == "" {
+		s.expectedIDs[offset] = id
 	}
 }
 
-// consumeRelease records a release of address, and reports whether it can be
+// consumeRelease records a release of offset, and reports whether it can be
 // that of another allocation than holderID.
-func (s *releaseState) consumeRelease(address netip.Addr, holderID string) (isAmbiguous bool) {
+func (s *releaseState) consumeRelease(offset block.Offset, holderID string) (isAmbiguous bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	expectedID := s.expectedIDs[address]
-	delete(s.expectedIDs, address)
+	expectedID := s.expectedIDs[offset]
+	delete(s.expectedIDs, offset)
 	return expectedID != holderID
 }
 
-// deferRelease calls release after delay, unless a release of address is deferred already.
-func (s *releaseState) deferRelease(address netip.Addr, delay time.Duration, release func()) {
+// deferRelease calls release after delay, unless a release of offset is deferred already.
+func (s *releaseState) deferRelease(offset block.Offset, delay time.Duration, release func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.deferred[address] != nil {
+	if s.deferred[offset] != nil {
 		return
 	}
-	s.deferred[address] = make(chan struct{})
+	s.deferred[offset] = make(chan struct{})
 	time.AfterFunc(delay, func() {
 		release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		close(s.deferred[address])
-		delete(s.deferred, address)
+		close(s.deferred[offset])
+		delete(s.deferred, offset)
 	})
 }
 
 // awaitDeferred lets a container with a static address restart at once.
-func (s *releaseState) awaitDeferred(address netip.Addr) {
+func (s *releaseState) awaitDeferred(offset block.Offset) {
 	s.mutex.Lock()
-	finished := s.deferred[address]
+	finished := s.deferred[offset]
 	s.mutex.Unlock()
 	if finished != nil {
 		<-finished
@@ -85,7 +85,7 @@ func (d *Driver) AwaitReleases() {
 // releaseAddress ignores the gateway, a free address and an address of another origin.
 // Collection frees a holder whose release is ambiguous, or is deferred at a crash.
 func (d *Driver) releaseAddress(call methodCall) (response, error) {
-	address, err := d.parseAddress(call)
+	_, address, err := parseAddress(d.host.Plan(), call)
 	offset, isInside := d.host.Plan().ToOffset(address)
 	if !isInside {
 		return response{}, err
@@ -95,17 +95,17 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 		return nil, err
 	}
 	holder := append(holders, allocator.Allocation{})[0]
-	isAmbiguous := d.releases.consumeRelease(address, holder.ID)
+	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
 	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
 	case !strings.HasPrefix(holder.ID, IDPrefix):
 		return response{}, nil
 	case holder.Namespace.IsKnown() || delay <= 0 && !isAmbiguous:
 		err = d.host.Release(holder.ID, nil)
 	case !isAmbiguous:
-		d.releases.deferRelease(address, delay, func() { _ = d.host.Release(holder.ID, nil) })
+		d.releases.deferRelease(offset, delay, func() { _ = d.host.Release(holder.ID, nil) })
 	}
 	if err != nil || call.caller.IsDisconnected() {
-		d.releases.expectRelease(address, holder.ID)
+		d.releases.expectRelease(offset, holder.ID)
 	}
 	return response{}, err
 }

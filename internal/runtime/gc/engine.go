@@ -18,13 +18,13 @@ func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) 
 
 // dockerNetwork is the part of a network's description that names addresses.
 type dockerNetwork struct {
-	Scope string
-	IPAM  struct {
+	ID, Scope string
+	IPAM      struct {
 		Driver string
 		Config []struct{ AuxiliaryAddresses map[string]string }
 	}
 	// Containers also has the endpoints that belong to no container.
-	Containers map[string]struct{ IPv4Address, Name string }
+	Containers map[string]struct{ IPv4Address, IPv6Address, Name string }
 }
 
 // listDockerAddresses returns the endpoint and auxiliary addresses of every network
@@ -50,6 +50,25 @@ func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.A
 	return names, nil
 }
 
+// ListDockerNetworkIDs returns the networks that do not use Docker's own allocator. It fails
+// if one is a Swarm's, which Docker lists before it requests the network's pool.
+func ListDockerNetworkIDs(ctx context.Context, socketPath string) (ids []string, _ error) {
+	var networks []dockerNetwork
+	if err := getJSON(ctx, runtimeSocket(socketPath), "/networks", &networks); err != nil {
+		return nil, err
+	}
+	for _, network := range networks {
+		switch {
+		case network.IPAM.Driver == "default" || network.IPAM.Driver == "":
+		case network.Scope == "swarm":
+			return nil, fmt.Errorf("the network %q belongs to a Swarm", network.ID)
+		default:
+			ids = append(ids, network.ID)
+		}
+	}
+	return ids, nil
+}
+
 func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {
 	// A Swarm network has null for its endpoints.
 	if n.IPAM.Driver == "default" || n.Scope == "swarm" && n.Containers == nil {
@@ -65,8 +84,10 @@ func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {
 		}
 	}
 	for _, endpoint := range n.Containers {
-		if text, _, _ := strings.Cut(endpoint.IPv4Address, "/"); text != "" {
-			nameByText[text] = endpoint.Name
+		for _, prefix := range []string{endpoint.IPv4Address, endpoint.IPv6Address} {
+			if text, _, _ := strings.Cut(prefix, "/"); text != "" {
+				nameByText[text] = endpoint.Name
+			}
 		}
 	}
 	for text, name := range nameByText {

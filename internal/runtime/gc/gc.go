@@ -19,9 +19,10 @@ const DefaultInterval = time.Minute
 
 // Candidate is an allocation as it was before the live set was read.
 type Candidate struct {
-	ID       string     `json:"id"`
-	Address  netip.Addr `json:"address"`
-	Revision uint64     `json:"revision"`
+	ID          string     `json:"id"`
+	Address     netip.Addr `json:"address"`
+	IPv6Address netip.Addr `json:"ipv6_address,omitzero"`
+	Revision    uint64     `json:"revision"`
 	// Age is the time since the latest request for the ID, or since the daemon started.
 	Age time.Duration `json:"age_ns"`
 	// IsInUse means that the address is on an interface, or that its container's namespace exists.

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"net/netip"
 
 	"ringlet/internal/api"
@@ -15,7 +16,7 @@ func (s *LocalStore) recordNames(candidates []Candidate, names map[netip.Addr]st
 	}
 	return s.host.Commit(func(local *allocator.Allocator) (sequence uint64, _ error) {
 		for _, candidate := range candidates {
-			name := names[candidate.Address]
+			name := cmp.Or(names[candidate.Address], names[candidate.IPv6Address])
 			allocation, isHeld := local.LookupID(candidate.ID)
 			if isHeld && allocation.Name != name && api.ValidateText("name", name, api.MaxAttributeBytes) == nil {
 				sequence = max(sequence, local.SetName(allocation.ID, name))

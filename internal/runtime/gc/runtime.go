@@ -24,6 +24,9 @@ const (
 	runtimeIDLength = 64
 )
 
+// DefaultDockerSocket is the path of the Docker engine's API.
+const DefaultDockerSocket = "/run/docker.sock"
+
 // NewRuntimeSource returns the source for runtime, which is cri, docker or
 // podman. An empty socketPath selects the runtime's default. networks names the
 // CNI networks that only this runtime uses.
@@ -35,7 +38,7 @@ func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, er
 		if len(networks) > 0 {
 			return nil, errors.New("the runtime docker does not use CNI networks, so name none")
 		}
-		return dockerSource{socket: cmp.Or(socket, "/run/docker.sock")}, nil
+		return dockerSource{socket: cmp.Or(socket, DefaultDockerSocket)}, nil
 	case "cri":
 		source.socket, source.listIDs = cmp.Or(socket, "/run/containerd/containerd.sock"), listSandboxIDs
 	case "podman":
@@ -114,7 +117,8 @@ func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 	}
 	return LiveSet{Names: names, Contains: func(candidate Candidate) bool {
 		_, isListed := names[candidate.Address]
-		return isListed
+		_, isIPv6Listed := names[candidate.IPv6Address]
+		return isListed || isIPv6Listed
 	}}, nil
 }
 

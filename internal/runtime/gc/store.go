@@ -65,7 +65,11 @@ func (s *LocalStore) ListCandidates(context.Context) (Batch, error) {
 }
 
 func (s *LocalStore) describeAllocation(allocation allocator.Allocation, now time.Duration) Candidate {
-	return Candidate{ID: allocation.ID, Address: s.host.Plan().ToAddress(allocation.Offset), Revision: allocation.Revision, Age: now - allocation.RequestedAt}
+	plan := s.host.Plan()
+	return Candidate{
+		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), IPv6Address: plan.ToIPv6Address(allocation.Offset),
+		Revision: allocation.Revision, Age: now - allocation.RequestedAt,
+	}
 }
 
 // inspectAllocations compares allocations with a new scan. It records the namespace of

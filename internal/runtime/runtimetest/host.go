@@ -24,7 +24,6 @@ type Host struct {
 	SyncError error
 	NextScan  gate.Scan
 
-	addresses        block.Block
 	allocator        *allocator.Allocator
 	now              atomic.Int64
 	appended, synced atomic.Uint64
@@ -34,7 +33,7 @@ type Host struct {
 func NewHost(t testing.TB) *Host {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
-	host := &Host{addresses: addresses}
+	host := &Host{}
 	host.allocator = allocator.New(addresses, 0, host, host)
 	host.allocator.Adopt(block.NewSpan(0, addresses.Size()))
 	host.allocator.SetMode(allocator.Open)
@@ -106,27 +105,25 @@ func (h *Host) Sync(sequence uint64) error {
 // IsDurable reports whether every log entry has been synced.
 func (h *Host) IsDurable() bool { return h.synced.Load() == h.appended.Load() }
 
-// AllocateAddress assigns requested to id, or any address if requested is the zero address.
-func (h *Host) AllocateAddress(id string, requested netip.Addr, _ request.Caller) (netip.Addr, error) {
-	var allocation allocator.Allocation
-	var err error
-	if offset, isClaim := h.addresses.ToOffset(requested); isClaim {
-		allocation, err = h.allocator.Claim(id, offset)
-	} else {
-		allocation, err = h.allocator.Allocate(id)
+// Allocate assigns an address.
+func (h *Host) Allocate(requested request.Allocation) (result request.Result, err error) {
+	switch {
+	case requested.IsClaim:
+		result.Allocation, err = h.allocator.Claim(requested.ID, requested.Offset)
+	case requested.Allowed != nil:
+		result.Allocation, err = h.allocator.AllocateIn(requested.ID, requested.Allowed)
+	default:
+		result.Allocation, err = h.allocator.Allocate(requested.ID)
 	}
-	if err != nil {
-		return netip.Addr{}, err
-	}
-	return h.addresses.ToAddress(allocation.Offset), h.Sync(allocation.Sequence)
+	return result, cmp.Or(err, h.Sync(result.Sequence))
 }
 
 // MustAllocate returns the address of id, assigning one if necessary.
 func (h *Host) MustAllocate(t testing.TB, id string) string {
 	t.Helper()
-	address, err := h.AllocateAddress(id, netip.Addr{}, nil)
+	result, err := h.Allocate(request.Allocation{ID: id})
 	require.NoError(t, err)
-	return address.String()
+	return h.Plan().ToAddress(result.Offset).String()
 }
 
 // ListIDs returns the ID of each allocation, in the order of their addresses.

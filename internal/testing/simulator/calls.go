@@ -92,6 +92,11 @@ func (h *Host) Claim(offset block.Offset) *Call[block.Offset] {
 	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, Offset: offset})
 }
 
+// Import is Claim for a container that already has the address, which is therefore not pinned.
+func (h *Host) Import(offset block.Offset) *Call[block.Offset] {
+	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, IsConfigured: true, Offset: offset})
+}
+
 // AllocateMany starts count containers at once, waits for all replies, and
 // returns how many got an address.
 func (h *Host) AllocateMany(count int) (successCount int) {

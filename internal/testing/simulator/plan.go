@@ -57,7 +57,7 @@ func (h *Host) checkReservations(space allocator.Space) {
 	}
 	unavailable, static := plan.ListUnavailable()
 	unavailable.Or(&static.Bitmap)
-	if unavailable.Intersects(&space.Ready.Bitmap) || unavailable.Intersects(&space.Delayed.Bitmap) {
+	if unavailable.Intersects(&space.Ready.Bitmap) || unavailable.Intersects(&space.Delayed.Bitmap) || unavailable.Intersects(&space.Pinned.Bitmap) {
 		h.cluster.ReportViolation(Uniqueness, "%s may allocate an address that revision %d of the plan reserves", h, plan.Revision)
 	}
 }

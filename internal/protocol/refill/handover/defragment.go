@@ -119,7 +119,8 @@ func (d *Defragmenter) returnFragments(recipients []ownership.Recipient) {
 
 // selectFragments returns the fragments that the host can spare, whole ranges first.
 // It keeps half of its free addresses, and enough that it needs no refill soon.
-// Addresses in their reuse delay show recent demand, so they stay.
+// Addresses in their reuse delay show recent demand, so they stay, as do
+// pinned and static ones, whose containers must be able to restart in a split.
 func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	if !d.sender.CanRequest() || d.policy.IsScarce() {
 		return nil
@@ -130,7 +131,7 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
 		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })
 		for _, span := range spans {
-			if span.Count() > spareCount || space.Held.CountInSpan(span)+space.Delayed.CountInSpan(span) > 0 {
+			if span.Count() > spareCount || space.Held.CountInSpan(span)+space.Delayed.CountInSpan(span)+space.Pinned.CountInSpan(span)+space.Static.CountInSpan(span) > 0 {
 				continue
 			}
 			recipient, found := findRecipient(span)

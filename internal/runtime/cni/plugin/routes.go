@@ -55,7 +55,9 @@ func (c *invocation) selectRoutes(configured []route, assigned assignment) (rout
 	if isDefaultGateway && !defaultRoute.Exists("gw") {
 		defaultRoute.Set("gw", assigned.gateway)
 	}
-	return append(routes, c.encodeRoute(netip.PrefixFrom(assigned.Addr(), allocatedIPv6PrefixLength).Masked()))
+	clusterRoute := c.encodeRoute(netip.PrefixFrom(assigned.Addr(), allocatedIPv6PrefixLength).Masked())
+	clusterRoute.Set("gw", assigned.gateway) // The bridge plugin's CHECK compares it.
+	return append(routes, clusterRoute)
 }
 
 func (c *invocation) encodeRoute(destination netip.Prefix) *fastjson.Value {

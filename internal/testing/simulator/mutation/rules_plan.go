@@ -12,6 +12,8 @@ var planMutations = []Mutation{
 			"return d.replica.Plan().Domain == 0 && d.replica.Version() > replica.Version1 || d.replica.Plan().Domain == d.id &&"}),
 	removeTestedRule("plan-ignores-absent-hosts", planningTests, Edit{"core/epoch/plan.go", "plan == nil || e.AwaitsAbsentHosts():", "plan == nil:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
+	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
+		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {", "a.pinned.CheckedAdd(existing.Offset) && false {"}),
 	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
 	removeTestedRule("reserve-ignores-owners", Test{"test/cluster", "TestReserve"},
 		Edit{"protocol/audit/reservation.go", "\tc.askOwners()\n", "\tdone(0, nil, nil)\n"}),

@@ -123,7 +123,8 @@ type Record struct {
 	// Reply is the result of a request. For a fault, Message is set if it failed.
 	localapi.Reply
 	// Claimed is the specific address that an allocation requested.
-	Claimed netip.Addr `json:"claimed,omitzero"`
+	Claimed      netip.Addr `json:"claimed,omitzero"`
+	IsConfigured bool       `json:"configured,omitempty"`
 	// IsQueued marks a request whose Lag includes a wait for an earlier request
 	// or fault, and so is not the driver's own scheduling lag.
 	IsQueued bool `json:"queued,omitempty"`

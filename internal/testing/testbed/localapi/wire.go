@@ -61,6 +61,11 @@ func AppendAllocation(buffer []byte, id string, address netip.Addr) []byte {
 	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, body)
 }
 
+// AppendImport encodes a request for an address that the container of id already has.
+func AppendImport(buffer []byte, id string, address netip.Addr) []byte {
+	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, fmt.Sprintf(`{"address":%q,"configured":true}`, address.String()))
+}
+
 // AppendRelease encodes a request to free the address of id.
 func AppendRelease(buffer []byte, id string) []byte {
 	return appendRequest(buffer, fasthttp.MethodDelete, allocationsPath, id, "")

@@ -57,10 +57,13 @@ func (c *connection) closeSocket() {
 func (c *connection) sendRequest(request history.Record) bool {
 	c.request, c.isBusy, c.waitTime = request, true, 0
 	c.request.Lag = c.sender.host.driver.clock.now() - request.At
-	if request.Op != trace.Release {
-		c.buffer = localapi.AppendAllocation(c.buffer[:0], request.Container, request.Claimed)
-	} else {
+	switch {
+	case request.Op == trace.Release:
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)
+	case request.IsConfigured:
+		c.buffer = localapi.AppendImport(c.buffer[:0], request.Container, request.Claimed)
+	default:
+		c.buffer = localapi.AppendAllocation(c.buffer[:0], request.Container, request.Claimed)
 	}
 	// A write to a socket that the daemon has closed fails, so it is safe to repeat.
 	isSent := (c.descriptor != closedDescriptor && c.writeBuffer()) || (c.openSocket() == nil && c.writeBuffer())

@@ -99,9 +99,11 @@ type Event struct {
 	Container string       `json:"container,omitempty"`
 	// Address makes an allocate event claim that specific address.
 	Address netip.Addr `json:"address,omitzero"`
-	Site    string     `json:"site,omitempty"`
-	Groups  [][]string `json:"groups,omitempty"`
-	OneWay  bool       `json:"one_way,omitempty"`
+	// IsConfigured claims Address as an import does, so that it may leave the host after its release.
+	IsConfigured bool       `json:"configured,omitempty"`
+	Site         string     `json:"site,omitempty"`
+	Groups       [][]string `json:"groups,omitempty"`
+	OneWay       bool       `json:"one_way,omitempty"`
 	// Arguments are those of a command, such as ["cluster-version", "raise"].
 	Arguments []string `json:"arguments,omitempty"`
 }

@@ -36,7 +36,8 @@ type population struct {
 }
 
 func (g *Generator) emitRequest(op trace.Op, subject container, address netip.Addr) {
-	g.emitEvent(trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address})
+	isConfigured := address.IsValid() && g.parameters.ShouldReleaseFragments
+	g.emitEvent(trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address, IsConfigured: isConfigured})
 }
 
 func (g *Generator) startContainer(target *host, address netip.Addr) container {

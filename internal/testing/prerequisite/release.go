@@ -1,0 +1,35 @@
+package prerequisite
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// releasedCommit is the oldest release from which a fleet must upgrade host by host.
+const releasedCommit = "4aa8a3e"
+
+var buildMutex sync.Mutex
+
+// BuildReleasedExecutable returns the path of the released ringlet, which it builds
+// in parentDirectory unless it is there.
+func BuildReleasedExecutable(t testing.TB, parentDirectory string) string {
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
+	directory := filepath.Join(parentDirectory, releasedCommit)
+	path := filepath.Join(directory, "ringlet")
+	if _, err := os.Stat(path); err == nil {
+		return path
+	}
+	if err := exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run(); err != nil {
+		ReportMissing(t, "needs git, and commit %s in the history: %v", releasedCommit, err)
+	}
+	const script = `mkdir -p "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" && GOFLAGS= go build -C "$1" -trimpath ./cmd/ringlet`
+	output, err := exec.Command("sh", "-c", script, "sh", directory, releasedCommit).CombinedOutput()
+	require.NoError(t, err, "build commit %s: %s", releasedCommit, output)
+	return path
+}
