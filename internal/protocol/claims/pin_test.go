@@ -15,8 +15,8 @@ import (
 const pinTestUsableCount = 256 - 3
 
 // startWithReleasedClaim returns a host that has claimed an offset of its peer, and released it.
-func startWithReleasedClaim(t *testing.T, isReserved bool) (cluster *simulator.Cluster, host, peer *simulator.Host, offset block.Offset) {
-	cluster = refilltest.StartCluster(t, "10.32.0.0/24", 3)
+func startWithReleasedClaim(t *testing.T, cidr string, isReserved bool) (cluster *simulator.Cluster, host, peer *simulator.Host, offset block.Offset) {
+	cluster = refilltest.StartCluster(t, cidr, 3)
 	host, peer = cluster.Hosts[0], cluster.Hosts[1]
 	offset = refilltest.FindLowestFree(peer) + 9
 	if isReserved {
@@ -30,7 +30,7 @@ func startWithReleasedClaim(t *testing.T, isReserved bool) (cluster *simulator.C
 
 func TestStaticAddressRestartsInASplit(t *testing.T) {
 	for _, isReserved := range []bool{false, true} {
-		cluster, host, _, offset := startWithReleasedClaim(t, isReserved)
+		cluster, host, _, offset := startWithReleasedClaim(t, "10.32.0.0/20", isReserved)
 		for _, prepareRestart := range []func(){func() {}, host.Disk.RequestSnapshot} {
 			prepareRestart()
 			cluster.RunFor(time.Second)
@@ -43,7 +43,7 @@ func TestStaticAddressRestartsInASplit(t *testing.T) {
 }
 
 func TestPinnedAddressIsReusedLast(t *testing.T) {
-	cluster, host, _, offset := startWithReleasedClaim(t, false)
+	cluster, host, _, offset := startWithReleasedClaim(t, "10.32.0.0/24", false)
 	cluster.RunFor(time.Hour)
 	cluster.Isolate(host)
 	for range refilltest.CountFree(host) - 1 {
@@ -58,7 +58,7 @@ func TestPinnedAddressIsReusedLast(t *testing.T) {
 }
 
 func TestPinnedAddressIsGivenAwayLast(t *testing.T) {
-	cluster, host, peer, offset := startWithReleasedClaim(t, false)
+	cluster, host, peer, offset := startWithReleasedClaim(t, "10.32.0.0/24", false)
 	cluster.RunFor(time.Hour)
 	for count := range pinTestUsableCount {
 		if host.Node.Allocator.Counts().Pinned == 0 {
