@@ -148,15 +148,16 @@ func TestRestoredDiskImageTakesANewIdentityAndReportsConflicts(t *testing.T) {
 	t.Run("first start killed before it asks a peer", func(t *testing.T) { checkRestoredDiskImage(t, true) })
 }
 
-func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
-	t.Parallel()
+// restoreStaleImage returns a stopped host on whose disk "moved" holds an address
+// that has since gone to a peer.
+func restoreStaleImage(t *testing.T) (host *daemontest.Host, oldIdentity string, moved netip.Addr) {
 	peers := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
-	host := daemontest.NewHost(t, "a-3", testCIDR, peers...)
+	host = daemontest.NewHost(t, "a-3", testCIDR, peers...)
 	disk := crashfs.New(1)
 	host.Config.Storage.FileSystem = disk
 	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
-	oldIdentity := host.Start().WaitUntilServing().HostID
-	moved := host.MustAllocate("moved")
+	oldIdentity = host.Start().WaitUntilServing().HostID
+	moved = host.MustAllocate("moved")
 	host.MustAllocate("unmoved")
 	image := disk.CloneAfterPowerLoss(2)
 	require.NoError(t, host.Release(t.Context(), "moved"))
@@ -170,6 +171,12 @@ func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
 	host.Config.Storage.FileSystem = image
 	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
 	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
+	return host, oldIdentity, moved
+}
+
+func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
+	t.Parallel()
+	host, oldIdentity, moved := restoreStaleImage(t)
 	if isFirstStartKilled {
 		store, _, err := storage.Open(host.Config.Storage)
 		require.NoError(t, err)

@@ -31,3 +31,6 @@ func (d *Daemon) SyncAfterDeadline(id string) error {
 	}
 	return i.syncRequest(allocation.Sequence, time.Now().Add(-time.Second))
 }
+
+// IsStale reports whether a peer has proved the current instance's state stale.
+func (d *Daemon) IsStale() bool { return isClosed(d.current.Load().stale) }

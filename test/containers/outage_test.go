@@ -27,19 +27,29 @@ func TestAddAndCheckSurviveARestartOfTheDaemon(t *testing.T) {
 	host.stop(os.Kill)
 	require.Zero(t, host.callPlugin(pluginCall{command: "CHECK", containerID: "web", fields: `"prevResult": {"ips": [{"address": "` + address + `/12"}]},`}))
 
+	const minWaitDuration = 1500 * time.Millisecond
+	call := pluginCall{command: "ADD", containerID: "during-restart"}
 	var output strings.Builder
-	add := host.newPluginCommand(pluginCall{command: "ADD", containerID: "during-restart"})
+	add := host.newPluginCommand(call)
 	add.Stdout = &output
-	require.NoError(t, add.Start())
 	start := time.Now()
+	require.NoError(t, add.Start())
+	addDurations := make(chan time.Duration, 1)
+	go func() {
+		_ = add.Wait() // The output holds the error.
+		addDurations <- time.Since(start)
+	}()
 	host.restart()
-	restartDuration := time.Since(start)
+	restartDuration, addDuration := time.Since(start), <-addDurations
 	var result pluginResult
-	if err := add.Wait(); err != nil {
-		require.Greater(t, restartDuration, 1500*time.Millisecond, "ADD did not wait for the restart: %s", &output)
-		return
-	}
 	require.NoError(t, json.Unmarshal([]byte(output.String()), &result))
+	if result.Code != 0 {
+		// On a loaded machine the restart can outlast the plugin's deadline.
+		require.Greater(t, min(restartDuration, addDuration), minWaitDuration, "ADD did not wait for the restart: %s", &output)
+		require.Equal(t, 11, result.Code, result.Msg)
+		result = host.callPlugin(call)
+	}
+	require.Len(t, result.IPs, 1, result.Msg)
 	require.Equal(t, host.listAllocations()["cni/pods/during-restart/eth0"]+"/12", result.IPs[0].Address)
 }
 

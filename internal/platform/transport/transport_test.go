@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,6 +125,30 @@ func TestFrameNeverLeavesIfItsBarrierFails(t *testing.T) {
 	client.Send(outbound, []byte("later"), 0)
 	require.ErrorIs(t, client.receiveEvent().cause, errDisk)
 	require.Error(t, server.receiveEvent().cause)
+}
+
+func TestBatchWaitsForTheHighestBarrierOfItsFrames(t *testing.T) {
+	for _, barriers := range [][]uint64{{9, 2, 3}, {2, 9, 3}, {2, 3, 9}} {
+		syncs, resume := make(chan uint64, 8), make(chan struct{})
+		resumeWriter := sync.OnceFunc(func() { close(resume) })
+		client := startHost(t, "127.0.0.1", func(barrier uint64) error {
+			if barrier > 0 {
+				syncs <- barrier
+				<-resume
+			}
+			return nil
+		}, oldKey)
+		t.Cleanup(resumeWriter)
+		outbound, _ := connectHosts(t, client, startHost(t, "127.0.0.1", skipSync, oldKey))
+		// The writer blocks in its first sync, so the later frames form one batch.
+		client.Send(outbound, []byte("first"), 1)
+		require.EqualValues(t, 1, <-syncs)
+		for _, barrier := range barriers {
+			client.Send(outbound, []byte("grant"), barrier)
+		}
+		resumeWriter()
+		require.EqualValues(t, 9, <-syncs, "barriers %v", barriers)
+	}
 }
 
 func TestEitherEndRefusesAnUnknownKey(t *testing.T) {

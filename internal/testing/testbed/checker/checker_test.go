@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -204,6 +205,23 @@ func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
 	}
 }
 
+func TestPartitionExtendsAStateLossOnlyIfItSplitsTheSite(t *testing.T) {
+	for isolated, expected := range map[string]string{"y": "", "remote": "space_return/stranded"} {
+		names := []string{"x", "y", "z", "v", "w", "remote"}
+		b := newHistoryBuilder(names...)
+		b.run.Trace.Hosts[5].Site = "b"
+		others := slices.DeleteFunc(names, func(name string) bool { return name == isolated })
+		b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{others, {isolated}}})
+		b.addFault(trace.WipeDisk, "z", 2)
+		b.addFault(trace.Reboot, "z", 3)
+		b.addServing("z", 4)
+		b.addFault(trace.Leave, "x", 60)
+		b.addFault(trace.Heal, "", 70)
+		delete(b.digests, "x")
+		require.Equal(t, expected, listViolations(b.check(t)), isolated)
+	}
+}
+
 func TestContainerIsCheckedAfterTimedOutRequests(t *testing.T) {
 	sendWhilePaused := func(b *historyBuilder, op trace.Op) {
 		b.addFault(trace.Pause, "x", 1)
@@ -240,6 +258,11 @@ func TestAddressPlan(t *testing.T) {
 		{"address of an added block", "", growAndAllocate(6)},
 		{"address of a block that is added later", "refusal/invented", growAndAllocate(4)},
 		{"added block without an owner", "convergence/coverage", func(b *historyBuilder) { addCommand(b, 5, "block add 10.0.1.0/24") }},
+		{"block without an owner that a second attempt added", "convergence/coverage daemon_health/command", func(b *historyBuilder) {
+			addCommand(b, 4, "block add 10.0.1.0/24")
+			b.records[len(b.records)-1].Message = "no quorum"
+			addCommand(b, 5, "block add 10.0.1.0/24")
+		}},
 		{"allocations before, in and after a reservation", "refusal/reserved", func(b *historyBuilder) {
 			addCommand(b, 5, "reserve 10.0.0.8/29")
 			addCommand(b, 10, "unreserve 10.0.0.8/29")

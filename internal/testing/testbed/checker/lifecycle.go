@@ -144,7 +144,9 @@ func (r *run) extendSilence(h *host, period Interval) Interval {
 	period.Until += suspensionTime
 	silences := slices.Concat(h.down, h.shard.outages)
 	for _, partition := range r.partitions {
-		silences = append(silences, partition.Interval)
+		if r.maySeparateFromVoter(h, &partition) {
+			silences = append(silences, partition.Interval)
+		}
 	}
 	extended := period
 	for _, silence := range silences {
@@ -156,6 +158,25 @@ func (r *run) extendSilence(h *host, period Interval) Interval {
 		}
 	}
 	return extended
+}
+
+// maySeparateFromVoter reports whether partition separates h from a host of its site,
+// or whether that site may have been small enough to borrow a voter from another.
+func (r *run) maySeparateFromVoter(h *host, partition *partitionPeriod) bool {
+	stableCount := 0
+	for _, member := range r.hosts {
+		if member.Site != h.Site {
+			continue
+		}
+		if !partition.IsMutuallyReachable(h.Host, member.Host) {
+			return true
+		}
+		hasJoined := member.starting[0].Until < partition.From
+		if hasJoined && member.leave.Op == "" && len(member.stateLosses) == 0 && !member.wasDown(Interval{0, partition.Until}) {
+			stableCount++
+		}
+	}
+	return stableCount < minVoterCount
 }
 
 // checkDaemonHealth reports crashes, replies that violate the API, and gaps in

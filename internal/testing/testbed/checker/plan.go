@@ -35,7 +35,9 @@ func (r *run) applyCommands() {
 		hasSucceeded := command.Message == ""
 		switch name := command.Arguments[0]; {
 		case name == "block" && slices.Contains(command.Arguments, "add"):
-			if !slices.ContainsFunc(r.blocks, func(known addedBlock) bool { return known.Prefix == prefix }) {
+			if index := slices.IndexFunc(r.blocks, func(known addedBlock) bool { return known.Prefix == prefix }); index >= 0 {
+				r.blocks[index].isConfirmed = r.blocks[index].isConfirmed || hasSucceeded
+			} else {
 				r.blocks = append(r.blocks, addedBlock{prefix, command.Sent() - r.skew, hasSucceeded})
 			}
 		case name == "reserve" && hasSucceeded:

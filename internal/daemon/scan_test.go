@@ -1,0 +1,29 @@
+package daemon
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/protocol/gate"
+)
+
+func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	inside, outside := netip.MustParseAddr("10.32.0.9"), netip.MustParseAddr("10.33.0.7")
+	scan := netns.Scan{Err: errors.New("a namespace is unreadable"), Restriction: "no capability", Namespaces: []netns.Namespace{
+		{Reference: netns.Reference{Inode: 1}, Addresses: []netip.Addr{outside, inside}},
+		{Reference: netns.Reference{Inode: 2}, Addresses: []netip.Addr{inside, inside}},
+	}}
+	namespaces := []allocator.Namespace{{Inode: 1}, {Inode: 2}}
+	require.Equal(t, gate.Scan{
+		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
+		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction,
+	}, convertScan(scan, block.NewPlan(addresses)))
+}

@@ -1,0 +1,19 @@
+package mutation
+
+func init() { Mutations = append(Mutations, daemonMutations...) }
+
+func removeDaemonRule(name, testPattern, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/daemon", testPattern}, Edit{"daemon/" + file, oldText, newText})
+}
+
+// daemonMutations remove the rules that connect the protocol to the platform.
+var daemonMutations = []Mutation{
+	removeTestedRule("batch-uses-first-barrier", Test{"internal/platform/transport", "TestBatchWaits"},
+		Edit{"platform/transport/link.go", "l.barrier = max(l.barrier, barrier)", "if len(l.queue) == 1 { l.barrier = max(l.barrier, barrier) }"}),
+	removeDaemonRule("blocked-host-records-last-alive", "TestSecondReboot", "verification.go",
+		"if progress.Phase != verification.Confirmed {",
+		"i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) }); if progress.Phase != verification.Confirmed {"),
+	removeDaemonRule("shutdown-keeps-stale-state", "TestStaleStateIsSetAside", "daemon.go",
+		"case isClosed(current.stale):", "case isClosed(current.stale) && ctx.Err() == nil:"),
+	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
+}
