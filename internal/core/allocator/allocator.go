@@ -59,6 +59,8 @@ type Allocation struct {
 	// Revision changes whenever the allocation is requested again. It is unique
 	// within a process.
 	Revision uint64
+	// FirstRevision identifies the allocation among the earlier and later ones of its ID.
+	FirstRevision uint64
 	// RequestedAt is the loop time of the latest request, or of the restart.
 	RequestedAt time.Duration
 	// IsNew is true only in the result of the call that created the allocation.
@@ -250,7 +252,7 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	if previous := a.byOffset[offset]; previous != nil {
 		delete(a.byID, previous.ID)
 	}
-	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence}
+	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence, FirstRevision: a.lastRevision + 1}
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
 	a.pinned.Remove(offset)

@@ -30,6 +30,8 @@ type fixture struct {
 	syncs   []pendingSync
 	// lateStarts, if not nil, collects the callbacks of a blocked event loop.
 	lateStarts *[]func()
+	// lateEnds, if not nil, collects the continuations of callers that are not scheduled yet.
+	lateEnds *[]func()
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -59,6 +61,10 @@ func (f *fixture) Sync(sequence uint64, _ time.Duration, done func(error)) {
 }
 
 func (f *fixture) Await(_ time.Duration, start func(finish func()), done func(error)) {
+	if f.lateEnds != nil {
+		start(func() { *f.lateEnds = append(*f.lateEnds, func() { done(nil) }) })
+		return
+	}
 	if f.lateStarts == nil {
 		start(func() { done(nil) })
 		return
@@ -184,6 +190,50 @@ func TestRollbackSparesAReportedAllocation(t *testing.T) {
 		require.Equal(t, newSuccess("web"), later, name)
 		require.True(t, f.isAllocated("web"), name)
 	}
+}
+
+// The first request records its attributes only after a repeated one was acknowledged.
+func TestRollbackSparesAReportedAllocationWhoseAttributesChange(t *testing.T) {
+	f := newFixture(t)
+	f.lateEnds = new([]func())
+	remote := f.hosts[1].Node.Allocator.CopySpace().Ready.Maximum()
+	first := f.startAllocation(request.Allocation{ID: "web", IsClaim: true, Offset: remote, Attributes: allocator.Attributes{Name: "default/web"}})
+	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return len(*f.lateEnds) > 0 }))
+	repeated := f.startPut("web")
+	f.endAllSyncs()
+	require.Equal(t, newSuccess("web"), repeated)
+	(*f.lateEnds)[0]()
+	f.endSync(errDisk)
+	require.ErrorIs(t, first.Err, errDisk)
+	require.True(t, f.isAllocated("web"))
+}
+
+func TestLookupKeepsAnAllocationWhoseAttributesChange(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("web")
+	list := f.startLookup(request.SelectAll)
+	f.startAllocation(request.Allocation{ID: "existing", Attributes: allocator.Attributes{Name: "default/existing"}})
+	f.endAllSyncs()
+	require.ElementsMatch(t, []string{"existing", "web"}, list.IDs)
+}
+
+func TestFailedRequestsWithDifferentAttributesLeaveNoAllocation(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("web")
+	f.startAllocation(request.Allocation{ID: "web", Attributes: allocator.Attributes{Name: "default/web"}})
+	f.endSync(errDisk)
+	f.endSync(errDisk)
+	require.False(t, f.isAllocated("web"))
+}
+
+func TestLookupOmitsAnAllocationThatWasReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("web")
+	lookup := f.startLookup(request.SelectID("web"))
+	f.endSync(errDisk)
+	f.startPut("web")
+	f.endSync(nil)
+	require.Equal(t, newSuccess(), lookup)
 }
 
 func TestRollbackWaitsForARepeatedRequest(t *testing.T) {

@@ -18,11 +18,11 @@ type rollbackTable struct {
 	lastNumber atomic.Uint64
 }
 
-// rollbackEntry describes the running requests of one ID. An allocation's Sequence
-// distinguishes it from earlier and later ones of the same ID.
+// rollbackEntry describes the running requests of one ID. It names an allocation by its
+// FirstRevision, because a change of attributes raises its Sequence.
 type rollbackEntry struct {
 	requestCount                      int
-	createdSequence, reportedSequence uint64
+	createdRevision, reportedRevision uint64
 	// supersededNumber is the newest request that began before a release of the ID.
 	supersededNumber uint64
 }
@@ -63,18 +63,18 @@ func (t *rollbackTable) endRequest(id string, allocation allocator.Allocation, i
 	defer t.mutex.Unlock()
 	entry := t.byID[id]
 	if allocation.IsNew {
-		entry.createdSequence = max(entry.createdSequence, allocation.Sequence)
+		entry.createdRevision = max(entry.createdRevision, allocation.FirstRevision)
 	}
 	if isReported {
-		entry.reportedSequence = max(entry.reportedSequence, allocation.Sequence)
+		entry.reportedRevision = max(entry.reportedRevision, allocation.FirstRevision)
 	}
 	if entry.requestCount--; entry.requestCount > 0 {
 		t.byID[id] = entry
 		return 0
 	}
 	delete(t.byID, id)
-	if entry.createdSequence > entry.reportedSequence {
-		if current, found := t.local.LookupID(id); found && current.Sequence == entry.createdSequence {
+	if entry.createdRevision > entry.reportedRevision {
+		if current, found := t.local.LookupID(id); found && current.FirstRevision == entry.createdRevision {
 			sequence, _ = t.local.ReleaseIfUnchanged(id, current.Revision)
 		}
 	}
@@ -86,11 +86,11 @@ func (t *rollbackTable) endRequest(id string, allocation allocator.Allocation, i
 func (t *rollbackTable) markReported(allocation allocator.Allocation) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if current, found := t.local.LookupID(allocation.ID); !found || current.Sequence != allocation.Sequence {
+	if current, found := t.local.LookupID(allocation.ID); !found || current.FirstRevision != allocation.FirstRevision {
 		return false
 	}
 	if entry, isRunning := t.byID[allocation.ID]; isRunning {
-		entry.reportedSequence = max(entry.reportedSequence, allocation.Sequence)
+		entry.reportedRevision = max(entry.reportedRevision, allocation.FirstRevision)
 		t.byID[allocation.ID] = entry
 	}
 	return true

@@ -124,6 +124,13 @@ func TestGatewayIsSharedAndNeverAllocated(t *testing.T) {
 	require.Empty(t, f.host.ListIDs())
 }
 
+// The driver would refuse a replayed request as a second claim of its address.
+func TestDriverAsksForNoReplay(t *testing.T) {
+	capabilities, err := newFixture(t).listMethods()["IpamDriver.GetCapabilities"].decodeAndCall(nil, caller{})
+	require.NoError(t, err)
+	require.Equal(t, response{"RequiresMACAddress": false, "RequiresRequestReplay": false}, capabilities)
+}
+
 func TestHeldAddressIsNeverReturnedAgain(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
