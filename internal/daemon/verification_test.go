@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,6 +32,19 @@ func TestSecondRebootDoesNotShortenALongDowntime(t *testing.T) {
 		overview := host.WaitUntil("the end of the verification", func(overview api.Overview) bool { return overview.State != string(node.Verifying) })
 		require.Equal(t, string(node.Unconfirmed), overview.State, "reboot %d", rebootIndex)
 	}
+}
+
+// Without the mirror, a disk that was rolled back in this boot passes every local check.
+func TestStateWithoutAMirrorIsVerifiedAgain(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
+	host := hosts[0]
+	host.Stop()
+	hosts[1].Stop()
+	require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.DataDirectory, daemon.LastAliveFileName)))
+	require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.RuntimeDirectory, "mirror", "state.log")))
+	_, err := host.Start().Allocate(t.Context(), "web", netip.Addr{})
+	daemontest.RequireCode(t, api.NotReady, err)
 }
 
 // The proof of staleness is only in memory, and the next start may reach no peer.

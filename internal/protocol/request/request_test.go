@@ -318,6 +318,26 @@ func TestSpaceThatArrivesAfterTheDeadlineIsNotKept(t *testing.T) {
 	require.False(t, f.isAllocated("web"))
 }
 
+func TestOtherNamespaceGetsAnAddressOnlyAfterACompleteScanWithoutIt(t *testing.T) {
+	f := newFixture(t)
+	existing, _ := f.node.Allocator.LookupID("existing")
+	kernel := &f.hosts[0].Kernel
+	repeatRequest := func() error {
+		outcome := f.startAllocation(request.Allocation{ID: "existing", Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: 1 << 40}}})
+		f.cluster.RunFor(request.Timeout)
+		f.endAllSyncs()
+		require.True(t, outcome.IsDone)
+		return outcome.Err
+	}
+	kernel.Configured.Add(existing.Offset)
+	require.ErrorIs(t, repeatRequest(), allocator.ErrAddressInUse)
+	kernel.FailsScans = true
+	require.ErrorIs(t, repeatRequest(), allocator.ErrNotReady)
+	kernel.FailsScans = false
+	kernel.Configured.Clear()
+	require.NoError(t, repeatRequest())
+}
+
 // restoreStaleImage boots the fixture's host from a disk on which "existing" holds an
 // address that has since gone to another host.
 func (f *fixture) restoreStaleImage(t *testing.T) {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -21,7 +22,8 @@ type Kernel struct {
 
 // scanKernel implements gate.Scanner.
 func (h *Host) scanKernel(done func(gate.Scan)) {
-	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}}
+	own := allocator.Namespace{Inode: math.MaxUint64}
+	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own}
 	if h.Kernel.FailsScans {
 		scan.Err = errors.New("simulated scan failure")
 	} else {

@@ -15,5 +15,7 @@ var daemonMutations = []Mutation{
 		"i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) }); if progress.Phase != verification.Confirmed {"),
 	removeDaemonRule("shutdown-keeps-stale-state", "TestStaleStateIsSetAside", "daemon.go",
 		"case isClosed(current.stale):", "case isClosed(current.stale) && ctx.Err() == nil:"),
+	removeDaemonRule("confirmation-outlives-mirror", "TestStateWithoutAMirror", "verification.go",
+		"outcome != storage.Intact && outcome != storage.RestoredFromMirror", "outcome == storage.Fresh || outcome == storage.StateSetAside"),
 	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
 }

@@ -19,6 +19,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("lookup-ignores-rollback", "lookup.go", "return !p.rollback.markReported(allocation)", "return false"),
 	removeRequestRule("lookup-omits-changed-allocation", "rollback.go", "current.FirstRevision != allocation.FirstRevision", "current.Sequence != allocation.Sequence"),
 	removeRequestRule("lookup-reports-replaced-allocation", "rollback.go", "current.FirstRevision != allocation.FirstRevision", "current.ID != allocation.ID"),
+	removeRequestRule("namespace-check-trusts-partial-scan", "scan.go", "if scan.Err != nil {", "if scan.Err != nil && len(scan.Namespaces) == 0 {"),
 	removeRequestRule("allocate-before-verification", "allocate.go", "p.awaitVerification(call.deadline,", "func(_ any, next func(error)) { next(nil) }(call.deadline,"),
 	removeRequestRule("lookup-before-verification", "lookup.go",
 		"p.awaitVerification(deadline, func", "func(_ any, next func(error)) { next(nil) }(deadline, func"),
