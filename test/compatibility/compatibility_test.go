@@ -111,10 +111,17 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 	var states []hostState
 	require.NoError(t, json.Unmarshal(encoded, &states))
 	for _, expected := range states {
+		for index, member := range expected.Members {
+			// The first release stored the machine ID, but its API omitted it.
+			expected.Members[index].MachineID = "machine-" + member.Name
+		}
 		host := newHost(t, expected.Name, expected.Endpoint)
 		require.NoError(t, os.CopyFS(host.Config.Storage.DataDirectory, os.DirFS(filepath.Join(fixtureDirectory, expected.Name))))
 		require.NoError(t, daemon.AdoptState(host.Config.Storage))
-		host.Start().WaitUntil("the spooled release", func(overview api.Overview) bool {
+		// The downtime is unknown, and no peer runs that could confirm the state.
+		_, err := client.Post[api.Empty](t.Context(), host.Start().Client, api.ConfirmStatePath, nil)
+		require.NoError(t, err)
+		host.WaitUntil("the spooled release", func(overview api.Overview) bool {
 			return overview.AllocationCount <= len(expected.Allocations)
 		})
 		require.Equal(t, expected, getHostState(t, host))

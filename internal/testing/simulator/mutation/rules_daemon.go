@@ -17,5 +17,7 @@ var daemonMutations = []Mutation{
 		"case isClosed(current.stale):", "case isClosed(current.stale) && ctx.Err() == nil:"),
 	removeDaemonRule("confirmation-outlives-mirror", "TestStateWithoutAMirror", "verification.go",
 		"outcome != storage.Intact && outcome != storage.RestoredFromMirror", "outcome == storage.Fresh || outcome == storage.StateSetAside"),
+	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
+		Edit{"daemon/runtimes.go", "|| !isContainer && i.node", "|| i.node"}),
 	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
 }
