@@ -9,8 +9,10 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/node"
 )
 
 func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
@@ -26,4 +28,25 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
 		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction,
 	}, convertScan(scan, block.NewPlan(addresses)))
+}
+
+// The node opens its allocator once the scanner has returned.
+func TestFirstScanEndsBeforeTheScannerReturns(t *testing.T) {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	loop := eventloop.Start()
+	defer loop.Stop()
+	i := &instance{
+		config: &Config{Runtimes: RuntimesConfig{Scan: "peers"}}, loop: loop, lifetime: t.Context(),
+		node: &node.Node{Allocator: allocator.New(addresses, 0, loop, nil)},
+	}
+	scanner, err := i.newScanner()
+	require.NoError(t, err)
+	results := make(chan bool)
+	loop.Post(func() {
+		hasEnded := false
+		scanner(func(gate.Scan) { hasEnded = true })
+		results <- hasEnded
+	})
+	require.True(t, <-results)
 }

@@ -127,6 +127,31 @@ func TestFrameNeverLeavesIfItsBarrierFails(t *testing.T) {
 	require.Error(t, server.receiveEvent().cause)
 }
 
+func TestCloseFlushesNoFrameWhoseBarrierFails(t *testing.T) {
+	isSyncing, resume := make(chan struct{}), make(chan struct{})
+	signalSync := sync.OnceFunc(func() { close(isSyncing) })
+	client := startHost(t, "127.0.0.1", func(barrier uint64) error {
+		if barrier > 1 {
+			return errors.New("disk failed")
+		} else if barrier == 1 {
+			signalSync()
+			<-resume
+		}
+		return nil
+	}, oldKey)
+	server := startHost(t, "127.0.0.1", skipSync, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	// The writer blocks in its first sync, so it finds the grant and the close together.
+	client.Send(outbound, []byte("first"), 1)
+	<-isSyncing
+	client.Send(outbound, []byte("grant"), 2)
+	client.Close(outbound)
+	close(resume)
+	for event := server.receiveEvent(); event.cause == nil; event = server.receiveEvent() {
+		require.Equal(t, "first", string(event.frame))
+	}
+}
+
 func TestBatchWaitsForTheHighestBarrierOfItsFrames(t *testing.T) {
 	for _, barriers := range [][]uint64{{9, 2, 3}, {2, 9, 3}, {2, 3, 9}} {
 		syncs, resume := make(chan uint64, 8), make(chan struct{})

@@ -306,6 +306,24 @@ func checkPausedRelease(t *testing.T, pausedCheckNumber int) {
 	require.True(t, f.isAllocated("existing"))
 }
 
+func TestCollectionSparesAnAllocationThatWasRequestedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.startPut("leaked")
+	candidates, _ := f.node.Allocator.ListAllocations()
+	f.startPut("existing")
+	f.endAllSyncs()
+	var released []allocator.Allocation
+	f.ReleaseUnchanged(candidates, func(allocations []allocator.Allocation, err error) {
+		require.NoError(t, err)
+		released = allocations
+	})
+	require.Empty(t, released, "the reply precedes its sync")
+	f.endAllSyncs()
+	require.Len(t, released, 1)
+	require.True(t, f.isAllocated("existing"))
+	require.False(t, f.isAllocated("leaked"))
+}
+
 func TestSpaceThatArrivesAfterTheDeadlineIsNotKept(t *testing.T) {
 	f := newFixture(t)
 	remote := f.hosts[1].Node.Allocator.CopySpace().Ready.Maximum()

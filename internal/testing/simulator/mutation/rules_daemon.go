@@ -10,6 +10,8 @@ func removeDaemonRule(name, testPattern, file, oldText, newText string) Mutation
 var daemonMutations = []Mutation{
 	removeTestedRule("batch-uses-first-barrier", Test{"internal/platform/transport", "TestBatchWaits"},
 		Edit{"platform/transport/link.go", "l.barrier = max(l.barrier, barrier)", "if len(l.queue) == 1 { l.barrier = max(l.barrier, barrier) }"}),
+	removeTestedRule("close-ignores-failed-sync", Test{"internal/platform/transport", "TestCloseFlushes"},
+		Edit{"platform/transport/link.go", "SyncLog(barrier); err != nil {", "SyncLog(barrier); err != nil && !isDraining {"}),
 	removeDaemonRule("blocked-host-records-last-alive", "TestSecondReboot", "verification.go",
 		"if progress.Phase != verification.Confirmed {",
 		"i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) }); if progress.Phase != verification.Confirmed {"),
@@ -19,5 +21,6 @@ var daemonMutations = []Mutation{
 		"outcome != storage.Intact && outcome != storage.RestoredFromMirror", "outcome == storage.Fresh || outcome == storage.StateSetAside"),
 	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
 		Edit{"daemon/runtimes.go", "|| !isContainer && i.node", "|| i.node"}),
+	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scan.go", "done(readNamespaces())", "requests <- done"),
 	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
 }

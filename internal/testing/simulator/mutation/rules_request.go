@@ -28,6 +28,8 @@ var requestMutations = []Mutation{
 		"p.syncResult(sequence, err, deadline, done)", "p.driver.Sync(sequence, deadline, func(syncErr error) { done(errors.Join(syncErr, err)) })"),
 	removeRequestRule("abandoned-allocation-stays", "allocate.go", "if err == nil && isDisconnected(c.Caller) {", "if false {"),
 	removeRequestRule("abandoned-release-applies", "release.go", "if found && isDisconnected(caller) {", "if false {"),
+	removeRequestRule("collection-ignores-revision", "release.go",
+		"isReleased = local.ReleaseIfUnchanged(allocation.ID, allocation.Revision)", "isReleased = local.Release(allocation.ID)"),
 	removeRequestRule("allocate-after-later-release", "release.go", "supersedeRequests(id, lastNumber)", "supersedeRequests(id, 0*lastNumber)"),
 	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
 		Edit{"daemon/requestdriver.go", "syncRequest(sequence,", "syncRequest(0*sequence,"}),
