@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	totalsInterval  = 50 * time.Millisecond
+	groupInterval = 50 * time.Millisecond
+	// siteInterval is longer, because each site total crosses the links between sites many times.
+	siteInterval    = 150 * time.Millisecond
 	outlookInterval = 200 * time.Millisecond
 )
 
@@ -26,9 +28,9 @@ type totalsExchange struct {
 
 func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
 	e := &totalsExchange{host: host, self: self, sources: sources}
-	e.group = newPublisher(host, totalsInterval, func() []inventory { return []inventory{sources.hosts.sum()} },
+	e.group = newPublisher(host, groupInterval, func() []inventory { return []inventory{sources.hosts.sum()} },
 		func(current []inventory) { e.sendTotals(scopeGroup, current[0], e.listRecipients(scopeGroup)...) })
-	e.site = newPublisher(host, totalsInterval, func() []inventory {
+	e.site = newPublisher(host, siteInterval, func() []inventory {
 		if !canExport() {
 			return []inventory{sources.sumSite().stripOffer()}
 		}
