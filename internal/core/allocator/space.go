@@ -50,10 +50,12 @@ func (a *Allocator) disownSpan(span block.Span) {
 func (a *Allocator) applyAdopt(span block.Span) {
 	var added block.Set
 	added.AddSpan(span)
-	added.AndNot(&a.owned.Bitmap)
-	added.AndNot(&a.held.Bitmap)
-	added.AndNot(&a.gated.offsets.Bitmap)
-	added.AndNot(&a.unavailable.Bitmap)
+	for _, excluded := range []*block.Set{&a.owned, &a.held, &a.gated.offsets, &a.unavailable} {
+		// AndNot copies containers even if it removes nothing.
+		if excluded.CountInSpan(span) > 0 {
+			added.AndNot(&excluded.Bitmap)
+		}
+	}
 	a.free.ready.Or(&added.Bitmap)
 	a.owned.AddSpan(span)
 	a.packing = packing{}

@@ -159,7 +159,7 @@ func (d *demand) predictNextChange() time.Duration {
 	switch {
 	case d.rates.predictCount(time.Second) > 0:
 		return d.host.Now() + 2*burstWindow
-	case counts.Ready < counts.Free || d.rates.countRecent() > 0:
+	case counts.Ready+counts.Pinned < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}
 	return distantFuture

@@ -191,6 +191,16 @@ func TestSiteWithoutQuorumKeepsItsFreeAddresses(t *testing.T) {
 	require.GreaterOrEqual(t, sumFree(), initialCount*9/10)
 }
 
+func TestStalledExportWithholdsNoAddressFromItsSite(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 3, 7)
+	dropMessages(cluster, func(message *simulator.Message) bool { return message.Type == "writeRequest" })
+	for range 400 {
+		cluster.Hosts[0].AllocateNext()
+	}
+	cluster.RunFor(refill.RequestTimeout)
+	requireAllFreeAddresses(t, cluster, cluster.Hosts[3], cluster.Hosts[3:])
+}
+
 func TestJoinerGetsSpaceBeforeItsFirstRequest(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 3)
 	joiners := []*simulator.Host{cluster.AddHost("a"), cluster.AddHost("new-site")}

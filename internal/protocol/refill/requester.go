@@ -56,8 +56,9 @@ type requester struct {
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
 	// orders to a matchmaker.
 	retryAt, urgentRetryAt time.Duration
-	// needsEvent means that no timer is set for retryAt.
-	needsEvent bool
+	// needsEvent suspends the orders that are not urgent until resume, or a change of lastFreeCount.
+	needsEvent    bool
+	lastFreeCount int
 }
 
 func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget,
@@ -76,6 +77,10 @@ func (r *requester) postponeReserve() {
 // time at which it must run again.
 func (r *requester) requestSpace(need shortage) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
+	if need.freeCount != r.lastFreeCount {
+		r.lastFreeCount = need.freeCount
+		r.resume()
+	}
 	r.expireOrders()
 	nextAt := distantFuture
 	if need.missingCount > 0 {
@@ -120,7 +125,7 @@ func (r *requester) sizeOrder(need shortage) order {
 func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 	sized, now := r.sizeOrder(need), r.host.Now()
 	isUrgent := sized.UrgentCount > 0
-	if sized.Count == 0 || !isUrgent && now < r.retryAt && r.needsEvent {
+	if sized.Count == 0 || !isUrgent && r.needsEvent {
 		return distantFuture
 	} else if !isUrgent && now < r.retryAt {
 		return r.retryAt

@@ -15,12 +15,13 @@ const (
 	// Without that evidence, one batch takes at most the free count divided by
 	// trialDivisor, or one address.
 	trialDivisor = 16
-	// stallTimeout is how long a batch may be pending before the host accepts no further export.
+	// stallTimeout is how long a batch may be pending before the host drops the queued
+	// exports, whose addresses it withholds from its own site, and accepts no more.
 	stallTimeout = 500 * time.Millisecond
 	// poolDelay is how long an export waits for others to share its batch.
 	poolDelay = 10 * time.Millisecond
-	// queueTimeout is how long an export waits for its batch.
-	queueTimeout = 5 * time.Second
+	// maxLatency limits what one slow export adds to these.
+	maxLatency = time.Second
 )
 
 // exportQueue writes exports in batches, one batch at a time. An export cannot be
@@ -39,7 +40,6 @@ type queuedExport struct {
 	offsets   *block.Set
 	recipient ownership.Recipient
 	done      func(Grant, bool)
-	expiresAt time.Duration
 }
 
 func newExportQueue(host *Host, transfer func(*block.Set, ownership.Recipient, func(Grant))) *exportQueue {
@@ -48,8 +48,12 @@ func newExportQueue(host *Host, transfer func(*block.Set, ownership.Recipient, f
 	return q
 }
 
+func (q *exportQueue) computeStallTime() time.Duration {
+	return q.startedAt + stallTimeout + 2*q.latency
+}
+
 func (q *exportQueue) isStalled() bool {
-	return q.host.Now()-q.startedAt >= stallTimeout+2*q.latency && len(q.host.Member.PendingExports()) > 0
+	return q.host.Now() >= q.computeStallTime() && len(q.host.Member.PendingExports()) > 0
 }
 
 func (q *exportQueue) collectOffsets() *block.Set {
@@ -61,22 +65,22 @@ func (q *exportQueue) collectOffsets() *block.Set {
 }
 
 func (q *exportQueue) add(offsets *block.Set, recipient ownership.Recipient, done func(Grant, bool)) {
-	q.queued = append(q.queued, &queuedExport{offsets.Copy(), recipient, done, q.host.Now() + queueTimeout})
+	q.queued = append(q.queued, &queuedExport{offsets.Copy(), recipient, done})
 	q.task.ScheduleWithin(poolDelay)
 }
 
 // writeBatch starts its exports in one event, so they share one quorum write.
 func (q *exportQueue) writeBatch() {
-	now, limit := q.host.Now(), 0
+	now, limit, isStalled := q.host.Now(), 0, q.isStalled()
 	if len(q.host.Member.PendingExports()) == 0 {
 		q.startedAt, limit = now, int(q.host.State.Plan().Size())
 		if now >= q.hasQuorumUntil {
 			limit = max(1, q.host.Allocator.Counts().Free/trialDivisor)
 		}
 	}
-	for len(q.queued) > 0 && (limit > 0 || now >= q.queued[0].expiresAt) {
+	for len(q.queued) > 0 && (limit > 0 || isStalled) {
 		export := q.queued[0]
-		if now >= export.expiresAt {
+		if isStalled {
 			export.offsets.Clear()
 		}
 		part := takeHighest(export.offsets, limit)
@@ -88,7 +92,7 @@ func (q *exportQueue) writeBatch() {
 		q.transfer(part, export.recipient, func(grant Grant) {
 			if !grant.IsEmpty() {
 				q.host.Counters.Increment("refill.exports_sent")
-				q.latency = min(q.host.Now()-now, queueTimeout/2)
+				q.latency = min(q.host.Now()-now, maxLatency)
 				q.hasQuorumUntil = q.host.Now() + quorumLifetime + q.latency
 			}
 			if len(q.queued) > 0 {
@@ -100,7 +104,7 @@ func (q *exportQueue) writeBatch() {
 		})
 	}
 	if len(q.queued) > 0 {
-		q.task.ScheduleWithin(q.queued[0].expiresAt - now)
+		q.task.ScheduleWithin(q.computeStallTime() - now)
 	}
 }
 
