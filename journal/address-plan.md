@@ -37,3 +37,38 @@ The model also gave two counterexamples that were its own errors: it let a domai
 ## A block without owners
 
 The plan is logged before the epoch that holds the new block's takeovers, and travels faster. If that epoch is lost with its voters, the block would have no owner. So the rule is not "the deciding epoch divides the new block" but "every round of the deciding domain divides each block that no record covers".
+
+## What a review found
+
+- A repeated `reserve` on a cut-off host succeeded although another host had ended the reservation, because the stale local plan already had it. The confirmation now includes the deciding domain's voters.
+- The check that a block contains no host's address covered only `block add`, and the checks of a joiner and of a foreign cluster only the first block.
+- Docker's driver would have returned an address of the second block with the first one's prefix length.
+
+## IPv6 routes between hosts with IPv4 endpoints
+
+The kernel accepts an IPv6 gateway for an IPv4 route, but not the reverse. These options were compared on paper:
+
+| Option | Outcome |
+|---|---|
+| Derive the peer's link-local address from its MAC address | Wrong under stable privacy addresses, and needs an ARP entry first |
+| Replicate each host's link-local address | A new member field and an epoch for each change |
+| A 6in4 tunnel | An overlay, with a smaller MTU |
+| Each host adds a link-local address that derives from its endpoint | Chosen: no message and no state |
+
+A container on a bridge takes its whole prefix to be on its link. IPv4 solves that with proxy ARP, but proxy NDP works per address. So the plugin adds a /97 route through the gateway. The first version gave that route no explicit gateway, and the bridge plugin's CHECK then failed.
+
+## Two blocks under the standard plugins
+
+`ptp` puts the gateway on each veth, so any number works. `bridge` refuses a second IPv4 address on its bridge, and nothing in an IPAM result avoids that, so the operator must configure such a bridge. `ipMasq` exempts only the container's own block. Reporting a prefix that covers all blocks would also exempt what lies between them, and would not reach running pods. The chart's agent instead installs a source translation to the same address, ahead of the plugins' rules. The daemon does not, because that would turn on connection tracking on hosts that have none.
+
+## Docker's auxiliary addresses
+
+Docker's requests for `--aux-address` and `--ip` are equal. `RequiresMACAddress` would mark the latter, but breaks `ipvlan`. A time limit after the pool request would take a Compose file's first `--ip` for auxiliary, and give a container a router's address. Docker lists a network only after its auxiliary requests, so the driver asks the engine.
+
+## Pins
+
+Pinned addresses count as free, so a full block stays usable from any host, but not as spare. The first test of defragmentation passed without the rule, as its mutation showed: the peer had given the surrounding space to the claimant. The tests and presets that fragment a ring in order to watch it shrink now claim as imports, which do not pin.
+
+## How fast a new block spreads
+
+`ringlet-testbed bench growth --hosts 200`, on one shared 32-core machine with a load average of 60 to 120. From the start of `block add`, the last refusal in any site was answered after 0.58, 1.03 and 0.58 s. The command took 0.15, 0.34 and 0.18 s. No start that began after it was refused.

@@ -82,7 +82,9 @@ type Usage struct {
 
 // UsageCell describes one part of the block.
 type UsageCell struct {
-	First netip.Addr `json:"first"`
+	// StartsAddedBlock marks the first cell of each block but the first.
+	StartsAddedBlock bool       `json:"starts_added_block,omitempty"`
+	First            netip.Addr `json:"first"`
 	// Site owns the largest share of the cell.
 	Site           string `json:"site"`
 	AllocatedCount int    `json:"allocated_count"`

@@ -39,6 +39,7 @@ func (app *application) newBlockAddCommand() *cobra.Command {
 			added.CIDR = prefix
 			return api.PlanChange{AddedBlock: &added}, err
 		})
+	command.Long = command.Short + ".\nA block is permanent. Prepare CNI bridge networks and Docker networks first: see address-plan.md."
 	command.Flags().StringVar(&gateway, "gateway", "", "gateway `IP` of the block (default: the first address after its network address)")
 	command.Flags().StringSliceVar(&exclusions, "exclude", nil, "`CIDR` or address that is never allocated; repeatable")
 	return command

@@ -39,7 +39,7 @@ func printUsageMap(text *printer, usage api.Usage) {
 		return string(siteSymbols[min(slices.Index(sites, site), len(siteSymbols)-1)])
 	}
 
-	for row := range slices.Chunk(usage.Cells, cellsPerRow) {
+	for _, row := range splitRows(usage.Cells) {
 		var cellsText strings.Builder
 		for index, cell := range row {
 			level := drawLevel(cell, usage.CellSize)
@@ -60,6 +60,17 @@ func printUsageMap(text *printer, usage api.Usage) {
 	if len(usage.Unreached) > 0 {
 		text.printLinef("%s did not answer.", formatQuantity(len(usage.Unreached), "host"))
 	}
+}
+
+// splitRows starts a row at each block.
+func splitRows(cells []api.UsageCell) (rows [][]api.UsageCell) {
+	for _, cell := range cells {
+		if len(rows) == 0 || cell.StartsAddedBlock || len(rows[len(rows)-1]) == cellsPerRow {
+			rows = append(rows, nil)
+		}
+		rows[len(rows)-1] = append(rows[len(rows)-1], cell)
+	}
+	return rows
 }
 
 func drawLevel(cell api.UsageCell, cellSize int) string {

@@ -49,6 +49,15 @@ func TestUpgradedFullClusterGrowsDuringASplit(t *testing.T) {
 	f.runCommand(a1, "check")
 }
 
+func TestMapStartsARowAtEachBlock(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1)
+	host := f.FindHost("a1")
+	f.runCommand(host, "block", "add", "10.8.0.0/30")
+	f.runCommand(host, "block", "add", "10.9.0.0/20")
+	require.Regexp(t, `\n10\.8\.0\.0 +A·\n10\.9\.0\.0 +A·+\n10\.9\.2\.0 `, f.runCommand(host, "map"))
+}
+
 func TestInvalidPlanChangeIsRefused(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 2)

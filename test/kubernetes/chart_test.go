@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -35,6 +36,7 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 		{"reset", c.checkReset},
 		{"reinstallation", c.checkReinstallation},
 		{"one cluster per site", c.checkSecondRelease},
+		{"growth and IPv6", c.checkGrowth},
 		{"migration", c.checkMigration},
 	} {
 		startTime := time.Now()
@@ -295,6 +297,34 @@ func (c *cluster) checkSecondRelease() {
 
 	c.runKubectl("delete", "deployment/web")
 	c.requireConsistentAddresses(0)
+}
+
+// The pods are in different blocks and on different nodes, and see each other's own address.
+func (c *cluster) checkGrowth() {
+	c.nodes["a-3"].runCommand("ringlet", "block", "add", "10.64.0.0/24")
+	c.nodes["a-3"].runCommand("ringlet", "block", "enable-ipv6", "fd00:32::/64")
+	for _, node := range c.nodes {
+		node.waitForOutput("fd00:32::/64", "ringlet", "block", "list")
+		node.waitForOutput("10.64.0.0/24", "nft", "list", "table", "ip", "ringlet")
+	}
+	pods := []struct{ name, node, requested string }{{"first", "a-3", "fd00:32::9"}, {"second", "b-3", "10.64.0.9"}}
+	for _, pod := range pods {
+		c.runKubectl("run", pod.name, "--image", "localhost/busybox:test", "--annotations", "ringlet/address="+pod.requested,
+			"--overrides", fmt.Sprintf(`{"spec": {"nodeName": %q}}`, pod.node), "--command", "--", "httpd", "-f", "-v")
+	}
+	c.runKubectl("wait", "pods/first", "pods/second", "--for", "condition=Ready", "--timeout", waitTimeout.String())
+	listAddresses := func(name string) []string {
+		return strings.Fields(c.runKubectl("get", "pod", name, "--output", "jsonpath={.status.podIPs[*].ip}"))
+	}
+	for index, client := range pods {
+		server := pods[1-index].name
+		sources, destinations := listAddresses(client.name), listAddresses(server)
+		require.Len(c.t, sources, 2)
+		for family, destination := range destinations {
+			c.control.waitForOutput("404", "kubectl", "exec", client.name, "--", "sh", "-c", "timeout 2 wget -q http://"+net.JoinHostPort(destination, "80")+"/absent 2>&1; true")
+			c.control.waitForOutput(sources[family]+"]:", "kubectl", "logs", server)
+		}
+	}
 }
 
 // A cluster of one node, on another block, imports the records of host-local.

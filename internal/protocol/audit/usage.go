@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"math/bits"
+
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 )
 
-// maxCellCount is a power of two, so that it divides every larger block.
+// maxCellCount applies to the blocks that are larger than a cell.
 const maxCellCount = 512
 
 // MeasureUsage asks every host for its allocated addresses, and calls done once.
@@ -23,14 +25,17 @@ func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
 		allocatedBySite[answer.Site] += answer.held.Count()
 	}, func(unreached targetSet) {
 		addresses := a.state.Plan()
-		cellSize := max(1, addresses.Size()/maxCellCount)
+		// A power of two divides every larger block. A smaller block gets one cell.
+		cellSize := uint32(1) << bits.Len32((addresses.Size()-1)/maxCellCount)
 		usage := api.Usage{CellSize: int(cellSize), AllocatedBySite: allocatedBySite, Unreached: unreached.listHosts()}
-		for first := block.Offset(0); first < addresses.Size(); first += cellSize {
-			cell := block.NewSpan(first, first+cellSize)
+		for first := block.Offset(0); first < addresses.Size(); {
+			entry := addresses.FindEntry(first)
+			cell := block.NewSpan(first, first+cellSize).Intersect(entry.Span())
 			usage.Cells = append(usage.Cells, api.UsageCell{
-				First: addresses.ToAddress(first), Site: a.findLargestSite(cell),
+				First: addresses.ToAddress(first), StartsAddedBlock: first > 0 && first == entry.Base, Site: a.findLargestSite(cell),
 				AllocatedCount: held.CountInSpan(cell), UnknownCount: cell.Count() - claimed.CountInSpan(cell),
 			})
+			first = cell.End
 		}
 		done(usage, nil)
 	})

@@ -15,35 +15,46 @@ import (
 const pinTestUsableCount = 256 - 3
 
 // startWithReleasedClaim returns a host that has claimed an offset of its peer, and released it.
-func startWithReleasedClaim(t *testing.T, cidr string, isReserved bool) (cluster *simulator.Cluster, host, peer *simulator.Host, offset block.Offset) {
-	cluster = refilltest.StartCluster(t, cidr, 3)
+func startWithReleasedClaim(t *testing.T) (cluster *simulator.Cluster, host, peer *simulator.Host, offset block.Offset) {
+	cluster = refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host, peer = cluster.Hosts[0], cluster.Hosts[1]
 	offset = refilltest.FindLowestFree(peer) + 9
-	if isReserved {
-		prefix := netip.PrefixFrom(host.Node.Replica.Plan().ToAddress(offset), 32)
-		require.NoError(t, host.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}).Wait().Err)
-	}
 	require.NoError(t, host.Claim(offset).Wait().Err)
 	host.ReleaseAll()
 	return cluster, host, peer, offset
 }
 
+// An import pins nothing, so only the reservation keeps its address.
 func TestStaticAddressRestartsInASplit(t *testing.T) {
-	for _, isReserved := range []bool{false, true} {
-		cluster, host, _, offset := startWithReleasedClaim(t, "10.32.0.0/20", isReserved)
-		for _, prepareRestart := range []func(){func() {}, host.Disk.RequestSnapshot} {
-			prepareRestart()
-			cluster.RunFor(time.Second)
-			host.Reboot()
-			cluster.RunFor(time.Hour)
-		}
-		cluster.Isolate(host)
-		require.NoError(t, host.Claim(offset).Wait().Err)
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 3)
+	host := cluster.Hosts[0]
+	first := refilltest.FindLowestFree(cluster.Hosts[2])
+	pinned, reserved, ordinary := first+301, first+601, first+901
+	prefix := netip.PrefixFrom(host.Node.Replica.Plan().ToAddress(reserved), 32)
+	require.NoError(t, host.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}).Wait().Err)
+	// The peer's containers on both sides keep each address a fragment.
+	for _, offset := range []block.Offset{pinned - 1, pinned + 1, reserved - 1, reserved + 1, ordinary - 1, ordinary + 1} {
+		require.NoError(t, cluster.Hosts[2].Claim(offset).Wait().Err)
 	}
+	for _, call := range []*simulator.Call[block.Offset]{host.Claim(pinned), host.Import(reserved), host.Import(ordinary)} {
+		require.NoError(t, call.Wait().Err)
+	}
+	host.ReleaseAll()
+	for _, prepareRestart := range []func(){func() {}, host.Disk.RequestSnapshot} {
+		prepareRestart()
+		cluster.RunFor(time.Second)
+		host.Reboot()
+		cluster.RunFor(time.Hour)
+		require.Equal(t, 1, host.Node.Allocator.Counts().Pinned)
+	}
+	cluster.Isolate(host)
+	require.NoError(t, host.Claim(pinned).Wait().Err)
+	require.NoError(t, host.Claim(reserved).Wait().Err)
+	require.Error(t, host.Claim(ordinary).Wait().Err)
 }
 
 func TestPinnedAddressIsReusedLast(t *testing.T) {
-	cluster, host, _, offset := startWithReleasedClaim(t, "10.32.0.0/24", false)
+	cluster, host, _, offset := startWithReleasedClaim(t)
 	cluster.RunFor(time.Hour)
 	cluster.Isolate(host)
 	for range refilltest.CountFree(host) - 1 {
@@ -58,7 +69,7 @@ func TestPinnedAddressIsReusedLast(t *testing.T) {
 }
 
 func TestPinnedAddressIsGivenAwayLast(t *testing.T) {
-	cluster, host, peer, offset := startWithReleasedClaim(t, "10.32.0.0/24", false)
+	cluster, host, peer, offset := startWithReleasedClaim(t)
 	cluster.RunFor(time.Hour)
 	for count := range pinTestUsableCount {
 		if host.Node.Allocator.Counts().Pinned == 0 {

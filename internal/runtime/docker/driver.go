@@ -41,7 +41,7 @@ type Host interface {
 	Allocate(request.Allocation) (request.Result, error)
 	// ReserveAddress returns once no host allocates address, unless a container has it.
 	ReserveAddress(address netip.Addr) error
-	// ListNetworkIDs returns the Docker networks that may use this driver.
+	// ListNetworkIDs returns Docker's networks.
 	ListNetworkIDs() ([]string, error)
 }
 

@@ -50,21 +50,18 @@ func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.A
 	return names, nil
 }
 
-// ListDockerNetworkIDs returns the networks that do not use Docker's own allocator. It fails
-// if one is a Swarm's, which Docker lists before it requests the network's pool.
+// ListDockerNetworkIDs returns every network. It fails if one with another allocator than
+// Docker's own is a Swarm's, which Docker lists before it requests the network's pool.
 func ListDockerNetworkIDs(ctx context.Context, socketPath string) (ids []string, _ error) {
 	var networks []dockerNetwork
 	if err := getJSON(ctx, runtimeSocket(socketPath), "/networks", &networks); err != nil {
 		return nil, err
 	}
 	for _, network := range networks {
-		switch {
-		case network.IPAM.Driver == "default" || network.IPAM.Driver == "":
-		case network.Scope == "swarm":
+		if network.Scope == "swarm" && network.IPAM.Driver != "default" && network.IPAM.Driver != "" {
 			return nil, fmt.Errorf("the network %q belongs to a Swarm", network.ID)
-		default:
-			ids = append(ids, network.ID)
 		}
+		ids = append(ids, network.ID)
 	}
 	return ids, nil
 }

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/platform/masquerade"
 )
 
 const (
@@ -159,6 +163,8 @@ type supervision struct {
 	keys                  []byte
 	answerTime, checkTime time.Time
 	hasExecutables        bool
+	// exemptBlockCount is the number of blocks that exemptBlocks has installed.
+	exemptBlockCount int
 }
 
 // superviseDaemon returns when the daemon has exited or must stop.
@@ -205,6 +211,7 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	isMember := status.ClusterID != "" && status.ClusterID == a.settings.ClusterID
 	isReady := err == nil && isMember && status.State == "serving" && status.StorageError == ""
 	if isReady {
+		a.logWarning(a.exemptBlocks(status, state))
 		err = a.options.writeNetworkConfig()
 		state.checkTime = time.Now().Add(checkInterval)
 	}
@@ -214,4 +221,18 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	}
 	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
 	return a.findCluster(ctx, status)
+}
+
+// exemptBlocks keeps the network configuration's ipMasq from applying between pods of different blocks.
+func (a *agent) exemptBlocks(status api.Status, state *supervision) error {
+	blocks := slices.DeleteFunc(status.ListCIDRs(), func(cidr netip.Prefix) bool { return !cidr.Addr().Is4() })
+	// The chart passes the configuration without white space.
+	if len(blocks) <= max(1, state.exemptBlockCount) || !strings.Contains(a.options.networkConfig, `"ipMasq":true`) {
+		return nil
+	}
+	err := masquerade.ExemptBlocks(blocks)
+	if err == nil {
+		state.exemptBlockCount = len(blocks)
+	}
+	return err
 }

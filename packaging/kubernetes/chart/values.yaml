@@ -46,7 +46,7 @@ cni:
     name: pods
     plugins:
       - type: ptp
-        # Masquerades only the traffic that leaves the pod's block. For several blocks, see address-plan.md.
+        # Masquerades only the traffic that leaves the cluster's blocks.
         ipMasq: true
         capabilities: {ips: true, io.kubernetes.cri.pod-annotations: true}
         ipam: {type: ringlet-ipam, routes: [{dst: 0.0.0.0/0}, {dst: "::/0"}]}

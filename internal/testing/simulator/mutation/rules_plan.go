@@ -16,6 +16,8 @@ var planMutations = []Mutation{
 		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {", "a.pinned.CheckedAdd(existing.Offset) && false {"}),
 	removeTestedRule("pinned-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"protocol/refill/handover/defragment.go", "+space.Pinned.CountInSpan(span)", ""}),
+	removeTestedRule("static-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
+		Edit{"protocol/refill/handover/defragment.go", "+space.Static.CountInSpan(span)", ""}),
 	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
 	removeTestedRule("reserve-ignores-owners", Test{"test/cluster", "TestReserve"},
 		Edit{"protocol/audit/reservation.go", "\tc.askOwners()\n", "\tdone(0, nil, nil)\n"}),
