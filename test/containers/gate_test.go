@@ -2,9 +2,11 @@ package containers
 
 import (
 	"io"
+	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -263,5 +265,34 @@ func TestDaemonWithoutPrivilegesSaysSoAndCollectsNothing(t *testing.T) {
 		namespace.Unmount()
 		host.awaitCollections()
 		require.Len(t, host.listAllocations(), 1)
+	})
+}
+
+func TestDockerCollectionIgnoresSwarmAndStartsNoDockerd(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startStandardHost(t, fleetBlock, "--docker", "--gc-interval", "1s")
+		startContainerd(t)
+		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--iptables=false", "--containerd", "/run/containerd/containerd.sock")
+		waitForSuccess(t, "docker", "version")
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
+		runCommand(t, "docker", "swarm", "init", "--advertise-addr", "127.0.0.1", "--listen-addr", "127.0.0.1")
+		runCommand(t, "docker", "network", "create", "--driver", "overlay", "services")
+		require.Contains(t, runCommand(t, "docker", "network", "inspect", "services"), `"Containers": null`)
+		host.runRinglet("allocate", "docker/leaked", "--address", "10.40.0.10")
+		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))
+
+		// systemd keeps the socket of a stopped dockerd, and starts it for any connection.
+		dockerd.stop(os.Interrupt)
+		require.NoError(t, os.RemoveAll("/run/docker.sock"))
+		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: "/run/docker.sock"})
+		require.NoError(t, err)
+		var isConnected atomic.Bool
+		go func() {
+			_, err := listener.Accept()
+			isConnected.Store(err == nil)
+		}()
+		expected := host.getCounter("gate.scans") + 4
+		waitUntil(t, "collection has run, or has connected", func() bool { return isConnected.Load() || host.getCounter("gate.scans") >= expected })
+		require.False(t, isConnected.Load())
 	})
 }
