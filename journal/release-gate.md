@@ -50,10 +50,10 @@ Deviations from the plan:
 
 The first design took 3.1% of a core at one release every 3 s on that machine. Caching each process's namespace would save the remaining reads, but a process can change namespace, so it was not built. Both caches are exact: the kernel announces the end of a peer ID before it reuses the inode, and a link always names the current namespace. Namespaces without a peer ID, as with macvlan, are still entered each time.
 
-On an idle machine the final design takes 21 ms; [the internals](../docs/internals/gate.md#cost) have the runs.
+On an idle machine the final design takes 20 to 25 ms; [the internals](../docs/internals/gate.md#cost) have the runs.
 
 ## Allocations during a scan
 
-With `check` forcing scans without pause, the p99 of an allocation rose from 0.89-0.98 ms to 4.4-4.8 ms (commit a95740d, three runs). The guess was Go's garbage collector. In one run of each variant, side by side and so noisy, the p99 was 4.4 ms unchanged, 3.9 ms with `GOGC=3000`, 2.1 ms with checks but no scans, and 1.8 ms with `sched_yield` in the scan. So the kernel probably wakes a request's thread on the scan's processor, where it waits for a time slice. The scan now yields every 400 µs, during its first 100 ms.
+With `check` forcing scans without pause, the p99 of an allocation rose from 0.89-0.98 ms to 4.4-4.8 ms (commit a95740d, three runs). The guess was Go's garbage collector. In one run of each variant, side by side and so noisy, the p99 was 4.4 ms unchanged, 3.9 ms with `GOGC=3000`, 2.1 ms with checks but no scans, and 1.8 ms with `sched_yield` in the scan. So the kernel probably wakes a request's thread on the scan's processor, where it waits for a time slice. The scan now yields every 400 µs, during its first 100 ms, and the p99 is 2.4-2.5 ms (commit c00f54f). That commit also stopped copying old allocations between collections. At one release every 3 s it takes 0.97, 0.90 and 0.97% of a core, after 0.98, 0.92 and 1.03%, which is within the noise.
 
-At the socket, commit a95740d against 4aa8a3e, with all other changes between them, medians of three runs in µs: allocation 331, 348, 303 against 307, 285, 287; release 339, 330, 272 against 276, 296, 281; CNI ADD 3981, 3975, 3821 against 3801, 3806, 3678.
+At the socket, commit a95740d against 4aa8a3e, with all other changes between them, medians of three runs in µs: allocation 331, 348, 303 against 307, 285, 287; release 339, 330, 272 against 276, 296, 281; CNI ADD 3981, 3975, 3821 against 3801, 3806, 3678. For commit c00f54f: allocation 318, 351, 367 against 347, 331, 334; release 335, 356, 341 against 325, 343, 316; CNI ADD 4512, 4173, 4187 against 4191, 4152, 4078. The cause of the difference was not isolated.
