@@ -110,6 +110,18 @@ func TestDiskFailureDuringGrant(t *testing.T) {
 	daemontest.RequireCode(t, api.AddressInUse, err)
 }
 
+func TestOperationWaitsForItsOwnEntries(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", testCIDR)
+	disk := installFailingDisk(host)
+	host.Start().InitCluster()
+	host.MustAllocate("syncs-the-earlier-entries")
+	disk.isFailing.Store(true)
+	daemontest.RequireCode(t, api.StorageFailed, host.Daemon.AppendInOperation())
+	disk.isFailing.Store(false)
+	waitUntilDiskRecovers(host)
+}
+
 // The data directory is deleted while containers run. They keep their addresses.
 func TestWipedDataDirectoryIsRestoredFromTheMirror(t *testing.T) {
 	host := startSingleHost(t, testCIDR)

@@ -34,3 +34,13 @@ func (d *Daemon) SyncAfterDeadline(id string) error {
 
 // IsStale reports whether a peer has proved the current instance's state stale.
 func (d *Daemon) IsStale() bool { return isClosed(d.current.Load().stale) }
+
+// AppendInOperation runs an operation that appends an entry and raises the barrier. The entry cannot be replayed.
+func (d *Daemon) AppendInOperation() error {
+	i := d.current.Load()
+	_, err := runOperation(i, func(done func(struct{}, error)) {
+		i.environment.Log.AppendDurable(0, nil)
+		done(struct{}{}, nil)
+	})
+	return err
+}

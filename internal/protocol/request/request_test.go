@@ -2,6 +2,7 @@ package request_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -322,6 +323,17 @@ func TestCollectionSparesAnAllocationThatWasRequestedAgain(t *testing.T) {
 	require.Len(t, released, 1)
 	require.True(t, f.isAllocated("existing"))
 	require.False(t, f.isAllocated("leaked"))
+}
+
+func TestAttachmentOfAnotherNamespaceReleasesNothing(t *testing.T) {
+	f := newFixture(t)
+	for inode, isKept := range map[uint64]bool{0: false, 6: true, 7: false, 8: true} {
+		id := fmt.Sprint("web-", inode)
+		f.startAllocation(request.Allocation{ID: id, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: 7}}})
+		f.endAllSyncs()
+		request.Attachment{ID: id, NamespaceInode: inode}.Apply(f.node.Allocator)
+		require.Equal(t, isKept, f.isAllocated(id), id)
+	}
 }
 
 func TestSpaceThatArrivesAfterTheDeadlineIsNotKept(t *testing.T) {

@@ -22,5 +22,8 @@ var daemonMutations = []Mutation{
 	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
 		Edit{"daemon/runtimes.go", "|| !isContainer && i.node", "|| i.node"}),
 	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scan.go", "done(readNamespaces())", "requests <- done"),
+	removeDaemonRule("operation-reads-earlier-barrier", "TestOperationWaitsForItsOwn", "loopcall.go",
+		"start(func(value Result, err error) {\n\t\t\tbarrier = i.environment.Log.Barrier()",
+		"barrier = i.environment.Log.Barrier(); start(func(value Result, err error) {"),
 	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
 }

@@ -30,6 +30,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("abandoned-release-applies", "release.go", "if found && isDisconnected(caller) {", "if false {"),
 	removeRequestRule("collection-ignores-revision", "release.go",
 		"isReleased = local.ReleaseIfUnchanged(allocation.ID, allocation.Revision)", "isReleased = local.Release(allocation.ID)"),
+	removeRequestRule("attachment-of-newer-namespace-releases", "attachments.go", "Inode != a.NamespaceInode", "Inode > a.NamespaceInode"),
 	removeRequestRule("allocate-after-later-release", "release.go", "supersedeRequests(id, lastNumber)", "supersedeRequests(id, 0*lastNumber)"),
 	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
 		Edit{"daemon/requestdriver.go", "syncRequest(sequence,", "syncRequest(0*sequence,"}),
