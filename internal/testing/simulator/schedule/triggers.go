@@ -58,6 +58,7 @@ func (r *run) interruptTransfer() {
 	}
 	space := donor.Node.Allocator.CopySpace()
 	space.Ready.Or(&space.Delayed.Bitmap)
+	space.Ready.Or(&space.Pinned.Bitmap)
 	recipient.Claim(space.Ready.Minimum())
 	name := drawChoice(r.Random, "refill.grants_sent", "claims.granted")
 	baseline := donor.Counters[name]

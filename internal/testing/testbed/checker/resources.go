@@ -14,6 +14,7 @@ type ResourceReport struct {
 	// BytesPerSecondBySitePair sums both directions. Keys have the form "a/b".
 	BytesPerSecondBySitePair map[string]float64 `json:"bytes_per_second_by_site_pair"`
 	ResidentMegabytes        Distribution       `json:"resident_mb"`
+	PeakMegabytes            Distribution       `json:"peak_resident_mb"`
 	CPUPercent               Distribution       `json:"cpu_percent_of_core"`
 	// RangeCountBefore and RangeCountAfter are the highest that any host reported.
 	RangeCountBefore int `json:"range_count_before"`
@@ -30,7 +31,7 @@ type RangeCount struct {
 
 func (r *run) measureResources() ResourceReport {
 	report := ResourceReport{BytesPerSecondBySitePair: map[string]float64{}, Counters: map[string]int64{}}
-	var byteRates, residentSizes, cpuShares []float64
+	var byteRates, residentSizes, peakSizes, cpuShares []float64
 	for _, h := range r.hosts {
 		if len(h.resources) < 2 {
 			continue
@@ -42,6 +43,7 @@ func (r *run) measureResources() ResourceReport {
 		}
 		byteRates = append(byteRates, float64(last.Status.BytesSent-first.Status.BytesSent)/seconds)
 		residentSizes = append(residentSizes, float64(last.Usage.ResidentBytes)/1e6)
+		peakSizes = append(peakSizes, float64(last.Usage.PeakResidentBytes)/1e6)
 		cpuShares = append(cpuShares, 100*(last.Usage.CPUTime-first.Usage.CPUTime).Seconds()/seconds)
 		report.RangeCountBefore = max(report.RangeCountBefore, first.Status.RangeCount)
 		report.RangeCountAfter = max(report.RangeCountAfter, last.Status.RangeCount)
@@ -57,6 +59,7 @@ func (r *run) measureResources() ResourceReport {
 	}
 	report.BytesPerSecond = summarizeValues(byteRates)
 	report.ResidentMegabytes = summarizeValues(residentSizes)
+	report.PeakMegabytes = summarizeValues(peakSizes)
 	report.CPUPercent = summarizeValues(cpuShares)
 	return report
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -100,19 +101,21 @@ func (p *process) waitForStatus(options int) {
 
 // Usage is the resource consumption of one daemon process.
 type Usage struct {
-	PID           int
-	ResidentBytes int64
-	CPUTime       time.Duration
+	PID               int
+	ResidentBytes     int64
+	PeakResidentBytes int64
+	CPUTime           time.Duration
 }
 
 func (p *process) readUsage() (Usage, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.pid))
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.pid))
 	if err != nil {
 		return Usage{}, err
 	}
-	var totalPages, residentPages int64
-	if _, err := fmt.Sscan(string(text), &totalPages, &residentPages); err != nil {
-		return Usage{}, fmt.Errorf("parse statm of process %d: %w", p.pid, err)
+	_, memoryLines, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKibibytes, residentKibibytes int64
+	if _, err := fmt.Sscanf(memoryLines, "%d kB\nVmRSS: %d kB", &peakKibibytes, &residentKibibytes); err != nil {
+		return Usage{}, fmt.Errorf("parse the status of process %d: %w", p.pid, err)
 	}
 	// /proc/PID/stat counts in 10 ms ticks, too coarse for an idle daemon. This
 	// is the ID that clock_getcpuclockid(3) returns, with nanosecond precision.
@@ -121,5 +124,5 @@ func (p *process) readUsage() (Usage, error) {
 	if err := unix.ClockGettime(clockID, &cpuTime); err != nil {
 		return Usage{}, fmt.Errorf("read the CPU clock of process %d: %w", p.pid, err)
 	}
-	return Usage{p.pid, residentPages * int64(os.Getpagesize()), time.Duration(cpuTime.Nano())}, nil
+	return Usage{p.pid, residentKibibytes << 10, peakKibibytes << 10, time.Duration(cpuTime.Nano())}, nil
 }

@@ -43,6 +43,7 @@ func newWorkloadFlags(p *workload.Parameters) *pflag.FlagSet {
 	flags.IntVar(&p.DiskFaultCount, "disk-faults", p.DiskFaultCount, "number of data directories wiped or rolled back")
 	flags.StringSliceVar(&p.Splits, "splits", p.Splits, "partitions, in order: "+strings.Join(workload.SplitKinds, ", "))
 	flags.DurationVar(&p.SplitDuration, "split-duration", p.SplitDuration, "length of each partition")
+	flags.DurationVar(&p.SplitShift, "split-shift", p.SplitShift, "time by which each partition is moved from the middle of its period")
 	flags.DurationVar(&p.QuietAfterHeal, "quiet-after-heal", p.QuietAfterHeal, "suspend the load after each heal, to time convergence exactly")
 	flags.DurationVar(&p.BurstDuration, "burst-duration", p.BurstDuration, "length of the deploy burst; 0 omits it")
 	flags.IntVar(&p.BurstHostCount, "burst-hosts", p.BurstHostCount, "number of bursting hosts"+scaled)

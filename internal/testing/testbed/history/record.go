@@ -96,9 +96,10 @@ type Run struct {
 
 // Usage is the resource consumption of a daemon process since it started.
 type Usage struct {
-	PID           int          `json:"pid"`
-	ResidentBytes int64        `json:"resident_bytes"`
-	CPUTime       Microseconds `json:"cpu_us"`
+	PID               int          `json:"pid"`
+	ResidentBytes     int64        `json:"resident_bytes"`
+	PeakResidentBytes int64        `json:"peak_resident_bytes"`
+	CPUTime           Microseconds `json:"cpu_us"`
 }
 
 // Arrival describes one ring record, by its first offset and its version.

@@ -108,7 +108,7 @@ func (h *hostDriver) recordResources() {
 		usage, err := daemon.ReadUsage()
 		return &history.Detail{
 			Status: status,
-			Usage:  history.Usage{PID: usage.PID, ResidentBytes: usage.ResidentBytes, CPUTime: history.ToMicroseconds(usage.CPUTime)},
+			Usage:  history.Usage{PID: usage.PID, ResidentBytes: usage.ResidentBytes, PeakResidentBytes: usage.PeakResidentBytes, CPUTime: history.ToMicroseconds(usage.CPUTime)},
 		}, err
 	})
 }

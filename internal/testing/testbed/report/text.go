@@ -141,6 +141,7 @@ func (b *textBuilder) addResources(resources checker.ResourceReport) {
 		b.addRow("sent per site pair, B/s", "%s", formatMap("%s %.0f", resources.BytesPerSecondBySitePair))
 	}
 	b.addDistribution("resident per daemon, MB", resources.ResidentMegabytes)
+	b.addDistribution("  at its peak, MB", resources.PeakMegabytes)
 	b.addDistribution("CPU per daemon, % of a core", resources.CPUPercent)
 }
 

@@ -21,7 +21,7 @@ func (g *Generator) scheduleSplits() {
 	p := g.parameters
 	for index, kind := range p.Splits {
 		period := p.Duration / time.Duration(len(p.Splits))
-		start := g.measureFrom + period*time.Duration(index) + (period-p.SplitDuration)/2
+		start := g.measureFrom + period*time.Duration(index) + (period-p.SplitDuration)/2 + p.SplitShift
 		g.scheduleAction(start, func() {
 			g.emitEvent(trace.Event{Op: trace.Partition, Groups: g.buildGroups(kind), OneWay: kind == SplitOneWay})
 		})

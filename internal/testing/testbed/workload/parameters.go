@@ -83,6 +83,8 @@ type Parameters struct {
 	// Splits are spread evenly over Duration.
 	Splits        []string
 	SplitDuration time.Duration
+	// SplitShift moves each split, for example so that it begins or ends with a burst.
+	SplitShift time.Duration
 	// QuietAfterHeal suspends the steady load, so that convergence is timed exactly.
 	QuietAfterHeal time.Duration
 
@@ -177,6 +179,7 @@ func (p Parameters) validateRanges() error {
 	}
 	if len(p.Splits) > 0 {
 		requireRange("with splits, the number of site-weights", float64(len(p.SiteWeights)), 2, 26)
+		requireRange("split-shift in seconds", p.SplitShift.Abs().Seconds(), 0, (p.Duration/time.Duration(len(p.Splits))-p.SplitDuration).Seconds()/2)
 		requireRange("split-duration in seconds", p.SplitDuration.Seconds(), 0.001, p.Duration.Seconds()/float64(len(p.Splits)))
 	}
 	if !slices.Contains([]trace.Op{"", trace.Pause, trace.Kill}, trace.Op(p.DonorFault)) {
