@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 const (
@@ -66,8 +66,8 @@ func runIsolated(t *testing.T, programs []string, body func()) {
 		return
 	}
 	t.Parallel()
-	netnstest.RequireRoot(t)
-	netnstest.RequirePrograms(t, append(programs, "busybox", "iptables")...)
+	prerequisite.RequireRoot(t)
+	prerequisite.RequirePrograms(t, append(programs, "busybox", "iptables")...)
 	// The shell is PID 1 and reaps orphaned processes.
 	command := exec.Command("unshare", "--mount", "--net", "--ipc", "--uts", "--pid", "--mount-proc", "--kill-child",
 		"sh", "-c", `"$@"; exit $?`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
@@ -86,7 +86,7 @@ func findPluginDirectory(t *testing.T) string {
 			return directory
 		}
 	}
-	netnstest.SkipOutsideCI(t, "the standard CNI plugins (containernetworking-plugins)")
+	prerequisite.ReportMissing(t, "this test requires the standard CNI plugins (containernetworking-plugins)")
 	return ""
 }
 

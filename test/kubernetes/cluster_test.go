@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/api"
-	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -44,8 +43,8 @@ type cluster struct {
 
 // startCluster starts a control plane without nodes, and builds two versions of the chart.
 func startCluster(t *testing.T) *cluster {
-	netnstest.RequireRoot(t)
-	netnstest.RequirePrograms(t, "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "etcd", "helm",
+	prerequisite.RequireRoot(t)
+	prerequisite.RequirePrograms(t, "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "etcd", "helm",
 		"containerd", "runc", "podman", "busybox", "iptables", "nft", "openssl", "findmnt", pluginDirectory+"/ptp")
 	if findCgroupRoot() == "" {
 		prerequisite.ReportMissing(t, "this test requires cgroup v2")

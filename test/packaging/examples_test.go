@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 func TestAlertRulesAndDashboardUseExportedSeries(t *testing.T) {
@@ -28,19 +28,19 @@ func TestAlertRulesAndDashboardUseExportedSeries(t *testing.T) {
 }
 
 func TestMetricsPassThePrometheusLinter(t *testing.T) {
-	netnstest.RequirePrograms(t, "promtool")
+	prerequisite.RequirePrograms(t, "promtool")
 	_, metrics, _ := strings.Cut(scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12")), "\r\n\r\n")
 	require.Regexp(t, "(?m)^process_resident_memory_bytes [1-9]", metrics)
 	runCommand(t, metrics, "promtool", "check", "metrics")
 }
 
 func TestAlertRulesFire(t *testing.T) {
-	netnstest.RequirePrograms(t, "promtool")
+	prerequisite.RequirePrograms(t, "promtool")
 	runCommand(t, "", "promtool", "test", "rules", getSourcePath(t, "packaging/prometheus/alerts_test.yml"))
 }
 
 func TestChartRendersItsMonitoring(t *testing.T) {
-	netnstest.RequirePrograms(t, "helm", "promtool")
+	prerequisite.RequirePrograms(t, "helm", "promtool")
 	render := []string{"helm", "template", getSourcePath(t, "packaging/kubernetes/chart"), "--set", "image.repository=ringlet"}
 	output, err := exec.Command(render[0], append(render[1:], "--api-versions", "monitoring.coreos.com/v1")...).Output()
 	require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 func getSourcePath(t *testing.T, name string) string {
@@ -100,7 +100,7 @@ func checkMainJob(t *testing.T, ringlet, plugin, exampleDirectory string) {
 }
 
 func TestPackagesRunTheMainJob(t *testing.T) {
-	netnstest.RequirePrograms(t, "dpkg", "dpkg-deb", "jq", "systemd-analyze")
+	prerequisite.RequirePrograms(t, "dpkg", "dpkg-deb", "jq", "systemd-analyze")
 	outputDirectory, debianRoot, tarballRoot := t.TempDir(), t.TempDir(), t.TempDir()
 	runCommand(t, "", "env", "VERSION=v1.2.3", getSourcePath(t, "packaging/build.sh"), outputDirectory)
 	basePath := outputDirectory + "/ringlet_1.2.3_" + runtime.GOARCH
@@ -126,7 +126,7 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 }
 
 func TestBuildFromGitURLRunsTheMainJob(t *testing.T) {
-	netnstest.RequirePrograms(t, "git", "make", "jq")
+	prerequisite.RequirePrograms(t, "git", "make", "jq")
 	// A new repository holds the working tree, which may not be a git checkout.
 	repository, clone := t.TempDir(), t.TempDir()
 	runCommand(t, "", "git", "init", "--bare", repository)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 const isolationVariable = "NETNS_TEST_IS_ISOLATED"
@@ -30,7 +31,7 @@ func runIsolated(t *testing.T, body func()) {
 		return
 	}
 	t.Parallel()
-	netnstest.RequireRoot(t)
+	prerequisite.RequireRoot(t)
 	command := exec.Command("unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), isolationVariable+"=1")
 	output, err := command.CombinedOutput()

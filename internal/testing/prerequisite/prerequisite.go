@@ -3,6 +3,7 @@ package prerequisite
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -13,4 +14,23 @@ func ReportMissing(t testing.TB, format string, arguments ...any) {
 		t.Fatalf(format, arguments...)
 	}
 	t.Skipf(format, arguments...)
+}
+
+// RequirePrograms calls ReportMissing unless each of programs is on PATH.
+func RequirePrograms(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			ReportMissing(t, "this test requires the program %s", program)
+		}
+	}
+}
+
+// RequireRoot calls ReportMissing unless the test can create network and mount namespaces.
+func RequireRoot(t testing.TB) {
+	t.Helper()
+	RequirePrograms(t, "unshare", "nsenter", "ip")
+	if exec.Command("unshare", "--net", "--mount", "true").Run() != nil {
+		ReportMissing(t, "this test requires root, to create namespaces")
+	}
 }

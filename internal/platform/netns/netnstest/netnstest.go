@@ -9,35 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/prerequisite"
 )
-
-// RequirePrograms skips the test unless every program is on PATH. In CI it fails instead.
-func RequirePrograms(t testing.TB, programs ...string) {
-	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			SkipOutsideCI(t, "the program "+program)
-		}
-	}
-}
-
-// RequireRoot skips the test unless it can create namespaces. In CI it fails instead.
-func RequireRoot(t testing.TB) {
-	t.Helper()
-	RequirePrograms(t, "unshare", "nsenter", "ip")
-	if exec.Command("unshare", "--net", "--mount", "true").Run() != nil {
-		SkipOutsideCI(t, "root, to create namespaces")
-	}
-}
-
-// SkipOutsideCI ends a test that lacks requirement.
-func SkipOutsideCI(t testing.TB, requirement string) {
-	t.Helper()
-	if os.Getenv("CI") != "" {
-		t.Fatal("this test requires " + requirement)
-	}
-	t.Skip("this test requires " + requirement)
-}
 
 // Namespace is a network namespace that is mounted at Path.
 type Namespace struct {
@@ -48,7 +22,7 @@ type Namespace struct {
 // Create mounts a new namespace at directory/name until the test ends.
 func Create(t testing.TB, directory, name string) Namespace {
 	t.Helper()
-	RequireRoot(t)
+	prerequisite.RequireRoot(t)
 	namespace := Namespace{Path: filepath.Join(directory, name), t: t}
 	require.NoError(t, os.WriteFile(namespace.Path, nil, 0o600))
 	output, err := exec.Command("unshare", "--net="+namespace.Path, "true").CombinedOutput()
