@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `3a977ae`: the first on which a Podman container started with a Ringlet address under the bridge plugin, and 100 daemons in three sites passed the history check through a split and `kill -9` restarts. Later versions are measured against it.
+The baseline is commit `3a977ae`: the first on which a Podman container started with a Ringlet address under the bridge plugin, and 100 daemons in three sites passed the history check through a split and `kill -9` restarts. Later versions are measured against it.
 
 First figures, from one run on a 32-core machine that was busy with other work:
 

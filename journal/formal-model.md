@@ -51,8 +51,8 @@ Restarting the attempt on a reported admission from outside the census was rejec
 
 | Rule | Why it is redundant alone | Why it stays |
 |---|---|---|
-| `fence_before_retiring` (M7) | Evidence precedes the poll, so the fencing poll already sees every export that the dead host completed. We expected a duplicate here. | Removing it with `evidence_before_poll` or `poll_current_voters` gives one. After false evidence, it also protects the exports that the running host completes after the poll. |
-| `evidence_before_poll` | The retiring round polls again. | The pair above. Also, only an answer to a later poll can refute evidence (M10). |
+| `fence_before_retiring` | Evidence precedes the poll, so the fencing poll already sees every export that the dead host completed. We expected a duplicate here. | Removing it with `evidence_before_poll` or `poll_current_voters` gives one. After false evidence, it also protects the exports that the running host completes after the poll. |
+| `evidence_before_poll` | The retiring round polls again. | The pair above. Also, only an answer to a later poll can refute evidence. |
 | `apply_exports` | The fencing round has already decided the exports. | Removing it with `evidence_before_poll` gives a duplicate. |
 | `poll_current_voters` | The next poll reaches them as the previous voters. | The pair above. The poll is also Paxos's prepare request, which the model abstracts. |
 | `eligible_donor` | The grant carries the donor's old eligible epoch, so a recipient with a newer epoch pools it, and one with an older epoch is linked. | Removing it with `carry_eligible_epoch` gives a duplicate. Alone it would send ranges to the pool. |

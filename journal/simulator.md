@@ -13,7 +13,7 @@ A seed reproduces only at its own commit, because any change in the use of rando
 | Seed 286, shortly after 8a84d52 | Two values for one epoch | Lost voters had decided an epoch that no surviving disk held, and `recover` reused its number. | e725800: a recovery skips 65,536 epoch numbers and generations. |
 | Seeds 5683 and 16873, just before 739fae1 | Duplicate | A founder booted from a disk image taken before `init`. It had no identity, so it skipped verification, and adopted its original share from epoch 1 before the ring arrived. | 2b6edda, 2bb0151: verify any restored state. |
 | Seed 6187, just before 739fae1 | Duplicate | A host granted an address after its image was taken, and the recipient coalesced it. No record by the host remained to prove the image old, so it served, and still listed an old allocation of that address. | a01e2c7: losing an adopted range after a reboot proves stale state. |
-| Scenario S8 | Two sites never reconnect | During a split, each side replaced every host that the other knew. Hosts with links never dialed the seeds. | a7e8760: dial the seeds while a site is unreachable. |
+| The test that replaces every host | Two sites never reconnect | During a split, each side replaced every host that the other knew. Hosts with links never dialed the seeds. | a7e8760: dial the seeds while a site is unreachable. |
 | Seeds 912, 7341 and 18041 at 316862c | An idle cluster never stops sending | Two sites each overestimated the other's free space, and exported one range back and forth every 3 s. | 78a02a2: the donor's domain can veto balancing. |
 | Seeds 3043, 7151, 7940 and 18662 at f921fd2 | No epoch is decided although a quorum is connected | After failed rounds a coordinator waited up to 9.6 s for a dead member, but other voters preempted it after 2 s. | fea5e5c: coordinators send heartbeats. `TestRoundsRecoverFromALongBackoff` fails before that commit. |
 | Seed 498683 at 63c2bd2 | Orderly leaves destroy another site's quorum | Two hosts answered a poll that invited them to become borrowed voters, then left. The round was decided afterwards and named both. | 2d48677: no host becomes a voter without its knowledge. |
@@ -46,7 +46,7 @@ All 40 mutants are detected. The scripts detect 34, and 2,000 random schedules d
 
 | Detected by | Mutants |
 |---|---|
-| Scripts only | M1, M3 (retry), M4, M5, M6 (across epochs), M7, M8 (previous voters), M10, M13 (excluded sender), grant to a suspended host, an admission that keeps the interval, a generation that ignores the checkpoint, an acceptor that ignores its promise |
+| Scripts only | Nine membership and ownership rules that need a rare order of faults (among them retiring a round after fencing, polling the previous voters, and excluding a destroyed sender), a grant to a suspended host, an admission that keeps the interval, a generation that ignores the checkpoint, an acceptor that ignores its promise |
 | Random only | Sending before the barrier, a grant without the barrier, a vote without the log, a grant without relinquishing, half as a majority, a recovery without freezing |
 
 The mutants also measured the random schedules. The first version missed `no-blockers`, the plainest duplicate of all, in 300 schedules: it needs a grant, a cut around two hosts, a destruction and evidence, in that order. Two compound actions were added (f730f9d): one interrupts a transfer, and one holds back a message type so that other faults fall inside a protocol step. `no-blockers` then failed at seed 152, `takeover-ignores-exports` at 157 and `intervals-exclude-ends` at 235.
@@ -58,7 +58,7 @@ Two removals caused no violation, and are not in the list. Both rules stay, beca
 | A suspended host does not grant. | It grants only to a host that is eligible under its own newest epoch. That host either knows of the suspension and pools the grant, or has an interval that overlaps the donor's and blocks its retirement. |
 | A voter refuses a fenced sender's write. | Delivery is causal, so the sender learns that it is fenced before it reads the acknowledgement, and drops its exports. |
 
-M7, fencing and retiring in one round, is detected only with evidence that is slightly premature. With true evidence the donor is dead before the poll and cannot count acknowledgements. Its script lets the daemon run on for a few seconds.
+Fencing and retiring in one round is detected only with evidence that is slightly premature. With true evidence the donor is dead before the poll and cannot count acknowledgements. Its script lets the daemon run on for a few seconds.
 
 ## The week of 1,800 hosts
 

@@ -31,8 +31,8 @@ func TestSecondDaemonLeavesTheSocketOfTheFirst(t *testing.T) {
 	host.MustAllocate("web-1")
 }
 
-// S18: a start with a different --cidr or --site is refused, and the saved state is kept.
-func TestS18ChangedConfigurationIsRefused(t *testing.T) {
+// A start with a different --cidr or --site is refused, and the saved state is kept.
+func TestChangedConfigurationIsRefused(t *testing.T) {
 	host := startSingleHost(t, testCIDR)
 	address := host.MustAllocate("web-1")
 	host.Stop()
@@ -45,8 +45,8 @@ func TestS18ChangedConfigurationIsRefused(t *testing.T) {
 	require.Equal(t, map[string]netip.Addr{"web-1": address}, host.Start().ListAddresses())
 }
 
-// S18: a host with another key is refused, and both sides say so.
-func TestS18WrongKeyIsReportedOnBothSides(t *testing.T) {
+// A host with another key is refused, and both sides say so.
+func TestWrongKeyIsReportedOnBothSides(t *testing.T) {
 	t.Parallel()
 	member := startSingleHost(t, testCIDR)
 	joiner := daemontest.NewHost(t, "a-2", testCIDR, member)

@@ -16,9 +16,9 @@ import (
 	"ringlet/internal/testing/testbed/localapi"
 )
 
-// S7: hosts that start before `init`, or cut off from the cluster, refuse and
+// Hosts that start before `init`, or cut off from the cluster, refuse and
 // never found a cluster of their own.
-func TestS7HostsOutsideClusterAreNotReady(t *testing.T) {
+func TestHostsOutsideClusterAreNotReady(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 3)
 	reply := f.startContainer(f.FindHost("a1"), netip.Addr{})
@@ -50,8 +50,8 @@ func (f *fixture) leaveTogether(names ...string) {
 	require.NoError(f.t, group.Wait())
 }
 
-// S8: every host, seeds included, is replaced, also in pairs and during a split.
-func TestS8EveryHostIsReplaced(t *testing.T) {
+// Every host, seeds included, is replaced, also in pairs and during a split.
+func TestEveryHostIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 3, 3)
 	for _, site := range []string{"a", "b"} {
@@ -68,9 +68,9 @@ func TestS8EveryHostIsReplaced(t *testing.T) {
 	f.requireWholeBlockUsable(f.FindHost("a4"))
 }
 
-// S18: a host with the wrong key, block, exclusions or cluster is refused with
+// A host with the wrong key, block, exclusions or cluster is refused with
 // the reason, and keeps its saved state.
-func TestS18MismatchedHostKeepsItsState(t *testing.T) {
+func TestMismatchedHostKeepsItsState(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 3)
 	host := f.FindHost("a3")
@@ -108,9 +108,9 @@ func TestS18MismatchedHostKeepsItsState(t *testing.T) {
 	f.requireWholeBlockUsable(host)
 }
 
-// S20: leaving with containers is refused; no space is lost when two hosts leave
+// Leaving with containers is refused; no space is lost when two hosts leave
 // at once, or when one leaves while it is cut off.
-func TestS20LeaveLosesNoSpace(t *testing.T) {
+func TestLeaveLosesNoSpace(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 6)
 	busy := f.FindHost("a4")
@@ -131,8 +131,8 @@ func TestS20LeaveLosesNoSpace(t *testing.T) {
 	f.requireWholeBlockUsable(f.FindHost("a1"))
 }
 
-// U12: two hosts that share a name are still two hosts.
-func TestU12HostsShareName(t *testing.T) {
+// Two hosts that share a name are still two hosts.
+func TestHostsShareName(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 3)
 	original, sameName := f.FindHost("a1"), f.addHost("a4")

@@ -11,9 +11,9 @@ import (
 	"ringlet/internal/testing/testbed/localapi"
 )
 
-// S1: the same reclaim goes to every host at once, on both sides of a split.
+// The same reclaim goes to every host at once, on both sides of a split.
 // It takes effect in the dead host's own site before healing.
-func TestS1ConcurrentReclaimsDuringSplit(t *testing.T) {
+func TestConcurrentReclaimsDuringSplit(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 4, 3)
 	dead := f.FindHost("a4")
@@ -41,8 +41,8 @@ func TestS1ConcurrentReclaimsDuringSplit(t *testing.T) {
 	f.requireWholeBlockUsable(f.FindHost("a1"))
 }
 
-// S2: a live host behind a split is declared destroyed. Both sides refuse.
-func TestS2LiveHostIsNotReclaimed(t *testing.T) {
+// A live host behind a split is declared destroyed. Both sides refuse.
+func TestLiveHostIsNotReclaimed(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 3, 3)
 	live := f.FindHost("a3")
@@ -61,9 +61,9 @@ func TestS2LiveHostIsNotReclaimed(t *testing.T) {
 	require.Len(t, live.Identities(), 1)
 }
 
-// S3: a grant reaches only its recipient, then the donor is destroyed while the
+// A grant reaches only its recipient, then the donor is destroyed while the
 // recipient is cut off. Reclaim waits for the recipient, and names it.
-func TestS3UnreportedGrantSurvivesReclaim(t *testing.T) {
+func TestUnreportedGrantSurvivesReclaim(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 5, 3)
 	donor, recipient, observer := f.FindHost("a4"), f.FindHost("a5"), f.FindHost("a1")
@@ -85,9 +85,9 @@ func TestS3UnreportedGrantSurvivesReclaim(t *testing.T) {
 	f.requireAllocationsKept(recipient)
 }
 
-// S3, between sites: the recipient's site is cut off after the grant. The rest
+// Between sites: the recipient's site is cut off after the grant. The rest
 // of the donor's space is reclaimed without it.
-func TestS3ExportSurvivesReclaim(t *testing.T) {
+func TestExportSurvivesReclaim(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 4, 3)
 	donor, recipient, observer := f.FindHost("a4"), f.FindHost("b1"), f.FindHost("a1")

@@ -10,8 +10,8 @@ import (
 	"ringlet/internal/core/epoch"
 )
 
-// M7: a member that is fenced and retired in one round could complete an export after the poll.
-func TestM7MemberRetiresOneRoundAfterFencing(t *testing.T) {
+// A member that is fenced and retired in one round could complete an export after the poll.
+func TestMemberRetiresOneRoundAfterFencing(t *testing.T) {
 	h, id := newHistory(t, 5), createID(5)
 	h.runRound(id)
 	h.runRound()
@@ -35,9 +35,9 @@ func TestLinkedMemberBlocksRetirementUntilItAnswers(t *testing.T) {
 	require.True(t, h.IsRetired(donor))
 }
 
-// M1: with 50 host failures an hour and evidence 10 minutes late, eight hosts always
+// With 50 host failures an hour and evidence 10 minutes late, eight hosts always
 // await evidence. Neither they nor a host that never gets any block the others.
-func TestM1LateEvidenceBlocksNoEarlierFailure(t *testing.T) {
+func TestLateEvidenceBlocksNoEarlierFailure(t *testing.T) {
 	const failureCount, evidenceLag = 100, 8
 	h, inRepair := newHistory(t, 130), createID(130)
 	h.runRound(inRepair)

@@ -44,8 +44,8 @@ func TestVoterSelection(t *testing.T) {
 	}
 }
 
-// M8: a write that completed under the previous epoch is held only by that epoch's voters.
-func TestM8PollNeedsMajorityOfPreviousVoters(t *testing.T) {
+// A write that completed under the previous epoch is held only by that epoch's voters.
+func TestPollNeedsMajorityOfPreviousVoters(t *testing.T) {
 	h := newHistory(t, 40)
 	previous := h.Voters
 	h.runRound(previous[:10]...)

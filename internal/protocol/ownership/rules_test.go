@@ -21,8 +21,8 @@ func TestAdoptsTakeoversExportsAndGrantsOfEligibleAuthors(t *testing.T) {
 	f.requireAdopted(10, 50)
 }
 
-// M3: an identity whose first admission is incomplete can look retired.
-func TestM3AdoptsNothingBeforeAdmission(t *testing.T) {
+// An identity whose first admission is incomplete can look retired.
+func TestAdoptsNothingBeforeAdmission(t *testing.T) {
 	f := newFixture(t)
 	f.member.setSelf(hostid.ID{})
 	f.receiveGossip(newRecord(20, 30, 1, 1, selfID, remoteID))
@@ -31,8 +31,8 @@ func TestM3AdoptsNothingBeforeAdmission(t *testing.T) {
 	f.requireAdopted(20, 30)
 }
 
-// M2 and M4: a suspended donor's adjacent grants go to the pool, each at its own version.
-func TestM2M4PoolsGrantsOfSuspendedAuthorSeparately(t *testing.T) {
+// A suspended donor's adjacent grants go to the pool, each at its own version.
+func TestPoolsGrantsOfSuspendedAuthorSeparately(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newRecord(10, 20, 1, 7, selfID, thirdID), newRecord(20, 30, 2, 1, selfID, thirdID))
 	f.requireAdopted()
@@ -94,8 +94,8 @@ func TestGrantsToReadmittedRecipient(t *testing.T) {
 	require.Len(t, *f.transferSpan(10, 15, ownership.Recipient{ID: thirdID, EligibleEpoch: 5}), 1)
 }
 
-// M5: neither a coalesce nor a grant raises a generation above that of the own domain's epoch.
-func TestM5CapsGeneration(t *testing.T) {
+// Neither a coalesce nor a grant raises a generation above that of the own domain's epoch.
+func TestCapsGeneration(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 20, 1, selfID), newTakeover(20, 30, 3, selfID),
 		newRecord(30, 40, 9, 1, selfID, remoteID), newRecord(40, 50, 9, 2, selfID, remoteID))
@@ -114,8 +114,8 @@ func TestM5CapsGeneration(t *testing.T) {
 	require.Len(t, f.entries, entryCount)
 }
 
-// M6: an export stays out of the ring until its quorum write completes, and is never adopted again.
-func TestM6NeverAdoptsPendingExport(t *testing.T) {
+// An export stays out of the ring until its quorum write completes, and is never adopted again.
+func TestNeverAdoptsPendingExport(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 30, 1, selfID))
 	sent := f.transferSpan(20, 30, ownership.Recipient{ID: remoteID})
@@ -156,8 +156,8 @@ func TestRestartFromEveryLogPrefixAdoptsExactlyTheOwnedAddresses(t *testing.T) {
 	}
 }
 
-// M13: a recovery excludes the delayed messages of the destroyed hosts.
-func TestM13IgnoresRecordsFromExcludedSender(t *testing.T) {
+// A recovery excludes the delayed messages of the destroyed hosts.
+func TestIgnoresRecordsFromExcludedSender(t *testing.T) {
 	f := newFixture(t)
 	f.member.excludedNode = remoteID.Node
 	records := ring.Records{newRecord(20, 30, 1, 1, selfID, remoteID)}

@@ -45,7 +45,7 @@ func runWithTransferDriver(t *testing.T, firstSiteSize, secondSiteSize int, step
 
 func (d *transferDriver) filterMessage(message *simulator.Message) {
 	switch {
-	case message.Kind >= messaging.SupplyKinds, d.shouldDrop != nil && d.shouldDrop(message):
+	case message.Kind >= messaging.SpaceKinds, d.shouldDrop != nil && d.shouldDrop(message):
 	case message.Type == "acceptance" && getEpochNumber(message.To) >= d.epochLimit:
 		d.isStalled = true
 	default:
