@@ -97,14 +97,14 @@ func (t *connectionTable) evictOldestLocked() bool {
 	}
 }
 
-// evictLocked closes victim, unless it has begun a request since it had idleOrder.
-func (t *connectionTable) evictLocked(victim *connection, idleOrder int64) bool {
-	if idleOrder <= busy || !victim.idleOrder.CompareAndSwap(idleOrder, evicted) {
+// evictLocked closes candidate, unless it has begun a request since it had idleOrder.
+func (t *connectionTable) evictLocked(candidate *connection, idleOrder int64) bool {
+	if idleOrder <= busy || !candidate.idleOrder.CompareAndSwap(idleOrder, evicted) {
 		return false
 	}
-	delete(t.open, victim)
-	delete(t.unread, victim)
-	_ = victim.Conn.Close()
+	delete(t.open, candidate)
+	delete(t.unread, candidate)
+	_ = candidate.Conn.Close()
 	return true
 }
 

@@ -90,7 +90,6 @@ type Allocator struct {
 	packing         packing
 	lastSequence    uint64
 	lastRevision    uint64
-	releasedAt      time.Duration
 	createdCount    uint64
 	watch           watch
 	buffer          []byte
@@ -280,8 +279,7 @@ func (a *Allocator) freeOffset(offset block.Offset) {
 	case a.pinned.Contains(offset):
 		a.free.pinned.Add(offset)
 	default:
-		a.releasedAt = a.loop.Now()
-		a.free.addDelayed(offset, a.releasedAt+a.reuseDelay)
+		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
 	}
 }
 

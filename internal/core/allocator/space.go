@@ -1,10 +1,6 @@
 package allocator
 
-import (
-	"time"
-
-	"ringlet/internal/core/block"
-)
+import "ringlet/internal/core/block"
 
 // Adopt logs that the host owns span and makes its addresses available, except
 // those that are reserved, held or already owned. Any allocation from span
@@ -125,14 +121,6 @@ func (a *Allocator) Counts() Counts {
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
 	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
-}
-
-// LastReleaseTime returns the loop time at which a release, or its replay from
-// the log, last freed an address.
-func (a *Allocator) LastReleaseTime() time.Duration {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.releasedAt
 }
 
 type watch struct {

@@ -27,7 +27,7 @@ type Kind uint8
 const (
 	PlanningKinds   Kind = 0x01
 	MembershipKinds Kind = 0x20
-	SupplyKinds     Kind = 0x40
+	SpaceKinds      Kind = 0x40
 	AuditKinds      Kind = 0x60
 )
 
@@ -39,7 +39,7 @@ const LivenessKinds Kind = 0x90
 func (k Kind) IsLiveness() bool { return k&0xf0 == LivenessKinds }
 
 // IsCausal reports whether messages of this kind need causal delivery.
-func (k Kind) IsCausal() bool { return k < SupplyKinds }
+func (k Kind) IsCausal() bool { return k < SpaceKinds }
 
 // Scope selects the hosts that relay a flood.
 type Scope uint8

@@ -28,7 +28,6 @@ const prefix = "ringlet_"
 // The collectors of a Registry. They are safe for concurrent use.
 type (
 	Counter   = metrics.Counter
-	Gauge     = metrics.Gauge
 	Histogram = metrics.PrometheusHistogram
 )
 
@@ -116,11 +115,6 @@ func (r *Registry) NewLabeledCounter(name, help, label string) (getCounter func(
 	return func(labelValue string) *Counter {
 		return set.GetOrCreateCounter(formatSeries(prefix+name, label, labelValue))
 	}
-}
-
-// NewGauge registers a gauge.
-func (r *Registry) NewGauge(name, help string) *Gauge {
-	return r.register("gauge", name, help).NewGauge(prefix+name, nil)
 }
 
 // NewHistogram registers a histogram with the given upper bounds.

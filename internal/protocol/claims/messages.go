@@ -10,8 +10,8 @@ import (
 
 // Message kinds. Values are part of the wire format.
 const (
-	kindClaimRequest = messaging.SupplyKinds + 6
-	kindClaimReply   = messaging.SupplyKinds + 7
+	kindClaimRequest = messaging.SpaceKinds + 6
+	kindClaimReply   = messaging.SpaceKinds + 7
 )
 
 // maxBatchSize limits the addresses of one claimRequest.

@@ -27,7 +27,7 @@ import (
 
 const (
 	causalKind    = messaging.MembershipKinds
-	nonCausalKind = messaging.SupplyKinds
+	nonCausalKind = messaging.SpaceKinds
 
 	siteDelay      = 250 * time.Microsecond
 	interSiteDelay = 40 * time.Millisecond

@@ -26,9 +26,9 @@ func (e *exporter) fillOrder(received order, reply func(result)) {
 	reply(result{SettledCount: rest.Count})
 }
 
-// fillFromOwnHost gives up to count addresses, and returns the rest of wanted.
-func (e *exporter) fillFromOwnHost(wanted order, count int, reply func(result)) order {
-	part, rest := wanted.split(count)
+// fillFromOwnHost gives up to count addresses, and returns the rest of requested.
+func (e *exporter) fillFromOwnHost(requested order, count int, reply func(result)) order {
+	part, rest := requested.split(count)
 	if part.Count > 0 {
 		e.local.fillOrder(part, reply)
 	}

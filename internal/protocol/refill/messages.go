@@ -17,15 +17,15 @@ import (
 // Message kinds. Values are part of the wire format. Packages claims, handover and
 // transfer use 6, 7 and 9 to 11, and the first release also sent 5 and 8.
 const (
-	kindSpaceRequest = messaging.SupplyKinds + 0
-	kindSpaceReply   = messaging.SupplyKinds + 1
-	kindWant         = messaging.SupplyKinds + 2
-	kindOffer        = messaging.SupplyKinds + 3
-	kindOfferList    = messaging.SupplyKinds + 4
-	kindReport       = messaging.SupplyKinds + 12
-	kindOutlook      = messaging.SupplyKinds + 13
-	kindOrder        = messaging.SupplyKinds + 14
-	kindResult       = messaging.SupplyKinds + 15
+	kindSpaceRequest = messaging.SpaceKinds + 0
+	kindSpaceReply   = messaging.SpaceKinds + 1
+	kindWant         = messaging.SpaceKinds + 2
+	kindOffer        = messaging.SpaceKinds + 3
+	kindOfferList    = messaging.SpaceKinds + 4
+	kindReport       = messaging.SpaceKinds + 12
+	kindOutlook      = messaging.SpaceKinds + 13
+	kindOrder        = messaging.SpaceKinds + 14
+	kindResult       = messaging.SpaceKinds + 15
 )
 
 // scope names a set of hosts: those that a report describes, or that may fill an order.

@@ -83,15 +83,15 @@ func (s *search) takeOffer(isUrgent bool) (selected offer, found bool) {
 	return selected, found
 }
 
-// sendRequest asks node directly. Its first reply settles all of wanted.
-func (s *search) sendRequest(node hostid.Node, wanted order, handle func(result) error) {
+// sendRequest asks node directly. Its first reply settles all of requested.
+func (s *search) sendRequest(node hostid.Node, requested order, handle func(result) error) {
 	s.host.Counters.Increment("refill.direct_requests_sent")
 	id := s.calls.register(node, func(answer result) error {
-		answer.SettledCount = wanted.Count
+		answer.SettledCount = requested.Count
 		return handle(answer)
 	})
 	s.host.Network.Send(node, kindSpaceRequest, spaceRequest{
-		ID: id, Recipient: wanted.Recipient, Count: uint32(wanted.Count), UrgentCount: uint32(wanted.UrgentCount), AcceptsDelayed: true,
+		ID: id, Recipient: requested.Recipient, Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount), AcceptsDelayed: true,
 	})
 }
 

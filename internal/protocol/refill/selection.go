@@ -39,22 +39,22 @@ func (t *sourceTables) buildOutlook() outlook {
 	return slices.CompactFunc(sites, func(first, second inventory) bool { return first.Domain == second.Domain })
 }
 
-// selectSource returns the preferred source for wanted, or nil, and what to order
+// selectSource returns the preferred source for requested, or nil, and what to order
 // from it. It prefers ready addresses, then large grants, and takes reserves only
 // for urgent demand. At each step the own hosts come before the other groups.
-func (t *sourceTables) selectSource(wanted order) (*source, int) {
+func (t *sourceTables) selectSource(requested order) (*source, int) {
 	site := t.hosts.sum()
-	if wanted.Scope > scopeGroup {
+	if requested.Scope > scopeGroup {
 		site = site.add(t.groups.sum())
 	}
 	selectInSite := func(countUsable func(inventory) int) (*source, int) {
-		selected := t.hosts.selectBest(wanted.Recipient.ID.Node, func(current inventory) int {
+		selected := t.hosts.selectBest(requested.Recipient.ID.Node, func(current inventory) int {
 			if count := countUsable(current); count > 0 {
-				return 8*(min(count, wanted.Count)+min(current.ReadyCount, wanted.Count)) + count
+				return 8*(min(count, requested.Count)+min(current.ReadyCount, requested.Count)) + count
 			}
 			return 0
 		})
-		if selected == nil && wanted.Scope > scopeGroup {
+		if selected == nil && requested.Scope > scopeGroup {
 			selected = t.groups.draw(countUsable)
 		}
 		if selected == nil {
@@ -62,12 +62,12 @@ func (t *sourceTables) selectSource(wanted order) (*source, int) {
 		}
 		return selected, countUsable(selected.inventory)
 	}
-	if meanReady := site.ReadyCount / max(site.HostCount, 1); wanted.UrgentCount == 0 && meanReady >= minReadyMean {
-		if selected, count := selectInSite(func(current inventory) int { return zeroBelow(current.ReadyCount, min(meanReady, wanted.Count)) }); selected != nil {
+	if meanReady := site.ReadyCount / max(site.HostCount, 1); requested.UrgentCount == 0 && meanReady >= minReadyMean {
+		if selected, count := selectInSite(func(current inventory) int { return zeroBelow(current.ReadyCount, min(meanReady, requested.Count)) }); selected != nil {
 			return selected, count
 		}
 	}
-	largeCount := min(wanted.Count, site.MaxSpareCount) / 4
+	largeCount := min(requested.Count, site.MaxSpareCount) / 4
 	for _, minCount := range []int{largeCount, 0} {
 		selected, count := selectInSite(func(current inventory) int {
 			if current.MaxSpareCount < minCount {
@@ -76,30 +76,30 @@ func (t *sourceTables) selectSource(wanted order) (*source, int) {
 			return current.SpareCount
 		})
 		if selected != nil {
-			return selected, max(count, min(selected.AvailableCount, wanted.UrgentCount))
+			return selected, max(count, min(selected.AvailableCount, requested.UrgentCount))
 		}
 	}
-	if wanted.UrgentCount > 0 {
+	if requested.UrgentCount > 0 {
 		if selected, count := selectInSite(func(current inventory) int { return current.AvailableCount }); selected != nil {
 			return selected, count
 		}
 	}
-	return t.selectSite(wanted, site)
+	return t.selectSite(requested, site)
 }
 
 // selectSite draws another site. Demand that is not urgent takes only spare
 // addresses, from a site that has more free ones per host than own.
-func (t *sourceTables) selectSite(wanted order, own inventory) (*source, int) {
+func (t *sourceTables) selectSite(requested order, own inventory) (*source, int) {
 	countUsable := func(current inventory) int {
-		if wanted.UrgentCount > 0 {
-			return max(current.SpareCount, min(current.AvailableCount, wanted.UrgentCount*linkCount))
+		if requested.UrgentCount > 0 {
+			return max(current.SpareCount, min(current.AvailableCount, requested.UrgentCount*linkCount))
 		}
 		if current.computeMeanFree() > own.computeMeanFree() {
 			return current.SpareCount
 		}
 		return 0
 	}
-	if wanted.Scope == scopeFleet {
+	if requested.Scope == scopeFleet {
 		if selected := t.sites.draw(countUsable); selected != nil {
 			return selected, countUsable(selected.inventory)
 		}

@@ -16,8 +16,8 @@ import (
 
 // Message kinds. Values are part of the wire format.
 const (
-	kindProposal = messaging.SupplyKinds + 9
-	kindConsent  = messaging.SupplyKinds + 10
+	kindProposal = messaging.SpaceKinds + 9
+	kindConsent  = messaging.SpaceKinds + 10
 )
 
 // consentTimeout is how long a handover waits for the last consent.

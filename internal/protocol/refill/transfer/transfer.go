@@ -17,7 +17,7 @@ import (
 	"ringlet/internal/protocol/ownership"
 )
 
-const kindGrant = messaging.SupplyKinds + 11
+const kindGrant = messaging.SpaceKinds + 11
 
 // Grant tells a recipient of a transfer sooner than gossip does.
 type Grant struct {
