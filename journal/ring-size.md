@@ -46,3 +46,18 @@ Every host receives every return, so the rate limit is fleet-wide: it was 80 a s
 | 50 a second, bucket of 20 s (chosen) | 20, 19, 19 | 7,062 | 27,838 |
 
 Batches are smaller now, so a large ring shrinks more slowly in the long run: `defragment` at 450 hosts lost 4,800 ranges in a minute, against 1,200, 6,700 and 8,600 in the first three minutes before. It was not run at 1,800 hosts. On 30 real daemons with `--duration 30s`, both presets pass the convergence verdict, and `defragment` goes from 1,832 to 76 ranges. The week was repeated for 12 hours only: 4.3 ranges per host at 70% full, against 4.5.
+
+## CIDRs, and shrinking while idle
+
+Routers hold CIDRs, and a range was about three. The rules above for returns are replaced: grants are aligned blocks, a host also returns a CIDR to the owner of its other half, and returns need no release. Simulated, one seed each. The week runs had 30 times rarer reports of small changes, to finish sooner.
+
+| Variant | Week at 50%: CIDRs per host after 18 h | At 70%, after 12 h | `defragment`, 225 hosts: ranges, CIDRs after 5 minutes |
+|---|---|---|---|
+| Aligned grants and returns | 5.0 | 10.6 | 9.7, 22.1 |
+| That, and allocation from the range with the most containers (chosen) | 4.6 | 7.5 | 8.3, 15.5 |
+
+Allocating the lowest address put long-lived containers into whichever small fragment came first. WEEK
+
+With the per-host return rate of 1,800 hosts (225 hosts, and an eighth of the fleet's rate), 63 ranges per host fell below 10 within 3.2 minutes of the last release under load, and within 2.2 minutes without any. The rate is 250 returns a second, against 50.
+
+The first version gave each host its own 5 s timer. The ring then never stood still, and a mass join of 300 hosts failed to agree within 30 s. Rounds now wait for 2 s without a ring change, which synchronizes the hosts without a shared clock.
