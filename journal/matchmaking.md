@@ -28,7 +28,7 @@ On 1,800 real daemons at 90% to 100% full, with releases on other hosts than the
 | `deploys`: starved | 29.5% | 0.20, 0.62, 0.02% | 0, 0, 0 |
 | reused within the delay | 35% | 46, 46, 46% | 43, 42, 43% |
 | ranges per host at the end | 18.7 | 5.0, 4.9, 3.9 | 9.1, 9.1, 8.7 |
-| `scarcity-one-site`: starved | 40.8% | ONESITE | 0, 0, 0 |
+| `scarcity-one-site`: starved | 40.8% | 0.85, 1.12, 0.98% | 0, 0, 0 |
 
 The small fix alone, on the first release's base, took `scarcity` from 18.0% starved to 0.18%, and `deploys` from 29.5% to 0.01%. So it is most of the gain below 97%. Matchmaking wins above that, and in cost. It loses in ranges after deploys, because a grant is now up to several aligned blocks, and an order is spread over four donors while some are paused.
 
@@ -36,7 +36,21 @@ At 1,000 releases a second, 11% of a /14 is in its reuse delay. Above 89% full, 
 
 ## On real daemons
 
-REAL
+`scarcity-overfull`: 1,800 daemons on 36 machines of 8 cores, with round trips of 2 to 3 ms inside a site and 30, 55 and 80 ms between sites. One seed per column. The policy was tuned on this workload.
+
+| | Small fix, on 228d11c | Matchmaking, 228d11c | The same, 33 of 36 machines' histories |
+|---|---|---|---|
+| Starved at 90% to 97% | 0.05% | 0 | |
+| 97% to 99% | 12.8% | 0.24% | |
+| 99% and over | 81% | 41% | |
+| Whole run | 17.8% | 8.0% | 8.4% |
+| Refusals, needless | 866, 0 | 274, 0 | 252, 0 |
+| Slowest refusal | 1.94 s | 1.51 s | 1.51 s |
+| Requests, dials per grant | 8.2, 5.7 | 1.74, 0.03 | 1.82, 0.05 |
+| Sent per host, mean | 26.3 kB/s | 8.2 kB/s | 8.2 kB/s |
+| Busiest site pair | 520 kB/s | 118 kB/s | 113 kB/s |
+
+A request is one order from a host. Matchmakers forwarded another 2.4 per grant, over links that were already open. Three further runs were lost, because their daemons started while the previous run's were still stopping, and joined that cluster.
 
 ## What the first real run found
 
@@ -61,7 +75,7 @@ The first limit on direct requests was one per 700 ms, which is slow on the smal
 
 - **Slow disks.** With 800 ms fsyncs, 6 of 24 seeds had refusals, and 1 of 16 under the old policy. Scaling the export timeouts was the guess, and left 5 of 24. Nearly all were at a host's first refill, before it had measured any slow grant. A low watermark of 4 s of sustained demand left 2 of 24, with 1 and 3 refusals.
 - **Longer timeouts after slow grants.** One late grant from a paused host left a timeout of over 1.5 s, so a later lost order was never retried in time: 1 in 2,000 fault schedules. A waiting request now caps the timeout.
-- **Queued exports** kept their addresses from their own site for 5 s while no quorum answered. The real-daemon test of a site without a quorum caught that in half of its runs.
+- **Queued exports** kept their addresses from their own site for 5 s while no quorum answered. The real-daemon test of a site without a quorum caught that in 3 of 6 runs on a loaded machine.
 
 ## A site without a quorum
 
@@ -69,4 +83,4 @@ Commit 4aa8a3e locked all 150 free addresses of three surviving hosts in exports
 
 ## Size
 
-The central type had 129 methods. The largest now has LARGEST. The code is longer, not shorter: about 3,500 lines against 2,600, with claims and handovers.
+The central type had 129 methods. The largest now has 13, and there are 34 named durations against 44. The code is longer, not shorter: 3,800 lines against 2,800, with claims and handovers.
