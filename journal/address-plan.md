@@ -72,3 +72,11 @@ Pinned addresses count as free, so a full block stays usable from any host, but 
 ## How fast a new block spreads
 
 `ringlet-testbed bench growth --hosts 200`, on one shared 32-core machine with a load average of 60 to 120. From the start of `block add`, the last refusal in any site was answered after 0.58, 1.03 and 0.58 s. The command took 0.15, 0.34 and 0.18 s. No start that began after it was refused.
+
+## A Docker network on one of several blocks
+
+Refill brings addresses of any block. The first version refused a start once the host owned no free address of the network's subnet. That looked like a limit of full blocks, until the test failed in some runs, on a host that owned nothing of an empty, added block. The driver now claims random addresses of the subnet, which an owner refuses if they are pinned. Refill that is aware of blocks would be better, and belongs with named pools.
+
+## Cost on the local path
+
+Median latency at bc9a432 and at 6460534, run alternately on an idle 32-core machine, without an IPv6 prefix. One caller on the socket: 319, 315, 366 µs against 315, 361, 336 µs. A plugin ADD: 4.20, 4.13, 4.39 ms against 4.05, 4.29, 4.51 ms.

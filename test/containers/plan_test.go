@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -234,7 +235,17 @@ func TestDockerUsesTheAddressPlan(t *testing.T) {
 		}
 		require.Regexp(t, `^CIDR.*\n10.32.0.4/32 +never\n10.32.0.5/32 +never$`, peer.runRinglet("reservations"))
 
-		t.Log("a network on the added block")
+		t.Log("a network on the added block, all of which the peer owns")
+		for octet := 34; octet < 63; octet++ {
+			body := fmt.Sprintf(`{"address": "10.32.0.%d", "configured": true}`, octet)
+			request, err := http.NewRequest(http.MethodPut, fmt.Sprint("http://localhost/v1/allocations/filler", octet), strings.NewReader(body))
+			require.NoError(t, err)
+			response, err := newSocketClient(peer.newClient().SocketPath, nil).Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.Equal(t, localapi.OK, peer.newClient().Release(fmt.Sprint("filler", octet)).Outcome)
+		}
 		createNetwork("--subnet 10.32.0.32/27")
 		require.True(t, netip.MustParsePrefix("10.32.0.32/27").Contains(listAddresses("")[0]))
 		runCommand(t, "docker", "network", "rm", "pods")

@@ -21,6 +21,13 @@ func (a *Allocator) PinAddress(allocation Allocation) Allocation {
 	return allocation
 }
 
+// IsPinned reports whether the latest holder of offset requested it.
+func (a *Allocator) IsPinned(offset block.Offset) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.pinned.Contains(offset)
+}
+
 // applyPin replays a pin. In a snapshot, its address may be free.
 func (a *Allocator) applyPin(offset block.Offset) {
 	a.pinned.Add(offset)

@@ -150,7 +150,7 @@ func (c *Claims) processClaims() {
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
 		if isEligible && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			pending.askedNode, pending.askedAt = owner.Node, now
-			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
+			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset, isGuess: pending.IsGuess})
 		}
 		nextAt = min(nextAt, timeoutAt)
 	}
@@ -173,7 +173,13 @@ func (batches claimBatches) send(host *transfer.Host) {
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			host.Network.Send(node, kindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
+			request := claimRequest{Recipient: self, Addresses: addresses}
+			for _, address := range addresses {
+				if address.isGuess {
+					request.Guessed = append(request.Guessed, address.Offset)
+				}
+			}
+			host.Network.Send(node, kindClaimRequest, request)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type claimRequest struct {
 	Recipient ownership.Recipient `cbor:"1,keyasint"`
 	// Addresses has a ContainerID where the sender's container already holds the address.
 	Addresses []addressHolder `cbor:"2,keyasint,omitempty"`
+	// Guessed lists those of Addresses that are not to be granted if they are pinned.
+	Guessed []block.Offset `cbor:"3,keyasint,omitempty"`
 }
 
 // claimReply lists the addresses of a claimRequest that are not granted.
@@ -34,6 +36,8 @@ type addressHolder struct {
 	_           struct{} `cbor:",toarray"`
 	Offset      block.Offset
 	ContainerID string
+	// isGuess is sent in claimRequest.Guessed.
+	isGuess bool
 }
 
 type addressOwner struct {

@@ -29,6 +29,8 @@ type Request struct {
 	// IsClaim selects the specific address at Offset.
 	IsClaim bool
 	Offset  block.Offset
+	// IsGuess marks a claim that another address would serve as well. It gets no pinned one.
+	IsGuess bool
 	// Deadline is the loop time by which Done must have been called.
 	Deadline time.Duration
 	// Done is called exactly once, on the loop. The error wraps one of package

@@ -20,6 +20,8 @@ type Allocation struct {
 	Offset  block.Offset
 	// IsConfigured states that the interface that has the address at Offset is the one of ID.
 	IsConfigured bool
+	// IsGuess marks a claim that another address would serve as well. It neither pins nor gets a pinned address.
+	IsGuess bool
 	// Allowed, if not nil, limits a request that is no claim. Peers are not asked for such an address.
 	Allowed *block.Set
 	allocator.Attributes
@@ -100,7 +102,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Deadline: c.arrival + refill.RequestTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, IsGuess: c.IsGuess, Offset: c.Offset, Deadline: c.arrival + refill.RequestTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	p.driver.Await(c.deadline-syncMargin, func(finish func()) {
@@ -132,7 +134,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
 	// An imported container did not choose its address.
-	if err == nil && c.IsClaim && !c.IsConfigured {
+	if err == nil && c.IsClaim && !c.IsConfigured && !c.IsGuess {
 		allocation = c.path.node.Allocator.PinAddress(allocation)
 	}
 	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {

@@ -97,6 +97,11 @@ func (h *Host) Import(offset block.Offset) *Call[block.Offset] {
 	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, IsConfigured: true, Offset: offset})
 }
 
+// Guess is Claim for a container that another address would serve as well.
+func (h *Host) Guess(offset block.Offset) *Call[block.Offset] {
+	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, IsGuess: true, Offset: offset})
+}
+
 // AllocateMany starts count containers at once, waits for all replies, and
 // returns how many got an address.
 func (h *Host) AllocateMany(count int) (successCount int) {
