@@ -1,10 +1,9 @@
 package allocator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"runtime"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -20,6 +19,9 @@ var ErrGated = errors.New("it stays unused")
 type gatedSet struct {
 	offsets block.Set
 	entries map[block.Offset]gatedEntry
+	// order lists the entries, oldest first, except those that a running FinishScan has taken.
+	// An element is obsolete unless the entry of its offset has its number.
+	order []gatedKey
 	// entryCount numbers the entries, and unscannedCount counts those that are newer than the latest scan.
 	entryCount     uint64
 	unscannedCount int
@@ -29,6 +31,14 @@ type gatedSet struct {
 	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
 	isRequested, isUrgent bool
 	scanWaiters           []func()
+}
+
+// scanBatchSize bounds the entries that FinishScan handles per hold of the mutex.
+const scanBatchSize = 128
+
+type gatedKey struct {
+	number uint64
+	offset block.Offset
 }
 
 type gatedEntry struct {
@@ -85,6 +95,7 @@ func (a *Allocator) BeginScan() ScanTicket {
 // FinishScan gates the addresses of configured that have no allocation. If the
 // scan is complete, it frees the others that were gated before ticket, and
 // starts their reuse delay. It returns the addresses that remain, oldest first.
+// Requests run between its batches; what they release waits for the next scan.
 func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -96,7 +107,17 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 			a.addGated(offset, "")
 		}
 	}
-	for _, entry := range a.gated.listEntries() {
+	keys := a.gated.order
+	a.gated.order = nil
+	var remainingKeys []gatedKey
+	for index, key := range keys {
+		if index%scanBatchSize == scanBatchSize-1 {
+			a.yieldMutex()
+		}
+		entry := a.gated.entries[key.offset]
+		if entry.number != key.number {
+			continue
+		}
 		isFound := configured.Contains(entry.Offset)
 		if isComplete && !isFound && entry.number <= ticket.entryCount {
 			a.gated.removeOffset(entry.Offset)
@@ -105,13 +126,22 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		}
 		entry.IsConfigured = isFound || entry.IsConfigured && !isComplete
 		a.gated.entries[entry.Offset] = entry
-		remaining = append(remaining, entry.GatedAddress)
+		remaining, remainingKeys = append(remaining, entry.GatedAddress), append(remainingKeys, key)
 	}
+	a.gated.order = append(remainingKeys, a.gated.order...)
 	a.checkWatch()
 	for _, callback := range ticket.waiters {
 		a.loop.Post(callback)
 	}
 	return remaining
+}
+
+// yieldMutex lets the requests that wait for the mutex run. Without Gosched, this
+// goroutine would lock it again before they wake.
+func (a *Allocator) yieldMutex() {
+	a.mutex.Unlock()
+	runtime.Gosched()
+	a.mutex.Lock()
 }
 
 // PermitClaim lets id claim the gated offset, until revoke is called. It
@@ -192,6 +222,7 @@ func (a *Allocator) addGated(offset block.Offset, releasedID string) {
 	a.free.removeOffset(offset)
 	gated.entryCount++
 	gated.offsets.Add(offset)
+	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
 	gated.entries[offset] = gatedEntry{gated.entryCount, GatedAddress{Offset: offset, ReleasedID: releasedID, Since: a.loop.Now()}}
 }
 
@@ -220,13 +251,4 @@ func (gated *gatedSet) removeOffset(offset block.Offset) {
 	if gated.offsets.CheckedRemove(offset) {
 		delete(gated.entries, offset)
 	}
-}
-
-func (gated *gatedSet) listEntries() []gatedEntry {
-	entries := make([]gatedEntry, 0, len(gated.entries))
-	for _, entry := range gated.entries {
-		entries = append(entries, entry)
-	}
-	slices.SortFunc(entries, func(left, right gatedEntry) int { return cmp.Compare(left.number, right.number) })
-	return entries
 }
