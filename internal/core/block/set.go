@@ -18,11 +18,31 @@ func NewSet(spans ...Span) *Set {
 	return &set
 }
 
+// maxShortSpanCount is the size up to which a span is edited offset by offset. That
+// works in place, whereas roaring's range operations copy a container of up to 128 kB.
+const maxShortSpanCount = 16
+
 // AddSpan inserts every offset of span.
-func (s *Set) AddSpan(span Span) { s.AddRange(uint64(span.First), uint64(span.End)) }
+func (s *Set) AddSpan(span Span) {
+	if span.Count() > maxShortSpanCount {
+		s.AddRange(uint64(span.First), uint64(span.End))
+		return
+	}
+	for offset := span.First; offset < span.End; offset++ {
+		s.Add(offset)
+	}
+}
 
 // RemoveSpan deletes every offset of span.
-func (s *Set) RemoveSpan(span Span) { s.RemoveRange(uint64(span.First), uint64(span.End)) }
+func (s *Set) RemoveSpan(span Span) {
+	if span.Count() > maxShortSpanCount {
+		s.RemoveRange(uint64(span.First), uint64(span.End))
+		return
+	}
+	for offset := span.First; offset < span.End; offset++ {
+		s.Remove(offset)
+	}
+}
 
 // Count returns the number of offsets in the set.
 func (s *Set) Count() int { return int(s.GetCardinality()) }

@@ -15,6 +15,9 @@ import (
 // time in proportion to the buckets that it covers, not to the ring's size.
 const BucketSize = 256
 
+// minReservedChangeCount is the number of changes after which a merge expects all its other records to be new too.
+const minReservedChangeCount = 16
+
 // Ring is one replica of the ownership map. It is not safe for concurrent use.
 // An address that no record has covered has the zero Register.
 type Ring struct {
@@ -113,6 +116,10 @@ func (r *Ring) mergeRecords(records Records, result *MergeResult) {
 			r.reserveEntries(bucketIndex, records[index:])
 		}
 		r.mergeRecord(&records[index], result)
+		// Growth by append would allocate five times the final size.
+		if result != nil && len(result.Changed) == minReservedChangeCount {
+			result.Changed = slices.Grow(result.Changed, len(records)-index-1)
+		}
 	}
 	if r.hosts.needsCompaction() {
 		r.compactHosts()
