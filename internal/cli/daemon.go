@@ -57,8 +57,9 @@ func (app *application) newDaemonCommand() *cobra.Command {
 				return err
 			}
 			// The history has its own queue, so that a burst of its lines displaces no error.
-			history, _ := values.newLogger(output)
-			config.HistoryHandler = history.Handler()
+			historyWriter := &batchWriter{output: output}
+			history, _ := values.newLogger(historyWriter)
+			config.HistoryHandler, config.FlushHistory = history.Handler(), historyWriter.Flush
 			return runDaemon(command.Context(), config, logger)
 		},
 	}

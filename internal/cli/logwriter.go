@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"sync"
@@ -21,6 +22,29 @@ func (w *serialWriter) Write(line []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.output.Write(line)
+}
+
+// batchWriter buffers lines until Flush. Unlike bufio.Writer, it never splits a
+// line between two writes, and works again after an error.
+type batchWriter struct {
+	mutex  sync.Mutex
+	output io.Writer
+	lines  bytes.Buffer
+}
+
+func (w *batchWriter) Write(line []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lines.Write(line)
+}
+
+// Flush discards the lines that it cannot write.
+func (w *batchWriter) Flush() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	defer w.lines.Reset()
+	_, err := w.lines.WriteTo(w.output)
+	return err
 }
 
 // newLogWriter returns a writer that never blocks, so that a stalled disk or pipe

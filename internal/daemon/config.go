@@ -45,10 +45,12 @@ type Config struct {
 	FenceHook fencehook.Hook
 	// HistoryHandler, which may block or be nil, receives a record of each allocation and release.
 	HistoryHandler slog.Handler
-	InstallRoutes  routes.Mode
-	MetricsListen  string
-	Version        string
-	Runtimes       RuntimesConfig
+	// FlushHistory, unless nil, writes the records that HistoryHandler has buffered.
+	FlushHistory  func() error
+	InstallRoutes routes.Mode
+	MetricsListen string
+	Version       string
+	Runtimes      RuntimesConfig
 	// PollsDataDirectory saves an inotify instance, of which a user has 128 by default.
 	// It is off because polling wakes an idle daemon and notices a deletion later.
 	// Turn it on to run many daemons on one machine. See journal/stale-state-detection.md.

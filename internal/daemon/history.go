@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"runtime"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -11,7 +13,7 @@ import (
 const (
 	// historyDelay batches the lines, keeps them out of a burst's way, and lets a request set its allocation's name first.
 	historyDelay = 100 * time.Millisecond
-	// historyBatchSize bounds how long a copy of events holds the allocator's mutex.
+	// historyBatchSize bounds how long a copy of events holds the allocator's mutex, and the lines of one write.
 	historyBatchSize = 64
 )
 
@@ -33,8 +35,11 @@ func (i *instance) startHistory() {
 	held := i.node.Allocator.RecordEvents(func() { timer.Reset(historyDelay) })
 	i.goroutines.Go(func() {
 		defer timer.Stop()
-		for _, allocation := range held {
-			i.logAllocation("held", time.Now(), allocation)
+		for batch := range slices.Chunk(held, historyBatchSize) {
+			for _, allocation := range batch {
+				i.logAllocation("held", time.Now(), allocation)
+			}
+			i.flushHistory(len(batch))
 		}
 		for {
 			select {
@@ -62,10 +67,20 @@ func (i *instance) logEvents(endTime time.Duration) int {
 		for _, event := range events {
 			i.logAllocation(string(event.Kind), time.Now().Add(event.Time-i.loop.Now()), event.Allocation)
 		}
+		i.flushHistory(len(events))
 		if len(events) < len(buffer) {
 			return waitingCount
 		}
 	}
+}
+
+// flushHistory writes a batch of lineCount lines. It then yields, because the
+// requests that are queued on this processor would otherwise wait for all batches.
+func (i *instance) flushHistory(lineCount int) {
+	if flush := i.config.FlushHistory; flush != nil && flush() != nil {
+		i.metrics.droppedHistoryLines.Add(lineCount)
+	}
+	runtime.Gosched()
 }
 
 func (i *instance) logAllocation(message string, eventTime time.Time, allocation allocator.Allocation) {
