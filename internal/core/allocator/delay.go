@@ -25,11 +25,16 @@ func (a *Allocator) ListDelays() []Delay {
 		return uint32((address.readyAt - now + time.Second - 1) / time.Second)
 	}
 	var delays []Delay
-	for element := a.free.queue.Front(); element != nil; {
-		seconds := countSeconds(getDelayedAddress(element))
+	for queue := a.free.queue; len(queue) > 0; {
+		seconds := countSeconds(queue[0])
 		var offsets block.Set
-		for ; element != nil && countSeconds(getDelayedAddress(element)) == seconds; element = element.Next() {
-			offsets.Add(getDelayedAddress(element).offset)
+		for ; len(queue) > 0 && countSeconds(queue[0]) == seconds; queue = queue[1:] {
+			if a.free.isCurrent(queue[0]) {
+				offsets.Add(queue[0].offset)
+			}
+		}
+		if offsets.IsEmpty() {
+			continue
 		}
 		delays = append(delays, Delay{RemainingSeconds: seconds, Spans: slices.Collect(offsets.Spans())})
 	}

@@ -1,7 +1,8 @@
 package allocator
 
 import (
-	"container/list"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -14,46 +15,52 @@ type freeList struct {
 	// ready holds the addresses whose reuse delay has ended, and delayed those for which it has not.
 	// Neither has the pinned addresses, which are used last.
 	ready, delayed, pinned block.Set
-	// queue holds a delayedAddress for each member of delayed, oldest first.
-	queue    list.List
-	elements map[block.Offset]*list.Element
+	// queue lists the members of delayed, oldest first. An element is obsolete unless numbers
+	// has its number. Neither holds a pointer, so the garbage collector need not scan them.
+	queue      []delayedAddress
+	numbers    map[block.Offset]uint32
+	lastNumber uint32
 }
 
 type delayedAddress struct {
 	offset  block.Offset
+	number  uint32
 	readyAt time.Duration
 }
 
-func (f *freeList) count() int { return f.ready.Count() + f.queue.Len() + f.pinned.Count() }
+func (f *freeList) count() int { return f.ready.Count() + len(f.numbers) + f.pinned.Count() }
+
+// markDelayed makes offset a member of delayed, and returns its element for queue.
+func (f *freeList) markDelayed(offset block.Offset, readyAt time.Duration) delayedAddress {
+	f.removeOffset(offset)
+	if f.numbers == nil {
+		f.numbers = make(map[block.Offset]uint32)
+	}
+	f.lastNumber++
+	f.delayed.Add(offset)
+	f.numbers[offset] = f.lastNumber
+	return delayedAddress{offset, f.lastNumber, readyAt}
+}
 
 func (f *freeList) addDelayed(offset block.Offset, readyAt time.Duration) {
-	f.removeOffset(offset)
-	if f.elements == nil {
-		f.elements = make(map[block.Offset]*list.Element)
-	}
-	f.delayed.Add(offset)
-	f.elements[offset] = f.queue.PushBack(delayedAddress{offset, readyAt})
+	f.queue = append(f.queue, f.markDelayed(offset, readyAt))
 }
 
 // insertDelayed moves the ready addresses in offsets to their position in queue.
 func (f *freeList) insertDelayed(offsets *block.Set, readyAt time.Duration) {
-	var successor *list.Element
-	for element := f.queue.Back(); element != nil && getDelayedAddress(element).readyAt > readyAt; element = element.Prev() {
-		successor = element
-	}
+	var inserted []delayedAddress
 	for _, offset := range offsets.ToArray() {
-		if f.addDelayed(offset, readyAt); successor != nil {
-			f.queue.MoveBefore(f.elements[offset], successor)
-		}
+		inserted = append(inserted, f.markDelayed(offset, readyAt))
 	}
+	index := sort.Search(len(f.queue), func(index int) bool { return f.queue[index].readyAt > readyAt })
+	f.queue = slices.Insert(f.queue, index, inserted...)
 }
 
 func (f *freeList) removeOffset(offset block.Offset) {
 	f.ready.Remove(offset)
 	f.pinned.Remove(offset)
 	if f.delayed.CheckedRemove(offset) {
-		f.queue.Remove(f.elements[offset])
-		delete(f.elements, offset)
+		delete(f.numbers, offset)
 	}
 }
 
@@ -82,9 +89,9 @@ func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Of
 	if ready := roaring.And(&f.ready.Bitmap, &allowed.Bitmap); !ready.IsEmpty() {
 		return ready.Minimum(), true
 	}
-	for element := f.queue.Front(); element != nil; element = element.Next() {
-		if offset := getDelayedAddress(element).offset; allowed.Contains(offset) {
-			return offset, true
+	for _, address := range f.queue {
+		if allowed.Contains(address.offset) && f.isCurrent(address) {
+			return address.offset, true
 		}
 	}
 	if pinned := roaring.And(&f.pinned.Bitmap, &allowed.Bitmap); !pinned.IsEmpty() {
@@ -93,14 +100,18 @@ func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Of
 	return 0, false
 }
 
+// getOldest drops the obsolete elements at the front of queue.
 func (f *freeList) getOldest() (delayedAddress, bool) {
-	if f.queue.Len() == 0 {
-		return delayedAddress{}, false
+	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
+		if f.isCurrent(f.queue[0]) {
+			return f.queue[0], true
+		}
 	}
-	return getDelayedAddress(f.queue.Front()), true
+	f.queue, f.numbers = nil, nil // A map never shrinks.
+	return delayedAddress{}, false
 }
 
-func getDelayedAddress(element *list.Element) delayedAddress {
-	address, _ := element.Value.(delayedAddress)
-	return address
+func (f *freeList) isCurrent(address delayedAddress) bool {
+	number, found := f.numbers[address.offset]
+	return found && number == address.number
 }
