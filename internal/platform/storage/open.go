@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"time"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -60,6 +62,7 @@ func Open(options Options) (*Store, Recovery, error) {
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
 		stallTimeout:     cmp.Or(options.stallTimeout, StallTimeout),
+		timerPool:        sync.Pool{New: func() any { return time.NewTimer(StallTimeout) }},
 		healthChecks:     make(chan struct{}, 1),
 		writer:           w,
 		snapshotRequests: make(chan struct{}, 1),

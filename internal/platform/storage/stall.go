@@ -86,7 +86,9 @@ func (s *Store) waitForDisk(done <-chan struct{}, deadline time.Time) error {
 		return err
 	}
 	wait := s.beginWait(deadline)
-	timer := time.NewTimer(wait.timeout)
+	timer, _ := s.timerPool.Get().(*time.Timer)
+	defer s.timerPool.Put(timer)
+	timer.Reset(wait.timeout)
 	defer timer.Stop()
 	select {
 	case <-done:
