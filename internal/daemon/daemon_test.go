@@ -106,12 +106,16 @@ func TestFenceHookReturnsTheSpaceOfADestroyedHost(t *testing.T) {
 	require.Contains(t, string(input), fmt.Sprintf(`{"id":%q,"name":"a-2","site":"a","machine_id":"machine-2"`, identity))
 }
 
-func TestMonitoringListenerServesOnlyMetricsAndHealth(t *testing.T) {
-	probe, err := net.Listen("tcp", "127.0.0.91:0")
+func findUnusedAddress(t *testing.T, ip string) string {
+	probe, err := net.Listen("tcp", ip+":0")
 	require.NoError(t, err)
 	require.NoError(t, probe.Close())
+	return probe.Addr().String()
+}
+
+func TestMonitoringListenerServesOnlyMetricsAndHealth(t *testing.T) {
 	host := daemontest.NewHost(t, "a-1", "10.32.0.0/30")
-	host.Config.MetricsListen, host.Config.Site = probe.Addr().String(), `east "1"`
+	host.Config.MetricsListen, host.Config.Site = findUnusedAddress(t, "127.0.0.91"), `east "1"`
 	fetchBody := func(path string, expectedStatus int) string {
 		status, body, err := fasthttp.Get(nil, "http://"+host.Config.MetricsListen+path)
 		require.NoError(t, err)
@@ -122,7 +126,7 @@ func TestMonitoringListenerServesOnlyMetricsAndHealth(t *testing.T) {
 	fetchBody("/healthz", 200)
 	require.Contains(t, fetchBody("/readyz", 503), "ringlet init")
 	address := host.InitCluster().MustAllocate("web-1")
-	_, err = host.Allocate(t.Context(), "web-2", address)
+	_, err := host.Allocate(t.Context(), "web-2", address)
 	daemontest.RequireCode(t, api.AddressInUse, err)
 
 	fetchBody("/readyz", 200)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
@@ -34,8 +35,16 @@ func startOnMemoryDisk(t *testing.T, cidr string) (*daemontest.Host, *crashfs.Fi
 
 func TestOverviewNamesASlowDisk(t *testing.T) {
 	t.Parallel()
-	host, disk := startOnMemoryDisk(t, testCIDR)
+	host, disk := newHostOnMemoryDisk(t, testCIDR)
+	host.Config.MetricsListen = findUnusedAddress(t, "127.0.0.92")
+	host.Start().InitCluster()
+	fetchMetrics := func() string {
+		_, body, err := fasthttp.Get(nil, "http://"+host.Config.MetricsListen+"/metrics")
+		require.NoError(t, err)
+		return string(body)
+	}
 	require.Empty(t, host.GetOverview().Notices)
+	require.Contains(t, fetchMetrics(), "\nringlet_requests_delayed_by_disk_total 0\n")
 	disk.SetInterceptor(func(operation crashfs.Operation, _ string) error {
 		if operation == crashfs.SyncData {
 			time.Sleep(15 * time.Millisecond)
@@ -46,6 +55,7 @@ func TestOverviewNamesASlowDisk(t *testing.T) {
 		host.MustAllocate(fmt.Sprint("web-", index))
 	}
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "the disk of "+host.Config.Storage.DataDirectory+" delayed 10 requests")
+	require.Contains(t, fetchMetrics(), "\nringlet_requests_delayed_by_disk_total 10\n")
 }
 
 // An entry between a snapshot's cut and its copy would be replayed twice or never.

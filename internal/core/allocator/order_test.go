@@ -40,3 +40,19 @@ func TestAllocationsFillTheMostUsedRangeFirst(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []block.Offset{30, 20, 21, 22, 10, 11}, f.allocateOffsets(t, 6))
 }
+
+func TestSecondReleaseRestartsTheReuseDelay(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 12))
+	for _, offset := range []block.Offset{10, 11, 10} {
+		_, err := f.Claim("web", offset)
+		require.NoError(t, err)
+		f.Release("web")
+		f.now += time.Second
+	}
+	require.Equal(t, []Delay{
+		{RemainingSeconds: 28, Spans: []block.Span{block.NewSpan(11, 12)}},
+		{RemainingSeconds: 29, Spans: []block.Span{block.NewSpan(10, 11)}},
+	}, f.ListDelays())
+	require.Equal(t, 2, f.Counts().Free)
+	require.Equal(t, []block.Offset{11, 10}, f.allocateOffsets(t, 2))
+}

@@ -1,0 +1,72 @@
+package allocator
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+)
+
+// newReleasedFixture has released count offsets from 10, in descending order.
+func newReleasedFixture(t *testing.T, count int) *fixture {
+	addresses, err := block.New(netip.MustParsePrefix("10.0.0.0/16"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	f := &fixture{}
+	f.Allocator = New(addresses, reuseDelay, f, f)
+	f.EnableGate(func(bool) {})
+	f.SetMode(Open)
+	f.Adopt(block.NewSpan(10, 10+block.Offset(count)))
+	for index := range count {
+		f.allocateOffset(t, fmt.Sprint(index))
+	}
+	for index := range count {
+		f.Release(fmt.Sprint(count - 1 - index))
+	}
+	return f
+}
+
+// hookedClock calls onRead each time that the allocator reads the time.
+type hookedClock struct {
+	*fixture
+	onRead func()
+}
+
+func (c hookedClock) Now() time.Duration {
+	c.onRead()
+	return c.fixture.Now()
+}
+
+func TestScanFreesInReleaseOrderAcrossBatches(t *testing.T) {
+	const count = 3 * scanBatchSize
+	f := newReleasedFixture(t, count)
+	remaining := f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(10, 11)), true)
+	require.Equal(t, []GatedAddress{{Offset: 10, ReleasedID: "0", IsConfigured: true}}, remaining)
+	require.Empty(t, f.FinishScan(f.BeginScan(), block.NewSet(), true))
+	for index := range count {
+		require.Equal(t, 10+count-1-index, f.allocateOffset(t, fmt.Sprint("new-", index)))
+	}
+}
+
+// The hook has the effect of requests that run between two batches.
+func TestReleaseDuringFinishScanWaitsForTheNextScan(t *testing.T) {
+	f := newReleasedFixture(t, 3*scanBatchSize)
+	hasRun := false
+	f.loop = hookedClock{f, func() {
+		if !hasRun {
+			hasRun = true
+			f.applyAssign("imported", 10)
+			f.applyRelease(10)
+		}
+	}}
+	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	entry, isGated := f.LookupGated(10)
+	require.True(t, isGated)
+	require.Equal(t, "imported", entry.ReleasedID)
+	require.Equal(t, 1, f.Counts().Gated)
+	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	require.Zero(t, f.Counts().Gated)
+}
