@@ -13,7 +13,7 @@ const (
 	releaseDelay = time.Second
 	// maxUnusedBytes is Go's minimum heap, so a small daemon keeps Go's defaults.
 	maxUnusedBytes                 = 4 << 20
-	minGCPercent, defaultGCPercent = 40, 100
+	minGCPercent, defaultGCPercent = 50, 100
 )
 
 // releaseUnusedMemory returns the heap that a large merge, snapshot or query
@@ -21,22 +21,18 @@ const (
 // are minutes apart in an idle daemon. It also limits the growth of a large heap.
 func releaseUnusedMemory() {
 	timer := time.AfterFunc(releaseDelay, func() {
-		if _, unusedBytes := measureHeap(); unusedBytes > maxUnusedBytes {
+		liveBytes, unusedBytes := measureHeap()
+		// The start, which has a deadline, precedes this.
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(min(max(100*maxUnusedBytes/max(liveBytes, 1), minGCPercent), defaultGCPercent))
+		}
+		if unusedBytes > maxUnusedBytes {
 			debug.FreeOSMemory()
 		}
 	})
-	time.Sleep(releaseDelay) // The start has a deadline, so it keeps Go's default.
-	for percent := defaultGCPercent; ; timer.Reset(releaseDelay) {
-		// SetGCPercent stops all goroutines, so there are only two values.
-		next := defaultGCPercent
-		if liveBytes, _ := measureHeap(); liveBytes > maxUnusedBytes {
-			next = minGCPercent
-		}
-		if next != percent && os.Getenv("GOGC") == "" {
-			percent = next
-			debug.SetGCPercent(percent)
-		}
+	for {
 		waitForCollection()
+		timer.Reset(releaseDelay)
 	}
 }
 
