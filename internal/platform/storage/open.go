@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"time"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -62,7 +60,6 @@ func Open(options Options) (*Store, Recovery, error) {
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
 		stallTimeout:     cmp.Or(options.stallTimeout, StallTimeout),
-		timerPool:        sync.Pool{New: func() any { return time.NewTimer(StallTimeout) }},
 		healthChecks:     make(chan struct{}, 1),
 		writer:           w,
 		snapshotRequests: make(chan struct{}, 1),

@@ -86,9 +86,7 @@ func (s *Store) waitForDisk(done <-chan struct{}, deadline time.Time) error {
 		return err
 	}
 	wait := s.beginWait(deadline)
-	timer, _ := s.timerPool.Get().(*time.Timer)
-	defer s.timerPool.Put(timer)
-	timer.Reset(wait.timeout)
+	timer := time.NewTimer(wait.timeout)
 	defer timer.Stop()
 	select {
 	case <-done:

@@ -49,8 +49,6 @@ type Store struct {
 	// writerTimer runs while writerToken is held, and markerSyncTimer during syncMarkerName.
 	writerTimer, markerSyncTimer operationTimer
 	stallTimeout                 time.Duration
-	// timerPool holds the timers of waitForDisk, which would be a fifth of a request's garbage.
-	timerPool sync.Pool
 
 	// flushRequests is closed with the store, under mutex.
 	flushRequests    chan struct{}
