@@ -368,6 +368,19 @@ func TestOtherNamespaceGetsAnAddressOnlyAfterACompleteScanWithoutIt(t *testing.T
 	require.NoError(t, repeatRequest())
 }
 
+func TestPermissionToClaimAConfiguredAddressEndsWithItsRequest(t *testing.T) {
+	f := newFixture(t)
+	claim := request.Allocation{ID: "web", IsClaim: true, Offset: f.node.Allocator.CopySpace().Ready.Maximum(), IsConfigured: true}
+	f.hosts[0].Kernel.Configured.Add(claim.Offset)
+	f.startAllocation(claim)
+	f.endSync(errDisk)
+	claim.IsConfigured = false
+	outcome := f.startAllocation(claim)
+	f.cluster.RunFor(request.Timeout)
+	f.endAllSyncs()
+	require.ErrorIs(t, outcome.Err, allocator.ErrAddressInUse)
+}
+
 // restoreStaleImage boots the fixture's host from a disk on which "existing" holds an
 // address that has since gone to another host.
 func (f *fixture) restoreStaleImage(t *testing.T) {

@@ -25,5 +25,7 @@ var daemonMutations = []Mutation{
 	removeDaemonRule("operation-reads-earlier-barrier", "TestOperationWaitsForItsOwn", "loopcall.go",
 		"start(func(value Result, err error) {\n\t\t\tbarrier = i.environment.Log.Barrier()",
 		"barrier = i.environment.Log.Barrier(); start(func(value Result, err error) {"),
+	removeTestedRule("plain-claim-skips-gate", Test{"test/containers", "TestNewContainerCannotClaim"},
+		Edit{"daemon/allocation.go", "IsConfigured: body.IsConfigured,", "IsConfigured: body.IsConfigured || body.Namespace == (api.Namespace{}),"}),
 	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
 }

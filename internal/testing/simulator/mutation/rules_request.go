@@ -31,6 +31,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("collection-ignores-revision", "release.go",
 		"isReleased = local.ReleaseIfUnchanged(allocation.ID, allocation.Revision)", "isReleased = local.Release(allocation.ID)"),
 	removeRequestRule("attachment-of-newer-namespace-releases", "attachments.go", "Inode != a.NamespaceInode", "Inode > a.NamespaceInode"),
+	removeRequestRule("failed-claim-keeps-permission", "allocate.go", "\trevoke()", "if err == nil { revoke() }"),
 	removeRequestRule("allocate-after-later-release", "release.go", "supersedeRequests(id, lastNumber)", "supersedeRequests(id, 0*lastNumber)"),
 	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
 		Edit{"daemon/requestdriver.go", "syncRequest(sequence,", "syncRequest(0*sequence,"}),
