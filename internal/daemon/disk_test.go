@@ -151,6 +151,7 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	host.Stop()
 	require.NoError(t, daemon.AdoptState(host.Config.Storage))
 	require.Equal(t, expected, host.Start().ListAddresses())
+	host.Stop() // The cleanup of t.TempDir runs before that of the host.
 }
 
 // A disk image is restored after one of its addresses has moved to another host.
