@@ -274,6 +274,8 @@ func TestDockerCollectionIgnoresSwarmAndStartsNoDockerd(t *testing.T) {
 		startContainerd(t)
 		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--iptables=false", "--containerd", "/run/containerd/containerd.sock")
 		waitForSuccess(t, "docker", "version")
+		// Collection needs an allocation that outlasts dockerd.
+		host.runRinglet("allocate", "docker/auxiliary", "--address", "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		runCommand(t, "docker", "swarm", "init", "--advertise-addr", "127.0.0.1", "--listen-addr", "127.0.0.1")
 		runCommand(t, "docker", "network", "create", "--driver", "overlay", "services")
