@@ -78,7 +78,10 @@ func TestUpgradedClusterSelectsOneDecidingSite(t *testing.T) {
 	for _, host := range []*simulator.Host{a[0], b[0]} {
 		require.NoError(t, host.RaiseVersion().Wait().Err)
 	}
-	cluster.RunFor(time.Second)
+	// The crash makes site b run a round, which must not select it.
+	b[2].Crash()
+	cluster.RunFor(10 * time.Second)
+	b[2].Start()
 	first, second := a[1].AddBlock("10.8.0.0/26"), b[1].AddBlock("10.9.0.0/26")
 	require.NoError(t, first.Wait().Err)
 	require.ErrorContains(t, second.Wait().Err, "no site decides the address plan yet")

@@ -7,9 +7,7 @@ var planningTests = Test{"internal/protocol/planning", "."}
 // planMutations remove the rules of the address plan.
 var planMutations = []Mutation{
 	removeTestedRule("every-domain-selects-itself", planningTests,
-		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"},
-		Edit{"protocol/membership/plan.go", "return d.replica.Plan().Domain == d.id &&",
-			"return d.replica.Plan().Domain == 0 && d.replica.Version() > replica.Version1 || d.replica.Plan().Domain == d.id &&"}),
+		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("plan-ignores-absent-hosts", planningTests, Edit{"core/epoch/plan.go", "plan == nil || e.AwaitsAbsentHosts():", "plan == nil:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},

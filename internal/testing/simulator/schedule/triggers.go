@@ -59,6 +59,10 @@ func (r *run) interruptTransfer() {
 	space := donor.Node.Allocator.CopySpace()
 	space.Ready.Or(&space.Delayed.Bitmap)
 	space.Ready.Or(&space.Pinned.Bitmap)
+	// The daemon refuses an address of a block that it does not know yet.
+	if !recipient.IsRunning() || space.Ready.Minimum() >= recipient.Node.Replica.Plan().Size() {
+		return
+	}
 	recipient.Claim(space.Ready.Minimum())
 	name := drawChoice(r.Random, "refill.grants_sent", "claims.granted")
 	baseline := donor.Counters[name]
