@@ -28,7 +28,7 @@ func (r *run) loseQuorumDuringRepair() {
 		return
 	}
 	newest := donor.Node.Replica.Epoch(donor.ID().Domain)
-	if space := donor.Node.Allocator.CopySpace(); !space.Ready.IsEmpty() {
+	if space := donor.Node.Allocator.CopySpace(); !space.Ready.IsEmpty() && space.Ready.Minimum() < absent.Node.Replica.Plan().Size() {
 		offset := space.Ready.Minimum()
 		absent.Claim(offset)
 		r.RunUntil(time.Second, func() bool { return absent.Node.Replica.Ring().Lookup(offset).Owner != donor.ID() })
