@@ -107,5 +107,6 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	}
 	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
 	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")
+	assert.Less(t, int(burst.Frames)/hostCount/int(burstDuration.Seconds()), 50, "frames per host and second")
 	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)
 }
