@@ -2,7 +2,7 @@
 
 ## Problem
 
-The model that fixed the rules of `recover` treated its commit as one atomic step. A real commit can be concurrent with another, lose its coordinator, or race with frames that dead hosts left in flight. docs/membership.md has the resulting protocol.
+The model that fixed the rules of `recover` treated its commit as one atomic step. A real commit can be concurrent with another, lose its coordinator, or race with frames that dead hosts left in flight. docs/internals/membership.md has the resulting protocol.
 
 ## Options for the commit
 

@@ -52,4 +52,4 @@ At first an idle daemon noticed a wiped data directory only at its next write or
 
 A user has 128 inotify instances by default, far fewer than the daemons of a test, and other programs fail once they are used up. `--poll-data-dir` therefore selects a check every 2 s, which is also the fallback. dnotify has no such limit, but cannot tell a deletion from the marker's rename, so every commit would raise a signal; it was not built.
 
-[docs/storage.md](../docs/storage.md) lists what no local check can detect.
+[docs/internals/storage.md](../docs/internals/storage.md) lists what no local check can detect.

@@ -33,7 +33,8 @@ install -D -m 644 -t "$root/usr/share/ringlet" packaging/ringlet.toml packaging/
 	packaging/prometheus/dashboard.json packaging/routing/*.conf
 install -m 755 -t "$root/usr/share/ringlet" packaging/fence-hook.sh
 install -D -m 644 -t "$root/usr/share/doc/ringlet" README.md CHANGELOG.md
-cp -R --no-preserve=mode docs "$root/usr/share/doc/ringlet/"
+# The manual links to the journal.
+cp -R --no-preserve=mode docs journal "$root/usr/share/doc/ringlet/"
 
 name=ringlet_${version}_$architecture
 mkdir -p "$output_directory"

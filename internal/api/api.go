@@ -1,5 +1,5 @@
 // Package api defines the paths, limits and JSON bodies of the daemon's local
-// HTTP API. docs/api.md is its reference.
+// HTTP API. docs/reference/api.md is its reference.
 package api
 
 import (

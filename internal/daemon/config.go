@@ -26,7 +26,7 @@ const (
 	maxSeedCount     = 256
 )
 
-// Config is the configuration of a daemon. docs/configuration.md describes each value.
+// Config is the configuration of a daemon. docs/reference/configuration.md describes each value.
 type Config struct {
 	Block      block.Block
 	Name, Site string

@@ -113,10 +113,12 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 		require.Contains(t, runCommand(t, "", root+"/usr/bin/ringlet", "--version"), "1.2.3")
 		require.Contains(t, readFile(t, root+"/usr/share/bash-completion/completions/ringlet"), "complete ")
 		checkMainJob(t, root+"/usr/bin/ringlet", root+"/usr/lib/cni/ringlet-ipam", root+"/usr/share/ringlet")
+		checkLinks(t, root+"/usr/share/doc/ringlet")
 	}
 
 	unit := readFile(t, debianRoot+"/usr/lib/systemd/system/ringlet.service")
 	require.Contains(t, unit, "\nRuntimeDirectoryPreserve=yes\n")
+	require.FileExists(t, debianRoot+listMatches(t, `Documentation=file://(.*)`, unit)[0])
 	unitPath := outputDirectory + "/ringlet.service"
 	require.NoError(t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(unit, "=/usr/bin/", "="+debianRoot+"/usr/bin/")), 0o644))
 	require.NotContains(t, runCommand(t, "", "systemd-analyze", "verify", unitPath), "ringlet.service")

@@ -1,4 +1,4 @@
-// Command simulate runs the deterministic simulator. docs/simulation.md
+// Command simulate runs the deterministic simulator. docs/internals/simulation.md
 // describes its subcommands.
 package main
 
