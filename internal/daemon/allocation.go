@@ -20,7 +20,9 @@ func (d *Daemon) Allocate(id string, body api.AllocationRequest, caller server.C
 
 // Release implements server.AllocationService.
 func (d *Daemon) Release(id string, caller server.Caller) error {
-	return convertRequestError(d.current.Load().requests.Release(id, caller))
+	i := d.current.Load()
+	i.protectStartingContainer(id)
+	return convertRequestError(i.requests.Release(id, caller))
 }
 
 // GetAllocation implements server.AllocationService.

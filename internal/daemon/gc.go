@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
 )
 
@@ -102,5 +103,11 @@ func (i *instance) listGCCandidates(api.Empty) (gc.Batch, error) {
 }
 
 func (i *instance) releaseGCCandidates(batch gc.Batch) (gc.Batch, error) {
+	for _, candidate := range batch.Candidates {
+		// A CNI candidate's namespace is gone, so its container is not starting.
+		if strings.HasPrefix(candidate.ID, docker.IDPrefix) {
+			i.protectStartingContainer(candidate.ID)
+		}
+	}
 	return i.runtimes.gcStore.ReleaseUnchanged(i.lifetime, batch)
 }

@@ -8,6 +8,7 @@ package gate
 import (
 	"errors"
 	"maps"
+	"net/netip"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -29,6 +30,8 @@ const (
 type Scan struct {
 	// Configured holds the namespaces that have each address of the block.
 	Configured map[block.Offset][]allocator.Namespace
+	// Addresses holds every address that was found, also outside the blocks.
+	Addresses []netip.Addr
 	// Namespaces holds every namespace that was found, and Host is the daemon's own.
 	Namespaces []allocator.Namespace
 	Host       allocator.Namespace
@@ -66,6 +69,8 @@ type Gate struct {
 	latest    Scan
 	scannedAt time.Duration
 	gated     []allocator.GatedAddress
+	// startDeadlines holds the arguments of ExpectConfiguration.
+	startDeadlines map[block.Offset]time.Duration
 	// claimErrors holds the latest failure to claim each configured address of another host.
 	claimErrors  map[block.Offset]error
 	isClaiming   map[block.Offset]bool
@@ -79,7 +84,7 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
-		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{},
+		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
 	local.EnableGate(g.requestScan)
@@ -118,7 +123,9 @@ func (g *Gate) beginScan() {
 	g.scanner(func(scan Scan) {
 		g.recordScan(scan)
 		g.scannedAt = beganAt
-		g.gated = g.local.FinishScan(ticket, g.selectConfigured(scan), scan.Err == nil)
+		configured := g.selectConfigured(scan)
+		g.addStarting(configured)
+		g.gated = g.local.FinishScan(ticket, configured, scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.restUntil = false, now+min(now-beganAt, batchDelay)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))

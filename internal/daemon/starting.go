@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"strings"
+	"time"
+
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/docker"
+)
+
+// The longest expected times from a request until its address is on an interface. A CNI
+// plugin configures it at once, and Docker only after it has created the container's process.
+const (
+	cniConfigurationTimeout    = 3 * time.Second
+	dockerConfigurationTimeout = 30 * time.Second
+)
+
+// protectStartingContainer must precede a release of id that its runtime did not send.
+// A scan cannot find the address of a container that is still starting.
+func (i *instance) protectStartingContainer(id string) {
+	isCNI := strings.HasPrefix(id, cni.IDPrefix)
+	if !isCNI && !strings.HasPrefix(id, docker.IDPrefix) {
+		return
+	}
+	allocation, found := i.node.Allocator.LookupID(id)
+	// The plugin sends the namespace, but that of a Docker container is known only once a scan has found its address.
+	if !found || allocation.Namespace.IsKnown() != isCNI {
+		return
+	}
+	timeout := dockerConfigurationTimeout
+	if isCNI {
+		timeout = cniConfigurationTimeout
+	}
+	i.loop.Post(func() { i.node.Gate.ExpectConfiguration(allocation.Offset, allocation.RequestedAt+timeout) })
+}
