@@ -13,8 +13,9 @@ func (i *instance) describeSelf() audit.Self {
 	i.checkAbandonedAllocations(&abandoned)
 	return audit.Self{
 		Node: i.node.Peer().Node, Host: api.Host{ID: status.HostID, Name: status.Name, Site: status.Site},
-		Kernel:      i.buildKernelReport(),
-		HasImported: i.hasImported.Load(), HasConflicts: len(i.node.Ownership.ListConflicts())+len(abandoned.Conflicts) > 0 || i.node.Overlay.ExplainForeignCluster() != "",
+		ConfiguredAddresses: i.node.Gate.LatestScan().Addresses,
+		Kernel:              i.buildKernelReport(),
+		HasImported:         i.hasImported.Load(), HasConflicts: len(i.node.Ownership.ListConflicts())+len(abandoned.Conflicts) > 0 || i.node.Overlay.ExplainForeignCluster() != "",
 	}
 }
 

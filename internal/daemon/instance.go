@@ -166,6 +166,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err
 	}
+	i.markEarlierBoot(progress)
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}

@@ -33,15 +33,28 @@ func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) 
 	})
 }
 
+// checkDeclaration returns an error unless this host may declare hosts destroyed.
+func (i *instance) checkDeclaration(hosts []string) error {
+	_, err := runOperation(i, func(done func(api.Empty, error)) {
+		if err := i.node.CheckConfirmed(); err != nil {
+			done(api.Empty{}, api.NewError(api.NotReady, "%v", err))
+			return
+		}
+		i.auditor.CheckDestroyed(hosts, func(err error) { done(api.Empty{}, err) })
+	})
+	return err
+}
+
 func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, error) {
 	if len(request.Hosts) == 0 {
 		return api.ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name")
 	}
-	return runOperation(i, func(done func(api.ReclaimResult, error)) {
-		if err := i.node.CheckConfirmed(); err != nil && request.IsDestroyed {
-			done(api.ReclaimResult{}, api.NewError(api.NotReady, "%v", err))
-			return
+	if request.IsDestroyed {
+		if err := i.checkDeclaration(request.Hosts); err != nil {
+			return api.ReclaimResult{}, err
 		}
+	}
+	return runOperation(i, func(done func(api.ReclaimResult, error)) {
 		i.node.Membership.Reclaim(request.Hosts, request.IsDestroyed, func(reports []membership.HostReport, err error) {
 			done(api.ReclaimResult{Hosts: view.ConvertHostReports(reports)}, err)
 		})
@@ -53,11 +66,10 @@ func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult,
 		return api.RecoverResult{}, api.NewError(api.InvalidRequest,
 			"recovery is safe only if each host that does not answer is down rather than cut off, and appears in `ringlet members`; confirm that with --no-unknown-daemons")
 	}
+	if err := i.checkDeclaration(request.Destroyed); err != nil {
+		return api.RecoverResult{}, err
+	}
 	return runOperation(i, func(done func(api.RecoverResult, error)) {
-		if err := i.node.CheckConfirmed(); err != nil {
-			done(api.RecoverResult{}, api.NewError(api.NotReady, "%v", err))
-			return
-		}
 		i.node.Recovery.Recover(request.Destroyed, func(result recovery.Result, err error) {
 			sites := make([]string, len(result.Epochs))
 			for index, recovered := range result.Epochs {

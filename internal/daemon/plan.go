@@ -17,8 +17,14 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 		return api.PlanChangeResult{}, api.NewError(api.InvalidRequest, "%v", err)
 	}
 	result, err := runOperation(i, func(done func(api.PlanChangeResult, error)) {
-		i.node.Planner.RequestChange(change, func(err error) {
-			done(api.PlanChangeResult{Plan: view.DescribePlan(i.node.Replica), Holders: []api.ReservedHolder{}}, err)
+		i.auditor.CheckChange(change, func(err error) {
+			if err != nil {
+				done(api.PlanChangeResult{}, err)
+				return
+			}
+			i.node.Planner.RequestChange(change, func(err error) {
+				done(api.PlanChangeResult{Plan: view.DescribePlan(i.node.Replica), Holders: []api.ReservedHolder{}}, err)
+			})
 		})
 	})
 	if errors.Is(err, planning.ErrInvalidChange) {

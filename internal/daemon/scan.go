@@ -11,9 +11,11 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/verification"
 )
 
 var (
@@ -33,6 +35,14 @@ var (
 
 func (c *Config) getBoot() allocator.Boot {
 	return allocator.Boot(xxh3.HashString(c.Storage.Machine.BootID))
+}
+
+// markEarlierBoot tells collection that the restored allocations precede a reboot. It is
+// for cluster version 1, whose log records no boot.
+func (i *instance) markEarlierBoot(progress verification.Progress) {
+	if !progress.Phase.AllowsAllocation() && i.node.Replica.Version() < replica.Version2 {
+		i.node.Allocator.SetBoot(^i.config.getBoot())
+	}
 }
 
 // newScanner returns a scanner that runs off the event loop, except for its first
@@ -84,6 +94,7 @@ func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {
 			converted.Host = reference
 		}
 		converted.Namespaces = append(converted.Namespaces, reference)
+		converted.Addresses = append(converted.Addresses, namespace.Addresses...)
 		for _, address := range namespace.Addresses {
 			if offset, isInside := plan.ToOffset(address); isInside && !slices.Contains(converted.Configured[offset], reference) {
 				converted.Configured[offset] = append(converted.Configured[offset], reference)

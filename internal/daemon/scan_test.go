@@ -26,6 +26,7 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 	namespaces := []allocator.Namespace{{Inode: 1}, {Inode: 2}}
 	require.Equal(t, gate.Scan{
 		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
+		Addresses:  []netip.Addr{outside, inside, inside, inside},
 		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction,
 	}, convertScan(scan, block.NewPlan(addresses)))
 }

@@ -97,6 +97,12 @@ func (p *Plan) ToOffset(address netip.Addr) (Offset, bool) {
 	return 0, false
 }
 
+// ToUsableOffset is ToOffset, but also returns false for a reserved address.
+func (p *Plan) ToUsableOffset(address netip.Addr) (Offset, bool) {
+	offset, isInside := p.ToOffset(address)
+	return offset, isInside && !p.IsReserved(offset)
+}
+
 // ToSpan converts an IPv4 prefix. It returns false unless one block contains all of it.
 func (p *Plan) ToSpan(prefix netip.Prefix) (Span, bool) {
 	first, isInside := p.ToOffset(prefix.Masked().Addr())

@@ -5,6 +5,8 @@
 package audit
 
 import (
+	"net/netip"
+
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/env"
@@ -29,6 +31,8 @@ type Self struct {
 	// HasConflicts means that the host has a conflict alarm.
 	HasConflicts bool
 	Kernel       api.KernelReport
+	// ConfiguredAddresses holds every address that the latest scan found.
+	ConfiguredAddresses []netip.Addr
 }
 
 // Auditor answers the polls of other hosts, and runs its own.

@@ -47,10 +47,14 @@ type poll struct {
 }
 
 func (a *Auditor) admitOperation() error {
-	switch {
-	case a.state.Genesis() == nil || a.state.Ring().CountOwned(hostid.ID{}) > 0:
+	if a.state.Genesis() == nil || a.state.Ring().CountOwned(hostid.ID{}) > 0 {
 		return errNoCluster
-	case len(a.polls) >= maxPollCount:
+	}
+	return a.checkPollCount()
+}
+
+func (a *Auditor) checkPollCount() error {
+	if len(a.polls) >= maxPollCount {
 		return api.NewError(api.NotReady, "the host already runs %d fleet-wide queries; retry shortly", maxPollCount)
 	}
 	return nil

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"ringlet/internal/api"
@@ -30,6 +31,9 @@ type pollRequest struct {
 	Offsets     []block.Offset `cbor:"5,keyasint,omitempty"`
 	// HeldSpan asks for the first MaxSuspectCount allocations inside it.
 	HeldSpan block.Span `cbor:"20,keyasint,omitzero"`
+	// NeedsUnprotected asks for a scan, and for the addresses that are unprotected under the plan after Change.
+	NeedsUnprotected bool         `cbor:"30,keyasint,omitempty"`
+	Change           block.Change `cbor:"31,keyasint,omitzero"`
 }
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
@@ -52,6 +56,8 @@ type report struct {
 	MaxVersion replica.Version `cbor:"20,keyasint,omitempty"`
 	// Kernel is set in the first pass of a check, if it has findings or suspected leaks.
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
+	// Unprotected holds the first MaxSuspectCount addresses that NeedsUnprotected asks for.
+	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -81,7 +87,7 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 			a.delayedReportCount--
 			a.network.Send(from, kindReport, a.buildReport(request))
 		}
-		if request.isFirstCheckPass() {
+		if request.isFirstCheckPass() || request.NeedsUnprotected {
 			a.local.AwaitScan(sendReport)
 		} else {
 			sendReport()
@@ -98,6 +104,9 @@ func (a *Auditor) buildReport(request *pollRequest) *report {
 	}
 	if request.isFirstCheckPass() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0) {
 		answer.Kernel = &self.Kernel
+	}
+	if request.NeedsUnprotected {
+		answer.Unprotected = a.listUnprotected(request.Change, self.ConfiguredAddresses)
 	}
 	space := a.local.CopySpace()
 	space.Held.AndNot(&space.Gated.Bitmap)

@@ -150,8 +150,8 @@ func (p *Planner) applyChange(change block.Change) (*block.Plan, error) {
 // checkEndpoints refuses a plan that would newly give a container a member's own address.
 func (p *Planner) checkEndpoints(next *block.Plan) error {
 	isUsable := func(plan *block.Plan, address netip.Addr) bool {
-		offset, isInside := plan.ToOffset(address)
-		return isInside && !plan.IsReserved(offset)
+		_, isUsable := plan.ToUsableOffset(address)
+		return isUsable
 	}
 	for _, newest := range p.state.Epochs() {
 		for _, member := range newest.Members {
