@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -72,6 +73,8 @@ func (d *Daemon) Endpoint() string { return d.current.Load().endpoint }
 // Wait serves until ctx ends or the host has left the cluster, then releases
 // all resources. Both are a success.
 func (d *Daemon) Wait(ctx context.Context) error {
+	socketCheck := time.NewTicker(socketCheckInterval)
+	defer socketCheck.Stop()
 	for {
 		current := d.current.Load()
 		select {
@@ -79,6 +82,10 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case <-current.left:
 		case <-current.stale:
 		case <-current.moved:
+		case <-socketCheck.C:
+			if !d.isSocketDeleted() {
+				continue
+			}
 		}
 		// The proof of staleness is only in memory, so it takes precedence over a signal.
 		switch {
@@ -93,6 +100,10 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case isClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
 			if err := errors.Join(current.shutDown(""), d.replaceInstance()); err != nil {
+				return errors.Join(err, d.shutDown(""))
+			}
+		case ctx.Err() == nil:
+			if err := d.restoreRuntimeDirectory(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
 		default:
@@ -177,6 +188,7 @@ func (d *Daemon) shutDown(setAsideReason string) error {
 	for _, stopServer := range d.stopServers {
 		stopServer()
 	}
+	d.stopServers = nil
 	return d.current.Load().shutDown(setAsideReason)
 }
 
