@@ -54,6 +54,7 @@ type Driver struct {
 	host      Host
 	releases  releaseState
 	creations creationState
+	pairs     pairState
 
 	mutex            sync.Mutex
 	unnamedPoolCount int
@@ -128,12 +129,15 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 }
 
 // allocateAddress assigns requested, or any address of selected if it is the zero address. Docker
-// does not say which requests are for one endpoint, so each family gets its own allocation.
+// does not say which requests are for one endpoint, so each family gets its own allocation, except as in pairState.
 func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
 	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: caller}
 	if plan := d.host.Plan(); allocation.IsClaim {
 		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
 			return requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())
+		}
+		if requested.Is6() && d.pairs.consumeIPv4Claim(allocation.Offset, d.host) {
+			return requested, nil
 		}
 		d.releases.awaitDeferred(allocation.Offset)
 	} else {
@@ -149,6 +153,9 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller req
 	address := selected.convertOffset(d.host.Plan(), result.Offset)
 	if !selected.Contains(address) {
 		return address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
+	}
+	if requested.Is4() {
+		d.pairs.recordIPv4Claim(result.Offset, allocation.ID)
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
 	return address, nil

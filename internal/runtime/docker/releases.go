@@ -94,6 +94,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.pairs.idByOffset.Delete(offset)
 	holder := append(holders, allocator.Allocation{})[0]
 	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
 	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
