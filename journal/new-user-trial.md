@@ -49,3 +49,44 @@ Only the last was built and run.
 ## Not tried
 
 Kubernetes, Docker, a fence hook, a full disk, `adopt-state`, and a rolling upgrade of more than one host.
+
+## Second trial: duplicates and leaks with real runtimes
+
+A model that had written none of the code tried to get a duplicate or a leak under default settings, starting from 49d4ea2. It read the manual first, and the gate's and the collector's code while the first scripts ran. Each host had its own network, mount and PID namespaces, with Podman 4.3, containerd and Docker 20.10, on blocks from /30 to /28. The judge was `ip address` in each container. Trials of collection used `gc-min-age = 1s`. A reboot was simulated: all processes killed, `/run` emptied, and another boot ID mounted. Each count is of one run.
+
+### What held
+
+- `release` and `gc` of running and paused containers, then a restart, `leave`, `reset`, or the loss of both directories on a single host.
+- Wiped containerd, Docker and Podman state. A second network's `--aux-address` on a container's address.
+- A static address that moves between hosts, also after a release of the running container.
+- `init` without `--import` beside three running containers of `host-local`. Their host's claims won a race there.
+- `import` with a missing record, `--empty` on a host with containers, `leave` before the import, and `block add` during a split.
+- Two upgraded hosts and one of 4aa8a3e on a full block, with running containers released, then `cluster-version raise`.
+- After the fixes, 110 s of random starts, restarts and reconnections with all three runtimes on a /28, while the daemon was killed and paused, dockerd was killed, the data directory was deleted, and everything was released: 511 allocations, no duplicate and no leak.
+
+### What failed
+
+| Input | Result | Change |
+|---|---|---|
+| `ringlet release` in a loop while Docker starts containers | 8 containers on 5 addresses. The scan passed an address before Docker had configured it. `gc --min-age 0s` also released starting containers, without a duplicate in three rounds. | The gate waits until it has seen the address, or 30 s after the request. |
+| `block add` over containers of another allocator, on the same or another host | 2 of 2 addresses duplicated, while `status` showed no problem | Every host scans first, and the command is refused. So are `unreserve` and `reserve --static`. |
+| A host loses both directories, and its old identity is reclaimed before its containers are restarted | 3 of 3 duplicated. The evidence was false, but the successor's `status` listed those addresses directly above the `reclaim` command. | The same scan refuses `reclaim --destroyed` and `recover`. |
+| A reboot at cluster version 1, with stock Podman | 4 of 4 leaked for good, and a static address stayed refused | The first start of a boot marks the restored allocations as an earlier boot's. |
+| `rm -rf /run/ringlet` under the daemon | No container started again, and the daemon logged nothing | It checks its socket every 5 s, and restarts its instance. |
+| `docker run --ip 10.32.0.4 --ip6 fd00:32::4` | Refused as in use by itself, and the IPv4 address then stayed allocated | The two share one allocation. |
+
+### Options that were not built
+
+- For `block add`: add the block under a static reservation, let every host claim, then end the reservation. It would accept running containers, but needs a new plan state, and ending a reservation gates each owned address separately. An urgent scan after each plan change leaves a race, exactly when starts wait for the new block.
+- For a starting container: delay every release. That slows reuse on a full block for the runtimes' own releases, which need no delay.
+- For version 1: keep the earlier boot's IDs in a file. An ID that starts again in a sandbox whose address the kernel does not show would then be freed after a restart.
+
+A wrong guess: the scan before `reclaim` first did not wait for the declared hosts. The test then failed, because the successor was in no member table yet, and its answer came after the poll had ended. Waiting costs about 3 s per command: on three hosts, `reclaim --destroyed` took 5.8 s in all.
+
+### Not fixed
+
+- A host that does not answer is not scanned before a plan change or a reclaim, and `enable-ipv6` scans nothing.
+- A restart of the daemon forgets which released containers were starting. At version 1, a second restart within an hour of a reboot leaves that boot's leaks until the next reboot or `ringlet gc`.
+- If the IPv6 request of a start fails, Docker 20.10 does not release the IPv4 address. Collection frees it after an hour.
+
+Not tried: Kubernetes, CRI-O, Nomad, clones and a real power loss.
