@@ -36,21 +36,23 @@ At 1,000 releases a second, 11% of a /14 is in its reuse delay. Above 89% full, 
 
 ## On real daemons
 
-`scarcity-overfull`: 1,800 daemons on 36 machines of 8 cores, with round trips of 2 to 3 ms inside a site and 30, 55 and 80 ms between sites. One seed per column. The policy was tuned on this workload.
+`scarcity-overfull`: 1,800 daemons on 36 machines of 8 cores, with round trips of 2 to 3 ms inside a site and 30, 55 and 80 ms between sites. The policy was tuned on this workload.
 
-| | Small fix, on 228d11c | Matchmaking, 228d11c | The same, 33 of 36 machines' histories |
-|---|---|---|---|
-| Starved at 90% to 97% | 0.05% | 0 | |
-| 97% to 99% | 12.8% | 0.24% | |
-| 99% and over | 81% | 41% | |
-| Whole run | 17.8% | 8.0% | 8.4% |
-| Refusals, needless | 866, 0 | 274, 0 | 252, 0 |
-| Slowest refusal | 1.94 s | 1.51 s | 1.51 s |
-| Requests, dials per grant | 8.2, 5.7 | 1.74, 0.03 | 1.82, 0.05 |
-| Sent per host, mean | 26.3 kB/s | 8.2 kB/s | 8.2 kB/s |
-| Busiest site pair | 520 kB/s | 118 kB/s | 113 kB/s |
+| | Small fix, on 228d11c: seeds 3, 5 | Matchmaking: seed 3 on 228d11c, seeds 5 and 6 on acd2da0 |
+|---|---|---|
+| Starved at 90% to 97% | 0.05, 0.03% | 0, 0, 0 |
+| 97% to 99% | 12.8, 15.7% | 0.24, 0.42, 0.23% |
+| 99% and over | 81, 83% | 41, 46, 39% |
+| Whole run | 17.8, 19.0% | 8.0, 9.0, 7.6% |
+| Refusals | 866, 809 | 274, 345, 279 |
+| Needless refusals | 0, 37 | 0, 0, 0 |
+| Slowest refusal | 1.94, 1.98 s | 1.51, 1.56, 1.51 s |
+| Requests per grant | 8.2, 9.0 | 1.74, 1.66, 1.65 |
+| Dials per grant | 5.7, 6.2 | 0.03, 0.07, 0.05 |
+| Sent per host, mean | 26.3, 27.6 kB/s | 8.2, 8.6, 8.2 kB/s |
+| Busiest site pair | 520, 372 kB/s | 118, 85, 80 kB/s |
 
-A request is one order from a host. Matchmakers forwarded another 2.4 per grant, over links that were already open. Three further runs were lost, because their daemons started while the previous run's were still stopping, and joined that cluster.
+The runs alternated. Seed 4 on 228d11c lost the histories of three machines; the rest had 8.4% starved and no needless refusal. The busiest hosts still send about 65 kB/s. A request is one order from a host. Matchmakers forwarded another 2.4 per grant in seed 3, over links that were already open. Two further runs never founded their cluster, probably because their daemons started while the previous run's were still stopping. A pause between runs ended that.
 
 ## What the first real run found
 
@@ -60,7 +62,7 @@ It had 3 needless refusals and 2.0 dials per grant, which 450 simulated hosts ha
 |---|---|
 | Offer only after 800 ms with space, and limit direct requests | Real: direct requests 44,432 to 967, dials per grant 2.03 to 0.07, needless refusals 3 to 0 |
 | A host with recent starts keeps two addresses even when the mean is below two | Simulated: starts that waited 2,880 and 2,860 to 1,353 and 1,348. Real, with the overlay's cheaper causal messages: starved at 97% to 99% from 7.4% to 0.24% |
-| Site totals every 150 ms instead of 50 | Simulated: busiest site pair 47, 49, 53 kB/s to 30, 31, 35. One of 45,000 starts of `scarcity-one-site` starved, against none |
+| Site totals every 150 ms instead of 50 | Simulated: busiest site pair 47, 49, 53 kB/s to 30, 31, 35. Real: 118 to 85 and 80. One of 45,000 simulated starts of `scarcity-one-site` starved, against none |
 
 The first limit on direct requests was one per 700 ms, which is slow on the small side of a cut. Now a host takes one random offer from each list.
 

@@ -56,7 +56,7 @@ Routers hold CIDRs, and a range was about three. The rules above for returns are
 | Aligned grants and returns | 5.0 | 10.6 | 9.7, 22.1 |
 | That, and allocation from the range with the most containers (chosen) | 4.6 | 7.5 | 8.3, 15.5 |
 
-Allocating the lowest address put long-lived containers into whichever small fragment came first. With the chosen variant, a week at 50% had 4.1 to 4.9 CIDRs per host from hour 12 to hour 72. At 70% it had 9.8 to 11.5 from hour 30 to hour 60, against a target of 10. Neither ran the whole week.
+Allocating the lowest address put long-lived containers into whichever small fragment came first. With the chosen variant, a week at 50% had 4.1 to 5.7 CIDRs per host, 4.6 on average, from hour 30 to hour 120. At 70% it had 9.8 to 11.5, 10.6 on average, from hour 30 to hour 90, against a target of 10. Neither ran the whole week.
 
 With the per-host return rate of 1,800 hosts (225 hosts, and an eighth of the fleet's rate), 63 ranges per host fell below 10 within 3.2 minutes of the last release under load, and within 2.2 minutes without any. The rate is 250 returns a second, against 50.
 
