@@ -75,7 +75,9 @@ Pinned addresses count as free, so a full block stays usable from any host, but 
 
 ## A Docker network on one of several blocks
 
-Refill brings addresses of any block. The first version refused a start once the host owned no free address of the network's subnet. That looked like a limit of full blocks, until the test failed in some runs, on a host that owned nothing of an empty, added block. The driver now claims random addresses of the subnet, which an owner refuses if they are pinned. Refill that is aware of blocks would be better, and belongs with named pools.
+Refill brings addresses of any block. The first version refused a start once the host owned no free address of the network's subnet. That looked like a limit of full blocks, until the test failed in some runs, on a host that owned nothing of an empty, added block. The second version (commit c2f32f1) claimed random addresses of the subnet, one at a time, for 400 ms. It still refused needlessly: in a nearly full subnet every guess is held, and one guess at an unreachable owner used up the deadline.
+
+Now a request names the subnet, and the owner chooses the address (`claims/subnet.go`). The requester asks the owners of four random addresses in turn. When they have none, or one does not answer in 200 ms, it floods the subnet, and hosts that have an address in it offer. A grant has up to 16 addresses, so most starts are local. In the simulator this finds the only free address of 512 among 70 hosts. Matchmaker inventories per block would need no flood, but would multiply every report for a rare configuration; they were not built.
 
 ## Cost on the local path
 

@@ -99,7 +99,7 @@ func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error)
 // new container asks for it. During an import, any other claim is that of a running one.
 func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
 	isContainer := allocation.Namespace.IsKnown() || strings.HasPrefix(allocation.ID, docker.IDPrefix)
-	if collector := i.runtimes.collector.Load(); allocation.IsClaim && !allocation.IsGuess && isContainer && collector != nil {
+	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
 		if holder, isHeld := i.node.Allocator.LookupOffset(allocation.Offset); isHeld && holder.ID != allocation.ID {
 			collector.ReleaseIfGone(i.lifetime, allocation.Offset)
 		}

@@ -1,5 +1,5 @@
-// Package claims takes specific addresses from the hosts that own them. Like
-// package refill it is all policy: package ownership checks every transfer.
+// Package claims takes specific addresses, or any of a subnet, from the hosts that own them.
+// Like package refill it is all policy: package ownership checks every transfer.
 package claims
 
 import (
@@ -44,6 +44,7 @@ type Claims struct {
 	host      *transfer.Host
 	timeouts  Timeouts
 	claimBack *claimBack
+	subnets   *subnetClaims
 
 	queue []*claim
 	task  *env.Task
@@ -64,9 +65,12 @@ type claimBatches map[hostid.Node][]addressHolder
 
 // New registers the handlers of both sides of a claim.
 func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
-	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host)}
+	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host), subnets: newSubnetClaims(host, sender, timeouts)}
 	c.task = env.NewTask(host, c.processClaims)
-	messaging.Register(host.Network, kindClaimRequest, (&owner{host, sender}).handleClaimRequest)
+	local := &owner{host, sender}
+	messaging.Register(host.Network, kindClaimRequest, local.handleClaimRequest)
+	messaging.Register(host.Network, kindSubnetWant, local.handleSubnetWant)
+	messaging.Register(host.Network, kindSubnetRequest, local.handleSubnetRequest)
 	messaging.Register(host.Network, kindClaimReply, c.handleClaimReply)
 	return c
 }
@@ -85,13 +89,18 @@ func (c *Claims) Start() {
 				c.timeouts.RecordContact()
 			}
 		}
+		c.subnets.serveWaiters()
 		c.claimBack.schedule()
 	})
 	c.claimBack.schedule()
 }
 
-// Enqueue serves request, which is a claim, as soon as the owner has granted its address.
+// Enqueue serves request, which is a claim or has Allowed, as soon as an owner has granted an address.
 func (c *Claims) Enqueue(request refill.Request) {
+	if !request.IsClaim {
+		c.subnets.enqueue(request)
+		return
+	}
 	if len(c.queue) >= refill.MaxWaiterCount {
 		c.host.Counters.Increment("claims.queue_overflows")
 		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d claims already wait for their owners; retry later", allocator.ErrNotOwned, refill.MaxWaiterCount))
@@ -150,7 +159,7 @@ func (c *Claims) processClaims() {
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
 		if isEligible && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			pending.askedNode, pending.askedAt = owner.Node, now
-			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset, isGuess: pending.IsGuess})
+			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 		}
 		nextAt = min(nextAt, timeoutAt)
 	}
@@ -173,13 +182,7 @@ func (batches claimBatches) send(host *transfer.Host) {
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			request := claimRequest{Recipient: self, Addresses: addresses}
-			for _, address := range addresses {
-				if address.isGuess {
-					request.Guessed = append(request.Guessed, address.Offset)
-				}
-			}
-			host.Network.Send(node, kindClaimRequest, request)
+			host.Network.Send(node, kindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
 		}
 	}
 }

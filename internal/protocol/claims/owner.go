@@ -17,7 +17,7 @@ type owner struct {
 }
 
 func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) error {
-	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Guessed)), maxBatchSize)); err != nil {
+	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", len(request.Addresses), maxBatchSize)); err != nil {
 		return err
 	}
 	if o.host.State.Genesis() == nil {
@@ -50,8 +50,6 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			}
 		} else if register.Owner != o.host.Member.Self() {
 			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
-		} else if slices.Contains(request.Guessed, address.Offset) && o.host.Allocator.IsPinned(address.Offset) {
-			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: "a stopped container"})
 		} else {
 			free.Add(address.Offset)
 		}

@@ -80,11 +80,7 @@ func TestPinnedAddressIsGivenAwayLast(t *testing.T) {
 	require.Equal(t, peer.ID(), peer.Node.Replica.Ring().Lookup(offset).Owner)
 }
 
-func TestOnlyARequestByNameTakesAPinnedAddress(t *testing.T) {
-	cluster, _, peer, offset := startWithReleasedClaim(t)
-	require.ErrorContains(t, peer.Guess(offset).Wait().Err, "in use")
+func TestClaimTakesAPinnedAddress(t *testing.T) {
+	_, _, peer, offset := startWithReleasedClaim(t)
 	require.NoError(t, peer.Claim(offset).Wait().Err)
-	unpinned := refilltest.FindLowestFree(cluster.Hosts[2])
-	require.NoError(t, peer.Guess(unpinned).Wait().Err)
-	require.False(t, peer.Node.Allocator.IsPinned(unpinned))
 }

@@ -56,7 +56,7 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		reply(result{SettledCount: received.Count})
 		return
 	}
-	offsets := selectOffsets(d.host, d.sender.CollectQueued(), received.Recipient.ID, count, min(count, received.UrgentCount))
+	offsets := SelectOffsets(d.host, d.sender.CollectQueued(), received.Recipient.ID, count, min(count, received.UrgentCount))
 	if offsets.Count() > current.SpareCount {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()

@@ -19,10 +19,10 @@ const (
 	minAgeClassSeconds = 4
 )
 
-// selectOffsets chooses at least minCount and at most maxCount free addresses for
+// SelectOffsets chooses at least minCount and at most maxCount free addresses for
 // recipient, as few CIDRs, oldest first. It leaves out excluded, and takes pinned
 // addresses only to reach minCount.
-func selectOffsets(host *transfer.Host, excluded *block.Set, recipient hostid.ID, maxCount, minCount int) *block.Set {
+func SelectOffsets(host *transfer.Host, excluded *block.Set, recipient hostid.ID, maxCount, minCount int) *block.Set {
 	space := host.Allocator.CopySpace()
 	candidates := collectOldest(space.Ready, host.Allocator.ListDelays(), excluded, max(minCount, (maxCount+1)/2))
 	space.Pinned.AndNot(&excluded.Bitmap)

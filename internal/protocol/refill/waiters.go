@@ -29,8 +29,8 @@ type Request struct {
 	// IsClaim selects the specific address at Offset.
 	IsClaim bool
 	Offset  block.Offset
-	// IsGuess marks a claim that another address would serve as well. It gets no pinned one.
-	IsGuess bool
+	// Allowed, if not nil, limits a request that is no claim.
+	Allowed *block.Set
 	// Deadline is the loop time by which Done must have been called.
 	Deadline time.Duration
 	// Done is called exactly once, on the loop. The error wraps one of package

@@ -20,9 +20,7 @@ type Allocation struct {
 	Offset  block.Offset
 	// IsConfigured states that the interface that has the address at Offset is the one of ID.
 	IsConfigured bool
-	// IsGuess marks a claim that another address would serve as well. It neither pins nor gets a pinned address.
-	IsGuess bool
-	// Allowed, if not nil, limits a request that is no claim. Peers are not asked for such an address.
+	// Allowed, if not nil, limits a request that is no claim.
 	Allowed *block.Set
 	allocator.Attributes
 	// Caller may be nil.
@@ -87,7 +85,7 @@ func (c *allocationCall) assignAddress(err error) {
 	if c.retryAfterScan(err) {
 		return
 	}
-	if node.NeedsEnqueue(err) && c.Allowed == nil {
+	if node.NeedsEnqueue(err) {
 		c.awaitSpace(err)
 	} else {
 		c.syncAllocation(allocation, err)
@@ -102,7 +100,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, IsGuess: c.IsGuess, Offset: c.Offset, Deadline: c.arrival + refill.RequestTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Deadline: c.arrival + refill.RequestTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	p.driver.Await(c.deadline-syncMargin, func(finish func()) {
@@ -134,7 +132,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
 	// An imported container did not choose its address.
-	if err == nil && c.IsClaim && !c.IsConfigured && !c.IsGuess {
+	if err == nil && c.IsClaim && !c.IsConfigured {
 		allocation = c.path.node.Allocator.PinAddress(allocation)
 	}
 	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {

@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"net/netip"
 	"strings"
 	"sync"
@@ -30,9 +29,6 @@ const (
 	// without a subnet. If the pool overlaps a route, Docker repeats that request
 	// until it fails.
 	maxUnnamedPoolCount = 16
-	// claimFromPeers begins at most maxGuessCount claims, within guessTimeout.
-	maxGuessCount = 256
-	guessTimeout  = 400 * time.Millisecond
 )
 
 // Host is the daemon that a Driver serves.
@@ -145,7 +141,8 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller req
 	}
 	result, err := d.host.Allocate(allocation)
 	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {
-		result, err = d.claimFromPeers(selected, allocation)
+		err = fmt.Errorf("%w; this network can use only %s of the cluster's %s: "+
+			"create one whose --subnet is another block, or contains them all", err, selected, d.host.Plan().FormatPrefixes())
 	}
 	if err != nil {
 		return requested, err
@@ -159,23 +156,4 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller req
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
 	return address, nil
-}
-
-// claimFromPeers claims random addresses of selected, because refill may bring those of any block.
-func (d *Driver) claimFromPeers(selected pool, allocation request.Allocation) (request.Result, error) {
-	reserved, static := d.host.Plan().ListUnavailable()
-	candidates := selected.offsets.Copy()
-	candidates.AndNot(&reserved.Bitmap)
-	candidates.AndNot(&static.Bitmap)
-	allocation.IsClaim, allocation.IsGuess, allocation.Allowed = true, true, nil
-	guessCount := 0
-	for deadline := d.host.Now() + guessTimeout; guessCount < maxGuessCount && !candidates.IsEmpty() && d.host.Now() < deadline; guessCount++ {
-		allocation.Offset, _ = candidates.Select(mathrand.Uint32N(uint32(candidates.Count())))
-		candidates.Remove(allocation.Offset)
-		if result, err := d.host.Allocate(allocation); !errors.Is(err, allocator.ErrAddressInUse) {
-			return result, err
-		}
-	}
-	return request.Result{}, fmt.Errorf("%w, and %d addresses of its peers were in use; this network can use only %s of the cluster's %s: "+
-		"create one whose --subnet is another block, or contains them all", allocator.ErrNoSpace, guessCount, selected, d.host.Plan().FormatPrefixes())
 }

@@ -97,9 +97,9 @@ func (h *Host) Import(offset block.Offset) *Call[block.Offset] {
 	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, IsConfigured: true, Offset: offset})
 }
 
-// Guess is Claim for a container that another address would serve as well.
-func (h *Host) Guess(offset block.Offset) *Call[block.Offset] {
-	return h.requestAddress(request.Allocation{ID: h.generateID(), IsClaim: true, IsGuess: true, Offset: offset})
+// AllocateIn is AllocateNext for a container that accepts only an address of subnet.
+func (h *Host) AllocateIn(subnet block.Span) *Call[block.Offset] {
+	return h.requestAddress(request.Allocation{ID: h.generateID(), Allowed: block.NewSet(subnet)})
 }
 
 // AllocateMany starts count containers at once, waits for all replies, and
