@@ -32,7 +32,7 @@ The switches are gone. On 32 idle cores one caller takes 330, 318 and 332 µs, a
 
 With 64 callers the daemon is slower than 4aa8a3e: 54 to 57 µs of CPU per request against 42 to 44, and a p99 of 3.3 to 3.9 ms against 2.9. The profile is flat: the disconnection checks take 5%, the log lines 4%, the waiters' timers 2%. Without the log lines, polled callers reached 65, 74 and 62 thousand a second against 60, 63 and 58. `GOMAXPROCS` of 3, 6 or 8, removing the timers, and yielding between batches of log lines changed nothing beyond the noise.
 
-On 8 cores, 0.3 to 0.6% of the polled callers' allocations took 10 to 35 ms, and almost none did on 4aa8a3e. The flushing goroutine had this tail too; on 32 cores it was at most 0.1%. We did not find the cause. The first requests of new connections, our first guess, were no slower than before.
+On 8 cores, 0.3 to 0.6% of the polled callers' allocations took 10 to 35 ms, and almost none did on 4aa8a3e. The flushing goroutine had this tail too; on 32 cores it was at most 0.1%. The cause was [the gate's scan](request-tail.md). The first requests of new connections, our first guess, were no slower than before.
 
 ## Stall detection
 
