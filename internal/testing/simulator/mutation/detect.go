@@ -89,7 +89,7 @@ func (m Mutation) findViolation(ctx context.Context, program string, arguments .
 	lines := bufio.NewScanner(output)
 	for lines.Scan() {
 		if fields := strings.Fields(lines.Text()); len(fields) == 3 && fields[0] == "===" {
-			testName = strings.Split(fields[2], "/")[0] + ": "
+			testName = strings.Split(fields[2], "/#")[0] + ": "
 		}
 		if violation := pattern.FindString(lines.Text()); violation != "" {
 			return testName + violation, nil

@@ -1,6 +1,6 @@
 // Package scenario holds scripted tests of whole clusters on the simulator.
 //
-// A test's label says where its sequence comes from: U, a way in which Weave
-// Net's allocator loses safety; S, a fault that operators of other allocators
-// have reported; M, a near miss of one of Ringlet's own rules.
+// A scenario that is a plain sequence of steps is a text file in testdata;
+// text_test.go defines its commands. One that needs loops, message filters or
+// a host's internal state is a Go function.
 package scenario

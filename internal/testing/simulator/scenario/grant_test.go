@@ -29,27 +29,6 @@ func (d *transferDriver) grantAndDestroy(donor, recipient *host) bool {
 	return hasAdopted(recipient, span)
 }
 
-// A grant reaches only its recipient, then the donor is destroyed while
-// the recipient is cut off and allocating.
-func TestUnreportedGrantBlocksTheTakeover(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		d.True(d.grantAndDestroy(d.a[3], d.a[4]))
-		d.requireBlocker(d.a[0], d.a[3], d.a[4])
-	})
-}
-
-// The recipient answers the poll that suspends the donor, and only then gets
-// the grant, so that their intervals share just one end.
-func TestGrantAfterTheAnswerBlocksTheTakeover(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		donor, recipient := d.a[3], d.a[4]
-		d.Isolate(donor)
-		d.stallRoundAfter(1)
-		d.True(d.grantAndDestroy(donor, recipient))
-		d.requireBlocker(d.a[0], donor, recipient)
-	})
-}
-
 // The recipient was suspended long ago, and is admitted again without answering a poll.
 func TestGrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
@@ -60,28 +39,6 @@ func TestGrantAfterReadmissionBlocksTheTakeover(t *testing.T) {
 		d.waitUntil("the recipient is admitted", func() bool { return recipient.Node.Membership.EligibleEpoch() >= number })
 		d.True(d.grantAndDestroy(donor, recipient))
 		d.requireBlocker(d.a[0], donor, recipient)
-	})
-}
-
-// The recipient is suspended, so no epoch would link it to the donor.
-func TestSuspendedHostGetsNoGrant(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		d.separateGroups(d.a[4:])
-		d.False(d.grantAndDestroy(d.a[3], d.a[4]))
-		d.Zero(countOwned(d.a[0], d.a[3].ID()))
-	})
-}
-
-// A suspended donor's grant arrives after the recipient has answered later polls.
-func TestGrantOfASuspendedDonorIsPooled(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		donor, recipient, span := d.a[3], d.a[4], selectSpan(d.a[3], 0)
-		d.separateGroups([]*host{donor})
-		d.True(d.transferSpan(donor, recipient, span))
-		d.separateGroups([]*host{donor, recipient})
-		d.reclaimHost(d.a[0], donor)
-		d.Zero(countOwned(d.a[0], donor.ID()))
-		d.True(recipient.Node.Replica.Ring().Lookup(span.First).Owner.IsPool())
 	})
 }
 

@@ -5,30 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/testing/simulator"
 )
-
-// An export reaches only its recipient in another site. The donor is
-// destroyed, and its voters reboot, while the recipient is cut off and allocating.
-func TestUnreportedExportSurvivesTheTakeover(t *testing.T) {
-	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
-		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
-		d.True(d.transferSpan(donor, recipient, span))
-		d.waitForExports(donor)
-		d.Isolate(donor, recipient)
-		for _, voter := range d.a[:3] {
-			voter.Reboot()
-		}
-		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
-		d.NoError(recipient.Claim(span.First).Wait().Err)
-		d.reclaimHost(d.a[0], donor)
-		d.Zero(countOwned(d.a[0], donor.ID()))
-		d.Equal(recipient.ID(), d.a[0].Node.Replica.Ring().Lookup(span.First).Owner)
-	})
-}
 
 // addUnadmittedHost adds a host to site "a" that has the replica, but whose messages are dropped.
 func (d *transferDriver) addUnadmittedHost() *host {
@@ -69,40 +49,6 @@ func TestLateAdmissionTakesANewIdentity(t *testing.T) {
 	})
 }
 
-// startMinorityExport cuts a donor off with its recipient, so that only the donor stores its export.
-func (d *transferDriver) startMinorityExport() (donor, recipient *host, span block.Span) {
-	donor, recipient, span = d.a[3], d.b[3], selectSpan(d.a[3], 0)
-	d.Isolate(donor, recipient)
-	d.True(d.transferSpan(donor, recipient, span))
-	return donor, recipient, span
-}
-
-// Only a minority stores an export, and the donor is destroyed.
-func TestMinorityExportStaysUnpublished(t *testing.T) {
-	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
-		donor, recipient, span := d.startMinorityExport()
-		d.RunFor(settleTime)
-		d.reclaimHost(d.a[0], donor)
-		d.False(hasAdopted(recipient, span))
-	})
-}
-
-// An export stalls, the donor reboots, and a later round finds the stored write.
-func TestStalledExportIsNeverCancelled(t *testing.T) {
-	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
-		donor, recipient, span := d.startMinorityExport()
-		d.RunFor(time.Minute)
-		donor.Reboot()
-		claim := donor.Claim(span.First).Wait()
-		d.separateGroups()
-		d.shouldDrop = nil
-		d.RunFor(promisedTimeout)
-		d.Error(claim.Err)
-		d.True(hasAdopted(recipient, span))
-	})
-}
-
 // One of three voters stores an export under epoch 1, and another under a much later epoch.
 func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
@@ -119,29 +65,6 @@ func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 		d.RunFor(promisedTimeout)
 		d.reclaimHost(d.a[0], donor)
 		d.False(hasAdopted(recipient, span))
-	})
-}
-
-// An export completes after the poll of the round that fences its donor. The
-// evidence is premature: the donor's daemon runs until the export has arrived.
-func TestExportAfterTheFencingPollSurvives(t *testing.T) {
-	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
-		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
-		donor.ExcludeFromLedger()
-		d.dropMessagesFrom(donor)
-		d.True(d.transferSpan(donor, recipient, span))
-		d.separateGroups([]*host{donor})
-		d.separateGroups()
-		d.a[0].Reclaim(true, donor.ID())
-		d.stallRoundAfter(getEpochNumber(donor))
-		d.shouldDrop = nil
-		d.waitForExports(donor)
-		d.separateGroups([]*host{donor, recipient})
-		donor.Destroy()
-		d.resumeRounds()
-		d.waitForTakeover(d.a[0], donor.ID())
-		d.RunFor(time.Second)
-		d.Equal(recipient.ID(), d.a[0].Node.Replica.Ring().Lookup(span.First).Owner)
 	})
 }
 

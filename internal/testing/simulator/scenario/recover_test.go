@@ -41,30 +41,6 @@ func TestDelayedExportIsIgnoredAfterRecovery(t *testing.T) {
 	})
 }
 
-// The recipient of a lost site's export passes it on to a third site, and
-// is destroyed before that second export has reached any ring but its own.
-func TestOnwardExportSurvivesRecovery(t *testing.T) {
-	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
-		donor, relay, recipient, span := d.a[2], d.b[3], d.AddHosts("c", 3)[0], selectSpan(d.a[2], 0)
-		d.RunFor(settleTime)
-		d.True(d.transferSpan(donor, relay, span))
-		d.waitForExports(donor)
-		d.Isolate(donor, relay)
-		simulator.DestroyHosts(d.a[:2]...)
-		d.waitUntil("the export arrives", func() bool { return hasAdopted(relay, span) })
-		donor.Destroy()
-		d.True(d.transferSpan(relay, recipient, span))
-		d.Heal()
-		d.waitForExports(relay)
-		relay.Destroy()
-		d.RunFor(settleTime)
-		d.NoError(d.b[0].Recover(append(listIDs(d.a...), relay.ID())...).Wait().Err)
-		d.waitForTakeover(recipient, donor.ID())
-		d.waitForTakeover(recipient, relay.ID())
-		d.True(hasAdopted(recipient, span))
-	})
-}
-
 // Every survivor of a lost quorum runs recover at the same time.
 func TestConcurrentRecoveriesAgree(t *testing.T) {
 	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
@@ -105,58 +81,6 @@ func TestRecoveryKeepsTheSpaceOfAnUnrecordedHost(t *testing.T) {
 		joiner.Start()
 		d.waitForTakeover(d.b[0], d.a[0].ID())
 		d.Equal(id, joiner.ID())
-		d.True(hasAdopted(joiner, span))
-	})
-}
-
-// Of the hosts in a recovery's census, only a voter knows of an export, as a
-// stored write. The recipient is in no epoch yet, and its daemon is stopped.
-func TestFrozenVoterReportsStoredExport(t *testing.T) {
-	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
-		voter, donor, span := d.a[0], d.a[2], selectSpan(d.a[2], 0)
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
-		recipient := d.AddHost("b")
-		d.waitUntil("the recipient is admitted", recipient.IsServing)
-		d.True(d.transferSpan(donor, recipient, span))
-		d.waitForExports(donor)
-		d.Isolate(donor, recipient)
-		d.waitUntil("the export arrives", func() bool { return hasAdopted(recipient, span) })
-		d.Equal(span.Count(), recipient.AllocateMany(span.Count()))
-		recipient.Crash()
-		simulator.DestroyHosts(d.a[1:]...)
-		d.separateGroups()
-
-		d.NoError(voter.Recover(listIDs(d.a[1:]...)...).Wait().Err)
-		d.shouldDrop = nil
-		d.waitForTakeover(voter, donor.ID())
-		recipient.Start()
-		d.RunFor(settleTime)
-		d.True(hasAdopted(recipient, span))
-	})
-}
-
-// A stopped host has a grant that no running host has seen. Only a surviving
-// voter's stored write, which its promise freezes and reports, shows that the host exists.
-func TestStoredAdmissionSurvivesRecovery(t *testing.T) {
-	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
-		donor, joiner, span := d.a[2], d.AddHost("a"), selectSpan(d.a[2], 0)
-		d.waitUntil("the joiner is admitted", joiner.IsServing)
-		d.RunFor(time.Second)
-		d.Isolate(donor, joiner)
-		d.True(d.transferSpan(donor, joiner, span))
-		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
-		d.Equal(span.Count(), joiner.AllocateMany(span.Count()))
-		joiner.CutPower()
-		simulator.DestroyHosts(d.a[1:]...)
-		d.shouldDrop = nil
-		d.RunFor(settleTime)
-
-		d.NoError(d.b[0].Recover(listIDs(d.a[1:]...)...).Wait().Err)
-		d.RunFor(settleTime)
-		d.Heal()
-		joiner.Start()
-		d.waitForTakeover(d.b[0], donor.ID())
 		d.True(hasAdopted(joiner, span))
 	})
 }

@@ -126,16 +126,6 @@ func TestEarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
 	})
 }
 
-// An export arrives after its recipient was retired, and no membership event follows.
-func TestLateExportToARetiredHostIsReclaimed(t *testing.T) {
-	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
-		d.separateGroups(d.b)
-		d.True(d.transferSpan(d.b[0], d.a[3], selectSpan(d.b[0], 0)))
-		d.reclaimHost(d.a[0], d.a[3])
-		d.Zero(countOwned(d.a[0], d.a[3].ID()))
-	})
-}
-
 // The voters of a site leave one after another, down to the last.
 func TestLeavingVotersKeepTheQuorum(t *testing.T) {
 	runScript(t, simulator.Options{}, func(s *script) {

@@ -34,13 +34,18 @@ type transferDriver struct {
 // runWithTransferDriver bootstraps sites "a" and "b" with the given sizes and runs steps.
 func runWithTransferDriver(t *testing.T, firstSiteSize, secondSiteSize int, steps func(*transferDriver)) {
 	runScript(t, simulator.Options{}, func(s *script) {
-		d := &transferDriver{script: s, a: s.AddHosts("a", firstSiteSize), b: s.AddHosts("b", secondSiteSize), epochLimit: math.MaxUint32}
-		s.InterceptMessage = d.filterMessage
-		s.Bootstrap()
-		s.RunFor(settleTime)
+		d := &transferDriver{script: s}
+		d.bootstrapSites(firstSiteSize, secondSiteSize)
 		steps(d)
 		s.requireRecovery()
 	})
+}
+
+func (d *transferDriver) bootstrapSites(firstSiteSize, secondSiteSize int) {
+	d.a, d.b, d.epochLimit = d.AddHosts("a", firstSiteSize), d.AddHosts("b", secondSiteSize), math.MaxUint32
+	d.InterceptMessage = d.filterMessage
+	d.Bootstrap()
+	d.RunFor(settleTime)
 }
 
 func (d *transferDriver) filterMessage(message *simulator.Message) {
@@ -106,11 +111,6 @@ func (d *transferDriver) transferSpanTo(donor *host, recipient ownership.Recipie
 	return isAllowed
 }
 
-// waitForExports returns before the completed exports have left donor.
-func (d *transferDriver) waitForExports(donor *host) {
-	d.waitUntil("the exports complete", func() bool { return len(donor.Node.Membership.PendingExports()) == 0 })
-}
-
 // reclaimHost destroys target, declares that on operator, and lets the rounds run.
 func (d *transferDriver) reclaimHost(operator, target *host) {
 	id := target.ID()
@@ -121,4 +121,21 @@ func (d *transferDriver) reclaimHost(operator, target *host) {
 
 func hasAdopted(owner *host, span block.Span) bool {
 	return owner.Node.Allocator.CountOwned(span) == span.Count()
+}
+
+// hideExport destroys site "a" after an export to recipient has reached only carrier,
+// which then goes down. It recovers the site without carrier.
+func (d *transferDriver) hideExport(carrier, recipient *host) block.Span {
+	donor, span := d.a[2], selectSpan(d.a[2], 0)
+	d.separateGroups(append([]*host{carrier}, d.a...))
+	d.True(d.transferSpan(donor, recipient, span))
+	d.RunFor(settleTime)
+	d.NoError(carrier.AllocateNext().Wait().Err)
+	carrier.CutPower()
+	ids := simulator.DestroyHosts(d.a...)
+	d.Heal()
+	d.RunFor(settleTime)
+	d.NoError(d.b[0].Recover(ids...).Wait().Err)
+	d.RunFor(settleTime)
+	return span
 }
