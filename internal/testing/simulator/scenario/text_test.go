@@ -1,7 +1,8 @@
 package scenario
 
 import (
-	"os"
+	"embed"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +17,11 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
+// scenarioFiles are embedded because the mutation runs start the test executable in another directory.
+//
+//go:embed testdata
+var scenarioFiles embed.FS
+
 // TestText runs each file of testdata, and then requires that every unused address can be allocated.
 //
 // A line is a comment after "#", or a command that must succeed, or after "!"
@@ -23,12 +29,12 @@ import (
 // "b". As with a transferDriver, space then moves only by command. A host is
 // named as in a trace, such as a-3, and a list of hosts has commas.
 func TestText(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.txt")
+	paths, err := fs.Glob(scenarioFiles, "testdata/*.txt")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
-			content, err := os.ReadFile(path)
+			content, err := scenarioFiles.ReadFile(path)
 			require.NoError(t, err)
 			runScript(t, simulator.Options{}, func(s *script) {
 				current := &interpreter{transferDriver: &transferDriver{script: s}}
