@@ -132,7 +132,7 @@ func listNextSteps(overview *api.Overview) []string {
 		return append(steps, overview.StorageError)
 	}
 	refusalCount := len(listRefusals(overview))
-	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude")
+	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude, or upgrade the older daemon")
 	addStepIf(len(overview.PeerProblems) > refusalCount && overview.StorageError == "", "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")
 	if overview.ClusterID == "" && len(overview.PeerProblems) > 0 {
 		// The daemon's explanation would repeat the failed connections.
