@@ -4,6 +4,7 @@
 package compatibility_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,11 +27,10 @@ import (
 )
 
 const (
-	blockCIDR          = "10.32.0.0/23"
-	usableAddressCount = 512 - 3
-	expectedFileName   = "expected.json"
-	waitTimeout        = 90 * time.Second
-	pollInterval       = 50 * time.Millisecond
+	blockCIDR        = "10.32.0.0/23"
+	expectedFileName = "expected.json"
+	waitTimeout      = 90 * time.Second
+	pollInterval     = 50 * time.Millisecond
 )
 
 func TestMain(m *testing.M) {
@@ -64,7 +65,24 @@ type hostState struct {
 	Allocations map[string]netip.Addr `json:"allocations"`
 	Members     []api.Member          `json:"members"`
 	Ranges      []api.Range           `json:"ranges"`
+	// Version2 is nil in a fixture of the first release.
+	Version2 *version2State `json:"version_2,omitempty"`
 }
+
+// version2State is what a host saves only from cluster version 2.
+type version2State struct {
+	Plan api.Plan `json:"plan"`
+	// Allocations has the IPv6 addresses and the attributes.
+	Allocations []api.Allocation `json:"allocations"`
+	// ReleasedPin is a free, pinned address. The API shows it only by allocating it last.
+	ReleasedPin netip.Addr `json:"released_pin,omitzero"`
+}
+
+// firstReleasePlan is the address plan of a fixture without Version2.
+var firstReleasePlan = api.Plan{Blocks: []api.Block{{
+	CIDR:       netip.MustParsePrefix(blockCIDR),
+	Exclusions: []netip.Prefix{netip.MustParsePrefix("10.32.0.0/31"), netip.MustParsePrefix("10.32.1.255/32")},
+}}}
 
 func getHostState(t *testing.T, host *daemontest.Host) hostState {
 	status := host.WaitUntilServing()
@@ -72,11 +90,19 @@ func getHostState(t *testing.T, host *daemontest.Host) hostState {
 	require.NoError(t, err)
 	ring, err := client.Get[api.Ring](t.Context(), host.Client, api.RingPath)
 	require.NoError(t, err)
-	return hostState{
+	state := hostState{
 		Name: status.Name, Endpoint: status.Endpoint, HostID: status.HostID, ClusterID: status.ClusterID,
 		RingDigest: status.RingDigest, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount,
 		Allocations: host.ListAddresses(), Members: members.Members, Ranges: ring.Ranges,
 	}
+	if status.ClusterVersion >= 2 {
+		plan, err := client.Get[api.Plan](t.Context(), host.Client, api.PlanPath)
+		require.NoError(t, err)
+		list, err := client.Get[api.AllocationList](t.Context(), host.Client, api.AllocationsPath)
+		require.NoError(t, err)
+		state.Version2 = &version2State{Plan: plan, Allocations: list.Allocations}
+	}
+	return state
 }
 
 func newHost(t *testing.T, name, endpoint string, seeds ...*daemontest.Host) *daemontest.Host {
@@ -91,60 +117,102 @@ func TestDaemonOpensSavedDataDirectories(t *testing.T) {
 	require.NotEmpty(t, fixtures)
 	for _, fixture := range fixtures {
 		t.Run(fixture.Name(), func(t *testing.T) {
-			hosts := restoreHosts(t, filepath.Join("testdata", fixture.Name()))
+			hosts, plan := restoreHosts(t, filepath.Join("testdata", fixture.Name()))
 			for _, host := range hosts {
 				host.Start()
 			}
 			// An admission needs the saved voters, and a donation the saved record versions.
 			joiner := newHost(t, "a-joiner", "127.0.0.1:0", hosts[0]).Start()
 			joiner.WaitUntilServing()
-			requireWholeBlockUsable(t, joiner, hosts)
+			requireWholePlanUsable(t, plan, joiner, hosts)
 		})
 	}
 }
 
-// restoreHosts returns the stopped hosts of a fixture. It checks each while no
-// other runs, so that no peer can supply state that the host failed to read.
-func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Host) {
+// restoreHosts returns the stopped hosts of a fixture, and its address plan. It checks
+// each while no other runs, so that no peer can supply state that the host failed to read.
+func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Host, plan api.Plan) {
 	encoded, err := os.ReadFile(filepath.Join(fixtureDirectory, expectedFileName))
 	require.NoError(t, err)
 	var states []hostState
 	require.NoError(t, json.Unmarshal(encoded, &states))
+	plan = firstReleasePlan
 	for _, expected := range states {
 		for index, member := range expected.Members {
 			// The first release stored the machine ID, but its API omitted it.
-			expected.Members[index].MachineID = "machine-" + member.Name
+			expected.Members[index].MachineID = cmp.Or(member.MachineID, "machine-"+member.Name)
 		}
-		host := newHost(t, expected.Name, expected.Endpoint)
-		require.NoError(t, os.CopyFS(host.Config.Storage.DataDirectory, os.DirFS(filepath.Join(fixtureDirectory, expected.Name))))
-		require.NoError(t, daemon.AdoptState(host.Config.Storage))
-		// The downtime is unknown, and no peer runs that could confirm the state.
-		_, err := client.Post[api.Empty](t.Context(), host.Start().Client, api.ConfirmStatePath, nil)
-		require.NoError(t, err)
-		host.WaitUntil("the spooled release", func(overview api.Overview) bool {
-			return overview.AllocationCount <= len(expected.Allocations)
-		})
+		if saved := expected.Version2; saved != nil {
+			plan = saved.Plan
+			if saved.ReleasedPin.IsValid() {
+				requireAllocatedLast(t, startSavedHost(t, fixtureDirectory, expected), saved.ReleasedPin)
+				saved.ReleasedPin = netip.Addr{}
+			}
+		}
+		host := startSavedHost(t, fixtureDirectory, expected)
 		require.Equal(t, expected, getHostState(t, host))
 		host.Stop()
 		hosts = append(hosts, host)
 	}
-	return hosts
+	return hosts, plan
 }
 
-// requireWholeBlockUsable checks that joiner can allocate exactly the addresses that others do not hold.
-func requireWholeBlockUsable(t *testing.T, joiner *daemontest.Host, others []*daemontest.Host) {
-	isHeld := map[netip.Addr]bool{}
+// startSavedHost starts a daemon on a new copy of the data directory that expected describes.
+func startSavedHost(t *testing.T, fixtureDirectory string, expected hostState) *daemontest.Host {
+	host := newHost(t, expected.Name, expected.Endpoint)
+	require.NoError(t, os.CopyFS(host.Config.Storage.DataDirectory, os.DirFS(filepath.Join(fixtureDirectory, expected.Name))))
+	require.NoError(t, daemon.AdoptState(host.Config.Storage))
+	// The downtime is unknown, and no peer runs that could confirm the state.
+	_, err := client.Post[api.Empty](t.Context(), host.Start().Client, api.ConfirmStatePath, nil)
+	require.NoError(t, err)
+	host.WaitUntil("the spooled release", func(overview api.Overview) bool {
+		return overview.AllocationCount <= len(expected.Allocations)
+	})
+	return host
+}
+
+// requireAllocatedLast exhausts the space of host, which has no peer, and stops it.
+func requireAllocatedLast(t *testing.T, host *daemontest.Host, expected netip.Addr) {
+	defer host.Stop()
+	var last netip.Addr
+	overview := host.WaitUntil("the scan of the spooled release", func(overview api.Overview) bool { return overview.Kernel.GatedCount == 0 })
+	for index := range overview.FreeCount {
+		last = host.MustAllocate(fmt.Sprint("filler-", index))
+	}
+	require.Equal(t, expected, last)
+}
+
+// listUsableAddresses returns the addresses that plan allows for a request that names none.
+func listUsableAddresses(plan api.Plan) map[netip.Addr]bool {
+	usable := map[netip.Addr]bool{}
+	for _, block := range plan.Blocks {
+		unusable := slices.Clone(block.Exclusions)
+		for _, reservation := range plan.Reservations {
+			unusable = append(unusable, reservation.CIDR)
+		}
+		for address := block.CIDR.Addr(); block.CIDR.Contains(address); address = address.Next() {
+			if !slices.ContainsFunc(unusable, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
+				usable[address] = true
+			}
+		}
+	}
+	return usable
+}
+
+// requireWholePlanUsable checks that joiner can allocate exactly the usable addresses that others do not hold.
+func requireWholePlanUsable(t *testing.T, plan api.Plan, joiner *daemontest.Host, others []*daemontest.Host) {
+	isFree := listUsableAddresses(plan)
 	for _, host := range others {
 		for _, address := range host.ListAddresses() {
-			isHeld[address] = true
+			delete(isFree, address)
 		}
 	}
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		for len(isHeld) < usableAddressCount && !t.Failed() {
-			allocation, err := joiner.Allocate(t.Context(), fmt.Sprint("new-", len(isHeld)), netip.Addr{})
+		for len(isFree) > 0 && !t.Failed() {
+			allocation, err := joiner.Allocate(t.Context(), fmt.Sprint("new-", len(isFree)), netip.Addr{})
 			require.NoError(attempt, err)
-			assert.False(t, isHeld[allocation.Address], "%s was allocated twice", allocation.Address)
-			isHeld[allocation.Address] = true
+			assert.True(t, isFree[allocation.Address], "%s is held, excluded or reserved", allocation.Address)
+			delete(isFree, allocation.Address)
 		}
 	}, waitTimeout, pollInterval)
 	_, err := joiner.Allocate(t.Context(), "excess", netip.Addr{})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -33,7 +34,8 @@ const (
 var fixtureName = flag.String("fixture", "", "the `name` of a new directory in testdata for TestGenerateFixture to write")
 
 // TestGenerateFixture saves a cluster whose logs hold every entry kind except a
-// quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log tail.
+// quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log
+// tail. Host a-2 is absent from the recovery of site c.
 func TestGenerateFixture(t *testing.T) {
 	require.NotEmpty(t, *fixtureName, "pass -fixture NAME")
 	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "c-1")
@@ -43,7 +45,18 @@ func TestGenerateFixture(t *testing.T) {
 			allocateAddress(t, host, id, netip.Addr{})
 		}
 	}
+	extendPlan(t, founder)
+	releasedPins := map[string]netip.Addr{}
+	for _, host := range survivors {
+		allocateWithAttributes(t, host, "named")
+		releasedPins[host.Config.Name] = transferAddress(t, host, host)
+		require.NoError(t, host.Release(t.Context(), "from-"+host.Config.Name))
+	}
 	forceSnapshot(t, founder)
+	allocateWithAttributes(t, founder, "named-in-tail")
+	staticAddress := netip.MustParseAddr("10.48.0.33")
+	postOperation(t, founder, api.PlanChangePath, api.PlanChange{Reserved: &api.Reservation{CIDR: netip.PrefixFrom(staticAddress, 29).Masked(), IsStatic: true}})
+	allocateAddress(t, survivors[2], "static", staticAddress)
 
 	leaver := newHost(t, "b-2", formatEndpoint(len(hosts)), founder).Start()
 	leaver.WaitUntilServing()
@@ -56,14 +69,38 @@ func TestGenerateFixture(t *testing.T) {
 	reclaimed.Stop()
 	postOperation(t, founder, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{"a-3"}, IsDestroyed: true})
 	time.Sleep(idleDuration)
-	soleVoter.Stop()
-	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{Destroyed: []string{"c-1"}, HasNoUnknownDaemons: true})
 	postOperation(t, founder, api.ClearConflictsPath, nil)
 	for _, host := range survivors {
 		require.NoError(t, host.Release(t.Context(), "released"))
 	}
 	time.Sleep(idleDuration)
-	saveFixture(t, filepath.Join("testdata", *fixtureName), survivors)
+	absentState := stopHosts(t, survivors[1])
+	soleVoter.Stop()
+	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{Destroyed: []string{"c-1"}, HasNoUnknownDaemons: true})
+	time.Sleep(idleDuration)
+	states := slices.Insert(stopHosts(t, founder, survivors[2]), 1, absentState...)
+	for _, state := range states {
+		state.Version2.ReleasedPin = releasedPins[state.Name]
+	}
+	saveFixture(t, filepath.Join("testdata", *fixtureName), survivors, states)
+}
+
+// extendPlan adds a block with its own gateway and an exclusion, an IPv6 prefix and a reservation.
+func extendPlan(t *testing.T, host *daemontest.Host) {
+	for _, change := range []api.PlanChange{
+		{AddedBlock: &api.Block{
+			CIDR: netip.MustParsePrefix("10.48.0.0/26"), Gateway: netip.MustParseAddr("10.48.0.62"), Exclusions: []netip.Prefix{netip.MustParsePrefix("10.48.0.8/30")},
+		}},
+		{IPv6Prefix: netip.MustParsePrefix("fd00:32::/64")},
+		{Reserved: &api.Reservation{CIDR: netip.MustParsePrefix("10.48.0.16/29")}},
+	} {
+		postOperation(t, host, api.PlanChangePath, change)
+	}
+}
+
+func allocateWithAttributes(t *testing.T, host *daemontest.Host, id string) {
+	attributes := api.Attributes{Name: "shop/" + id, Namespace: api.Namespace{Path: "/run/netns/" + id, Inode: 4026532001, Cookie: 77}}
+	require.NoError(t, host.Do(t.Context(), http.MethodPut, api.AllocationPrefix+id, api.AllocationRequest{Attributes: attributes}, &api.Allocation{}))
 }
 
 func formatEndpoint(hostIndex int) string { return fmt.Sprintf("127.203.0.%d:16790", hostIndex+1) }
@@ -74,7 +111,10 @@ func startImportedCluster(t *testing.T, names ...string) (hosts []*daemontest.Ho
 		if index == 0 {
 			postOperation(t, host, api.InitPath, api.InitRequest{NeedsImport: true})
 		}
-		allocateAddress(t, host, "imported/container", netip.AddrFrom4([4]byte{10, 32, 1, byte(10 * index)}))
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			_, err := host.Import(t.Context(), "imported/container", netip.AddrFrom4([4]byte{10, 32, 1, byte(10 * index)}))
+			require.NoError(attempt, err)
+		}, waitTimeout, pollInterval)
 		postOperation(t, host, api.ImportStatePath, api.ImportState{IsComplete: true})
 		hosts = append(hosts, host)
 	}
@@ -97,11 +137,12 @@ func allocateAddress(t *testing.T, host *daemontest.Host, id string, requested n
 	}, waitTimeout, pollInterval)
 }
 
-// transferAddress makes recipient claim an address that donor owns.
-func transferAddress(t *testing.T, donor, recipient *daemontest.Host) {
+// transferAddress makes recipient claim, and so pin, an address that donor owns.
+func transferAddress(t *testing.T, donor, recipient *daemontest.Host) netip.Addr {
 	address := donor.MustAllocate("temporary")
 	require.NoError(t, donor.Release(t.Context(), "temporary"))
 	allocateAddress(t, recipient, "from-"+donor.Config.Name, address)
+	return address
 }
 
 // forceSnapshot extends the log of host until the daemon compacts it.
@@ -130,18 +171,25 @@ func listEntryKinds(t *testing.T, host *daemontest.Host) (kinds []uint8) {
 	return slices.Compact(kinds)
 }
 
-// saveFixture stops hosts, spools a release on each as the CNI plugin does, and
-// copies their data directories. It fails if outputDirectory holds a fixture.
-func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host) {
-	var states []hostState
+// stopHosts returns the states that hosts will have after the release of spooledID.
+func stopHosts(t *testing.T, hosts ...*daemontest.Host) (states []hostState) {
 	for _, host := range hosts {
 		state := getHostState(t, host)
 		delete(state.Allocations, spooledID)
+		state.Version2.Allocations = slices.DeleteFunc(state.Version2.Allocations, func(allocation api.Allocation) bool { return allocation.ID == spooledID })
 		state.FreeCount++
 		states = append(states, state)
 	}
 	for _, host := range hosts {
 		host.Stop()
+	}
+	return states
+}
+
+// saveFixture spools a release on each stopped host as the CNI plugin does, and
+// copies their data directories. It fails if outputDirectory holds a fixture.
+func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host, states []hostState) {
+	for _, host := range hosts {
 		dataDirectory := host.Config.Storage.DataDirectory
 		require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID}))
 		require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, host.Config.Name), os.DirFS(dataDirectory)))
