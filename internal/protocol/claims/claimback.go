@@ -25,8 +25,8 @@ func newClaimBack(host *transfer.Host) *claimBack {
 	return b
 }
 
-// hasten follows a change of the replica, which may name another owner.
-func (b *claimBack) hasten() {
+// scheduleRetry follows a change of the replica, which may name another owner.
+func (b *claimBack) scheduleRetry() {
 	if b.task.IsScheduled() {
 		b.task.ScheduleWithin(claimRetryInterval)
 	}

@@ -77,7 +77,7 @@ func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claim
 
 // Start follows the start of package ownership.
 func (c *Claims) Start() {
-	c.host.State.Subscribe(func(replica.Change) { c.claimBack.hasten() })
+	c.host.State.Subscribe(func(replica.Change) { c.claimBack.scheduleRetry() })
 	c.host.Member.Subscribe(func() {
 		c.postClaims()
 		c.claimBack.schedule()

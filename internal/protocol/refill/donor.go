@@ -61,11 +61,11 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()
 	}
-	d.give(offsets, received.Recipient, received.Count, reply)
+	d.transferOffsets(offsets, received.Recipient, received.Count, reply)
 }
 
-// give transfers offsets, and settles settledCount with its last result.
-func (d *donor) give(offsets *block.Set, recipient ownership.Recipient, settledCount int, reply func(result)) {
+// transferOffsets transfers offsets, and settles settledCount with its last result.
+func (d *donor) transferOffsets(offsets *block.Set, recipient ownership.Recipient, settledCount int, reply func(result)) {
 	d.sender.Give(offsets, recipient, func(grant transfer.Grant, isLast bool) {
 		answer := result{Donor: d.host.Member.Self().Node, Grant: grant}
 		if isLast {

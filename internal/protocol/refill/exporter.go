@@ -40,5 +40,5 @@ func (e *exporter) exportGrant(received order, answer result, reply func(result)
 		reply(result{SettledCount: answer.SettledCount})
 		return
 	}
-	e.local.give(answer.Grant.CollectOffsets(), received.Recipient, answer.SettledCount, reply)
+	e.local.transferOffsets(answer.Grant.CollectOffsets(), received.Recipient, answer.SettledCount, reply)
 }

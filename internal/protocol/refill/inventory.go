@@ -41,14 +41,14 @@ func (i inventory) add(other inventory) inventory {
 	return i
 }
 
-// debit subtracts count from what can be given. The statistics stay.
-func (i inventory) debit(count int) inventory {
+// subtractAvailable subtracts count from what can be given. The statistics stay.
+func (i inventory) subtractAvailable(count int) inventory {
 	i.AvailableCount, i.SpareCount, i.ReadyCount = max(0, i.AvailableCount-count), max(0, i.SpareCount-count), max(0, i.ReadyCount-count)
 	i.MaxSpareCount = min(i.MaxSpareCount, i.SpareCount)
 	return i
 }
 
-func (i inventory) stripOffer() inventory { return i.debit(maxInventoryCount) }
+func (i inventory) stripOffer() inventory { return i.subtractAvailable(maxInventoryCount) }
 
 func (i inventory) computeMeanFree() float64 {
 	return float64(i.FreeCount) / float64(max(i.HostCount, 1))

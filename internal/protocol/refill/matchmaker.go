@@ -122,7 +122,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 	if selected.scope != scopeHost {
 		debitCount *= linkCount
 	}
-	selected.inventory, selected.orderedAt = selected.debit(debitCount), min(selected.orderedAt, sentAt)
+	selected.inventory, selected.orderedAt = selected.subtractAvailable(debitCount), min(selected.orderedAt, sentAt)
 	sent.Scope = selected.scope
 	m.calls.sendOrder(selected.node, sent, func(answer result) (err error) {
 		if !isAnswered {

@@ -200,7 +200,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}
 	}
-	pending.settle(answer)
+	pending.applyResult(answer)
 	switch {
 	case wasPending && pending.pendingCount == 0:
 		r.budget.recordTimelyAnswer()
@@ -217,7 +217,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 	return nil
 }
 
-func (p *pendingOrder) settle(answer result) {
+func (p *pendingOrder) applyResult(answer result) {
 	p.pendingCount = max(0, p.pendingCount-answer.SettledCount)
 	if p.exportCount += answer.ExportCount; answer.IsExport {
 		p.exportCount = max(0, p.exportCount-answer.SettledCount)

@@ -76,8 +76,8 @@ func (e *totalsExchange) sendTotals(described scope, current inventory, nodes ..
 	}
 }
 
-// introduce sends node, which has just become reachable or known, the sum that it needs.
-func (e *totalsExchange) introduce(described scope, node hostid.Node) {
+// sendInitialSum sends node, which has just become reachable or known, the sum that it needs.
+func (e *totalsExchange) sendInitialSum(described scope, node hostid.Node) {
 	switch described {
 	case scopeGroup:
 		e.sendTotals(scopeGroup, e.group.buildForOne()[0], node)
@@ -102,7 +102,7 @@ func (e *totalsExchange) setElection(current election) {
 	for described, nodes := range listAll() {
 		for _, node := range nodes {
 			if !slices.Contains(previous[described], node) {
-				e.introduce(scope(described), node)
+				e.sendInitialSum(scope(described), node)
 			}
 		}
 	}
@@ -116,7 +116,7 @@ func (e *totalsExchange) store(described scope, node hostid.Node, current invent
 	if described == scopeHost && (current.HostCount == 0 || !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()) {
 		table.remove(node)
 	} else if table.store(node, current); known == nil {
-		e.introduce(described, node)
+		e.sendInitialSum(described, node)
 	}
 	return hasChanged
 }
@@ -128,7 +128,7 @@ func (e *totalsExchange) handleLinkChange(node hostid.Node) {
 			table.remove(node)
 			e.publish()
 		} else if isLinked && described != scopeHost && slices.Contains(e.listRecipients(described), node) {
-			e.introduce(described, node)
+			e.sendInitialSum(described, node)
 		}
 	}
 }
