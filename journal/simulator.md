@@ -75,3 +75,18 @@ In the ideal run the ring grew from 1,802 to 2,752 ranges. That is a property of
 A campaign of 1,008,000 schedules had one liveness failure, seed 2487029. Two `recover` calls overlapped. The older one froze the domain again after the newer had succeeded, then failed with an error that says to run `recover` again. The simulated operator had forgotten that call, and so never did.
 
 The first repair kept every call without a reply, and failed 0.3% of all seeds: a call whose daemon has crashed never gets one. The second dropped only calls from before the heal, and failed seeds 2393340 and 2106552; in the first of those the daemon left the cluster during its call. The operator now keeps a call exactly while its daemon runs. No check changed, and none of these failures was a safety violation.
+
+## Results of the first release
+
+`make campaign FIRST_SEED=2000001` has no violation in its million schedules, which cover 2.3 billion events and 26,500 virtual hours, at commit `aff4d70`. It takes about four core-hours.
+
+`make simulate-week`, at commit `f935ef6`:
+
+| Hours | Stranded addresses, of 1,048,576 | Member rows, for 1,800 hosts |
+|---|---|---|
+| 0 to 48 | 1,152 to 7,338 | 1,801 to 1,810 |
+| 48 to 72, split | 1,152 to 9,308 | 1,801 to 1,812 |
+| 72 to 120 | 1,152 to 7,643 | 1,801 to 1,812 |
+| 120 to 168 | 1,152 to 8,896 | 1,801 to 1,812 |
+
+Samples are a minute apart, over 8,391 departures. With `--complete --hosts 180` there were 180 to 190 member rows all week.
