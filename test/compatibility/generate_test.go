@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/logformat"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -58,7 +59,7 @@ func TestGenerateFixture(t *testing.T) {
 	postOperation(t, founder, api.PlanChangePath, api.PlanChange{Reserved: &api.Reservation{CIDR: netip.PrefixFrom(staticAddress, 29).Masked(), IsStatic: true}})
 	allocateAddress(t, survivors[2], "static", staticAddress)
 
-	leaver := newHost(t, "b-2", formatEndpoint(len(hosts)), founder).Start()
+	leaver := newFixtureHost(t, "b-2", formatEndpoint(len(hosts)), founder).Start()
 	leaver.WaitUntilServing()
 	transferAddress(t, founder, survivors[2])
 	transferAddress(t, survivors[2], survivors[1])
@@ -107,7 +108,7 @@ func formatEndpoint(hostIndex int) string { return fmt.Sprintf("127.203.0.%d:167
 
 func startImportedCluster(t *testing.T, names ...string) (hosts []*daemontest.Host) {
 	for index, name := range names {
-		host := newHost(t, name, formatEndpoint(index), hosts...).Start()
+		host := newFixtureHost(t, name, formatEndpoint(index), hosts...).Start()
 		if index == 0 {
 			postOperation(t, host, api.InitPath, api.InitRequest{NeedsImport: true})
 		}
@@ -198,4 +199,11 @@ func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host,
 	encoded, err := json.MarshalIndent(states, "", "  ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, expectedFileName), append(encoded, '\n'), 0o600))
+}
+
+// newFixtureHost returns a host whose data holds no identifier of the machine that generates it.
+func newFixtureHost(t *testing.T, name, endpoint string, seeds ...*daemontest.Host) *daemontest.Host {
+	host := newHost(t, name, endpoint, seeds...)
+	host.Config.Storage.Machine = storage.MachineIdentity{HardwareUUID: "uuid-" + name, MachineID: "machine-" + name, DiskSerial: "serial=" + name, BootID: "boot-" + name}
+	return host
 }
