@@ -31,8 +31,10 @@ destroy-and-reclaim a-0 a-3
 | | Go | Text |
 |---|---|---|
 | The 14 scenarios, without comments | 189 lines, 6,867 bytes | 137 lines, 2,106 bytes |
-| The package, with the interpreter's 157 lines | 1,684 lines, 57,979 bytes | 1,758 lines, 58,029 bytes |
+| The package, with the interpreter's 163 lines | 1,684 lines, 57,979 bytes | 1,764 lines, 58,212 bytes |
 
 So each scenario is shorter, and the package is not: the interpreter costs what these 14 save. The text also loses the names `donor` and `recipient`. The gain is that a further scenario takes about 150 bytes.
 
 Each converted scenario gave the same trace as its Go function, byte for byte, under all eight seeds. A failed line does not end a script. The mutation runs count only the simulator's violations, and a mutant must reach its violation even after an unexpected step.
+
+The first version read the files from the working directory. `go test` passed, but the mutation runs start the executable elsewhere and found no scenario. The random schedules still caught the first affected mutants, which nearly hid it. The files are now embedded, and all 44 ring and membership mutants are detected, 17 of them first by a text scenario.
