@@ -113,8 +113,8 @@ func (o *Overlay) assembleMessages() {
 		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
 		handlers: make(map[messaging.Kind]messaging.Handler),
 		sequence: o.environment.Random.Uint64(),
-		floods:   expiringCache[floodID, struct{}]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
-		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity},
+		floods:   floodFilter{expiringCache[floodSource, []uint32]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity}},
+		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: relayRouteLifetime, capacity: cacheCapacity},
 		warnedAt: longAgo,
 	}
 	o.pulls.routeMessage, o.pulls.isDuplicate = o.router.routeMessage, o.router.isDuplicate

@@ -19,11 +19,9 @@ const (
 	// maxTargetCount keeps a multicast of the largest payload within env.MaxFrameBytes.
 	maxTargetCount = 1 << 16
 	cacheCapacity  = 8192
-	// floodLifetime is how long duplicates of a flood are recognized. It exceeds
-	// the time for which a link can delay a frame without failing.
-	floodLifetime = 30 * time.Second
-	// routeLifetime is how long an origin sends along the reverse path of a
-	// message. Relays keep the path for floodLifetime.
+	// relayRouteLifetime is how long relays keep the reverse path of a message.
+	relayRouteLifetime = 30 * time.Second
+	// routeLifetime is how long an origin sends along that path.
 	routeLifetime = 5 * time.Second
 	// maxReorderDistance separates a reordered Sequence from one after a restart.
 	maxReorderDistance = 1 << 32
@@ -41,15 +39,10 @@ type router struct {
 
 	handlers map[messaging.Kind]messaging.Handler
 	sequence uint64
-	floods   expiringCache[floodID, struct{}]
+	floods   floodFilter
 	routes   expiringCache[hostid.Node, route]
 	// warnedAt is when a malformed payload was last logged.
 	warnedAt time.Duration
-}
-
-type floodID struct {
-	origin   hostid.Node
-	sequence uint64
 }
 
 // route is the link that first delivered an origin's newest message. The next
@@ -126,8 +119,7 @@ func (r *router) handleMessage(l *link, m *message) error {
 }
 
 func (r *router) isDuplicate(m *message) bool {
-	_, isKnown := r.floods.get(floodID{m.Origin, m.Sequence})
-	return isKnown || m.Origin == r.self.Node
+	return m.Origin == r.self.Node || m.Scope != 0 && r.floods.hasFlood(m)
 }
 
 // routeMessage relays and delivers a message whose causal dependencies are met.
@@ -136,7 +128,7 @@ func (r *router) routeMessage(source *link, m *message) {
 		return
 	}
 	if m.Scope != 0 {
-		r.floods.put(floodID{m.Origin, m.Sequence}, struct{}{})
+		r.floods.addFlood(m)
 	}
 	if known, found := r.routes.get(m.Origin); !found || known.sequence-m.Sequence > maxReorderDistance {
 		r.routes.put(m.Origin, route{source.id, m.Sequence, r.environment.Now()})

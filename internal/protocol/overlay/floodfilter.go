@@ -1,0 +1,48 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/hostid"
+)
+
+const (
+	// floodWindowSize is the number of an origin's later floods that may overtake one.
+	floodWindowSize = 128
+	// floodLifetime is how long a host remembers an origin after its last new flood.
+	// It exceeds the time for which an overloaded fleet can delay a message.
+	floodLifetime = 10 * time.Minute
+)
+
+// floodFilter recognizes the floods that a host has routed. A flood that it forgot
+// would circulate again and multiply at each hop, so its capacity counts origins, not floods.
+type floodFilter struct {
+	// windows holds the newest sequences of each source, in ascending order.
+	windows expiringCache[floodSource, []uint32]
+}
+
+// floodSource is one process of an origin, since each starts at a random Sequence.
+type floodSource struct {
+	origin       hostid.Node
+	sequenceHigh uint32
+}
+
+func getFloodSource(m *message) floodSource { return floodSource{m.Origin, uint32(m.Sequence >> 32)} }
+
+// hasFlood reports whether m was added, or precedes a full window of its source.
+func (f *floodFilter) hasFlood(m *message) bool {
+	window, _ := f.windows.get(getFloodSource(m))
+	index, found := slices.BinarySearch(window, uint32(m.Sequence))
+	return found || index == 0 && len(window) == floodWindowSize
+}
+
+// addFlood requires that hasFlood(m) is false.
+func (f *floodFilter) addFlood(m *message) {
+	window, _ := f.windows.get(getFloodSource(m))
+	if len(window) == floodWindowSize {
+		window = slices.Delete(window, 0, 1)
+	}
+	index, _ := slices.BinarySearch(window, uint32(m.Sequence))
+	f.windows.put(getFloodSource(m), slices.Insert(window, index, uint32(m.Sequence)))
+}
