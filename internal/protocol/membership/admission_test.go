@@ -46,6 +46,24 @@ func TestRenamedHostUpdatesItsRow(t *testing.T) {
 	require.Equal(t, "renamed", getEpoch(sites[0][0]).FindMember(id).Name)
 }
 
+func TestManyRenamedHostsShareFewFloods(t *testing.T) {
+	countRebootFrames := func(nameSuffix string) uint64 {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 100)
+		sentBefore := cluster.Network.Sent
+		for _, host := range sites[0] {
+			host.Config.Name += nameSuffix
+			host.Reboot()
+		}
+		cluster.RunFor(10 * time.Second)
+		for _, host := range sites[0] {
+			require.Equal(t, host.Config.Name, getEpoch(sites[0][0]).FindMember(host.ID()).Name)
+		}
+		return cluster.Network.Sent.Subtract(sentBefore).Frames
+	}
+	// A flood is about 500 frames.
+	require.Less(t, countRebootFrames("-renamed"), countRebootFrames("")+20*500)
+}
+
 func TestDomainWithoutQuorumBacksOffAndResumesAfterHealing(t *testing.T) {
 	for seed := range uint64(5) {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 24)

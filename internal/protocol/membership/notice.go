@@ -18,6 +18,9 @@ const (
 	declarationTimeout = 15 * time.Second
 	// evidenceRetention is how long a voter holds evidence after the last notice of it.
 	evidenceRetention = 10 * time.Second
+	// descriptionDelayPerMember spreads the requests to update a row. Every row may
+	// be out of date at once, and one round updates them all.
+	descriptionDelayPerMember = 5 * time.Millisecond
 )
 
 // notifier is the sender's state of the notices to one domain.
@@ -27,7 +30,8 @@ type notifier struct {
 	scheduler *scheduler
 	health    *healthTracker
 
-	retry *retry
+	retry           *retry
+	descriptionTask *env.Task
 	// declarations maps each host that was declared destroyed to the declaration's expiry.
 	declarations map[hostid.ID]time.Duration
 	reportState
@@ -62,8 +66,6 @@ func (n *notifier) buildNotice() *notice {
 	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence = append(evidence, own)
 		needsRound = needsRound || newest.FindMember(own) == nil && !newest.IsRetired(own)
-	} else if own.Domain == n.id && newest.HasState(n.identity.getAdmittedID(), epoch.Active) {
-		needsRound = needsRound || n.identity.needsDescription(newest)
 	}
 	evidence = slices.DeleteFunc(evidence, func(id hostid.ID) bool { return !isUnfencedMember(newest, id) })
 	if !needsRound && len(evidence) == 0 {
@@ -85,6 +87,7 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 	newest := n.getNewestEpoch()
 	maps.DeleteFunc(n.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
 	n.reportState = reportState{reportTask: n.reportTask}
+	n.scheduleDescription(0)
 	switch message := n.buildNotice(); {
 	case message == nil:
 		n.retry.Cancel()
@@ -129,5 +132,32 @@ func (n *notifier) recordRoundRequest() {
 	reports := &n.reportState
 	reports.reportTask.Cancel()
 	reports.earliestReport = n.environment.Now() + computeBackoff(domainReportDelay, reports.requestCount, maxDomainReportDelay)
+	n.scheduleDescription(computeBackoff(noticeRetryDelay, reports.requestCount, maxRetryDelay))
 	reports.requestCount++
+}
+
+func (n *notifier) hasOutdatedRow() bool {
+	newest := n.getNewestEpoch()
+	return n.identity.ID.Domain == n.id && !n.identity.hasLeft() &&
+		newest.HasState(n.identity.getAdmittedID(), epoch.Active) && n.identity.needsDescription(newest)
+}
+
+// scheduleDescription replaces the pending request to update this host's row with one after at least minDelay.
+func (n *notifier) scheduleDescription(minDelay time.Duration) {
+	if n.descriptionTask.Cancel(); n.hasOutdatedRow() {
+		n.descriptionTask.Reschedule(minDelay + n.drawDelay(descriptionDelayPerMember*time.Duration(len(n.getNewestEpoch().Members))))
+	}
+}
+
+func (n *notifier) requestDescription() {
+	if !n.hasOutdatedRow() {
+		return
+	}
+	if delay := n.network.DrawFloodDelay(); delay > 0 {
+		n.scheduleDescription(delay)
+		return
+	}
+	n.scheduleDescription(maxRetryDelay)
+	n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, kindNotice,
+		notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true, IsStalled: n.requestCount >= stalledAttemptCount})
 }

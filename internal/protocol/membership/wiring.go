@@ -89,6 +89,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
 	d.scheduler.reports = make(map[hostid.Node]uint32)
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
+	d.notices.descriptionTask = m.newTask(d.notices.requestDescription)
 	d.notices.reportTask = m.newTask(d.notices.reportUnreachable)
 	d.notices.declarations = make(map[hostid.ID]time.Duration)
 	d.split.task = m.newTask(d.split.pollVoters)

@@ -17,6 +17,7 @@ const (
 	// maxHeldBytes limits the held messages, each counted with heldOverheadBytes.
 	maxHeldBytes      = 4 << 20
 	heldOverheadBytes = 256
+	heldFloodDelay    = 100 * time.Millisecond
 )
 
 // HeldNetwork delays the messages to and from an unconfirmed host, those to itself
@@ -66,6 +67,15 @@ func (n *HeldNetwork) Multicast(scope messaging.Scope, to []hostid.Node, kind me
 // Broadcast implements messaging.Network.
 func (n *HeldNetwork) Broadcast(scope messaging.Scope, kind messaging.Kind, body any) {
 	n.sendOrHold(body, func(body any) { n.Network.Broadcast(scope, kind, body) })
+}
+
+// DrawFloodDelay implements messaging.Network. A host that holds its messages does
+// not see the floods that would replace its own, so it postpones those.
+func (n *HeldNetwork) DrawFloodDelay() time.Duration {
+	if n.isHolding {
+		return heldFloodDelay
+	}
+	return n.Network.DrawFloodDelay()
 }
 
 // SetHandler implements messaging.Network.
