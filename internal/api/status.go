@@ -63,6 +63,8 @@ type Site struct {
 	OwnedCount       int    `json:"owned_count"`
 	// FreeEstimate comes from the matchmakers. It is a few seconds old, and 0 for an unreachable site.
 	FreeEstimate int `json:"free_estimate"`
+	// IsFreeUnknown means that hosts of the site may run a daemon that reports to no matchmaker.
+	IsFreeUnknown bool `json:"free_unknown,omitempty"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`
 	// QuorumError is set if the site seems to have no quorum.

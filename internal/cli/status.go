@@ -98,8 +98,15 @@ func printSites(text *printer, sites []api.Site) {
 	text.printRow("SITE", "HOSTS", "UNREACHABLE", "ADDRESSES", "SHARE", "FREE", "STRANDED")
 	for _, site := range sites {
 		text.printRow(site.Name, formatCount(site.MemberCount), formatCount(site.UnreachableCount),
-			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), "~"+formatCount(site.FreeEstimate), formatCount(site.StrandedCount))
+			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), formatFreeEstimate(site), formatCount(site.StrandedCount))
 	}
+}
+
+func formatFreeEstimate(site api.Site) string {
+	if site.IsFreeUnknown {
+		return "unknown"
+	}
+	return "~" + formatCount(site.FreeEstimate)
 }
 
 func sumSites(sites []api.Site) api.Site {
@@ -110,6 +117,7 @@ func sumSites(sites []api.Site) api.Site {
 		total.OwnedCount += site.OwnedCount
 		total.StrandedCount += site.StrandedCount
 		total.FreeEstimate += site.FreeEstimate
+		total.IsFreeUnknown = total.IsFreeUnknown || site.IsFreeUnknown
 	}
 	return total
 }
@@ -146,7 +154,7 @@ func listNextSteps(overview *api.Overview) []string {
 	addStepIf(isMissing("blockers"), "bring back or reclaim the hosts that are named as blockers")
 	addStepIf(isMissing("storage"), "repair the disk of each host whose storage failed")
 	addStepIf(isMissing("quorum") || len(listQuorumErrors(overview.Sites)) > 0, "reconnect the site's voters; if most of them are gone for good, run `ringlet recover`")
-	addStepIf(total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
+	addStepIf(!total.IsFreeUnknown && total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
 		fmt.Sprintf("less than %d%% of the block is free: reclaim stranded space, and look for leaks with `ringlet gc`", lowSpacePercent))
 	return steps
 }

@@ -38,8 +38,7 @@ var (
 		func(site api.Site) int { return site.UnreachableCount })
 	_ = defineSiteGauge("site_owned_addresses", "Addresses that each site owns.",
 		func(site api.Site) int { return site.OwnedCount })
-	_ = defineSiteGauge("site_free_addresses", "Estimate of each site's free addresses.",
-		func(site api.Site) int { return site.FreeEstimate })
+	_ = metrics.DefineLabeledGauge("site_free_addresses", "Estimate of each site's free addresses.", siteLabel, listFreeEstimates)
 	_ = defineSiteGauge("site_stranded_addresses", "Addresses of each site's unreachable hosts.",
 		func(site api.Site) int { return site.StrandedCount })
 	_ = defineSiteGauge("site_without_quorum", "1 for a site that seems to have no quorum.", func(site api.Site) int {
@@ -71,6 +70,17 @@ func defineSiteGauge(name, help string, getValue func(api.Site) int) *metrics.De
 		}
 		return values
 	})
+}
+
+// listFreeEstimates omits the sites without an estimate, so that no alert takes them for full.
+func listFreeEstimates(overview *api.Overview) map[string]int {
+	estimates := make(map[string]int, len(overview.Sites))
+	for _, site := range overview.Sites {
+		if !site.IsFreeUnknown {
+			estimates[site.Name] = site.FreeEstimate
+		}
+	}
+	return estimates
 }
 
 func countRefusals(overview *api.Overview) (count int) {

@@ -71,3 +71,13 @@ func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
 	f.waitForOutput(outdated, "The cluster version is 2.", "cluster-version")
 	f.startContainers(outdated, usableAddressCount-10)
 }
+
+func TestSiteThatIsNotUpgradedIsNotReportedAsFull(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 1, 20)
+	upgraded := f.FindHost("a1")
+	f.upgradeHost(upgraded)
+	output := f.runCommand(upgraded, "status")
+	require.Regexp(t, `\nb +20 .* unknown`, output)
+	require.NotContains(t, output, "of the block is free")
+}

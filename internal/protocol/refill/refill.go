@@ -93,6 +93,12 @@ func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
 	return int(math.Round(r.demand.outlook.find(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
 }
 
+// MayLackReports reports whether EstimateFreeCount may omit hosts of domain that run
+// a daemon of replica.Version1.
+func (r *Refill) MayLackReports(domain hostid.Domain) bool {
+	return r.host.State.Version() == replica.Version1 && int(r.demand.outlook.find(domain).HostCount) < len(r.host.ListActiveNodes(domain))
+}
+
 // scheduleUpdate runs update after the events that are already queued, so that a
 // batch of requests causes one update.
 func (r *Refill) scheduleUpdate() { r.updateTask.ScheduleWithin(0) }

@@ -74,6 +74,9 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 	for _, newest := range host.Replica.Epochs() {
 		getSite(newest.Site).MemberCount += len(newest.Members)
 		getSite(newest.Site).FreeEstimate += host.Refill.EstimateFreeCount(newest.Domain)
+		if host.Refill.MayLackReports(newest.Domain) {
+			getSite(newest.Site).IsFreeUnknown = true
+		}
 	}
 	for name, explanation := range host.Membership.ListMissingQuorums() {
 		getSite(name).QuorumError = explanation

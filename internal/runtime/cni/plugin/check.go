@@ -70,6 +70,6 @@ func (c *invocation) checkStatus() error {
 func (c *invocation) isBlockFull() bool {
 	overview, err := c.callDaemon("GET", "/v1/overview", "")
 	return err == nil && !slices.ContainsFunc(overview.GetArray("sites"), func(site *fastjson.Value) bool {
-		return !site.Exists("free_estimate") || site.GetInt("free_estimate") > 0
+		return !site.Exists("free_estimate") || site.GetBool("free_unknown") || site.GetInt("free_estimate") > 0
 	})
 }
