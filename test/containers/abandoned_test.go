@@ -28,6 +28,14 @@ func sendRequest(t *testing.T, socketPath, method, path, body string) net.Conn {
 	return connection
 }
 
+// abandonRequest closes the only descriptor of its connection. Without ForkLock, a child process
+// of a parallel test could hold a copy until its exec, and the caller would still be connected.
+func abandonRequest(t *testing.T, socketPath, method, path, body string) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	require.NoError(t, sendRequest(t, socketPath, method, path, body).Close())
+}
+
 // Callers time out on a paused daemon, and some send the opposite request before it resumes.
 func TestAbandonedRequestsHaveNoEffect(t *testing.T) {
 	t.Parallel()
@@ -43,9 +51,9 @@ func TestAbandonedRequestsHaveNoEffect(t *testing.T) {
 	host.pause()
 	var waiting []net.Conn
 	for id := range expected {
-		require.NoError(t, sendRequest(t, apiSocket, "DELETE", "/v1/allocations/"+id, "").Close())
-		require.NoError(t, sendRequest(t, apiSocket, "PUT", "/v1/allocations/abandoned-"+id, "").Close())
-		require.NoError(t, sendRequest(t, dockerSocket, "POST", "/IpamDriver.RequestAddress", `{"PoolID": "ringlet/`+fleetBlock+`"}`).Close())
+		abandonRequest(t, apiSocket, "DELETE", "/v1/allocations/"+id, "")
+		abandonRequest(t, apiSocket, "PUT", "/v1/allocations/abandoned-"+id, "")
+		abandonRequest(t, dockerSocket, "POST", "/IpamDriver.RequestAddress", `{"PoolID": "ringlet/`+fleetBlock+`"}`)
 		waiting = append(waiting, sendRequest(t, apiSocket, "PUT", "/v1/allocations/"+id, ""))
 	}
 	waiting = append(waiting, sendRequest(t, dockerSocket, "POST", "/Plugin.Activate", ""))
