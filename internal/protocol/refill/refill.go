@@ -96,7 +96,7 @@ func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
 // MayLackReports reports whether EstimateFreeCount may omit hosts of domain that run
 // a daemon of replica.Version1.
 func (r *Refill) MayLackReports(domain hostid.Domain) bool {
-	return r.host.State.Version() == replica.Version1 && int(r.demand.outlook.find(domain).HostCount) < len(r.host.ListActiveNodes(domain))
+	return r.host.State.Version() == replica.Version1 && r.demand.outlook.find(domain).HostCount < len(r.host.ListActiveNodes(domain))
 }
 
 // scheduleUpdate runs update after the events that are already queued, so that a
