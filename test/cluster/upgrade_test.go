@@ -77,6 +77,8 @@ func TestSiteThatIsNotUpgradedIsNotReportedAsFull(t *testing.T) {
 	f := startReleasedCluster(t, 1, 20)
 	upgraded := f.FindHost("a1")
 	f.upgradeHost(upgraded)
+	// A host can serve before an epoch lists it.
+	f.waitForOutput(upgraded, ", 21 hosts,", "status")
 	output := f.runCommand(upgraded, "status")
 	require.Regexp(t, `\nb +20 .* unknown`, output)
 	require.NotContains(t, output, "of the block is free")
