@@ -53,3 +53,7 @@ At first an idle daemon noticed a wiped data directory only at its next write or
 A user has 128 inotify instances by default, far fewer than the daemons of a test, and other programs fail once they are used up. `--poll-data-dir` therefore selects a check every 2 s, which is also the fallback. dnotify has no such limit, but cannot tell a deletion from the marker's rename, so every commit would raise a signal; it was not built.
 
 [docs/internals/storage.md](../docs/internals/storage.md) lists what no local check can detect.
+
+## A pending export hid a later one
+
+One schedule in 4.6 million (seed 21432422) ended in a duplicate. An image was taken while the export of one address was pending. The host then exported the next address, and the peers' rings joined the two records. Restored, the host saw that its pending export contained the record's first address, and took the whole record for its own work. A record now counts as known only if pending exports cover all of it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -70,12 +71,16 @@ func (e *exporter) listPending() ring.Records {
 	return records
 }
 
+// isPendingExport reports whether pending exports account for every address of
+// record. A ring joins adjacent exports, so a match of one address proves nothing.
 func (e *exporter) isPendingExport(record ring.Record) bool {
-	return slices.ContainsFunc(e.pending, func(export *pendingExport) bool {
-		return slices.ContainsFunc(export.write.Exports, func(pending ring.Record) bool {
-			return pending.Register == record.Register && pending.Contains(record.First)
-		})
-	})
+	unexplained := block.NewSet(record.Span)
+	for _, pending := range e.listPending() {
+		if pending.Register == record.Register {
+			unexplained.RemoveSpan(pending.Span)
+		}
+	}
+	return unexplained.Count() == 0
 }
 
 func (e *exporter) sendNewExports() {

@@ -40,6 +40,13 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	}
 }
 
+// In this schedule, a restored image has a pending export, and a peer holds it
+// joined to a later export that the image lacks.
+func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
+	summary := Campaign{FirstSeed: 21432422, SeedCount: 1, MaxFailureCount: 1}.Run()
+	require.Empty(t, summary.Failures)
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	var previousTrace string
 	for seed := range uint64(60) {
