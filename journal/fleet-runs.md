@@ -24,3 +24,12 @@ One cause is left: hints lag a fast fill by over 20 s, so hosts ask donors that 
 ## The descriptor table
 
 Some refusals that were due at 1.5 s reached the client after 2.1 s. One suspect was `accept`. A threaded test program that only duplicates descriptors stalled for 137, 36 and 28 ms at descriptor 256, and for 185, 59 and 105 ms at 512, on a loaded machine: Linux waits for an RCU grace period each time it doubles the table. The daemon and the load generator now grow the table once, at their start. The log writer, the other call that could block the event loop, no longer blocks either. Neither change was timed by itself on a fleet, and refusals on a saturated machine can still be late.
+
+## Matchmaking and the floors, on commit 483ff5f
+
+The figures are in [docs/performance.md](../docs/performance.md). What they do not show:
+
+- The late share of the burst varied sevenfold between runs, and the floor's with it. Only the ratio within one run means anything: 0.9, 1.0 and 0.7 now, against 0.5, 1.4 and 1.0 on 4aa8a3e. Three runs do not separate these.
+- The burst runs were shortened to save machine time, and ended while fragments were still returned. Their convergence verdict failed on both commits. The `convergence` preset times each record instead.
+- `deploys` had 25% late starts but 0.71% starved, because 75 daemons saturate 8 cores. Whether the starved share meets its target on idle machines is not known.
+- Five million schedules were planned. 238 of 256 shards finished, with 4,591,000 schedules and nine failures; a tenth came from an unfinished shard.
