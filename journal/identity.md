@@ -60,3 +60,7 @@ Restored images and clones are injected only into a healed, idle simulated clust
 ## A changed address
 
 The endpoint is copied into several components at start. Reopening the instance updates all of them through the path that a restart already tests. Requests get `not_ready` for the duration of that restart.
+
+## A seed with a genesis and no member table
+
+Six schedules in 4.6 million left a reinstalled seed `joining` for ever. It had stored the genesis and crashed before the member tables were synced. Its only seed was itself, and it ignored the members' probes because it had a cluster. A host now dials back until it knows a member.

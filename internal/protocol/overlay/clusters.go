@@ -14,7 +14,7 @@ type clusterGuard struct {
 	*localHost
 	seeds *seedLinks
 
-	// contact is the path to the last member that dialed this host before it had a cluster.
+	// contact is the path to the last member that dialed this host before it knew any member.
 	contact          seed
 	contactCluster   replica.ClusterID
 	contactedAt      time.Duration
@@ -77,9 +77,10 @@ func (g *clusterGuard) recordForeignCluster(remote *hello) {
 }
 
 // joinOnContact dials back a compatible member whose own dial opens no link,
-// because it is a probe or expects the previous host of this endpoint.
+// because it is a probe or expects the previous host of this endpoint. A genesis
+// does not end that need: a crash can keep it and lose the member tables.
 func (g *clusterGuard) joinOnContact(request *hello) {
-	if g.getCluster() != 0 || request.Cluster == 0 {
+	if g.state.CountMembers() > 0 || request.Cluster == 0 {
 		return
 	}
 	g.contactCluster, g.contactedAt = request.Cluster, g.environment.Now()

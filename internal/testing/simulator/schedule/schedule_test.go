@@ -47,6 +47,14 @@ func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
 	require.Empty(t, summary.Failures)
 }
 
+// In these schedules, a reinstalled seed crashes after it has stored the
+// genesis and before it has stored a member table.
+func TestSeedHostWithOnlyAGenesisRejoins(t *testing.T) {
+	for _, seed := range []uint64{20046726, 21515538, 22838096, 30803872, 31506045, 45229099} {
+		require.Empty(t, Campaign{FirstSeed: seed, SeedCount: 1, MaxFailureCount: 1}.Run().Failures)
+	}
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	var previousTrace string
 	for seed := range uint64(60) {
