@@ -135,3 +135,62 @@ On 7395e7d the campaign failed 1,980 of 605,806 schedules; each of 99 machines s
 Dropping only the calls made before the heal left 2 failures in about 450,000 schedules (seeds 2106552 and 2393340). aff4d70 drops a call once its daemon can no longer reply; with it these two seeds pass, as do 2000007, 2000406 and the original 2487029.
 
 The check is as strict as before. The safety checks, the limit on operator visits and the conditions on stranded space and quorums are unchanged, and the newest `recover` must still succeed. The operator now also repeats `recover` after an overlapping call has failed, so the campaign does not show that one successful call suffices when calls overlap. The message "a domain has no quorum" is misleading: it is also printed for an unfinished `recover`.
+
+## The release check of cluster version 2
+
+A third model, which had written none of the code, checked the fleet at full size. It wrote its own trace generator and its own second checker, both throwaway. That checker reports a planted duplicate, and its counts equal the testbed's on a rehearsal. After the first run it fixed two faults in the product itself, so the check of those fixes is not independent.
+
+### Promises added since the last check
+
+| Promise | Check |
+|---|---|
+| A fleet upgrades host by host, and mixed versions grant to each other | The trace starts on 4aa8a3e; a burst, a split and a power loss fall into the upgrade |
+| A fleet recovers from a power loss by itself | Every machine loses power at once |
+| A failed disk refuses within 2 s, loses nothing, and recovers without a restart | `fsfreeze` for 12 s |
+| Evidence returns the space | The fence hook reports two machines of 50 hosts |
+| A new block ends refusals; nothing is allocated from a reservation | `block add`, `reserve` and `enable-ipv6` on a full block |
+| `ringlet check` passes within 30 s of a heal | Run on one host after the heals |
+
+Not checked here: IPv6 addresses in replies, static reservations, `recover`, clones, restored disks, key rotation and the container runtimes.
+
+### Method
+
+1,800 daemons on 36 eight-core virtual machines, so 0.16 core each, in sites of 18, 12 and 6 machines with emulated round trips of 30, 55 and 80 ms. Traffic is tunnelled on the same cores. The block is a /12.
+
+| Seconds | Load |
+|---|---|
+| 0-45 | 4aa8a3e fills 78% of the block; then 40,000 starts a minute with releases |
+| 50-98 | Every host is upgraded, then the cluster version is raised |
+| 60-70, 115-125 | 200 hosts start 500 containers each; the first set ends at 86-96 s |
+| 138-222 | The block reaches 95%. From 150 s, 1,000 starts a second hit a fifth of the hosts, which changes every 10 s. |
+| 222-262 | Demand rises to 108%; `block add` at 245 s, then a reservation and IPv6 |
+| 100-258 | 12 hosts leave or are destroyed, and 12 join |
+| 74-84, 176-186, 210-220, from 280 | No load |
+
+### First run: 6b991cb, seed 918273
+
+The fault schedule slipped, because a slow step delays all later ones. The faults meant for the second burst's peak came at 133 s, and the pause lasted only 3 s.
+
+| Seconds | Fault |
+|---|---|
+| 57-74 | All sites split; 3 machines lose power at 64 s |
+| 133 | 2 disks freeze for 12 s, 3 machines pause, 3 lose power, and 2 are destroyed; evidence at 138 s |
+| 175, 187 | Site c loses power twice, the second time in a split of 2 s |
+| 190-210 | A one-way split, then a cut through site a |
+| 264 | Every machine loses power |
+
+There were 0 duplicates among 1,431,521 addresses, and 0 losses in 3,571,333 checks after 2,599 reboots. **Refusal and convergence failed.** The old daemons refused nothing. Seven histories lack their last records, because they were copied too early.
+
+**Fixed: a flood storm that did not end.** After the last power loss the idle fleet had no common digest for over 100 s, and a status request took a second. Within 25 s the median host had held 108,000 causal messages. A resumed testbed gives each daemon a new machine ID, so each of 1,700 hosts flooded its own request to update its row, and repeated it. A change of all IP addresses, which the manual allows, does the same. The count exceeds what the cache of flood IDs held, and hosts counted messages that reached the limit of 64 hops, so we infer that forgotten floods circulated again.
+
+- 3547e54 spreads those requests, and lets any request or poll replace them. Renaming 100 simulated hosts took 56,308 frames before, and takes under 15,793.
+- d130787 recognizes duplicates by a window per origin, which never reports a routed flood as new.
+- The first guess, polls for a split, was wrong: a simulated power loss of 1,800 hosts with unchanged IDs caused about 60 floods. The first test passed without the fix, because the simulator does not count held floods by type.
+
+The testbed still changes the machine IDs, so that the second run is as hard.
+
+**18,613 needless refusals, from 142 to 173 s.** The two thawed machines were saturated for 10 and 20 s: a status request took up to 3.6 s. Their hosts, and those that had rebooted, stayed suspended for up to 45 s. Meanwhile they could not donate, and they blocked the reclaim of the destroyed hosts' space until 176 and 181 s, so the rest of the block was full. Nearly all 86 refusals over 2 s, the slowest 4.0 s, were on these machines or in the storm.
+
+A profile of one resumed daemon shows why catching up is costly. In a ring of 80,000 ranges that changes 1,000 times a second, most leaves of 64 ranges differ after 12 s. Each new link then transfers most of the ring, and in both directions, because the peers cannot know that the returning host has nothing new. Pulls that take over 300 ms also run in parallel. This is not fixed.
+
+**A false alarm.** Without an allowance for clock skew, the second checker found 534 overlaps of up to 23 ms, all between two machines. One constant offset per machine, at most 23 ms, removes them all. The testbed allows 100 ms.
