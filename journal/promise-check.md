@@ -189,8 +189,44 @@ There were 0 duplicates among 1,431,521 addresses, and 0 losses in 3,571,333 che
 
 The testbed still changes the machine IDs, so that the second run is as hard.
 
-**18,613 needless refusals, from 142 to 173 s.** The two thawed machines were saturated for 10 and 20 s: a status request took up to 3.6 s. Their hosts, and those that had rebooted, stayed suspended for up to 45 s. Meanwhile they could not donate, and they blocked the reclaim of the destroyed hosts' space until 176 and 181 s, so the rest of the block was full. Nearly all 86 refusals over 2 s, the slowest 4.0 s, were on these machines or in the storm.
+**18,613 needless refusals, from 142 to 173 s.** The two thawed machines were saturated for 10 and 20 s: a status request took up to 3.6 s. Their hosts, and those that had rebooted, stayed suspended for up to 45 s. Meanwhile they could not donate, and they blocked the reclaim of the destroyed hosts' space until 176 and 181 s, so the rest of the block was full. Site a also decided no round from 151 to 171 s. Of 85 refusals over 2 s, the slowest 4.0 s, 80 were on these machines and 5 in the storm.
 
 A profile of one resumed daemon shows why catching up is costly. In a ring of 80,000 ranges that changes 1,000 times a second, most leaves of 64 ranges differ after 12 s. Each new link then transfers most of the ring, and in both directions, because the peers cannot know that the returning host has nothing new. Pulls that take over 300 ms also run in parallel. This is not fixed.
 
 **A false alarm.** Without an allowance for clock skew, the second checker found 534 overlaps of up to 23 ms, all between two machines. One constant offset per machine, at most 23 ms, removes them all. The testbed allows 100 ms.
+
+### Second run: de5e0cb, seed 5550123
+
+| Seconds | Fault |
+|---|---|
+| 57-74 | All sites split; 3 machines lose power at 64 s |
+| 119-121, in the burst | 2 disks freeze for 12 s, 3 machines pause for 10 s, 3 lose power, and 2 are destroyed; evidence at 131 s |
+| 156-176 | All sites split; site c loses power at 163 s |
+| 190-210 | A one-way split, then a cut through site a |
+| 264 | Every machine loses power |
+
+In both runs one destroyed machine was removed, and its last 5 to 25 s are not recorded. The other lost power for good.
+
+| Verdict | Result |
+|---|---|
+| Uniqueness | Pass: 0 duplicates among 1,422,017. The second checker agrees, with clock offsets of up to 20 ms. |
+| Durability | Pass: 0 losses in 3,426,650 checks, after 2,298 reboots |
+| Space return | Pass: no leak, and none of 113 departed hosts owns space |
+| Convergence | Pass. A common digest took 2.0 s after the last heal. After the other two none was seen in time, but `ringlet check` passed within 13 and 11 s, and 28 s after the last power loss. The ring was still being defragmented at the end, at 132,000 ranges. |
+| Local speed | **Missed**: 18.6% of the starts were late, and 95.9% in the window in which the block was full |
+| Refusal | **Failed**: of 37,489 refusals, 2,754 were needless and 1,963 took over 2 s, at most 3.1 s. The old daemons refused nothing. |
+| Daemon health | **Failed**: one host changed its identity |
+
+The storm did not recur. Refusals ended 5 to 6 s after `block add` began, which itself took 1.5 s; in the first run they ended after 3 to 4 s.
+
+| Needless refusals | Seconds | Where | Cause |
+|---|---|---|---|
+| 429 | 122-128 | Five healthy machines of site a, while ten machines were failing | Not found |
+| 1,807 | 132-136 | The three machines that had just resumed, which also gave nearly all slow refusals | Most report an unresponsive event loop. These daemons had 10 s of changes and of requests to catch up on. |
+| 518 | 140-154 | The thawed machines, then others as the block ran full | Not isolated |
+
+**Open: rounds stall after a mass failure under load.** Sites a and b first suspended the destroyed hosts at 164 and 160 s, and retired them at 177 and 164 s. That is 46 and 33 s after the evidence, against a target of 11 s. Until then their space was unusable, so the block was effectively full from 150 s. The rounds finished only after the sites had split. The cost of catching up is therefore at most a part of the cause, also in the first run; the rest was not found.
+
+**The changed identity** follows from the same stall. A `leave` at 141 s reported after 15 s that its site had not recorded it. The daemon finished leaving at 164 s. After the power loss the testbed, which knew only of the failure, started it again, and it joined as a new host, as the runbook says. It held no container. The checker was left as it is.
+
+Not fixed, and not run again: the check does **not** pass on de5e0cb.
