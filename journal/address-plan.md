@@ -82,3 +82,7 @@ Now a request names the subnet, and the owner chooses the address (`claims/subne
 ## Cost on the local path
 
 Median latency at bc9a432 and at 6460534, run alternately on an idle 32-core machine, without an IPv6 prefix. One caller on the socket: 319, 315, 366 µs against 315, 361, 336 µs. A plugin ADD: 4.20, 4.13, 4.39 ms against 4.05, 4.29, 4.51 ms.
+
+## A grant outlived its block's epoch
+
+One schedule in five million (seed 100276951) lost the epoch that added a block, with its voters, while a grant from that block survived. The round after `recover` saw the block's first address uncovered and divided the whole block, which gave the granted address a second owner. The division now omits every address that a record covers.

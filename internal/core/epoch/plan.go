@@ -36,7 +36,7 @@ func (e *Epoch) addPlan(poll *PollResult) {
 	}
 	for _, entry := range plan.Entries[1:] {
 		if entry.Base >= poll.Checkpoint.Span().End || poll.Checkpoint.Lookup(entry.Base).Owner.IsZero() {
-			e.Records = append(e.Records, e.divideBlock(entry, owners)...)
+			e.Records = append(e.Records, e.divideBlock(entry, owners, poll.Checkpoint)...)
 		}
 	}
 }
@@ -45,11 +45,23 @@ func (e *Epoch) takesOver(offset block.Offset) bool {
 	return slices.ContainsFunc(e.Records, func(record ring.Record) bool { return record.Kind() == ring.Takeover && record.Contains(offset) })
 }
 
-// divideBlock gives each owner one range with a nearly even share of entry's usable addresses.
-func (e *Epoch) divideBlock(entry block.Entry, owners []hostid.ID) (records ring.Records) {
-	for index, span := range divideEvenly(entry.Block, len(owners)) {
-		if !span.IsEmpty() {
-			records = append(records, e.createTakeover(block.NewSpan(entry.Base+span.First, entry.Base+span.End), owners[index]))
+// divideBlock gives each owner a nearly even share of entry's usable addresses. It
+// omits what checkpoint or e assigns: a grant can outlive the epoch that added its block.
+func (e *Epoch) divideBlock(entry block.Entry, owners []hostid.ID, checkpoint *ring.Ring) (records ring.Records) {
+	for index, share := range divideEvenly(entry.Block, len(owners)) {
+		if share.IsEmpty() {
+			continue
+		}
+		share = block.NewSpan(entry.Base+share.First, entry.Base+share.End)
+		unowned := block.NewSet(share)
+		for record := range checkpoint.Ranges(share) {
+			unowned.RemoveSpan(record.Span)
+		}
+		for _, record := range e.Records {
+			unowned.RemoveSpan(record.Span)
+		}
+		for span := range unowned.Spans() {
+			records = append(records, e.createTakeover(span, owners[index]))
 		}
 	}
 	return records

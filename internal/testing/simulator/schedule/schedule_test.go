@@ -55,6 +55,11 @@ func TestSeedHostWithOnlyAGenesisRejoins(t *testing.T) {
 	}
 }
 
+// In this schedule, the epoch that added a block is lost with its voters, and a grant from that block survives.
+func TestAddedBlockIsDividedAroundSurvivingGrants(t *testing.T) {
+	require.Empty(t, Campaign{FirstSeed: 100276951, SeedCount: 1, MaxFailureCount: 1}.Run().Failures)
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	var previousTrace string
 	for seed := range uint64(60) {
