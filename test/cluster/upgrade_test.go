@@ -68,18 +68,6 @@ func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
 	f.startContainers(outdated, 10)
 
 	f.upgradeHost(outdated)
-	f.waitForOutput(outdated, "The cluster version is 2.", "cluster-version")
+	f.waitForOutput(outdated, "The cluster version is 3.", "cluster-version")
 	f.startContainers(outdated, usableAddressCount-10)
-}
-
-func TestSiteThatIsNotUpgradedIsNotReportedAsFull(t *testing.T) {
-	t.Parallel()
-	f := startReleasedCluster(t, 1, 20)
-	upgraded := f.FindHost("a1")
-	f.upgradeHost(upgraded)
-	// A host can serve before an epoch lists it.
-	f.waitForOutput(upgraded, ", 21 hosts,", "status")
-	output := f.runCommand(upgraded, "status")
-	require.Regexp(t, `\nb +20 .* unknown`, output)
-	require.NotContains(t, output, "of the block is free")
 }

@@ -20,27 +20,6 @@ import (
 // MaxPayloadBytes limits the encoded body of one message.
 const MaxPayloadBytes = 3 << 20
 
-// Kind identifies the body format of a message. Values are part of the wire format.
-type Kind uint8
-
-// The first message kind of each protocol. A protocol owns 32 consecutive kinds.
-const (
-	PlanningKinds   Kind = 0x01
-	MembershipKinds Kind = 0x20
-	SpaceKinds      Kind = 0x40
-	AuditKinds      Kind = 0x60
-)
-
-// LivenessKinds is the first of 16 kinds that say only that a host runs. They depend on
-// none of its state, so they wait neither for its log nor for its confirmation.
-const LivenessKinds Kind = 0x90
-
-// IsLiveness reports whether k is one of the LivenessKinds.
-func (k Kind) IsLiveness() bool { return k&0xf0 == LivenessKinds }
-
-// IsCausal reports whether messages of this kind need causal delivery.
-func (k Kind) IsCausal() bool { return k < SpaceKinds }
-
 // Scope selects the hosts that relay a flood.
 type Scope uint8
 

@@ -14,10 +14,12 @@ type Version uint32
 const (
 	// Version1 is the first release, commit 4aa8a3e.
 	Version1 Version = iota + 1
-	// Version2 adds the replicated data that docs/internals/architecture.md lists.
+	// Version2 is the second release, commit cc51cfe.
 	Version2
+	// Version3 is the current release. docs/internals/architecture.md lists what each version adds.
+	Version3
 	// MaxVersion is the highest cluster version that this daemon supports.
-	MaxVersion = Version2
+	MaxVersion = Version3
 )
 
 // Flags holds the version in unary from bit versionShift, so that the union of

@@ -15,11 +15,6 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-const (
-	kindPoll = messaging.AuditKinds + iota
-	kindReport
-)
-
 var errNoCluster = &api.Error{Code: api.NotReady, Message: "the host has not received a cluster's ring yet; see `ringlet status`"}
 
 // Self is what a host reports about itself, beside its addresses.
@@ -54,8 +49,8 @@ type Auditor struct {
 // New registers the auditor's handlers with network.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, describeSelf func() Self) *Auditor {
 	a := &Auditor{environment: environment, network: network, state: state, local: local, describeSelf: describeSelf, polls: map[uint64]*poll{}}
-	messaging.Register(network, kindPoll, a.handlePoll)
-	messaging.Register(network, kindReport, a.handleReport)
+	messaging.Register(network, messaging.KindAuditPoll, a.handlePoll)
+	messaging.Register(network, messaging.KindAuditReport, a.handleReport)
 	return a
 }
 

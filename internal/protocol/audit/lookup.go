@@ -4,6 +4,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/view"
 )
 
@@ -47,5 +48,5 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 		}
 		done(result)
 	})
-	a.network.Send(owner.Node, kindPoll, &p.request)
+	a.network.Send(owner.Node, messaging.KindAuditPoll, &p.request)
 }

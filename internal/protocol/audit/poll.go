@@ -85,7 +85,7 @@ func (a *Auditor) listTargets() targetSet {
 // pollFleet broadcasts request, so that hosts outside targets report too.
 func (a *Auditor) pollFleet(request pollRequest, targets targetSet, receive func(hostid.Node, *report), done func(targetSet)) *poll {
 	p := a.startPoll(request, targets, receive, done)
-	a.network.Broadcast(messaging.Fleet, kindPoll, &p.request)
+	a.network.Broadcast(messaging.Fleet, messaging.KindAuditPoll, &p.request)
 	return p
 }
 
@@ -100,7 +100,7 @@ func (a *Auditor) startPoll(request pollRequest, targets targetSet, receive func
 			return
 		}
 		p.beginAttempt()
-		a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(p.pending)), kindPoll, &p.request)
+		a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(p.pending)), messaging.KindAuditPoll, &p.request)
 	})
 	a.polls[request.ID] = p
 	p.beginAttempt()

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
 
@@ -85,7 +86,7 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 	a.environment.AfterFunc(time.Duration(a.environment.Random.Int64N(int64(request.MaxDelay)+1)), func() {
 		sendReport := func() {
 			a.delayedReportCount--
-			a.network.Send(from, kindReport, a.buildReport(request))
+			a.network.Send(from, messaging.KindAuditReport, a.buildReport(request))
 		}
 		if request.isFirstCheckPass() || request.NeedsUnprotected {
 			a.local.AwaitScan(sendReport)

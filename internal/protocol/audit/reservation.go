@@ -69,7 +69,7 @@ func (c *confirmation) askOwners() {
 		return
 	}
 	p := a.startPoll(pollRequest{NeedsSets: true, HeldSpan: c.span}, targets, c.addReport, c.finishAttempt)
-	a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(targets)), kindPoll, &p.request)
+	a.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(targets)), messaging.KindAuditPoll, &p.request)
 }
 
 func (c *confirmation) listUnconfirmedDomains() []*epoch.Epoch {

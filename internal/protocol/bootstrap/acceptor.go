@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -30,7 +31,7 @@ func (f *Founder) handleInitPoll(from hostid.Node, message *initPoll) error {
 			reply.Vote = &f.vote
 		}
 	}
-	f.network.Send(from, kindInitAnswer, reply)
+	f.network.Send(from, messaging.KindInitAnswer, reply)
 	return nil
 }
 
@@ -47,7 +48,7 @@ func (f *Founder) handleInitProposal(from hostid.Node, message *proposal) error 
 		f.saveInitVote()
 		reply.Promised = f.vote.Promised
 	}
-	f.network.Send(from, kindInitAcceptance, reply)
+	f.network.Send(from, messaging.KindInitAcceptance, reply)
 	return nil
 }
 

@@ -50,10 +50,10 @@ type Founder struct {
 func New(config Config, environment *env.Environment, network messaging.Network, state *replica.Replica) *Founder {
 	f := &Founder{config: config, environment: environment, network: network, replica: state}
 	f.task = env.NewTask(environment.Loop, f.handleInitTimeout)
-	messaging.Register(network, kindInitPoll, f.handleInitPoll)
-	messaging.Register(network, kindInitAnswer, f.handleInitAnswer)
-	messaging.Register(network, kindInitProposal, f.handleInitProposal)
-	messaging.Register(network, kindInitAcceptance, f.handleInitAcceptance)
+	messaging.Register(network, messaging.KindInitPoll, f.handleInitPoll)
+	messaging.Register(network, messaging.KindInitAnswer, f.handleInitAnswer)
+	messaging.Register(network, messaging.KindInitProposal, f.handleInitProposal)
+	messaging.Register(network, messaging.KindInitAcceptance, f.handleInitAcceptance)
 	return f
 }
 

@@ -106,7 +106,7 @@ func (f *Founder) startInitAttempt(run *initRun) {
 	f.highestBallot = ballot
 	run.attemptCount++
 	run.proposer, run.value, run.founders = paxos.NewProposer(ballot, run.includesEveryAcceptor), nil, map[hostid.Node]messaging.Peer{}
-	f.network.Broadcast(messaging.Fleet, kindInitPoll, initPoll{ballot, f.replica.Block(), slices.Sorted(maps.Keys(run.acceptors))})
+	f.network.Broadcast(messaging.Fleet, messaging.KindInitPoll, initPoll{ballot, f.replica.Block(), slices.Sorted(maps.Keys(run.acceptors))})
 	f.awaitInitReplies(run)
 }
 
@@ -193,7 +193,7 @@ func (f *Founder) proposeFirstState(run *initRun) {
 		return codec.Encode(f.createFirstState(run.calls[0].options, peers))
 	})
 	for _, node := range slices.Sorted(maps.Keys(run.acceptors)) {
-		f.network.Send(node, kindInitProposal, proposal{Ballot: run.proposer.Ballot(), Value: run.value})
+		f.network.Send(node, messaging.KindInitProposal, proposal{Ballot: run.proposer.Ballot(), Value: run.value})
 	}
 	f.awaitInitReplies(run)
 }

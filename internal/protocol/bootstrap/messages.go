@@ -10,14 +10,6 @@ import (
 	"ringlet/internal/core/paxos"
 )
 
-// Message kinds. Values are part of the wire format.
-const (
-	kindInitPoll = messaging.MembershipKinds + 11 + iota
-	kindInitAnswer
-	kindInitProposal
-	kindInitAcceptance
-)
-
 // initPoll finds the waiting hosts, and is the prepare request to Acceptors.
 type initPoll struct {
 	Ballot    paxos.Ballot  `cbor:"1,keyasint"`

@@ -55,11 +55,11 @@ func FuzzMessage(f *testing.F) {
 	founder := newMockHost(f).founder
 	ballot := paxos.Ballot{}.Next(founder.environment.Random)
 	value := codec.Encode(founder.createFirstState(InitOptions{}, []messaging.Peer{founder.self}))
-	f.Add(uint8(kindInitPoll), codec.Encode(initPoll{Ballot: ballot, Block: founder.replica.Block(), Acceptors: []hostid.Node{1}}))
-	f.Add(uint8(kindInitAnswer), codec.Encode(initAnswer{Ballot: ballot, Peer: messaging.Peer{Node: 3}}))
-	f.Add(uint8(kindInitProposal), codec.Encode(proposal{Ballot: ballot, Value: value}))
-	f.Add(uint8(kindInitProposal), codec.Encode(proposal{Ballot: ballot, Value: codec.Encode(firstState{})}))
-	f.Add(uint8(kindInitAcceptance), codec.Encode(acceptance{Ballot: ballot}))
+	f.Add(uint8(messaging.KindInitPoll), codec.Encode(initPoll{Ballot: ballot, Block: founder.replica.Block(), Acceptors: []hostid.Node{1}}))
+	f.Add(uint8(messaging.KindInitAnswer), codec.Encode(initAnswer{Ballot: ballot, Peer: messaging.Peer{Node: 3}}))
+	f.Add(uint8(messaging.KindInitProposal), codec.Encode(proposal{Ballot: ballot, Value: value}))
+	f.Add(uint8(messaging.KindInitProposal), codec.Encode(proposal{Ballot: ballot, Value: codec.Encode(firstState{})}))
+	f.Add(uint8(messaging.KindInitAcceptance), codec.Encode(acceptance{Ballot: ballot}))
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		h := newMockHost(t)
 		if handler := h.handlers[messaging.Kind(kind)]; handler != nil && handler(2, payload) != nil {

@@ -68,10 +68,10 @@ func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claim
 	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host), subnets: newSubnetClaims(host, sender, timeouts)}
 	c.task = env.NewTask(host, c.processClaims)
 	local := &owner{host, sender}
-	messaging.Register(host.Network, kindClaimRequest, local.handleClaimRequest)
-	messaging.Register(host.Network, kindSubnetWant, local.handleSubnetWant)
-	messaging.Register(host.Network, kindSubnetRequest, local.handleSubnetRequest)
-	messaging.Register(host.Network, kindClaimReply, c.handleClaimReply)
+	messaging.Register(host.Network, messaging.KindClaimRequest, local.handleClaimRequest)
+	messaging.Register(host.Network, messaging.KindSubnetSearch, local.handleSubnetWant)
+	messaging.Register(host.Network, messaging.KindSubnetRequest, local.handleSubnetRequest)
+	messaging.Register(host.Network, messaging.KindClaimReply, c.handleClaimReply)
 	return c
 }
 
@@ -182,7 +182,7 @@ func (batches claimBatches) send(host *transfer.Host) {
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			host.Network.Send(node, kindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
+			host.Network.Send(node, messaging.KindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
 		}
 	}
 }

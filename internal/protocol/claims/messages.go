@@ -3,21 +3,9 @@ package claims
 import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
-)
-
-// Message kinds. Values are part of the wire format.
-const (
-	kindClaimRequest = messaging.SpaceKinds + 6
-	kindClaimReply   = messaging.SpaceKinds + 7
-	// Only a plan of several blocks has subnets, so every host supports replica.Version2.
-	kindSubnetWant    = messaging.SpaceKinds + 16
-	kindSubnetOffer   = messaging.SpaceKinds + 17
-	kindSubnetRequest = messaging.SpaceKinds + 18
-	kindSubnetReply   = messaging.SpaceKinds + 19
 )
 
 // maxBatchSize limits the addresses of one claimRequest.

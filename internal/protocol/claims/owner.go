@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -59,6 +60,6 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 		o.sender.Deliver(&free, request.Recipient)
 	}
 	if len(reply.Held)+len(reply.Moved) > 0 {
-		o.host.Network.Send(from, kindClaimReply, reply)
+		o.host.Network.Send(from, messaging.KindClaimReply, reply)
 	}
 }

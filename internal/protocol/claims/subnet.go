@@ -61,8 +61,8 @@ type subnetDonor struct {
 func newSubnetClaims(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *subnetClaims {
 	s := &subnetClaims{host: host, sender: sender, timeouts: timeouts}
 	s.task = env.NewTask(host, s.processSearches)
-	messaging.Register(host.Network, kindSubnetOffer, s.handleOffer)
-	messaging.Register(host.Network, kindSubnetReply, s.handleReply)
+	messaging.Register(host.Network, messaging.KindSubnetOffer, s.handleOffer)
+	messaging.Register(host.Network, messaging.KindSubnetReply, s.handleReply)
 	return s
 }
 
@@ -158,7 +158,7 @@ func (s *subnetClaims) askDonors(search *subnetSearch) {
 		donor.count, donor.expiresAt = min(donor.count, missingCount), now+subnetRetryInterval
 		search.asked, missingCount = append(search.asked, donor), missingCount-donor.count
 		s.host.Counters.Increment("claims.subnet_requests_sent")
-		s.host.Network.Send(donor.node, kindSubnetRequest, subnetRequest{Query: query, Recipient: self, Count: uint32(donor.count)})
+		s.host.Network.Send(donor.node, messaging.KindSubnetRequest, subnetRequest{Query: query, Recipient: self, Count: uint32(donor.count)})
 	}
 	// After a timeout the other candidates may be unreachable too.
 	if (missingCount > 0 || hasTimeout) && now >= search.nextFloodAt {
@@ -175,7 +175,7 @@ func (s *subnetClaims) floodWant(search *subnetSearch, want subnetWant) {
 		want.SamplingPeriod = uint32(s.host.CountMembers() / sampledOfferCount)
 	}
 	s.host.Counters.Increment("claims.subnet_wants_sent")
-	s.host.Network.Broadcast(messaging.Fleet, kindSubnetWant, want)
+	s.host.Network.Broadcast(messaging.Fleet, messaging.KindSubnetSearch, want)
 	search.nextFloodAt, search.isUnanswered = s.host.Now()+subnetRetryInterval, true
 }
 

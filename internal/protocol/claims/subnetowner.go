@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -41,7 +42,7 @@ func (o *owner) handleSubnetWant(from hostid.Node, want *subnetWant) error {
 	}
 	free, gated, err := o.inspectSubnet(want.Query)
 	if err == nil && free.Count()+gated.Count() > 0 && o.sender.CanGiveTo(want.Recipient) {
-		o.host.Network.Send(from, kindSubnetOffer, subnetOffer{ID: want.Query.ID, Count: uint32(free.Count() + gated.Count())})
+		o.host.Network.Send(from, messaging.KindSubnetOffer, subnetOffer{ID: want.Query.ID, Count: uint32(free.Count() + gated.Count())})
 	}
 	return err
 }
@@ -65,7 +66,7 @@ func (o *owner) handleSubnetRequest(from hostid.Node, request *subnetRequest) er
 
 func (o *owner) grantFrom(free *block.Set, request *subnetRequest) {
 	sendReply := func(grant transfer.Grant, _ bool) {
-		o.host.Network.Send(request.Recipient.ID.Node, kindSubnetReply, subnetReply{ID: request.Query.ID, Grant: grant})
+		o.host.Network.Send(request.Recipient.ID.Node, messaging.KindSubnetReply, subnetReply{ID: request.Query.ID, Grant: grant})
 	}
 	minCount := min(int(request.Count), free.Count())
 	if minCount == 0 {

@@ -51,7 +51,7 @@ func (a *admitter) requestAdmission() {
 	if newest := a.identity.findOwnDomain(); newest != nil {
 		a.writer.broadcastWrites(newest, attempts, a.prepareAdmission(newest))
 	} else {
-		a.network.Broadcast(messaging.Fleet, kindDomainRequest, domainRequest{a.self.Site, attempts.isStalled()})
+		a.network.Broadcast(messaging.Fleet, messaging.KindDomainRequest, domainRequest{a.self.Site, attempts.isStalled()})
 	}
 	a.countEvent("admission_flooded")
 	attempts.initialDelay = a.getAdmissionRetryDelay()

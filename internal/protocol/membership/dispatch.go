@@ -8,37 +8,37 @@ import (
 )
 
 func (m *Membership) registerHandlers() {
-	registerHandler(m, kindWriteRequest, m.handleWriteRequest)
-	registerHandler(m, kindWriteAcknowledgement, m.handleWriteAcknowledgement)
-	registerHandler(m, kindPoll, func(from hostid.Node, message *poll) error {
+	registerHandler(m, messaging.KindWriteRequest, m.handleWriteRequest)
+	registerHandler(m, messaging.KindWriteAcknowledgement, m.handleWriteAcknowledgement)
+	registerHandler(m, messaging.KindPoll, func(from hostid.Node, message *poll) error {
 		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.responder.handlePoll(from, message) })
 	})
-	registerHandler(m, kindAnswer, func(from hostid.Node, message *answer) error {
+	registerHandler(m, messaging.KindAnswer, func(from hostid.Node, message *answer) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAnswer(from, message) })
 	})
-	registerHandler(m, kindProposal, func(from hostid.Node, message *proposal) error {
+	registerHandler(m, messaging.KindProposal, func(from hostid.Node, message *proposal) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.voter.handleProposal(from, message) })
 	})
-	registerHandler(m, kindAcceptance, func(from hostid.Node, message *acceptance) error {
+	registerHandler(m, messaging.KindAcceptance, func(from hostid.Node, message *acceptance) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAcceptance(from, message) })
 	})
-	registerHandler(m, kindHeartbeat, func(from hostid.Node, message *heartbeat) error {
+	registerHandler(m, messaging.KindHeartbeat, func(from hostid.Node, message *heartbeat) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.scheduler.handleHeartbeat(from, message) })
 	})
-	registerHandler(m, kindSplitReport, m.handleSplitReport)
-	registerHandler(m, kindNotice, func(from hostid.Node, message *notice) error {
+	registerHandler(m, messaging.KindSplitReport, m.handleSplitReport)
+	registerHandler(m, messaging.KindNotice, func(from hostid.Node, message *notice) error {
 		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.notices.handleNotice(from, message) })
 	})
-	registerHandler(m, kindResume, m.resumer.handleResume)
-	registerHandler(m, kindDomainRequest, m.founder.handleDomainRequest)
-	registerHandler(m, kindLivenessRequest, m.poller.handleRequest)
-	registerHandler(m, kindLivenessAnswer, m.poller.handleAnswer)
-	registerHandler(m, kindUnsyncedAnswer, m.poller.handleUnsyncedAnswer)
+	registerHandler(m, messaging.KindResume, m.resumer.handleResume)
+	registerHandler(m, messaging.KindDomainRequest, m.founder.handleDomainRequest)
+	registerHandler(m, messaging.KindLivenessRequest, m.poller.handleRequest)
+	registerHandler(m, messaging.KindLivenessAnswer, m.poller.handleAnswer)
+	registerHandler(m, messaging.KindUnsyncedAnswer, m.poller.handleUnsyncedAnswer)
 	// These promise nothing, so a host that may not vote handles them too.
-	messaging.Register(m.network, kindUnsyncedRequest, m.poller.handleUnsyncedRequest)
-	messaging.Register(m.network, kindStorageFailure, m.storage.handleStorageFailure)
+	messaging.Register(m.network, messaging.KindUnsyncedRequest, m.poller.handleUnsyncedRequest)
+	messaging.Register(m.network, messaging.KindStorageFailure, m.storage.handleStorageFailure)
 }
 
 // dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is frozen.
@@ -54,7 +54,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	newest := m.replica.Epoch(request.Header.Domain)
 	if newest != nil && newest.Number > request.Header.Epoch && newest.IsRecentVoter(m.self.Node) {
 		m.countEvent("write_outdated")
-		m.network.Send(from, kindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
+		m.network.Send(from, messaging.KindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
 	}
 	d := m.domains.findCurrentDomain(request.Header)
 	if d == nil {
@@ -70,7 +70,7 @@ func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAck
 	switch d := m.domains.findCurrentDomain(message.Header); {
 	case d == nil:
 	case message.Sender != m.self.Node:
-		m.network.Send(message.Sender, kindWriteAcknowledgement, message)
+		m.network.Send(message.Sender, messaging.KindWriteAcknowledgement, message)
 	case message.Header.Domain == m.identity.ID.Domain:
 		m.admission.recordAdmissionAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))
 		m.exports.recordExportAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))

@@ -11,35 +11,6 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// Message kinds. Values are part of the wire format.
-const (
-	kindWriteRequest = messaging.MembershipKinds + iota
-	kindWriteAcknowledgement
-	kindPoll
-	kindAnswer
-	kindProposal
-	kindAcceptance
-	kindNotice
-	kindResume
-	kindDomainRequest
-	kindLivenessRequest
-	kindLivenessAnswer
-	_ // Package bootstrap uses these four.
-	_
-	_
-	_
-	kindHeartbeat
-	kindSplitReport
-	_ // Package recovery uses this one.
-)
-
-// The kinds that are not causal, so that a host with a failed disk can send and handle them.
-const (
-	kindStorageFailure = messaging.LivenessKinds + iota
-	kindUnsyncedRequest
-	kindUnsyncedAnswer
-)
-
 // validator is implemented by the messages that can be malformed after decoding.
 type validator interface {
 	validate(from hostid.Node, blockSize uint32) error

@@ -20,14 +20,14 @@ func TestMalformedMessageChangesNothing(t *testing.T) {
 		kind     messaging.Kind
 		body     any
 	}{
-		{"decode", kindPoll, "text"},
-		{"outside a block", kindWriteRequest, createExportRequest(peerID, 257)},
-		{"not a host of domain", kindWriteRequest, createExportRequest(foreignID, 110)},
-		{"requests the admission of", kindWriteRequest, admission},
-		{"not an identity of that node", kindAnswer, answer{Host: introduction{ID: localID}}},
-		{"describes host", kindLivenessAnswer, LivenessAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
-		{"checksum", kindProposal, proposal{Header: firstHeader, Value: codec.Encode(epoch.Delta{Domain: 1, Number: 2})}},
-		{"exceeds the limit", kindDomainRequest, domainRequest{Site: string(make([]byte, 1025))}},
+		{"decode", messaging.KindPoll, "text"},
+		{"outside a block", messaging.KindWriteRequest, createExportRequest(peerID, 257)},
+		{"not a host of domain", messaging.KindWriteRequest, createExportRequest(foreignID, 110)},
+		{"requests the admission of", messaging.KindWriteRequest, admission},
+		{"not an identity of that node", messaging.KindAnswer, answer{Host: introduction{ID: localID}}},
+		{"describes host", messaging.KindLivenessAnswer, LivenessAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
+		{"checksum", messaging.KindProposal, proposal{Header: firstHeader, Value: codec.Encode(epoch.Delta{Domain: 1, Number: 2})}},
+		{"exceeds the limit", messaging.KindDomainRequest, domainRequest{Site: string(make([]byte, 1025))}},
 	} {
 		h := newMockHost(t)
 		entryCount := len(h.entries)
@@ -45,19 +45,19 @@ func FuzzMessage(f *testing.F) {
 	host := introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: peerID, Name: "peer"}}}
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
 	for kind, body := range map[messaging.Kind]any{
-		kindWriteRequest:         request,
-		kindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node},
-		kindPoll:                 poll{firstHeader, ballot, true, true},
-		kindAnswer:               answer{firstHeader, ballot, host, writes, &paxos.Acceptor{Promised: ballot}, []hostid.ID{peerID}},
-		kindProposal:             h.createProposal(ballot),
-		kindAcceptance:           acceptance{firstHeader, ballot, ballot},
-		kindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true},
-		kindHeartbeat:            heartbeat{firstHeader, ballot},
-		kindSplitReport:          splitReport{1, true},
-		kindResume:               resume{},
-		kindDomainRequest:        domainRequest{Site: "b"},
-		kindLivenessRequest:      livenessRequest{1, &FreezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
-		kindLivenessAnswer:       LivenessAnswer{Host: host, Writes: writes},
+		messaging.KindWriteRequest:         request,
+		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node},
+		messaging.KindPoll:                 poll{firstHeader, ballot, true, true},
+		messaging.KindAnswer:               answer{firstHeader, ballot, host, writes, &paxos.Acceptor{Promised: ballot}, []hostid.ID{peerID}},
+		messaging.KindProposal:             h.createProposal(ballot),
+		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot},
+		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true},
+		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
+		messaging.KindSplitReport:          splitReport{1, true},
+		messaging.KindResume:               resume{},
+		messaging.KindDomainRequest:        domainRequest{Site: "b"},
+		messaging.KindLivenessRequest:      livenessRequest{1, &FreezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
+		messaging.KindLivenessAnswer:       LivenessAnswer{Host: host, Writes: writes},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))
 	}
@@ -67,7 +67,7 @@ func FuzzMessage(f *testing.F) {
 		if handler == nil {
 			return
 		}
-		require.NoError(t, h.deliverMessage(localID, kindAnswer, answer{Header: firstHeader, Ballot: ballot, Vote: &paxos.Acceptor{Promised: ballot}}))
+		require.NoError(t, h.deliverMessage(localID, messaging.KindAnswer, answer{Header: firstHeader, Ballot: ballot, Vote: &paxos.Acceptor{Promised: ballot}}))
 		entryCount := len(h.entries)
 		if handler(peerID.Node, payload) != nil {
 			require.Len(t, h.entries, entryCount)

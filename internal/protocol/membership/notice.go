@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 )
 
 const (
@@ -76,7 +77,7 @@ func (n *notifier) buildNotice() *notice {
 
 func (n *notifier) sendNotice() {
 	if message := n.buildNotice(); message != nil {
-		n.broadcastToVoters(n.getNewestEpoch(), n.retry.attemptCount, kindNotice, message)
+		n.broadcastToVoters(n.getNewestEpoch(), n.retry.attemptCount, messaging.KindNotice, message)
 		n.retry.recordAttempt()
 	}
 }
@@ -120,7 +121,7 @@ func (n *notifier) reportUnreachable() {
 	for node := range n.health.suspects {
 		if n.health.isSuspected(node) && n.health.shouldReport(n.getNewestEpoch(), node) {
 			n.countEvent("unreachable_reported")
-			n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, kindNotice, notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true})
+			n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, messaging.KindNotice, notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true})
 			return
 		}
 	}
@@ -158,6 +159,6 @@ func (n *notifier) requestDescription() {
 		return
 	}
 	n.scheduleDescription(maxRetryDelay)
-	n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, kindNotice,
+	n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, messaging.KindNotice,
 		notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true, IsStalled: n.requestCount >= stalledAttemptCount})
 }

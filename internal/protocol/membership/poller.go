@@ -106,9 +106,9 @@ func (p *poller) sendRequest(run *LivenessPoll) {
 	run.attemptCount++
 	run.timer = p.environment.AfterFunc(run.Timeout/livenessAttemptCount, func() { p.sendRequest(run) })
 	if message := (livenessRequest{run.token, run.Freeze}); run.Targets == nil {
-		p.network.Broadcast(messaging.Fleet, kindLivenessRequest, message)
+		p.network.Broadcast(messaging.Fleet, messaging.KindLivenessRequest, message)
 	} else {
-		p.network.Multicast(messaging.Fleet, slices.Clone(run.Targets), kindLivenessRequest, message)
+		p.network.Multicast(messaging.Fleet, slices.Clone(run.Targets), messaging.KindLivenessRequest, message)
 	}
 }
 
@@ -123,12 +123,12 @@ func (p *poller) askWithoutLog(run *LivenessPoll) {
 		slices.Reverse(silent)
 	}
 	for _, id := range silent[:min(len(silent), maxUnsyncedCount)] {
-		p.network.SendUnsynced(id.Node, kindUnsyncedRequest, livenessRequest{Token: run.token})
+		p.network.SendUnsynced(id.Node, messaging.KindUnsyncedRequest, livenessRequest{Token: run.token})
 	}
 }
 
 func (p *poller) handleUnsyncedRequest(from hostid.Node, message *livenessRequest) error {
-	p.network.SendUnsynced(from, kindUnsyncedAnswer, unsyncedAnswer{message.Token, p.identity.ID})
+	p.network.SendUnsynced(from, messaging.KindUnsyncedAnswer, unsyncedAnswer{message.Token, p.identity.ID})
 	return nil
 }
 
@@ -155,7 +155,7 @@ func (p *poller) handleRequest(from hostid.Node, message *livenessRequest) error
 	for _, newest := range p.freezer.listFrozenEpochs() {
 		reply.Frozen = append(reply.Frozen, newest.Domain)
 	}
-	p.network.Send(from, kindLivenessAnswer, reply)
+	p.network.Send(from, messaging.KindLivenessAnswer, reply)
 	return nil
 }
 

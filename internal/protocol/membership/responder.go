@@ -3,6 +3,7 @@ package membership
 import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -38,7 +39,7 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	}
 	r.storePolledEpoch()
 	r.countEvent("poll_answered")
-	r.network.Send(coordinator, kindAnswer, reply)
+	r.network.Send(coordinator, messaging.KindAnswer, reply)
 }
 
 func (r *responder) handlePoll(from hostid.Node, message *poll) error {

@@ -91,7 +91,7 @@ func (r *resumer) scheduleResume(peer messaging.Peer) {
 
 func (r *resumer) broadcastResume() {
 	r.countEvent("resume_sent")
-	r.network.Broadcast(messaging.Fleet, kindResume, resume{})
+	r.network.Broadcast(messaging.Fleet, messaging.KindResume, resume{})
 }
 
 func (r *resumer) handleResume(hostid.Node, *resume) error {

@@ -80,7 +80,7 @@ func (c *coordinator) startRound() {
 			r.awaitNode(voter.Node)
 		}
 	}
-	c.broadcastToVoters(polled, attemptCount, kindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
+	c.broadcastToVoters(polled, attemptCount, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -189,7 +189,7 @@ func (r *round) repeatPoll() {
 			targets[voter.Node] = true
 		}
 	}
-	r.repeatRequest(slices.Sorted(maps.Keys(targets)), kindPoll,
+	r.repeatRequest(slices.Sorted(maps.Keys(targets)), messaging.KindPoll,
 		poll{Header: createHeader(r.polled), Ballot: r.proposer.Ballot(), IsDirect: true})
 }
 
@@ -210,7 +210,7 @@ func (r *round) handleTimeout() {
 		r.sendProposal()
 	case !r.isRepeated:
 		r.coordinator.countEvent("proposal_repeated")
-		r.repeatRequest(listNodes(r.polled.Voters), kindProposal, r.proposal)
+		r.repeatRequest(listNodes(r.polled.Voters), messaging.KindProposal, r.proposal)
 	default:
 		r.coordinator.countEvent("round_without_quorum")
 		r.heartbeat.Cancel()
@@ -226,12 +226,12 @@ func (r *round) sendProposal() {
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
-	r.sendToVoters(kindProposal, r.proposal)
+	r.sendToVoters(messaging.KindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
 func (r *round) sendHeartbeat() {
-	r.sendToVoters(kindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
+	r.sendToVoters(messaging.KindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
 	r.heartbeat.Reschedule(heartbeatInterval)
 }
 

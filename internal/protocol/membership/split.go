@@ -40,12 +40,12 @@ func (s *splitDetector) pollVoters() {
 		Done:         func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },
 	})
 	// The other hosts learn of the poll at once, so that they start none.
-	s.network.Broadcast(messaging.Fleet, kindSplitReport, splitReport{s.id, s.isUnreachable()})
+	s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{s.id, s.isUnreachable()})
 }
 
 func (s *splitDetector) publishSplit(isUnreachable bool) {
 	if isUnreachable != s.isUnreachable() && !s.storage.hasFailed {
 		s.countEvent("split_reported")
-		s.network.Broadcast(messaging.Fleet, kindSplitReport, splitReport{s.id, isUnreachable})
+		s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{s.id, isUnreachable})
 	}
 }

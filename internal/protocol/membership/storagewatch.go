@@ -49,7 +49,7 @@ func (w *storageWatch) announceFailure() {
 	slices.Sort(voters)
 	voters = slices.Compact(voters)
 	for _, index := range w.environment.Random.Perm(len(voters))[:min(len(voters), announcementTargetCount)] {
-		w.network.SendUnsynced(voters[index], kindStorageFailure, storageFailure{})
+		w.network.SendUnsynced(voters[index], messaging.KindStorageFailure, storageFailure{})
 	}
 }
 
@@ -77,7 +77,7 @@ func (w *storageWatch) relayFailures() {
 		w.relayTask.Reschedule(delay)
 	} else if len(w.unrelayed) > 0 {
 		w.earliestRelay = w.environment.Now() + announcementInterval
-		w.network.Broadcast(messaging.Fleet, kindStorageFailure, storageFailure{slices.Sorted(maps.Keys(w.unrelayed))})
+		w.network.Broadcast(messaging.Fleet, messaging.KindStorageFailure, storageFailure{slices.Sorted(maps.Keys(w.unrelayed))})
 		clear(w.unrelayed)
 	}
 }

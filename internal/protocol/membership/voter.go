@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -110,7 +111,7 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	}
 	v.countEvent("proposal_received")
 	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	v.network.Send(from, kindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
+	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
 	v.scheduler.recordBallot(message.Ballot)
 	return nil
 }
@@ -133,7 +134,7 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) error {
 	}
 	// The barrier also covers the records that the exports supersede.
 	v.environment.Log.RaiseBarrier()
-	v.network.Send(from, kindWriteAcknowledgement, reply)
+	v.network.Send(from, messaging.KindWriteAcknowledgement, reply)
 	return nil
 }
 
@@ -142,7 +143,7 @@ func (v *voter) relayWrites(request writeRequest) {
 	request.NeedsRelay = false
 	for _, voter := range v.getNewestEpoch().Voters {
 		if voter.Node != v.self.Node {
-			v.network.Send(voter.Node, kindWriteRequest, request)
+			v.network.Send(voter.Node, messaging.KindWriteRequest, request)
 		}
 	}
 }

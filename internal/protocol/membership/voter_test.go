@@ -14,7 +14,7 @@ import (
 
 func TestVoterIgnoresWriteOfFencedHost(t *testing.T) {
 	h := newMockHost(t)
-	require.NoError(t, h.deliverMessage(fencedID, kindWriteRequest, createExportRequest(fencedID, 110)))
+	require.NoError(t, h.deliverMessage(fencedID, messaging.KindWriteRequest, createExportRequest(fencedID, 110)))
 	require.Empty(t, h.sent)
 }
 
@@ -28,10 +28,10 @@ func restartBothWays(t *testing.T, h *mockHost) []*mockHost {
 func TestRestartedVoterReportsItsWritesAndVote(t *testing.T) {
 	h := newMockHost(t)
 	request, proposed := createExportRequest(peerID, 110), h.createProposal(paxos.Ballot{Counter: 5})
-	require.NoError(t, h.deliverMessage(peerID, kindWriteRequest, request))
-	require.NoError(t, h.deliverMessage(peerID, kindProposal, proposed))
+	require.NoError(t, h.deliverMessage(peerID, messaging.KindWriteRequest, request))
+	require.NoError(t, h.deliverMessage(peerID, messaging.KindProposal, proposed))
 	for _, restarted := range restartBothWays(t, h) {
-		require.NoError(t, restarted.deliverMessage(peerID, kindPoll, poll{Header: firstHeader, Ballot: paxos.Ballot{Counter: 4}}))
+		require.NoError(t, restarted.deliverMessage(peerID, messaging.KindPoll, poll{Header: firstHeader, Ballot: paxos.Ballot{Counter: 4}}))
 		reply := restarted.sent[0].(answer)
 		require.Equal(t, []storedWrite{{firstHeader, request.Writes[0]}}, reply.Writes)
 		require.Equal(t, &paxos.Acceptor{Promised: proposed.Ballot, Accepted: proposed.Ballot, Value: proposed.Value}, reply.Vote)
@@ -41,15 +41,15 @@ func TestRestartedVoterReportsItsWritesAndVote(t *testing.T) {
 func TestRecoveryPromiseFreezesDomainAcrossRestart(t *testing.T) {
 	h := newMockHost(t)
 	require.True(t, h.AcceptsFrom(peerID.Node))
-	require.NoError(t, h.deliverMessage(peerID, kindWriteRequest, createExportRequest(peerID, 110)))
+	require.NoError(t, h.deliverMessage(peerID, messaging.KindWriteRequest, createExportRequest(peerID, 110)))
 	freeze := livenessRequest{Freeze: &FreezeRequest{Ballot: paxos.Ballot{Counter: 1}, Domains: []hostid.Domain{1}, Destroyed: []hostid.ID{peerID}}}
-	require.NoError(t, h.deliverMessage(foreignID, kindLivenessRequest, freeze))
+	require.NoError(t, h.deliverMessage(foreignID, messaging.KindLivenessRequest, freeze))
 	for _, restarted := range restartBothWays(t, h) {
 		require.False(t, restarted.AcceptsFrom(peerID.Node))
-		require.NoError(t, restarted.deliverMessage(foreignID, kindLivenessRequest, freeze))
+		require.NoError(t, restarted.deliverMessage(foreignID, messaging.KindLivenessRequest, freeze))
 		require.Len(t, restarted.sent[0].(LivenessAnswer).Writes, 1, "the export may have completed")
 		for kind, body := range map[messaging.Kind]any{
-			kindPoll: poll{Header: firstHeader}, kindWriteRequest: createExportRequest(peerID, 110), kindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
+			messaging.KindPoll: poll{Header: firstHeader}, messaging.KindWriteRequest: createExportRequest(peerID, 110), messaging.KindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
 		} {
 			require.NoError(t, restarted.deliverMessage(peerID, kind, body))
 			require.Empty(t, restarted.sent)
@@ -68,7 +68,7 @@ func TestFullTableRefusesOnlyFirstAdmissions(t *testing.T) {
 	require.NoError(t, h.replica.StoreEpoch(full, 1))
 	for sender, expectedTokenCount := range map[hostid.ID]int{peerID: 1, {Domain: 1, Epoch: 2, Node: 9}: 0} {
 		request := writeRequest{Header: createHeader(full), Sender: sender, Writes: []quorumWrite{{Token: uint64(sender.Node), Admission: &epoch.Member{ID: sender}}}}
-		require.NoError(t, h.deliverMessage(sender, kindWriteRequest, request))
+		require.NoError(t, h.deliverMessage(sender, messaging.KindWriteRequest, request))
 		require.Len(t, h.sent[0].(writeAcknowledgement).Tokens, expectedTokenCount)
 	}
 }

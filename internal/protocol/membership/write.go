@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -42,7 +43,7 @@ func (w *pendingWrite) isForOtherEpoch(newest *epoch.Epoch) bool {
 }
 
 func (w *writeSender) broadcastWrites(newest *epoch.Epoch, attempts *retry, writes ...quorumWrite) {
-	w.broadcastToVoters(newest, attempts.attemptCount, kindWriteRequest,
+	w.broadcastToVoters(newest, attempts.attemptCount, messaging.KindWriteRequest,
 		writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, IsStalled: attempts.isStalled()})
 }
 
@@ -53,5 +54,5 @@ func (w *writeSender) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
 	if candidates := slices.DeleteFunc(listNodes(newest.Voters), w.health.isSuspected); len(candidates) > 0 && !newest.Voters.Contains(relay) {
 		relay = candidates[uint64(relay)%uint64(len(candidates))]
 	}
-	w.network.Send(relay, kindWriteRequest, writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, NeedsRelay: true})
+	w.network.Send(relay, messaging.KindWriteRequest, writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, NeedsRelay: true})
 }

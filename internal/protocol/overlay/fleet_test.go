@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	causalKind    = messaging.MembershipKinds
-	nonCausalKind = messaging.SpaceKinds
+	causalKind    = messaging.KindProposal
+	nonCausalKind = messaging.KindSpaceRequest
 
 	siteDelay      = 250 * time.Microsecond
 	interSiteDelay = 40 * time.Millisecond

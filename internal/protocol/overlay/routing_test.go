@@ -137,7 +137,7 @@ func TestUndeliverableMessagesKeepLinksOpen(t *testing.T) {
 	receiver.SetHandler(nonCausalKind, func(hostid.Node, []byte) error { return errors.New("invalid body") })
 	sender.Send(receiver.peer.Node, nonCausalKind, 0)
 	sender.Send(receiver.peer.Node, nonCausalKind, 0)
-	sender.Send(receiver.peer.Node, messaging.AuditKinds, 0)
+	sender.Send(receiver.peer.Node, messaging.KindAuditPoll, 0)
 	sender.Send(receiver.peer.Node, causalKind, make([]byte, messaging.MaxPayloadBytes))
 	sender.Send(12345, causalKind, 0)
 	assert.Empty(t, f.takeReceivers())

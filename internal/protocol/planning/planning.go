@@ -17,8 +17,6 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-const kindProposal = messaging.PlanningKinds
-
 const (
 	// ChangeTimeout limits one call of RequestChange.
 	ChangeTimeout = 15 * time.Second
@@ -64,7 +62,7 @@ type Planner struct {
 // GetProposal has a plan for that domain.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, scheduleRound func(hostid.Domain)) *Planner {
 	p := &Planner{environment: environment, network: network, state: state, scheduleRound: scheduleRound}
-	messaging.Register(network, kindProposal, p.handleProposal)
+	messaging.Register(network, messaging.KindPlanProposal, p.handleProposal)
 	state.Subscribe(p.handleChange)
 	return p
 }
@@ -118,14 +116,14 @@ func (p *Planner) continueRequest(waiting *request) {
 // sendProposal floods only a retry, within the flood budget, since every host may request the same change at once.
 func (p *Planner) sendProposal(voters []hostid.ID, attemptCount int, message *proposal) {
 	if attemptCount == 0 || p.network.DrawFloodDelay() > 0 {
-		p.network.Send(voters[attemptCount%len(voters)].Node, kindProposal, message)
+		p.network.Send(voters[attemptCount%len(voters)].Node, messaging.KindPlanProposal, message)
 		return
 	}
 	nodes := make([]hostid.Node, len(voters))
 	for index, voter := range voters {
 		nodes[index] = voter.Node
 	}
-	p.network.Multicast(messaging.Fleet, nodes, kindProposal, message)
+	p.network.Multicast(messaging.Fleet, nodes, messaging.KindPlanProposal, message)
 }
 
 // applyChange returns the current plan itself if it includes change.

@@ -40,7 +40,7 @@ type Recovery struct {
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, member membership.RecoveryPort) *Recovery {
 	r := &Recovery{environment: environment, replica: state, member: member}
 	r.reporter = &reporter{environment, network, state, member, make(map[hostid.Domain]*pendingReport)}
-	messaging.Register(network, kindReport, r.reporter.handleReport)
+	messaging.Register(network, messaging.KindAbsenceReport, r.reporter.handleReport)
 	state.SubscribeAt(replica.StageMembership, func(change replica.Change) {
 		if change.Epoch != nil {
 			r.reporter.scheduleReport(state.Epoch(change.Epoch.Domain))

@@ -11,9 +11,6 @@ import (
 	"ringlet/internal/protocol/membership"
 )
 
-// kindReport is causal. Its value is part of the wire format.
-const kindReport = messaging.MembershipKinds + 0x11
-
 const (
 	// reportDelayPerHost spreads the reports when the whole fleet has to send one.
 	reportDelayPerHost = 5 * time.Millisecond
@@ -73,9 +70,9 @@ func (r *reporter) sendReport(pending *pendingReport) {
 		return
 	case pending.attemptCount == 0:
 		r.excludeEndedProcesses(newest)
-		r.network.Send(voters[0], kindReport, pending.absenceReport)
+		r.network.Send(voters[0], messaging.KindAbsenceReport, pending.absenceReport)
 	case r.network.DrawFloodDelay() == 0:
-		r.network.Multicast(messaging.Fleet, voters, kindReport, pending.absenceReport)
+		r.network.Multicast(messaging.Fleet, voters, messaging.KindAbsenceReport, pending.absenceReport)
 	}
 	pending.attemptCount++
 	r.environment.Counters.Increment("recovery.reports_sent")

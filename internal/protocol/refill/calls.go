@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -41,7 +42,7 @@ func (t *callTable) register(node hostid.Node, handle func(result) error) uint32
 
 func (t *callTable) sendOrder(node hostid.Node, sent order, handle func(result) error) {
 	sent.ID = t.register(node, handle)
-	t.host.Network.Send(node, kindOrder, sent)
+	t.host.Network.Send(node, messaging.KindOrder, sent)
 }
 
 func (t *callTable) handleResult(from hostid.Node, received result) error {

@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -89,7 +90,7 @@ func (d *donor) handleSpaceRequest(from hostid.Node, request *spaceRequest) erro
 		if request.Count > 0 && answer.Grant.IsEmpty() {
 			remaining = offer{Domain: remaining.Domain, Node: remaining.Node}
 		}
-		d.host.Network.Send(from, kindSpaceReply, spaceReply{ID: request.ID, Records: answer.Grant.Records, Delays: answer.Grant.Delays, Remaining: remaining})
+		d.host.Network.Send(from, messaging.KindSpaceReply, spaceReply{ID: request.ID, Records: answer.Grant.Records, Delays: answer.Grant.Delays, Remaining: remaining})
 	}
 	if request.Count == 0 || request.IsBalancing {
 		reply(result{})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -56,7 +57,7 @@ func canMatchWith(host *transfer.Host, self, node hostid.Node) bool {
 
 func (l *matchmakerLinks) sendReport(node hostid.Node, current inventory) {
 	if canMatchWith(l.host, l.self, node) {
-		l.host.Network.Send(node, kindReport, report{Scope: scopeHost, Inventory: current})
+		l.host.Network.Send(node, messaging.KindInventoryReport, report{Scope: scopeHost, Inventory: current})
 	}
 }
 

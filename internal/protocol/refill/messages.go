@@ -14,20 +14,6 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// Message kinds. Values are part of the wire format. Packages claims, handover and
-// transfer use 6, 7 and 9 to 11, and the first release also sent 5 and 8.
-const (
-	kindSpaceRequest = messaging.SpaceKinds + 0
-	kindSpaceReply   = messaging.SpaceKinds + 1
-	kindWant         = messaging.SpaceKinds + 2
-	kindOffer        = messaging.SpaceKinds + 3
-	kindOfferList    = messaging.SpaceKinds + 4
-	kindReport       = messaging.SpaceKinds + 12
-	kindOutlook      = messaging.SpaceKinds + 13
-	kindOrder        = messaging.SpaceKinds + 14
-	kindResult       = messaging.SpaceKinds + 15
-)
-
 // scope names a set of hosts: those that a report describes, or that may fill an order.
 type scope uint8
 
@@ -131,12 +117,12 @@ type offerList struct {
 
 func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 	router := messageRouter{r.host.Network, self, r.Timeouts}
-	registerHandler(router, kindSpaceRequest, r.donor.handleSpaceRequest)
-	messaging.Register(r.host.Network, kindSpaceReply, r.search.handleSpaceReply)
-	registerHandler(router, kindWant, r.search.wants.handleWant)
-	registerHandler(router, kindOffer, r.search.wants.handleOffer)
-	registerHandler(router, kindOfferList, r.search.wants.handleOfferList)
-	registerHandler(router, kindReport, func(from hostid.Node, received *report) error {
+	registerHandler(router, messaging.KindSpaceRequest, r.donor.handleSpaceRequest)
+	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.search.handleSpaceReply)
+	registerHandler(router, messaging.KindSearch, r.search.wants.handleWant)
+	registerHandler(router, messaging.KindOffer, r.search.wants.handleOffer)
+	registerHandler(router, messaging.KindOfferList, r.search.wants.handleOfferList)
+	registerHandler(router, messaging.KindInventoryReport, func(from hostid.Node, received *report) error {
 		if received.Scope >= scopeFleet {
 			return fmt.Errorf("refill: a report has scope %d", received.Scope)
 		}
@@ -146,7 +132,7 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 		}
 		return err
 	})
-	registerHandler(router, kindOutlook, func(from hostid.Node, received *outlook) error {
+	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *outlook) error {
 		err := checkInventories(*received...)
 		if err == nil {
 			r.demand.outlook = *received
@@ -155,8 +141,8 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 		}
 		return err
 	})
-	registerHandler(router, kindOrder, r.handleOrder)
-	registerHandler(router, kindResult, func(from hostid.Node, received *result) error {
+	registerHandler(router, messaging.KindOrder, r.handleOrder)
+	registerHandler(router, messaging.KindOrderResult, func(from hostid.Node, received *result) error {
 		if err := cmp.Or(checkInventories(received.Inventory), checkCounts(received.SettledCount, received.ExportCount)); err != nil {
 			return err
 		}
@@ -170,7 +156,7 @@ func (r *Refill) handleOrder(from hostid.Node, received *order) error {
 	}
 	reply := func(answer result) {
 		answer.ID = received.ID
-		r.host.Network.Send(from, kindResult, answer)
+		r.host.Network.Send(from, messaging.KindOrderResult, answer)
 	}
 	if received.Scope > scopeFleet {
 		return fmt.Errorf("refill: an order has scope %d", received.Scope)

@@ -54,7 +54,7 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 	}
 	digest := receiver.Node.Replica.Ring().Digest()
 	for index, current := range testCases {
-		sender.Node.Overlay.Send(receiver.ID().Node, messaging.SpaceKinds+current.kindIndex, current.body)
+		sender.Node.Overlay.Send(receiver.ID().Node, messaging.KindSpaceRequest+current.kindIndex, current.body)
 		cluster.RunFor(refilltest.SettleTime)
 		require.EqualValues(t, index+1, receiver.Counters["overlay.payloads_rejected"], "case %d", index)
 		require.Equal(t, digest, receiver.Node.Replica.Ring().Digest(), "case %d", index)

@@ -90,7 +90,7 @@ func (s *search) sendRequest(node hostid.Node, requested order, handle func(resu
 		answer.SettledCount = requested.Count
 		return handle(answer)
 	})
-	s.host.Network.Send(node, kindSpaceRequest, spaceRequest{
+	s.host.Network.Send(node, messaging.KindSpaceRequest, spaceRequest{
 		ID: id, Recipient: requested.Recipient, Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount), AcceptsDelayed: true,
 	})
 }
@@ -132,7 +132,7 @@ func (s *search) probeNeighbors(hasMatchmaker bool) {
 func (s *search) sendProbe(node hostid.Node) {
 	s.host.Counters.Increment("refill.probes_sent")
 	self, _ := s.host.Owner.DescribeSelf()
-	s.host.Network.Send(node, kindSpaceRequest, spaceRequest{Recipient: self})
+	s.host.Network.Send(node, messaging.KindSpaceRequest, spaceRequest{Recipient: self})
 }
 
 // searchFleet runs while a request has waited for longestWait. It returns the loop

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -38,7 +39,7 @@ func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTab
 	}, func(current []inventory) { e.sendTotals(scopeSite, current[0], e.listRecipients(scopeSite)...) })
 	e.outlooks = newPublisher(host, outlookInterval, func() []inventory { return sources.buildOutlook() }, func(current []inventory) {
 		for _, known := range sources.hosts.sources {
-			host.Network.Send(known.node, kindOutlook, outlook(current))
+			host.Network.Send(known.node, messaging.KindSpaceTotals, outlook(current))
 		}
 	})
 	return e
@@ -71,7 +72,7 @@ func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
 func (e *totalsExchange) sendTotals(described scope, current inventory, nodes ...hostid.Node) {
 	for _, node := range nodes {
 		if node != e.self && canMatchWith(e.host, e.self, node) {
-			e.host.Network.Send(node, kindReport, report{Scope: described, Inventory: current})
+			e.host.Network.Send(node, messaging.KindInventoryReport, report{Scope: described, Inventory: current})
 		}
 	}
 }
@@ -84,7 +85,7 @@ func (e *totalsExchange) sendInitialSum(described scope, node hostid.Node) {
 	case scopeSite:
 		e.sendTotals(scopeSite, e.site.buildForOne()[0], node)
 	default:
-		e.host.Network.Send(node, kindOutlook, e.sources.buildOutlook())
+		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildOutlook())
 	}
 }
 

@@ -61,7 +61,7 @@ func (w *wantFlood) sendIfDue(longestWait time.Duration) time.Duration {
 		body.SamplingPeriod = uint32(w.host.CountMembers() / maxOfferListLength)
 	}
 	w.host.Counters.Increment("refill.wants_sent")
-	w.host.Network.Broadcast(messaging.Fleet, kindWant, body)
+	w.host.Network.Broadcast(messaging.Fleet, messaging.KindSearch, body)
 	w.sentAt, w.nextAt, w.isUnanswered = now, now+wantInterval, true
 	return w.nextAt
 }
@@ -81,7 +81,7 @@ func (w *wantFlood) handleWant(from hostid.Node, body *want) error {
 	if own := w.local.buildOffer(body.Domain); own.FreeCount > 0 && now-w.local.availableSince >= minOfferAge {
 		w.host.Counters.Increment("refill.offers_sent")
 		w.offeredAt = now
-		w.host.Network.Send(from, kindOffer, own)
+		w.host.Network.Send(from, messaging.KindOffer, own)
 	}
 	return nil
 }
@@ -102,7 +102,7 @@ func (w *wantFlood) handleOffer(from hostid.Node, received *offer) error {
 func (w *wantFlood) publishOffers() {
 	if w.host.Network.DrawFloodDelay() == 0 {
 		w.host.Counters.Increment("refill.offer_lists_sent")
-		w.host.Network.Broadcast(messaging.Fleet, kindOfferList, offerList{w.unpublished})
+		w.host.Network.Broadcast(messaging.Fleet, messaging.KindOfferList, offerList{w.unpublished})
 	}
 	w.unpublished = nil
 }

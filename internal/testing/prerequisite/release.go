@@ -11,7 +11,7 @@ import (
 )
 
 // releasedCommit is the oldest release from which a fleet must upgrade host by host.
-const releasedCommit = "4aa8a3e"
+const releasedCommit = "cc51cfe"
 
 var buildMutex sync.Mutex
 

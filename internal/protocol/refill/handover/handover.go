@@ -14,12 +14,6 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// Message kinds. Values are part of the wire format.
-const (
-	kindProposal = messaging.SpaceKinds + 9
-	kindConsent  = messaging.SpaceKinds + 10
-)
-
 // consentTimeout is how long a handover waits for the last consent.
 const consentTimeout = 400 * time.Millisecond
 
@@ -50,8 +44,8 @@ func NewConsents(host *transfer.Host, sender *transfer.Sender) *Consents {
 		c.awaitedNodes, c.recipients = nil, nil
 		c.done(recipients)
 	})
-	messaging.Register(host.Network, kindProposal, c.handleProposal)
-	messaging.Register(host.Network, kindConsent, c.handleConsent)
+	messaging.Register(host.Network, messaging.KindHandoverProposal, c.handleProposal)
+	messaging.Register(host.Network, messaging.KindHandoverConsent, c.handleConsent)
 	return c
 }
 
@@ -62,13 +56,13 @@ func (c *Consents) collect(nodes []hostid.Node, done func([]ownership.Recipient)
 	c.awaitedNodes, c.recipients, c.done = nodes, nil, done
 	c.task.Reschedule(consentTimeout)
 	for _, node := range nodes {
-		c.host.Network.Send(node, kindProposal, handoverProposal{})
+		c.host.Network.Send(node, messaging.KindHandoverProposal, handoverProposal{})
 	}
 }
 
 func (c *Consents) handleProposal(from hostid.Node, _ *handoverProposal) error {
 	if self, isEligible := c.host.Owner.DescribeSelf(); isEligible && !c.sender.IsDraining {
-		c.host.Network.Send(from, kindConsent, handoverConsent{self})
+		c.host.Network.Send(from, messaging.KindHandoverConsent, handoverConsent{self})
 	} else {
 		c.host.Counters.Increment("refill.handovers_declined")
 	}

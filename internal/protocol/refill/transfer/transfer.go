@@ -17,8 +17,6 @@ import (
 	"ringlet/internal/protocol/ownership"
 )
 
-const kindGrant = messaging.SpaceKinds + 11
-
 // Grant tells a recipient of a transfer sooner than gossip does.
 type Grant struct {
 	Records ring.Records      `cbor:"1,keyasint,omitempty"`
@@ -69,7 +67,7 @@ type Sender struct {
 func NewSender(host *Host) *Sender {
 	s := &Sender{host: host}
 	s.exports = newExportQueue(host, s.transferNow)
-	messaging.Register(host.Network, kindGrant, func(from hostid.Node, grant *Grant) error { return s.Receive(from, *grant) })
+	messaging.Register(host.Network, messaging.KindGrant, func(from hostid.Node, grant *Grant) error { return s.Receive(from, *grant) })
 	return s
 }
 
@@ -116,7 +114,7 @@ func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
 		if !grant.IsEmpty() {
 			// Gossip delivers any records beyond the limit.
 			grant.Records = grant.Records[:min(len(grant.Records), ring.BatchSize)]
-			s.host.Network.Send(recipient.ID.Node, kindGrant, grant)
+			s.host.Network.Send(recipient.ID.Node, messaging.KindGrant, grant)
 		}
 	})
 }

@@ -46,8 +46,7 @@ var Mutations = []Mutation{
 	removeRule("report-only-current-writes",
 		returnEarly("protocol/membership/voter.go", "isReportable(held storedWrite, polled *epoch.Epoch) bool", "held.Header.Epoch >= polled.Number")),
 	removeRule("accept-without-checkpoint",
-		// The fifth membership kind is the proposal.
-		Edit{"protocol/overlay/routing.go", "if kind.IsCausal() || ", "if !l.hasSummary || kind.IsCausal() && kind != messaging.MembershipKinds+4 || "}),
+		Edit{"protocol/overlay/routing.go", "if kind.IsCausal() || ", "if !l.hasSummary || kind.IsCausal() && kind != messaging.KindProposal || "}),
 	removeLivenessRule("any-answer-refutes",
 		returnEarly("protocol/membership/notice.go", "canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool", "newest.HasState(id, epoch.Suspended)")),
 	removeLivenessRule("no-round-for-ranges",

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/testing/simulator"
@@ -50,7 +49,7 @@ func (d *transferDriver) bootstrapSites(firstSiteSize, secondSiteSize int) {
 
 func (d *transferDriver) filterMessage(message *simulator.Message) {
 	switch {
-	case message.Kind >= messaging.SpaceKinds, d.shouldDrop != nil && d.shouldDrop(message):
+	case !message.Kind.IsCausal(), d.shouldDrop != nil && d.shouldDrop(message):
 	case message.Type == "acceptance" && getEpochNumber(message.To) >= d.epochLimit:
 		d.isStalled = true
 	default:

@@ -1,0 +1,86 @@
+package messaging
+
+// Kind identifies the body format of a message. Values are part of the wire
+// format: never reuse one that a released daemon has sent.
+type Kind uint8
+
+// Package planning.
+const (
+	KindPlanProposal Kind = 0x01
+)
+
+// Package membership.
+const (
+	KindWriteRequest         Kind = 0x20
+	KindWriteAcknowledgement Kind = 0x21
+	KindPoll                 Kind = 0x22
+	KindAnswer               Kind = 0x23
+	KindProposal             Kind = 0x24
+	KindAcceptance           Kind = 0x25
+	KindNotice               Kind = 0x26
+	KindResume               Kind = 0x27
+	KindDomainRequest        Kind = 0x28
+	KindLivenessRequest      Kind = 0x29
+	KindLivenessAnswer       Kind = 0x2a
+	KindHeartbeat            Kind = 0x2f
+	KindSplitReport          Kind = 0x30
+)
+
+// Package bootstrap.
+const (
+	KindInitPoll       Kind = 0x2b
+	KindInitAnswer     Kind = 0x2c
+	KindInitProposal   Kind = 0x2d
+	KindInitAcceptance Kind = 0x2e
+)
+
+// Package recovery.
+const (
+	KindAbsenceReport Kind = 0x31
+)
+
+// Package refill and its subpackages.
+const (
+	KindSpaceRequest     Kind = 0x40
+	KindSpaceReply       Kind = 0x41
+	KindSearch           Kind = 0x42
+	KindOffer            Kind = 0x43
+	KindOfferList        Kind = 0x44
+	KindHandoverProposal Kind = 0x49
+	KindHandoverConsent  Kind = 0x4a
+	KindGrant            Kind = 0x4b
+	KindInventoryReport  Kind = 0x4c
+	KindSpaceTotals      Kind = 0x4d
+	KindOrder            Kind = 0x4e
+	KindOrderResult      Kind = 0x4f
+)
+
+// Package claims.
+const (
+	KindClaimRequest  Kind = 0x46
+	KindClaimReply    Kind = 0x47
+	KindSubnetSearch  Kind = 0x50
+	KindSubnetOffer   Kind = 0x51
+	KindSubnetRequest Kind = 0x52
+	KindSubnetReply   Kind = 0x53
+)
+
+// Package audit.
+const (
+	KindAuditPoll   Kind = 0x60
+	KindAuditReport Kind = 0x61
+)
+
+// Liveness kinds, which a host with a failed disk can send and handle.
+const (
+	KindStorageFailure  Kind = 0x90
+	KindUnsyncedRequest Kind = 0x91
+	KindUnsyncedAnswer  Kind = 0x92
+)
+
+// IsLiveness reports whether k says only that a host runs, as kinds 0x90 to 0x9f do. They depend
+// on none of its state, so they wait neither for its log nor for its confirmation.
+func (k Kind) IsLiveness() bool { return k&0xf0 == 0x90 }
+
+// IsCausal reports whether messages of this kind need causal delivery, as kinds below 0x40 do.
+func (k Kind) IsCausal() bool { return k < 0x40 }
