@@ -34,10 +34,11 @@ func (e *Epoch) addPlan(poll *PollResult) {
 		proposed.Revision = e.Number
 		plan, e.Plan = &proposed, &proposed
 	}
+	if poll.Checkpoint.Span().End == plan.Size() && poll.Checkpoint.CountOwned(hostid.ID{}) == 0 {
+		return
+	}
 	for _, entry := range plan.Entries[1:] {
-		if entry.Base >= poll.Checkpoint.Span().End || poll.Checkpoint.Lookup(entry.Base).Owner.IsZero() {
-			e.Records = append(e.Records, e.divideBlock(entry, owners, poll.Checkpoint)...)
-		}
+		e.Records = append(e.Records, e.divideBlock(entry, owners, poll.Checkpoint)...)
 	}
 }
 
