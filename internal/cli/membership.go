@@ -86,6 +86,6 @@ func (app *application) newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&request.Destroyed, "destroyed", nil, "every host that is gone for good with its containers, as `HOST,...`")
-	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that silent hosts are down, not cut off, and that no host unknown to the fleet runs a daemon or containers (required)")
+	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that silent hosts are down, not cut off, and that every machine that is no member will never run again (required)")
 	return command
 }

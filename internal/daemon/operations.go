@@ -64,7 +64,7 @@ func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, 
 func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult, error) {
 	if !request.HasNoUnknownDaemons {
 		return api.RecoverResult{}, api.NewError(api.InvalidRequest,
-			"recovery is safe only if each host that does not answer is down rather than cut off, and appears in `ringlet members`; confirm that with --no-unknown-daemons")
+			"recovery is safe only if each host that does not answer is down rather than cut off, and every machine that `ringlet members` lacks will never run again; confirm that with --no-unknown-daemons")
 	}
 	if err := i.checkDeclaration(request.Destroyed); err != nil {
 		return api.RecoverResult{}, err

@@ -83,8 +83,8 @@ func (c *coordinator) restartAttempt(cause error) {
 	c.environment.AfterFunc(time.Duration(c.environment.Random.Int64N(int64(firstPollTimeout))), c.startAttempt)
 }
 
-// selectDomains sets bases and request. It skips a domain whose absent voters are a
-// majority, which could go on deciding without the hosts that have promised.
+// selectDomains sets bases and request. It skips a domain with an absent member or voter,
+// which may belong to a later quorum that no running host knows of.
 func (c *coordinator) selectDomains() error {
 	c.request, c.bases = membership.FreezeRequest{Ballot: c.member.GetPromisedBallot(), Destroyed: c.request.Destroyed}, nil
 	isFrozen := make(map[hostid.Domain]bool)
@@ -96,13 +96,15 @@ func (c *coordinator) selectDomains() error {
 		}
 	}
 	var skipped error
-	running, absent := c.running.CollectNodes(), c.collectAbsentNodes()
+	running := c.running.CollectNodes()
 	for _, newest := range c.replica.Epochs() {
 		c.request.Ballot = paxos.Max(c.request.Ballot, newest.Recovery.Ballot)
 		switch {
 		case !isFrozen[newest.Domain] && newest.IsPollQuorum(running):
-		case newest.Voters.IsMajority(absent):
-			skipped = c.explainAbsent(fmt.Sprintf("site %q may still have its quorum, because most of its voters are among the hosts that have not answered", newest.Site))
+		case slices.ContainsFunc(c.listAbsent(), func(member *epoch.Member) bool {
+			return member.ID.Domain == newest.Domain || newest.IsRecentVoter(member.ID.Node)
+		}):
+			skipped = c.explainAbsent(fmt.Sprintf("site %q may still have its quorum, because some of its members or voters are among the hosts that have not answered", newest.Site))
 		default:
 			c.request.Domains, c.bases = append(c.request.Domains, newest.Domain), append(c.bases, newest)
 		}

@@ -43,7 +43,7 @@ func TestRecoverNeedsEveryHostAtClusterVersion1(t *testing.T) {
 
 func TestOnlyTheTakeoverWaitsForAbsentHosts(t *testing.T) {
 	cluster, sites, destroyed := createLostQuorum(t, 1)
-	operator, first, second := sites[0][0], sites[0][3], sites[1][1]
+	operator, first, second := sites[0][0], sites[0][3], sites[0][2]
 	first.CutPower()
 	second.CutPower()
 	call := operator.Recover(destroyed...).Wait()
@@ -169,8 +169,10 @@ func TestRecoveryOutranksAnEarlierOneThatNoResponderKnows(t *testing.T) {
 	require.NoError(t, second[0].Recover(destroyed...).Wait().Err)
 	joiner := cluster.AddHost("b")
 	cluster.RunFor(time.Minute)
-	require.NoError(t, joiner.AllocateNext().Wait().Err)
+	require.True(t, joiner.IsServing())
 	first[0].Start()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, second[0].Recover(destroyed...).Wait().Err)
 	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
 	require.Zero(t, cluster.SumCounters()["membership.fenced_while_running"])
 }
@@ -191,4 +193,10 @@ func BenchmarkFleetReportsAgain(b *testing.B) {
 		takeoverTime := cluster.RequireWithin(5*time.Minute, cluster.ExplainStrandedSpace)
 		b.Logf("seed %d: recover took %v, the takeover %v, %d reports", seed, recoveryTime, takeoverTime, cluster.SumCounters()["recovery.reports_sent"])
 	}
+}
+
+func TestRecoverRefusesWhileAMemberOfTheLostDomainIsAbsent(t *testing.T) {
+	_, sites, destroyed := createLostQuorum(t, 1)
+	sites[1][0].CutPower()
+	require.ErrorContains(t, sites[0][0].Recover(destroyed...).Wait().Err, `site "b" may still have its quorum`)
 }
