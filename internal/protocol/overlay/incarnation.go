@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 )
 
 // A clone has the Node of its original, so it dials the same peers. A peer that has
@@ -82,7 +81,7 @@ func (g *incarnationGuard) detectRival(reply *hello) bool {
 // holdSecondIncarnation reports whether the link of request has to wait for a challenge.
 func (g *incarnationGuard) holdSecondIncarnation(l *link, request *hello) bool {
 	existing := g.links.findGossipLink(request.Peer.Node)
-	if existing == nil || !request.Purpose.isGossip() || existing.peer.Incarnation == request.Peer.Incarnation || !existing.peer.Supports(replica.Version2) {
+	if existing == nil || !request.Purpose.isGossip() || existing.peer.Incarnation == request.Peer.Incarnation {
 		return false
 	}
 	g.countEvent("overlay.incarnations_challenged")

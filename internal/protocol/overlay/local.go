@@ -55,7 +55,7 @@ func (h *localHost) hasEpochs(numbers epochNumbers) bool {
 }
 
 func (h *localHost) buildHello() hello {
-	return hello{MinVersion: h.state.Version(), MaxVersion: max(h.self.MaxVersion, replica.Version1), Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot}
+	return hello{MinVersion: h.state.Version(), MaxVersion: h.self.MaxVersion, Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot}
 }
 
 func (h *localHost) checkCluster(peerName string, peerCluster replica.ClusterID) error {

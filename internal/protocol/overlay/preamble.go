@@ -18,8 +18,7 @@ type preamble struct {
 	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
 }
 
-// buildPreamble returns the zero value while the cluster is at replica.Version1,
-// whose daemons know no preamble.
+// buildPreamble returns the zero value while the cluster is at replica.Version1, which has no preamble.
 func buildPreamble(state *replica.Replica) preamble {
 	if state.Version() == replica.Version1 {
 		return preamble{}
@@ -60,7 +59,11 @@ func (t *linkTable) handlePreamble(l *link, body *preamble) error {
 
 // checkVersion returns an error if a daemon that supports up to maxVersion must not link to a host at clusterVersion.
 func checkVersion(name string, maxVersion, clusterVersion replica.Version) error {
-	if maxVersion = max(maxVersion, replica.Version1); maxVersion < clusterVersion {
+	if maxVersion < replica.Version2 {
+		return fmt.Errorf("the daemon of host %q supports only cluster version %d, and this release links only to daemons that support version %d; upgrade it",
+			name, replica.Version1, replica.Version2)
+	}
+	if maxVersion < clusterVersion {
 		return fmt.Errorf("the cluster version is %d, but the daemon of host %q supports only up to %d; upgrade it, until when it serves only from its own space",
 			clusterVersion, name, maxVersion)
 	}

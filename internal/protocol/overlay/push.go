@@ -21,8 +21,6 @@ const (
 	rootPushInterval   = 100 * time.Millisecond
 	// wavePushInterval applies while no push arrives from the parent.
 	wavePushInterval = 2 * rootPushInterval
-	// version1PushInterval is the pace of the daemons of replica.Version1, which push on every link.
-	version1PushInterval = 400 * time.Millisecond
 	// urgentPushInterval applies to all changes but records.
 	urgentPushInterval = 20 * time.Millisecond
 	// lazySummaryInterval applies to the summaries on a lazy link.
@@ -123,7 +121,7 @@ func (p *pusher) queueChange(change replica.Change) {
 		switch {
 		case !isPushable || delta != nil || !l.hasSummary:
 			p.scheduleFlush(l, urgentPushInterval)
-		case l.isPushing() && (isWave && l.peer.Supports(replica.Version2) || isTreeLink && pendingCount >= pushBatchSize):
+		case l.isPushing() && (isWave || (isTreeLink && pendingCount >= pushBatchSize)):
 			p.scheduleFlush(l, 0)
 		default:
 			p.scheduleFlush(l, p.selectInterval(l))
@@ -148,9 +146,7 @@ func (p *pusher) selectInterval(l *link) time.Duration {
 		return lazySummaryInterval
 	case l == p.tree.parent:
 		return upwardPushInterval
-	case !l.peer.Supports(replica.Version2) && l.peer.Site == p.self.Site:
-		return version1PushInterval
-	case p.tree.parent == nil || !l.peer.Supports(replica.Version2):
+	case p.tree.parent == nil:
 		return rootPushInterval
 	default:
 		return wavePushInterval
@@ -220,11 +216,7 @@ func (p *pusher) sendPushes(l *link) (hasSent bool) {
 		p.links.sendFrame(l, encodeFrame(framePush, push{Epochs: deltas}))
 	}
 	for batch := range slices.Chunk(records, pushBatchSize) {
-		body := push{Epochs: deltas, Records: batch}
-		if l.peer.Supports(replica.Version2) {
-			body.Records, body.Compact = nil, compact.Encode(batch, p.state.Epoch)
-		}
-		p.links.sendFrame(l, encodeFrame(framePush, body))
+		p.links.sendFrame(l, encodeFrame(framePush, push{Epochs: deltas, Records: compact.Encode(batch, p.state.Epoch)}))
 		deltas = nil
 	}
 	if hasChanges && l == p.tree.parent {
@@ -237,7 +229,7 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
 	}
-	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Compact != nil) {
+	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Records != nil) {
 		l.owesAcknowledgement = true
 		p.scheduleFlush(l, wavePushInterval)
 	}
@@ -269,8 +261,8 @@ func (p *pusher) handlePush(l *link, body *push) error {
 }
 
 func (p *pusher) decodeRecords(body *push) (ring.Records, error) {
-	if body.Compact == nil {
-		return body.Records, nil
+	if body.Records == nil {
+		return nil, nil
 	}
-	return body.Compact.Decode(p.epochs.findRecentEpoch)
+	return body.Records.Decode(p.epochs.findRecentEpoch)
 }

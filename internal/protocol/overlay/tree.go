@@ -6,7 +6,6 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 )
 
 // The gossip links inside a site form a breadth-first spanning tree around the
@@ -84,11 +83,11 @@ func (t *pushTree) scheduleUpdate() {
 }
 
 func (t *pushTree) updateTree() {
-	if t.state.Genesis() == nil || !t.self.Supports(replica.Version2) {
+	if t.state.Genesis() == nil {
 		return
 	}
 	t.updatedAt = t.environment.Now()
-	links := filterLinks(t.links.gossip, func(l *link) bool { return l.peer.Site == t.self.Site && l.peer.Supports(replica.Version2) })
+	links := filterLinks(t.links.gossip, func(l *link) bool { return l.peer.Site == t.self.Site })
 	t.selectParent(links)
 	for _, l := range links {
 		if notice := (treeNotice{Root: t.root, Depth: t.depth, IsChild: l == t.parent}); notice != l.sentNotice {

@@ -66,20 +66,6 @@ func TestPausedHostsDelayRecordsLessThanTheirLinksTakeToFail(t *testing.T) {
 	}
 }
 
-func TestTreeWorksAroundOlderDaemons(t *testing.T) {
-	t.Parallel()
-	for _, olderCount := range []int{1, 30, 90} {
-		f := newFleet(t, 1, fleetCIDR, 60, 40)
-		for _, current := range f.shuffleHosts()[:olderCount] {
-			current.peer.MaxVersion = 0
-		}
-		f.startHosts(f.hosts...)
-		f.foundCluster(1, f.hosts, f.hosts...)
-		f.runFor(settleTime)
-		assert.Less(t, f.measureCopies(), 1.2+5*float64(olderCount)/100)
-	}
-}
-
 func TestLoadedFleetConvergesWithinOneSecondOfAnyHeal(t *testing.T) {
 	t.Parallel()
 	faults := listFaults()

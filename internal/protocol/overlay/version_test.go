@@ -16,7 +16,7 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-// newerValue marks the messages that need replica.Version2.
+// newerValue marks the messages that need replica.Version3.
 const newerValue = 2
 
 func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
@@ -26,7 +26,7 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			f := newFleet(t, randomSeed, smallCIDR, 12, 8)
 			older := []*host{f.hosts[5], f.hosts[6], f.hosts[15]}
 			for _, current := range older {
-				current.peer.MaxVersion = 0
+				current.peer.MaxVersion = replica.Version2
 			}
 			f.startHosts(f.hosts...)
 			f.foundCluster(1, f.hosts, f.hosts...)
@@ -34,18 +34,18 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			f.startHosts(f.addHost("b"))
 			for _, current := range f.hosts {
 				current.state.Subscribe(func(change replica.Change) {
-					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version2, "%s merged a record before the raise", current.peer.Name)
+					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version3, "%s merged a record before the raise", current.peer.Name)
 				})
 			}
 			f.handleMessage = func(receiver *host, delivered delivery) {
-				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version2, "%s handled a message before the raise", receiver.peer.Name)
+				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version3, "%s handled a message before the raise", receiver.peer.Name)
 			}
 			author := f.hosts[0]
 			for _, target := range f.hosts {
 				author.Send(target.peer.Node, nonCausalKind, 0)
 			}
 			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
-			require.NoError(t, author.state.RaiseVersion(replica.Version2))
+			require.NoError(t, author.state.RaiseVersion(replica.Version3))
 			for range 50 {
 				f.writeRecords(author, 1)
 				author.Send(f.pickHost().peer.Node, nonCausalKind, newerValue)

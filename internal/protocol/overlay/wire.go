@@ -7,7 +7,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/overlay/compact"
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
@@ -23,7 +22,6 @@ const (
 	frameQuery
 	frameAnswer
 	frameMessage
-	// The following types go only to daemons that support replica.Version2.
 	framePreamble
 	frameTreeNotice
 )
@@ -47,7 +45,7 @@ const (
 	// purposeProbe ends after the handshake.
 	purposeProbe
 	// purposeStanding is a link of messaging.StandingLinks. On the wire it is
-	// purposeDirect with hello.IsStanding, which a daemon of replica.Version1 accepts.
+	// purposeDirect with hello.IsStanding.
 	purposeStanding
 )
 
@@ -110,9 +108,7 @@ type epochUpdate struct {
 // push holds the sender's changes since its previous push or summary.
 type push struct {
 	Epochs  []epochUpdate `cbor:"1,keyasint,omitempty"`
-	Records ring.Records  `cbor:"2,keyasint,omitzero"`
-	// Compact replaces Records toward a daemon that supports replica.Version2.
-	Compact *compact.Batch `cbor:"3,keyasint,omitempty"`
+	Records *compact.Batch `cbor:"3,keyasint,omitempty"`
 }
 
 // query is one step of a pull. A link has at most one unanswered query per direction.

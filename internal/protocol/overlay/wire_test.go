@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/compact"
 	"ringlet/internal/protocol/overlay/ringdiff"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/disk"
@@ -111,6 +112,7 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("decode", valid[:len(valid)-1]),
 		script("unknown frame type 200", valid, []byte{200}),
 		script("the cluster version is 9", encodeHello(t, func(h *hello) { h.MinVersion, h.MaxVersion = 9, 9 })),
+		script("supports only cluster version 1", encodeHello(t, func(h *hello) { h.Peer.MaxVersion = 0 })),
 		script("the preamble has cluster version 9", valid, encodeFrame(framePreamble, preamble{Cluster: 1, Version: 9})),
 		script("cluster 0000000000000002", valid, encodeFrame(framePreamble, preamble{Cluster: 2, Version: replica.Version2})),
 		script("no node ID", encodeHello(t, func(h *hello) { h.Peer.Node = 0 })),
@@ -121,7 +123,7 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("a push precedes", valid, encodeFrame(framePush, push{})),
 		script("no cluster ID", valid, encodeFrame(frameSummary, summary{Digest: 1})),
 		script("cluster 0000000000000002", valid, encodeFrame(frameSummary, summary{Cluster: 2})),
-		script("outside a block", valid, emptySummary, encodeFrame(framePush, push{Records: outsideRecords})),
+		script("outside a block", valid, emptySummary, encodeFrame(framePush, push{Records: compact.Encode(outsideRecords, func(hostid.Domain) *epoch.Epoch { return nil })})),
 		script("decode", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{{Domain: 7, Number: 2, IsDelta: true}}})),
 		script("checksum", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{
 			firstEpoch, {Domain: 7, Number: 2, IsDelta: true, Body: codec.Encode(epoch.Delta{Domain: 7, Number: 2})},
