@@ -1,5 +1,7 @@
 package messaging
 
+import "ringlet/internal/core/replica"
+
 // Kind identifies the body format of a message. Values are part of the wire
 // format: never reuse one that a released daemon has sent.
 type Kind uint8
@@ -24,6 +26,9 @@ const (
 	KindLivenessAnswer       Kind = 0x2a
 	KindHeartbeat            Kind = 0x2f
 	KindSplitReport          Kind = 0x30
+	KindMemberAnswer         Kind = 0x3d
+	KindSplitPoll            Kind = 0x3e
+	KindSplitAnswer          Kind = 0x3f
 )
 
 // Package bootstrap.
@@ -84,3 +89,15 @@ func (k Kind) IsLiveness() bool { return k&0xf0 == 0x90 }
 
 // IsCausal reports whether messages of this kind need causal delivery, as kinds below 0x40 do.
 func (k Kind) IsCausal() bool { return k < 0x40 }
+
+// NeedsOnlyEpochs reports whether a causal kind, when sent at the given cluster
+// version, needs its sender's epochs but not its ring or flags.
+func (k Kind) NeedsOnlyEpochs(version replica.Version) bool {
+	switch k {
+	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAcceptance, KindHeartbeat,
+		KindNotice, KindResume, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
+		return version >= replica.Version3
+	default:
+		return false
+	}
+}

@@ -107,7 +107,7 @@ type epochUpdate struct {
 
 // push holds the sender's changes since its previous push or summary.
 type push struct {
-	Epochs  []epochUpdate `cbor:"1,keyasint,omitempty"`
+	Epochs  []epochUpdate  `cbor:"1,keyasint,omitempty"`
 	Records *compact.Batch `cbor:"3,keyasint,omitempty"`
 }
 
