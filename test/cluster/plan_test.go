@@ -18,7 +18,7 @@ func (f *fixture) runCommand(host *cluster.Host, arguments ...string) string {
 
 func TestUpgradedFullClusterGrowsDuringASplit(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3, 3)
+	f := startReleasedClusterAtVersion1(t, 3, 3)
 	a1, b1 := f.FindHost("a1"), f.FindHost("b1")
 	f.startContainers(a1, 10)
 	for _, host := range f.Hosts() {

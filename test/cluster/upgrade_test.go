@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,22 @@ func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
 	return startDaemons(t, config).foundCluster()
 }
 
+// startReleasedClusterAtVersion1 is startReleasedCluster for a fleet that the first
+// release founded, and whose cluster version was never raised.
+func startReleasedClusterAtVersion1(t *testing.T, siteSizes ...int) *fixture {
+	config := newConfig(t, siteSizes...)
+	config.OldRingletPath = filepath.Join(t.TempDir(), "ringlet")
+	firstPath, releasedPath := prerequisite.BuildFirstReleaseExecutable(t, os.Getenv(binaryDirectoryVariable)), getReleasedExecutable(t)
+	require.NoError(t, os.Symlink(firstPath, config.OldRingletPath))
+	f := startDaemons(t, config).foundCluster()
+	require.NoError(t, os.Remove(config.OldRingletPath))
+	require.NoError(t, os.Symlink(releasedPath, config.OldRingletPath))
+	for _, host := range f.Hosts() {
+		f.startServing(host)
+	}
+	return f
+}
+
 func (f *fixture) upgradeHost(host *cluster.Host) {
 	host.Upgrade()
 	f.startServing(host)
@@ -38,10 +55,18 @@ func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) {
 
 func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 	t.Parallel()
-	for _, direction := range []struct{ name, recipient string }{{"to an upgraded host", "a1"}, {"to an old host", "a2"}} {
+	for _, direction := range []struct {
+		name, recipient string
+		startCluster    func(*testing.T, ...int) *fixture
+	}{
+		{"to an upgraded host", "a1", startReleasedCluster},
+		{"to an old host", "a2", startReleasedCluster},
+		{"to an upgraded host at cluster version 1", "a1", startReleasedClusterAtVersion1},
+		{"to an old host at cluster version 1", "a2", startReleasedClusterAtVersion1},
+	} {
 		t.Run(direction.name, func(t *testing.T) {
 			t.Parallel()
-			f := startReleasedCluster(t, 3, 3, 1)
+			f := direction.startCluster(t, 3, 3, 1)
 			for _, name := range []string{"a1", "a3", "b2", "c1"} {
 				f.upgradeHost(f.FindHost(name))
 			}

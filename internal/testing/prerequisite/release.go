@@ -10,26 +10,39 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releasedCommit is the oldest release from which a fleet must upgrade host by host.
-const releasedCommit = "cc51cfe"
+const (
+	// firstReleaseCommit founds clusters at cluster version 1.
+	firstReleaseCommit = "4aa8a3e"
+	// releasedCommit is the release from which a fleet must upgrade host by host.
+	releasedCommit = "cc51cfe"
+)
 
 var buildMutex sync.Mutex
 
 // BuildReleasedExecutable returns the path of the released ringlet, which it builds
 // in parentDirectory unless it is there.
 func BuildReleasedExecutable(t testing.TB, parentDirectory string) string {
+	return buildExecutable(t, parentDirectory, releasedCommit)
+}
+
+// BuildFirstReleaseExecutable is BuildReleasedExecutable for the release before it.
+func BuildFirstReleaseExecutable(t testing.TB, parentDirectory string) string {
+	return buildExecutable(t, parentDirectory, firstReleaseCommit)
+}
+
+func buildExecutable(t testing.TB, parentDirectory, commit string) string {
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
-	directory := filepath.Join(parentDirectory, releasedCommit)
+	directory := filepath.Join(parentDirectory, commit)
 	path := filepath.Join(directory, "ringlet")
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	if err := exec.Command("git", "cat-file", "-e", releasedCommit+"^{commit}").Run(); err != nil {
-		ReportMissing(t, "needs git, and commit %s in the history: %v", releasedCommit, err)
+	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		ReportMissing(t, "needs git, and commit %s in the history: %v", commit, err)
 	}
 	const script = `mkdir -p "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" && GOFLAGS= go build -C "$1" -trimpath ./cmd/ringlet`
-	output, err := exec.Command("sh", "-c", script, "sh", directory, releasedCommit).CombinedOutput()
-	require.NoError(t, err, "build commit %s: %s", releasedCommit, output)
+	output, err := exec.Command("sh", "-c", script, "sh", directory, commit).CombinedOutput()
+	require.NoError(t, err, "build commit %s: %s", commit, output)
 	return path
 }
