@@ -5,17 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/query"
 )
 
 const (
 	livenessTimeout = 1500 * time.Millisecond
-	// livenessAttemptCount is how often a poll is sent within its timeout.
-	livenessAttemptCount = 3
 	// maxUnsyncedCount limits the connections that one attempt opens to declared hosts.
 	maxUnsyncedCount = 512
 )
@@ -35,11 +33,10 @@ type LivenessPoll struct {
 
 	storage *storageWatch
 	// unsynced holds the identities of the hosts that have sent an unsyncedAnswer.
-	unsynced     map[hostid.Node]hostid.ID
-	token        uint64
-	answers      LivenessAnswers
-	attemptCount int
-	timer        env.Timer
+	unsynced   map[hostid.Node]hostid.ID
+	retryCount int
+	token      uint64
+	answers    LivenessAnswers
 }
 
 // IsAlive reports whether the finished poll has shown that the identity id still runs.
@@ -63,7 +60,8 @@ type poller struct {
 	identity *identityKeeper
 	storage  *storageWatch
 
-	polls map[uint64]*LivenessPoll
+	queries *query.Client[LivenessAnswer]
+	polls   map[uint64]*LivenessPoll
 }
 
 // CollectNodes returns the hosts that answered.
@@ -88,28 +86,25 @@ func (a LivenessAnswers) BuildPollResult() *epoch.PollResult {
 func (a LivenessAnswers) ListNodes() []hostid.Node { return slices.Sorted(maps.Keys(a)) }
 
 func (p *poller) startPoll(run *LivenessPoll) {
-	run.token, run.answers = p.environment.Random.Uint64(), LivenessAnswers{}
-	run.Targets = slices.Compact(slices.Sorted(slices.Values(run.Targets)))
-	run.storage, run.unsynced = p.storage, make(map[hostid.Node]hostid.ID)
+	run.answers, run.storage, run.unsynced = LivenessAnswers{}, p.storage, make(map[hostid.Node]hostid.ID)
+	run.token = p.queries.Start(query.Query[LivenessAnswer]{
+		Targets: run.Targets, IsBroadcast: run.Targets == nil, Timeout: run.Timeout, IsSufficient: run.IsSufficient,
+		BuildRequest: func(token uint64, _ time.Duration) any {
+			if isRetry := p.polls[token] != nil; isRetry {
+				p.askWithoutLog(run)
+			}
+			return livenessRequest{token, run.Freeze}
+		},
+		HandleAnswer: func(from hostid.Node, answer *LivenessAnswer) (bool, error) {
+			run.answers[from] = answer
+			return true, nil
+		},
+		Done: func(query.Result) {
+			delete(p.polls, run.token)
+			run.Done(run.answers)
+		},
+	})
 	p.polls[run.token] = run
-	p.sendRequest(run)
-}
-
-func (p *poller) sendRequest(run *LivenessPoll) {
-	if run.attemptCount == livenessAttemptCount {
-		p.finishPoll(run)
-		return
-	}
-	if run.attemptCount > 0 {
-		p.askWithoutLog(run)
-	}
-	run.attemptCount++
-	run.timer = p.environment.AfterFunc(run.Timeout/livenessAttemptCount, func() { p.sendRequest(run) })
-	if message := (livenessRequest{run.token, run.Freeze}); run.Targets == nil {
-		p.network.Broadcast(messaging.Fleet, messaging.KindLivenessRequest, message)
-	} else {
-		p.network.Multicast(messaging.Fleet, slices.Clone(run.Targets), messaging.KindLivenessRequest, message)
-	}
 }
 
 // askWithoutLog asks the silent declared hosts over connections that wait for neither host's log.
@@ -119,7 +114,7 @@ func (p *poller) askWithoutLog(run *LivenessPoll) {
 		return hasAnswered || run.answers[id.Node] != nil || p.hasEnded(id)
 	})
 	// Successive attempts begin at opposite ends of a long list.
-	if run.attemptCount%2 == 0 {
+	if run.retryCount++; run.retryCount%2 == 0 {
 		slices.Reverse(silent)
 	}
 	for _, id := range silent[:min(len(silent), maxUnsyncedCount)] {
@@ -139,11 +134,6 @@ func (p *poller) handleUnsyncedAnswer(from hostid.Node, message *unsyncedAnswer)
 	return nil
 }
 
-func (p *poller) finishPoll(run *LivenessPoll) {
-	delete(p.polls, run.token)
-	run.Done(run.answers)
-}
-
 func (p *poller) handleRequest(from hostid.Node, message *livenessRequest) error {
 	reply := LivenessAnswer{Token: message.Token, Incarnation: p.self.Incarnation}
 	if message.Freeze != nil {
@@ -160,21 +150,7 @@ func (p *poller) handleRequest(from hostid.Node, message *livenessRequest) error
 }
 
 func (p *poller) handleAnswer(from hostid.Node, message *LivenessAnswer) error {
-	run := p.polls[message.Token]
-	if run == nil {
-		return nil
-	}
-	run.answers[from] = message
-	index, isTarget := slices.BinarySearch(run.Targets, from)
-	if !isTarget {
-		return nil
-	}
-	run.Targets = slices.Delete(run.Targets, index, index+1)
-	if len(run.Targets) == 0 || run.IsSufficient != nil && run.IsSufficient(run.answers.CollectNodes()) {
-		run.timer.Stop()
-		p.finishPoll(run)
-	}
-	return nil
+	return p.queries.HandleAnswer(message.Token, from, message)
 }
 
 // ListRecentVoters returns the nodes that a poll of each epoch needs.

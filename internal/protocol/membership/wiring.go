@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 // New returns a component that is idle until Start.
@@ -56,6 +57,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
 	m.health.suspects = make(map[hostid.Node]*suspect)
 	m.founder.foundings = make(map[string]bool)
+	m.poller.queries = query.NewClient[LivenessAnswer](environment, network, messaging.KindLivenessRequest)
 	m.poller.polls = make(map[uint64]*LivenessPoll)
 	m.resumer.task = p.newTask(m.resumer.broadcastResume)
 	m.admission.retry = m.resumer.newRetry(admissionRetryDelay, m.admission.requestAdmission)

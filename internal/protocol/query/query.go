@@ -1,0 +1,160 @@
+// Package query asks a set of hosts one question, and reports which of them answered
+// by a deadline. It is the only retry loop of the operators' commands and of the
+// liveness polls. It never interprets silence: the caller receives the silent hosts.
+package query
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+)
+
+const (
+	// MaxSpread limits the time over which the answers to one attempt are spread.
+	MaxSpread = 3 * time.Second
+	// minAttemptCount is how often a request is sent before a host counts as silent.
+	minAttemptCount = 3
+	// maxFirstInterval limits the time between the first attempts. Later ones back off.
+	maxFirstInterval = 750 * time.Millisecond
+	// deadlineFactor times Query.Timeout is the deadline of a query whose answers keep arriving.
+	deadlineFactor = 4
+)
+
+// Query describes one question.
+type Query[Answer any] struct {
+	// Targets lists the hosts whose answers the query waits for.
+	Targets []hostid.Node
+	// IsBroadcast sends the first attempt to every host, so that hosts outside Targets answer
+	// too. A broadcast without Targets repeats that, and runs until its timeout.
+	IsBroadcast bool
+	// Timeout ends the query when no new answer has arrived for that long.
+	Timeout time.Duration
+	// SpreadPerHost, times the number of awaited answers, is the spread of an attempt.
+	SpreadPerHost time.Duration
+	// BuildRequest returns the body of one attempt. Each answer must repeat id, and may
+	// be delayed by a random time up to spread.
+	BuildRequest func(id uint64, spread time.Duration) any
+	// HandleAnswer receives a host's answers until it has accepted one. A host
+	// without an accepted answer is asked again.
+	HandleAnswer func(from hostid.Node, answer *Answer) (isAccepted bool, err error)
+	// IsSufficient, if not nil, ends the query before all targets have answered.
+	IsSufficient func(answered paxos.NodeSet) bool
+	// Done is called once, in a later event than Client.Start.
+	Done func(Result)
+}
+
+// Result is the outcome of a query.
+type Result struct {
+	// Answered holds the hosts with an accepted answer, also those outside Query.Targets.
+	Answered paxos.NodeSet
+	// Unanswered lists the other targets, sorted.
+	Unanswered []hostid.Node
+}
+
+// Client runs the queries of one message kind. It may be used only on the event loop.
+type Client[Answer any] struct {
+	environment *env.Environment
+	network     messaging.Network
+	requestKind messaging.Kind
+	running     map[uint64]*execution[Answer]
+}
+
+// execution is the state of one running query.
+type execution[Answer any] struct {
+	Query[Answer]
+	client                *Client[Answer]
+	id                    uint64
+	pending, answered     paxos.NodeSet
+	startedAt, answeredAt time.Duration
+	attemptCount          int
+	task                  *env.Task
+}
+
+// NewClient returns a client that sends requestKind. The caller passes the answers to HandleAnswer.
+func NewClient[Answer any](environment *env.Environment, network messaging.Network, requestKind messaging.Kind) *Client[Answer] {
+	return &Client[Answer]{environment, network, requestKind, map[uint64]*execution[Answer]{}}
+}
+
+// CountRunning returns the number of queries that have not ended.
+func (c *Client[Answer]) CountRunning() int { return len(c.running) }
+
+// Start sends the first attempt of query, and returns its id.
+func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
+	now := c.environment.Now()
+	e := &execution[Answer]{
+		Query: query, client: c, id: c.environment.Random.Uint64(),
+		pending: make(paxos.NodeSet, len(query.Targets)), answered: paxos.NodeSet{}, startedAt: now, answeredAt: now,
+	}
+	for _, node := range query.Targets {
+		e.pending[node] = true
+	}
+	c.running[e.id], e.task = e, env.NewTask(c.environment, e.handleTimer)
+	if len(e.pending) == 0 && !query.IsBroadcast {
+		c.environment.Post(e.finishQuery)
+	} else {
+		e.sendAttempt()
+	}
+	return e.id
+}
+
+// HandleAnswer passes answer to the query id, unless that has ended.
+func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answer) error {
+	e := c.running[id]
+	if e == nil || e.answered[from] {
+		return nil
+	}
+	if isAccepted, err := e.HandleAnswer(from, answer); err != nil || !isAccepted {
+		return err
+	}
+	e.answered[from], e.answeredAt = true, c.environment.Now()
+	delete(e.pending, from)
+	hasAllAnswers := len(e.Targets) > 0 && len(e.pending) == 0
+	if hasAllAnswers || (e.IsSufficient != nil && e.IsSufficient(e.answered)) {
+		e.finishQuery()
+	}
+	return nil
+}
+
+func (e *execution[Answer]) getFirstInterval() time.Duration {
+	return min(e.Timeout/minAttemptCount, maxFirstInterval)
+}
+
+func (e *execution[Answer]) getRemainingTime() time.Duration {
+	return min(e.answeredAt+e.Timeout, e.startedAt+deadlineFactor*e.Timeout) - e.client.environment.Now()
+}
+
+// handleTimer starts no attempt whose answers would have less than half an interval to arrive.
+func (e *execution[Answer]) handleTimer() {
+	if e.attemptCount >= minAttemptCount && e.getRemainingTime() < e.getFirstInterval()/2 {
+		e.finishQuery()
+	} else {
+		e.sendAttempt()
+	}
+}
+
+func (e *execution[Answer]) sendAttempt() {
+	c := e.client
+	e.attemptCount++
+	spread := min(time.Duration(len(e.pending))*e.SpreadPerHost, MaxSpread)
+	backoff := min((c.environment.Now()-e.startedAt)/4, e.getRemainingTime())
+	e.task.Reschedule(spread + max(e.getFirstInterval(), backoff))
+	switch request := e.BuildRequest(e.id, spread); {
+	case e.IsBroadcast && (e.attemptCount == 1 || len(e.Targets) == 0):
+		c.network.Broadcast(messaging.Fleet, c.requestKind, request)
+	case e.attemptCount == 1 && len(e.pending) == 1:
+		c.network.Send(e.Targets[0], c.requestKind, request)
+	default:
+		c.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(e.pending)), c.requestKind, request)
+	}
+}
+
+func (e *execution[Answer]) finishQuery() {
+	e.task.Cancel()
+	delete(e.client.running, e.id)
+	e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending))})
+}
