@@ -63,7 +63,7 @@ type Site struct {
 	OwnedCount       int    `json:"owned_count"`
 	// FreeEstimate comes from the matchmakers. It is a few seconds old, and 0 for an unreachable site.
 	FreeEstimate int `json:"free_estimate"`
-	// IsFreeUnknown means that hosts of the site may run a daemon that reports to no matchmaker.
+	// IsFreeUnknown means that the free counts of most of the site's hosts are missing, as during a split.
 	IsFreeUnknown bool `json:"free_unknown,omitempty"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`

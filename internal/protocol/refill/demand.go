@@ -68,30 +68,30 @@ type shortage struct {
 type demand struct {
 	host   *transfer.Host
 	budget *retryBudget
-	// outlook is the last that a matchmaker has sent.
-	outlook      outlook
+	// sites are the last totals that a matchmaker has sent.
+	sites        siteTotals
 	rates        startRates
 	createdCount uint64
 	observedAt   time.Duration
 }
 
-// observe samples the start rate, and returns the free count.
-func (d *demand) observe() int {
+// sampleRate samples the start rate, and returns the free count.
+func (d *demand) sampleRate() int {
 	counts, now := d.host.Allocator.Counts(), d.host.Now()
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
 	d.createdCount, d.observedAt = counts.Created, now
 	return counts.Free
 }
 
-// estimateMeanFree returns the free addresses per host of the own site. Without an
-// outlook it assumes that the block is three quarters full.
+// estimateMeanFree returns the free addresses per host of the own site. Without
+// totals it assumes that the block is three quarters full.
 func (d *demand) estimateMeanFree() float64 {
-	if len(d.outlook) == 0 {
+	if len(d.sites) == 0 {
 		return float64(d.host.State.Plan().Size()) / float64(d.host.CountMembers()) / 4
 	}
-	own := d.outlook.find(d.host.Member.Self().Domain).computeMeanFree()
-	// A site without space still wants reserves if the others have plenty.
-	return max(own, d.outlook.sum().computeMeanFree()/2)
+	own := d.sites.find(d.host.Member.Self().Domain).computeMeanFree()
+	// A site without space still needs reserves if the others have plenty.
+	return max(own, d.sites.sum().computeMeanFree()/2)
 }
 
 // computeLowWatermark returns the free count below which the host asks for space.
@@ -111,20 +111,20 @@ func (d *demand) computeLowWatermark() int {
 // CountRetained returns the free addresses that only urgent demand can take from the
 // host. The margin keeps a donation from causing the donor's own refill.
 func (d *demand) CountRetained() int {
-	d.observe()
+	d.sampleRate()
 	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
 }
 
 // CountExportable returns the host's share of what its site can give to others
-// without starting to import.
+// without starting to order from them.
 func (d *demand) CountExportable() int {
-	own := d.outlook.find(d.host.Member.Self().Domain)
-	return max(0, int(own.computeMeanFree()-importStopRatio*d.outlook.computeTargetMean(own)))
+	own := d.sites.find(d.host.Member.Self().Domain)
+	return max(0, int(own.computeMeanFree()-rebalanceStopRatio*d.sites.computeTargetMean(own)))
 }
 
 // IsScarce reports whether the own site is over 90% full, or its state is unknown.
 func (d *demand) IsScarce() bool {
-	own := d.outlook.find(d.host.Member.Self().Domain)
+	own := d.sites.find(d.host.Member.Self().Domain)
 	return 9*own.FreeCount <= own.HeldCount
 }
 
@@ -139,7 +139,7 @@ func (d *demand) computeExtraCount() int {
 }
 
 func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
-	freeCount := d.observe()
+	freeCount := d.sampleRate()
 	lowWatermark := d.computeLowWatermark()
 	urgentWatermark := min(d.rates.predictCount(urgentLeadTime), lowWatermark/2)
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {

@@ -41,8 +41,7 @@ func (d *donor) buildOffer(domain hostid.Domain) offer {
 	if !d.host.IsOwnDomain(domain) && !d.sender.CanExport() {
 		current = current.stripOffer()
 	}
-	available := uint32(current.AvailableCount)
-	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.SpareCount), ReadyCount: available, FreeCount: available}
+	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.SpareCount), AvailableCount: uint32(current.AvailableCount)}
 }
 
 // fillOrder settles all of received, with as many addresses as the host can give.
@@ -92,7 +91,7 @@ func (d *donor) handleSpaceRequest(from hostid.Node, request *spaceRequest) erro
 		}
 		d.host.Network.Send(from, messaging.KindSpaceReply, spaceReply{ID: request.ID, Records: answer.Grant.Records, Delays: answer.Grant.Delays, Remaining: remaining})
 	}
-	if request.Count == 0 || request.IsBalancing {
+	if request.Count == 0 {
 		reply(result{})
 		return nil
 	}

@@ -64,17 +64,17 @@ func (i inventory) isCloseTo(other inventory) bool {
 		isClose(i.ReadyCount, other.ReadyCount) && isClose(i.MaxSpareCount, other.MaxSpareCount)
 }
 
-// outlook holds one inventory for each domain that a matchmaker reaches.
-type outlook []inventory
+// siteTotals holds one inventory for each domain that a matchmaker reaches.
+type siteTotals []inventory
 
-func (o outlook) find(domain hostid.Domain) inventory {
+func (o siteTotals) find(domain hostid.Domain) inventory {
 	if index := slices.IndexFunc(o, func(site inventory) bool { return site.Domain == domain }); index >= 0 {
 		return o[index]
 	}
 	return inventory{}
 }
 
-func (o outlook) sum() (total inventory) {
+func (o siteTotals) sum() (total inventory) {
 	for _, site := range o {
 		total = total.add(site)
 	}
@@ -84,7 +84,7 @@ func (o outlook) sum() (total inventory) {
 // computeTargetMean returns the fair number of free addresses per host of site. A
 // site's weight is its addresses in use plus a quarter of an even share for each
 // host, so hosts decide in an empty block and demand in a full one.
-func (o outlook) computeTargetMean(site inventory) float64 {
+func (o siteTotals) computeTargetMean(site inventory) float64 {
 	fleet := o.sum()
 	computeWeight := func(part inventory) float64 {
 		return float64(part.HeldCount)/float64(max(part.HostCount, 1)) + float64(fleet.HeldCount+fleet.FreeCount)/float64(4*max(fleet.HostCount, 1))

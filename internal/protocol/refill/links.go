@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -24,7 +23,7 @@ const (
 	linkHealthy linkState = iota
 	// linkSilent means that an order has timed out, and no message has followed.
 	linkSilent
-	// linkFailed means that the matchmaker is unreachable, or its release has no matchmaking.
+	// linkFailed means that the matchmaker is unreachable.
 	linkFailed
 )
 
@@ -51,8 +50,8 @@ func newMatchmakerLinks(host *transfer.Host, self hostid.Node, buildInventory fu
 
 // canMatchWith reports whether the host can exchange orders with node without a dial.
 func canMatchWith(host *transfer.Host, self, node hostid.Node) bool {
-	peer, isLinked := host.Network.FindLinkedPeer(node)
-	return node == self || isLinked && peer.Supports(replica.Version2)
+	_, isLinked := host.Network.FindLinkedPeer(node)
+	return node == self || isLinked
 }
 
 func (l *matchmakerLinks) sendReport(node hostid.Node, current inventory) {
@@ -82,9 +81,6 @@ func (l *matchmakerLinks) selectLinks() {
 	for index, node := range l.election.matchmakers {
 		if usableCount >= linkCount && hasHealthy {
 			break
-		}
-		if peer, isLinked := l.host.Network.FindLinkedPeer(node); isLinked && !peer.Supports(replica.Version2) {
-			l.states[node] = linkFailed
 		}
 		if l.states[node] != linkFailed {
 			usableCount++

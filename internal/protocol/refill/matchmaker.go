@@ -13,8 +13,8 @@ const (
 	maxPartCount = 8
 	// minReadyMean is the ready addresses per host from which they are looked for first.
 	minReadyMean = 4
-	// parkTime is how long an urgent order without a source waits for one.
-	parkTime = 400 * time.Millisecond
+	// orderQueueTimeout is how long an urgent order without a source waits for one.
+	orderQueueTimeout = 400 * time.Millisecond
 )
 
 // matchmaker splits orders among the sources that report to it. Every host is one,
@@ -25,12 +25,12 @@ type matchmaker struct {
 	sources  *sourceTables
 	exchange *totalsExchange
 	exporter *exporter
-	importer *importer
-	// parked holds at most one order per recipient, oldest first.
-	parked []parkedOrder
+	balancer *balancer
+	// queue holds at most one order per recipient, oldest first.
+	queue []queuedOrder
 }
 
-type parkedOrder struct {
+type queuedOrder struct {
 	order
 	reply     func(result)
 	expiresAt time.Duration
@@ -40,13 +40,13 @@ func newMatchmaker(host *transfer.Host, self hostid.Node, sender *transfer.Sende
 	m := &matchmaker{host: host, calls: calls, sources: newSourceTables(host)}
 	m.exchange = newTotalsExchange(host, self, m.sources, sender.CanExport)
 	m.exporter = &exporter{host: host, sender: sender, local: local, match: m.matchOrder}
-	m.importer = newImporter(host, sender, m.sources, m.forwardOrder)
+	m.balancer = newBalancer(host, sender, m.sources, m.forwardOrder)
 	return m
 }
 
 func (m *matchmaker) setElection(current election) {
 	m.exchange.setElection(current)
-	m.importer.election = current
+	m.balancer.election = current
 }
 
 func (m *matchmaker) handleLinkChange(node hostid.Node) {
@@ -55,10 +55,10 @@ func (m *matchmaker) handleLinkChange(node hostid.Node) {
 
 func (m *matchmaker) storeInventory(described scope, from hostid.Node, current inventory) {
 	if m.exchange.store(described, from, current) {
-		m.importer.schedule()
+		m.balancer.schedule()
 	}
 	if current.AvailableCount > 0 {
-		m.matchParked()
+		m.matchQueuedOrders()
 	}
 	m.exchange.publish()
 }
@@ -70,7 +70,7 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 	case scopeSite:
 		m.exporter.fillOrder(received, m.exchange.site.attachInventory(reply))
 	default:
-		m.parkOrder(m.matchAndAnswer(received, reply), reply)
+		m.queueOrder(m.matchAndAnswer(received, reply), reply)
 	}
 	m.exchange.publish()
 }
@@ -139,28 +139,28 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 	})
 }
 
-// parkOrder replaces the recipient's parked order with the urgent part of rest.
-func (m *matchmaker) parkOrder(rest order, reply func(result)) {
+// queueOrder replaces the recipient's queued order with the urgent part of rest.
+func (m *matchmaker) queueOrder(rest order, reply func(result)) {
 	now := m.host.Now()
-	m.parked = slices.DeleteFunc(m.parked, func(parked parkedOrder) bool { return parked.expiresAt <= now })
+	m.queue = slices.DeleteFunc(m.queue, func(queued queuedOrder) bool { return queued.expiresAt <= now })
 	rest.Count = rest.UrgentCount
-	added := parkedOrder{rest, reply, now + parkTime}
-	if index := slices.IndexFunc(m.parked, func(parked parkedOrder) bool { return parked.Recipient.ID == rest.Recipient.ID }); index >= 0 {
-		m.parked[index] = added
+	added := queuedOrder{rest, reply, now + orderQueueTimeout}
+	if index := slices.IndexFunc(m.queue, func(queued queuedOrder) bool { return queued.Recipient.ID == rest.Recipient.ID }); index >= 0 {
+		m.queue[index] = added
 	} else if rest.Count > 0 {
-		m.parked = append(m.parked, added)
+		m.queue = append(m.queue, added)
 	}
 }
 
-func (m *matchmaker) matchParked() {
+func (m *matchmaker) matchQueuedOrders() {
 	now := m.host.Now()
-	for len(m.parked) > 0 {
-		if oldest := m.parked[0]; oldest.Count > 0 && now < oldest.expiresAt {
+	for len(m.queue) > 0 {
+		if oldest := m.queue[0]; oldest.Count > 0 && now < oldest.expiresAt {
 			if rest, _ := m.matchOrder(oldest.order, oldest.reply); rest.Count == oldest.Count {
 				return
 			}
-			m.host.Counters.Increment("refill.parked_orders_matched")
+			m.host.Counters.Increment("refill.queued_orders_matched")
 		}
-		m.parked = m.parked[1:]
+		m.queue = m.queue[1:]
 	}
 }

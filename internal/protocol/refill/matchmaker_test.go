@@ -16,7 +16,7 @@ import (
 func startWithMatchmakers(t *testing.T, cidr string, siteSizes ...int) (cluster *simulator.Cluster, matchmakers, others []*simulator.Host) {
 	cluster = refilltest.NewCluster(t, cidr, siteSizes...)
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.Type == "outlook" && message.From.Config.Site == "a" && !slices.Contains(matchmakers, message.From) {
+		if message.Type == "siteTotals" && message.From.Config.Site == "a" && !slices.Contains(matchmakers, message.From) {
 			matchmakers = append(matchmakers, message.From)
 		}
 		message.Deliver()

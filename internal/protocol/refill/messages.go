@@ -68,18 +68,14 @@ type result struct {
 	Inventory inventory `cbor:"7,keyasint,omitzero"`
 }
 
-// spaceRequest asks a donor directly. Every release understands it and the following messages.
+// spaceRequest asks a donor directly.
 type spaceRequest struct {
 	ID        uint32              `cbor:"1,keyasint,omitempty"`
 	Recipient ownership.Recipient `cbor:"2,keyasint"`
 	// Count is the most addresses to grant. 0 asks only for the donor's offer.
 	Count       uint32 `cbor:"3,keyasint,omitempty"`
 	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
-	// AcceptsDelayed lets a donor of the first release grant addresses in their reuse delay.
-	AcceptsDelayed bool `cbor:"5,keyasint,omitempty"`
-	// IsBalancing marks the imports of the first release. It takes the hosts of later
-	// ones to be empty, so they refuse these.
-	IsBalancing bool `cbor:"6,keyasint,omitempty"`
+	// Earlier releases used keys 5 and 6.
 }
 
 // spaceReply answers a spaceRequest. Without Records it is a refusal.
@@ -87,9 +83,7 @@ type spaceReply struct {
 	ID      uint32       `cbor:"1,keyasint,omitempty"`
 	Records ring.Records `cbor:"2,keyasint,omitempty"`
 	// Remaining is what the donor could still give to the requester.
-	Remaining offer `cbor:"3,keyasint"`
-	// Referrals are the other donors that a host of the first release knows.
-	Referrals []offer           `cbor:"4,keyasint,omitempty"`
+	Remaining offer             `cbor:"3,keyasint"`
 	Delays    []allocator.Delay `cbor:"5,keyasint,omitempty"`
 }
 
@@ -98,19 +92,19 @@ type offer struct {
 	_      struct{} `cbor:",toarray"`
 	Domain hostid.Domain
 	Node   hostid.Node
-	// SpareCount excludes the host's reserve. ReadyCount is what urgent demand can
-	// take at once, and FreeCount what it can take with AcceptsDelayed.
-	SpareCount, ReadyCount, FreeCount uint32
+	// SpareCount excludes the host's reserve. AvailableCount is what urgent demand can take.
+	// Unused keeps the length of the array.
+	SpareCount, Unused, AvailableCount uint32
 }
 
-// want is flooded by a host that matchmaking has not helped.
-type want struct {
+// query is flooded by a host that matchmaking has not helped.
+type query struct {
 	Domain hostid.Domain `cbor:"1,keyasint,omitempty"`
 	// SamplingPeriod n asks a random one in n hosts to offer. 0 asks all.
 	SamplingPeriod uint32 `cbor:"2,keyasint,omitempty"`
 }
 
-// offerList is flooded by the sender of a want, for the hosts that have suppressed theirs.
+// offerList is flooded by the sender of a query, for the hosts that have suppressed theirs.
 type offerList struct {
 	Offers []offer `cbor:"1,keyasint,omitempty"`
 }
@@ -119,9 +113,9 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 	router := messageRouter{r.host.Network, self, r.Timeouts}
 	registerHandler(router, messaging.KindSpaceRequest, r.donor.handleSpaceRequest)
 	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.search.handleSpaceReply)
-	registerHandler(router, messaging.KindSearch, r.search.wants.handleWant)
-	registerHandler(router, messaging.KindOffer, r.search.wants.handleOffer)
-	registerHandler(router, messaging.KindOfferList, r.search.wants.handleOfferList)
+	registerHandler(router, messaging.KindSearch, r.search.flood.handleQuery)
+	registerHandler(router, messaging.KindOffer, r.search.flood.handleOffer)
+	registerHandler(router, messaging.KindOfferList, r.search.flood.handleOfferList)
 	registerHandler(router, messaging.KindInventoryReport, func(from hostid.Node, received *report) error {
 		if received.Scope >= scopeFleet {
 			return fmt.Errorf("refill: a report has scope %d", received.Scope)
@@ -132,10 +126,10 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 		}
 		return err
 	})
-	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *outlook) error {
+	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *siteTotals) error {
 		err := checkInventories(*received...)
 		if err == nil {
-			r.demand.outlook = *received
+			r.demand.sites = *received
 			r.links.setState(from, linkHealthy)
 			r.retryRequests()
 		}

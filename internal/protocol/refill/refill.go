@@ -6,7 +6,7 @@
 // matchmakers (links.go). When it runs low (demand.go), it sends one of them an
 // order (requester.go). The matchmaker splits the order among donors and other
 // matchmakers (matchmaker.go, sources.go), and trades with other sites
-// (exporter.go, importer.go). A donor chooses the addresses (donor.go, spans.go).
+// (exporter.go, balancer.go). A donor chooses the addresses (donor.go, spans.go).
 // If matchmaking fails, the host finds donors itself (search.go).
 //
 // Every timer follows from an event, so an idle host has none.
@@ -90,13 +90,14 @@ func (r *Refill) Enqueue(request Request) {
 // EstimateFreeCount returns about how many free addresses the hosts of domain have.
 // It is 0 while the host's matchmakers do not reach domain.
 func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
-	return int(math.Round(r.demand.outlook.find(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
+	return int(math.Round(r.demand.sites.find(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
 }
 
-// MayLackReports reports whether EstimateFreeCount may omit hosts of domain that run
-// a daemon of replica.Version1.
+// MayLackReports reports whether EstimateFreeCount rests on the reports of fewer than
+// half of the hosts of domain, as during a split.
 func (r *Refill) MayLackReports(domain hostid.Domain) bool {
-	return r.host.State.Version() == replica.Version1 && r.demand.outlook.find(domain).HostCount < len(r.host.ListActiveNodes(domain))
+	// The totals count each host linkCount times.
+	return r.demand.sites.find(domain).HostCount < len(r.host.ListActiveNodes(domain))
 }
 
 // scheduleUpdate runs update after the events that are already queued, so that a
@@ -158,6 +159,6 @@ func (r *Refill) handleUnreachable(node hostid.Node) { r.links.handleUnreachable
 
 // retryRequests follows an event that may have made space available.
 func (r *Refill) retryRequests() {
-	r.requester.resume()
+	r.requester.resumeOrders()
 	r.scheduleUpdate()
 }

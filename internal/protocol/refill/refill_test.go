@@ -88,7 +88,7 @@ func TestFindsTheOnlyReachableDonorJustAfterACut(t *testing.T) {
 	}
 }
 
-func TestWantFindsSpaceThatNoMatchmakerKnows(t *testing.T) {
+func TestFloodedQueryFindsSpaceThatNoMatchmakerKnows(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 10, 10)
 	holder := cluster.Hosts[19]
 	cluster.RequireFullAllocation(holder)
@@ -98,7 +98,7 @@ func TestWantFindsSpaceThatNoMatchmakerKnows(t *testing.T) {
 		holder.Release(id)
 	}
 	cluster.RunFor(time.Minute)
-	initialWantCount := cluster.SumCounters()["refill.wants_sent"]
+	initialQueryCount := cluster.SumCounters()["refill.queries_flooded"]
 	var calls []*simulator.Call[block.Offset]
 	for _, host := range cluster.Hosts[:15] {
 		calls = append(calls, host.AllocateNext())
@@ -107,7 +107,7 @@ func TestWantFindsSpaceThatNoMatchmakerKnows(t *testing.T) {
 	for _, call := range calls {
 		require.NoError(t, call.Wait().Err)
 	}
-	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["refill.wants_sent"]-initialWantCount, "15 hosts must share their wants")
+	require.Contains(t, []uint64{1, 2, 3}, cluster.SumCounters()["refill.queries_flooded"]-initialQueryCount, "15 hosts must share their queries")
 }
 
 func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {

@@ -31,8 +31,8 @@ type pendingOrder struct {
 	// exportCount is the part of pendingCount that comes from another site.
 	pendingCount, exportCount      int
 	isUrgent, isAnswered, hasGrant bool
-	// isParked means that the matchmaker had no source, and sends a result if it finds one.
-	isParked bool
+	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
+	isQueued bool
 }
 
 // requester orders what the host lacks, and orders again after a timeout.
@@ -56,7 +56,7 @@ type requester struct {
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
 	// orders to a matchmaker.
 	retryAt, urgentRetryAt time.Duration
-	// needsEvent suspends the orders that are not urgent until resume, or a change of lastFreeCount.
+	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
 	needsEvent    bool
 	lastFreeCount int
 }
@@ -66,8 +66,8 @@ func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable
 	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress}
 }
 
-// resume follows an event that may have made space available.
-func (r *requester) resume() { r.needsEvent = false }
+// resumeOrders follows an event that may have made space available.
+func (r *requester) resumeOrders() { r.needsEvent = false }
 
 func (r *requester) postponeReserve() {
 	r.retryAt, r.needsEvent = r.host.Now()+r.host.AddJitter(reserveRetryDelay), false
@@ -79,7 +79,7 @@ func (r *requester) requestSpace(need shortage) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
-		r.resume()
+		r.resumeOrders()
 	}
 	r.expireOrders()
 	nextAt := distantFuture
@@ -140,7 +140,9 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 			r.search.sendRequest(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
 			return distantFuture
 		}
-		r.search.probeNeighbors(isHealthy)
+	}
+	if !isHealthy {
+		r.search.probeNeighbors()
 	}
 	if isUrgent && now < r.urgentRetryAt {
 		return r.urgentRetryAt
@@ -196,7 +198,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
 		r.isMatchmakingFailing = r.isMatchmakingFailing && pending.matchmaker == 0
-		if !pending.isParked {
+		if !pending.isQueued {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}
 	}
@@ -208,11 +210,11 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 		if r.endOrder(pending); !pending.hasGrant {
 			r.delayRetry(pending.isUrgent, answer.IsExhausted)
 		}
-	case pending.isParked:
-		// The matchmaker has tried the parked order, and no longer holds it.
+	case pending.isQueued:
+		// The matchmaker has tried the queued order, and no longer holds it.
 		r.urgentRetryAt = 0
 	}
-	pending.isParked = pending.isParked || answer.IsExhausted
+	pending.isQueued = pending.isQueued || answer.IsExhausted
 	r.handleProgress()
 	return nil
 }
@@ -239,11 +241,11 @@ func (r *requester) endOrder(ended *pendingOrder) {
 func (r *requester) delayRetry(wasUrgent, isExhausted bool) {
 	now := r.host.Now()
 	delay := r.host.AddJitter(time.Millisecond<<min(r.failureCount-1, maxFailureCount) - time.Millisecond)
-	r.retryAt, r.urgentRetryAt = max(r.retryAt, now+4*delay), max(r.urgentRetryAt, now+min(delay, parkTime/8))
+	r.retryAt, r.urgentRetryAt = max(r.retryAt, now+4*delay), max(r.urgentRetryAt, now+min(delay, orderQueueTimeout/8))
 	if isExhausted && wasUrgent {
-		r.urgentRetryAt = now + parkTime*3/4
+		r.urgentRetryAt = now + orderQueueTimeout*3/4
 	}
-	if isExhausted && !r.search.hasFirstReleaseNeighbor() {
+	if isExhausted {
 		r.awaitEvent()
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -24,15 +23,14 @@ const (
 )
 
 // search finds the donors that no matchmaker of the host knows: those on a small
-// side of a cut, those whose matchmakers are paused, and those of the first
-// release. It asks the overlay neighbors, then floods a want, and dials members
-// if it hears from nobody.
+// side of a cut, and those whose matchmakers are paused. It asks the overlay
+// neighbors, then floods a query, and dials members if it hears from nobody.
 type search struct {
 	host     *transfer.Host
 	self     hostid.Node
 	calls    *callTable
 	timeouts *Timeouts
-	wants    *wantFlood
+	flood    *searchFlood
 	// handleOffer runs after an offer has been stored.
 	handleOffer func()
 
@@ -50,13 +48,13 @@ type storedOffer struct {
 
 func newSearch(host *transfer.Host, self hostid.Node, calls *callTable, timeouts *Timeouts, local *donor, handleOffer func()) *search {
 	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, neighborsProbedAt: distantPast, membersProbedAt: distantPast}
-	s.wants = newWantFlood(host, self, local, s.storeOffer)
+	s.flood = newSearchFlood(host, self, local, s.storeOffer)
 	return s
 }
 
 func (s *search) storeOffer(received offer) {
 	s.offers = slices.DeleteFunc(s.offers, func(stored storedOffer) bool { return stored.Node == received.Node })
-	if received.FreeCount > 0 && received.Node != s.self {
+	if received.AvailableCount > 0 && received.Node != s.self {
 		s.offers = append(s.offers[max(0, len(s.offers)+1-maxOfferCount):], storedOffer{received, s.host.Now() + offerLifetime})
 		s.handleOffer()
 	}
@@ -68,7 +66,7 @@ func (s *search) takeOffer(isUrgent bool) (selected offer, found bool) {
 	for _, stored := range s.offers {
 		weight := int(stored.SpareCount)
 		if isUrgent {
-			weight = weight*ownDomainWeight + int(stored.FreeCount)
+			weight = weight*ownDomainWeight + int(stored.AvailableCount)
 		}
 		if s.host.IsOwnDomain(stored.Domain) {
 			weight *= ownDomainWeight
@@ -91,40 +89,28 @@ func (s *search) sendRequest(node hostid.Node, requested order, handle func(resu
 		return handle(answer)
 	})
 	s.host.Network.Send(node, messaging.KindSpaceRequest, spaceRequest{
-		ID: id, Recipient: requested.Recipient, Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount), AcceptsDelayed: true,
+		ID: id, Recipient: requested.Recipient, Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount),
 	})
 }
 
 func (s *search) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
-	if err := cmp.Or(transfer.CheckSender(from, reply.Remaining.Node), transfer.CheckLength("referrals", len(reply.Referrals), maxOfferListLength),
-		reply.Records.Validate(s.host.State.Plan().Size())); err != nil {
+	if err := cmp.Or(transfer.CheckSender(from, reply.Remaining.Node), reply.Records.Validate(s.host.State.Plan().Size())); err != nil {
 		return err
 	}
 	// An empty reply must not end the search for the other hosts on this side of a cut.
-	if len(reply.Records) > 0 || reply.Remaining.FreeCount > 0 {
+	if len(reply.Records) > 0 || reply.Remaining.AvailableCount > 0 {
 		s.timeouts.RecordContact()
 	}
-	for _, received := range append(reply.Referrals, reply.Remaining) {
-		s.storeOffer(received)
-	}
+	s.storeOffer(reply.Remaining)
 	return s.calls.handleResult(from, result{ID: reply.ID, Donor: from, Grant: transfer.Grant{Records: reply.Records, Delays: reply.Delays}})
 }
 
-func isFirstRelease(peer messaging.Peer) bool { return !peer.Supports(replica.Version2) }
-
-func (s *search) hasFirstReleaseNeighbor() bool {
-	return slices.ContainsFunc(s.host.Network.Neighbors(), isFirstRelease)
-}
-
 // probeNeighbors asks the overlay neighbors for their offers, which needs no dial.
-// With hasMatchmaker it asks only those that report to none.
-func (s *search) probeNeighbors(hasMatchmaker bool) {
+func (s *search) probeNeighbors() {
 	if now := s.host.Now(); now-s.neighborsProbedAt >= probeInterval {
 		s.neighborsProbedAt = now
 		for _, peer := range s.host.Network.Neighbors() {
-			if !hasMatchmaker || isFirstRelease(peer) {
-				s.sendProbe(peer.Node)
-			}
+			s.sendProbe(peer.Node)
 		}
 	}
 }
@@ -140,7 +126,7 @@ func (s *search) sendProbe(node hostid.Node) {
 func (s *search) searchFleet(longestWait time.Duration) time.Duration {
 	now := s.host.Now()
 	// Just after a cut, the overlay has not yet found the hosts on this side of it.
-	silence := min(longestWait, now-s.timeouts.contactAt-parkTime)
+	silence := min(longestWait, now-s.timeouts.contactAt-orderQueueTimeout)
 	if s.timeouts.contactAt < now-longestWait {
 		silence = longestWait
 	}
@@ -148,7 +134,7 @@ func (s *search) searchFleet(longestWait time.Duration) time.Duration {
 		s.membersProbedAt = now
 		s.probeMembers(min(1<<min(silence/probeInterval-1, 8), maxDialedProbeCount))
 	}
-	return min(now+probeInterval, s.wants.sendIfDue(longestWait))
+	return min(now+probeInterval, s.flood.sendIfDue(longestWait))
 }
 
 func (s *search) probeMembers(count int) {

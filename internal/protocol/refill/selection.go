@@ -27,9 +27,9 @@ func (t *sourceTables) getTable(described scope) *sourceTable {
 
 func (t *sourceTables) sumSite() inventory { return t.hosts.sum().add(t.groups.sum()) }
 
-// buildOutlook takes each other site's inventory from its counterpart that knows the most hosts.
-func (t *sourceTables) buildOutlook() outlook {
-	sites := outlook{t.sumSite().stripOffer()}
+// buildSiteTotals takes each other site's inventory from its counterpart that knows the most hosts.
+func (t *sourceTables) buildSiteTotals() siteTotals {
+	sites := siteTotals{t.sumSite().stripOffer()}
 	for _, known := range t.sites.sources {
 		sites = append(sites, known.stripOffer())
 	}
@@ -55,7 +55,7 @@ func (t *sourceTables) selectSource(requested order) (*source, int) {
 			return 0
 		})
 		if selected == nil && requested.Scope > scopeGroup {
-			selected = t.groups.draw(countUsable)
+			selected = t.groups.drawSource(countUsable)
 		}
 		if selected == nil {
 			return nil, 0
@@ -100,7 +100,7 @@ func (t *sourceTables) selectSite(requested order, own inventory) (*source, int)
 		return 0
 	}
 	if requested.Scope == scopeFleet {
-		if selected := t.sites.draw(countUsable); selected != nil {
+		if selected := t.sites.drawSource(countUsable); selected != nil {
 			return selected, countUsable(selected.inventory)
 		}
 	}

@@ -82,8 +82,8 @@ func (t *sourceTable) selectBest(excluded hostid.Node, computeScore func(invento
 	return selected
 }
 
-// draw returns a source with a probability proportional to its weight, or nil.
-func (t *sourceTable) draw(computeWeight func(inventory) int) (selected *source) {
+// drawSource returns a source with a probability proportional to its weight, or nil.
+func (t *sourceTable) drawSource(computeWeight func(inventory) int) (selected *source) {
 	totalWeight, now := 0, t.host.Now()
 	for _, known := range t.sources {
 		if weight := computeWeight(t.getInventory(known, now)); weight > 0 {

@@ -12,19 +12,19 @@ import (
 const (
 	groupInterval = 50 * time.Millisecond
 	// siteInterval is longer, because each site total crosses the links between sites many times.
-	siteInterval    = 150 * time.Millisecond
-	outlookInterval = 200 * time.Millisecond
+	siteInterval       = 150 * time.Millisecond
+	siteTotalsInterval = 200 * time.Millisecond
 )
 
 // totalsExchange keeps a matchmaker's tables current, and sends their sums on: the
 // group's to the site's other matchmakers, the site's to other sites, and the
-// outlook to the hosts.
+// totals of all sites to the hosts.
 type totalsExchange struct {
-	host                  *transfer.Host
-	self                  hostid.Node
-	sources               *sourceTables
-	election              election
-	group, site, outlooks *publisher
+	host               *transfer.Host
+	self               hostid.Node
+	sources            *sourceTables
+	election           election
+	group, site, fleet *publisher
 }
 
 func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
@@ -37,9 +37,9 @@ func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTab
 		}
 		return []inventory{sources.sumSite()}
 	}, func(current []inventory) { e.sendTotals(scopeSite, current[0], e.listRecipients(scopeSite)...) })
-	e.outlooks = newPublisher(host, outlookInterval, func() []inventory { return sources.buildOutlook() }, func(current []inventory) {
+	e.fleet = newPublisher(host, siteTotalsInterval, func() []inventory { return sources.buildSiteTotals() }, func(current []inventory) {
 		for _, known := range sources.hosts.sources {
-			host.Network.Send(known.node, messaging.KindSpaceTotals, outlook(current))
+			host.Network.Send(known.node, messaging.KindSpaceTotals, siteTotals(current))
 		}
 	})
 	return e
@@ -85,7 +85,7 @@ func (e *totalsExchange) sendInitialSum(described scope, node hostid.Node) {
 	case scopeSite:
 		e.sendTotals(scopeSite, e.site.buildForOne()[0], node)
 	default:
-		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildOutlook())
+		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildSiteTotals())
 	}
 }
 
@@ -137,5 +137,5 @@ func (e *totalsExchange) handleLinkChange(node hostid.Node) {
 func (e *totalsExchange) publish() {
 	e.group.publish()
 	e.site.publish()
-	e.outlooks.publish()
+	e.fleet.publish()
 }

@@ -1,0 +1,88 @@
+package refill
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// A site starts to order from other sites below rebalanceStartRatio of its target, and stops at rebalanceStopRatio.
+	rebalanceStartRatio = 0.75
+	rebalanceStopRatio  = 0.9
+	rebalanceInterval   = 250 * time.Millisecond
+	// An order covers the matchmaker's share of the deficit divided by rebalanceDivisor,
+	// but at least minRebalanceCount of that share.
+	rebalanceDivisor  = 4
+	minRebalanceCount = 8
+)
+
+// balancer moves space to a site ahead of its demand. Each matchmaker fetches its
+// share to its own host, which then donates it.
+type balancer struct {
+	host     *transfer.Host
+	sender   *transfer.Sender
+	sources  *sourceTables
+	forward  func(*source, order, func(result) error)
+	election election
+	task     *env.Task
+	isActive bool
+	// busyUntil is when the order in flight, if any, times out.
+	busyUntil time.Duration
+}
+
+func newBalancer(host *transfer.Host, sender *transfer.Sender, sources *sourceTables, forward func(*source, order, func(result) error)) *balancer {
+	b := &balancer{host: host, sender: sender, sources: sources, forward: forward}
+	b.task = env.NewTask(host, b.rebalanceSpace)
+	return b
+}
+
+// schedule must follow every change of a free count.
+func (b *balancer) schedule() {
+	if b.election.isElected && len(b.sources.sites.sources) > 0 && !b.task.IsScheduled() {
+		b.task.Reschedule(b.host.AddJitter(rebalanceInterval))
+	}
+}
+
+func (b *balancer) rebalanceSpace() {
+	if b.host.Now() < b.busyUntil {
+		b.schedule()
+		return
+	}
+	sites := b.sources.buildSiteTotals()
+	own, ratio := sites.find(b.election.domain), rebalanceStartRatio
+	if b.isActive {
+		ratio = rebalanceStopRatio
+	}
+	target := sites.computeTargetMean(own)
+	// A matchmaker that knows few of its site's hosts cannot judge the site.
+	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= b.election.hostCount && b.sender.CanRequest()
+	if !b.isActive || !b.election.isElected {
+		return
+	}
+	countSurplus := func(site inventory) int {
+		return min(site.SpareCount, int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
+	}
+	selected := b.sources.sites.drawSource(countSurplus)
+	if selected == nil {
+		return
+	}
+	share := min(int((target-own.computeMeanFree())*float64(b.election.hostCount)), countSurplus(selected.inventory)) / len(b.election.matchmakers)
+	if share >= minRebalanceCount/2 {
+		b.sendOrder(selected, max(share/rebalanceDivisor, min(share, minRebalanceCount)))
+	}
+}
+
+func (b *balancer) sendOrder(selected *source, count int) {
+	b.host.Counters.Increment("refill.rebalancing_orders_sent")
+	b.busyUntil = b.host.Now() + callLifetime/2
+	self, _ := b.host.Owner.DescribeSelf()
+	pendingCount := count
+	b.forward(selected, order{Recipient: self, Count: count}, func(answer result) error {
+		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
+			b.busyUntil = 0
+		}
+		return b.sender.Receive(answer.Donor, answer.Grant)
+	})
+}
