@@ -19,6 +19,8 @@ const (
 	// demand waits for an event, and for at least idleRetryDelay.
 	maxFailureCount = 8
 	idleRetryDelay  = 2 * time.Second
+	// maxHalvingCount limits how often failures halve the optional part of an order.
+	maxHalvingCount = 3
 	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
 	reserveRetryDelay = 10 * time.Second
 )
@@ -116,7 +118,8 @@ func (r *requester) sizeOrder(need shortage) order {
 		sized.UrgentCount = urgentCount + need.extraUrgentCount
 	}
 	if sized.Count = sized.UrgentCount; missingCount > 0 {
-		sized.Count = max(sized.Count, missingCount+need.extraCount)
+		// The orders that have timed out may still be filled, so each retry asks for less.
+		sized.Count = max(sized.Count, missingCount+need.extraCount>>min(r.failureCount, maxHalvingCount))
 	}
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
 	return sized
