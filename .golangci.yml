@@ -61,7 +61,7 @@ linters:
           deny:
             - {pkg: ringlet/internal/cli, desc: a higher layer}
         shipped:
-          files: ["**/internal/**", "**/cmd/ringlet/**", "**/cmd/ringlet-ipam/**", "**/cmd/ringlet-kubernetes/**", "!**/internal/testing/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "**/cmd/ringlet/**", "**/cmd/ringlet-ipam/**", "**/cmd/ringlet-veth/**", "**/cmd/ringlet-kubernetes/**", "!**/internal/testing/**", "!**/*test/*.go", "!$test"]
           deny:
             - {pkg: ringlet/internal/testing, desc: no test code ships}
   exclusions:

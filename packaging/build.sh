@@ -15,10 +15,12 @@ chmod 755 "$root"
 
 export CGO_ENABLED=0
 go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/usr/bin/ringlet" ./cmd/ringlet
-go build -trimpath -ldflags -s -o "$root/opt/cni/bin/ringlet-ipam" ./cmd/ringlet-ipam
-# Debian's containerd looks for plugins in /usr/lib/cni.
 mkdir -p "$root/usr/lib/cni"
-ln -s ../../../opt/cni/bin/ringlet-ipam "$root/usr/lib/cni/ringlet-ipam"
+for plugin in ringlet-veth ringlet-ipam; do
+	go build -trimpath -ldflags -s -o "$root/opt/cni/bin/$plugin" "./cmd/$plugin"
+	# Debian's containerd looks for plugins in /usr/lib/cni.
+	ln -s "../../../opt/cni/bin/$plugin" "$root/usr/lib/cni/$plugin"
+done
 
 write_completion() {
 	mkdir -p "$(dirname "$root/usr/share/$2")"

@@ -8,5 +8,5 @@ import (
 )
 
 func main() {
-	os.Exit(plugin.Run(os.Getenv, os.Stdin, os.Stdout))
+	os.Exit(plugin.RunIPAM(os.Getenv, os.Stdin, os.Stdout))
 }

@@ -14,13 +14,13 @@ import (
 // pluginDirectory holds the CNI plugins in an isolated test.
 const pluginDirectory = "/opt/cni/bin"
 
-// pluginCall is one execution of a CNI plugin for the interface eth0.
+// pluginCall is one execution of a CNI plugin.
 type pluginCall struct {
 	command, containerID, namespacePath, arguments string
 	// mainPlugin is empty to execute ringlet-ipam directly.
 	mainPlugin string
-	// network defaults to pods, and version to 1.0.0.
-	network, version string
+	// network defaults to pods, version to 1.0.0, and interfaceName to eth0.
+	network, version, interfaceName string
 	// fields holds more members of the configuration, each followed by a comma.
 	fields string
 	// ipamField defaults to the member that selects ringlet-ipam.
@@ -38,17 +38,25 @@ func (h *host) formatIPAMField() string {
 	return fmt.Sprintf(`"ipam": {"type": "ringlet-ipam", "runtimeDir": %q, "routes": [{"dst": "0.0.0.0/0"}, {"dst": "::/0"}]}`, h.runtimeDirectory)
 }
 
+// formatDaemonField returns the member of a plugin's configuration that leads to the daemon.
+func (h *host) formatDaemonField(isVeth bool) string {
+	if isVeth {
+		return fmt.Sprintf(`"runtimeDir": %q`, h.runtimeDirectory)
+	}
+	return h.formatIPAMField()
+}
+
 func (h *host) newPluginCommand(call pluginCall) *exec.Cmd {
 	command := exec.Command(filepath.Join(binaryDirectory, "ringlet-ipam"))
 	if call.mainPlugin != "" {
 		command = exec.Command(filepath.Join(pluginDirectory, call.mainPlugin))
 	}
 	command.Env = []string{
-		"CNI_COMMAND=" + call.command, "CNI_CONTAINERID=" + call.containerID, "CNI_IFNAME=eth0", "CNI_ARGS=" + call.arguments,
+		"CNI_COMMAND=" + call.command, "CNI_CONTAINERID=" + call.containerID, "CNI_IFNAME=" + cmp.Or(call.interfaceName, "eth0"), "CNI_ARGS=" + call.arguments,
 		"CNI_NETNS=" + cmp.Or(call.namespacePath, filepath.Join(h.runtimeDirectory, "absent")), "CNI_PATH=" + pluginDirectory, "PATH=" + systemPath,
 	}
 	command.Stdin = strings.NewReader(fmt.Sprintf(`{"cniVersion": %q, "name": %q, "type": %q, %s %s}`,
-		cmp.Or(call.version, "1.0.0"), cmp.Or(call.network, "pods"), call.mainPlugin, call.fields, cmp.Or(call.ipamField, h.formatIPAMField())))
+		cmp.Or(call.version, "1.0.0"), cmp.Or(call.network, "pods"), call.mainPlugin, call.fields, cmp.Or(call.ipamField, h.formatDaemonField(call.mainPlugin == vethPlugin))))
 	return command
 }
 
@@ -92,5 +100,5 @@ func (h *host) writeBridgeNetwork() {
 
 func (h *host) writeNetwork(name, fields string) {
 	writeFile(h.t, "/etc/cni/net.d/"+name+".conflist",
-		fmt.Sprintf(`{"cniVersion": "1.0.0", "name": %q, "plugins": [{%s, %s}]}`, name, fields, h.formatIPAMField()))
+		fmt.Sprintf(`{"cniVersion": "1.0.0", "name": %q, "plugins": [{%s, %s}]}`, name, fields, h.formatDaemonField(fields == vethNetwork)))
 }

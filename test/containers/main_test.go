@@ -45,7 +45,7 @@ func createBinaryDirectory() (err error) {
 		return err
 	}
 	// The plugin must be static even if cgo is enabled.
-	for name, variables := range map[string][]string{"ringlet": {"CGO_ENABLED=0"}, "ringlet-kubernetes": {"CGO_ENABLED=0"}, "ringlet-ipam": {"CGO_ENABLED=1"}} {
+	for name, variables := range map[string][]string{"ringlet": {"CGO_ENABLED=0"}, "ringlet-kubernetes": {"CGO_ENABLED=0"}, "ringlet-ipam": {"CGO_ENABLED=1"}, vethPlugin: {"CGO_ENABLED=1"}} {
 		command := exec.Command("go", "build", "-trimpath", "-o", binaryDirectory, "ringlet/cmd/"+name)
 		command.Env = append(os.Environ(), variables...)
 		if output, err := command.CombinedOutput(); err != nil {
@@ -94,10 +94,10 @@ func prepareNamespaces(t *testing.T) {
 	mountEmpty := func(directory string) { require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755")) }
 	mountEmpty("/run")
 	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/etc-upper", "/run/etc-work")
-	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local"} {
+	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local", "portmap", "bandwidth"} {
 		runCommand(t, "cp", filepath.Join(os.Getenv(pluginDirectoryVariable), name), "/run/plugins")
 	}
-	runCommand(t, "cp", filepath.Join(binaryDirectory, "ringlet-ipam"), "/run/plugins")
+	runCommand(t, "cp", filepath.Join(binaryDirectory, "ringlet-ipam"), filepath.Join(binaryDirectory, vethPlugin), "/run/plugins")
 	for _, directory := range []string{"/var/lib", "/var/cache", "/dev/shm", "/opt"} {
 		mountEmpty(directory)
 	}

@@ -16,13 +16,15 @@ import (
 var webContainer = pluginCall{containerID: "web"}
 
 func TestPluginIsStaticAndLinksNoSlowPackage(t *testing.T) {
-	executable, err := elf.Open(filepath.Join(binaryDirectory, "ringlet-ipam"))
-	require.NoError(t, err)
-	defer executable.Close()
-	require.Nil(t, executable.Section(".interp"))
-	dependencies := strings.Fields(runCommand(t, "go", "list", "-deps", "ringlet/cmd/ringlet-ipam"))
-	for _, name := range []string{"net", "encoding/json", "regexp", "crypto", "runtime/cgo"} {
-		require.NotContains(t, dependencies, name)
+	for _, plugin := range []string{"ringlet-ipam", vethPlugin} {
+		executable, err := elf.Open(filepath.Join(binaryDirectory, plugin))
+		require.NoError(t, err)
+		defer executable.Close()
+		require.Nil(t, executable.Section(".interp"))
+		dependencies := strings.Fields(runCommand(t, "go", "list", "-deps", "ringlet/cmd/"+plugin))
+		for _, name := range []string{"net", "encoding/json", "regexp", "crypto", "runtime/cgo"} {
+			require.NotContains(t, dependencies, name)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -86,14 +87,16 @@ func scrapeMetrics(t *testing.T, runtimeDirectory string) string {
 }
 
 // checkMainJob allocates and releases through CNI, with the example files in exampleDirectory.
-func checkMainJob(t *testing.T, ringlet, plugin, exampleDirectory string) {
+func checkMainJob(t *testing.T, ringlet, pluginDirectory, exampleDirectory string) {
+	require.Contains(t, runCommand(t, "", "env", "CNI_COMMAND=VERSION", pluginDirectory+"/ringlet-ipam"), "supportedVersions")
 	runtimeDirectory := startCluster(t, ringlet, "RINGLET_CONFIG="+exampleDirectory+"/ringlet.toml")
 	config := runCommand(t, "", "jq", "--arg", "directory", runtimeDirectory,
-		"{cniVersion, name} + .plugins[0] | .ipam.runtimeDir = $directory", exampleDirectory+"/10-pods.conflist")
+		"{cniVersion, name} + .plugins[0] | .runtimeDir = $directory", exampleDirectory+"/10-pods.conflist")
+	host, container := netnstest.Create(t, t.TempDir(), "host"), netnstest.Create(t, t.TempDir(), "container")
 	callPlugin := func(command string) string {
-		return runCommand(t, config, "env", "CNI_COMMAND="+command, "CNI_CONTAINERID=web", "CNI_IFNAME=eth0", "CNI_NETNS="+os.DevNull, plugin)
+		return runCommand(t, config, host.Command("env", "CNI_COMMAND="+command, "CNI_CONTAINERID=web", "CNI_IFNAME=eth0", "CNI_NETNS="+container.Path, pluginDirectory+"/ringlet-veth").Args...)
 	}
-	require.Contains(t, callPlugin("ADD"), `"address":"10.32.0.2/12"`)
+	require.Contains(t, callPlugin("ADD"), `"address":"10.32.0.2/32"`)
 	require.Contains(t, runCommand(t, "", ringlet, "allocations", "--runtime-dir", runtimeDirectory), "cni/pods/web/eth0")
 	callPlugin("DEL")
 	require.NotContains(t, runCommand(t, "", ringlet, "allocations", "--runtime-dir", runtimeDirectory), "10.32.0.2")
@@ -112,7 +115,7 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 	for _, root := range []string{debianRoot, tarballRoot} {
 		require.Contains(t, runCommand(t, "", root+"/usr/bin/ringlet", "--version"), "1.2.3")
 		require.Contains(t, readFile(t, root+"/usr/share/bash-completion/completions/ringlet"), "complete ")
-		checkMainJob(t, root+"/usr/bin/ringlet", root+"/usr/lib/cni/ringlet-ipam", root+"/usr/share/ringlet")
+		checkMainJob(t, root+"/usr/bin/ringlet", root+"/usr/lib/cni", root+"/usr/share/ringlet")
 		checkLinks(t, root+"/usr/share/doc/ringlet")
 	}
 
@@ -137,5 +140,5 @@ func TestBuildFromGitURLRunsTheMainJob(t *testing.T) {
 	runCommand(t, "", append(git, "commit", "--no-gpg-sign", "--message", "Add the working tree")...)
 	runCommand(t, "", "git", "clone", "file://"+repository, clone)
 	runCommand(t, "", "make", "-C", clone, "build")
-	checkMainJob(t, clone+"/bin/ringlet", clone+"/bin/ringlet-ipam", clone+"/packaging")
+	checkMainJob(t, clone+"/bin/ringlet", clone+"/bin", clone+"/packaging")
 }

@@ -2,101 +2,136 @@ package plugin
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/valyala/fastjson"
 
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni/spool"
 )
 
+// addRequest is the validated input of an ADD.
+type addRequest struct {
+	id     string
+	static staticAddresses
+	routes []route
+	// families holds indexes of the variable families. It is empty unless the network sets ipFamilies.
+	families []int
+	// namespace is zero if CNI_NETNS is not visible.
+	namespace netns.Reference
+	// mayHoldAddress means that the daemon has granted the request, or has received it and not answered.
+	mayHoldAddress bool
+	// granted holds the addresses of the daemon's reply.
+	granted []assignment
+}
+
 // addAttachment answers ADD in result. It validates all input before it allocates.
-func (c *invocation) addAttachment(result *fastjson.Value) error {
-	id, err := c.getAllocationID()
-	if err != nil {
+func (c *invocation) addAttachment(result *fastjson.Value) (err error) {
+	var request addRequest
+	if request.id, err = c.getAllocationID(); err != nil {
 		return err
 	}
 	if c.getenv("CNI_NETNS") == "" {
 		return newError(codeInvalidEnvironment, "CNI_NETNS is empty, expected the path of a network namespace")
 	}
-	if err := rejectUnknownFields(findMember(c.config, "ipam"), "ipam", "type", "runtimeDir", "routes", "dns", "resolvConf"); err != nil {
+	if request.static, err = c.getStaticAddresses(); err != nil {
 		return err
 	}
-	requested, err := c.getStaticAddresses()
-	if err != nil {
+	if request.routes, err = c.getRoutes(); err != nil {
 		return err
 	}
-	routes, err := c.getRoutes()
-	if err != nil {
+	if request.families, err = c.getFamilies(); err != nil {
 		return err
 	}
 	if err := c.setDNS(result); err != nil {
 		return err
 	}
-	allocation, err := c.allocateAddress(id, requested)
+	return c.driver.attachContainer(&request, result)
+}
+
+// runAllocation calls attach with the attachment locked. If attach fails, it releases
+// the address, including one that the daemon grants after the deadline.
+func (c *invocation) runAllocation(request *addRequest, attach func() error) error {
+	lock, err := c.lockAttachment(request.id)
 	if err != nil {
 		return err
 	}
-	return c.setAddresses(result, allocation, routes)
+	defer lock.Close()
+	if err = attach(); err != nil && request.mayHoldAddress && !c.mayUseAddress(request) {
+		// After an error here, the runtime's DEL or garbage collection releases the address.
+		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {
+			_ = c.notifyDaemon()
+		}
+	}
+	return err
 }
 
-func (c *invocation) allocateAddress(id string, requested staticAddresses) (*fastjson.Value, error) {
-	lock, err := c.lockAttachment(id)
+// mayUseAddress reports whether the container's interface may have the address of request.
+// The failed ADD then repeated one that succeeded, whose address must stay.
+func (c *invocation) mayUseAddress(request *addRequest) bool {
+	pair, err := c.openPair(request.id)
 	if err != nil {
-		return nil, err
+		return true
 	}
-	defer lock.Close()
+	defer pair.Close()
+	configured, err := pair.ListAddresses()
+	if err != nil || request.granted == nil {
+		return err != nil || len(configured) > 0
+	}
+	return slices.ContainsFunc(request.granted, func(assigned assignment) bool { return slices.Contains(configured, assigned.Addr()) })
+}
+
+func (c *invocation) openPair(id string) (*veth.Pair, error) {
+	return veth.Open(id, c.getenv("CNI_NETNS"), c.getenv("CNI_IFNAME"))
+}
+
+// allocateAddresses asks the daemon. overlap may be nil.
+func (c *invocation) allocateAddresses(request *addRequest, overlap overlappedWork) ([]assignment, error) {
 	// An earlier DEL must be applied first. It may be for this ID, or for the
 	// previous holder of a static address.
-	if pending := spool.Locate(c.runtimeDirectory); requested != (staticAddresses{}) || pending.Contains(id) {
+	if pending := spool.Locate(c.runtimeDirectory); request.static != (staticAddresses{}) || pending.Contains(request.id) {
 		if err := c.notifyDaemon(); err != nil {
 			return nil, err
 		}
-		if pending.Contains(id) {
-			return nil, newError(codeTryAgainLater, "the daemon has not applied the earlier DEL of %q in %q", id, pending)
+		if pending.Contains(request.id) {
+			return nil, newError(codeTryAgainLater, "the daemon has not applied the earlier DEL of %q in %q", request.id, pending)
 		}
 	}
-	return c.requestAllocation(id, requested)
+	c.overlap = overlap
+	allocation, err := c.requestAllocation(request)
+	request.mayHoldAddress = err == nil || c.isReplyMissing
+	if err != nil {
+		return nil, err
+	}
+	request.granted, err = decodeAssignments(allocation)
+	return request.granted, err
 }
 
-// family names the fields of one address family.
-type family struct {
-	// keyPrefix starts its keys in an allocation of the API.
-	keyPrefix, version string
-}
-
-var families = [...]family{{"", "4"}, {"ipv6_", "6"}}
-
-// assignment is one address of an allocation.
+// assignment is one address of an allocation, with the prefix length and the gateway of its block.
 type assignment struct {
 	netip.Prefix
 	version string
 	gateway *fastjson.Value
 }
 
-func (c *invocation) setAddresses(result, allocation *fastjson.Value, configured []route) error {
-	assignments, err := decodeAssignments(allocation)
-	if err != nil {
-		return err
+// appendAddress adds assigned and its routes to result, and returns the entry of assigned.
+func (c *invocation) appendAddress(result *fastjson.Value, assigned assignment, routes []*fastjson.Value) *fastjson.Value {
+	address := c.arena.NewObject()
+	address.Set("gateway", assigned.gateway)
+	if c.isVersionBefore("0.3.0") {
+		address.Set("ip", c.arena.NewString(assigned.String()))
+		c.appendElements(address, "routes", routes...)
+		result.Set("ip"+assigned.version, address)
+		return address
 	}
-	var addresses, allRoutes []*fastjson.Value
-	for _, assigned := range assignments {
-		address, routes := c.arena.NewObject(), c.selectRoutes(configured, assigned)
-		if c.isVersionBefore("0.3.0") {
-			address.Set("ip", c.arena.NewString(assigned.String()))
-			address.Set("gateway", assigned.gateway)
-			c.setArray(address, "routes", routes)
-			result.Set("ip"+assigned.version, address)
-			continue
-		}
-		if c.isVersionBefore("1.0.0") {
-			address.Set("version", c.arena.NewString(assigned.version))
-		}
-		address.Set("address", c.arena.NewString(assigned.String()))
-		address.Set("gateway", assigned.gateway)
-		addresses, allRoutes = append(addresses, address), append(allRoutes, routes...)
+	if c.isVersionBefore("1.0.0") {
+		address.Set("version", c.arena.NewString(assigned.version))
 	}
-	c.setArray(result, "routes", allRoutes)
-	c.setArray(result, "ips", addresses)
-	return nil
+	address.Set("address", c.arena.NewString(assigned.String()))
+	c.appendElements(result, "ips", address)
+	c.appendElements(result, "routes", routes...)
+	return address
 }
 
 // decodeAssignments returns the IPv4 address of an allocation of the API, and any IPv6 address.

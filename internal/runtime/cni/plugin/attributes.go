@@ -10,31 +10,31 @@ import (
 )
 
 // requestAllocation sends the PUT of an ADD, with the attributes of the container.
-func (c *invocation) requestAllocation(id string, requested staticAddresses) (*fastjson.Value, error) {
-	body, required := c.describeContainer(), c.arena.NewObject()
-	for index, address := range requested {
+func (c *invocation) requestAllocation(request *addRequest) (*fastjson.Value, error) {
+	body, required := c.describeContainer(request.namespace), c.arena.NewObject()
+	for index, address := range request.static {
 		if address.IsValid() {
 			key, value := families[index].keyPrefix+"address", c.arena.NewString(address.String())
 			body.Set(key, value)
 			required.Set(key, value)
 		}
 	}
-	reply, err := c.callDaemon("PUT", formatAllocationPath(id), body.String())
+	reply, err := c.callDaemon("PUT", formatAllocationPath(request.id), body.String())
 	if getErrorCode(err) == codeInvalidConfig {
 		// No start may fail for an attribute: a name can be unprintable, and during
 		// an upgrade the running daemon can be older than the plugin.
-		return c.callDaemon("PUT", formatAllocationPath(id), required.String())
+		return c.callDaemon("PUT", formatAllocationPath(request.id), required.String())
 	}
 	return reply, err
 }
 
 // describeContainer returns the attributes of api.AllocationRequest that are known.
-func (c *invocation) describeContainer() *fastjson.Value {
+func (c *invocation) describeContainer(reference netns.Reference) *fastjson.Value {
 	attributes := c.arena.NewObject()
 	if name := findContainerName(c.getenv("CNI_ARGS")); name != "" {
 		attributes.Set("name", c.encodeString(name))
 	}
-	if reference, err := netns.Identify(c.getenv("CNI_NETNS")); err == nil {
+	if reference.Path != "" {
 		namespace := c.arena.NewObject()
 		namespace.Set("path", c.arena.NewString(reference.Path))
 		namespace.Set("inode", c.arena.NewNumberString(strconv.FormatUint(reference.Inode, 10)))

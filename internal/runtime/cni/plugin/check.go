@@ -23,6 +23,9 @@ func (c *invocation) checkAttachment() error {
 	if spool.Locate(c.runtimeDirectory).Contains(id) {
 		return newError(codeCheckFailed, "%q has been deleted", id)
 	}
+	if err := c.driver.checkInterface(id, previousResult); err != nil {
+		return err
+	}
 	allocation, err := c.callDaemon("GET", formatAllocationPath(id), "")
 	if getErrorCode(err) == codeCheckFailed {
 		return err
@@ -33,19 +36,28 @@ func (c *invocation) checkAttachment() error {
 	if err != nil || previousResult == nil {
 		return err
 	}
-	// A container that started before IPv6 was enabled lists no IPv6 address.
+	// A container may have only one of the families.
+	isListed := false
 	for _, assigned := range assignments {
-		var listed []netip.Prefix
+		var listed []netip.Addr
 		for _, entry := range previousResult.GetArray("ips") {
 			if prefix, err := netip.ParsePrefix(string(entry.GetStringBytes("address"))); err == nil && prefix.Overlaps(assigned.Prefix) {
-				listed = append(listed, prefix)
+				listed = append(listed, prefix.Addr())
 			}
 		}
-		if (assigned.Addr().Is4() || len(listed) > 0) && !slices.Contains(listed, assigned.Prefix) {
-			return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, assigned.Prefix)
+		if len(listed) > 0 && !slices.Contains(listed, assigned.Addr()) {
+			return newUnlistedError(id, assigned)
 		}
+		isListed = isListed || len(listed) > 0
+	}
+	if !isListed {
+		return newUnlistedError(id, assignments[0])
 	}
 	return nil
+}
+
+func newUnlistedError(id string, assigned assignment) error {
+	return newError(codeCheckFailed, "%q holds %s, which prevResult.ips does not list", id, assigned.Addr())
 }
 
 // checkStatus answers STATUS. Unreachable peers alone never fail it.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -47,54 +46,86 @@ func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, err
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
 	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
 	for {
-		timeout := max(min(time.Until(c.deadline), c.replyTimeout), reconnectInterval)
-		reply, err := exchangeMessages(socketPath, request, timeout)
+		startTime := time.Now()
+		timeout := max(min(c.deadline.Sub(startTime), c.replyTimeout), reconnectInterval)
+		reply, err := c.exchangeMessages(socketPath, request, startTime.Add(timeout))
 		switch {
 		case err == nil:
 			return parseReply(reply)
 		case errors.Is(err, unix.EAGAIN):
 			return nil, newError(codeTryAgainLater, "the ringlet daemon at %q did not reply within %s; it is paused, or the host is overloaded", socketPath, timeout.Round(time.Millisecond))
 		case !c.retriesConnection || errors.Is(err, fs.ErrPermission) || time.Until(c.deadline) < minAttemptTime:
-			return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct ipam.runtimeDir", socketPath, err)
+			return nil, newError(codeTryAgainLater, "cannot reach the ringlet daemon at %q: %v; start it, or correct %s", socketPath, err, c.formatSetting("runtimeDir"))
 		}
 		time.Sleep(reconnectInterval)
 	}
 }
 
+// overlappedWork runs while the daemon serves a request. waitForReply returns
+// nil once the reply has begun, and EAGAIN at its deadline.
+type overlappedWork func(waitForReply func(deadline time.Time) error)
+
 // exchangeMessages writes request and returns the reply, which HTTP/1.0 never chunks.
-func exchangeMessages(socketPath, request string, timeout time.Duration) ([]byte, error) {
+// All its steps share deadline, at which the error is EAGAIN.
+func (c *invocation) exchangeMessages(socketPath, request string, deadline time.Time) ([]byte, error) {
 	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	socket := os.NewFile(uintptr(descriptor), "socket")
-	defer socket.Close()
-	timeval := unix.NsecToTimeval(timeout.Nanoseconds())
-	for _, option := range []int{unix.SO_SNDTIMEO, unix.SO_RCVTIMEO} {
-		if err := unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, option, &timeval); err != nil {
-			return nil, err
+	defer unix.Close(descriptor)
+	// Connecting blocks while the daemon's backlog is full.
+	err = retryInterrupted(func() error {
+		timeout := unix.NsecToTimeval(max(time.Until(deadline), time.Millisecond).Nanoseconds())
+		if err := unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout); err != nil {
+			return err
 		}
-	}
-	if err := retryInterrupted(func() error { return unix.Connect(descriptor, &unix.SockaddrUnix{Name: socketPath}) }); err != nil {
+		return unix.Connect(descriptor, &unix.SockaddrUnix{Name: socketPath})
+	})
+	if err != nil {
 		return nil, err
 	}
-	if _, err := socket.WriteString(request); err != nil {
+	// A request that the daemon can accept fits into the socket's buffer.
+	if err := unix.Send(descriptor, []byte(request), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); err != nil {
 		return nil, err
 	}
-	return readReply(io.LimitReader(socket, maxReplyBytes))
+	if overlap := c.overlap; overlap != nil {
+		c.overlap = nil
+		overlap(func(deadline time.Time) error { return waitUntilReadable(descriptor, deadline) })
+	}
+	reply, err := readReply(descriptor, deadline)
+	c.isReplyMissing = err != nil
+	return reply, err
+}
+
+// waitUntilReadable succeeds even after deadline if data has arrived.
+func waitUntilReadable(descriptor int, deadline time.Time) error {
+	return retryInterrupted(func() error {
+		timeout := unix.NsecToTimespec(max(time.Until(deadline), 0).Nanoseconds())
+		count, err := unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, &timeout, nil)
+		if err == nil && count == 0 {
+			return unix.EAGAIN
+		}
+		return err
+	})
 }
 
 // readReply returns as soon as the body has its Content-Length, which is sooner
 // than the daemon closes the connection.
-func readReply(reader io.Reader) ([]byte, error) {
+func readReply(descriptor int, deadline time.Time) ([]byte, error) {
 	var reply []byte
-	for !isReplyComplete(reply) {
-		reply = slices.Grow(reply, bytes.MinRead)
-		count, err := reader.Read(reply[len(reply):cap(reply)])
-		if errors.Is(err, io.EOF) && len(reply) > 0 {
-			break
-		} else if err != nil {
+	for !isReplyComplete(reply) && len(reply) < maxReplyBytes {
+		if err := waitUntilReadable(descriptor, deadline); err != nil {
 			return nil, err
+		}
+		reply = slices.Grow(reply, bytes.MinRead)
+		count, err := unix.Read(descriptor, reply[len(reply):cap(reply)])
+		switch {
+		case err != nil:
+			return nil, err
+		case count == 0 && len(reply) == 0:
+			return nil, io.EOF
+		case count == 0:
+			return reply, nil
 		}
 		reply = reply[:len(reply)+count]
 	}

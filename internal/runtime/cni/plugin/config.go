@@ -22,6 +22,21 @@ const (
 	byteOrderMark       = "\ufeff"
 )
 
+// settingFields are the fields that both plugins accept.
+var settingFields = []string{"type", "runtimeDir", "ipFamilies", "staticAddresses", "routes", "dns", "resolvConf"}
+
+// locateSetting returns the path in the configuration of name, which is one of settingFields.
+func (c *invocation) locateSetting(name string) []string {
+	if c.settingsKey == "" {
+		return []string{name}
+	}
+	return []string{c.settingsKey, name}
+}
+
+func (c *invocation) formatSetting(name string) string {
+	return strings.Join(c.locateSetting(name), ".")
+}
+
 // loadConfig reads the fields that every command needs. The others are validated
 // by the commands that use them, so that DEL succeeds after an ADD that they failed.
 func (c *invocation) loadConfig(input io.Reader) (err error) {
@@ -43,12 +58,12 @@ func (c *invocation) loadConfig(input io.Reader) (err error) {
 	if err := cni.ValidateName(c.network); err != nil {
 		return newError(codeInvalidConfig, "network name: %v", err)
 	}
-	directory, err := getString(c.config, "ipam", "runtimeDir")
+	directory, err := getString(c.config, c.locateSetting("runtimeDir")...)
 	if err != nil {
 		return err
 	}
 	if c.runtimeDirectory = cmp.Or(directory, defaultRuntimeDirectory); !filepath.IsAbs(c.runtimeDirectory) {
-		return newError(codeInvalidConfig, "ipam.runtimeDir is %q, expected an absolute path", directory)
+		return newError(codeInvalidConfig, "%s is %q, expected an absolute path", c.formatSetting("runtimeDir"), directory)
 	}
 	return nil
 }
@@ -96,7 +111,8 @@ func readText(input io.Reader, description string) ([]byte, error) {
 // ignored, such as a misspelled name or the subnet of a host-local configuration.
 func rejectUnknownFields(object *fastjson.Value, path string, known ...string) (err error) {
 	object.GetObject().Visit(func(key []byte, value *fastjson.Value) {
-		if !slices.ContainsFunc(known, func(name string) bool { return strings.EqualFold(name, string(key)) }) {
+		// The specification reserves the prefix for keys that runtimes add.
+		if !bytes.HasPrefix(key, []byte("cni.dev/")) && !slices.ContainsFunc(known, func(name string) bool { return strings.EqualFold(name, string(key)) }) {
 			err = newError(codeUnsupportedField, "unsupported field %q: %.100s in %s, expected one of %s", key, value.MarshalTo(nil), path, strings.Join(known, ", "))
 		}
 	})

@@ -13,7 +13,7 @@ type dnsSettings struct {
 	nameservers, search, options []string
 }
 
-// setDNS copies to result the first that is present of the file ipam.resolvConf,
+// setDNS copies to result the first that is present of the file resolvConf,
 // ipam.dns and the network's dns.
 func (c *invocation) setDNS(result *fastjson.Value) error {
 	settings, err := c.loadDNSSettings()
@@ -42,7 +42,7 @@ func (c *invocation) setDNS(result *fastjson.Value) error {
 }
 
 func (c *invocation) loadDNSSettings() (settings dnsSettings, err error) {
-	path, err := getString(c.config, "ipam", "resolvConf")
+	path, err := getString(c.config, c.locateSetting("resolvConf")...)
 	if err != nil {
 		return settings, err
 	}
@@ -71,10 +71,10 @@ func (c *invocation) loadDNSSettings() (settings dnsSettings, err error) {
 func readResolvConf(path string) (settings dnsSettings, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return settings, newError(codeIOFailure, "ipam.resolvConf: %v", err)
+		return settings, newError(codeIOFailure, "resolvConf: %v", err)
 	}
 	defer file.Close()
-	content, err := readText(file, "ipam.resolvConf")
+	content, err := readText(file, "resolvConf")
 	for line := range strings.Lines(string(content)) {
 		if commentIndex := strings.IndexAny(line, "#;"); commentIndex >= 0 {
 			line = line[:commentIndex]

@@ -26,7 +26,7 @@ func (c *invocation) saveDurably(id string) {
 		return
 	}
 	// The child inherits no descriptor, so the runtime does not wait for it.
-	child, err := os.StartProcess("/proc/self/exe", []string{"ringlet-ipam"}, &os.ProcAttr{Env: []string{
+	child, err := os.StartProcess("/proc/self/exe", []string{c.executable}, &os.ProcAttr{Env: []string{
 		"CNI_COMMAND=" + saveCommand, saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id,
 	}})
 	if err != nil {

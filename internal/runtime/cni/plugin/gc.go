@@ -36,6 +36,9 @@ func (c *invocation) spoolStaleAttachment(id string) error {
 		return err
 	}
 	defer lock.Close()
+	if err := c.driver.deleteStaleInterface(id); err != nil {
+		return err
+	}
 	return c.spoolRelease(spool.Entry{ID: id})
 }
 

@@ -74,14 +74,12 @@ func (c *invocation) encodeStrings(texts []string) *fastjson.Value {
 	return array
 }
 
-// setArray omits an empty array.
-func (c *invocation) setArray(object *fastjson.Value, key string, elements []*fastjson.Value) {
-	if len(elements) == 0 {
-		return
+// appendElements extends the array at key of object. It creates no empty array.
+func (c *invocation) appendElements(object *fastjson.Value, key string, elements ...*fastjson.Value) {
+	for _, element := range elements {
+		if !object.Exists(key) {
+			object.Set(key, c.arena.NewArray())
+		}
+		object.Get(key).SetArrayItem(len(object.GetArray(key)), element)
 	}
-	array := c.arena.NewArray()
-	for index, element := range elements {
-		array.SetArrayItem(index, element)
-	}
-	object.Set(key, array)
 }

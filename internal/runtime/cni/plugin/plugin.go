@@ -1,9 +1,9 @@
-// Package plugin implements the CNI IPAM plugin, for specification versions
-// 0.1.0 to 1.1.0.
+// Package plugin implements the CNI plugins ringlet-veth and ringlet-ipam, for
+// specification versions 0.1.0 to 1.1.0. They differ only in their interfaceDriver.
 //
 // Process start-up dominates the latency of ADD, so the package does not link
 // net, net/http, encoding/json or the CNI project's skel package, and the
-// executable is static even when cgo is available. See journal/plugin-startup.md.
+// executables are static even when cgo is available. See journal/plugin-startup.md.
 package plugin
 
 import (
@@ -21,14 +21,34 @@ import (
 // supportedVersions is sorted from oldest to newest.
 var supportedVersions = []string{"0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"}
 
-// invocation is one execution of the plugin.
+// interfaceDriver is the part of each command that concerns the container's interface.
+type interfaceDriver interface {
+	// attachContainer completes an ADD through runAllocation, and describes it in result.
+	attachContainer(request *addRequest, result *fastjson.Value) error
+	// detachContainer precedes the release of id by DEL, and deleteStaleInterface that by GC.
+	detachContainer(id string) error
+	deleteStaleInterface(id string) error
+	// checkInterface compares the kernel's state with previousResult, which may be nil.
+	checkInterface(id string, previousResult *fastjson.Value) error
+}
+
+// invocation is one execution of a plugin.
 type invocation struct {
+	executable string
+	driver     interfaceDriver
+	// settingsKey is the member of the configuration that has settingFields, or "" for the top level.
+	settingsKey string
+
 	getenv func(name string) string
 	output io.Writer
 	// deadline ends every wait of the command, and replyTimeout each wait for the daemon.
 	deadline          time.Time
 	replyTimeout      time.Duration
 	retriesConnection bool
+	// overlap, unless nil, runs once, after the next request is sent.
+	overlap overlappedWork
+	// isReplyMissing means that the daemon has not answered the last request that was sent.
+	isReplyMissing bool
 	// arena builds the JSON output.
 	arena fastjson.Arena
 
@@ -38,18 +58,17 @@ type invocation struct {
 	runtimeDirectory string
 }
 
-// Run executes the command in CNI_COMMAND on the network configuration in input.
-// It writes the result or the error to output and returns the exit status.
-func Run(getenv func(name string) string, input io.Reader, output io.Writer) int {
-	call := invocation{getenv: getenv, output: output, replyTimeout: requestTimeout, version: supportedVersions[len(supportedVersions)-1]}
+// runPlugin writes the result or the error of the command, and returns the exit status.
+func (c *invocation) runPlugin(input io.Reader) int {
+	c.replyTimeout, c.version = requestTimeout, supportedVersions[len(supportedVersions)-1]
 	exitStatus := 0
-	result, err := call.runCommand(input)
+	result, err := c.runCommand(input)
 	if err != nil {
-		result, exitStatus = call.encodeError(err), 1
+		result, exitStatus = c.encodeError(err), 1
 	}
 	if result != nil {
-		result.Set("cniVersion", call.arena.NewString(call.version))
-		if _, err := output.Write(append(result.MarshalTo(nil), '\n')); err != nil {
+		result.Set("cniVersion", c.arena.NewString(c.version))
+		if _, err := c.output.Write(append(result.MarshalTo(nil), '\n')); err != nil {
 			return 1
 		}
 	}
@@ -79,7 +98,7 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		run, minVersion, timeout, c.replyTimeout = c.collectGarbage, "1.1.0", collectionTimeout, collectionTimeout
 	default:
 		return nil, newError(codeInvalidEnvironment,
-			"CNI_COMMAND is %q, expected ADD, DEL, CHECK, STATUS, GC or VERSION: ringlet-ipam is a CNI plugin, run by a container runtime", command)
+			"CNI_COMMAND is %q, expected ADD, DEL, CHECK, STATUS, GC or VERSION: %s is a CNI plugin, run by a container runtime", command, c.executable)
 	}
 	c.deadline = time.Now().Add(timeout)
 	if err := c.loadConfig(input); err != nil {

@@ -54,7 +54,7 @@ func runPlugin(config string, overrides environment) (output string, exitStatus 
 	variables := environment{"CNI_COMMAND": "ADD", "CNI_CONTAINERID": "web", "CNI_IFNAME": "eth0", "CNI_NETNS": os.DevNull}
 	maps.Copy(variables, overrides)
 	var builder strings.Builder
-	exitStatus = Run(func(name string) string { return variables[name] }, strings.NewReader(config), &builder)
+	exitStatus = RunIPAM(func(name string) string { return variables[name] }, strings.NewReader(config), &builder)
 	return builder.String(), exitStatus
 }
 

@@ -1,15 +1,19 @@
 package plugin
 
 import (
+	"math"
 	"net/netip"
 
 	"github.com/valyala/fastjson"
+
+	"ringlet/internal/platform/veth"
 )
 
-// route is one valid entry of ipam.routes.
+// route is one valid entry of the setting routes.
 type route struct {
-	destination netip.Prefix
-	encoded     *fastjson.Value
+	veth.Route
+	gateway netip.Addr
+	encoded *fastjson.Value
 }
 
 var defaultIPv6Route = netip.PrefixFrom(netip.IPv6Unspecified(), 0)
@@ -19,11 +23,11 @@ var defaultIPv6Route = netip.PrefixFrom(netip.IPv6Unspecified(), 0)
 const allocatedIPv6PrefixLength = 97
 
 func (c *invocation) getRoutes() ([]route, error) {
-	configured, err := getArray(c.config, "ipam", "routes")
+	configured, err := getArray(c.config, c.locateSetting("routes")...)
 	routes := make([]route, len(configured))
 	for index, value := range configured {
 		if routes[index], err = c.parseRoute(value); err != nil {
-			return nil, newError(getErrorCode(err), "ipam.routes[%d]: %v", index, err)
+			return nil, newError(getErrorCode(err), "%s[%d]: %v", c.formatSetting("routes"), index, err)
 		}
 	}
 	return routes, err
@@ -34,10 +38,10 @@ func (c *invocation) getRoutes() ([]route, error) {
 func (c *invocation) selectRoutes(configured []route, assigned assignment) (routes []*fastjson.Value) {
 	var defaultRoute *fastjson.Value
 	for _, candidate := range configured {
-		if candidate.destination.Addr().Is4() == assigned.Addr().Is4() {
+		if candidate.Destination.Addr().Is4() == assigned.Addr().Is4() {
 			routes = append(routes, candidate.encoded)
 		}
-		if candidate.destination == defaultIPv6Route {
+		if candidate.Destination == defaultIPv6Route {
 			defaultRoute = candidate.encoded
 		}
 	}
@@ -71,30 +75,44 @@ func (c *invocation) parseRoute(configured *fastjson.Value) (parsed route, _ err
 	if err != nil {
 		return parsed, err
 	}
-	if parsed.destination, err = netip.ParsePrefix(destination); err != nil {
+	if parsed.Destination, err = netip.ParsePrefix(destination); err != nil {
 		return parsed, newError(codeInvalidConfig, "dst is %q, expected a CIDR", destination)
 	}
-	parsed.encoded = c.encodeRoute(parsed.destination)
+	parsed.encoded = c.encodeRoute(parsed.Destination)
 	gateway, err := getString(configured, "gw")
 	if err != nil {
 		return parsed, err
 	}
 	if gateway != "" {
-		if address, err := netip.ParseAddr(gateway); err != nil || address.Zone() != "" || address.Is4() != parsed.destination.Addr().Is4() {
+		if parsed.gateway, err = netip.ParseAddr(gateway); err != nil || parsed.gateway.Zone() != "" || parsed.gateway.Is4() != parsed.Destination.Addr().Is4() {
 			return parsed, newError(codeInvalidConfig, "gw is %q, expected an address of the family of dst", gateway)
 		}
 		parsed.encoded.Set("gw", c.arena.NewString(gateway))
 	}
-	numericKeys := []string{"mtu", "advmss", "priority", "table", "scope"}
-	for _, key := range numericKeys {
-		number := findMember(configured, key)
+	knownKeys := []string{"dst", "gw"}
+	for _, field := range listNumericFields(&parsed.Route) {
+		knownKeys = append(knownKeys, field.key)
+		number := findMember(configured, field.key)
 		if number == nil {
 			continue
 		}
-		if _, err := number.Uint(); err != nil {
-			return parsed, newError(codeInvalidConfig, "%s is %s, expected a non-negative integer", key, number)
+		value, err := number.Uint64()
+		if err != nil || value > math.MaxUint32 {
+			return parsed, newError(codeInvalidConfig, "%s is %s, expected an unsigned 32-bit integer", field.key, number)
 		}
-		parsed.encoded.Set(key, number)
+		*field.value = uint32(value)
+		parsed.encoded.Set(field.key, number)
 	}
-	return parsed, rejectUnknownFields(configured, "a route", append(numericKeys, "dst", "gw")...)
+	return parsed, rejectUnknownFields(configured, "a route", knownKeys...)
+}
+
+// numericField is a numeric member of a route in a configuration or a result.
+type numericField struct {
+	key   string
+	value *uint32
+}
+
+// listNumericFields points into target, except for the scope, which only other interface plugins apply.
+func listNumericFields(target *veth.Route) []numericField {
+	return []numericField{{"mtu", &target.MTU}, {"advmss", &target.AdvertisedMSS}, {"priority", &target.Priority}, {"table", &target.Table}, {"scope", new(uint32)}}
 }

@@ -1,0 +1,75 @@
+// Package sysctl reads and writes the network settings of the caller's namespace.
+//
+// The CNI plugins link it, so it avoids os.OpenFile, which starts the Go runtime's poller.
+package sysctl
+
+import (
+	"io/fs"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	rootDirectory  = "/proc/sys/net/"
+	ipv4Forwarding = "ipv4/ip_forward"
+	ipv6Forwarding = "ipv6/conf/all/forwarding"
+)
+
+// readValue returns the integer setting at the path name below /proc/sys/net, or "" if it is unreadable.
+func readValue(name string) string {
+	descriptor, err := unix.Open(rootDirectory+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(descriptor)
+	var buffer [16]byte
+	count, _ := unix.Read(descriptor, buffer[:])
+	return strings.TrimSpace(string(buffer[:max(count, 0)]))
+}
+
+// WriteValue changes the setting at the path name below /proc/sys/net.
+func WriteValue(name, value string) error {
+	descriptor, err := unix.Open(rootDirectory+name, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		_, err = unix.Write(descriptor, []byte(value))
+		_ = unix.Close(descriptor)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "write " + value + " to", Path: rootDirectory + name, Err: err}
+	}
+	return nil
+}
+
+// IsIPv6Enabled reports whether a new interface can have an IPv6 address.
+func IsIPv6Enabled() bool { return readValue("ipv6/conf/default/disable_ipv6") == "0" }
+
+// EnableIPv4Forwarding writes nothing if forwarding is enabled.
+func EnableIPv4Forwarding() error {
+	if readValue(ipv4Forwarding) == "1" {
+		return nil
+	}
+	return WriteValue(ipv4Forwarding, "1")
+}
+
+// EnableIPv6Forwarding writes nothing if forwarding is enabled. Forwarding makes an interface
+// with accept_ra=1 drop its advertised default route, so those interfaces get accept_ra=2 first.
+func EnableIPv6Forwarding() error {
+	if readValue(ipv6Forwarding) == "1" {
+		return nil
+	}
+	interfaces, err := os.ReadDir(rootDirectory + "ipv6/conf")
+	if err != nil {
+		return err
+	}
+	for _, entry := range interfaces {
+		directory := "ipv6/conf/" + entry.Name()
+		// No container may become the host's router.
+		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && !strings.HasPrefix(entry.Name(), "veth")
+		if mayBeUplink && readValue(directory+"/accept_ra") == "1" && readValue(directory+"/forwarding") == "0" {
+			_ = WriteValue(directory+"/accept_ra", "2") // The interface may be gone.
+		}
+	}
+	return WriteValue(ipv6Forwarding, "1")
+}

@@ -1,0 +1,96 @@
+package veth
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/platform/rtnetlink"
+)
+
+// dumpContainer calls visit with each object that a request of kind lists in Namespace.
+func (p *Pair) dumpContainer(kind uint16, headerBytes int, visit func(header, attributes rtnetlink.Attributes)) error {
+	return p.Namespace.Socket.Send(rtnetlink.Request{Kind: kind, Flags: unix.NLM_F_DUMP, Payload: make([]byte, headerBytes), Visit: func(reply []byte) {
+		visit(reply[:headerBytes], reply[headerBytes:])
+	}})
+}
+
+// ListAddresses returns the global addresses of the container's interface, which may be absent or of any type.
+func (p *Pair) ListAddresses() (addresses []netip.Addr, _ error) {
+	if p.Namespace == nil {
+		return nil, netns.ErrNotVisible
+	}
+	containerEnd, err := getLink(p.Namespace.Socket, 0, p.ContainerName)
+	if errors.Is(err, unix.ENODEV) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	err = p.dumpContainer(unix.RTM_GETADDR, unix.SizeofIfAddrmsg, func(header, attributes rtnetlink.Attributes) {
+		if scope := header[3]; header.GetUint32(1) == containerEnd.index && scope == unix.RT_SCOPE_UNIVERSE {
+			addresses = append(addresses, attributes.FindAddress(unix.IFA_ADDRESS))
+		}
+	})
+	return addresses, err
+}
+
+// Check fails unless the container's interface is up with addresses, the host routes them to
+// it, and the container has routes to destinations. It also accepts a pair that ptp created.
+func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error {
+	containerEnd, err := getLink(p.Namespace.Socket, 0, p.ContainerName)
+	if err != nil {
+		return err
+	}
+	if !containerEnd.isVeth || !containerEnd.isUp {
+		return errors.New("it is down, or not a veth interface")
+	}
+	configured, err := p.ListAddresses()
+	if err != nil {
+		return err
+	}
+	hostEnd, _ := getLink(p.host, 0, p.HostName)
+	for _, address := range addresses {
+		if !slices.Contains(configured, address) {
+			return fmt.Errorf("it lacks the address %s", address)
+		}
+		if index, _ := lookUpRoute(p.host, address); index != containerEnd.peerIndex {
+			return fmt.Errorf("the host does not route %s to it", address)
+		}
+		if hostEnd.index == containerEnd.peerIndex {
+			if err := p.checkGateway(containerEnd.index, GetGateway(address)); err != nil {
+				return err
+			}
+		}
+	}
+	return p.checkRoutes(destinations)
+}
+
+func (p *Pair) checkGateway(index uint32, gateway netip.Addr) error {
+	isFound := false
+	err := p.dumpContainer(unix.RTM_GETNEIGH, unix.SizeofNdMsg, func(header, attributes rtnetlink.Attributes) {
+		isFound = isFound || (header.GetUint32(1) == index && attributes.FindAddress(unix.NDA_DST) == gateway && slices.Equal([]byte(attributes.Find(unix.NDA_LLADDR)), p.HostMAC[:]))
+	})
+	if err == nil && !isFound {
+		return fmt.Errorf("it lacks the neighbor entry of the gateway %s, which a change of its MAC address deletes", gateway)
+	}
+	return err
+}
+
+// checkRoutes accepts a route in any table, because a later plugin of the chain may move it.
+func (p *Pair) checkRoutes(destinations []netip.Prefix) error {
+	missing := slices.Clone(destinations)
+	err := p.dumpContainer(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(header, attributes rtnetlink.Attributes) {
+		family, length := header[0], int(header[1])
+		missing = slices.DeleteFunc(missing, func(destination netip.Prefix) bool {
+			return getFamily(destination.Addr()) == family && destination.Bits() == length && (length == 0 || destination.Contains(attributes.FindAddress(unix.RTA_DST)))
+		})
+	})
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("it lacks the routes to %s", missing)
+	}
+	return err
+}

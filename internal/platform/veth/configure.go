@@ -1,0 +1,172 @@
+package veth
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+	"ringlet/internal/platform/sysctl"
+)
+
+// sourceTableBase plus an interface's index is the container's routing table for the packets from its addresses.
+const sourceTableBase = 8200
+
+// GetGateway returns the containers' gateway in the family of address.
+func GetGateway(address netip.Addr) netip.Addr {
+	if address.Is4() {
+		return netip.AddrFrom4([4]byte{169, 254, 1, 1})
+	}
+	return netip.AddrFrom16([16]byte{0xfe, 0x80, 15: 1})
+}
+
+// Route is a route of the container through the pair. A zero field has the kernel's default.
+type Route struct {
+	Destination                         netip.Prefix
+	MTU, AdvertisedMSS, Priority, Table uint32
+	// IsOptional lets another interface keep its route to Destination. Configure then sets IsSkipped.
+	IsOptional, IsSkipped bool
+}
+
+func (r *Route) newRequest(index uint32) rtnetlink.Request {
+	gateway, flags := GetGateway(r.Destination.Addr()), uint32(0)
+	if gateway.Is4() {
+		flags = unix.RTNH_F_ONLINK
+	}
+	payload := newRouteHeader(r.Destination.Masked(), unix.RT_SCOPE_UNIVERSE, flags).Add(unix.RTA_GATEWAY, gateway.AsSlice()).AddUint32(unix.RTA_OIF, index)
+	if r.Priority != 0 {
+		payload = payload.AddUint32(unix.RTA_PRIORITY, r.Priority)
+	}
+	if r.Table != 0 {
+		payload = payload.AddUint32(unix.RTA_TABLE, r.Table)
+	}
+	if r.MTU != 0 || r.AdvertisedMSS != 0 {
+		payload = payload.Add(unix.RTA_METRICS, newNested().AddUint32(unix.RTAX_MTU, r.MTU).AddUint32(unix.RTAX_ADVMSS, r.AdvertisedMSS))
+	}
+	return rtnetlink.Request{Kind: unix.RTM_NEWROUTE, Flags: createFlags, Payload: payload, HandleError: func(err error) error {
+		if r.IsSkipped = r.IsOptional && errors.Is(err, unix.EEXIST); r.IsSkipped {
+			return nil
+		}
+		return fmt.Errorf("add the route to %s: %w", r.Destination, err)
+	}}
+}
+
+// CanUseIPv6 reports whether both ends of a created pair accept IPv6 addresses.
+func (p *Pair) CanUseIPv6() bool {
+	if !p.hostEnd.supportsIPv6 || p.hostEnd.isIPv6Disabled {
+		return false
+	}
+	containerEnd, err := getLink(p.Namespace.Socket, p.hostEnd.peerIndex, "")
+	return err == nil && !containerEnd.isIPv6Disabled
+}
+
+// Configure gives the container's end of a created pair its addresses, at most one
+// of each family, and its routes. It then routes those addresses from the host.
+func (p *Pair) Configure(addresses []netip.Addr, routes []Route) error {
+	if err := p.configureContainerEnd(addresses, routes); err != nil {
+		return fmt.Errorf("configure %s in %q with %s: %w", p.ContainerName, p.Namespace.Path, addresses, err)
+	}
+	if err := p.configureHostEnd(addresses); err != nil {
+		return fmt.Errorf("configure the host's interface %s for %s: %w", p.HostName, addresses, err)
+	}
+	return nil
+}
+
+func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) error {
+	index := p.hostEnd.peerIndex
+	requests := make([]rtnetlink.Request, 0, 10)
+	if p.hostEnd.supportsIPv6 {
+		requests = append(requests, newNoLinkLocalRequest(index))
+	}
+	requests = append(requests, newLinkUpRequest(index))
+	for _, address := range addresses {
+		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
+	}
+	for routeIndex := range routes {
+		requests = append(requests, routes[routeIndex].newRequest(index))
+	}
+	if err := p.Namespace.Socket.Send(requests...); err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		if !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
+			if err := p.addSourceRule(index, address); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isDefaultFor reports whether r is the container's preferred default route in the family of address.
+func (r *Route) isDefaultFor(address netip.Addr) bool {
+	return r.Destination.Bits() == 0 && r.Destination.Contains(address) && !r.IsSkipped && r.Priority == 0 && r.Table == 0
+}
+
+// addSourceRule sends the packets from address through the interface index. Replies would
+// otherwise follow another interface's default route, and fail a reverse path filter.
+func (p *Pair) addSourceRule(index uint32, address netip.Addr) error {
+	route := Route{Destination: netip.PrefixFrom(address, 0), Table: sourceTableBase + index}
+	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), route.Table).Add(unix.FRA_SRC, address.AsSlice())
+	return p.Namespace.Socket.Send(route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule))
+}
+
+func (p *Pair) deleteSourceRules(index uint32) error {
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		err := p.Namespace.Socket.Send(newRequest("delete the routing rule", unix.RTM_DELRULE, 0, newRuleHeader(family, 0, sourceTableBase+index)))
+		if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EAFNOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
+			return err
+		}
+	}
+	return nil
+}
+
+// newRuleHeader returns a fib_rule_hdr that selects table.
+func newRuleHeader(family, sourceLength uint8, table uint32) rtnetlink.Attributes {
+	return append(newPayload([4]byte{family, 0, sourceLength}), 0, 0, 0, unix.FR_ACT_TO_TBL, 0, 0, 0, 0).AddUint32(unix.FRA_TABLE, table)
+}
+
+func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
+	index, hasIPv6 := p.hostEnd.index, slices.ContainsFunc(addresses, netip.Addr.Is6)
+	if err := p.writeHostSettings(hasIPv6); err != nil {
+		return err
+	}
+	requests := make([]rtnetlink.Request, 0, 10)
+	if hasIPv6 {
+		// The gateway's address is the source of ICMPv6 errors on a host without a global address.
+		requests = append(requests, newNoLinkLocalRequest(index), newLinkUpRequest(index), newAddressRequest(index, GetGateway(netip.IPv6Unspecified())))
+	} else {
+		requests = append(requests, newLinkUpRequest(index))
+	}
+	for _, address := range addresses {
+		// The kernel destroys a namespace asynchronously, so the address's previous route may remain.
+		route := newRouteHeader(ToHostPrefix(address), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index)
+		requests = append(requests, newNeighborRequest(index, address, p.ContainerMAC),
+			newRequest("add the route", unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, route))
+	}
+	return p.host.Send(requests...)
+}
+
+// writeHostSettings enables forwarding, and keeps the container from advertising itself as the host's router.
+func (p *Pair) writeHostSettings(hasIPv6 bool) (err error) {
+	if !p.hostEnd.forwardsIPv4 {
+		err = errors.Join(sysctl.EnableIPv4Forwarding(), sysctl.WriteValue("ipv4/conf/"+p.HostName+"/forwarding", "1"))
+	}
+	directory := "ipv6/conf/" + p.HostName
+	if !hasIPv6 {
+		if p.hostEnd.supportsIPv6 && !p.hostEnd.isIPv6Disabled {
+			err = errors.Join(err, sysctl.WriteValue(directory+"/disable_ipv6", "1"))
+		}
+		return err
+	}
+	if !p.hostEnd.forwardsIPv6 {
+		err = errors.Join(err, sysctl.EnableIPv6Forwarding())
+	}
+	if p.hostEnd.acceptsRouterAdvertisements {
+		err = errors.Join(err, sysctl.WriteValue(directory+"/accept_ra", "0"))
+	}
+	return err
+}

@@ -1,0 +1,167 @@
+// Package veth connects a container's network namespace to the host with a veth pair.
+//
+// The container's end has a /32 and a /128, and routes through a link-local gateway that
+// is the same on every host. Each end has a permanent neighbor entry for the other, so
+// the link needs neither ARP nor duplicate address detection.
+package veth
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"net/netip"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/platform/rtnetlink"
+)
+
+// fallbackMTU applies on a host without a default route.
+const fallbackMTU = 1500
+
+// Pair is the veth pair of one attachment, which need not exist.
+type Pair struct {
+	HostName, ContainerName string
+	HostMAC, ContainerMAC   MAC
+	// Namespace is nil if the container's namespace is not visible.
+	Namespace *netns.Handle
+	host      rtnetlink.Socket
+	// hostEnd is zero unless Create has succeeded.
+	hostEnd link
+}
+
+// Open prepares the pair whose host end is named after id, and whose other end is
+// containerName in the namespace at namespacePath. It changes nothing.
+func Open(id, namespacePath, containerName string) (_ *Pair, err error) {
+	hash := fnv.New64a()
+	hash.Write([]byte(id))
+	sum := hash.Sum64()
+	// The top bit makes 13 digits. Network managers and monitors ignore names that start with "veth".
+	pair := &Pair{HostName: "veth" + strconv.FormatUint(sum^sum>>55|1<<63, 32)[2:], ContainerName: containerName}
+	// Both are locally administered. udev replaces only addresses that the kernel chose.
+	pair.HostMAC = MAC(binary.BigEndian.AppendUint64(nil, 0x02<<56|sum<<24>>8))
+	pair.ContainerMAC = pair.HostMAC
+	pair.ContainerMAC[0] = 0x06
+	buffer := make([]byte, rtnetlink.DatagramBytes)
+	if pair.host, err = rtnetlink.Open(buffer); err != nil {
+		return nil, fmt.Errorf("open a netlink socket: %w", err)
+	}
+	if pair.Namespace, err = netns.OpenHandle(namespacePath, buffer); err != nil && !errors.Is(err, netns.ErrNotVisible) {
+		pair.Close()
+		return nil, err
+	}
+	return pair, nil
+}
+
+// Close leaves the interfaces as they are.
+func (p *Pair) Close() {
+	p.host.Close()
+	if p.Namespace != nil {
+		p.Namespace.Close()
+	}
+}
+
+// IsHostNamespace reports whether Namespace is the caller's own.
+func (p *Pair) IsHostNamespace() bool {
+	if p.Namespace.Cookie != 0 {
+		return p.Namespace.Cookie == p.host.GetCookie()
+	}
+	own, _ := netns.Resolve("/proc/self/ns/net")
+	return own.Inode == p.Namespace.Inode
+}
+
+// IsCreated reports whether this Pair has created the interfaces, and not deleted them since.
+func (p *Pair) IsCreated() bool { return p.hostEnd.index != 0 }
+
+// Create adds both interfaces, which stay down until Configure. An mtu of 0 selects
+// that of the host's default route. The error is EEXIST if either name is taken.
+func (p *Pair) Create(mtu uint32) (err error) {
+	if mtu == 0 {
+		mtu = p.findUplinkMTU()
+	}
+	describeEnd := func(name string, mac MAC) rtnetlink.Attributes {
+		// By default the kernel creates queues for every CPU, and then removes all but one.
+		return newLinkHeader(0, 0).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
+			AddUint32(unix.IFLA_NUM_TX_QUEUES, 1).AddUint32(unix.IFLA_NUM_RX_QUEUES, 1)
+	}
+	peer := describeEnd(p.ContainerName, p.ContainerMAC).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
+	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
+	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC).Add(unix.IFLA_LINKINFO, information)})
+	if err == nil {
+		p.hostEnd, err = getLink(p.host, 0, p.HostName)
+	}
+	if err != nil {
+		return fmt.Errorf("create the interface %s in %q and its peer %s: %w", p.ContainerName, p.Namespace.Path, p.HostName, err)
+	}
+	return nil
+}
+
+func (p *Pair) findUplinkMTU() uint32 {
+	// These addresses are reserved for documentation, so they match only a default route.
+	for _, destination := range []netip.Addr{netip.AddrFrom4([4]byte{203, 0, 113, 254}), netip.AddrFrom16([16]byte{0x3f, 0xff, 15: 1})} {
+		if index, routeMTU := lookUpRoute(p.host, destination); index != 0 {
+			if uplink, err := getLink(p.host, index, ""); err == nil {
+				return min(cmp.Or(routeMTU, uplink.mtu), MaxMTU)
+			}
+		}
+	}
+	return fallbackMTU
+}
+
+// The range of a veth interface's MTU.
+const (
+	MinMTU = 68
+	MaxMTU = 65535
+)
+
+// Delete removes the pair, whichever namespace has its other end, and reports whether it existed.
+func (p *Pair) Delete() (hasExisted bool, _ error) {
+	p.hostEnd = link{}
+	return deleteLink(p.host, p.HostName)
+}
+
+func deleteLink(socket rtnetlink.Socket, name string) (hasExisted bool, _ error) {
+	err := socket.Send(newRequest("delete the interface "+name, unix.RTM_DELLINK, 0, newLinkHeader(0, 0).AddString(unix.IFLA_IFNAME, name)))
+	if errors.Is(err, unix.ENODEV) {
+		return false, nil
+	}
+	return true, err
+}
+
+// Detach undoes Create and Configure, and reports whether the pair existed. It
+// leaves a pair that leads to another namespace than a visible Namespace.
+func (p *Pair) Detach() (hasExisted bool, _ error) {
+	if p.Namespace == nil {
+		return p.Delete()
+	}
+	containerEnd, err := getLink(p.Namespace.Socket, 0, p.ContainerName)
+	var hostEnd link
+	if err == nil {
+		hostEnd, err = getLink(p.host, 0, p.HostName)
+	}
+	switch {
+	case errors.Is(err, unix.ENODEV):
+		return false, nil
+	case err != nil || hostEnd.index != containerEnd.peerIndex:
+		return false, err
+	}
+	if err := p.deleteSourceRules(containerEnd.index); err != nil {
+		return true, err
+	}
+	return p.Delete()
+}
+
+// DeleteForeignInterface removes the container's interface if it is an end of a veth pair of another plugin.
+func (p *Pair) DeleteForeignInterface() (err error) {
+	if p.Namespace == nil {
+		return nil
+	}
+	if containerEnd, _ := getLink(p.Namespace.Socket, 0, p.ContainerName); containerEnd.isVeth {
+		_, err = deleteLink(p.Namespace.Socket, p.ContainerName)
+	}
+	return err
+}
