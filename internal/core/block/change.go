@@ -175,6 +175,17 @@ func (p *Plan) Extends(earlier *Plan) bool {
 		(!earlier.IPv6Prefix.IsValid() || p.IPv6Prefix == earlier.IPv6Prefix)
 }
 
+// CountCommonOffsets returns the number of offsets in the leading blocks that both plans have.
+func (p *Plan) CountCommonOffsets(other *Plan) (count uint32) {
+	for index := range min(len(p.Entries), len(other.Entries)) {
+		if !p.Entries[index].equal(other.Entries[index]) {
+			break
+		}
+		count = p.Entries[index].Span().End
+	}
+	return count
+}
+
 // validate returns an error unless New could have returned the decoded block b.
 func (b Block) validate() error {
 	plain, err := New(b.Prefix, b.Gateway, nil)

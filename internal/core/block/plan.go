@@ -14,8 +14,8 @@ import (
 // Plan is a cluster's address plan. Its table of blocks is append-only, and the
 // blocks take consecutive offsets in that order. A Plan is immutable.
 type Plan struct {
-	// Revision is the number of the epoch of Domain that decided the plan, or 0 for
-	// the plan that the cluster was founded with.
+	// Revision is the number of the epoch of Domain that decided the plan, or its generation
+	// once the cluster has a closure. It is 0 for the plan that the cluster was founded with.
 	Revision uint32 `cbor:"1,keyasint,omitempty"`
 	// Domain decides every change. It is 0 until a cluster of version 1 has selected one.
 	Domain  hostid.Domain `cbor:"2,keyasint,omitempty"`

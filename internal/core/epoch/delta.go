@@ -28,12 +28,13 @@ type Delta struct {
 	Added   []*Member    `cbor:"7,keyasint,omitempty"`
 	Records ring.Records `cbor:"8,keyasint,omitzero"`
 	// Voters is empty if they do not change.
-	Voters           Voters      `cbor:"9,keyasint,omitempty"`
-	NeedsFollowUp    bool        `cbor:"10,keyasint,omitempty"`
-	Refuted          []hostid.ID `cbor:"11,keyasint,omitempty"`
-	Absence          Absence     `cbor:"12,keyasint,omitzero"`
-	SharedMachineIDs []string    `cbor:"13,keyasint,omitempty"`
-	Plan             *block.Plan `cbor:"20,keyasint,omitempty"`
+	Voters           Voters          `cbor:"9,keyasint,omitempty"`
+	NeedsFollowUp    bool            `cbor:"10,keyasint,omitempty"`
+	Refuted          []hostid.ID     `cbor:"11,keyasint,omitempty"`
+	Absence          Absence         `cbor:"12,keyasint,omitzero"`
+	SharedMachineIDs []string        `cbor:"13,keyasint,omitempty"`
+	Plan             *block.Plan     `cbor:"20,keyasint,omitempty"`
+	Closure          ClosureProgress `cbor:"21,keyasint,omitzero"`
 	// Extensions holds the fields of later releases that change.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -57,7 +58,7 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 		Domain: next.Domain, Number: next.Number, Generation: next.Generation,
 		Checksum: next.computeChecksum(hashTable(next.Members)),
 		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted, Plan: next.Plan,
-		Absence: next.Absence, SharedMachineIDs: next.SharedMachineIDs,
+		Closure: next.Closure, Absence: next.Absence, SharedMachineIDs: next.SharedMachineIDs,
 	}
 	delta.Extensions = e.listChangedExtensions(next)
 	if !slices.Equal(e.Voters, next.Voters) {
@@ -90,7 +91,7 @@ func (e *Epoch) ApplyDelta(delta *Delta, blockSize uint32) (*Epoch, error) {
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: delta.Number, Generation: delta.Generation,
 		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted, Plan: delta.Plan,
-		Absence: delta.Absence, SharedMachineIDs: delta.SharedMachineIDs,
+		Closure: delta.Closure, Absence: delta.Absence, SharedMachineIDs: delta.SharedMachineIDs,
 		Voters: e.Voters, Recovery: e.Recovery, tableHash: e.tableHash,
 	}
 	next.Extensions = e.Extensions.Merge(delta.Extensions)

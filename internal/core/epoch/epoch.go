@@ -51,6 +51,8 @@ type Epoch struct {
 	Absence Absence `cbor:"12,keyasint,omitzero"`
 	// SharedMachineIDs lists the members' machine IDs that another host has or has had.
 	SharedMachineIDs []string `cbor:"13,keyasint,omitempty"`
+	// Closure is set only from cluster version 3.
+	Closure ClosureProgress `cbor:"21,keyasint,omitzero"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 

@@ -23,16 +23,15 @@ func (e *Epoch) addPlan(poll *PollResult) {
 	case plan == nil || e.AwaitsAbsentHosts():
 		return
 	case plan.Domain == 0 && e.takesOver(NetworkOffset):
-		selected := *plan
-		selected.Domain, selected.Revision = e.Domain, e.Number
-		e.Plan = &selected
+		e.publishPlan(plan)
 		return
+	case poll.Closures.IsClosed(plan.Domain) && e.TakesOverLockedRanges(poll.Closures) && len(owners) > 0:
+		e.publishPlan(plan)
 	case plan.Domain != e.Domain || len(owners) == 0:
 		return
 	case poll.ProposedPlan != nil:
-		proposed := *poll.ProposedPlan
-		proposed.Revision = e.Number
-		plan, e.Plan = &proposed, &proposed
+		plan = poll.ProposedPlan
+		e.publishPlan(plan)
 	}
 	if poll.Checkpoint.Span().End == plan.Size() && poll.Checkpoint.CountOwned(hostid.ID{}) == 0 {
 		return
@@ -40,6 +39,17 @@ func (e *Epoch) addPlan(poll *PollResult) {
 	for _, entry := range plan.Entries[1:] {
 		e.Records = append(e.Records, e.divideBlock(entry, owners, poll.Checkpoint)...)
 	}
+}
+
+// publishPlan sets the Plan of e to a copy of plan that e's domain decides. After a closure its
+// revision is the generation, whose gap outranks the revisions that a closed domain decided unseen.
+func (e *Epoch) publishPlan(plan *block.Plan) {
+	published := *plan
+	published.Domain, published.Revision = e.Domain, e.Number
+	if e.Closure.Count > 0 {
+		published.Revision = e.Generation
+	}
+	e.Plan = &published
 }
 
 func (e *Epoch) takesOver(offset block.Offset) bool {

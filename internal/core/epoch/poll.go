@@ -57,8 +57,13 @@ type PollResult struct {
 	Exports    ring.Records
 	// Checkpoint includes the ring of every responder. It is not modified.
 	Checkpoint *ring.Ring
-	// Epochs holds the newest epoch of each domain.
+	// Epochs holds the newest epoch of each open domain.
 	Epochs []*Epoch
+	// Closures are the coordinator's. HasRelease means that it holds a release for exactly these.
+	Closures   *Closures
+	HasRelease bool
+	// MaxEpochGeneration is the highest generation of any known epoch, also of a closed domain.
+	MaxEpochGeneration uint32
 	// Plan is the coordinator's address plan, or nil at cluster version 1.
 	// ProposedPlan, if not nil, is Plan with one change.
 	Plan, ProposedPlan *block.Plan

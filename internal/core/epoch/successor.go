@@ -21,7 +21,8 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.replaceVoters(next.selectVoters(poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || !slices.Equal(e.Voters, next.Voters)
 	next.Absence = next.computeAbsence(e, poll)
-	next.Records = next.computeRecords(poll)
+	next.recordClosures(e, poll)
+	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
 	return next
 }

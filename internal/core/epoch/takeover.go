@@ -13,17 +13,29 @@ import (
 // fits in one message. The remaining ranges cause further rounds.
 const maxTakeoverCount = 16384
 
-// IsReclaimable reports whether a round after e takes over the ranges of owner:
-// e's pool, or a retired identity of e's domain.
+// IsReclaimable reports whether owner is e's pool, or a retired identity of e's domain.
 func (e *Epoch) IsReclaimable(owner hostid.ID) bool {
 	return owner.Domain == e.Domain && (owner.IsPool() || e.IsRetired(owner)) && !e.IsTakeoverDeferred(owner)
 }
 
-// computeRecords returns the exports and takeovers of e, whose members and
-// voters are final.
-func (e *Epoch) computeRecords(poll *PollResult) ring.Records {
+// ShouldTakeOver reports whether the round that builds e from polled takes over a range with register.
+func (e *Epoch) ShouldTakeOver(register ring.Register, polled *Epoch, closures *Closures) bool {
+	switch {
+	case closures.IsLocked(register):
+		return e.TakesOverLockedRanges(closures)
+	case !e.IsReclaimable(register.Owner):
+		return false
+	default:
+		return e.IsReleased() || !polled.mayBeLateRecord(register)
+	}
+}
+
+// computeRecords returns the exports and takeovers of e, the successor of polled,
+// whose members and voters are final.
+func (e *Epoch) computeRecords(polled *Epoch, poll *PollResult) ring.Records {
 	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
-	return append(exports, e.computeTakeovers(merged, e.listNewOwners(poll))...)
+	retained, spans := e.selectTakeovers(merged, polled, poll)
+	return slices.Concat(exports, retained, e.distributeSpans(spans, merged, e.listNewOwners(poll)))
 }
 
 // applyExports returns a ring that holds checkpoint and exports, and the parts
@@ -60,14 +72,14 @@ func (e *Epoch) listNewOwners(poll *PollResult) []hostid.ID {
 	return leaving
 }
 
-// computeTakeovers gives each reclaimable span of merged to the owner of an
+// distributeSpans gives each of spans to the owner of an
 // adjacent range, which can then coalesce, until that owner has received an even
 // share. Other spans go in turn to the candidates that own the least.
-func (e *Epoch) computeTakeovers(merged *ring.Ring, candidates []hostid.ID) ring.Records {
-	spans, addressCount := e.listReclaimableSpans(merged)
+func (e *Epoch) distributeSpans(spans []block.Span, merged *ring.Ring, candidates []hostid.ID) ring.Records {
 	if len(spans) == 0 || len(candidates) == 0 {
 		return nil
 	}
+	addressCount := block.NewSet(spans...).Count()
 	compareOwnedCounts := func(first, second hostid.ID) int {
 		return cmp.Compare(merged.CountOwned(first), merged.CountOwned(second))
 	}
@@ -100,30 +112,31 @@ func (e *Epoch) createTakeover(span block.Span, owner hostid.ID) ring.Record {
 	}}
 }
 
-func (e *Epoch) listReclaimableSpans(merged *ring.Ring) (spans []block.Span, addressCount int) {
-	isReclaimable := make(map[hostid.ID]bool)
-	for _, owner := range merged.ListOwners() {
-		if e.IsReclaimable(owner) {
-			isReclaimable[owner] = true
-		}
-	}
-	if len(isReclaimable) == 0 {
-		return nil, 0
+// selectTakeovers returns the takeovers of the locked ranges that stay with their hosts, and the spans that need a new owner.
+func (e *Epoch) selectTakeovers(merged *ring.Ring, polled *Epoch, poll *PollResult) (retained ring.Records, spans []block.Span) {
+	if !e.TakesOverLockedRanges(poll.Closures) && !slices.ContainsFunc(merged.ListOwners(), e.IsReclaimable) {
+		return nil, nil
 	}
 	for record := range merged.Ranges(merged.Span()) {
-		if !isReclaimable[record.Owner] {
+		if !e.ShouldTakeOver(record.Register, polled, poll.Closures) {
 			continue
 		}
-		if last := len(spans) - 1; last >= 0 && spans[last].End == record.First {
-			spans[last].End = record.End
-		} else if len(spans) < maxTakeoverCount {
-			spans = append(spans, record.Span)
-		} else {
-			break
+		var holder hostid.ID
+		if poll.Closures.IsLocked(record.Register) {
+			holder = findLockedRangeHolder(record.Owner, poll)
 		}
-		addressCount += record.Count()
+		switch last := len(spans) - 1; {
+		case holder.IsZero() && last >= 0 && spans[last].End == record.First:
+			spans[last].End = record.End
+		case len(retained)+len(spans) == maxTakeoverCount:
+			return retained, spans
+		case holder.IsZero():
+			spans = append(spans, record.Span)
+		default:
+			retained = append(retained, e.createTakeover(record.Span, holder))
+		}
 	}
-	return spans, addressCount
+	return retained, spans
 }
 
 func listAdjacentOwners(merged *ring.Ring, span block.Span) []hostid.ID {

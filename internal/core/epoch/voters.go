@@ -139,12 +139,12 @@ func (e *Epoch) selectVoters(poll *PollResult) Voters {
 	return voters
 }
 
-// hasEnded reports whether id, of any domain, is known to be fenced or retired.
+// hasEnded reports whether id, of any domain, is known to be fenced, retired or in a closed domain.
 func (e *Epoch) hasEnded(id hostid.ID, poll *PollResult) bool {
 	if id.Domain == e.Domain {
 		return e.IsFencedOrRetired(id)
 	}
-	return poll.Evidence[id] || slices.ContainsFunc(poll.Epochs, func(other *Epoch) bool {
+	return poll.Evidence[id] || poll.Closures.IsClosed(id.Domain) || slices.ContainsFunc(poll.Epochs, func(other *Epoch) bool {
 		return other.Domain == id.Domain && other.IsFencedOrRetired(id)
 	})
 }

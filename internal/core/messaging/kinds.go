@@ -26,6 +26,7 @@ const (
 	KindLivenessAnswer       Kind = 0x2a
 	KindHeartbeat            Kind = 0x2f
 	KindSplitReport          Kind = 0x30
+	KindRelease              Kind = 0x3d
 	KindMemberAnswer         Kind = 0x3d
 	KindSplitPoll            Kind = 0x3e
 	KindSplitAnswer          Kind = 0x3f
@@ -41,7 +42,9 @@ const (
 
 // Package recovery.
 const (
-	KindAbsenceReport Kind = 0x31
+	KindAbsenceReport  Kind = 0x31
+	KindRecoveryPoll   Kind = 0x3e
+	KindRecoveryAnswer Kind = 0x3f
 )
 
 // Package refill and its subpackages.

@@ -17,6 +17,7 @@ const (
 	entryDelta
 	entryFlags
 	entryPlan
+	entryClosures
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -34,6 +35,8 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return r.restoreFlags(payload)
 	case entryPlan:
 		return r.restorePlan(payload)
+	case entryClosures:
+		return r.restoreClosures(payload)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}
@@ -78,7 +81,7 @@ func (r *Replica) restoreEpoch(payload []byte) error {
 	if err := codec.Decode(payload, &next); err != nil {
 		return err
 	}
-	if err := next.Validate(r.plan.Size()); err != nil {
+	if err := next.Validate(r.getOffsetLimit(next.Domain)); err != nil {
 		return err
 	}
 	r.applyEpoch(&next)
@@ -94,7 +97,7 @@ func (r *Replica) restoreDelta(payload []byte) error {
 	if previous == nil || previous.Number+1 != delta.Number {
 		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
 	}
-	next, err := previous.ApplyDelta(&delta, r.plan.Size())
+	next, err := previous.ApplyDelta(&delta, r.getOffsetLimit(delta.Domain))
 	if err != nil {
 		return err
 	}
@@ -109,6 +112,9 @@ func (r *Replica) EmitSnapshot(emit env.Emit) {
 	}
 	emit(entryGenesis, codec.Encode(r.genesis))
 	emit(entryFlags, codec.Encode(r.flags))
+	if r.closures != nil {
+		emit(entryClosures, codec.Encode(r.closures))
+	}
 	if r.plan.Revision > 0 {
 		emit(entryPlan, codec.Encode(r.plan))
 	}

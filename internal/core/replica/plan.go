@@ -1,12 +1,22 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/ring"
 )
+
+// ErrPlanConflict means that two address plans give different addresses to one offset.
+var ErrPlanConflict = errors.New("the address plans conflict")
+
+// SetBlockGuard sets the function that ends the local use of the offsets in a span, before
+// a plan drops their blocks. If it returns an error, the replica refuses that plan.
+func (r *Replica) SetBlockGuard(vacateSpan func(block.Span) error) { r.vacateSpan = vacateSpan }
 
 // Plan returns the newest address plan. The ring covers exactly its offsets.
 func (r *Replica) Plan() *block.Plan { return r.plan }
@@ -16,16 +26,23 @@ func (r *Replica) StorePlan(plan *block.Plan, source env.LinkID) error {
 	if r.genesis == nil {
 		return ErrNoGenesis
 	}
-	isNewer, err := r.applyPlan(plan)
-	if isNewer {
-		r.log.AppendDurable(entryPlan, codec.Encode(plan))
-		r.notifyObservers(Change{Source: source, Plan: plan})
+	if isNewer, err := r.checkPlan(plan); !isNewer {
+		return err
 	}
-	return err
+	dropped := block.NewSpan(plan.CountCommonOffsets(r.plan), r.plan.Size())
+	if !dropped.IsEmpty() && r.vacateSpan != nil {
+		if err := r.vacateSpan(dropped); err != nil {
+			return fmt.Errorf("%w; %w", r.createConflictError(plan), err)
+		}
+	}
+	r.applyPlan(plan)
+	r.log.AppendDurable(entryPlan, codec.Encode(plan))
+	r.notifyObservers(Change{Source: source, Plan: plan, HasDroppedRecords: !dropped.IsEmpty()})
+	return nil
 }
 
-// applyPlan accepts nil, which is no change.
-func (r *Replica) applyPlan(plan *block.Plan) (isNewer bool, err error) {
+// checkPlan accepts nil, which is no change. Only a closed domain's plan is replaced by one that does not extend it.
+func (r *Replica) checkPlan(plan *block.Plan) (isNewer bool, err error) {
 	if plan == nil {
 		return false, nil
 	}
@@ -33,15 +50,34 @@ func (r *Replica) applyPlan(plan *block.Plan) (isNewer bool, err error) {
 		return false, err
 	}
 	isNewer = plan.Revision > r.plan.Revision
-	if isNewer && !plan.Extends(r.plan) || !isNewer && !r.plan.Extends(plan) {
-		return false, fmt.Errorf("the address plan with the blocks %s contradicts this host's, with %s; "+
-			"a host that was declared destroyed has returned: run `ringlet reset` on it", plan.FormatPrefixes(), r.plan.FormatPrefixes())
-	}
+	isCompatible := r.plan.Extends(plan)
 	if isNewer {
-		r.plan = plan
-		r.ring.Grow(plan.Size())
+		isReplacement := r.IsClosed(r.plan.Domain) && plan.CountCommonOffsets(r.plan) > 0
+		isCompatible = plan.Extends(r.plan) || isReplacement
+	}
+	if !isCompatible {
+		return false, r.createConflictError(plan)
 	}
 	return isNewer, nil
+}
+
+func (r *Replica) createConflictError(plan *block.Plan) error {
+	return fmt.Errorf("%w: the peer's has %s, and this host's has %s", ErrPlanConflict, plan.FormatPrefixes(), r.plan.FormatPrefixes())
+}
+
+func (r *Replica) applyPlan(plan *block.Plan) {
+	if commonCount := plan.CountCommonOffsets(r.plan); commonCount < r.plan.Size() {
+		r.truncateRing(commonCount)
+	}
+	r.plan = plan
+	r.ring.Grow(plan.Size())
+}
+
+// truncateRing drops the records of the offsets from size on.
+func (r *Replica) truncateRing(size uint32) {
+	kept := slices.Collect(r.ring.Ranges(block.NewSpan(0, size)))
+	r.ring = ring.New(size)
+	r.ring.Load(kept)
 }
 
 func (r *Replica) restorePlan(payload []byte) error {
@@ -49,6 +85,9 @@ func (r *Replica) restorePlan(payload []byte) error {
 	if err := codec.Decode(payload, &plan); err != nil {
 		return err
 	}
-	_, err := r.applyPlan(&plan)
+	isNewer, err := r.checkPlan(&plan)
+	if isNewer {
+		r.applyPlan(&plan)
+	}
 	return err
 }

@@ -1,5 +1,5 @@
 // Package replica holds the state that gossip spreads to every host: the
-// cluster's genesis, the ring, the newest epoch of each domain, and the cluster
+// cluster's genesis, the ring, the newest epoch of each domain, the closures and the cluster
 // flags. Every part only grows, so replicas converge whatever the order of updates.
 //
 // Each change is appended to the log without raising the barrier. A component
@@ -40,13 +40,17 @@ type Flags uint32
 // ImportComplete declares that all pre-existing allocations have been claimed.
 const ImportComplete Flags = 1
 
-// Change describes one update. Exactly one of Genesis, Plan, Epoch, Flags and
+// Change describes one update. Exactly one of Genesis, Closures, Plan, Epoch, Flags and
 // MergeResult is set, except that an Epoch comes with the MergeResult of its records.
 type Change struct {
 	// Source is the link that delivered the update, or Local.
-	Source  env.LinkID
-	Genesis *Genesis
-	Plan    *block.Plan
+	Source   env.LinkID
+	Genesis  *Genesis
+	Closures *epoch.Closures
+	Plan     *block.Plan
+	// HasDroppedRecords means that Plan has replaced blocks of a closed domain's plan.
+	// It is the only change after which the ring does not include its earlier states.
+	HasDroppedRecords bool
 	// Epoch replaced Previous, which is nil for a new domain. Delta is set if
 	// their numbers are consecutive.
 	Epoch, Previous *epoch.Epoch
@@ -63,6 +67,10 @@ type Replica struct {
 	ring    *ring.Ring
 	epochs  []*epoch.Epoch
 	flags   Flags
+
+	closures   *epoch.Closures
+	openEpochs []*epoch.Epoch
+	vacateSpan func(block.Span) error
 
 	dispatcher dispatcher
 }
@@ -89,25 +97,30 @@ func (r *Replica) IsImporting() bool {
 	return r.genesis != nil && r.genesis.NeedsImport && r.flags&ImportComplete == 0
 }
 
-// Epochs returns the newest epoch of each domain, sorted by domain. The result
+// Epochs returns the newest epoch of each open domain, sorted by domain. The result
 // is immutable.
-func (r *Replica) Epochs() []*epoch.Epoch { return r.epochs }
+func (r *Replica) Epochs() []*epoch.Epoch { return r.openEpochs }
 
-// CountMembers returns the number of members in the newest epochs of all domains.
+// AllEpochs is Epochs with the closed domains, whose epochs still spread for their names and endpoints.
+func (r *Replica) AllEpochs() []*epoch.Epoch { return r.epochs }
+
+// CountMembers returns the number of members in the newest epochs of the open domains.
 func (r *Replica) CountMembers() int {
 	count := 0
-	for _, newest := range r.epochs {
+	for _, newest := range r.openEpochs {
 		count += len(newest.Members)
 	}
 	return count
 }
 
-// HasMember reports whether any domain lists an identity of node.
-func (r *Replica) HasMember(node hostid.Node) bool {
-	return slices.ContainsFunc(r.epochs, func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(node)) > 0 })
+// HasMember reports whether any open domain lists an identity of node.
+func (r *Replica) HasMember(node hostid.Node) bool { return hasNodeRow(r.openEpochs, node) }
+
+func hasNodeRow(epochs []*epoch.Epoch, node hostid.Node) bool {
+	return slices.ContainsFunc(epochs, func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(node)) > 0 })
 }
 
-// Epoch returns the newest epoch of domain, or nil.
+// Epoch returns the newest epoch of domain, which may be closed, or nil.
 func (r *Replica) Epoch(domain hostid.Domain) *epoch.Epoch {
 	if index, found := r.findDomain(domain); found {
 		return r.epochs[index]
@@ -162,7 +175,7 @@ func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
 	if previous == nil && len(r.epochs) >= MaxDomainCount {
 		return fmt.Errorf("replica: domain %s exceeds the limit of %d domains", next.Domain, MaxDomainCount)
 	}
-	if err := next.Validate(r.plan.Size()); err != nil {
+	if err := next.Validate(r.getOffsetLimit(next.Domain)); err != nil {
 		return err
 	}
 	change := Change{Source: source, Epoch: next, Previous: previous}
@@ -181,16 +194,28 @@ func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
 	if previous == nil || previous.Number+1 != delta.Number {
 		return fmt.Errorf("%w: domain %s, epoch %d", ErrMissingBase, delta.Domain, delta.Number)
 	}
-	next, err := previous.ApplyDelta(delta, r.plan.Size())
+	next, err := previous.ApplyDelta(delta, r.getOffsetLimit(delta.Domain))
 	if err != nil {
 		return err
 	}
 	return r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
 }
 
+// getOffsetLimit returns the number of offsets that the records in an epoch of domain
+// may cover. A closed domain may have divided a block that the plan has since dropped.
+func (r *Replica) getOffsetLimit(domain hostid.Domain) uint32 {
+	if r.IsClosed(domain) {
+		return block.MaxPlanSize
+	}
+	return r.plan.Size()
+}
+
 func (r *Replica) commitEpoch(change Change) error {
-	if err := r.StorePlan(change.Epoch.Plan, change.Source); err != nil {
-		return err
+	// The plan of a closed domain counts only if its sender still has it, and so in the link's preamble.
+	if !r.IsClosed(change.Epoch.Domain) {
+		if err := r.StorePlan(change.Epoch.Plan, change.Source); err != nil {
+			return err
+		}
 	}
 	if change.Delta != nil {
 		r.log.Append(entryDelta, codec.Encode(change.Delta))
@@ -213,6 +238,10 @@ func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
 		r.epochs[index] = next
 	} else {
 		r.epochs = slices.Insert(r.epochs, index, next)
+	}
+	r.selectOpenEpochs()
+	if r.IsClosed(next.Domain) && next.Records.Validate(r.plan.Size()) != nil {
+		return ring.MergeResult{}
 	}
 	return r.ring.Merge(next.Records...)
 }

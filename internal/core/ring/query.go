@@ -14,8 +14,11 @@ func (r *Ring) Span() block.Span { return block.NewSpan(0, r.size) }
 // MaxGeneration returns the highest generation of any register.
 func (r *Ring) MaxGeneration() uint32 { return r.maxGeneration }
 
-// Lookup returns the register of one address.
+// Lookup returns the register of one address. It is zero outside the ring, as in a block that the plan has dropped.
 func (r *Ring) Lookup(offset block.Offset) Register {
+	if offset >= r.size {
+		return Register{}
+	}
 	current, index := r.findEntry(offset)
 	return r.hosts.unpack(current.entries[index].packedRegister)
 }

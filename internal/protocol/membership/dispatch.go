@@ -31,6 +31,7 @@ func (m *Membership) registerHandlers() {
 		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.notices.handleNotice(from, message) })
 	})
+	registerHandler(m, messaging.KindRelease, m.releases.handleRelease)
 	registerHandler(m, messaging.KindResume, m.resumer.handleResume)
 	registerHandler(m, messaging.KindDomainRequest, m.founder.handleDomainRequest)
 	registerHandler(m, messaging.KindLivenessRequest, m.poller.handleRequest)
@@ -41,7 +42,7 @@ func (m *Membership) registerHandlers() {
 	messaging.Register(m.network, messaging.KindStorageFailure, m.storage.handleStorageFailure)
 }
 
-// dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is frozen.
+// dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is closed or frozen.
 func (m *Membership) dispatchToDomain(message header, handle func(*domain) error) error {
 	if d := m.domains.findCurrentDomain(message); d != nil {
 		return handle(d)

@@ -33,10 +33,10 @@ type domainTable struct {
 }
 
 // findCurrentDomain returns the domain of a message, or nil if the message is
-// not for its newest epoch or a recovery has frozen it.
+// not for its newest epoch, or the domain is closed or frozen.
 func (t *domainTable) findCurrentDomain(message header) *domain {
 	newest := t.replica.Epoch(message.Domain)
-	if newest == nil || newest.Number != message.Epoch || t.freezer.isFrozen(newest) {
+	if newest == nil || newest.Number != message.Epoch || t.replica.IsClosed(message.Domain) || t.freezer.isFrozen(newest) {
 		return nil
 	}
 	return t.getDomain(message.Domain)
@@ -74,11 +74,13 @@ func listMembersInState(newest *epoch.Epoch, state epoch.State) []*epoch.Member 
 	return members
 }
 
-// scheduleTakeovers schedules a round if a changed record names a pool or a retired identity.
+// scheduleTakeovers schedules a round if a changed record needs a takeover.
 func (t *domainTable) scheduleTakeovers(changed ring.Records) {
 	for _, newest := range t.replica.Epochs() {
-		isReclaimable := func(record ring.Record) bool { return newest.IsReclaimable(record.Owner) }
-		if newest.Voters.Contains(t.self.Node) && slices.ContainsFunc(changed, isReclaimable) {
+		needsTakeover := func(record ring.Record) bool {
+			return newest.ShouldTakeOver(record.Register, newest, t.replica.Closures())
+		}
+		if newest.Voters.Contains(t.self.Node) && slices.ContainsFunc(changed, needsTakeover) {
 			t.getDomain(newest.Domain).scheduler.scheduleRound()
 		}
 	}

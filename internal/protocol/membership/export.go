@@ -71,11 +71,11 @@ func (e *exporter) listPending() ring.Records {
 	return records
 }
 
-// isPendingExport reports whether pending exports account for every address of
-// record. A ring joins adjacent exports, so a match of one address proves nothing.
-func (e *exporter) isPendingExport(record ring.Record) bool {
+// coversRecord reports whether exports account for every address of record.
+// A ring joins adjacent exports, so a match of one address proves nothing.
+func coversRecord(exports ring.Records, record ring.Record) bool {
 	unexplained := block.NewSet(record.Span)
-	for _, pending := range e.listPending() {
+	for _, pending := range exports {
 		if pending.Register == record.Register {
 			unexplained.RemoveSpan(pending.Span)
 		}

@@ -63,7 +63,7 @@ func (f *domainFounder) foundDomain(site string) {
 		return
 	}
 	voters := []hostid.ID{f.identity.getAdmittedID()}
-	if f.storeDecidedEpoch(epoch.NewFirst(hostid.DrawDomain(f.environment.Random), site, nil, voters)) == nil {
+	if f.storeFirstEpoch(epoch.NewFirst(hostid.DrawDomain(f.environment.Random), site, nil, voters)) == nil {
 		f.countEvent("domain_founded")
 	}
 }

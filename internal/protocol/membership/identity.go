@@ -17,7 +17,7 @@ const (
 	// phasePending means that the first admission has not completed.
 	phasePending
 	phaseAdmitted
-	// phaseEnded means that the identity was abandoned or fenced, and that the host takes a new one.
+	// phaseEnded means that the identity was abandoned, fenced or closed, and that the host takes a new one.
 	phaseEnded
 	phaseLeft
 )
@@ -38,6 +38,8 @@ type identityRecord struct {
 	StaleReason string      `cbor:"7,keyasint,omitempty"`
 	// OfferedEpochs holds, for other domains, the last epoch whose successor may borrow this host as a voter.
 	OfferedEpochs map[hostid.Domain]uint32 `cbor:"8,keyasint,omitempty"`
+	// Closed lists the admitted identities that closures have ended since the host was last fenced.
+	Closed []closedIdentity `cbor:"16,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -95,7 +97,7 @@ func (k *identityKeeper) setPhase(next phase) {
 func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
-		RequestedEpoch: newest.Number, Abandoned: k.Abandoned,
+		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.
@@ -117,7 +119,7 @@ func (k *identityKeeper) abandonIdentity() {
 // updateIdentity applies the newest epoch of any domain to the identity.
 func (k *identityKeeper) updateIdentity(newest *epoch.Epoch) {
 	founder := hostid.ID{Domain: newest.Domain, Epoch: epoch.FounderEpoch, Node: k.self.Node}
-	if k.Phase == phaseNone && newest.FindMember(founder) != nil {
+	if k.Phase == phaseNone && newest.FindMember(founder) != nil && !k.replica.IsClosed(newest.Domain) {
 		// A copy of the data directory from before init would adopt a share that it has granted since.
 		if !k.isSynchronized {
 			return
@@ -141,6 +143,7 @@ func (k *identityKeeper) updateIdentity(newest *epoch.Epoch) {
 		k.countEvent("fenced_while_running")
 		k.environment.Logger.Error("this host was declared destroyed while it was running; it takes a new identity", "identity", id)
 		k.exports.dropExports()
+		k.Closed = nil
 		k.setPhase(phaseEnded)
 	case isPending:
 		// All that a completed first admission guarantees is a row in the table.

@@ -41,6 +41,7 @@ type Membership struct {
 	domains    *domainTable
 	storage    *storageWatch
 	machineIDs *machineIDIndex
+	releases   *releaser
 }
 
 // Start begins to join, as self.
@@ -51,6 +52,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	}
 	// A crash may have kept an update of the replica and lost the reaction to it.
 	m.exports.completeExports()
+	m.handleClosures()
 	m.handleEveryEpoch()
 	if m.isOnlyMember() {
 		m.MarkSynchronized()
@@ -78,6 +80,10 @@ func (m *Membership) handleChange(change replica.Change) {
 	}
 	if len(change.Changed) > 0 {
 		m.exports.completeExports()
+		m.releases.recordChanges(change.Changed)
+	}
+	if change.Closures != nil {
+		m.handleClosures()
 	}
 	if change.Epoch != nil {
 		m.commands.recordRetired(change)
@@ -133,7 +139,7 @@ func (m *Membership) MarkSynchronized() {
 }
 
 func (m *Membership) handleEveryEpoch() {
-	for _, newest := range m.replica.Epochs() {
+	for _, newest := range m.replica.AllEpochs() {
 		if m.isRunning() {
 			m.handleEpoch(newest.Domain, false)
 		}

@@ -69,7 +69,7 @@ func (n *notifier) buildNotice() *notice {
 		needsRound = needsRound || newest.FindMember(own) == nil && !newest.IsRetired(own)
 	}
 	evidence = slices.DeleteFunc(evidence, func(id hostid.ID) bool { return !isUnfencedMember(newest, id) })
-	if !needsRound && len(evidence) == 0 {
+	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {
 		return nil
 	}
 	return &notice{createHeader(newest), needsRound, evidence, n.retry.isStalled()}

@@ -58,6 +58,17 @@ func (p *process) storeDecidedEpoch(next *epoch.Epoch) error {
 	return err
 }
 
+// storeFirstEpoch stores the first epoch of a domain that this host founds for a site's joiners. The
+// domain is open under the host's closures. It starts released, because all its members will have them.
+func (p *process) storeFirstEpoch(first *epoch.Epoch) error {
+	closures := p.replica.Closures()
+	first.Closure = epoch.ClosureProgress{Count: closures.Count(), ReleasedCount: closures.Count()}
+	if err := p.replica.StoreClosures(closures.AddOpenDomain(first.Domain), replica.Local); err != nil {
+		return err
+	}
+	return p.storeDecidedEpoch(first)
+}
+
 // broadcastToVoters floods a message for the voters of newest, inside the site
 // if that is likely to reach them and has not already failed.
 func (p *process) broadcastToVoters(newest *epoch.Epoch, attemptCount int, kind messaging.Kind, body any) {
@@ -90,15 +101,17 @@ func (p *process) listActiveNeighbors() []hostid.ID {
 	return ids
 }
 
-// hasEnded reports whether the replica shows id as fenced or retired.
+// hasEnded reports whether the replica shows id as fenced, retired or in a closed domain.
 func (p *process) hasEnded(id hostid.ID) bool {
 	newest := p.replica.Epoch(id.Domain)
-	return newest != nil && newest.IsFencedOrRetired(id)
+	return p.replica.IsClosed(id.Domain) || (newest != nil && newest.IsFencedOrRetired(id))
 }
 
 func (d domainScope) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id) }
 
-func (d domainScope) isVoter() bool { return d.getNewestEpoch().Voters.Contains(d.self.Node) }
+func (d domainScope) isVoter() bool {
+	return d.getNewestEpoch().Voters.Contains(d.self.Node) && !d.replica.IsClosed(d.id)
+}
 
 // findSiteDomain returns the newest epoch of the lowest domain of site that a host can join, or nil.
 func (p *process) findSiteDomain(site string) *epoch.Epoch {

@@ -1,7 +1,10 @@
 package membership
 
 import (
+	"slices"
+
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
@@ -34,12 +37,23 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	}
 	r.voter.pruneWrites()
 	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
+	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}
 	r.storePolledEpoch()
 	r.countEvent("poll_answered")
 	r.network.Send(coordinator, messaging.KindAnswer, reply)
+}
+
+// listReportedExports returns the host's own pending exports while a closure is not released.
+// One that began before the closure could otherwise complete after the takeover of its range.
+func (r *responder) listReportedExports(polled *epoch.Epoch) []storedWrite {
+	pending := r.identity.exports.listPending()
+	if len(pending) == 0 || r.identity.ID.Domain != r.id || !r.replica.HasUnreleasedClosure() {
+		return nil
+	}
+	return []storedWrite{{createHeader(polled), quorumWrite{Exports: pending}}}
 }
 
 func (r *responder) handlePoll(from hostid.Node, message *poll) error {

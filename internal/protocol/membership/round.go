@@ -40,6 +40,8 @@ type round struct {
 	isRepeated         bool
 	// hasUnawaitedJoiner means that a host relies on the poll for its admission, so more probably do.
 	hasUnawaitedJoiner bool
+	// completesTakeover means that the decision releases the other domains.
+	completesTakeover bool
 	// latency is the time from startedAt to the latest answer.
 	startedAt, latency time.Duration
 }
@@ -225,6 +227,7 @@ func (r *round) sendProposal() {
 		r.coordinator.addPlanToPoll(&r.result)
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})
+	r.completesTakeover = r.coordinator.scheduler.releases.isTakeoverComplete(r.polled)
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
 	r.sendToVoters(messaging.KindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
@@ -312,7 +315,12 @@ func (c *coordinator) handleAcceptance(from hostid.Node, message *acceptance) er
 			return err
 		}
 		c.logDecision(r.polled, next)
-		return c.storeDecidedEpoch(next)
+		if err := c.storeDecidedEpoch(next); err != nil {
+			return err
+		}
+		if r.completesTakeover {
+			c.scheduler.releases.forwardRelease(r.polled)
+		}
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ const (
 	reasonTakeover   roundReason = "takeover"
 	reasonVoters     roundReason = "voters"
 	reasonAbsence    roundReason = "absence"
+	reasonClosure    roundReason = "closure"
 	reasonMachineID  roundReason = "machine_id"
 )
 
@@ -50,10 +51,13 @@ type scheduler struct {
 	voter       *voter
 	coordinator *coordinator
 	notices     *notifier
+	releases    *releaser
 
 	task     *env.Task
 	evidence map[hostid.ID]heldEvidence
 	slowdown slowdown
+	// releasedCount is the closure count of the last release that this process has received.
+	releasedCount uint32
 	// reports maps the absent hosts whose rings this process has received to their epoch.Absence.Since.
 	reports map[hostid.Node]uint32
 	epochState
@@ -103,6 +107,8 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonAbsence
 	case s.machineIDs.needsRecording(newest):
 		return reasonMachineID
+	case s.needsClosureRound():
+		return reasonClosure
 	case hasUnblockedMember(newest):
 		return reasonRetirement
 	case s.hasReclaimableRange():
@@ -126,7 +132,19 @@ func hasUnblockedMember(newest *epoch.Epoch) bool {
 }
 
 func (s *scheduler) hasReclaimableRange() bool {
-	return slices.ContainsFunc(s.replica.Ring().ListOwners(), s.getNewestEpoch().IsReclaimable)
+	newest, closures, state := s.getNewestEpoch(), s.replica.Closures(), s.replica.Ring()
+	if newest.TakesOverLockedRanges(closures) && (s.releases.hasLockedRange() || s.replica.IsClosed(s.replica.Plan().Domain)) {
+		return true
+	}
+	if !slices.ContainsFunc(state.ListOwners(), newest.IsReclaimable) {
+		return false
+	}
+	for record := range state.Ranges(state.Span()) {
+		if newest.ShouldTakeOver(record.Register, newest, closures) {
+			return true
+		}
+	}
+	return false
 }
 
 // canImproveVoters reports whether fewer than three voters are active in their
@@ -135,7 +153,7 @@ func (s *scheduler) canImproveVoters() bool {
 	voters := s.getNewestEpoch().Voters
 	activeCount := 0
 	for _, voter := range voters {
-		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) {
+		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) && !s.hasEnded(voter) {
 			activeCount++
 		}
 	}
@@ -246,6 +264,7 @@ func (s *scheduler) holdReport(node hostid.Node, since uint32) {
 // completeResult adds to the answers of a poll what the coordinator itself knows.
 func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs, result.Reported = s.replica.Ring(), s.replica.Epochs(), make(map[hostid.Node]bool)
+	s.addClosuresToPoll(result)
 	for node := range s.reports {
 		result.Reported[node] = true
 	}

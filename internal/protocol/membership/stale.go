@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 )
 
 // A host makes each identity, admission request, answer and record durable
@@ -26,14 +27,24 @@ func (s *staleDetector) detectStaleRecords(change replica.Change) bool {
 		return false
 	}
 	for _, record := range change.Changed {
-		isOwn := record.Author == s.identity.ID && s.identity.Phase != phaseEnded
-		if isOwn && !s.exports.isPendingExport(record) || s.isLaterIdentity(record.Author) {
+		if s.isUnloggedRecord(record) {
 			s.identity.markStale(fmt.Sprintf("a peer holds a record for %s by %s that the log lacks",
 				s.replica.Plan().FormatSpan(record.Span), record.Author))
 			return true
 		}
 	}
 	return false
+}
+
+// isUnloggedRecord reports whether this Node wrote record, which is new to the ring, without logging it.
+func (s *staleDetector) isUnloggedRecord(record ring.Record) bool {
+	if closed := s.identity.findClosedIdentity(record.Author.Domain); closed != nil && closed.ID == record.Author {
+		return !coversRecord(closed.Exports, record)
+	}
+	if record.Author == s.identity.ID && s.identity.Phase != phaseEnded {
+		return !coversRecord(s.exports.listPending(), record)
+	}
+	return s.isLaterIdentity(record.Author)
 }
 
 // staleDetector finds grants that the log lacks and that their recipients have
@@ -91,11 +102,17 @@ func (s *staleDetector) detectStaleTable(newest *epoch.Epoch) bool {
 }
 
 func (s *staleDetector) findUnloggedAction(newest *epoch.Epoch, member *epoch.Member) string {
-	logged := s.identity
-	if member.ID != logged.ID {
-		if s.isLaterIdentity(member.ID) || member.State != epoch.Fenced && !s.identity.isAbandoned(member.ID) {
-			return "the first admission"
-		}
+	logged := s.identity.identityRecord
+	switch closed := s.identity.findClosedIdentity(newest.Domain); {
+	case member.ID == logged.ID:
+	case closed != nil && member.ID == closed.ID:
+		logged.RequestedEpoch, logged.AnsweredEpoch = closed.RequestedEpoch, closed.AnsweredEpoch
+	case s.replica.IsClosed(newest.Domain):
+		// No round fences the abandoned and the unused identities of a closed domain.
+		return ""
+	case s.isLaterIdentity(member.ID), member.State != epoch.Fenced && !s.identity.isAbandoned(member.ID):
+		return "the first admission"
+	default:
 		return ""
 	}
 	// A recovery sets intervals to the epoch number before its own, which no host has logged.

@@ -55,6 +55,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.machineIDs = machineIDIndex{process: p}
 	m.storage.announceTask, m.storage.relayTask = env.NewTask(environment, m.storage.announceFailure), env.NewTask(environment, m.storage.relayFailures)
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
+	m.releases = &releaser{process: p, domains: m.domains}
 	m.health.suspects = make(map[hostid.Node]*suspect)
 	m.founder.foundings = make(map[string]bool)
 	m.poller.queries = query.NewClient[LivenessAnswer](environment, network, messaging.KindLivenessRequest)
@@ -88,6 +89,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	*d.split = splitDetector{domainScope: scope, poller: m.poller, storage: m.storage}
 	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
+	d.scheduler.releases = m.releases
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
 	d.scheduler.reports = make(map[hostid.Node]uint32)
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)

@@ -16,7 +16,7 @@ type State string
 const (
 	// Waiting means that the host knows no cluster.
 	Waiting State = "waiting"
-	// Joining means that the host has no admitted identity.
+	// Joining means that the host has no admitted identity, and is no survivor of a closed domain.
 	Joining State = "joining"
 	// Verifying means that the host has rebooted and is asking its peers whether its state is stale.
 	Verifying State = "verifying"
@@ -70,7 +70,7 @@ func (n *Node) State() State {
 		return Leaving
 	case n.Replica.Genesis() == nil:
 		return Waiting
-	case n.Membership.Self().IsZero():
+	case n.Membership.Self().IsZero() && len(n.Membership.ListClosedIdentities()) == 0:
 		return Joining
 	case n.Verifier.Progress().Phase == verification.Pending:
 		return Verifying

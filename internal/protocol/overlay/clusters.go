@@ -35,8 +35,8 @@ func (g *clusterGuard) CheckFounding() error {
 	return g.checkJoinerAddress(g.self.Name, g.self.Endpoint)
 }
 
-// ExplainForeignCluster describes another cluster with an overlapping block that
-// the host has met within problemLifetime. It is empty if there is none.
+// ExplainForeignCluster describes another cluster with an overlapping block, or a conflicting
+// address plan, that the host has met within problemLifetime. It is empty if there is none.
 func (g *clusterGuard) ExplainForeignCluster() string {
 	if g.environment.Now()-g.foreignContactAt >= problemLifetime {
 		return ""
@@ -74,6 +74,14 @@ func (g *clusterGuard) recordForeignCluster(remote *hello) {
 		g.foreignMessage = fmt.Sprintf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s; "+
 			"stop the containers of the newer cluster, and run `ringlet reset` on its hosts", remote.Peer.Name, remote.Peer.Endpoint, remote.Cluster, remote.Block.Prefix, cluster)
 	}
+}
+
+// recordPlanConflict raises the alarm of a foreign cluster, because the two hosts cannot merge their rings.
+func (g *clusterGuard) recordPlanConflict(l *link, cause error) {
+	g.countEvent("overlay.plan_conflicts")
+	g.foreignContactAt = g.environment.Now()
+	g.foreignMessage = fmt.Sprintf("this host and host %q at %s may both use an address, because a closed domain has kept running (%v); "+
+		"on the closed domain's hosts, stop the containers in the blocks that only they have", l.peer.Name, l.peer.Endpoint, cause)
 }
 
 // joinOnContact dials back a compatible member whose own dial opens no link,

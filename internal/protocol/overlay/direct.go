@@ -32,7 +32,7 @@ type directLinks struct {
 // or dials are congested.
 func (d *directLinks) dialDirectLink(target hostid.Node) *link {
 	endpoint := d.findSeedEndpoint(target)
-	member := findMember(d.state.Epochs(), target)
+	member := findMember(d.state.ListPeerEpochs(), target)
 	if member != nil {
 		endpoint = member.Endpoint
 	}

@@ -30,7 +30,7 @@ type epochExchange struct {
 
 // findRecentEpoch returns the newest or a recently replaced epoch, or nil.
 func (e *epochExchange) findRecentEpoch(name compact.Table) *epoch.Epoch {
-	for _, epochs := range [...][]*epoch.Epoch{e.state.Epochs(), e.replaced} {
+	for _, epochs := range [...][]*epoch.Epoch{e.state.AllEpochs(), e.replaced} {
 		for _, candidate := range epochs {
 			if candidate.Domain == name.Domain && candidate.Number == name.Number {
 				return candidate
@@ -84,7 +84,7 @@ func countUpdateBytes(updates []epochUpdate) int {
 func (e *epochExchange) listEpochUpdates(peerNumbers epochNumbers) []epochUpdate {
 	var updates []epochUpdate
 	byteCount := 0
-	for _, newest := range e.state.Epochs() {
+	for _, newest := range e.state.AllEpochs() {
 		var chain []epochUpdate
 		if baseNumber, found := peerNumbers[newest.Domain]; found {
 			if baseNumber >= newest.Number {

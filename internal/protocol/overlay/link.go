@@ -70,6 +70,8 @@ type linkEvents interface {
 	// handleDialUp reports that a dial can carry its hello.
 	handleDialUp(l *link)
 	handleFrame(l *link, kind frameType, body []byte) error
+	// handlePlanConflict reports that l is refused with a replica.ErrPlanConflict.
+	handlePlanConflict(l *link, cause error)
 	// handleLinkRemoved reports the end of a link or dial. cause is nil if it ended on purpose.
 	handleLinkRemoved(l *link, wasNeighbor bool, cause error)
 }
@@ -192,7 +194,11 @@ func (t *linkTable) HandleFrame(id env.LinkID, frame []byte) {
 	if l := t.byID[id]; l != nil {
 		l.receivedAt = t.environment.Now()
 		if err := t.dispatchFrame(l, frame); err != nil {
-			t.countEvent("overlay.frames_rejected")
+			if errors.Is(err, replica.ErrPlanConflict) {
+				t.events.handlePlanConflict(l, err)
+			} else {
+				t.countEvent("overlay.frames_rejected")
+			}
 			t.refuseLink(l, err)
 		}
 	}
@@ -303,7 +309,7 @@ func (t *linkTable) dispatchFrame(l *link, frame []byte) error {
 	if kind != frameClose && l.isEstablished == (kind == frameHello) {
 		return fmt.Errorf("unexpected frame type %d: a link starts with exactly one hello", kind)
 	}
-	if err := l.storePreamble(t.state); err != nil {
+	if err := l.storePreamble(t.state); err != nil || l.isClosed {
 		return err
 	}
 	switch kind {

@@ -32,8 +32,8 @@ func (h *localHost) getCluster() replica.ClusterID {
 func (h *localHost) countEvent(name string) { h.environment.Counters.Increment(name) }
 
 func (h *localHost) listEpochNumbers() epochNumbers {
-	numbers := make(epochNumbers, len(h.state.Epochs()))
-	for _, newest := range h.state.Epochs() {
+	numbers := make(epochNumbers, len(h.state.AllEpochs()))
+	for _, newest := range h.state.AllEpochs() {
 		numbers[newest.Domain] = newest.Number
 	}
 	return numbers

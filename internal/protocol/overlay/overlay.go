@@ -143,6 +143,11 @@ func (o *Overlay) Start(self messaging.Peer) {
 }
 
 func (o *Overlay) handleChange(change replica.Change) {
+	if change.HasDroppedRecords {
+		// The frames in flight and the earlier digests describe records of the dropped blocks.
+		o.links.closeLinks(func(messaging.Peer) bool { return false })
+		clear(o.pulls.digests[:])
+	}
 	o.pulls.recordDigest(o.state.Ring().Digest())
 	o.pushes.queueChange(change)
 	if change.Genesis != nil {
@@ -152,13 +157,15 @@ func (o *Overlay) handleChange(change replica.Change) {
 	if change.Flags != 0 {
 		o.links.refuseOlderDaemons()
 	}
-	if change.Epoch != nil {
+	if change.Epoch != nil || change.Closures != nil {
 		o.standing.scheduleMaintenance()
 		o.topology.plan = nil
 		o.seedWatch.scheduleSeedWatch()
 		o.maintenance.scheduleRun()
 	}
 }
+
+func (o *Overlay) handlePlanConflict(l *link, cause error) { o.clusters.recordPlanConflict(l, cause) }
 
 func (o *Overlay) handleDialUp(l *link) {
 	o.handshakes.sendDialerHello(l)

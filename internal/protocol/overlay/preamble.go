@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 )
 
@@ -16,6 +17,8 @@ type preamble struct {
 	Version replica.Version   `cbor:"2,keyasint"`
 	// Plan is nil while it is that of the genesis.
 	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
+	// Closures is nil below replica.Version3.
+	Closures *epoch.Closures `cbor:"4,keyasint,omitempty"`
 }
 
 // buildPreamble returns the zero value while the cluster is at replica.Version1, which has no preamble.
@@ -23,7 +26,7 @@ func buildPreamble(state *replica.Replica) preamble {
 	if state.Version() == replica.Version1 {
 		return preamble{}
 	}
-	result := preamble{Cluster: state.Genesis().Cluster, Version: state.Version()}
+	result := preamble{Cluster: state.Genesis().Cluster, Version: state.Version(), Closures: state.Closures()}
 	if state.Plan().Revision > 0 {
 		result.Plan = state.Plan()
 	}
@@ -41,6 +44,10 @@ func (l *link) storePreamble(state *replica.Replica) error {
 		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.Version2, replica.MaxVersion)
 	}
 	if err := state.SetFlags(received.Version.Flags(), l.id); err != nil {
+		return err
+	}
+	// The closures decide whether the plan may replace blocks.
+	if err := state.StoreClosures(received.Closures, l.id); err != nil {
 		return err
 	}
 	return state.StorePlan(received.Plan, l.id)

@@ -102,7 +102,7 @@ func (p *pusher) queueChange(change replica.Change) {
 	if change.Epoch != nil {
 		delta = p.epochs.recordChange(change)
 	}
-	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil &&
+	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil && change.Closures == nil &&
 		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes)
 	source := p.links.byID[change.Source]
 	isWave := source != nil && source == p.tree.parent

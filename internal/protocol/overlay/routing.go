@@ -60,7 +60,7 @@ func (r *router) sendUnicast(to hostid.Node, kind messaging.Kind, body any) {
 // sendUnsynced gives the message a link of its own, because frames on an open link
 // may be queued behind a barrier.
 func (r *router) sendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
-	if member := findMember(r.state.Epochs(), to); member != nil && !kind.IsCausal() {
+	if member := findMember(r.state.ListPeerEpochs(), to); member != nil && !kind.IsCausal() {
 		r.sequence++
 		l := r.links.dialLink(member.Endpoint, to, purposeDirect, nil)
 		l.isUnsynced = true

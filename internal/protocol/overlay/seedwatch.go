@@ -36,7 +36,7 @@ func (w *seedWatch) listWatchedSeeds() []*seedName {
 	watched := slices.DeleteFunc(slices.Clone(w.seeds.names), func(name *seedName) bool {
 		return name.endpoint == w.self.Endpoint || name.node == w.self.Node
 	})
-	for _, newest := range w.state.Epochs() {
+	for _, newest := range w.state.ListPeerEpochs() {
 		for _, member := range newest.Members {
 			if len(watched) == 0 {
 				return nil

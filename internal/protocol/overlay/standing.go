@@ -85,7 +85,7 @@ func (s *standingLinks) maintainLinks() {
 			s.task.ScheduleWithin(minStandingBackoff)
 			break
 		}
-		if member := findMember(s.state.Epochs(), target.node); member != nil {
+		if member := findMember(s.state.ListPeerEpochs(), target.node); member != nil {
 			handshakeCount++
 			s.dialTarget(target, member.Endpoint)
 		}

@@ -128,7 +128,7 @@ type walkResult struct {
 // others. It schedules itself again only while a link is missing or surplus.
 func (t *topology) maintainTopology() {
 	if t.plan == nil {
-		t.plan = buildPlan(t.state.Epochs(), t.self)
+		t.plan = buildPlan(t.state.ListPeerEpochs(), t.self)
 	}
 	now := t.environment.Now()
 	current := &maintenanceRun{now: now, elapsed: now - t.maintenance.lastRunAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}

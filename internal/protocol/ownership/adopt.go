@@ -19,7 +19,9 @@ func (o *Ownership) handleChange(change replica.Change) {
 	}
 	defer o.poolNetworkAddress()
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
-	if isFirstOwnEpoch || len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0) {
+	mayChangeQuarantines := len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0)
+	affectsClosedDomain := change.Closures != nil || (change.Epoch != nil && o.state.IsClosed(change.Epoch.Domain))
+	if isFirstOwnEpoch || mayChangeQuarantines || affectsClosedDomain {
 		o.reconcileAll()
 		return
 	}
@@ -51,6 +53,7 @@ func (o *Ownership) reconcileAll() {
 		owned = o.state.Ring().ListOwnedRanges(o.self)
 	}
 	unusable := o.adopted.Copy()
+	unusable.AndNot(&o.collectInherited().Bitmap)
 	for _, record := range owned {
 		unusable.AndNot(&o.selectUsable(record).Bitmap)
 	}
@@ -63,19 +66,21 @@ func (o *Ownership) reconcileAll() {
 }
 
 // reconcileRanges adopts, refuses or revokes the addresses of ranges, which are
-// current in the ring. It reports whether the adopted addresses have changed.
+// current in the ring. It reports whether the adopted addresses or their locks have changed.
 func (o *Ownership) reconcileRanges(ranges ring.Records) (hasChanged bool) {
 	var pooled ring.Records
 	for _, record := range ranges {
 		adoptedCount := o.adopted.CountInSpan(record.Span)
-		if record.Owner != o.self && adoptedCount > 0 {
+		if adoptedCount > 0 && !o.isOwnIdentity(record.Owner) {
 			o.environment.Counters.Increment("ownership.ranges_lost")
 			o.environment.Logger.Error("the ring gives adopted addresses to another host",
 				"addresses", o.state.Plan().FormatSpan(record.Span), "owner", record.Owner, "author", record.Author)
 			o.revokeSpan(record.Span)
 			hasChanged = true
 		}
-		if record.Owner != o.self || adoptedCount == record.Count() || !o.mayWrite() {
+		// A takeover of adopted addresses ends their lock.
+		hasChanged = hasChanged || (adoptedCount > 0 && record.Kind() == ring.Takeover)
+		if record.Owner != o.self || adoptedCount == record.Count() || !o.mayWrite() || o.isLocked(record.Register) {
 			continue
 		}
 		candidates := o.selectUsable(record)
@@ -121,7 +126,10 @@ func (o *Ownership) revokeSpan(span block.Span) {
 // over, which selects the domain that decides the address plan.
 func (o *Ownership) poolNetworkAddress() {
 	span := block.NewSpan(epoch.NetworkOffset, epoch.NetworkOffset+1)
-	if o.state.Plan().Domain == 0 && o.state.Version() >= replica.Version2 && o.adopted.Contains(span.First) && o.mayWrite() && o.relinquishSpan(span) {
-		o.writeRecords(ring.Records{o.buildPoolRecord(span, o.state.Ring().Lookup(span.First).Version)})
+	if o.state.Plan().Domain != 0 || o.state.Version() < replica.Version2 || !o.adopted.Contains(span.First) || !o.mayWrite() {
+		return
+	}
+	if register := o.state.Ring().Lookup(span.First); !o.isLocked(register) && o.relinquishSpan(span) {
+		o.writeRecords(ring.Records{o.buildPoolRecord(span, register.Version)})
 	}
 }

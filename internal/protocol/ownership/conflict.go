@@ -46,10 +46,10 @@ func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 	for _, conflict := range conflicts {
 		o.environment.Counters.Increment("ownership.version_conflicts_seen")
 		added := quarantine{Span: conflict.Span, Version: conflict.Winner.Version}
-		switch o.member.Self() {
-		case conflict.Winner.Owner:
+		switch {
+		case o.isOwnIdentity(conflict.Winner.Owner):
 			added.OtherOwner = conflict.Loser.Owner
-		case conflict.Loser.Owner:
+		case o.isOwnIdentity(conflict.Loser.Owner):
 			added.OtherOwner = conflict.Winner.Owner
 		default:
 			continue

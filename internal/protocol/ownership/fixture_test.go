@@ -174,3 +174,5 @@ func (f *fixture) requireAdopted(expected ...block.Offset) {
 	}
 	require.Equal(f.t, expected, actual)
 }
+
+func (m *scriptedMembership) ListClosedIdentities() []hostid.ID { return nil }

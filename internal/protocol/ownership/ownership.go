@@ -3,7 +3,7 @@
 // holds no policy: packages refill and claims decide what to transfer and when.
 //
 // The invariant is that every adopted address is one that the local ring gives
-// to the current identity. The safety rules are in rules.go.
+// to the current identity, or to a closed one of this host. The safety rules are in rules.go.
 package ownership
 
 import (
@@ -30,6 +30,7 @@ const (
 type Membership interface {
 	Subscribe(observer func())
 	Self() hostid.ID
+	ListClosedIdentities() []hostid.ID
 	EligibleEpoch() uint32
 	IsEligible() bool
 	StaleReason() string
@@ -65,6 +66,7 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		remoteHolders: make(map[block.Offset]remoteHolder),
 	}
 	state.SubscribeAt(replica.StageOwnership, o.handleChange)
+	state.SetBlockGuard(o.vacateSpan)
 	member.Subscribe(o.handleIdentityChange)
 	return o
 }

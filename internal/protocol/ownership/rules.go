@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"slices"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
@@ -64,6 +66,17 @@ func (o *Ownership) relinquishSpan(span block.Span) bool {
 // recovery has excluded.
 func (o *Ownership) mayReceiveFrom(sender hostid.Node) bool {
 	return o.member.AcceptsFrom(sender)
+}
+
+// isLocked is the rule that a host neither adopts nor rewrites a range whose owner or author
+// belongs to a closed domain. The takeover domain could not otherwise know who holds it.
+func (o *Ownership) isLocked(register ring.Register) bool {
+	return o.state.Closures().IsLocked(register)
+}
+
+// isOwnIdentity is the rule that a closed domain's survivor keeps the addresses that it has adopted.
+func (o *Ownership) isOwnIdentity(id hostid.ID) bool {
+	return id == o.member.Self() || slices.Contains(o.member.ListClosedIdentities(), id)
 }
 
 // mayWrite is the rule that a host adopts and writes only under an admitted

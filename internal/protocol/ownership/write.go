@@ -32,7 +32,7 @@ func (o *Ownership) CanTransferTo(recipient Recipient) bool {
 		return o.isRecipientEligible(recipient)
 	}
 	// An export to a dead host is safe, but its range is unusable until a takeover.
-	return !newest.IsFencedOrRetired(recipient.ID)
+	return !newest.IsFencedOrRetired(recipient.ID) && !o.state.IsClosed(newest.Domain)
 }
 
 // Transfer grants or exports the disjoint spans to recipient, and returns the
@@ -85,7 +85,7 @@ func (o *Ownership) Coalesce() (isComplete bool) {
 	var records ring.Records
 	for span := range o.adopted.Spans() {
 		writes := o.planWrites(span)
-		isComplete = isComplete && len(writes) == 1
+		isComplete = isComplete && len(writes) <= 1
 		for _, planned := range writes {
 			if planned.rangeCount > 1 {
 				o.environment.Counters.Increment("ownership.coalesces_written")
@@ -110,7 +110,7 @@ type plannedWrite struct {
 func (o *Ownership) planWrites(span block.Span) []plannedWrite {
 	var writes []plannedWrite
 	for record := range o.state.Ring().Ranges(span) {
-		if record.Owner != o.self {
+		if record.Owner != o.self || o.isLocked(record.Register) {
 			continue
 		}
 		if len(writes) > 0 && writes[len(writes)-1].span.End == record.First {

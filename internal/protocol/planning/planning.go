@@ -29,6 +29,9 @@ const (
 // ErrInvalidChange marks a change that no retry can make succeed.
 var ErrInvalidChange = errors.New("the address plan is unchanged")
 
+// ErrDecidingDomainClosed means that the plan cannot change until the takeover domain has republished it.
+var ErrDecidingDomainClosed = errors.New("the domain that decided the address plan is closed, and the recovery has not finished")
+
 // proposal applies only to the plan of BaseRevision, so that a delayed message
 // cannot undo a later change.
 type proposal struct {
@@ -95,6 +98,8 @@ func (p *Planner) continueRequest(waiting *request) {
 	deciding := p.state.Epoch(plan.Domain)
 	switch {
 	case err != nil || next == plan:
+	case p.state.IsClosed(plan.Domain):
+		err = ErrDecidingDomainClosed
 	case deciding != nil && deciding.AwaitsAbsentHosts():
 		err = fmt.Errorf("site %q decides the address plan, and waits for %d hosts that were absent from its recovery, since one may hold a newer plan; "+
 			"start or reclaim the hosts that `ringlet status` names, then repeat the command", deciding.Site, len(deciding.Absence.Nodes))

@@ -121,7 +121,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 			v.task.ScheduleWithin(0)
 		}
 	})
-	for _, newest := range v.state.Epochs() {
+	for _, newest := range v.state.ListPeerEpochs() {
 		for _, member := range newest.ListNodeMembers(self.Node) {
 			if member.Endpoint != self.Endpoint {
 				v.previousEndpoint = member.Endpoint
@@ -218,7 +218,7 @@ func (v *Verifier) updatePhase() {
 func (v *Verifier) isWitnessed() bool {
 	memberCount, otherCount := 0, v.countOtherMembers()
 	for _, node := range v.witnesses {
-		if v.state.HasMember(node) {
+		if v.state.HasPeer(node) {
 			memberCount++
 		}
 	}
@@ -236,7 +236,7 @@ func (v *Verifier) isWitnessed() bool {
 }
 
 func (v *Verifier) countOtherMembers() (count int) {
-	for _, newest := range v.state.Epochs() {
+	for _, newest := range v.state.ListPeerEpochs() {
 		for _, member := range newest.Members {
 			if member.ID.Node != v.self.Node && member.State != epoch.Fenced {
 				count++

@@ -128,7 +128,7 @@ func (i *interceptor) SetHandler(kind messaging.Kind, handler messaging.Handler)
 
 func (h *Host) captureState() *replicaState {
 	local := h.Node.Replica
-	state := &replicaState{hasGenesis: local.Genesis() != nil, flags: local.Flags(), epochs: local.Epochs(), digest: local.Ring().Digest()}
+	state := &replicaState{hasGenesis: local.Genesis() != nil, flags: local.Flags(), epochs: local.AllEpochs(), digest: local.Ring().Digest()}
 	if previous := h.capturedState; previous != nil && previous.digest == state.digest {
 		state.records = previous.records
 	} else {

@@ -26,7 +26,7 @@ func (h *Host) CountMembers() int { return max(h.State.CountMembers(), 1) }
 // IsActivePeer reports whether id is an active member, and not the local host.
 func (h *Host) IsActivePeer(id hostid.ID) bool {
 	newest := h.State.Epoch(id.Domain)
-	return id.Node != h.Member.Self().Node && newest != nil && newest.HasState(id, epoch.Active)
+	return id.Node != h.Member.Self().Node && newest != nil && newest.HasState(id, epoch.Active) && !h.State.IsClosed(id.Domain)
 }
 
 // ListAdjacentOwners returns the active peers that own the address below span, and the one above it.
