@@ -432,9 +432,10 @@ func TestVethUnderContainerdAndPodman(t *testing.T) {
 		configurePodman(t)
 		require.NoError(t, os.RemoveAll(rootFilesystem)) // startCRI creates it again.
 		startCRI(t)
+		// Podman runs first, because it mounts over /run/netns.
+		require.Contains(t, runCommand(t, "podman", "run", "--rm", "--network", "pods", "--ip", "10.40.0.9", "--rootfs", rootFilesystem, "ip", "address"), "10.40.0.9/32")
 		id := runSandbox(t, "web")
 		runCommand(t, "podman", "run", "--rm", "--network", "pods", "--rootfs", rootFilesystem, "ping", "-c", "1", host.listAllocations()["cni/pods/"+id+"/eth0"])
-		require.Contains(t, runCommand(t, "podman", "run", "--rm", "--network", "pods", "--ip", "10.40.0.9", "--rootfs", rootFilesystem, "ip", "address"), "10.40.0.9/32")
 		removeSandbox(t, id)
 		requireNoAttachment(t, host)
 	})
