@@ -59,7 +59,7 @@ Restarting the attempt on a reported admission from outside the census was rejec
 | `carry_eligible_epoch` | An eligible donor's highest eligible epoch is its newest. | The pair above. |
 | `refuse_fenced_sender` | A destroyed host never learns the epoch that fences it. | After false evidence, it ends the host's quorum writes. The model has no false evidence. |
 | `carry_superseded` | The export's own version supersedes those records. | Causal delivery gives it at no cost. |
-| `generation_above_exports` | An export names another domain's host, so this domain never takes it over. | It costs three lines, and keeps an epoch's generation above all of its records. |
+| `generation_above_exports` | The voters have the record that an export supersedes, which is of the same generation. | A domain can take over its own export to a suspended host. Removing this rule with `carry_superseded` gives a violation in `local-generations`. |
 | `omit_older_writes` | An old export is either decided already or loses to the takeover. | It lets voters delete writes, which bounds their storage and their answers. |
 | `store_at_new_voters` | With causal delivery, whoever has the recovered epoch has the merged ring. | It costs one round trip in a rare command, and confirms that the new voters run before the domain depends on them. |
 

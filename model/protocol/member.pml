@@ -4,6 +4,11 @@
 #define IS_RUNNING (SELF.phase == PENDING || SELF.phase == ADMITTED)
 #define IS_SELF_ELIGIBLE IS_ELIGIBLE(self, SELF.eligible_epoch, SELF.epoch)
 #define BOTH_ADDRESSES 3
+/* A recipient above FOREIGN selects an export to a member. */
+#define LAST_RECIPIENT (FOREIGN + MEMBER_COUNT * IS_ENABLED(LOCAL_EXPORTS))
+#define EXPORT_TARGET (recipient == FOREIGN -> FOREIGN : recipient - FOREIGN - 1)
+#define MAY_EXPORT \
+  (!HAS_EXPORTED && (recipient == FOREIGN -> IS_ENABLED(EXPORTS) : EXPORT_TARGET != self && hosts[EXPORT_TARGET].phase != UNUSED))
 #define WRITABLE_ADDRESSES (MAY_WRITE(self, 0) | MAY_WRITE(self, LAST_ADDRESS) << LAST_ADDRESS)
 
 #define MAY_ADOPT(record) \
@@ -108,7 +113,7 @@ inline plan_write() {
   END_WHEN
 }
 
-/* Writes span over to recipient: an export to FOREIGN, a coalescing write to this host, or else a grant. */
+/* Writes span over to recipient: an export from FOREIGN up, a coalescing write to this host, or else a grant. */
 inline write_span() {
   write_count++;
   for (address : 0 .. LAST_ADDRESS) {
@@ -116,8 +121,8 @@ inline write_span() {
       written = VERSION((shared_record != 0 -> shared_record : SELF.ring[address])) + IS_ENFORCED(increment_counter);
       WHEN(recipient != self && IS_ENFORCED(relinquish_first)) REMOVE(holders[address], self) END_WHEN;
       if
-      :: recipient == FOREIGN ->
-         SELF.exported[address] = RECORD(written, FOREIGN, NO_GRANTOR, 0);
+      :: recipient >= FOREIGN ->
+         SELF.exported[address] = RECORD(written, EXPORT_TARGET, NO_GRANTOR, 0);
          SELF.superseded[address] = SELF.ring[address];
          SELF.is_export_pending = true;
          ADD(SELF.export_epochs, SELF.epoch)
@@ -199,13 +204,13 @@ proctype member(byte self) {
   :: atomic {
        SELF.phase == ADMITTED && write_count < WRITE_LIMIT && WRITABLE_ADDRESSES != 0 ->
        select(span : 1 .. BIT(ADDRESS_COUNT) - 1);
-       select(recipient : 0 .. FOREIGN);
+       select(recipient : 0 .. LAST_RECIPIENT);
        skip;
        d_step {
          WHEN(IS_SUBSET(span, WRITABLE_ADDRESSES))
            plan_write();
            WHEN((recipient == self -> shared_record != 0 :
-                 (recipient == FOREIGN -> IS_ENABLED(EXPORTS) && MAY_DONATE && !HAS_EXPORTED :
+                 (recipient >= FOREIGN -> MAY_DONATE && MAY_EXPORT :
                   IS_ENABLED(GRANTS) && MAY_DONATE && MAY_GRANT_TO(recipient))))
              WHEN(recipient == self) report_event(ranges_coalesced) END_WHEN;
              write_span()

@@ -39,6 +39,7 @@
 #define IMPORTS 4 /* The other domain exports to this one. */
 #define READMISSION 8
 #define JOINER 16 /* The last member is not a founder. */
+#define LOCAL_EXPORTS 32 /* A member exports to another member, which need not be eligible. */
 #define IS_ENABLED(feature) (((FEATURES) & (feature)) != 0)
 
 #include "../check.pml"

@@ -44,9 +44,9 @@ type Kind uint8
 const (
 	// Takeover is decided in an epoch. The founders' shares are takeovers.
 	Takeover Kind = iota
-	// Grant moves addresses to another host of the author's domain.
+	// Grant moves addresses to an eligible host of the author's domain.
 	Grant
-	// Export moves addresses to a host of another domain.
+	// Export moves addresses to any other host. The author's voters store it before it enters a ring.
 	Export
 	// Coalesce rewrites adjacent ranges of the author as one.
 	Coalesce
@@ -63,7 +63,7 @@ func (r Register) Kind() Kind {
 		return Pool
 	case r.Owner == r.Author:
 		return Coalesce
-	case r.Owner.Domain != r.Author.Domain:
+	case r.Owner.Domain != r.Author.Domain, r.AuthorEpoch == 0:
 		return Export
 	default:
 		return Grant

@@ -138,7 +138,7 @@ func (c *Claims) completeClaims() {
 // processClaims sends the claims that are due and fails those that have timed out.
 func (c *Claims) processClaims() {
 	c.completeClaims()
-	now, isEligible := c.host.Now(), c.host.IsEligible()
+	now, canReceive := c.host.Now(), c.host.Owner.CanReceive()
 	batches, hasFailure := claimBatches{}, false
 	if now >= c.pacingEnd {
 		c.askedOwnerCount, c.pacingEnd = 0, now+claimPacingInterval
@@ -157,7 +157,7 @@ func (c *Claims) processClaims() {
 			continue
 		}
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
-		if isEligible && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
+		if canReceive && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 		}

@@ -116,7 +116,7 @@ func (s *subnetClaims) serveWaiters() {
 func (s *subnetClaims) processSearches() {
 	s.serveWaiters()
 	for _, search := range s.searches {
-		if s.refuseOverdue(search); len(search.waiters) > 0 && s.sender.CanRequest() {
+		if s.refuseOverdue(search); len(search.waiters) > 0 && s.sender.CanOrder() {
 			s.askDonors(search)
 		}
 	}

@@ -131,10 +131,14 @@ func (f *fixture) storeEpoch(number, generation uint32, members ...*epoch.Member
 }
 
 func newRecord(first, end block.Offset, generation, counter uint32, owner, author hostid.ID) ring.Record {
-	return ring.Record{
+	record := ring.Record{
 		Span:     block.NewSpan(first, end),
-		Register: ring.Register{Version: ring.Version{Generation: generation, Counter: counter}, Owner: owner, Author: author},
+		Register: ring.Register{Version: ring.Version{Generation: generation, Counter: counter}, Owner: owner, Author: author, AuthorEpoch: 1},
 	}
+	if record.Kind() != ring.Grant {
+		record.AuthorEpoch = 0
+	}
+	return record
 }
 
 func newTakeover(first, end block.Offset, generation uint32, owner hostid.ID) ring.Record {

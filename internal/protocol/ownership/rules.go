@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
@@ -20,6 +21,12 @@ func (o *Ownership) isDonorEligible() bool {
 // eligible under the donor's newest epoch.
 func (o *Ownership) isRecipientEligible(recipient Recipient) bool {
 	return o.state.Epoch(o.self.Domain).IsEligible(recipient.ID, recipient.EligibleEpoch)
+}
+
+// mayExportTo is the rule that an export stays inside its domain only once every
+// daemon can tell it from a grant. An older voter would reject it for good.
+func (o *Ownership) mayExportTo(domain hostid.Domain) bool {
+	return domain != o.self.Domain || o.state.Version() >= replica.Version3
 }
 
 // mayAdopt is the rule that a grant is adopted only if its author is eligible

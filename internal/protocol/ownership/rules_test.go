@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 )
@@ -92,6 +93,35 @@ func TestGrantsToReadmittedRecipient(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newTakeover(10, 20, 1, selfID))
 	require.Len(t, *f.transferSpan(10, 15, ownership.Recipient{ID: thirdID, EligibleEpoch: 5}), 1)
+}
+
+func TestExportsToSuspendedHostFromVersion3(t *testing.T) {
+	f, suspended := newFixture(t), ownership.Recipient{ID: thirdID, EligibleEpoch: 4}
+	f.receiveGossip(newTakeover(10, 20, 1, selfID))
+	require.NoError(t, f.state.RaiseVersion(replica.Version2))
+	f.transferSpan(10, 15, suspended)
+	f.requireAdopted(10, 20)
+
+	require.NoError(t, f.state.RaiseVersion(replica.Version3))
+	require.Empty(t, *f.transferSpan(10, 15, suspended), "the record must wait for its quorum write")
+	require.Equal(t, selfID, f.state.Ring().Lookup(10).Owner)
+	require.Equal(t, ring.Export, f.member.exports[0].Kind())
+	f.requireAdopted(15, 20)
+
+	f.storeEpoch(6, 4, newMember(selfID, epoch.Active), newMember(thirdID, epoch.Fenced))
+	require.False(t, f.CanTransferTo(suspended))
+}
+
+func TestSuspendedHostAdoptsExportOfSuspendedAuthor(t *testing.T) {
+	f := newFixture(t)
+	f.member.isSuspended = true
+	require.False(t, f.CanReceive())
+	require.NoError(t, f.state.RaiseVersion(replica.Version3))
+	require.True(t, f.CanReceive())
+	export := newRecord(10, 20, 1, 1, selfID, thirdID)
+	export.AuthorEpoch = 0
+	f.receiveGossip(export)
+	f.requireAdopted(10, 20)
 }
 
 // Neither a coalesce nor a grant raises a generation above that of the own domain's epoch.

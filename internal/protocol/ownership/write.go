@@ -17,9 +17,20 @@ type Recipient struct {
 }
 
 // DescribeSelf returns the local host as a recipient. It returns false while the
-// host may neither ask for space nor transfer it.
+// host may neither get a grant nor transfer space.
 func (o *Ownership) DescribeSelf() (Recipient, bool) {
 	return Recipient{ID: o.self, EligibleEpoch: o.member.EligibleEpoch()}, o.mayWrite() && o.isDonorEligible()
+}
+
+// CanReceive reports whether the host may ask for space. A suspended host gets it by export.
+func (o *Ownership) CanReceive() bool {
+	return o.mayWrite() && (o.member.IsEligible() || o.mayExportTo(o.self.Domain))
+}
+
+// NeedsExport reports whether a transfer to recipient needs a quorum write, because
+// no epoch would link the two hosts.
+func (o *Ownership) NeedsExport(recipient Recipient) bool {
+	return recipient.ID.Domain != o.self.Domain || o.state.Epoch(o.self.Domain) == nil || !o.isRecipientEligible(recipient)
 }
 
 // CanTransferTo reports whether the rules allow a transfer to recipient now.
@@ -28,11 +39,11 @@ func (o *Ownership) CanTransferTo(recipient Recipient) bool {
 	if !o.mayWrite() || !o.isDonorEligible() || newest == nil || recipient.ID.Node == 0 || recipient.ID.Node == o.self.Node {
 		return false
 	}
-	if recipient.ID.Domain == o.self.Domain {
-		return o.isRecipientEligible(recipient)
+	if !o.NeedsExport(recipient) {
+		return true
 	}
 	// An export to a dead host is safe, but its range is unusable until a takeover.
-	return !newest.IsFencedOrRetired(recipient.ID) && !o.state.IsClosed(newest.Domain)
+	return o.mayExportTo(newest.Domain) && !newest.IsFencedOrRetired(recipient.ID) && !o.state.IsClosed(newest.Domain)
 }
 
 // Transfer grants or exports the disjoint spans to recipient, and returns the
@@ -44,7 +55,7 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 		o.environment.Counters.Increment("ownership.transfers_forbidden")
 		return 0
 	}
-	isExport := recipient.ID.Domain != o.self.Domain
+	isExport := o.NeedsExport(recipient)
 	register := ring.Register{Owner: recipient.ID, Author: o.self}
 	if !isExport {
 		register.AuthorEpoch = o.member.EligibleEpoch()
@@ -66,6 +77,9 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 	case len(records) == 0:
 	case isExport:
 		o.environment.Counters.Increment("ownership.exports_written")
+		if recipient.ID.Domain == o.self.Domain {
+			o.environment.Counters.Increment("ownership.exports_to_suspended_hosts")
+		}
 		o.member.Export(records, func() { done(records) })
 	default:
 		o.environment.Counters.Increment("ownership.grants_written")

@@ -57,7 +57,7 @@ func (b *balancer) rebalanceSpace() {
 	}
 	target := sites.computeTargetMean(own)
 	// A matchmaker that knows few of its site's hosts cannot judge the site.
-	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= b.election.hostCount && b.sender.CanRequest()
+	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= b.election.hostCount && b.sender.CanTrade()
 	if !b.isActive || !b.election.isElected {
 		return
 	}

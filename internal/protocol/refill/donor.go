@@ -61,7 +61,15 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()
 	}
-	d.transferOffsets(offsets, received.Recipient, received.Count, reply)
+	isExport := d.host.IsOwnDomain(received.Recipient.ID.Domain) && d.host.Owner.NeedsExport(received.Recipient)
+	if isExport {
+		// Neither the recipient nor its matchmaker need know yet that it is suspended.
+		reply(result{ExportCount: received.Count})
+	}
+	d.transferOffsets(offsets, received.Recipient, received.Count, func(answer result) {
+		answer.IsExport = isExport
+		reply(answer)
+	})
 }
 
 // transferOffsets transfers offsets, and settles settledCount with its last result.
@@ -83,7 +91,7 @@ func (d *donor) handleSpaceRequest(from hostid.Node, request *spaceRequest) erro
 	}
 	reply := func(answer result) {
 		remaining := d.buildOffer(request.Recipient.ID.Domain)
-		if remaining.Node == 0 {
+		if remaining.Node == 0 || answer.ExportCount > 0 {
 			return
 		}
 		if request.Count > 0 && answer.Grant.IsEmpty() {

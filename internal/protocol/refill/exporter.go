@@ -13,7 +13,7 @@ type exporter struct {
 
 func (e *exporter) fillOrder(received order, reply func(result)) {
 	rest := received
-	if e.sender.CanGiveTo(received.Recipient) && e.sender.CanRequest() {
+	if e.sender.CanGiveTo(received.Recipient) && e.sender.CanTrade() {
 		rest = e.fillFromOwnHost(rest, e.local.buildInventory().SpareCount, reply)
 		rest.Recipient, _ = e.host.Owner.DescribeSelf()
 		if rest.Count > 0 {

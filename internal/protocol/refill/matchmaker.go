@@ -114,7 +114,7 @@ func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order,
 	return rest, exportCount
 }
 
-// forwardOrder passes on every result that settles a part of sent or has a grant.
+// forwardOrder passes on every result that settles or exports a part of sent, or has a grant.
 func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(result) error) {
 	m.host.Counters.Increment("refill.orders_forwarded")
 	table, sentAt, isAnswered := m.sources.getTable(selected.scope), m.host.Now(), false
@@ -128,9 +128,12 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		if !isAnswered {
 			isAnswered, table.latency = true, averageLatency(table.latency, m.host.Now()-sentAt)
 		}
-		if answer.SettledCount > 0 || !answer.Grant.IsEmpty() {
+		if answer.SettledCount > 0 || answer.ExportCount > 0 || !answer.Grant.IsEmpty() {
 			// One outdated total does not show that there is no source.
-			err = handle(result{SettledCount: answer.SettledCount, IsExport: sent.Scope == scopeSite, Donor: answer.Donor, Grant: answer.Grant})
+			err = handle(result{
+				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || sent.Scope == scopeSite,
+				Donor: answer.Donor, Grant: answer.Grant,
+			})
 		}
 		if table.find(selected.node) != nil {
 			m.storeInventory(sent.Scope, selected.node, answer.Inventory)

@@ -56,7 +56,7 @@ type result struct {
 	ID uint32 `cbor:"1,keyasint,omitempty"`
 	// SettledCount is the part of the order that needs no further result.
 	SettledCount int `cbor:"2,keyasint,omitempty"`
-	// ExportCount is the part of the order that has just gone to another site, and
+	// ExportCount is the part of the order that from now on waits for an export, and
 	// IsExport marks the results for that part.
 	ExportCount int  `cbor:"3,keyasint,omitempty"`
 	IsExport    bool `cbor:"8,keyasint,omitempty"`

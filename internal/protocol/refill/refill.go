@@ -50,11 +50,13 @@ type Refill struct {
 	donor        *donor
 	matchmaker   *matchmaker
 	defragmenter *handover.Defragmenter
+	// updateDueAt is when update should run next, or distantFuture.
+	updateDueAt time.Duration
 }
 
 // New returns a component that is idle until Start.
 func New(host *transfer.Host, sender *transfer.Sender) *Refill {
-	r := &Refill{host: host, sender: sender, Timeouts: &Timeouts{host: host, contactAt: distantPast}}
+	r := &Refill{host: host, sender: sender, Timeouts: &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}, updateDueAt: distantFuture}
 	r.updateTask = env.NewTask(host, r.update)
 	r.waiters = &waiterQueue{host: host, timeouts: r.Timeouts, nextTimeoutAt: distantFuture}
 	return r
@@ -106,17 +108,22 @@ func (r *Refill) scheduleUpdate() { r.updateTask.ScheduleWithin(0) }
 
 // update reacts to the current free count and queue, and arranges its own next run.
 func (r *Refill) update() {
+	timerDelay := max(0, r.host.Now()-r.updateDueAt)
+	if timerDelay > maxTimerDelay {
+		r.Timeouts.delayedAt = r.host.Now()
+	}
 	r.updateMatchmakers()
 	r.waiters.serve()
 	nextAt := r.waiters.refuseOverdue()
 	need := r.demand.measureShortage(r.waiters.count(), r.waiters.measureLongestWait())
-	if r.sender.CanRequest() {
-		nextAt = min(nextAt, r.requester.requestSpace(need))
+	if r.sender.CanOrder() {
+		nextAt = min(nextAt, r.requester.requestSpace(need, timerDelay))
 	}
 	r.links.reporter.publish()
 	r.defragmenter.Schedule()
-	if nextAt = min(nextAt, r.demand.predictNextChange()); nextAt < distantFuture {
-		r.updateTask.ScheduleWithin(max(0, nextAt-r.host.Now()))
+	now := r.host.Now()
+	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < distantFuture {
+		r.updateTask.ScheduleWithin(r.updateDueAt - now)
 	}
 	step := min(need.freeCount/16, maxWatchStep)
 	minFreeCount := need.freeCount - step

@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
@@ -214,4 +215,47 @@ func TestSlowDisksCauseNoRefusal(t *testing.T) {
 	for seed := range uint64(6) {
 		require.Zero(t, fillOnSlowDisks(t, seed+1, 800*time.Millisecond), "seed %d", seed+1)
 	}
+}
+
+// The host's own readmission is lost, so only the donors' quorum writes can serve it.
+func TestSuspendedHostGetsSpaceBeforeItsReadmission(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/21", 16)
+	host, peer := others[0], others[1]
+	cluster.Isolate(host)
+	cluster.RunFor(time.Minute)
+	dropMessages(cluster, func(message *simulator.Message) bool {
+		return message.From == host && (message.Kind < messaging.KindSpaceRequest || message.Kind > messaging.KindOrderResult)
+	})
+	cluster.Heal()
+	cluster.RunFor(refilltest.SettleTime)
+	startCount := refilltest.CountFree(host) + 300
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	require.NoError(t, host.Claim(refilltest.FindLowestFree(peer)).Wait().Err)
+	require.False(t, host.Node.Membership.IsEligible())
+	require.Zero(t, host.Counters["refill.requests_timed_out"])
+}
+
+func TestOwnPauseIsNoTimeoutOfTheMatchmaker(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/21", 16)
+	host, hasPaused := others[0], false
+	const pauseDuration = 200 * time.Millisecond
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.To != host || message.Kind != messaging.KindOrderResult {
+			message.Deliver()
+			return
+		}
+		if !hasPaused {
+			hasPaused = true
+			host.Pause()
+			cluster.AfterFunc(pauseDuration, host.Resume)
+			// The expired timer runs before the result that has waited in the socket.
+			cluster.AfterFunc(pauseDuration+time.Millisecond, message.Deliver)
+			return
+		}
+		cluster.AfterFunc(time.Millisecond, message.Deliver)
+	}
+	startCount := refilltest.CountFree(host) + 1
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	require.True(t, hasPaused)
+	require.Zero(t, host.Counters["refill.requests_timed_out"])
 }

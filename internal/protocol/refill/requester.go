@@ -30,7 +30,9 @@ type pendingOrder struct {
 	// matchmaker is 0 for a direct request.
 	matchmaker hostid.Node
 	sentAt     time.Duration
-	// exportCount is the part of pendingCount that comes from another site.
+	// extension is added to the timeout, once, if the host itself has run late.
+	extension time.Duration
+	// exportCount is the part of pendingCount that needs a quorum write.
 	pendingCount, exportCount      int
 	isUrgent, isAnswered, hasGrant bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
@@ -76,14 +78,14 @@ func (r *requester) postponeReserve() {
 }
 
 // requestSpace sends the orders that need requires, if any. It returns the loop
-// time at which it must run again.
-func (r *requester) requestSpace(need shortage) time.Duration {
+// time at which it must run again. timerDelay is how late this run is.
+func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
 		r.resumeOrders()
 	}
-	r.expireOrders()
+	r.expireOrders(timerDelay)
 	nextAt := distantFuture
 	if need.missingCount > 0 {
 		nextAt = r.sendOrderIfDue(need)
@@ -92,9 +94,13 @@ func (r *requester) requestSpace(need shortage) time.Duration {
 		nextAt = min(nextAt, r.search.searchFleet(need.longestWait))
 	}
 	for _, pending := range r.orders {
-		nextAt = min(nextAt, pending.sentAt+r.budget.computeTimeout(pending.exportCount == pending.pendingCount))
+		nextAt = min(nextAt, r.computeExpiry(pending))
 	}
 	return nextAt
+}
+
+func (r *requester) computeExpiry(pending *pendingOrder) time.Duration {
+	return pending.sentAt + r.budget.computeTimeout(pending.exportCount == pending.pendingCount) + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders do not cover. Its Count may be 0.
@@ -137,7 +143,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 	if !isHealthy || r.isMatchmakingFailing {
 		if selected, found := r.search.takeOffer(isUrgent); found {
 			pending := r.addOrder(0, sized)
-			if !r.host.IsOwnDomain(selected.Domain) {
+			if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
 				pending.exportCount = sized.Count
 			}
 			r.search.sendRequest(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
@@ -168,10 +174,15 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder 
 }
 
 // expireOrders stops relying on the parts whose timeout has passed. A late grant still counts.
-func (r *requester) expireOrders() {
+func (r *requester) expireOrders(timerDelay time.Duration) {
 	for _, pending := range slices.Clone(r.orders) {
-		age := r.host.Now() - pending.sentAt
-		if age < r.budget.computeTimeout(pending.exportCount == pending.pendingCount) {
+		overdue := r.host.Now() - r.computeExpiry(pending)
+		if overdue < 0 {
+			continue
+		}
+		// A result that has arrived in time may wait for the processor as long as the timer has.
+		if timerDelay >= time.Millisecond && pending.extension == 0 {
+			pending.extension = overdue + min(timerDelay, probeInterval)
 			continue
 		}
 		r.host.Counters.Increment("refill.requests_timed_out")

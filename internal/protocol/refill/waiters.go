@@ -19,6 +19,8 @@ const (
 	MaxWaiterCount = 1 << 16
 	// isolatedTimeout ends a request during which no peer has been heard from.
 	isolatedTimeout = 850 * time.Millisecond
+	// maxTimerDelay is how late a timer can run on a machine that is not overloaded.
+	maxTimerDelay = 20 * time.Millisecond
 	// deadlineMargin absorbs a late timer, so that Done precedes the Deadline.
 	deadlineMargin = 100 * time.Millisecond
 )
@@ -49,6 +51,9 @@ type Timeouts struct {
 	host *transfer.Host
 	// contactAt is when a peer was last heard from.
 	contactAt time.Duration
+	// delayedAt is when a timer last ran over maxTimerDelay late. The silence of
+	// the peers proves nothing while the host itself does not get to run.
+	delayedAt time.Duration
 }
 
 // RecordContact notes that a peer has been heard from.
@@ -57,7 +62,7 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 // ComputeTimeout returns the loop time at which queued is refused. A host that
 // hears from its peers uses all of its time, because an early refusal could be needless.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
-	if t.contactAt > queued.EnqueuedAt {
+	if max(t.contactAt, t.delayedAt) > queued.EnqueuedAt {
 		return queued.Deadline - deadlineMargin
 	}
 	return min(queued.Deadline-deadlineMargin, queued.EnqueuedAt+isolatedTimeout)
@@ -66,7 +71,7 @@ func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
 // ExplainTimeout returns the local cause of a timeout if there is one, or else remoteCause.
 func (t *Timeouts) ExplainTimeout(queued Waiter, remoteCause string) string {
 	if !t.host.IsEligible() {
-		return "it may not ask its peers until a majority of its site's voters has admitted it again; see `ringlet status`"
+		return "it is suspended: no majority of its site's voters has admitted it again, or recorded a transfer to it; see `ringlet status`"
 	}
 	if t.contactAt <= queued.EnqueuedAt && t.host.CountMembers() > 1 && len(t.host.Network.Neighbors()) == 0 {
 		return "it reaches no peer; restore its network links"

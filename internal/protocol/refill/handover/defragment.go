@@ -122,7 +122,7 @@ func (d *Defragmenter) returnFragments(recipients []ownership.Recipient) {
 // Addresses in their reuse delay show recent demand, so they stay, as do
 // pinned and static ones, whose containers must be able to restart in a split.
 func (d *Defragmenter) selectFragments() (fragments []fragment) {
-	if !d.sender.CanRequest() || d.policy.IsScarce() {
+	if !d.sender.CanTrade() || d.policy.IsScarce() {
 		return nil
 	}
 	space := d.host.Allocator.CopySpace()

@@ -45,10 +45,10 @@ type Host struct {
 	Allocator *allocator.Allocator
 }
 
-// IsOwnDomain reports whether a transfer to domain needs no quorum write.
+// IsOwnDomain reports whether domain is that of the host's identity.
 func (h *Host) IsOwnDomain(domain hostid.Domain) bool { return domain == h.Member.Self().Domain }
 
-// IsEligible reports whether the safety rules let the host request and transfer addresses.
+// IsEligible reports whether the safety rules let the host transfer addresses.
 func (h *Host) IsEligible() bool {
 	_, isEligible := h.Owner.DescribeSelf()
 	return isEligible
@@ -71,24 +71,27 @@ func NewSender(host *Host) *Sender {
 	return s
 }
 
-// CanRequest reports whether the host may move space on its own initiative. During
+// CanOrder reports whether the host may ask for space for its own starts. During
 // an import only claims move space.
-func (s *Sender) CanRequest() bool {
-	return s.host.IsEligible() && !s.IsDraining && s.host.Allocator.Mode() == allocator.Open
+func (s *Sender) CanOrder() bool {
+	return s.host.Owner.CanReceive() && !s.IsDraining && s.host.Allocator.Mode() == allocator.Open
 }
 
-// CanGive reports whether the host may start a transfer inside its domain. The
+// CanTrade reports whether the host may both take and give space on its own initiative.
+func (s *Sender) CanTrade() bool { return s.CanOrder() && s.host.IsEligible() }
+
+// CanGive reports whether the host may start a grant. The
 // allocator is Closed while a rebooted host checks whether its state is stale.
 func (s *Sender) CanGive() bool {
 	return s.host.IsEligible() && (s.IsDraining || s.host.Allocator.Mode() != allocator.Closed)
 }
 
-// CanExport reports whether the host may start a transfer to another domain.
+// CanExport reports whether the host may start an export.
 func (s *Sender) CanExport() bool { return s.CanGive() && !s.exports.isStalled() }
 
 // CanGiveTo reports whether Give would start a transfer to recipient.
 func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
-	return s.CanGive() && s.host.Owner.CanTransferTo(recipient) && (s.host.IsOwnDomain(recipient.ID.Domain) || s.CanExport())
+	return s.CanGive() && s.host.Owner.CanTransferTo(recipient) && (!s.host.Owner.NeedsExport(recipient) || s.CanExport())
 }
 
 // CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
@@ -101,7 +104,7 @@ func (s *Sender) Give(offsets *block.Set, recipient ownership.Recipient, done fu
 	switch {
 	case !s.CanGiveTo(recipient):
 		done(Grant{}, true)
-	case s.host.IsOwnDomain(recipient.ID.Domain):
+	case !s.host.Owner.NeedsExport(recipient):
 		s.transferNow(offsets, recipient, func(grant Grant) { done(grant, true) })
 	default:
 		s.exports.add(offsets, recipient, done)
