@@ -46,8 +46,9 @@ type CheckResult struct {
 	// Alarmed lists the hosts whose status shows conflicts.
 	Alarmed   []Host `json:"alarmed_hosts"`
 	Unreached []Host `json:"unreached_hosts"`
-	// SitesWithoutQuorum lists the sites of which too few voters answered. It is a
-	// finding only if the hosts that did not answer could not complete the quorum.
+	// Scanning lists those of Unreached that had answered at first, but whose namespace scan did not end in time.
+	Scanning []Host `json:"scanning_hosts"`
+	// SitesWithoutQuorum lists the sites of which too few voters answered.
 	SitesWithoutQuorum []string `json:"sites_without_quorum"`
 }
 

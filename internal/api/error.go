@@ -23,6 +23,8 @@ const (
 // Error is the body of every failed request.
 type Error struct {
 	Code Code `json:"code"`
+	// Cause, if not empty, says why an operator's command was refused.
+	Cause Cause `json:"cause,omitempty"`
 	// Message names the cause and the next step.
 	Message string `json:"message"`
 }
@@ -32,14 +34,15 @@ func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// ConvertError returns the message of err with the code of the Error that it
+// ConvertError returns the message of err with the code and the cause of the Error that it
 // wraps, or with OperationFailed if it wraps none.
 func ConvertError(err error) *Error {
-	code := OperationFailed
+	converted := Error{Code: OperationFailed}
 	if wrapped, found := errors.AsType[*Error](err); found {
-		code = wrapped.Code
+		converted = *wrapped
 	}
-	return &Error{Code: code, Message: err.Error()}
+	converted.Message = err.Error()
+	return &converted
 }
 
 func (e *Error) Error() string { return e.Message }

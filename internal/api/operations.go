@@ -37,7 +37,14 @@ type HostReport struct {
 
 // ReclaimResult is the reply of ReclaimPath.
 type ReclaimResult struct {
-	Hosts []HostReport `json:"hosts"`
+	Hosts     []HostReport    `json:"hosts"`
+	Unchecked []UncheckedHost `json:"unchecked_hosts,omitempty"`
+}
+
+// UncheckedHost is a host whose interfaces a command could not check before it proceeded.
+type UncheckedHost struct {
+	Host
+	Reason string `json:"reason"`
 }
 
 // RecoverRequest is the body of RecoverPath.

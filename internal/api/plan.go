@@ -40,6 +40,7 @@ type PlanChangeResult struct {
 	// HeldCount containers hold an address of a new reservation. Holders lists up to 1,024 per host.
 	HeldCount int              `json:"held_count"`
 	Holders   []ReservedHolder `json:"holders"`
+	Unchecked []UncheckedHost  `json:"unchecked_hosts,omitempty"`
 }
 
 // ReservedHolder is a container that holds a reserved address.

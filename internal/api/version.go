@@ -4,7 +4,7 @@ package api
 type ClusterVersionRequest struct {
 	// ShouldRaise raises the cluster version to the highest that the local daemon supports.
 	ShouldRaise bool `json:"raise,omitempty"`
-	// IsForced raises it although some hosts answer with an older daemon.
+	// IsForced raises it although some hosts answer with an older daemon, or most hosts of a site do not answer.
 	IsForced bool `json:"force,omitempty"`
 }
 

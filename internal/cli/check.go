@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -99,7 +100,9 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	printSection(text, "Hosts with conflict alarms: run `ringlet status` on each", result.Alarmed, printHost)
 	printSection(text, "Sites without a quorum: bring back their voters, or run `ringlet recover` if most are gone for good", result.SitesWithoutQuorum,
 		func(site string) { text.printRow("", "site "+site) })
-	printSection(text, "Hosts that did not answer, and are not checked", result.Unreached, printHost)
+	printSection(text, "Hosts that are reachable, but not checked because their namespace scan did not end: run `ringlet status` on each", result.Scanning, printHost)
+	silent := slices.DeleteFunc(slices.Clone(result.Unreached), func(host api.Host) bool { return slices.Contains(result.Scanning, host) })
+	printSection(text, "Hosts that did not answer, and are not checked", silent, printHost)
 }
 
 func (app *application) newClearConflictsCommand() *cobra.Command {

@@ -31,3 +31,9 @@ func describeScan(report *api.KernelReport) string {
 	}
 	return leaks + "; all network namespaces are scanned"
 }
+
+func printUncheckedHosts(text *printer, hosts []api.UncheckedHost) {
+	printSection(text, "Hosts whose interfaces were not checked", hosts, func(unchecked api.UncheckedHost) {
+		text.printRow("", unchecked.Host, "site "+unchecked.Site, unchecked.ID, unchecked.Reason)
+	})
+}

@@ -37,6 +37,7 @@ func (app *application) newReclaimCommand() *cobra.Command {
 				for _, report := range result.Hosts {
 					printHostReport(text, "", report)
 				}
+				printUncheckedHosts(text, result.Unchecked)
 			})
 			for _, report := range result.Hosts {
 				if report.IsRefused && request.IsDestroyed {

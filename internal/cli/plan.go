@@ -63,6 +63,7 @@ func (app *application) newPlanChangeCommand(use, description string, format fun
 				printSection(text, "Containers that keep a reserved address until they release it", result.Holders, func(holder api.ReservedHolder) {
 					text.printRow("", holder.Address, holder.AllocationID, holder.Host)
 				})
+				printUncheckedHosts(text, result.Unchecked)
 			})
 			return err
 		},

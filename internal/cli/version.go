@@ -16,7 +16,7 @@ func (app *application) newClusterVersionCommand() *cobra.Command {
 	raise := &cobra.Command{
 		Use: "raise", Short: "Enable this release's replicated features; older daemons are refused from then on", Args: cobra.NoArgs, RunE: sendRequest,
 	}
-	raise.Flags().BoolVar(&request.IsForced, "force", false, "raise it although some hosts run an older daemon")
+	raise.Flags().BoolVar(&request.IsForced, "force", false, "raise it although some hosts run an older daemon, or most hosts of a site do not answer")
 	command := &cobra.Command{
 		Use: "cluster-version", Short: "Show the cluster version, and the hosts that are not upgraded", Args: cobra.NoArgs, RunE: sendRequest,
 	}

@@ -2,29 +2,22 @@ package daemon
 
 import (
 	"ringlet/internal/api"
-	"ringlet/internal/protocol/audit"
-	"ringlet/internal/protocol/view"
+	"ringlet/internal/protocol/command"
 )
 
-// describeSelf runs on the event loop.
-func (i *instance) describeSelf() audit.Self {
-	status := view.BuildStatus(i.node)
+// getDriverState runs on the event loop.
+func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.checkAbandonedAllocations(&abandoned)
-	return audit.Self{
-		Node: i.node.Peer().Node, Host: api.Host{ID: status.HostID, Name: status.Name, Site: status.Site},
-		ConfiguredAddresses: i.node.Gate.LatestScan().Addresses,
-		Kernel:              i.buildKernelReport(),
-		HasImported:         i.hasImported.Load(), HasConflicts: len(i.node.Ownership.ListConflicts())+len(abandoned.Conflicts) > 0 || i.node.Overlay.ExplainForeignCluster() != "",
-	}
+	return command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
 }
 
 func (i *instance) checkFleet(api.Empty) (api.CheckResult, error) {
-	return awaitLoop(i, operationTimeout, i.auditor.Check)
+	return awaitLoop(i, operationTimeout, i.commands.Auditor.Check)
 }
 
 func (i *instance) measureUsage(api.Empty) (api.Usage, error) {
-	return awaitLoop(i, operationTimeout, i.auditor.MeasureUsage)
+	return awaitLoop(i, operationTimeout, i.commands.Auditor.MeasureUsage)
 }
 
 func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, error) {
@@ -35,7 +28,7 @@ func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, e
 	if err != nil {
 		return api.LookupResult{}, err
 	}
-	return awaitLoop(i, operationTimeout, func(done func(api.LookupResult, error)) { i.auditor.LookupOffset(offset, done) })
+	return awaitLoop(i, operationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
 }
 
 func (i *instance) clearConflicts(api.Empty) (api.ClearConflictsResult, error) {

@@ -19,7 +19,7 @@ import (
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/transport"
-	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/protocol/verification"
@@ -44,7 +44,7 @@ type instance struct {
 	endpoint    string
 	node        *node.Node
 	requests    *request.Service
-	auditor     *audit.Auditor
+	commands    *command.Runner
 	abandoned   *abandonedList
 	routeWatch  routeWatch
 	runtimes    runtimes
@@ -170,7 +170,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
-	i.auditor = audit.New(i.environment, i.node.Overlay, i.node.Replica, i.node.Allocator, i.describeSelf)
+	i.commands = command.NewRunner(i.environment, i.node, i.getDriverState)
 	i.watchRoutes()
 	i.startHistory()
 	i.logRingChanges()

@@ -1,64 +1,43 @@
 package daemon
 
 import (
-	"errors"
+	"net"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/platform/fencehook"
-	"ringlet/internal/protocol/bootstrap"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/view"
 )
 
 const leaveRetryDelay = time.Second
 
-func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) {
-	return runOperation(i, func(done func(api.InitResult, error)) {
-		if err := i.checkSeeds(request); err != nil {
-			done(api.InitResult{}, err)
-			return
-		}
-		i.node.Founder.Init(bootstrap.InitOptions{NeedsImport: request.NeedsImport}, func(result bootstrap.InitResult, err error) {
-			if err == nil && request.NeedsImport && !i.node.Replica.Genesis().NeedsImport {
-				err = errors.New("the cluster was founded without --import and already hands out addresses; `ringlet import` still works, and reports any that are taken")
-			}
-			done(api.InitResult{
-				ClusterID: result.Cluster.String(), IsNew: result.IsNew, IsImporting: i.node.Replica.IsImporting(), MemberCount: result.MemberCount,
-			}, err)
-		})
-	})
+// runCommand is runOperation for a method of command.Runner.
+func runCommand[Request, Result any](i *instance, run func(Request, func(Result, error)), request Request) (Result, error) {
+	return runOperation(i, func(done func(Result, error)) { run(request, done) })
 }
 
-// checkDeclaration returns an error unless this host may declare hosts destroyed.
-func (i *instance) checkDeclaration(hosts []string) error {
-	_, err := runOperation(i, func(done func(api.Empty, error)) {
-		if err := i.node.CheckConfirmed(); err != nil {
-			done(api.Empty{}, api.NewError(api.NotReady, "%v", err))
-			return
-		}
-		i.auditor.CheckDestroyed(hosts, func(err error) { done(api.Empty{}, err) })
-	})
-	return err
+func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) {
+	listener, _ := i.transport.Address().(*net.TCPAddr)
+	lacksSeeds := len(i.config.Seeds) == 0 && i.config.ClusterID == 0 && !listener.IP.IsLoopback()
+	result, err := runCommand(i, i.commands.InitCluster, command.InitRequest{InitRequest: request, LacksSeeds: lacksSeeds})
+	return api.InitResult{ClusterID: result.Cluster.String(), IsNew: result.IsNew, IsImporting: result.IsImporting, MemberCount: result.MemberCount}, err
+}
+
+func (i *instance) finishImport(request api.ImportFinishRequest) (api.Empty, error) {
+	return runCommand(i, i.commands.FinishImport, request)
+}
+
+func (i *instance) serveClusterVersion(request api.ClusterVersionRequest) (api.ClusterVersion, error) {
+	return runCommand(i, i.commands.ServeClusterVersion, request)
 }
 
 func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, error) {
-	if len(request.Hosts) == 0 {
-		return api.ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name")
-	}
-	if request.IsDestroyed {
-		if err := i.checkDeclaration(request.Hosts); err != nil {
-			return api.ReclaimResult{}, err
-		}
-	}
-	return runOperation(i, func(done func(api.ReclaimResult, error)) {
-		i.node.Membership.Reclaim(request.Hosts, request.IsDestroyed, func(reports []membership.HostReport, err error) {
-			done(api.ReclaimResult{Hosts: view.ConvertHostReports(reports)}, err)
-		})
-	})
+	result, err := runCommand(i, i.commands.ReclaimHosts, request)
+	return api.ReclaimResult{Hosts: view.ConvertHostReports(result.Reports), Unchecked: result.Unchecked}, err
 }
 
 func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult, error) {
@@ -66,11 +45,8 @@ func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult,
 		return api.RecoverResult{}, api.NewError(api.InvalidRequest,
 			"recovery is safe only if each host that does not answer is down rather than cut off, and every machine that `ringlet members` lacks will never run again; confirm that with --no-unknown-daemons")
 	}
-	if err := i.checkDeclaration(request.Destroyed); err != nil {
-		return api.RecoverResult{}, err
-	}
 	return runOperation(i, func(done func(api.RecoverResult, error)) {
-		i.node.Recovery.Recover(request.Destroyed, func(result recovery.Result, err error) {
+		i.commands.RecoverSites(request.Destroyed, func(result recovery.Result, err error) {
 			sites := make([]string, len(result.Epochs))
 			for index, recovered := range result.Epochs {
 				sites[index] = recovered.Site

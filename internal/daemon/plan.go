@@ -5,40 +5,15 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/planning"
-	"ringlet/internal/protocol/view"
+	"ringlet/internal/protocol/command"
 )
 
-// changePlan returns once the local plan includes the change. For a reservation
-// it also waits until no host can allocate from it.
 func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, error) {
 	change, err := convertPlanChange(request)
 	if err != nil {
 		return api.PlanChangeResult{}, api.NewError(api.InvalidRequest, "%v", err)
 	}
-	result, err := runOperation(i, func(done func(api.PlanChangeResult, error)) {
-		i.auditor.CheckChange(change, func(err error) {
-			if err != nil {
-				done(api.PlanChangeResult{}, err)
-				return
-			}
-			i.node.Planner.RequestChange(change, func(err error) {
-				done(api.PlanChangeResult{Plan: view.DescribePlan(i.node.Replica), Holders: []api.ReservedHolder{}}, err)
-			})
-		})
-	})
-	if errors.Is(err, planning.ErrInvalidChange) {
-		return result, api.NewError(api.InvalidRequest, "%v", err)
-	}
-	if err != nil || change.Reserved == nil {
-		return result, err
-	}
-	return awaitLoop(i, operationTimeout, func(done func(api.PlanChangeResult, error)) {
-		i.auditor.ConfirmReservation(*change.Reserved, func(heldCount int, holders []api.ReservedHolder, err error) {
-			result.HeldCount, result.Holders = heldCount, append(result.Holders, holders...)
-			done(result, err)
-		})
-	})
+	return runCommand(i, i.commands.ChangePlan, command.PlanRequest{Change: change})
 }
 
 func convertPlanChange(request api.PlanChange) (change block.Change, err error) {

@@ -161,7 +161,7 @@ func TestRecoverWhileAHostIsInRepair(t *testing.T) {
 	for _, name := range names {
 		f.destroyHost(f.FindHost(name))
 	}
-	assert.Regexp(t, `Sites without a quorum.*\n +site b`, f.requireCheckExitCode(operator, 2))
+	assert.Regexp(t, `Sites without a quorum.*\n +site b`, f.requireCheckExitCode(operator, 1))
 	require.Regexp(t, `(?s)Site b has new voters.*a5`, f.mustRun(operator, "recover", "--no-unknown-daemons", "--destroyed", strings.Join(names, ",")))
 	joiner := f.startServing(f.addHost("b4"))
 	f.waitUntil(func(t *assert.CollectT) {

@@ -31,7 +31,9 @@ func TestUpgradedFullClusterGrowsDuringASplit(t *testing.T) {
 	f.requireWholeBlockUsable(b1)
 
 	f.isolateHosts("b")
-	require.Contains(t, f.runCommand(a1, "block", "add", "10.8.0.0/24", "--gateway", "10.8.0.254", "--exclude", "10.8.0.16/28"), "10.8.0.254")
+	_, err = a1.RunCommand(f.newContext(), "block", "add", "10.8.0.0/24", "--gateway", "10.8.0.254", "--exclude", "10.8.0.16/28")
+	require.ErrorContains(t, err, `has confirmed it: "b"`)
+	require.Contains(t, f.runCommand(a1, "block", "list"), "10.8.0.254")
 	f.startContainers(a1, 100)
 	require.Equal(t, localapi.NoSpace, f.startContainer(b1, netip.Addr{}).Outcome)
 	_, err = b1.RunCommand(f.newContext(), "block", "add", "10.8.0.0/23")
@@ -111,9 +113,10 @@ func TestReserveFailsOnAHostThatMissedTheUnreserve(t *testing.T) {
 	a1, b1 := f.FindHost("a1"), f.FindHost("b1")
 	f.runCommand(b1, "reserve", reserved)
 	f.isolateHosts("b")
-	f.runCommand(a1, "unreserve", reserved)
-	_, err := b1.RunCommand(f.newContext(), "reserve", reserved)
-	require.ErrorContains(t, err, `site "a" have not confirmed it`)
+	_, err := a1.RunCommand(f.newContext(), "unreserve", reserved)
+	require.ErrorContains(t, err, `has confirmed it: "b"`)
+	_, err = b1.RunCommand(f.newContext(), "reserve", reserved)
+	require.ErrorContains(t, err, `has confirmed it: "a"`)
 }
 
 func TestFleetGrowsUnderLoad(t *testing.T) {

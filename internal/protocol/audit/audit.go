@@ -1,11 +1,12 @@
-// Package audit asks the hosts of the fleet what they hold. It implements the
-// fleet-wide check, address lookups and the usage map, and changes no state.
+// Package audit holds the questions that a host asks its fleet, and their answers: the check,
+// lookups, the usage map, and the facts on which package command decides. It changes no state.
 //
 // Like the protocol components, it runs on the event loop and is deterministic.
 package audit
 
 import (
 	"net/netip"
+	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
@@ -13,9 +14,13 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
-var errNoCluster = &api.Error{Code: api.NotReady, Message: "the host has not received a cluster's ring yet; see `ringlet status`"}
+// propagationDelay is how long a repeated question waits for the records that are in transit.
+const propagationDelay = 750 * time.Millisecond
+
+var errNoCluster = &api.Error{Code: api.NotReady, Cause: api.CauseNotJoined, Message: "the host has not received a cluster's ring yet; retry once it has joined"}
 
 // Self is what a host reports about itself, beside its addresses.
 type Self struct {
@@ -26,51 +31,40 @@ type Self struct {
 	// HasConflicts means that the host has a conflict alarm.
 	HasConflicts bool
 	Kernel       api.KernelReport
-	// ConfiguredAddresses holds every address that the latest scan found.
-	ConfiguredAddresses []netip.Addr
+}
+
+// Host is the rest of the local host.
+type Host struct {
+	DescribeSelf func() Self
+	// ScanNamespaces calls done with every address that a new scan has found, once Self.Kernel describes that scan.
+	ScanNamespaces func(done func(configured []netip.Addr))
 }
 
 // Auditor answers the polls of other hosts, and runs its own.
 type Auditor struct {
-	environment  *env.Environment
-	network      messaging.Network
-	state        *replica.Replica
-	local        *allocator.Allocator
-	describeSelf func() Self
+	environment *env.Environment
+	network     messaging.Network
+	state       *replica.Replica
+	local       *allocator.Allocator
+	host        Host
 
-	polls map[uint64]*poll
+	queries *query.Client[report]
 	// latestCheck is nil while no check runs.
 	latestCheck *check
 	checkCount  int
 	// delayedReportCount is the number of reports that wait for their delay.
 	delayedReportCount int
+	// awaitsScan holds the IDs of the requests that wait for a scan.
+	awaitsScan map[uint64]bool
 }
 
 // New registers the auditor's handlers with network.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, describeSelf func() Self) *Auditor {
-	a := &Auditor{environment: environment, network: network, state: state, local: local, describeSelf: describeSelf, polls: map[uint64]*poll{}}
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, host Host) *Auditor {
+	a := &Auditor{
+		environment: environment, network: network, state: state, local: local, host: host,
+		queries: query.NewClient[report](environment, network, messaging.KindAuditPoll), awaitsScan: map[uint64]bool{},
+	}
 	messaging.Register(network, messaging.KindAuditPoll, a.handlePoll)
 	messaging.Register(network, messaging.KindAuditReport, a.handleReport)
 	return a
-}
-
-// ImportStatus lists the hosts that stand in the way of finishing an import.
-type ImportStatus struct {
-	NotImported, Unreached []api.Host
-}
-
-// GetImportStatus asks every host whether it has imported, and calls done once.
-func (a *Auditor) GetImportStatus(done func(ImportStatus, error)) {
-	if err := a.admitOperation(); err != nil {
-		done(ImportStatus{}, err)
-		return
-	}
-	var notImported []api.Host
-	a.pollFleet(pollRequest{}, a.listTargets(), func(_ hostid.Node, answer *report) {
-		if !answer.HasImported {
-			notImported = append(notImported, answer.describeHost())
-		}
-	}, func(unreached targetSet) {
-		done(ImportStatus{sortHosts(notImported), unreached.listHosts()}, nil)
-	})
 }

@@ -103,7 +103,9 @@ func newTestFleet(t testing.TB) *testFleet {
 		require.NoError(t, state.MergeRecords(shares, replica.Local))
 		local.SetMode(allocator.Open)
 		local.Adopt(shares[index].Span)
-		host.Auditor = New(environment, host, state, local, func() Self { return host.self })
+		host.Auditor = New(environment, host, state, local, Host{
+			DescribeSelf: func() Self { return host.self }, ScanNamespaces: func(done func([]netip.Addr)) { done(nil) },
+		})
 		host.holdAddress("container", shares[index].First+5)
 		fleet.hosts = append(fleet.hosts, host)
 	}
@@ -121,7 +123,7 @@ func runOperation[Result any](fleet *testFleet, start func(done func(Result, err
 		continue
 	}
 	require.Len(fleet.t, results, 1)
-	require.Empty(fleet.t, fleet.hosts[0].polls)
+	require.Zero(fleet.t, fleet.hosts[0].queries.CountRunning())
 	return results[0]
 }
 
@@ -143,16 +145,16 @@ func TestCheckReportsEachKindOfFault(t *testing.T) {
 	hosts[5].self.HasConflicts = true
 	hosts[6].isDown = true
 	var progress api.CheckProgress
-	fleet.scheduler.AfterFunc(time.Second, func() { progress = hosts[0].GetProgress() })
+	fleet.scheduler.AfterFunc(reportTimeout+time.Second, func() { progress = hosts[0].GetProgress() })
 	require.Equal(t, api.CheckResult{
-		HasFindings: true, SitesWithoutQuorum: []string{}, AnsweredCount: 31, AllocationCount: 32,
+		HasFindings: true, SitesWithoutQuorum: []string{}, Scanning: []api.Host{}, AnsweredCount: 31, AllocationCount: 32,
 		Duplicates: []api.Duplicate{
 			{Address: netip.MustParseAddr("10.32.8.5"), Holders: []api.Holder{{Host: hosts[1].self.Host, AllocationID: "container"}, {Host: hosts[2].self.Host, AllocationID: "duplicate"}}},
 			{Address: netip.MustParseAddr("10.32.0.9"), Holders: []api.Holder{{Host: hosts[0].self.Host}, {Host: hosts[3].self.Host}}},
 		},
 		Disagreeing: []api.Host{hosts[4].self.Host}, Alarmed: []api.Host{hosts[5].self.Host}, Unreached: []api.Host{hosts[6].self.Host},
 	}, runOperation(fleet, hosts[0].Check))
-	require.Equal(t, api.CheckProgress{Pass: 1, AnsweredCount: 31, HostCount: 32}, progress)
+	require.Equal(t, api.CheckProgress{Pass: 1, AnsweredCount: 31, HostCount: 31}, progress)
 }
 
 func TestCheckIgnoresAnAddressThatMovesBetweenReports(t *testing.T) {
@@ -206,21 +208,20 @@ func TestLookupReportsEachState(t *testing.T) {
 	requireLookup(shareSize+6, api.AddressAllocated, hosts[3], "moved")
 }
 
-func TestUsageAndImportStatusNameUnreachedHosts(t *testing.T) {
+func TestUsageNamesUnreachedHosts(t *testing.T) {
 	fleet := newTestFleet(t)
 	hosts := fleet.hosts
-	hosts[1].isDown, hosts[2].self.HasImported = true, false
+	hosts[1].isDown = true
 	usage := runOperation(fleet, hosts[0].MeasureUsage)
 	require.Equal(t, map[string]int{"a": 31}, usage.AllocatedBySite)
 	require.Equal(t, api.UsageCell{First: netip.MustParseAddr("10.32.0.0"), Site: "a", AllocatedCount: 1}, usage.Cells[0])
 	require.Equal(t, api.UsageCell{First: netip.MustParseAddr("10.32.8.0"), Site: "a", UnknownCount: 128}, usage.Cells[shareSize/usage.CellSize])
-	require.Equal(t, ImportStatus{[]api.Host{hosts[2].self.Host}, []api.Host{hosts[1].self.Host}}, runOperation(fleet, hosts[0].GetImportStatus))
 }
 
 func FuzzReport(f *testing.F) {
 	fleet := newTestFleet(f)
 	request := &pollRequest{NeedsSets: true, NeedsHashes: true, Offsets: []block.Offset{5}}
-	f.Add(codec.Encode(fleet.hosts[0].buildReport(request)))
+	f.Add(codec.Encode(fleet.hosts[0].buildReport(request, nil)))
 	f.Add(codec.Encode(&report{Hashes: make([]uint32, segmentCount), Held: []byte{1, 2, 3}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var answer report

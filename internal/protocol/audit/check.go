@@ -3,14 +3,12 @@ package audit
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
 	"ringlet/internal/protocol/view"
 )
 
@@ -19,7 +17,7 @@ const (
 	lastPass      = 3
 	// passInterval puts the first and last passes further apart than the time in
 	// which a connected fleet converges.
-	passInterval = 1500 * time.Millisecond
+	passInterval = 2 * propagationDelay
 	// maxHolderCount limits the holders that are recorded per address.
 	maxHolderCount = 8
 )
@@ -39,9 +37,11 @@ type check struct {
 	done   func(api.CheckResult, error)
 	result api.CheckResult
 	pass   int
-	poll   *poll
+	// survey tells a host that is still scanning from one that is unreached.
+	survey   *Survey
+	progress api.CheckProgress
 
-	answered, unreached, alarmed targetSet
+	answered, unreached, alarmed hostSet
 	// held and claimed are the unions of the first pass's sets. heldTwice and
 	// claimedTwice are the addresses that occur in more than one.
 	held, claimed, heldTwice, claimedTwice block.Set
@@ -55,7 +55,7 @@ type check struct {
 
 // Check audits the fleet for duplicates and disagreement, and calls done once.
 func (a *Auditor) Check(done func(api.CheckResult, error)) {
-	err := a.admitOperation()
+	err := a.checkRingComplete()
 	if a.checkCount >= maxCheckCount {
 		err = api.NewError(api.NotReady, "the host already runs %d checks; retry when one has ended", maxCheckCount)
 	}
@@ -64,38 +64,46 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 		return
 	}
 	a.checkCount++
-	a.latestCheck = &check{
-		Auditor: a, done: done, answered: targetSet{}, unreached: targetSet{}, alarmed: targetSet{}, differences: map[hostid.Node][]uint32{},
+	c := &check{
+		Auditor: a, done: done, answered: hostSet{}, alarmed: hostSet{}, differences: map[hostid.Node][]uint32{},
 	}
-	a.latestCheck.startPass(a.listTargets())
+	a.latestCheck = c
+	a.SurveyFleet(func(survey *Survey) {
+		c.survey, c.unreached = survey, maps.Clone(survey.unreached)
+		c.startPass(survey.collectReachable())
+	})
 }
 
 // GetProgress describes the most recently started check.
 func (a *Auditor) GetProgress() api.CheckProgress {
-	c := a.latestCheck
-	if c == nil {
+	if a.latestCheck == nil {
 		return api.CheckProgress{}
 	}
-	answeredCount := len(c.poll.hasAnswered)
-	return api.CheckProgress{Pass: c.pass, AnsweredCount: answeredCount, HostCount: answeredCount + len(c.poll.pending)}
+	return a.latestCheck.progress
 }
 
-func (c *check) startPass(targets targetSet) {
+func (c *check) startPass(targets hostSet) {
 	c.pass++
 	c.previousHolders, c.holders = c.holders, make(map[block.Offset][]api.Holder, len(c.suspects))
 	for _, offset := range c.suspects {
 		c.holders[offset] = nil
 	}
-	c.poll = c.pollFleet(pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects}, targets, c.receiveReport, c.finishPass)
+	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
+	c.startPoll(poll{
+		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects},
+		targets: targets, isBroadcast: true, receive: c.receiveReport, done: c.finishPass,
+	})
 }
 
 func (c *check) receiveReport(from hostid.Node, answer *report) {
+	c.progress.AnsweredCount = min(c.progress.AnsweredCount+1, c.progress.HostCount)
 	c.compareHashes(from, answer.Hashes)
 	if c.pass > 1 {
 		c.recordHolders(answer)
 		return
 	}
 	c.answered[from] = answer.describeHost()
+	delete(c.unreached, from)
 	if answer.HasConflicts {
 		c.alarmed[from] = answer.describeHost()
 	}
@@ -142,8 +150,11 @@ func (c *check) recordHolders(answer *report) {
 	}
 }
 
-func (c *check) finishPass(unreached targetSet) {
-	for node, host := range unreached {
+func (c *check) finishPass(unanswered hostSet) {
+	if c.pass == 1 {
+		c.result.Scanning = unanswered.listHosts()
+	}
+	for node, host := range unanswered {
 		c.unreached[node] = host
 		delete(c.answered, node)
 		delete(c.differences, node)
@@ -186,25 +197,19 @@ func (c *check) buildResult() api.CheckResult {
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
-	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed) > 0
-	c.checkQuorums(&result)
+	result.SitesWithoutQuorum = c.listSitesWithoutQuorum()
+	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(result.SitesWithoutQuorum) > 0
 	result.HasPassed = !result.HasFindings && len(c.unreached) == 0
 	return result
 }
 
-func (c *check) checkQuorums(result *api.CheckResult) {
-	answered, remaining := paxos.NodeSet{}, paxos.NodeSet{}
-	for node := range c.answered {
-		answered[node], remaining[node] = true, true
-	}
-	for node := range c.unreached {
-		remaining[node] = true
-	}
-	result.SitesWithoutQuorum = []string{}
+func (c *check) listSitesWithoutQuorum() []string {
+	sites, reachable := []string{}, c.survey.CollectNodes()
 	for _, newest := range c.state.Epochs() {
-		if !newest.IsPollQuorum(answered) && !newest.IsSuperseded(c.state.Epochs(), c.state.Ring()) {
-			result.SitesWithoutQuorum = append(result.SitesWithoutQuorum, newest.Site)
-			result.HasFindings = result.HasFindings || !newest.IsPollQuorum(remaining)
+		if !newest.IsPollQuorum(reachable) && !newest.IsSuperseded(c.state.Epochs(), c.state.Ring()) {
+			sites = append(sites, newest.Site)
 		}
 	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
 }

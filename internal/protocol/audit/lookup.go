@@ -4,7 +4,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/view"
 )
 
@@ -13,7 +12,7 @@ const maxLookupAttemptCount = 3
 
 // LookupOffset asks the owner of offset who holds it, and calls done once.
 func (a *Auditor) LookupOffset(offset block.Offset, done func(api.LookupResult, error)) {
-	if err := a.admitOperation(); err != nil {
+	if err := a.checkRingComplete(); err != nil {
 		done(api.LookupResult{}, err)
 		return
 	}
@@ -40,13 +39,13 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 			result.State, result.Name = api.AddressAllocated, answer.Holdings[0].Name
 		}
 	}
-	p := a.startPoll(pollRequest{Offsets: []block.Offset{offset}}, targetSet{owner.Node: result.Owner}, receiveReport, func(unreached targetSet) {
+	finishPoll := func(unreached hostSet) {
 		if len(unreached) == 0 && result.State == api.AddressUnknown && attemptNumber < maxLookupAttemptCount {
 			// The host has granted the address, and the record has not arrived here yet.
-			a.environment.AfterFunc(reportTimeout, func() { a.queryOwner(offset, attemptNumber+1, done) })
+			a.environment.AfterFunc(propagationDelay, func() { a.queryOwner(offset, attemptNumber+1, done) })
 			return
 		}
 		done(result)
-	})
-	a.network.Send(owner.Node, messaging.KindAuditPoll, &p.request)
+	}
+	a.startPoll(poll{request: pollRequest{Offsets: []block.Offset{offset}}, targets: hostSet{owner.Node: result.Owner}, receive: receiveReport, done: finishPoll})
 }

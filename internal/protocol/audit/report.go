@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"time"
@@ -10,13 +11,13 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 // Limits on what a peer may ask.
 const (
 	// MaxSuspectCount limits the addresses whose holders one poll asks for.
 	MaxSuspectCount       = 1024
-	maxReportDelay        = 3 * time.Second
 	maxDelayedReportCount = 64
 )
 
@@ -39,6 +40,8 @@ type pollRequest struct {
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
 
+func (r *pollRequest) needsScan() bool { return r.isFirstCheckPass() || r.NeedsUnprotected }
+
 type report struct {
 	PollID       uint64 `cbor:"1,keyasint"`
 	HostID       string `cbor:"2,keyasint,omitempty"`
@@ -55,7 +58,7 @@ type report struct {
 	Holdings []holding `cbor:"10,keyasint,omitempty"`
 	// MaxVersion is that of messaging.Peer.
 	MaxVersion replica.Version `cbor:"20,keyasint,omitempty"`
-	// Kernel is set in the first pass of a check, if it has findings or suspected leaks.
+	// Kernel is set after a scan, if it has findings, suspected leaks or a restriction.
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 	// Unprotected holds the first MaxSuspectCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
@@ -73,10 +76,12 @@ type holding struct {
 
 func (r *report) describeHost() api.Host { return api.Host{ID: r.HostID, Name: r.Name, Site: r.Site} }
 
+func (r *report) getKernelReport() *api.KernelReport { return cmp.Or(r.Kernel, &api.KernelReport{}) }
+
 func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
-	if len(request.Offsets) > MaxSuspectCount || request.MaxDelay < 0 || request.MaxDelay > maxReportDelay {
+	if len(request.Offsets) > MaxSuspectCount || request.MaxDelay < 0 || request.MaxDelay > query.MaxSpread {
 		return fmt.Errorf("audit: a poll has %d offsets and a delay of %s; the limits are %d and %s",
-			len(request.Offsets), request.MaxDelay, MaxSuspectCount, maxReportDelay)
+			len(request.Offsets), request.MaxDelay, MaxSuspectCount, query.MaxSpread)
 	}
 	if a.delayedReportCount >= maxDelayedReportCount {
 		a.environment.Counters.Increment("audit.polls_dropped")
@@ -84,30 +89,37 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 	}
 	a.delayedReportCount++
 	a.environment.AfterFunc(time.Duration(a.environment.Random.Int64N(int64(request.MaxDelay)+1)), func() {
-		sendReport := func() {
-			a.delayedReportCount--
-			a.network.Send(from, messaging.KindAuditReport, a.buildReport(request))
-		}
-		if request.isFirstCheckPass() || request.NeedsUnprotected {
-			a.local.AwaitScan(sendReport)
-		} else {
-			sendReport()
-		}
+		a.delayedReportCount--
+		a.sendReport(from, request)
 	})
 	return nil
 }
 
-func (a *Auditor) buildReport(request *pollRequest) *report {
-	self := a.describeSelf()
+// sendReport limits the requests that wait for a scan separately, so that a host whose scan hangs still answers a survey.
+func (a *Auditor) sendReport(to hostid.Node, request *pollRequest) {
+	switch {
+	case !request.needsScan():
+		a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, nil))
+	case !a.awaitsScan[request.ID] && len(a.awaitsScan) < maxDelayedReportCount:
+		a.awaitsScan[request.ID] = true
+		a.host.ScanNamespaces(func(configured []netip.Addr) {
+			delete(a.awaitsScan, request.ID)
+			a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, configured))
+		})
+	}
+}
+
+func (a *Auditor) buildReport(request *pollRequest, configured []netip.Addr) *report {
+	self := a.host.DescribeSelf()
 	answer := &report{
 		PollID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
 		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion,
 	}
-	if request.isFirstCheckPass() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0) {
+	if request.needsScan() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0 || self.Kernel.Restriction != "") {
 		answer.Kernel = &self.Kernel
 	}
 	if request.NeedsUnprotected {
-		answer.Unprotected = a.listUnprotected(request.Change, self.ConfiguredAddresses)
+		answer.Unprotected = a.listUnprotected(request.Change, configured)
 	}
 	space := a.local.CopySpace()
 	space.Held.AndNot(&space.Gated.Bitmap)

@@ -13,17 +13,17 @@ const maxCellCount = 512
 
 // MeasureUsage asks every host for its allocated addresses, and calls done once.
 func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
-	if err := a.admitOperation(); err != nil {
+	if err := a.checkRingComplete(); err != nil {
 		done(api.Usage{}, err)
 		return
 	}
 	var held, claimed block.Set
 	allocatedBySite := map[string]int{}
-	a.pollFleet(pollRequest{NeedsSets: true}, a.listTargets(), func(_ hostid.Node, answer *report) {
+	a.startPoll(poll{request: pollRequest{NeedsSets: true}, targets: a.listTargets(), isBroadcast: true, receive: func(_ hostid.Node, answer *report) {
 		held.Or(&answer.held.Bitmap)
 		claimed.Or(&answer.claimed.Bitmap)
 		allocatedBySite[answer.Site] += answer.held.Count()
-	}, func(unreached targetSet) {
+	}, done: func(unreached hostSet) {
 		addresses := a.state.Plan()
 		// A power of two divides every larger block. A smaller block gets one cell.
 		cellSize := uint32(1) << bits.Len32((addresses.Size()-1)/maxCellCount)
@@ -38,7 +38,7 @@ func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
 			first = cell.End
 		}
 		done(usage, nil)
-	})
+	}})
 }
 
 // findLargestSite returns the site that owns the most addresses of span.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -37,6 +38,8 @@ type InitResult struct {
 	Cluster replica.ClusterID
 	// IsNew is false if the cluster existed, or another host's init founded it.
 	IsNew bool
+	// IsImporting means that the cluster accepts only claims.
+	IsImporting bool
 	// MemberCount is the number of members of all domains.
 	MemberCount int
 }
@@ -179,7 +182,7 @@ func (f *Founder) handleInitTimeout() {
 	case f.environment.Now() < run.deadline:
 		f.startInitAttempt(run)
 	default:
-		f.finishInit(fmt.Errorf("not all of the seeds %s have voted within %s; check that they are reachable, and run `ringlet init` again",
+		f.finishInit(fmt.Errorf("not all of the seeds %s have voted within %s; check that they are reachable, and retry",
 			strings.Join(slices.Sorted(maps.Values(run.acceptors)), ", "), initTimeout))
 	}
 }
@@ -230,9 +233,10 @@ func (f *Founder) finishInit(err error) {
 			f.countEvent("init_refused")
 			call.done(InitResult{}, err)
 		case call.options.NeedsImport && !genesis.NeedsImport:
-			call.done(InitResult{}, fmt.Errorf("cluster %s was founded without an import, and its hosts may already allocate", genesis.Cluster))
+			call.done(InitResult{}, api.NewRefusal(api.OperationFailed, api.CauseFoundedWithoutImport,
+				"cluster %s was founded without an import, and its hosts may already allocate", genesis.Cluster))
 		default:
-			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, MemberCount: f.replica.CountMembers()}, nil)
+			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, IsImporting: f.replica.IsImporting(), MemberCount: f.replica.CountMembers()}, nil)
 		}
 	}
 }

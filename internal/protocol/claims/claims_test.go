@@ -39,7 +39,7 @@ func TestImportMovesOnlyTheClaimedAddresses(t *testing.T) {
 	require.Zero(t, cluster.SumCounters()["refill.requests_sent"])
 	require.Zero(t, refilltest.CountFree(joiner))
 
-	require.NoError(t, cluster.Hosts[0].Node.FinishImport())
+	require.NoError(t, cluster.Hosts[0].FinishImport().Wait().Err)
 	cluster.RunFor(refilltest.SettleTime)
 	require.Positive(t, refilltest.CountFree(joiner))
 	cluster.RequireFullAllocation(joiner)

@@ -131,11 +131,6 @@ func (n *Node) applyState() {
 	}
 }
 
-// FinishImport declares, for the whole cluster, that the import is complete.
-func (n *Node) FinishImport() error {
-	return n.Replica.SetFlags(replica.ImportComplete, replica.Local)
-}
-
 // leaveIfEmpty is the part of Leave that follows the scan.
 func (n *Node) leaveIfEmpty(done func(error)) {
 	if n.isLeaving {

@@ -63,10 +63,12 @@ type Config struct {
 
 // Node is one host. Only Allocator may be used outside the event loop.
 type Node struct {
-	Allocator  *allocator.Allocator
-	Gate       *gate.Gate
-	Replica    *replica.Replica
-	Overlay    *overlay.Overlay
+	Allocator *allocator.Allocator
+	Gate      *gate.Gate
+	Replica   *replica.Replica
+	Overlay   *overlay.Overlay
+	// Network is Overlay behind Config.WrapNetwork. It also carries the messages of an unconfirmed host.
+	Network    messaging.Network
 	Verifier   *verification.Verifier
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
@@ -92,21 +94,19 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Gate = gate.New(environment, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
-	var network messaging.Network = n.Overlay
-	if config.WrapNetwork != nil {
-		network = config.WrapNetwork(network)
+	if n.Network = n.Overlay; config.WrapNetwork != nil {
+		n.Network = config.WrapNetwork(n.Network)
 	}
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
-	unheldNetwork := network
-	n.heldNetwork = verification.NewHeldNetwork(environment, network)
+	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
 	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handleVerificationChange)
-	network = n.heldNetwork
+	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership.GetRecoveryPort())
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.handleFounded,
-	}, environment, unheldNetwork, n.Replica)
+	}, environment, n.Network, n.Replica)
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)

@@ -33,7 +33,7 @@ func TestImportingClusterAcceptsOnlyClaims(t *testing.T) {
 	require.ErrorIs(t, hosts[1].AllocateNext().Wait().Err, allocator.ErrNotReady)
 	require.NoError(t, hosts[1].Claim(10).Wait().Err)
 
-	require.NoError(t, hosts[0].Node.FinishImport())
+	require.NoError(t, hosts[0].FinishImport().Wait().Err)
 	cluster.RequireConvergence(5 * time.Second)
 	require.NoError(t, hosts[1].AllocateNext().Wait().Err)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
@@ -25,9 +26,6 @@ const (
 	proposalLifetime = 5 * time.Second
 	maxRequestCount  = 64
 )
-
-// ErrInvalidChange marks a change that no retry can make succeed.
-var ErrInvalidChange = errors.New("the address plan is unchanged")
 
 // ErrDecidingDomainClosed means that the plan cannot change until the takeover domain has republished it.
 var ErrDecidingDomainClosed = errors.New("the domain that decided the address plan is closed, and the recovery has not finished")
@@ -94,7 +92,7 @@ func (p *Planner) RequestChange(change block.Change, done func(error)) {
 
 func (p *Planner) continueRequest(waiting *request) {
 	plan := p.state.Plan()
-	next, err := p.applyChange(waiting.change)
+	next, err := p.ApplyChange(waiting.change)
 	deciding := p.state.Epoch(plan.Domain)
 	switch {
 	case err != nil || next == plan:
@@ -131,21 +129,21 @@ func (p *Planner) sendProposal(voters []hostid.ID, attemptCount int, message *pr
 	p.network.Multicast(messaging.Fleet, nodes, messaging.KindPlanProposal, message)
 }
 
-// applyChange returns the current plan itself if it includes change.
-func (p *Planner) applyChange(change block.Change) (*block.Plan, error) {
+// ApplyChange returns the plan after change, which is the current plan itself if that includes it.
+func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	if p.state.Genesis() == nil {
-		return nil, errors.New("this host belongs to no cluster yet; see `ringlet status`")
+		return nil, api.NewRefusal(api.NotReady, api.CauseNotJoined, "this host belongs to no cluster yet; retry once it has joined")
 	}
 	next, err := p.state.Plan().Apply(change)
 	switch {
 	case err != nil || next == p.state.Plan():
 	case p.state.Version() < replica.Version2:
-		err = errors.New("a change needs cluster version 2; upgrade every host, then run `ringlet cluster-version raise`")
+		err = api.NewRefusal(api.InvalidRequest, api.CauseVersionTooLow, "a change needs cluster version 2; raise the version first")
 	default:
 		err = p.checkEndpoints(next)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidChange, err)
+		return nil, api.NewRefusal(api.InvalidRequest, api.ConvertError(err).Cause, "the address plan is unchanged: %v", err)
 	}
 	return next, nil
 }
@@ -170,8 +168,8 @@ func (p *Planner) checkEndpoints(next *block.Plan) error {
 func (p *Planner) explainTimeout() error {
 	const consequence = "the change may still take effect, and the command is safe to repeat"
 	if deciding := p.state.Epoch(p.state.Plan().Domain); deciding != nil {
-		return fmt.Errorf("site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
-			"or it has no quorum; see `ringlet status`; %s", deciding.Site, ChangeTimeout, consequence)
+		return api.NewRefusal(api.OperationFailed, api.CauseNoQuorum, "site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
+			"or it has no quorum; %s", deciding.Site, ChangeTimeout, consequence)
 	}
 	return fmt.Errorf("no site decides the address plan yet: the owner of %s selects one once it has learned of cluster version 2; "+
 		"see `ringlet lookup %[1]s`", p.state.Block().Prefix.Addr())
@@ -196,7 +194,7 @@ func (p *Planner) GetProposal(domain hostid.Domain) *block.Plan {
 	if domain != plan.Domain || p.received.BaseRevision != plan.Revision || p.environment.Now() >= p.receivedUntil {
 		return nil
 	}
-	if next, err := p.applyChange(p.received.Change); err == nil && next != plan {
+	if next, err := p.ApplyChange(p.received.Change); err == nil && next != plan {
 		return next
 	}
 	return nil

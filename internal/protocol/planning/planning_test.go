@@ -8,13 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/planning"
 	"ringlet/internal/testing/simulator"
 )
 
-const firstUsableCount = 32 - 3
+const (
+	firstUsableCount   = 32 - 3
+	unconfirmedBySiteB = `has confirmed it: "b"`
+)
 
 // startSites returns a cluster in which site a, the largest, decides the plan if it is founded at version 2.
 func startSites(t *testing.T, version replica.Version) (cluster *simulator.Cluster, a, b []*simulator.Host) {
@@ -50,17 +53,17 @@ func TestOnlyOneSideOfASplitAddsABlock(t *testing.T) {
 	cluster, a, b := startSites(t, 0)
 	cluster.Partition(a, b)
 	cutOff, deciding := b[0].AddBlock("10.8.0.0/25"), a[3].AddBlock("10.8.0.0/26")
-	require.NoError(t, deciding.Wait().Err)
+	require.ErrorContains(t, deciding.Wait().Err, unconfirmedBySiteB)
 	require.ErrorContains(t, cutOff.Wait().Err, `site "a" decides the address plan`)
 	cluster.Heal()
 	requireIdle(cluster)
-	require.ErrorIs(t, b[0].AddBlock("10.8.0.0/25").Wait().Err, planning.ErrInvalidChange)
+	require.ErrorContains(t, b[0].AddBlock("10.8.0.0/25").Wait().Err, "the address plan is unchanged")
 	require.Equal(t, "10.32.0.0/27, 10.8.0.0/26", b[1].Node.Replica.Plan().FormatPrefixes())
 }
 
 func TestConcurrentChangesAllTakeEffect(t *testing.T) {
 	cluster, a, b := startSites(t, 0)
-	calls := []*simulator.Call[struct{}]{
+	calls := []*simulator.Call[api.PlanChangeResult]{
 		a[0].AddBlock("10.8.0.0/26"), b[0].AddBlock("10.9.0.0/29"), b[1].AddBlock("10.9.0.0/29"),
 		a[2].ChangePlan(block.Change{IPv6Prefix: netip.MustParsePrefix("fd00::/64")}),
 	}
@@ -73,17 +76,17 @@ func TestConcurrentChangesAllTakeEffect(t *testing.T) {
 
 func TestUpgradedClusterSelectsOneDecidingSite(t *testing.T) {
 	cluster, a, b := startSites(t, replica.Version1)
-	require.ErrorContains(t, a[0].AddBlock("10.8.0.0/26").Wait().Err, "cluster-version raise")
+	require.ErrorContains(t, a[0].AddBlock("10.8.0.0/26").Wait().Err, "needs cluster version 2")
 	cluster.Partition(a, b)
 	for _, host := range []*simulator.Host{a[0], b[0]} {
-		require.NoError(t, host.RaiseVersion().Wait().Err)
+		require.NoError(t, host.ForceVersion().Wait().Err)
 	}
 	// The crash makes site b run a round, which must not select it.
 	b[2].Crash()
 	cluster.RunFor(10 * time.Second)
 	b[2].Start()
 	first, second := a[1].AddBlock("10.8.0.0/26"), b[1].AddBlock("10.9.0.0/26")
-	require.NoError(t, first.Wait().Err)
+	require.ErrorContains(t, first.Wait().Err, unconfirmedBySiteB)
 	require.ErrorContains(t, second.Wait().Err, "no site decides the address plan yet")
 	cluster.Heal()
 	require.NoError(t, b[1].AddBlock("10.9.0.0/26").Wait().Err)
@@ -122,7 +125,7 @@ func TestPlanDoesNotChangeWhileARecoveryAwaitsAbsentHosts(t *testing.T) {
 	a, b := sites[0], sites[1]
 	operator, absent := b[0], b[3]
 	cluster.Partition(append(slices.Clone(a[2:]), absent), slices.Concat(a[:2], b[:3]))
-	require.NoError(t, a[2].AddBlock("10.8.0.0/26").Wait().Err)
+	require.ErrorContains(t, a[2].AddBlock("10.8.0.0/26").Wait().Err, unconfirmedBySiteB)
 	cluster.RequireWithin(time.Minute, func() string {
 		if len(absent.Node.Replica.Plan().Entries) == 1 {
 			return "the block has not reached the absent host"
@@ -137,13 +140,14 @@ func TestPlanDoesNotChangeWhileARecoveryAwaitsAbsentHosts(t *testing.T) {
 	recovery := operator.Recover(destroyed...)
 	for !cluster.RunUntil(time.Second, func() bool { return a[0].Node.Replica.Epoch(a[0].ID().Domain).AwaitsAbsentHosts() }) {
 		require.Less(t, cluster.Now(), 10*time.Minute)
-		a[0].AddBlock("10.9.0.0/26")
+		a[0].ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.MustParsePrefix("10.32.0.8/29")}})
 	}
 	joiner := cluster.AddHost("a")
 	require.NoError(t, recovery.Wait().Err)
 	require.ErrorContains(t, operator.AddBlock("10.9.0.0/26").Wait().Err, "absent from its recovery")
 	cluster.RunFor(time.Minute)
 	require.Equal(t, "10.32.0.0/24", joiner.Node.Replica.Plan().FormatPrefixes())
+	require.Empty(t, joiner.Node.Replica.Plan().Reservations)
 	require.NotZero(t, joiner.ID())
 
 	absent.Start()

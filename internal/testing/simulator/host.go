@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/testing/simulator/clock"
@@ -31,11 +32,12 @@ type Host struct {
 	// Config and ClockRate apply from the next start. Nil Config.Seeds selects Cluster.Seeds.
 	Config    node.Config
 	ClockRate float64
-	// Node belongs to the newest process. It is nil before the first start.
-	Node    *node.Node
-	Machine *network.Machine
-	Disk    *disk.Disk
-	Kernel  Kernel
+	// Node and Commands belong to the newest process. They are nil before the first start.
+	Node     *node.Node
+	Commands *command.Runner
+	Machine  *network.Machine
+	Disk     *disk.Disk
+	Kernel   Kernel
 	// Counters accumulates over all processes.
 	Counters env.Counters
 	// Successor is the host that replaced this one on its machine, if any.
@@ -120,13 +122,15 @@ func (h *Host) Start() {
 	c.Network.SetPower(h.Machine, true)
 	h.transport = c.Network.Listen(h.Machine, h.loop, h.Disk)
 	h.log = env.NewLog(h.Disk)
-	h.Node = node.New(h.completeConfig(), &env.Environment{
+	environment := &env.Environment{
 		Loop:     h.loop,
 		Random:   rand.New(rand.NewPCG(c.Random.Uint64(), c.Random.Uint64())),
 		Log:      h.log,
 		Logger:   h.newLogger(),
 		Counters: h.Counters,
-	}, h.transport)
+	}
+	h.Node = node.New(h.completeConfig(), environment, h.transport)
+	h.Commands = command.NewRunner(environment, h.Node, h.getDriverState)
 	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})
 	h.transport.Handler = h.Node.Overlay
 	h.Node.Replica.Subscribe(h.observeChange)

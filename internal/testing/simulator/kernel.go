@@ -29,6 +29,7 @@ func (h *Host) scanKernel(done func(gate.Scan)) {
 	} else {
 		for _, offset := range h.Kernel.Configured.ToArray() {
 			scan.Configured[offset] = []allocator.Namespace{{Inode: 1 + uint64(offset)}}
+			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
 		}
 	}
 	if h.Kernel.ScanDuration == 0 {

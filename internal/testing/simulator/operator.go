@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/recovery"
 )
@@ -20,10 +22,29 @@ func (c *Call[Result]) sendDurableReply(result Result, err error) {
 	c.host.Disk.Sync(c.host.log.Barrier(), func(syncErr error) { c.sendReply(result, errors.Join(err, syncErr)) })
 }
 
+func (h *Host) getDriverState() (state command.DriverState) {
+	if err := h.Node.Gate.LatestScan().Err; err != nil {
+		state.Kernel.ScanError = err.Error()
+	}
+	return state
+}
+
+// CheckFleet runs `ringlet check`.
+func (h *Host) CheckFleet() *Call[api.CheckResult] {
+	return startCall(h, "check", func(call *Call[api.CheckResult]) { h.Commands.Auditor.Check(call.sendReply) })
+}
+
+// FinishImport runs `ringlet import --finish --force`.
+func (h *Host) FinishImport() *Call[api.Empty] {
+	return startCall(h, "finish the import", func(call *Call[api.Empty]) {
+		h.Commands.FinishImport(api.ImportFinishRequest{IsForced: true}, call.sendDurableReply)
+	})
+}
+
 // Init runs `ringlet init`.
 func (h *Host) Init() *Call[bootstrap.InitResult] {
 	return startCall(h, "init", func(call *Call[bootstrap.InitResult]) {
-		h.Node.Founder.Init(bootstrap.InitOptions{}, call.sendDurableReply)
+		h.Commands.InitCluster(command.InitRequest{}, call.sendDurableReply)
 	})
 }
 
@@ -46,14 +67,16 @@ func (h *Host) Leave() *Call[struct{}] {
 func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membership.HostReport] {
 	name := fmt.Sprintf("reclaim %s, destroyed %t", h.cluster.formatValue(targets), isDestroyed)
 	return startCall(h, name, func(call *Call[[]membership.HostReport]) {
-		h.Node.Membership.Reclaim(formatIDs(targets), isDestroyed, call.sendDurableReply)
+		h.Commands.ReclaimHosts(api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed}, func(result command.ReclaimResult, err error) {
+			call.sendDurableReply(result.Reports, err)
+		})
 	})
 }
 
 // Recover runs `ringlet recover` with evidence for destroyedIDs.
 func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[recovery.Result] {
 	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[recovery.Result]) {
-		h.Node.Recovery.Recover(formatIDs(destroyedIDs), call.sendDurableReply)
+		h.Commands.RecoverSites(formatIDs(destroyedIDs), call.sendDurableReply)
 	})
 }
 

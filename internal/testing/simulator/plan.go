@@ -3,28 +3,34 @@ package simulator
 import (
 	"net/netip"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/command"
 )
 
 // RaiseVersion runs `ringlet cluster-version raise`.
-func (h *Host) RaiseVersion() *Call[struct{}] {
-	return startCall(h, "raise the cluster version", func(call *Call[struct{}]) {
-		call.sendDurableReply(struct{}{}, h.Node.Replica.RaiseVersion(replica.MaxVersion))
+func (h *Host) RaiseVersion() *Call[api.ClusterVersion] { return h.requestVersion(false) }
+
+// ForceVersion is RaiseVersion with --force.
+func (h *Host) ForceVersion() *Call[api.ClusterVersion] { return h.requestVersion(true) }
+
+func (h *Host) requestVersion(isForced bool) *Call[api.ClusterVersion] {
+	return startCall(h, "raise the cluster version", func(call *Call[api.ClusterVersion]) {
+		h.Commands.ServeClusterVersion(api.ClusterVersionRequest{ShouldRaise: true, IsForced: isForced}, call.sendDurableReply)
 	})
 }
 
-// ChangePlan runs `ringlet block add`, `reserve` and their like, without the confirmation of a reservation.
-func (h *Host) ChangePlan(change block.Change) *Call[struct{}] {
-	return startCall(h, "change the plan", func(call *Call[struct{}]) {
-		h.Node.Planner.RequestChange(change, func(err error) { call.sendDurableReply(struct{}{}, err) })
+// ChangePlan runs `ringlet block add`, `reserve` and their like.
+func (h *Host) ChangePlan(change block.Change) *Call[api.PlanChangeResult] {
+	return startCall(h, "change the plan", func(call *Call[api.PlanChangeResult]) {
+		h.Commands.ChangePlan(command.PlanRequest{Change: change}, call.sendDurableReply)
 	})
 }
 
 // AddBlock is ChangePlan for a block without exclusions. It panics if cidr is invalid.
-func (h *Host) AddBlock(cidr string) *Call[struct{}] {
+func (h *Host) AddBlock(cidr string) *Call[api.PlanChangeResult] {
 	added, err := block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	if err != nil {
 		panic(err)

@@ -17,6 +17,4 @@ var planMutations = []Mutation{
 	removeTestedRule("static-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"protocol/refill/handover/defragment.go", "+space.Static.CountInSpan(span)", ""}),
 	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
-	removeTestedRule("reserve-ignores-owners", Test{"test/cluster", "TestReserve"},
-		Edit{"protocol/audit/reservation.go", "\tc.askOwners()\n", "\tdone(0, nil, nil)\n"}),
 }

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
 )
@@ -20,7 +21,7 @@ func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
 				s.RunFor(settleTime)
 				failed, id := a[3], a[3].ID()
 				failDisk(failed)
-				failed.RunOnLoop("raise the barrier", func() { s.NoError(failed.Node.FinishImport()) })
+				failed.RunOnLoop("raise the barrier", func() { s.NoError(failed.Node.Replica.SetFlags(replica.ImportComplete, replica.Local)) })
 				early := s.getReport(a[0], true, id)
 				s.RunFor(time.Minute)
 				late := s.getReport(b[0], true, id)

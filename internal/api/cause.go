@@ -1,0 +1,25 @@
+package api
+
+import "fmt"
+
+// Cause says why an operator's command was refused. Package cli has the advice for each.
+type Cause string
+
+// The causes.
+const (
+	CauseNotJoined            Cause = "not_joined"
+	CauseNoSeeds              Cause = "no_seeds"
+	CauseFoundedWithoutImport Cause = "founded_without_import"
+	CauseNoQuorum             Cause = "no_quorum"
+	CauseScanIncomplete       Cause = "scan_incomplete"
+	CauseAddressConfigured    Cause = "address_configured"
+	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
+	CauseImportIncomplete     Cause = "import_incomplete"
+	CauseVersionTooLow        Cause = "version_too_low"
+	CauseUpgradeUnconfirmed   Cause = "upgrade_unconfirmed"
+)
+
+// NewRefusal returns an Error with a cause and a formatted message.
+func NewRefusal(code Code, cause Cause, format string, arguments ...any) *Error {
+	return &Error{Code: code, Cause: cause, Message: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,74 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/view"
+)
+
+// ScanTimeout is how long a poll waits for the namespace scan of a reachable host.
+const ScanTimeout = 20 * time.Second
+
+// Inspection is what one reachable host has found in its kernel.
+type Inspection struct {
+	Host api.Host
+	// ScanError, if not empty, says why the host has no complete scan.
+	ScanError string
+	// Restriction, if not empty, says why the host's daemon may not inspect every namespace.
+	Restriction string
+	// Unprotected lists addresses that an interface has, and that the host neither holds nor keeps gated as
+	// their owner. Only a claim can protect such an address, and it may arrive after the owner has allocated it.
+	Unprotected []netip.Addr
+}
+
+// InspectHosts has each reachable host of survey scan its namespaces, and judge them under the
+// plan after change, which may be zero. It calls done once, with one element for each of those hosts.
+func (a *Auditor) InspectHosts(survey *Survey, change block.Change, done func([]Inspection)) {
+	byNode, targets := map[hostid.Node]Inspection{}, survey.collectReachable()
+	request := pollRequest{NeedsUnprotected: true, Change: change}
+	// A daemon of Version2 reports a failed scan only in the first pass of a check.
+	if len(survey.SelectHosts(func(answer SurveyAnswer) bool { return answer.MaxVersion < replica.Version3 })) > 0 {
+		request.NeedsSets, request.NeedsHashes = true, true
+	}
+	a.startPoll(poll{
+		request: request, targets: targets, isBroadcast: true, needsCompleteScan: true,
+		receive: func(from hostid.Node, answer *report) {
+			kernel := answer.getKernelReport()
+			byNode[from] = Inspection{Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, Unprotected: answer.Unprotected}
+		},
+		done: func(unanswered hostSet) {
+			for node, host := range unanswered {
+				byNode[node] = Inspection{Host: host, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
+			}
+			done(slices.SortedFunc(maps.Values(byNode), func(left, right Inspection) int { return view.CompareHosts(left.Host, right.Host) }))
+		},
+	})
+}
+
+// listUnprotected returns the local Inspection.Unprotected.
+func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) (unprotected []netip.Addr) {
+	plan := a.state.Plan()
+	next, _ := plan.Apply(change) // After an error it is plan.
+	for _, address := range configured {
+		offset, isUsable := next.ToUsableOffset(address)
+		if !isUsable || len(unprotected) == MaxSuspectCount {
+			continue
+		}
+		// The gate omits the usable addresses that hosts may share, such as a bridge's old gateway.
+		_, wasUsable := plan.ToUsableOffset(address)
+		_, isGated := a.local.LookupGated(offset)
+		if _, isHeld := a.local.LookupHolder(offset); !isHeld && (isGated || !wasUsable) {
+			unprotected = append(unprotected, address)
+		}
+	}
+	return unprotected
+}

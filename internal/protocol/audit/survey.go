@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"maps"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+)
+
+// Survey tells the reachable hosts from the unreached ones. Every daemon answers it
+// at once, so a host whose scan is slow still counts as reachable.
+type Survey struct {
+	answers   map[hostid.Node]SurveyAnswer
+	unreached hostSet
+}
+
+// SurveyAnswer is what a reachable host says about itself.
+type SurveyAnswer struct {
+	api.Host
+	HasImported bool
+	MaxVersion  replica.Version
+}
+
+// SurveyFleet asks every host to answer, and calls done once. CheckReady must have succeeded.
+func (a *Auditor) SurveyFleet(done func(*Survey)) {
+	survey := &Survey{answers: map[hostid.Node]SurveyAnswer{}}
+	a.startPoll(poll{
+		targets: a.listTargets(), isBroadcast: true,
+		receive: func(from hostid.Node, answer *report) {
+			survey.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion}
+		},
+		done: func(unreached hostSet) {
+			survey.unreached = unreached
+			done(survey)
+		},
+	})
+}
+
+// ListUnreached returns the hosts that may be allocating and have not answered.
+func (s *Survey) ListUnreached() []api.Host { return s.unreached.listHosts() }
+
+// ListReachable returns the hosts that have answered.
+func (s *Survey) ListReachable() []api.Host { return s.collectReachable().listHosts() }
+
+// SelectHosts returns the hosts whose answers satisfy isSelected.
+func (s *Survey) SelectHosts(isSelected func(SurveyAnswer) bool) []api.Host {
+	selected := s.collectReachable()
+	maps.DeleteFunc(selected, func(node hostid.Node, _ api.Host) bool { return !isSelected(s.answers[node]) })
+	return selected.listHosts()
+}
+
+// CollectNodes returns the nodes that have answered.
+func (s *Survey) CollectNodes() paxos.NodeSet {
+	nodes := make(paxos.NodeSet, len(s.answers))
+	for node := range s.answers {
+		nodes[node] = true
+	}
+	return nodes
+}
+
+func (s *Survey) collectReachable() hostSet {
+	hosts := make(hostSet, len(s.answers))
+	for node, answer := range s.answers {
+		hosts[node] = answer.Host
+	}
+	return hosts
+}

@@ -1,0 +1,47 @@
+package command
+
+import (
+	"fmt"
+	"net/netip"
+
+	"ringlet/internal/api"
+	"ringlet/internal/protocol/audit"
+)
+
+// checkInterfaces is the guard of every command that makes addresses allocatable. It refuses if an
+// interface has an unprotected address that isAffected selects, or a reachable host has no complete scan.
+func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func(netip.Addr) bool) error {
+	var configured, incomplete []string
+	for _, inspection := range inspections {
+		for _, address := range inspection.Unprotected {
+			if isAffected(address) {
+				configured = append(configured, fmt.Sprintf("%s on host %q", address, inspection.Host))
+			}
+		}
+		if inspection.ScanError != "" {
+			incomplete = append(incomplete, fmt.Sprintf("%q (%.200s)", inspection.Host, inspection.ScanError))
+		}
+	}
+	switch {
+	case len(configured) > 0:
+		return r.refuseCommand(api.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
+			"first stop those containers or remove the addresses", formatList("%s", configured))
+	case len(incomplete) > 0:
+		return r.refuseCommand(api.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
+			"retry once their scans succeed", formatList("%s", incomplete))
+	}
+	return nil
+}
+
+// listUnchecked returns the hosts for which checkInterfaces proves nothing.
+func listUnchecked(survey *audit.Survey, inspections []audit.Inspection) (unchecked []api.UncheckedHost) {
+	for _, host := range survey.ListUnreached() {
+		unchecked = append(unchecked, api.UncheckedHost{Host: host, Reason: "no answer"})
+	}
+	for _, inspection := range inspections {
+		if inspection.Restriction != "" {
+			unchecked = append(unchecked, api.UncheckedHost{Host: inspection.Host, Reason: inspection.Restriction})
+		}
+	}
+	return unchecked
+}

@@ -1,0 +1,30 @@
+package command
+
+import (
+	"ringlet/internal/api"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/audit"
+)
+
+// FinishImport declares, for the whole cluster, that the import is complete. Unless
+// request.IsForced, it refuses if any host has not imported or does not answer.
+func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Empty, error)) {
+	setComplete := func() { done(api.Empty{}, r.node.Replica.SetFlags(replica.ImportComplete, replica.Local)) }
+	if err := r.Auditor.CheckReady(); err != nil {
+		done(api.Empty{}, err)
+		return
+	}
+	if request.IsForced || !r.node.Replica.IsImporting() {
+		setComplete()
+		return
+	}
+	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
+		notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
+		if len(notImported)+len(unreached) == 0 {
+			setComplete()
+			return
+		}
+		done(api.Empty{}, r.refuseCommand(api.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
+			formatList("%q", notImported), formatList("%q", unreached)))
+	})
+}

@@ -1,0 +1,24 @@
+package command
+
+import (
+	"ringlet/internal/api"
+	"ringlet/internal/protocol/bootstrap"
+)
+
+// InitRequest is the parameter of InitCluster.
+type InitRequest struct {
+	api.InitRequest
+	// LacksSeeds means that other machines can reach the daemon, and that it has neither seeds nor a cluster ID.
+	LacksSeeds bool
+}
+
+// InitCluster founds a cluster, unless the host has one. It refuses if any seed does not answer.
+func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult, error)) {
+	// The same configuration on the next host would found another cluster.
+	if request.LacksSeeds && !request.IsStandalone && r.node.Replica.Genesis() == nil {
+		done(bootstrap.InitResult{}, api.NewRefusal(api.InvalidRequest, api.CauseNoSeeds, "the daemon has no --join seeds, so init would found a cluster of this host alone, "+
+			"beside any other on %s; set `join` and restart the daemon", r.node.Replica.Block().Prefix))
+		return
+	}
+	r.node.Founder.Init(bootstrap.InitOptions{NeedsImport: request.NeedsImport}, done)
+}

@@ -1,0 +1,140 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/view"
+)
+
+// PlanRequest is the parameter of ChangePlan.
+type PlanRequest struct {
+	Change block.Change
+}
+
+// planChange is one call of ChangePlan.
+type planChange struct {
+	*Runner
+	PlanRequest
+	result api.PlanChangeResult
+	// wasRequested means that the change has been passed to the planner.
+	wasRequested bool
+	done         func(api.PlanChangeResult, error)
+}
+
+// ChangePlan changes the address plan. Its guard proceeds without the hosts that do not answer, and
+// names them. It succeeds only if the change would survive the loss of any site: a majority of the
+// voters of every domain has it, and for a reservation so have the owners of its addresses.
+func (r *Runner) ChangePlan(request PlanRequest, done func(api.PlanChangeResult, error)) {
+	(&planChange{Runner: r, PlanRequest: request, done: done}).startChange()
+}
+
+func (c *planChange) startChange() {
+	plan := c.node.Replica.Plan()
+	next, err := c.node.Planner.ApplyChange(c.Change)
+	if err == nil {
+		err = c.Auditor.CheckReady()
+	}
+	switch isRestriction := c.Change.Reserved != nil && !c.Change.Reserved.IsStatic; {
+	case err != nil:
+		c.finishChange(err)
+	case next == plan:
+		// The local plan may be outdated.
+		c.confirmChange()
+	case isRestriction:
+		c.requestChange()
+	default:
+		c.Auditor.SurveyFleet(func(survey *audit.Survey) { c.checkHosts(plan, survey) })
+	}
+}
+
+// checkHosts needs the deciding domain's voters in survey. Otherwise a host that is cut off
+// would check nobody, and its request would take effect on healing.
+func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
+	if deciding := c.findDecidingEpoch(); deciding != nil && !deciding.Voters.IsMajority(survey.CollectNodes()) {
+		c.finishChange(c.refuseCommand(api.CauseNoQuorum, "nothing was changed, because site %q decides the address plan, "+
+			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
+		return
+	}
+	isAffected := func(address netip.Addr) bool {
+		_, wasUsable := plan.ToUsableOffset(address)
+		return !wasUsable
+	}
+	c.Auditor.InspectHosts(survey, c.Change, func(inspections []audit.Inspection) {
+		if err := c.checkInterfaces(inspections, isAffected); err != nil {
+			c.finishChange(err)
+			return
+		}
+		c.result.Unchecked = listUnchecked(survey, inspections)
+		c.requestChange()
+	})
+}
+
+// findDecidingEpoch returns nil unless an open domain decides the plan.
+func (c *planChange) findDecidingEpoch() *epoch.Epoch {
+	state := c.node.Replica
+	if deciding := state.Epoch(state.Plan().Domain); slices.Contains(state.Epochs(), deciding) {
+		return deciding
+	}
+	return nil
+}
+
+func (c *planChange) requestChange() {
+	c.wasRequested = true
+	c.node.Planner.RequestChange(c.Change, func(err error) {
+		if err != nil {
+			c.finishChange(err)
+		} else {
+			c.confirmChange()
+		}
+	})
+}
+
+func (c *planChange) confirmChange() {
+	var reserved block.Span
+	if c.Change.Reserved != nil {
+		reserved, _ = c.node.Replica.Plan().ToSpan(c.Change.Reserved.Prefix)
+	}
+	c.Auditor.ConfirmPlan(reserved, func(confirmation *audit.Confirmation) {
+		plan := c.node.Replica.Plan()
+		switch next, err := plan.Apply(c.Change); {
+		case err == nil && next == plan:
+			c.result.HeldCount, c.result.Holders = confirmation.HeldCount, append([]api.ReservedHolder{}, confirmation.Holders...)
+			c.finishChange(c.checkConfirmation(confirmation))
+		case c.wasRequested:
+			c.finishChange(errors.New("another command has undone the change; repeat this one to restore it"))
+		default:
+			c.startChange()
+		}
+	})
+}
+
+func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
+	state := c.node.Replica
+	var missing string
+	switch {
+	case !confirmation.UnconfirmedOffsets.IsEmpty():
+		first := confirmation.UnconfirmedOffsets.Minimum()
+		missing = fmt.Sprintf("the owners of %d addresses have not confirmed it and may still allocate them, such as %s with %s",
+			confirmation.UnconfirmedOffsets.Count(), view.DescribeHost(state, state.Ring().Lookup(first).Owner), state.Plan().ToAddress(first))
+	case len(confirmation.UnconfirmedSites) > 0:
+		missing = "it may not last, because no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
+	case state.Plan().Domain != 0 && c.findDecidingEpoch() == nil:
+		return c.refuseCommand(api.CauseNoQuorum, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
+			"repeat the command once that site is recovered")
+	default:
+		return nil
+	}
+	return c.refuseCommand(api.CausePlanUnconfirmed, "this host's address plan has the change, but %s; repeat the command once they are reachable or reclaimed", missing)
+}
+
+func (c *planChange) finishChange(err error) {
+	c.result.Plan = view.DescribePlan(c.node.Replica)
+	c.done(c.result, err)
+}

@@ -1,0 +1,71 @@
+package command
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/view"
+)
+
+// ReclaimResult is the outcome of ReclaimHosts.
+type ReclaimResult struct {
+	Reports   []membership.HostReport
+	Unchecked []api.UncheckedHost
+}
+
+// ReclaimHosts reports what the return of each host's space needs, and records the evidence of
+// request.IsDestroyed. It proceeds without the hosts that do not answer, and names them.
+func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResult, error)) {
+	reclaim := func(unchecked []api.UncheckedHost, err error) {
+		if err != nil {
+			done(ReclaimResult{}, err)
+			return
+		}
+		r.node.Membership.Reclaim(request.Hosts, request.IsDestroyed, func(reports []membership.HostReport, err error) {
+			done(ReclaimResult{reports, unchecked}, err)
+		})
+	}
+	switch {
+	case len(request.Hosts) == 0:
+		done(ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name"))
+	case request.IsDestroyed:
+		r.checkDestroyed(request.Hosts, reclaim)
+	default:
+		reclaim(nil, nil)
+	}
+}
+
+// checkDestroyed refuses if a running container has an address of one of hosts. That
+// happens after a host has lost its state, and has rejoined under a new identity.
+func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, error)) {
+	if err := r.node.CheckConfirmed(); err != nil {
+		done(nil, api.NewError(api.NotReady, "%v", err))
+		return
+	}
+	if err := r.Auditor.CheckReady(); err != nil {
+		done(nil, err)
+		return
+	}
+	declared := make(map[string]bool, len(hosts))
+	for _, host := range hosts {
+		declared[strings.ToLower(strings.TrimSpace(host))] = true
+	}
+	isDeclared := func(host api.Host) bool { return declared[host.ID] || declared[strings.ToLower(host.Name)] }
+	state := r.node.Replica
+	isAffected := func(address netip.Addr) bool {
+		offset, isInside := state.Plan().ToOffset(address)
+		return isInside && isDeclared(view.DescribeHost(state, state.Ring().Lookup(offset).Owner))
+	}
+	// The wait for the declared hosts gives a successor, which no member table may list yet, the time to answer.
+	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
+		r.Auditor.InspectHosts(survey, block.Change{}, func(inspections []audit.Inspection) {
+			unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
+			done(unchecked, r.checkInterfaces(inspections, isAffected))
+		})
+	})
+}

@@ -1,0 +1,83 @@
+// Package command runs the operators' commands, each with its guard. The daemon and the
+// simulator both call it, on the event loop, and reply once the log's barrier is durable.
+//
+// Silence is never consent. Where a host does not answer, a command either refuses, or
+// proceeds and names that host. The comment of each command says which.
+package command
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/node"
+)
+
+// maxListedCount limits the elements that one error names.
+const maxListedCount = 20
+
+// DriverState is what the daemon knows about its host, and the node does not.
+type DriverState struct {
+	// HasImported means that the host has claimed all its existing allocations.
+	HasImported bool
+	// HasConflicts means that the daemon has a conflict alarm of its own.
+	HasConflicts bool
+	Kernel       api.KernelReport
+}
+
+// Runner runs the commands of one host. Each calls its done function once.
+type Runner struct {
+	// Auditor serves the commands that change nothing.
+	Auditor *audit.Auditor
+
+	environment    *env.Environment
+	node           *node.Node
+	getDriverState func() DriverState
+}
+
+// NewRunner must precede the start of host.
+func NewRunner(environment *env.Environment, host *node.Node, getDriverState func() DriverState) *Runner {
+	r := &Runner{environment: environment, node: host, getDriverState: getDriverState}
+	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ScanNamespaces: r.scanNamespaces})
+	return r
+}
+
+func (r *Runner) describeSelf() audit.Self {
+	peer, state := r.node.Peer(), r.getDriverState()
+	self := audit.Self{
+		Node: peer.Node, Host: api.Host{Name: peer.Name, Site: peer.Site}, HasImported: state.HasImported, Kernel: state.Kernel,
+		HasConflicts: state.HasConflicts || len(r.node.Ownership.ListConflicts()) > 0 || r.node.Overlay.ExplainForeignCluster() != "",
+	}
+	if id := r.node.Membership.Self(); !id.IsZero() {
+		self.Host.ID = id.String()
+	}
+	return self
+}
+
+func (r *Runner) scanNamespaces(done func([]netip.Addr)) {
+	r.node.Allocator.AwaitScan(func() { done(r.node.Gate.LatestScan().Addresses) })
+}
+
+// refuseCommand counts the refusal of a guard, and returns its error.
+func (r *Runner) refuseCommand(cause api.Cause, format string, arguments ...any) *api.Error {
+	r.environment.Counters.Increment("command.refused_" + string(cause))
+	return api.NewRefusal(api.OperationFailed, cause, format, arguments...)
+}
+
+// formatList formats the first of elements with verb, and counts the rest.
+func formatList[Element any](verb string, elements []Element) string {
+	if len(elements) == 0 {
+		return "none"
+	}
+	var texts []string
+	for _, element := range elements[:min(len(elements), maxListedCount)] {
+		texts = append(texts, fmt.Sprintf(verb, element))
+	}
+	if len(elements) > maxListedCount {
+		texts = append(texts, fmt.Sprintf("and %d more", len(elements)-maxListedCount))
+	}
+	return strings.Join(texts, ", ")
+}

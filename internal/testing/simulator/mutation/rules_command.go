@@ -1,0 +1,17 @@
+package mutation
+
+func init() { Mutations = append(Mutations, commandMutations...) }
+
+func removeGuard(name, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/protocol/command", "."}, Edit{"protocol/" + file, oldText, newText})
+}
+
+// commandMutations remove the guards of the operators' commands.
+var commandMutations = []Mutation{
+	removeGuard("guard-ignores-interfaces", "command/guard.go", "case len(configured) > 0:", "case false:"),
+	removeGuard("guard-skips-slow-scan", "command/guard.go", "case len(incomplete) > 0:", "case false:"),
+	removeGuard("cut-off-host-checks-nobody", "command/plan.go", "!deciding.Voters.IsMajority(survey.CollectNodes())", "false"),
+	removeGuard("reserve-ignores-owners", "command/plan.go", "case !confirmation.UnconfirmedOffsets.IsEmpty():", "case false:"),
+	removeGuard("plan-change-ignores-sites", "command/plan.go", "case len(confirmation.UnconfirmedSites) > 0:", "case false:"),
+	removeGuard("raise-ignores-silent-sites", "command/version.go", "return margin > 0", "return margin >= 0"),
+}
