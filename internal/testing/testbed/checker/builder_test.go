@@ -102,6 +102,11 @@ func (b *historyBuilder) addSplit(from, until float64, isOneWay bool) {
 	b.addFault(trace.Heal, "", until)
 }
 
+// addArrival adds a ring record that took from first until last to reach every host.
+func (b *historyBuilder) addArrival(first, last float64) {
+	b.addRecord(history.Propagation, "", 99, history.Detail{Arrivals: []history.Arrival{{First: toOffset(first), Last: toOffset(last)}}})
+}
+
 // addRefusal makes x refuse at 10 s, between two samples of y.
 func (b *historyBuilder) addRefusal(freeCount int, grantCount int64) {
 	b.addSample("y", 7, freeCount, 0)

@@ -129,7 +129,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
 	report.Supply = r.measureSupply(holdings, report.Resources.Counters)
-	report.PropagationMilliseconds = r.measurePropagation(report.Heals)
+	report.PropagationMilliseconds = r.measurePropagation()
 	report.RangeCounts = r.listRangeCounts()
 	for _, partition := range r.partitions {
 		report.Partitions = append(report.Partitions, Interval{partition.From, min(partition.Until, r.end)})

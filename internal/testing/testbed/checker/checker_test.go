@@ -149,10 +149,12 @@ func TestRefusal(t *testing.T) {
 		{"one-way partition within 2 s", "", func(b *historyBuilder) {
 			b.addRefusal(5, 0)
 			b.addSplit(1, 8.5, true)
+			b.addArrival(5, 9)
 		}},
 		{"partition healed earlier", "refusal/needless", func(b *historyBuilder) {
 			b.addRefusal(5, 0)
 			b.addSplit(1, 7.5, false)
+			b.addArrival(5, 8)
 		}},
 		{"suspended host that reaches its whole site", "refusal/needless", func(b *historyBuilder) {
 			b.addRefusal(5, 0)
@@ -179,6 +181,7 @@ func TestSuspendedHostWithoutQuorumCountsAsUnadmitted(t *testing.T) {
 	b.records[len(b.records)-2].Message = "not admitted"
 	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z", "w"}}})
 	b.addFault(trace.Heal, "", 20)
+	b.addArrival(5, 21)
 	report := b.check(t)
 	require.Empty(t, listViolations(report))
 	require.Equal(t, 1, report.Refusals.Unadmitted)
@@ -190,7 +193,51 @@ func TestUnreachableMinorityExcusesNoSuspendedHost(t *testing.T) {
 	b.records[len(b.records)-2].Message = "not admitted"
 	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z"}}})
 	b.addFault(trace.Heal, "", 20)
+	b.addArrival(5, 21)
 	require.Equal(t, "refusal/needless", listViolations(b.check(t)))
+}
+
+// newLargeSite returns a site of 40 hosts in which "x", "y" and the 19 hosts from h<firstVoterIndex> vote.
+func newLargeSite(firstVoterIndex int) (b *historyBuilder, others []string) {
+	for index := range 38 {
+		others = append(others, fmt.Sprint("h", index))
+	}
+	b = newHistoryBuilder(append([]string{"x", "y"}, others...)...)
+	b.addRecord(history.Voters, "", 0, history.Detail{Site: "a", Hosts: append([]string{"x", "y"}, others[firstVoterIndex:firstVoterIndex+19]...)})
+	return b, others
+}
+
+func TestSilentMembersExcuseARefusalOnlyIfTheyVote(t *testing.T) {
+	for firstVoterIndex, expected := range map[int]string{0: "", 1: "refusal/needless"} {
+		b, others := newLargeSite(firstVoterIndex)
+		b.addRefusal(5, 0)
+		b.records[len(b.records)-2].Message = "not admitted"
+		for _, name := range others[:11] {
+			b.addFault(trace.Pause, name, 1)
+			b.addFault(trace.Resume, name, 20)
+		}
+		require.Equal(t, expected, listViolations(b.check(t)))
+	}
+}
+
+func TestDestroyedMembersExcuseStrandedSpaceOnlyIfTheyVoteAndUntilRecovery(t *testing.T) {
+	for _, c := range []struct {
+		firstVoterIndex int
+		isRecovered     bool
+		expected        string
+	}{{0, false, ""}, {1, false, "space_return/stranded"}, {0, true, "space_return/stranded"}} {
+		b, others := newLargeSite(c.firstVoterIndex)
+		for _, name := range others[:11] {
+			b.addFault(trace.Destroy, name, 5)
+			delete(b.digests, name)
+		}
+		if c.isRecovered {
+			b.addRecord(trace.Command, "x", 20, history.Detail{Arguments: []string{"recover"}})
+		}
+		b.addSample("x", 90, 0, 0)
+		b.finalRanges[0].Owner = "id-h0"
+		require.Equal(t, c.expected, listViolations(b.check(t)))
+	}
 }
 
 func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
@@ -217,6 +264,7 @@ func TestPartitionExtendsAStateLossOnlyIfItSplitsTheSite(t *testing.T) {
 		b.addServing("z", 4)
 		b.addFault(trace.Leave, "x", 60)
 		b.addFault(trace.Heal, "", 70)
+		b.addArrival(5, 71)
 		delete(b.digests, "x")
 		require.Equal(t, expected, listViolations(b.check(t)), isolated)
 	}
@@ -325,8 +373,24 @@ func TestConvergence(t *testing.T) {
 			b.addRing("x", 47, buildRing(99))
 			b.addRing("y", 47, buildRing(151))
 		}},
+		{"no common digest and no timed records", "convergence/unproven", func(b *historyBuilder) { b.addSplit(1, 10, false) }},
+		{"a record of the split arrives 31 s after the heal", "convergence/disagreement", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addArrival(5, 41)
+		}},
+		{"one host's records are not timed", "convergence/unproven", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addArrival(5, 11)
+			b.addRecord(history.Propagation, "", 99, history.Detail{Hosts: []string{"y"}})
+		}},
+		{"the next heal covers a heal that was interrupted", "convergence/disagreement", func(b *historyBuilder) {
+			b.addSplit(1, 10, false)
+			b.addSplit(15, 20, false)
+			b.addArrival(5, 51)
+		}},
 		{"changing rings with a difference in transit", "", func(b *historyBuilder) {
 			b.addSplit(1, 10, false)
+			b.addArrival(5, 11)
 			b.addRing("x", 41, buildRing(100))
 			b.addRing("y", 41, buildRing(101))
 			b.addRing("x", 47, buildRing(101))

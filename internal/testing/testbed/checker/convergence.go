@@ -11,22 +11,28 @@ import (
 // HealReport describes convergence after one heal.
 type HealReport struct {
 	At history.Microseconds `json:"at_us"`
-	// IsObserved is false if no digest was seen on every host before the deadline
-	// or the next partition. Under load the ring keeps changing, so that alone is
-	// no violation, and Duration is an upper bound.
+	// IsProven means that a common digest, or the timed records, showed agreement
+	// before the deadline and the next partition.
+	IsProven bool `json:"proven"`
+	// IsObserved means that one digest was seen on every host by then. Under load
+	// the ring keeps changing, so Duration is an upper bound.
 	IsObserved bool                 `json:"observed"`
 	Duration   history.Microseconds `json:"duration_us"`
 	// RecordCount timed records were created before the heal, and reached their last
 	// host after it. The last did so RecordDuration after the heal.
 	RecordCount    int                  `json:"record_count"`
 	RecordDuration history.Microseconds `json:"record_duration_us"`
+	// LateShareBefore and LateShareAfter cover the starts of the second on each side of the heal.
+	LateShareBefore float64 `json:"late_share_before"`
+	LateShareAfter  float64 `json:"late_share_after"`
 }
 
 // checkConvergence checks agreement after each heal and at the end of the run.
 func (r *run) checkConvergence(heals *[]HealReport) *Verdict {
 	verdict := newVerdict(Convergence)
 	var slowest history.Microseconds
-	observedCount := 0
+	provenCount := 0
+	starts, _ := r.listStarts(r.hosts)
 	for index, partition := range r.partitions {
 		if partition.heal.Op == "" {
 			continue
@@ -35,11 +41,13 @@ func (r *run) checkConvergence(heals *[]HealReport) *Verdict {
 		if index+1 < len(r.partitions) {
 			connected.Until = r.partitions[index+1].From
 		}
-		heal := r.checkHeal(verdict, partition.heal, connected)
+		heal := r.checkHeal(verdict, partition, connected)
+		heal.LateShareBefore = starts.summarizePeriod(heal.At-history.Second, history.Second).LateShare
+		heal.LateShareAfter = starts.summarizePeriod(heal.At, history.Second).LateShare
 		*heals = append(*heals, heal)
-		if heal.IsObserved {
-			observedCount++
-			slowest = max(slowest, heal.Duration)
+		if heal.IsProven {
+			provenCount++
+			slowest = max(slowest, heal.getProvenDuration())
 		}
 	}
 	r.checkFinalAgreement(verdict)
@@ -49,22 +57,49 @@ func (r *run) checkConvergence(heals *[]HealReport) *Verdict {
 		verdict.Summary = fmt.Sprintf("%d violations", verdict.ViolationCount)
 	}
 	if len(*heals) > 0 {
-		verdict.Summary += fmt.Sprintf("; agreement seen after %d of %d heals, slowest %.2f s (limit %v)",
-			observedCount, len(*heals), slowest.Seconds(), history.ConvergenceDeadline)
+		verdict.Summary += fmt.Sprintf("; agreement proven after %d of %d heals, slowest %.2f s (limit %v)",
+			provenCount, len(*heals), slowest.Seconds(), history.ConvergenceDeadline)
 	}
 	return verdict
 }
 
-func (r *run) checkHeal(verdict *Verdict, heal history.Record, connected Interval) HealReport {
-	deadline := heal.Done() + history.ConvergenceDeadline
-	agreedAt := r.findAgreement(func(*host) history.Microseconds { return connected.From })
-	if agreedAt <= min(deadline, connected.Until) {
-		return HealReport{At: heal.At, IsObserved: true, Duration: max(0, agreedAt-heal.Sent())}
+func (h HealReport) getProvenDuration() history.Microseconds {
+	if h.IsObserved && h.RecordCount == 0 {
+		return h.Duration
 	}
-	if deadline <= connected.Until && !r.checkDigestDisagreement(verdict, Interval{connected.From, deadline}) {
+	return h.RecordDuration
+}
+
+// checkHeal requires proof of agreement if the links stayed up until the deadline.
+// Otherwise the next heal, or the end of the run, also covers the changes before this one.
+func (r *run) checkHeal(verdict *Verdict, partition partitionPeriod, connected Interval) HealReport {
+	heal := partition.heal
+	report := HealReport{At: heal.At}
+	deadline := heal.Done() + history.ConvergenceDeadline
+	if agreedAt := r.findAgreement(func(*host) history.Microseconds { return connected.From }); agreedAt <= min(deadline, connected.Until) {
+		report.IsObserved, report.Duration = true, max(0, agreedAt-heal.Sent())
+	}
+	isTimed := r.wereRecordsTimed(Interval{partition.From, deadline})
+	if isTimed {
+		report.RecordCount, report.RecordDuration = r.measureRecordsInTransit(heal.At)
+	}
+	haveRecordsArrived := isTimed && heal.At+report.RecordDuration <= min(deadline, connected.Until)
+	report.IsProven = report.IsObserved || haveRecordsArrived
+	if report.IsObserved || deadline > connected.Until {
+		return report
+	}
+	previousCount := verdict.ViolationCount
+	if !r.checkDigestDisagreement(verdict, Interval{connected.From, deadline}) {
 		r.checkRingDisagreement(verdict, connected)
 	}
-	return HealReport{At: heal.At}
+	switch {
+	case haveRecordsArrived || verdict.ViolationCount > previousCount:
+	case isTimed:
+		verdict.addViolation("disagreement: a record from before the heal at %v reached its last host no sooner than %v after it", heal.At, report.RecordDuration)
+	default:
+		verdict.addViolation("unproven: no digest was seen on every host within %v of the heal at %v, and the ring records were not timed", history.ConvergenceDeadline, heal.At)
+	}
+	return report
 }
 
 func (r *run) checkFinalAgreement(verdict *Verdict) {

@@ -12,8 +12,6 @@ const (
 	needlessWindow = 2 * history.Second
 	// Refusals within one donorBucket share one search, over the union of their windows.
 	donorBucket = 50 * history.Millisecond
-	// minVoterCount is the size below which a site borrows voters from others.
-	minVoterCount = 3
 )
 
 // donor is a host that provably had freeCount free addresses during a window.
@@ -63,7 +61,7 @@ func (f *donorFinder) findDonor(recipient *host, refusedAt history.Microseconds)
 			continue
 		}
 		best = candidate
-		if best.canGrant = candidate.host.Site == recipient.Site || f.hadQuorum(candidate.host, window); best.canGrant {
+		if best.canGrant = candidate.host.Site == recipient.Site || f.run.hadQuorum(candidate.host, window); best.canGrant {
 			break
 		}
 	}
@@ -127,34 +125,3 @@ func (f *donorFinder) countRequests(kind requestKind, period Interval) int {
 	doneCount, _ := slices.BinarySearch(times.done, period.From)
 	return sentCount - doneCount
 }
-
-// hadQuorum reports whether exporter could reach a majority of its site's
-// voters, which a grant to another site needs. The history does not name the
-// voters, so every host that exporter could not reach counts as one, if it may be.
-func (f *donorFinder) hadQuorum(exporter *host, window Interval) bool {
-	var members, all []*host
-	for _, h := range f.run.hosts {
-		hasLeft := h.leave.Op != "" && h.leave.Message == "" && h.leave.Done() < window.From
-		if h.starting[0].Until < window.From && !hasLeft && h.reclaimedAt > window.From {
-			all = append(all, h)
-			if h.Site == exporter.Site {
-				members = append(members, h)
-			}
-		}
-	}
-	memberCount := max(len(members), min(len(all), minVoterCount))
-	if len(members) < minVoterCount {
-		members = all
-	}
-	lostCount := 0
-	for _, member := range members {
-		if member.wasDown(window) || !f.run.wereConnected(exporter, member, window) {
-			lostCount++
-		}
-	}
-	return !mayBeMajority(lostCount, memberCount)
-}
-
-// mayBeMajority reports whether losing lostCount of a site's memberCount hosts
-// may leave no majority of its voters, of which it has at most 21.
-func mayBeMajority(lostCount, memberCount int) bool { return 2*lostCount >= min(memberCount, 21) }

@@ -42,6 +42,8 @@ type digestObservation struct {
 type host struct {
 	topology.Host
 	shard *shard
+	// predecessor had the same name earlier.
+	predecessor *host
 
 	requests                   []request // in order for each container
 	floorRequests              map[trace.Op]startList
@@ -176,6 +178,11 @@ func (h *host) wasDown(period Interval) bool {
 // wasServing reports whether the daemon ran and served throughout period.
 func (h *host) wasServing(period Interval) bool {
 	return !h.wasDown(period) && !h.starting.overlaps(period)
+}
+
+// hasHadFault reports whether the daemon was ever paused, killed or stopped, apart from its upgrade.
+func (h *host) hasHadFault() bool {
+	return len(h.down) > len(h.startDurations[trace.Upgrade])+len(h.startDurations[trace.Join]) || len(h.shard.outages) > 0 || h.getEndTime() != never
 }
 
 func (h *host) hasDeparted() bool { return h.leave.Op != "" || h.getDestructionTime() != never }

@@ -46,8 +46,10 @@ type StartStatistics struct {
 // LatencyReport covers the measured phase. It excludes repeated allocations, and
 // the HostDownCount starts whose own daemon was killed or paused.
 type LatencyReport struct {
-	Overall       StartStatistics `json:"overall"`
-	WorstWindow   StartStatistics `json:"worst_window"`
+	Overall     StartStatistics `json:"overall"`
+	WorstWindow StartStatistics `json:"worst_window"`
+	// WithoutFault covers the hosts that no fault hit during the run.
+	WithoutFault  StartStatistics `json:"without_fault"`
 	HostDownCount int             `json:"host_down_count"`
 	// SyncMilliseconds are the times of the concurrent fdatasync probe.
 	SyncMilliseconds Distribution      `json:"disk_probe_ms"`
@@ -148,6 +150,8 @@ func (r *run) measureLatency() LatencyReport {
 	}
 	span := Interval{starts[0].scheduled, starts[len(starts)-1].scheduled}
 	report.Overall = starts.summarizePeriod(span.From, never)
+	healthyStarts, _ := r.listStarts(slices.DeleteFunc(slices.Clone(r.hosts), (*host).hasHadFault))
+	report.WithoutFault = healthyStarts.summarizePeriod(span.From, never)
 	report.WorstWindow = starts.summarizePeriod(starts.findWorstWindow(), lateWindow)
 	report.SyncMilliseconds = r.summarizeSyncTimes(span)
 	step := max(minTimelineStep, (span.Until-span.From)/maxTimelinePointCount)

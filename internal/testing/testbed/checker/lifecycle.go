@@ -117,11 +117,24 @@ func (r *run) mayBlockReclaim(departed *host) bool {
 	slices.Sort(destructionTimes)
 	for index, at := range destructionTimes {
 		endIndex, _ := slices.BinarySearch(destructionTimes, at+voterReplacementTime)
-		if mayBeMajority(endIndex-index, memberCount) {
+		if mayBeMajority(endIndex-index, memberCount) && !r.wasRecoveredAfter(at) && (departed == nil || r.mayHaveLostVoters(departed.Site, at)) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveLostVoters reports whether half of the voters that site had at time at may
+// have been destroyed before it could replace them.
+func (r *run) mayHaveLostVoters(site string, at history.Microseconds) bool {
+	return r.mayLackVoters(site, Interval{at, at}, func(voter *host) bool { return voter.getDestructionTime() < at+voterReplacementTime })
+}
+
+// wasRecoveredAfter reports whether a `ringlet recover` that began after at succeeded.
+func (r *run) wasRecoveredAfter(at history.Microseconds) bool {
+	return slices.ContainsFunc(r.commands, func(command history.Record) bool {
+		return command.Arguments[0] == "recover" && command.Message == "" && command.Sent() > at
+	})
 }
 
 // mayBeBlockedByStateLoss reports whether an identity that h lost may be linked

@@ -23,16 +23,38 @@ func (r *run) addArrivals(arrivals []history.Arrival) {
 	}
 }
 
-// measurePropagation times each record from its creation. A record that a
-// partition delayed counts toward the next of heals instead.
-func (r *run) measurePropagation(heals []HealReport) Distribution {
+// wereRecordsTimed reports whether every machine timed the records that were created
+// in period, and found one. A machine that was destroyed before the end times none.
+func (r *run) wereRecordsTimed(period Interval) bool {
+	isUntimed := func(s *shard) bool { return !s.isTimed && s.destroyedAt == never }
+	if period.From < history.FromTraceTime(r.header.MeasureFrom) || slices.ContainsFunc(r.shards, isUntimed) {
+		return false
+	}
+	for _, propagation := range r.propagations {
+		if period.overlaps(propagation) {
+			return true
+		}
+	}
+	return false
+}
+
+// measureRecordsInTransit returns the number of records that existed at time at but
+// had not reached every host, and how much later the last of them had.
+func (r *run) measureRecordsInTransit(at history.Microseconds) (count int, duration history.Microseconds) {
+	for _, propagation := range r.propagations {
+		if propagation.overlaps(Interval{at, at}) {
+			count, duration = count+1, max(duration, propagation.Until-at)
+		}
+	}
+	return count, duration
+}
+
+// measurePropagation times each record that no partition delayed, from its creation.
+func (r *run) measurePropagation() Distribution {
 	var milliseconds []float64
 	for _, period := range r.propagations {
 		if !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlaps(period) }) {
 			milliseconds = append(milliseconds, (period.Until - period.From).Milliseconds())
-		} else if index := slices.IndexFunc(heals, func(heal HealReport) bool { return period.overlaps(Interval{heal.At, heal.At}) }); index >= 0 {
-			heals[index].RecordCount++
-			heals[index].RecordDuration = max(heals[index].RecordDuration, period.Until-heals[index].At)
 		}
 	}
 	return summarizeValues(milliseconds)

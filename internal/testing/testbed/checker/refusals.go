@@ -25,6 +25,8 @@ type RefusalCounts struct {
 	Unadmitted int `json:"unadmitted"`
 	// Claims asked for a specific address.
 	Claims int `json:"claims"`
+	// WithoutFault counts, among all classes, those of hosts that no fault hit during the run.
+	WithoutFault int `json:"without_fault"`
 	// StorageFailed: the daemon could not write to its disk.
 	StorageFailed int          `json:"storage_failed"`
 	Milliseconds  Distribution `json:"duration_ms"`
@@ -55,6 +57,9 @@ func (r *run) checkRefusals(counts *RefusalCounts) *Verdict {
 			if isRefused {
 				durations = append(durations, duration.Milliseconds())
 				classifyRefusal(verdict, counts, donors, h, allocation)
+				if !h.hasHadFault() {
+					counts.WithoutFault++
+				}
 			}
 		}
 	}
@@ -94,7 +99,7 @@ func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinde
 // cannotBeReadmitted reports whether h refused because it is suspended, and the
 // history confirms that it may have had no majority of its site's voters.
 func cannotBeReadmitted(donors *donorFinder, h *host, refused request) bool {
-	return strings.Contains(refused.Message, "admitted") && !donors.hadQuorum(h, Interval{refused.Until - needlessWindow, refused.Until})
+	return strings.Contains(refused.Message, "admitted") && !donors.run.hadQuorum(h, Interval{refused.Until - needlessWindow, refused.Until})
 }
 
 // checkAddress rejects addresses outside the block, reserved ones, and a claim

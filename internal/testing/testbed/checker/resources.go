@@ -8,7 +8,7 @@ import (
 )
 
 // ResourceReport covers the measured phase, for the daemons that ran through all
-// of it. CPU time includes answering the testbed's status requests.
+// of it. PeakMegabytes also covers the others. CPU time includes answering the testbed's status requests.
 type ResourceReport struct {
 	BytesPerSecond Distribution `json:"bytes_sent_per_second_per_host"`
 	// BytesPerSecondBySitePair sums both directions. Keys have the form "a/b".
@@ -33,17 +33,17 @@ func (r *run) measureResources() ResourceReport {
 	report := ResourceReport{BytesPerSecondBySitePair: map[string]float64{}, Counters: map[string]int64{}}
 	var byteRates, residentSizes, peakSizes, cpuShares []float64
 	for _, h := range r.hosts {
-		if len(h.resources) < 2 {
+		if len(h.resources) == 0 {
 			continue
 		}
 		first, last := h.resources[0], h.resources[len(h.resources)-1]
+		peakSizes = append(peakSizes, float64(max(first.Usage.PeakResidentBytes, last.Usage.PeakResidentBytes))/1e6)
 		seconds := (last.At - first.At).Seconds()
 		if first.Usage.PID != last.Usage.PID || seconds <= 0 {
 			continue
 		}
 		byteRates = append(byteRates, float64(last.Status.BytesSent-first.Status.BytesSent)/seconds)
 		residentSizes = append(residentSizes, float64(last.Usage.ResidentBytes)/1e6)
-		peakSizes = append(peakSizes, float64(last.Usage.PeakResidentBytes)/1e6)
 		cpuShares = append(cpuShares, 100*(last.Usage.CPUTime-first.Usage.CPUTime).Seconds()/seconds)
 		report.RangeCountBefore = max(report.RangeCountBefore, first.Status.RangeCount)
 		report.RangeCountAfter = max(report.RangeCountAfter, last.Status.RangeCount)

@@ -18,6 +18,10 @@ type shard struct {
 	outages   intervalSet
 	// progress is the time before which every request that was sent is recorded.
 	progress history.Microseconds
+	// sampledAt is the last time at which a daemon of the machine answered a sample.
+	sampledAt history.Microseconds
+	// isTimed means that the arrivals of ring records cover every host of the machine.
+	isTimed bool
 	// Each of these is never if it did not happen.
 	settledAt, endedAt, destroyedAt history.Microseconds
 }
@@ -38,10 +42,11 @@ type run struct {
 	reservations []reservation
 	diskProbes   []history.Record
 	// propagations run from each ring record's creation to its arrival at the last host.
-	propagations map[recordKey]Interval
-	rangesByHash map[string][]localapi.Range
-	hashByDigest map[string]string
-	opCounts     map[string]int
+	propagations    map[recordKey]Interval
+	rangesByHash    map[string][]localapi.Range
+	hashByDigest    map[string]string
+	opCounts        map[string]int
+	voterSetsBySite map[string][]voterSet
 	// isMachineDestroyed also covers machines whose shard was lost with them.
 	isMachineDestroyed map[int]bool
 }
@@ -53,7 +58,7 @@ func loadRun(paths []string, options Options) (*run, error) {
 	r := &run{
 		hostsByName: map[string]*host{}, rangesByHash: map[string][]localapi.Range{},
 		hashByDigest: map[string]string{}, opCounts: map[string]int{}, isMachineDestroyed: map[int]bool{},
-		propagations: map[recordKey]Interval{},
+		propagations: map[recordKey]Interval{}, voterSetsBySite: map[string][]voterSet{},
 	}
 	for _, path := range paths {
 		if err := history.ReadFile(path, r.addRecord); err != nil {
@@ -110,6 +115,7 @@ func (r *run) findShard(machineIndex int) *shard {
 func (r *run) addHost(name, site string) {
 	current := r.shards[len(r.shards)-1]
 	added := newHost(topology.Host{Name: name, Site: site, Machine: current.MachineIndex}, current)
+	added.predecessor = r.hostsByName[name]
 	r.hosts = append(r.hosts, added)
 	r.hostsByName[name] = added
 }
@@ -132,7 +138,10 @@ func (r *run) addRecord(record history.Record) error {
 	case history.End:
 		current.endedAt, current.progress = record.At, never
 	case history.Propagation:
+		current.isTimed = len(record.Hosts) == 0
 		r.addArrivals(record.Arrivals)
+	case history.Voters:
+		r.addVoters(current, record)
 	case history.DiskProbe:
 		r.diskProbes = append(r.diskProbes, record)
 	case trace.Partition, trace.Heal:
@@ -169,6 +178,7 @@ func (r *run) addHostRecord(record history.Record) error {
 	case trace.SyncFloor, trace.MemoryFloor:
 		h.floorRequests[record.Op] = append(h.floorRequests[record.Op], &request{Interval: period, Reply: record.Reply, scheduled: record.At, isQueued: record.IsQueued})
 	case history.Sample:
+		h.shard.sampledAt = max(h.shard.sampledAt, record.At)
 		if status := record.Status; status.IsServing() {
 			h.samples = append(h.samples, sample{period, status.FreeCount, status.OwnedCount, status.RangeCount, record.GrantCount})
 		}

@@ -43,7 +43,7 @@ func New(config Config) (*Cluster, error) {
 	c := &Cluster{config: config, hosts: map[string]*Host{}}
 	for _, prepare := range []func() error{
 		c.config.resolveExecutables, c.createDirectories, c.lockWorkDirectory, c.createKey,
-		c.createRuntimeRoot, c.createNetwork, c.addFounders, c.checkThreadLimit,
+		c.createRuntimeRoot, c.createNetwork, c.addFounders, c.createInventoryCommand, c.checkThreadLimit,
 	} {
 		if err := prepare(); err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -72,7 +72,7 @@ func (c *Cluster) AddHost(name, site string) error {
 	if err != nil {
 		return err
 	}
-	return c.registerHosts(seeds, location)
+	return errors.Join(c.registerHosts(seeds, location), c.saveMachineList())
 }
 
 // FindHost returns the newest local host called name, or nil.
@@ -164,18 +164,19 @@ func (c *Cluster) Heal() error { return c.Partition(nil, false) }
 // MarkDestroyed makes this machine's fence hook report the host called name,
 // which may belong to any machine, and identities.
 func (c *Cluster) MarkDestroyed(name string, identities ...string) error {
-	c.topology.MarkDeparted(name)
-	return c.inventory.MarkDestroyed(name, identities...)
+	return errors.Join(c.MarkDeparted(name), c.inventory.MarkDestroyed(name, identities...))
 }
 
 // RunRinglet runs the ringlet executable and returns its standard output. The
 // error of a failed command includes both of its output streams.
 func (c *Cluster) RunRinglet(ctx context.Context, arguments ...string) (string, error) {
-	return runExecutable(ctx, c.config.RingletPath, arguments)
+	return c.runExecutable(ctx, c.config.RingletPath, arguments)
 }
 
-func runExecutable(ctx context.Context, path string, arguments []string) (string, error) {
-	output, err := exec.CommandContext(ctx, path, arguments...).Output()
+func (c *Cluster) runExecutable(ctx context.Context, path string, arguments []string) (string, error) {
+	command := exec.CommandContext(ctx, path, arguments...)
+	command.Env = append(os.Environ(), "PATH="+c.config.WorkDirectory+":"+os.Getenv("PATH"))
+	output, err := command.Output()
 	if exitErr, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = fmt.Errorf("ringlet %s: %w: %s%s", arguments[0], err, output, exitErr.Stderr)
 	}

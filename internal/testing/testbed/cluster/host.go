@@ -179,7 +179,7 @@ func (h *Host) ReadLogTail() string {
 
 // RunCommand runs a ringlet client command against this host.
 func (h *Host) RunCommand(ctx context.Context, arguments ...string) (string, error) {
-	return runExecutable(ctx, h.getExecutable(), slices.Concat(arguments, []string{"--runtime-dir", h.RuntimeDirectory}))
+	return h.cluster.runExecutable(ctx, h.getExecutable(), slices.Concat(arguments, []string{"--runtime-dir", h.RuntimeDirectory}))
 }
 
 // Kill sends SIGKILL to the daemon, if it runs, and waits for its exit.
@@ -219,8 +219,7 @@ func (h *Host) Leave(ctx context.Context) error {
 			if exitCode != 0 {
 				return fmt.Errorf("daemon of leaving host %q exited with code %d, expected 0", h.Name, exitCode)
 			}
-			h.cluster.topology.MarkDeparted(h.Name)
-			return nil
+			return h.cluster.MarkDeparted(h.Name)
 		}
 	}
 	return fmt.Errorf("daemon of host %q still runs after leave: %w", h.Name, ctx.Err())

@@ -43,7 +43,7 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 	flags.StringVar(&o.config.HistoryPath, "history", "", "write the history to `FILE`, compressed if it ends in .zst (default: in the work directory)")
 	flags.StringVar(&daemons.RingletPath, "ringlet", "", "`PATH` of the ringlet executable (default: beside this one, then on PATH)")
 	flags.StringVar(&daemons.OldRingletPath, "old-ringlet", "", "`PATH` of the executable that each founder runs until its upgrade")
-	flags.BoolVar(&o.config.TimesRecords, "time-records", false, "time each ring record from its creation to its arrival at the last host, through the daemons' debug logs")
+	flags.BoolVar(&o.config.TimesRecords, "time-records", true, "time each ring record through the daemons' debug logs; without it, a heal under load cannot pass")
 	flags.StringVar((*string)(&daemons.NetworkMode), "network", string(defaultMode), "how partitions are applied: auto, nftables, proxy or direct")
 	flags.DurationVar(&daemons.SiteDelay, "site-delay", 0, "one-way delay between sites; selects the proxy")
 	flags.StringVar(&daemons.WorkDirectory, "work-dir", "", "`DIRECTORY` for logs and the fence hook (default: temporary, removed after a clean run)")

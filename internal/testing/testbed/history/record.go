@@ -59,7 +59,9 @@ const (
 	Listing trace.Op = "listing"
 	// Ring holds a host's final digest, its RingHash and, for some hosts, Ranges.
 	Ring trace.Op = "ring"
-	// Propagation holds the Arrivals of one machine.
+	// Voters holds the Hosts that vote in Site, as a host of that site knows them. It is recorded when they change.
+	Voters trace.Op = "voters"
+	// Propagation holds Arrivals of one machine. Its Hosts had logs that could not be used.
 	Propagation trace.Op = "propagation"
 	// Reclaimed is when the destroyed Host was first seen to own no range.
 	Reclaimed trace.Op = "reclaimed"
@@ -139,6 +141,7 @@ type Record struct {
 type Detail struct {
 	Run         *Run                  `json:"run,omitempty"`
 	Site        string                `json:"site,omitempty"`
+	Hosts       []string              `json:"hosts,omitempty"`
 	Groups      [][]string            `json:"groups,omitempty"`
 	OneWay      bool                  `json:"one_way,omitempty"`
 	Status      localapi.Status       `json:"status,omitzero"`
@@ -169,4 +172,6 @@ const (
 	// StableDisagreement is how long two hosts must keep the same differing
 	// views before the difference is no longer attributed to a change in transit.
 	StableDisagreement = 5 * Second
+	// VoterPollInterval is the time between two readings of a site's voters on one machine.
+	VoterPollInterval = 2 * Second
 )

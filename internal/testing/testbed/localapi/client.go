@@ -9,9 +9,9 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// CountGrantsSent returns the grants that a host made, under the counter's name in any release.
+// CountGrantsSent returns the grants that a host made.
 func (s Status) CountGrantsSent() int64 {
-	return s.Counters["refill.grants_sent"] + s.Counters["supply.grants_sent"]
+	return s.Counters["refill.grants_sent"]
 }
 
 // RequestTimeout is far above the 2 s within which a daemon must answer.
@@ -52,6 +52,13 @@ type Range struct {
 	First netip.Addr `json:"first"`
 	Last  netip.Addr `json:"last"`
 	Owner string     `json:"owner"`
+}
+
+// Member is one entry of GET /v1/members.
+type Member struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	IsVoter bool   `json:"voter"`
 }
 
 // Client uses a new connection for each request. It is safe for concurrent use.
@@ -103,6 +110,15 @@ func (c Client) GetRing() ([]Range, error) {
 	}
 	err := c.getJSON("/v1/ring", &body)
 	return body.Ranges, err
+}
+
+// ListMembers returns the members of all sites, as the daemon knows them.
+func (c Client) ListMembers() ([]Member, error) {
+	var body struct {
+		Members []Member `json:"members"`
+	}
+	err := c.getJSON("/v1/members", &body)
+	return body.Members, err
 }
 
 func (c Client) getJSON(path string, value any) error {

@@ -190,7 +190,7 @@ func (d *Driver) applyClusterChange(event scheduledEvent) error {
 	case event.Op == trace.Destroy && !event.isLocal:
 		return d.cluster.MarkDestroyed(event.Host)
 	case event.Op == trace.Destroy || event.Op == trace.Leave:
-		d.cluster.Topology().MarkDeparted(event.Host)
+		return d.cluster.MarkDeparted(event.Host)
 	}
 	return nil
 }

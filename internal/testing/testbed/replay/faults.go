@@ -22,7 +22,6 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
 	defer cancel()
-	h.hasHadFault.Store(true)
 	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Site: event.Site}}
 	sent := d.clock.now()
 	err := h.performFault(ctx, event)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -33,11 +34,12 @@ type hostDriver struct {
 	// floors holds a sender for each floor op. It does not change.
 	floors map[trace.Op]*sender
 	// faults orders the host's faults, and the requests scheduled after them.
-	faults      serialQueue
-	hasHadFault atomic.Bool
+	faults serialQueue
 
 	mutex sync.Mutex
 	state hostState
+	// uptimes are the periods in which the state was running. The last may have no end yet.
+	uptimes []uptime
 }
 
 func (d *Driver) getOrAddHost(name string) *hostDriver {
@@ -99,7 +101,24 @@ func (h *hostDriver) getState() hostState {
 func (h *hostDriver) setState(state hostState) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.changeState(state, h.driver.clock.now())
+}
+
+// changeState requires that the caller holds h.mutex.
+func (h *hostDriver) changeState(state hostState, now history.Microseconds) {
+	switch {
+	case state == running && h.state != running:
+		h.uptimes = append(h.uptimes, uptime{now, math.MaxInt64})
+	case state != running && h.state == running:
+		h.uptimes[len(h.uptimes)-1].until = now
+	}
 	h.state = state
+}
+
+func (h *hostDriver) listUptimes() []uptime {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.uptimes)
 }
 
 // submitRequest sends request once the host's earlier faults have been applied.

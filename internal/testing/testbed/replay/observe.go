@@ -72,7 +72,7 @@ func (h *hostDriver) detectCrash() {
 	}
 	daemon := h.daemon.Load()
 	if exitCode, hasExited := daemon.PollExit(); hasExited {
-		h.state = stopped
+		h.changeState(stopped, h.driver.clock.now())
 		record := history.Record{Op: history.Crash, Host: h.name, At: h.driver.clock.now(), Detail: &history.Detail{}}
 		record.Message = fmt.Sprintf("exit code %d: %s", exitCode, daemon.ReadLogTail())
 		h.driver.recordFault(record, record.At)

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"ringlet/internal/testing/testbed/history"
@@ -17,6 +19,8 @@ const (
 	ringChangeMessage = "the ring changed"
 	droppedLinesText  = "log lines because the log destination is too slow"
 	arrivalBatchSize  = 1000
+	// maxLogDelay bounds the age of the log lines that a killed daemon has not yet written.
+	maxLogDelay = history.Second
 )
 
 // ringChange is one record that entered one host's ring.
@@ -26,54 +30,91 @@ type ringChange struct {
 	version    uint64
 }
 
-// recordArrivals records when each ring record of the measured phase reached the
-// first local host, and the last of those that had no fault.
-func (d *Driver) recordArrivals() {
-	var all []ringChange
-	var steadyHosts [][]ringChange
-	for _, host := range d.listHosts() {
-		if host.hasHadFault.Load() {
-			continue
+// uptime is a period in which a daemon ran without a fault.
+type uptime struct{ from, until history.Microseconds }
+
+// hostChanges holds one host's changes, in order of time.
+type hostChanges struct {
+	changes []ringChange
+	uptimes []uptime
+}
+
+// findUptimeEnd returns a time until which the host ran from start on, and logged every
+// change. It returns start if the host was not running then.
+func (h hostChanges) findUptimeEnd(start history.Microseconds) history.Microseconds {
+	for _, period := range h.uptimes {
+		if period.from <= start && start < period.until {
+			return max(start, period.until-maxLogDelay)
+		}
+	}
+	return start
+}
+
+// hasKept reports whether change outlasted the host's faults, so that it must reach every host.
+func (h hostChanges) hasKept(change ringChange) bool {
+	return h.uptimes[len(h.uptimes)-1].until == math.MaxInt64 && h.findUptimeEnd(change.at) > change.at
+}
+
+// recordArrivals records when each ring record, from the start of the measured phase
+// until end, reached the first local host and the last.
+func (d *Driver) recordArrivals(end history.Microseconds) {
+	var mutex sync.Mutex
+	var hosts []hostChanges
+	var untimedNames []string
+	d.forEachHost(func(host *hostDriver) {
+		uptimes := host.listUptimes()
+		if len(uptimes) == 0 {
+			return
 		}
 		changes, err := d.readRingChanges(host.daemon.Load().LogPath)
+		mutex.Lock()
+		defer mutex.Unlock()
 		if err != nil {
 			d.config.Logf("the records of host %q are not timed: %v", host.name, err)
-			continue
+			untimedNames = append(untimedNames, host.name)
+			return
 		}
-		all, steadyHosts = append(all, changes...), append(steadyHosts, changes)
-	}
-	arrivals := listArrivals(all, steadyHosts, d.clock.now())
-	// A record that is in transit when the logs are read has no arrival time yet.
-	measureFrom, end := history.FromTraceTime(d.header.MeasureFrom), history.FromTraceTime(d.header.End)
-	arrivals = slices.DeleteFunc(arrivals, func(arrival history.Arrival) bool { return arrival.First < measureFrom || arrival.First > end })
+		hosts = append(hosts, hostChanges{changes, uptimes})
+	})
+	measureFrom := history.FromTraceTime(d.header.MeasureFrom)
+	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.now()), func(arrival history.Arrival) bool { return arrival.First < measureFrom || arrival.First > end })
 	for batch := range slices.Chunk(arrivals, arrivalBatchSize) {
 		d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.now(), Detail: &history.Detail{Arrivals: batch}})
 	}
+	d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.now(), Detail: &history.Detail{Hosts: untimedNames}})
 }
 
-// listArrivals returns one arrival per distinct record of all. hosts holds each
-// host's changes in order of time. A record that some host lacks arrives at now.
-func listArrivals(all []ringChange, hosts [][]ringChange, now history.Microseconds) []history.Arrival {
-	slices.SortFunc(all, func(a, b ringChange) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.version, b.version), cmp.Compare(a.at, b.at))
-	})
-	records := slices.CompactFunc(all, func(a, b ringChange) bool { return a.first == b.first && a.version == b.version })
-	arrivals := make([]history.Arrival, len(records))
-	for index, record := range records {
-		arrivals[index] = history.Arrival{Offset: record.first, Version: record.version, First: record.at, Last: record.at}
+// listArrivals returns one arrival per distinct record. A record that a running host lacks arrives at now.
+func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arrival {
+	firstTimes := map[history.Arrival]history.Microseconds{}
+	for _, host := range hosts {
+		for _, change := range host.changes {
+			key := history.Arrival{Offset: change.first, Version: change.version}
+			if at, isKnown := firstTimes[key]; (!isKnown || change.at < at) && host.hasKept(change) {
+				firstTimes[key] = change.at
+			}
+		}
 	}
-	for _, changes := range hosts {
-		arrivalTimes := slices.Repeat([]history.Microseconds{now}, len(records))
-		for _, change := range changes {
-			index, _ := slices.BinarySearchFunc(records, change.first, func(record ringChange, first uint32) int { return cmp.Compare(record.first, first) })
-			for ; index < len(records) && records[index].first < change.end; index++ {
-				if records[index].version <= change.version {
+	var arrivals []history.Arrival
+	for arrival, at := range firstTimes {
+		arrival.First, arrival.Last = at, at
+		arrivals = append(arrivals, arrival)
+	}
+	slices.SortFunc(arrivals, func(a, b history.Arrival) int {
+		return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Version, b.Version))
+	})
+	for _, host := range hosts {
+		arrivalTimes := slices.Repeat([]history.Microseconds{now}, len(arrivals))
+		for _, change := range host.changes {
+			index, _ := slices.BinarySearchFunc(arrivals, change.first, func(arrival history.Arrival, first uint32) int { return cmp.Compare(arrival.Offset, first) })
+			for ; index < len(arrivals) && arrivals[index].Offset < change.end; index++ {
+				if arrivals[index].Version <= change.version {
 					arrivalTimes[index] = min(arrivalTimes[index], change.at)
 				}
 			}
 		}
 		for index, at := range arrivalTimes {
-			arrivals[index].Last = max(arrivals[index].Last, at)
+			arrivals[index].Last = max(arrivals[index].Last, min(at, host.findUptimeEnd(arrivals[index].First)))
 		}
 	}
 	return arrivals

@@ -1,7 +1,7 @@
 package replay
 
 import (
-	"slices"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +10,25 @@ import (
 )
 
 func TestLaterRecordCountsAsTheArrivalOfThoseThatItSupersedes(t *testing.T) {
-	hosts := [][]ringChange{
-		{{at: 1, first: 8, end: 9, version: 2}, {at: 2, first: 0, end: 16, version: 3}, {at: 3, first: 20, end: 21, version: 2}},
-		{{at: 7, first: 0, end: 16, version: 3}},
+	always := []uptime{{0, math.MaxInt64}}
+	hosts := []hostChanges{
+		{[]ringChange{{at: 1, first: 8, end: 9, version: 2}, {at: 2, first: 0, end: 16, version: 3}, {at: 3, first: 20, end: 21, version: 2}}, always},
+		{[]ringChange{{at: 7, first: 0, end: 16, version: 3}}, always},
 	}
 	require.Equal(t, []history.Arrival{
 		{Offset: 0, Version: 3, First: 2, Last: 7},
 		{Offset: 8, Version: 2, First: 1, Last: 7},
 		{Offset: 20, Version: 2, First: 3, Last: 99},
-	}, listArrivals(slices.Concat(hosts...), hosts, 99))
+	}, listArrivals(hosts, 99))
+}
+
+func TestHostIsTimedOnlyWhileItRuns(t *testing.T) {
+	const second = history.Second
+	createChange := func(at history.Microseconds, offset uint32) ringChange { return ringChange{at, offset, offset + 1, 1} }
+	steady := hostChanges{[]ringChange{createChange(2*second, 0), createChange(12*second, 1)}, []uptime{{0, math.MaxInt64}}}
+	destroyed := hostChanges{[]ringChange{createChange(3*second, 2)}, []uptime{{0, 10 * second}}}
+	require.Equal(t, []history.Arrival{
+		{Offset: 0, Version: 1, First: 2 * second, Last: 10*second - maxLogDelay},
+		{Offset: 1, Version: 1, First: 12 * second, Last: 12 * second},
+	}, listArrivals([]hostChanges{steady, destroyed}, 99*second))
 }

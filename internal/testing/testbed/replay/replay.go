@@ -275,6 +275,7 @@ func (d *Driver) startObservers() {
 		}
 	})
 	d.observers.Go(d.watchReclaims)
+	d.observers.Go(d.watchVoters)
 	d.observers.Go(func() {
 		at := history.FromTraceTime(d.header.MeasureFrom) - resourceSweepLead
 		if d.clock.sleepUntil(d.ctx, at) {

@@ -59,6 +59,7 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 			continue // this driver settles again
 		}
 		d.writer.Append(record)
+		d.restoreUptimes(record)
 		if record.Op.IsRequest() && !record.Op.IsFloor() {
 			d.getOrAddHost(record.Host).sender.trackRequest(record)
 		}
@@ -69,6 +70,7 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 	resumeTime := d.clock.now()
 	outage.Duration = resumeTime - outage.At
 	d.writer.Append(outage)
+	d.restoreUptimes(outage)
 	d.config.Logf("resuming at %.1f s, after an outage of %.1f s", resumeTime.Seconds(), outage.Duration.Seconds())
 
 	for ; events.hasEvent && events.current.scheduled < resumeTime; events.advanceStream() {
@@ -85,6 +87,25 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 		})
 	}
 	return nil
+}
+
+// restoreUptimes applies a record of an earlier driver to the hosts' uptimes.
+func (d *Driver) restoreUptimes(record history.Record) {
+	hosts, state := d.findHosts([]string{record.Host}), stopped
+	switch record.Op {
+	case history.Serving:
+		state = running
+	case history.Outage:
+		hosts = d.listHosts()
+	case trace.Pause, trace.Kill, trace.Restart, trace.Reboot, trace.Upgrade, trace.Leave, trace.Destroy, history.Crash:
+	default:
+		return
+	}
+	for _, host := range hosts {
+		host.mutex.Lock()
+		host.changeState(state, record.At)
+		host.mutex.Unlock()
+	}
 }
 
 // applyPastEvent restores the lasting effect of an event that was scheduled

@@ -34,7 +34,7 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 	d.forEachHost((*hostDriver).recordListing)
 	d.recordRings(poller.rangeCount, d.selectRangeBudget())
 	if d.config.TimesRecords {
-		d.recordArrivals()
+		d.recordArrivals(end)
 	}
 	if d.ctx.Err() == nil {
 		d.writer.Append(history.Record{Op: history.End, At: d.clock.now()})

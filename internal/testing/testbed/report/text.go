@@ -72,6 +72,9 @@ func (b *textBuilder) addLatency(latency checker.LatencyReport) {
 	if latency.WorstWindow.LateCount > 0 {
 		b.addStarts(fmt.Sprintf("worst window, from %.1f s", latency.WorstWindow.From.Seconds()), latency.WorstWindow)
 	}
+	if latency.WithoutFault.StartCount < latency.Overall.StartCount {
+		b.addStarts("on hosts without a fault", latency.WithoutFault)
+	}
 	b.addDistribution("fdatasync probe, ms", latency.SyncMilliseconds)
 	b.addRow("own daemon killed or paused", "%d starts, not counted above", latency.HostDownCount)
 }
@@ -80,6 +83,7 @@ func (b *textBuilder) addRefusals(counts checker.RefusalCounts) {
 	if counts.Milliseconds.Count > 0 {
 		b.addRow("refusals", "%d needless, %d without a proven donor, %d without a donor's quorum, %d by unadmitted hosts, %d claims, %d storage failures",
 			counts.Needless, counts.WithoutDonor, counts.WithoutQuorum, counts.Unadmitted, counts.Claims, counts.StorageFailed)
+		b.addRow("  on hosts without a fault", "%d", counts.WithoutFault)
 		b.addDistribution("  time to refuse, ms", counts.Milliseconds)
 	}
 }
@@ -130,6 +134,7 @@ func (b *textBuilder) addLifecycle(result *checker.Report) {
 		} else {
 			b.addRow(label, "no digest was seen on every host before the deadline or the next partition")
 		}
+		b.addRow("  late starts", "%.2f%% in the second before, %.2f%% in the second after", 100*heal.LateShareBefore, 100*heal.LateShareAfter)
 	}
 }
 

@@ -137,6 +137,18 @@ func (t *Topology) Hosts() []Host {
 	return slices.Clone(t.hosts)
 }
 
+// ListRemainingNames returns the names of the hosts that have not departed.
+func (t *Topology) ListRemainingNames() (names []string) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, host := range t.hosts {
+		if !t.hasDeparted[host.Name] {
+			names = append(names, host.Name)
+		}
+	}
+	return names
+}
+
 // FindByAddress returns the first host that was assigned address.
 func (t *Topology) FindByAddress(address netip.Addr) (Host, bool) {
 	t.mutex.RLock()

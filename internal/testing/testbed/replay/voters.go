@@ -1,0 +1,40 @@
+package replay
+
+import (
+	"slices"
+
+	"ringlet/internal/testing/testbed/history"
+)
+
+// watchVoters records each change of the local sites' voters. It asks their hosts in turn.
+func (d *Driver) watchVoters() {
+	votersBySite := map[string][]string{}
+	for pollIndex := 0; d.ctx.Err() == nil; pollIndex++ {
+		hostsBySite := map[string][]*hostDriver{}
+		for _, host := range d.listHosts() {
+			if host.getState() == running {
+				site := host.daemon.Load().Site
+				hostsBySite[site] = append(hostsBySite[site], host)
+			}
+		}
+		for site, hosts := range hostsBySite {
+			if voters := hosts[pollIndex%len(hosts)].listVoters(); len(voters) > 0 && !slices.Equal(voters, votersBySite[site]) {
+				votersBySite[site] = voters
+				d.writer.Append(history.Record{Op: history.Voters, At: d.clock.now(), Detail: &history.Detail{Site: site, Hosts: voters}})
+			}
+		}
+		sleepFor(d.ctx, history.VoterPollInterval.Duration())
+	}
+}
+
+// listVoters returns the names of the voters of the host's site, or nil if it does not answer.
+func (h *hostDriver) listVoters() (names []string) {
+	daemon := h.daemon.Load()
+	members, _ := daemon.ListMembers()
+	for _, member := range members {
+		if member.IsVoter && member.Site == daemon.Site {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
