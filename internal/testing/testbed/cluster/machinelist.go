@@ -4,15 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-)
 
-// InventoryCommand prints the name of every machine that exists. It is on the
-// PATH of client commands, for `ringlet recover --inventory-command`.
-const InventoryCommand = "list-machines"
+	"ringlet/internal/testing/testbed/trace"
+)
 
 func (c *Cluster) createInventoryCommand() error {
 	const script = "#!/bin/sh\nexec cat \"$0.txt\"\n"
-	if err := os.WriteFile(filepath.Join(c.config.WorkDirectory, InventoryCommand), []byte(script), 0o700); err != nil {
+	if err := os.WriteFile(filepath.Join(c.config.WorkDirectory, trace.InventoryCommand), []byte(script), 0o700); err != nil {
 		return err
 	}
 	return c.saveMachineList()
@@ -21,7 +19,7 @@ func (c *Cluster) createInventoryCommand() error {
 func (c *Cluster) saveMachineList() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	path := filepath.Join(c.config.WorkDirectory, InventoryCommand+".txt")
+	path := filepath.Join(c.config.WorkDirectory, trace.InventoryCommand+".txt")
 	if err := os.WriteFile(path+".new", []byte(strings.Join(c.topology.ListRemainingNames(), "\n")+"\n"), 0o600); err != nil {
 		return err
 	}
@@ -29,7 +27,7 @@ func (c *Cluster) saveMachineList() error {
 }
 
 // MarkDeparted removes the host called name, which may belong to any machine,
-// from later seed lists and from the output of InventoryCommand.
+// from later seed lists and from the output of trace.InventoryCommand.
 func (c *Cluster) MarkDeparted(name string) error {
 	c.topology.MarkDeparted(name)
 	return c.saveMachineList()

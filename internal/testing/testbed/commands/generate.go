@@ -53,6 +53,8 @@ func newWorkloadFlags(p *workload.Parameters) *pflag.FlagSet {
 	flags.IntVar(&p.DonorFaultCount, "donor-faults", p.DonorFaultCount, "number of donors that --donor-fault hits"+scaled)
 	flags.IntVar(&p.FragmentCount, "fragments", p.FragmentCount, "scattered addresses claimed first, each adding two ranges"+scaled)
 	flags.BoolVar(&p.ShouldReleaseFragments, "release-fragments", p.ShouldReleaseFragments, "release those addresses in the measured phase")
+	flags.BoolVar(&p.ShouldOmitMassFailure, "without-mass-failure", p.ShouldOmitMassFailure, "omit the mass failure of a preset, for comparison")
+	flags.BoolVar(&p.HasExternalPowerLoss, "external-power-loss", p.HasExternalPowerLoss, "omit the kills and reboots of a preset's power losses, to inject real ones")
 	return flags
 }
 

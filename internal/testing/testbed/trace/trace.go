@@ -38,6 +38,10 @@ const (
 	MemoryFloor Op = "memory_floor"
 )
 
+// InventoryCommand prints the name of every machine that exists. It is on the
+// PATH of each Command, for `ringlet recover --inventory-command`.
+const InventoryCommand = "list-machines"
+
 // IsRequest reports whether op is a client request rather than a fault.
 func (op Op) IsRequest() bool { return op == Allocate || op == Release || op.IsFloor() }
 

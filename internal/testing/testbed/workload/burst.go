@@ -60,9 +60,7 @@ func (g *Generator) scheduleBursts() {
 func (g *Generator) reserveBurstHosts() (hosts []*host) {
 	count := g.parameters.scaleCount(g.parameters.BurstHostCount)
 	for index := range count {
-		site := g.hosts[index*len(g.hosts)/count].Site
-		candidates := slices.DeleteFunc(g.listUnreservedHosts(), func(member *host) bool { return member.Site != site })
-		if selected := g.reserveOneOf(candidates); selected != nil {
+		if selected := g.reserveSiteHost(g.hosts[index*len(g.hosts)/count].Site); selected != nil {
 			hosts = append(hosts, selected)
 		}
 	}

@@ -36,6 +36,10 @@ type population struct {
 }
 
 func (g *Generator) emitRequest(op trace.Op, subject container, address netip.Addr) {
+	if availableAt := max(subject.host.downUntil, subject.host.pausedUntil); g.now < availableAt {
+		g.scheduleAction(availableAt, func() { g.emitRequest(op, subject, address) })
+		return
+	}
 	isConfigured := address.IsValid() && g.parameters.ShouldReleaseFragments
 	g.emitEvent(trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address, IsConfigured: isConfigured})
 }
@@ -51,9 +55,20 @@ func (g *Generator) releaseContainer(ended container) {
 	g.emitRequest(trace.Release, ended, netip.Addr{})
 }
 
-func (g *Generator) startSteadyContainer() {
-	g.steady = append(g.steady, g.startContainer(g.drawStartHost(), netip.Addr{}))
+func (g *Generator) canStartOn(target *host) bool {
+	return !target.hasDeparted && g.now >= target.downUntil
 }
+
+// addSteadyContainer returns false, and starts none, if target is down.
+func (g *Generator) addSteadyContainer(target *host) bool {
+	canStart := g.canStartOn(target)
+	if canStart {
+		g.steady = append(g.steady, g.startContainer(target, netip.Addr{}))
+	}
+	return canStart
+}
+
+func (g *Generator) startSteadyContainer() { g.addSteadyContainer(g.drawStartHost()) }
 
 // scheduleWarmUp fragments and fills the block, and returns when that ends.
 func (g *Generator) scheduleWarmUp() (end time.Duration) {
@@ -134,14 +149,14 @@ func (g *Generator) scheduleFragmentReleases() {
 	})
 }
 
-// removeContainers takes the containers of departing out of the population.
-func (p *population) removeContainers(departing *host) (removed []container) {
+// removeDepartedContainers takes the containers of departed hosts out of the population.
+func (p *population) removeDepartedContainers() (removed []container) {
 	for _, containers := range []*[]container{&p.steady, &p.fragments} {
 		*containers = slices.DeleteFunc(*containers, func(candidate container) bool {
-			if candidate.host == departing {
+			if candidate.host.hasDeparted {
 				removed = append(removed, candidate)
 			}
-			return candidate.host == departing
+			return candidate.host.hasDeparted
 		})
 	}
 	return removed

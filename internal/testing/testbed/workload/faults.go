@@ -22,14 +22,20 @@ func (g *Generator) scheduleSplits() {
 	for index, kind := range p.Splits {
 		period := p.Duration / time.Duration(len(p.Splits))
 		start := g.measureFrom + period*time.Duration(index) + (period-p.SplitDuration)/2 + p.SplitShift
-		g.scheduleAction(start, func() {
-			g.emitEvent(trace.Event{Op: trace.Partition, Groups: g.buildGroups(kind), OneWay: kind == SplitOneWay})
-		})
-		g.scheduleAction(start+p.SplitDuration, func() {
-			g.emitEvent(trace.Event{Op: trace.Heal})
-			g.quietUntil = g.now + p.QuietAfterHeal
-		})
+		g.scheduleSplit(start, start+p.SplitDuration, kind)
 	}
+}
+
+func (g *Generator) scheduleSplit(start, end time.Duration, kind string) {
+	g.scheduleAction(start, func() { g.emitPartition(kind) })
+	g.scheduleAction(end, func() {
+		g.emitEvent(trace.Event{Op: trace.Heal})
+		g.quietUntil = g.now + g.parameters.QuietAfterHeal
+	})
+}
+
+func (g *Generator) emitPartition(kind string) {
+	g.emitEvent(trace.Event{Op: trace.Partition, Groups: g.buildGroups(kind), OneWay: kind == SplitOneWay})
 }
 
 func (g *Generator) buildGroups(kind string) [][]string {
@@ -75,7 +81,7 @@ func (g *Generator) scheduleHostFaults() {
 		[]trace.Op{trace.SnapshotDisk, trace.Kill, trace.RestoreDisk, trace.Reboot},
 		[]trace.Op{trace.Kill, trace.WipeDisk, trace.Reboot})
 	g.scheduleSpread(int(math.Ceil(p.DeparturesPerHour*p.Duration.Hours())), func(index int) {
-		g.replaceRandomHost(index%2 == 0)
+		g.replaceHost(g.reserveRandomHost(), index%2 == 0)
 	})
 }
 
@@ -97,20 +103,13 @@ func (g *Generator) scheduleFaultSteps(target *host, interval time.Duration, ops
 	g.scheduleAction(g.now+interval*time.Duration(len(ops)), func() { target.isReserved = false })
 }
 
-// replaceRandomHost removes a host, by destroy or by leave, and joins another
-// with the same site and demand.
-func (g *Generator) replaceRandomHost(isDestroyed bool) {
-	if len(g.hosts) < 2 {
+// replaceHost removes departing, which may be nil, by destroy or by leave, and joins
+// another host with the same site and demand.
+func (g *Generator) replaceHost(departing *host, isDestroyed bool) {
+	if departing == nil || len(g.hosts) < 2 {
 		return
 	}
-	departing := g.reserveRandomHost()
-	if departing == nil {
-		return
-	}
-	g.hosts = slices.DeleteFunc(g.hosts, func(member *host) bool { return member == departing })
-	g.startHosts = slices.DeleteFunc(g.startHosts, func(member *host) bool { return member == departing })
-	g.indexDemands()
-	containers := g.removeContainers(departing)
+	containers := g.removeHosts(departing)
 	if isDestroyed {
 		g.emitEvent(trace.Event{Op: trace.Destroy, Host: departing.Name})
 	} else {

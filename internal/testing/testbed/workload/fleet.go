@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"ringlet/internal/testing/testbed/trace"
 )
@@ -23,7 +24,11 @@ type host struct {
 	// so that floating-point differences between processors cannot change a trace.
 	demand int64
 	// isReserved excludes a host that is bursting or faulty from further faults.
-	isReserved bool
+	isReserved  bool
+	hasDeparted bool
+	indexInSite int
+	// No container starts before downUntil. All requests wait until then, and until pausedUntil.
+	downUntil, pausedUntil time.Duration
 }
 
 // fleet is the set of hosts that receive containers.
@@ -65,8 +70,9 @@ func (g *Generator) createHost(site string) *host {
 	g.nameCounts[site]++
 	demand := int64(medianDemand * math.Exp(demandSigma*g.random.NormFloat64()))
 	return &host{
-		Host:   trace.Host{Name: fmt.Sprintf("%s-%03d", site, g.nameCounts[site]), Site: site},
-		demand: min(max(demand, minDemand), maxDemand),
+		Host:        trace.Host{Name: fmt.Sprintf("%s-%03d", site, g.nameCounts[site]), Site: site},
+		indexInSite: g.nameCounts[site] - 1,
+		demand:      min(max(demand, minDemand), maxDemand),
 	}
 }
 
@@ -107,6 +113,32 @@ func (g *Generator) drawSiteHost(site string) *host {
 			return candidate
 		}
 	}
+}
+
+// drawHosts picks up to count different hosts of candidates uniformly.
+func (g *Generator) drawHosts(candidates []*host, count int) []*host {
+	hosts := slices.Clone(candidates)
+	g.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts[:min(count, len(hosts))]
+}
+
+func (f *fleet) listSiteHosts(site string) []*host {
+	return slices.DeleteFunc(slices.Clone(f.hosts), func(member *host) bool { return member.Site != site })
+}
+
+// removeHosts ends the load on departing, and returns their containers.
+func (g *Generator) removeHosts(departing ...*host) []container {
+	for _, member := range departing {
+		member.hasDeparted = true
+	}
+	g.hosts, g.startHosts = selectRemainingHosts(g.hosts), selectRemainingHosts(g.startHosts)
+	g.indexDemands()
+	return g.removeDepartedContainers()
+}
+
+// reserveSiteHost returns nil if every host of site is reserved.
+func (g *Generator) reserveSiteHost(site string) *host {
+	return g.reserveOneOf(slices.DeleteFunc(g.listUnreservedHosts(), func(member *host) bool { return member.Site != site }))
 }
 
 func (f *fleet) listUnreservedHosts() []*host {

@@ -36,19 +36,36 @@ func NewGenerator(parameters Parameters) (*Generator, error) {
 	g := &Generator{parameters: parameters, random: rand.New(rand.NewPCG(parameters.Seed, 0))}
 	g.header.CIDR = parameters.selectCIDR()
 	g.createFounders()
+	if parameters.script != nil {
+		parameters.script(g)
+	} else {
+		g.schedulePhases()
+	}
+	return g, nil
+}
+
+func (g *Generator) schedulePhases() {
+	p := g.parameters
 	warmUpEnd := g.scheduleWarmUp()
-	g.measureFrom = (warmUpEnd + parameters.RestTime + time.Second).Truncate(time.Second)
-	g.end = g.measureFrom + parameters.Duration
-	g.header.MeasureFrom, g.header.End = trace.ToMilliseconds(g.measureFrom), trace.ToMilliseconds(g.end)
+	measureFrom := (warmUpEnd + p.RestTime + time.Second).Truncate(time.Second)
+	g.setMeasuredPhase(measureFrom, measureFrom+p.Duration)
 	g.scheduleSteadyLoad(warmUpEnd)
 	g.scheduleFragmentReleases()
 	g.scheduleStartHosts(warmUpEnd)
 	g.scheduleBursts()
-	g.scheduleUpgrade()
-	g.scheduleGrowth()
+	if p.UpgradeDuration > 0 {
+		g.scheduleUpgrade(measureFrom, p.UpgradeDuration)
+	}
+	if p.GrowthTime > 0 {
+		g.schedulePlanChanges(measureFrom + p.GrowthTime)
+	}
 	g.scheduleSplits()
 	g.scheduleHostFaults()
-	return g, nil
+}
+
+func (g *Generator) setMeasuredPhase(start, end time.Duration) {
+	g.measureFrom, g.end = start, end
+	g.header.MeasureFrom, g.header.End = trace.ToMilliseconds(start), trace.ToMilliseconds(end)
 }
 
 // Header returns the first line of the trace.

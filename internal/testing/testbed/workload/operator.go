@@ -2,7 +2,6 @@ package workload
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"go4.org/netipx"
@@ -19,27 +18,21 @@ const (
 )
 
 // scheduleUpgrade upgrades the founders in random order, then raises the cluster version.
-func (g *Generator) scheduleUpgrade() {
-	duration := g.parameters.UpgradeDuration
-	if duration == 0 {
-		return
-	}
-	founders := slices.Clone(g.hosts)
-	g.random.Shuffle(len(founders), func(i, j int) { founders[i], founders[j] = founders[j], founders[i] })
-	g.scheduleSeries(g.measureFrom, duration, len(founders), func(index int) {
-		if slices.Contains(g.hosts, founders[index]) {
-			g.emitEvent(trace.Event{Op: trace.Upgrade, Host: founders[index].Name})
-		}
+func (g *Generator) scheduleUpgrade(start, duration time.Duration) {
+	founders := g.drawHosts(g.hosts, len(g.hosts))
+	g.scheduleSeries(start, duration, len(founders), func(index int) {
+		g.scheduleAction(max(g.now, founders[index].downUntil), func() {
+			if !founders[index].hasDeparted {
+				g.emitEvent(trace.Event{Op: trace.Upgrade, Host: founders[index].Name})
+			}
+		})
 	})
-	g.scheduleCommand(g.measureFrom+duration+raiseDelay, "cluster-version", "raise")
+	g.scheduleCommand(start+duration+raiseDelay, "cluster-version", "raise")
 }
 
-// scheduleGrowth changes the address plan in every way, planChangeInterval apart.
-func (g *Generator) scheduleGrowth() {
-	if g.parameters.GrowthTime == 0 {
-		return
-	}
-	first, at := g.header.CIDR, g.measureFrom+g.parameters.GrowthTime
+// schedulePlanChanges changes the address plan in every way, from at on and planChangeInterval apart.
+func (g *Generator) schedulePlanChanges(at time.Duration) {
+	first := g.header.CIDR
 	added := netip.PrefixFrom(netipx.PrefixLastIP(first).Next(), first.Bits())
 	reserved := netip.PrefixFrom(netipx.PrefixLastIP(first), min(first.Bits()+reservedBitCount, 32)).Masked()
 	g.scheduleCommand(at, "block", "add", added.String())

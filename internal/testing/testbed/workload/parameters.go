@@ -106,6 +106,13 @@ type Parameters struct {
 	// of its owner's site. Each adds two ranges to the ring.
 	FragmentCount          int // scaled
 	ShouldReleaseFragments bool
+
+	// script, if set, schedules the whole trace.
+	script func(*Generator)
+	// ShouldOmitMassFailure gives the baseline of a script with a mass failure.
+	ShouldOmitMassFailure bool
+	// HasExternalPowerLoss omits a script's kills and reboots, so that real power losses can take their place.
+	HasExternalPowerLoss bool
 }
 
 // scaleValue converts a value of the reference fleet to HostCount hosts.
@@ -176,6 +183,9 @@ func (p Parameters) validateRanges() error {
 	}
 	if p.StartSite != "" && (len(p.StartSite) != 1 || int(p.StartSite[0]-'a') >= len(p.SiteWeights)) {
 		errs = append(errs, fmt.Errorf("start-site is %q, expected one of the first %d letters", p.StartSite, len(p.SiteWeights)))
+	}
+	if p.script != nil {
+		requireRange("for this preset, the number of site-weights", float64(len(p.SiteWeights)), 2, 26)
 	}
 	if len(p.Splits) > 0 {
 		requireRange("with splits, the number of site-weights", float64(len(p.SiteWeights)), 2, 26)

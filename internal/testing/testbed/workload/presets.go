@@ -125,5 +125,16 @@ func ListPresets() []Preset {
 		p.BurstDuration, p.DeparturesPerHour = time.Second, 360
 		p.KillCount, p.PauseCount, p.RebootCount, p.DiskFaultCount = 20, 10, 10, 10
 	})
+	addPreset("mass-failure", "400 hosts pause, lose power or are destroyed during a burst, at 85% to 89% full", func(p *Parameters) {
+		p.script, p.SiteWeights, p.BurstDuration = (*Generator).scheduleMassFailureScript, []float64{18, 11, 7}, 10*time.Second
+		p.StartHostShare, p.StartHostInterval = 0.2, 4*time.Second
+	})
+	addPreset("release-check", "an upgrade from --old-ringlet, a mass failure, splits, a full block and power losses", func(p *Parameters) {
+		p.script, p.SiteWeights, p.BurstDuration = (*Generator).scheduleReleaseCheckScript, []float64{18, 12, 6}, 10*time.Second
+		p.StartHostShare, p.QuietAfterHeal = 0.2, 10*time.Second
+	})
+	addPreset("lost-site", "a site is destroyed, and its space returns while hosts leave and join", func(p *Parameters) {
+		p.script = (*Generator).scheduleLostSiteScript
+	})
 	return presets
 }

@@ -35,8 +35,7 @@ func (g *Generator) scheduleStartHosts(start time.Duration) {
 	}
 	g.scheduleAction(start, func() {
 		hosts := slices.DeleteFunc(slices.Clone(g.hosts), func(member *host) bool { return p.StartSite != "" && member.Site != p.StartSite })
-		g.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-		g.startHosts = hosts[:int(math.Ceil(p.StartHostShare*float64(len(hosts))))]
+		g.startHosts = g.drawHosts(hosts, int(math.Ceil(p.StartHostShare*float64(len(hosts)))))
 		g.scheduleStartHosts(g.now + p.StartHostInterval)
 	})
 }
