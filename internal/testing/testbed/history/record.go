@@ -141,7 +141,7 @@ type Record struct {
 type Detail struct {
 	Run         *Run                  `json:"run,omitempty"`
 	Site        string                `json:"site,omitempty"`
-	Hosts       []string              `json:"hosts,omitempty"`
+	Hosts       []string              `json:"host_names,omitempty"`
 	Groups      [][]string            `json:"groups,omitempty"`
 	OneWay      bool                  `json:"one_way,omitempty"`
 	Status      localapi.Status       `json:"status,omitzero"`

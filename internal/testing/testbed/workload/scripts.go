@@ -51,8 +51,8 @@ func (g *Generator) scheduleReleaseCheckScript() {
 	g.scheduleTurnover(150*second, g.end, 1000)
 	g.scheduleFill(222*second, 262*second, 1.08)
 	g.schedulePlanChanges(245 * second)
-	for index, at := range []time.Duration{100, 108, 136, 141, 150, 172, 187, 205, 224, 236, 248, 258} {
-		g.scheduleAction(at*second, func() { g.replaceHost(g.reserveSiteHost(g.sites[index%len(g.sites)]), index%2 == 0) })
+	for index, seconds := range []float64{100, 108, 136, 141, 150, 172, 187, 205, 224, 236, 248, 258} {
+		g.scheduleAction(toDuration(seconds), func() { g.replaceHost(g.reserveSiteHost(g.sites[index%len(g.sites)]), index%2 == 0) })
 	}
 
 	g.scheduleSplit(57*second, 74*second, SplitSites)
