@@ -125,3 +125,19 @@ func TestConcurrentAllocationsSurviveSnapshotsAndRestart(t *testing.T) {
 	host.Stop()
 	require.Equal(t, expected, host.Start().ListAddresses())
 }
+
+func TestIDWithAnInternalPrefixSurvivesARestart(t *testing.T) {
+	host := startSingleHost(t, testCIDR)
+	expected := map[string]netip.Addr{}
+	for _, id := range []string{"releasing/10.32.0.2/7/run/netns/web", "releasing/web-1"} {
+		expected[id] = host.MustAllocate(id)
+	}
+	host.Stop()
+	host.Start().WaitUntilServing()
+	require.Equal(t, expected, host.ListAddresses())
+}
+
+func TestClaimOfTheGatewaySaysSo(t *testing.T) {
+	_, err := startSingleHost(t, testCIDR).Allocate(t.Context(), "web", netip.MustParseAddr("10.32.0.1"))
+	require.ErrorContains(t, err, "10.32.0.1 is the gateway")
+}

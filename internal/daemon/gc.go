@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/runtime/docker"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/gc"
 )
 
@@ -105,7 +105,7 @@ func (i *instance) listGCCandidates(api.Empty) (gc.Batch, error) {
 func (i *instance) releaseGCCandidates(batch gc.Batch) (gc.Batch, error) {
 	for _, candidate := range batch.Candidates {
 		// A CNI candidate's namespace is gone, so its container is not starting.
-		if strings.HasPrefix(candidate.ID, docker.IDPrefix) {
+		if allocation, _ := i.node.Allocator.LookupID(candidate.ID); allocation.Kind == allocator.KindDocker {
 			i.protectStartingContainer(candidate.ID)
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
-	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
 )
@@ -88,7 +87,7 @@ func inspectNamespace(i *instance, namespace netns.Reference) (inspection, error
 func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error) {
 	allocations, _ := local.ListAllocations()
 	for _, allocation := range allocations {
-		if strings.HasPrefix(allocation.ID, "releasing/") {
+		if allocation.Kind == allocator.KindVersion1Hold {
 			sequence, _ = local.Release(allocation.ID)
 		}
 	}
@@ -98,7 +97,7 @@ func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error)
 // allocateWithReplacement frees the static address of a container that is gone, if a
 // new container asks for it. During an import, any other claim is that of a running one.
 func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
-	isContainer := allocation.Namespace.IsKnown() || strings.HasPrefix(allocation.ID, docker.IDPrefix)
+	isContainer := allocation.Namespace.IsKnown() || allocation.Kind == allocator.KindDocker
 	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
 		if holder, isHeld := i.node.Allocator.LookupOffset(allocation.Offset); isHeld && holder.ID != allocation.ID {
 			collector.ReleaseIfGone(i.lifetime, allocation.Offset)

@@ -1,11 +1,9 @@
 package daemon
 
 import (
-	"strings"
 	"time"
 
-	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/docker"
+	"ringlet/internal/core/allocator"
 )
 
 // The longest expected times from a request until its address is on an interface. A CNI
@@ -18,13 +16,13 @@ const (
 // protectStartingContainer must precede a release of id that its runtime did not send.
 // A scan cannot find the address of a container that is still starting.
 func (i *instance) protectStartingContainer(id string) {
-	isCNI := strings.HasPrefix(id, cni.IDPrefix)
-	if !isCNI && !strings.HasPrefix(id, docker.IDPrefix) {
+	allocation, _ := i.node.Allocator.LookupID(id)
+	isCNI := allocation.Kind == allocator.KindCNI
+	if !isCNI && allocation.Kind != allocator.KindDocker {
 		return
 	}
-	allocation, found := i.node.Allocator.LookupID(id)
 	// The plugin sends the namespace, but that of a Docker container is known only once a scan has found its address.
-	if !found || allocation.Namespace.IsKnown() != isCNI {
+	if allocation.Namespace.IsKnown() != isCNI {
 		return
 	}
 	timeout := dockerConfigurationTimeout

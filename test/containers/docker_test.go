@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,7 +50,7 @@ func TestDocker(t *testing.T) {
 		require.NotEqual(t, address, parseProbe(t, runCommand(t, "docker", "run", "--rm", "--network", "pods", imageName, "sh", "-c", probeScript)))
 		host.waitForAllocationCount(len(expected))
 
-		host.runRinglet("allocate", "docker/leaked", "--address", "10.40.0.10")
+		host.requestDockerAddress(fleetBlock, "10.40.0.10")
 		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))
 
 		runCommand(t, "docker", "rm", "--force", id)
@@ -57,4 +58,22 @@ func TestDocker(t *testing.T) {
 		host.waitForAllocationCount(0)
 		dockerd.stop(os.Interrupt)
 	})
+}
+
+// requestDockerAddress sends the request of a container start to the driver. An empty
+// address asks for any. It returns the new allocation.
+func (h *host) requestDockerAddress(cidr, address string) (id, assigned string) {
+	h.t.Helper()
+	earlier := h.listAllocations()
+	body := strings.NewReader(`{"PoolID": "ringlet/` + cidr + `", "Address": "` + address + `"}`)
+	response, err := newSocketClient("/run/docker/plugins/ringlet.sock", nil).Post("http://localhost/IpamDriver.RequestAddress", "application/json", body)
+	require.NoError(h.t, err)
+	require.NoError(h.t, response.Body.Close())
+	for id, assigned = range h.listAllocations() {
+		if earlier[id] == "" {
+			return id, assigned
+		}
+	}
+	require.FailNow(h.t, "the driver made no allocation", response.Status)
+	return "", ""
 }

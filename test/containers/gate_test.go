@@ -171,7 +171,7 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		dockerd := startDockerd(t)
 		runCommand(t, "docker", "load", "--input", imageArchive)
 		// At cluster version 1, an auxiliary address is such an allocation.
-		host.runRinglet("allocate", "docker/auxiliary", "--address", "10.40.0.1")
+		host.requestDockerAddress(fleetBlock, "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		run := []string{"docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName}
 		loseRelease := func(id string) {
@@ -275,12 +275,12 @@ func TestDockerCollectionIgnoresSwarmAndStartsNoDockerd(t *testing.T) {
 		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--iptables=false", "--containerd", "/run/containerd/containerd.sock")
 		waitForSuccess(t, "docker", "version")
 		// Collection needs an allocation that outlasts dockerd.
-		host.runRinglet("allocate", "docker/auxiliary", "--address", "10.40.0.1")
+		host.requestDockerAddress(fleetBlock, "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		runCommand(t, "docker", "swarm", "init", "--advertise-addr", "127.0.0.1", "--listen-addr", "127.0.0.1")
 		runCommand(t, "docker", "network", "create", "--driver", "overlay", "services")
 		require.Contains(t, runCommand(t, "docker", "network", "inspect", "services"), `"Containers": null`)
-		host.runRinglet("allocate", "docker/leaked", "--address", "10.40.0.10")
+		host.requestDockerAddress(fleetBlock, "10.40.0.10")
 		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))
 
 		// systemd keeps the socket of a stopped dockerd, and starts it for any connection.

@@ -13,12 +13,9 @@ import (
 
 // Docker puts an address on its interface long after its request, and lists the endpoint only then.
 func TestAddressOfAStartingContainerIsNotReusedAfterAManualRelease(t *testing.T) {
-	for name, release := range map[string]func(*host){
-		"release": func(h *host) { h.runRinglet("release", "docker/starting") },
-		"gc": func(h *host) {
-			startContainerd(h.t.(*testing.T))
-			startDockerd(h.t.(*testing.T))
-			h.runRinglet("allocate", "docker/starting")
+	for name, release := range map[string]func(h *host, id string){
+		"release": func(h *host, id string) { h.runRinglet("release", id) },
+		"gc": func(h *host, _ string) {
 			require.Len(h.t, h.collectGarbage("", "--runtime", "docker"), 1)
 		},
 	} {
@@ -26,9 +23,10 @@ func TestAddressOfAStartingContainerIsNotReusedAfterAManualRelease(t *testing.T)
 			runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 				host := startStandardHost(t, smallBlock, "--docker")
 				host.fillBlock(smallBlockCapacity - 1)
-				host.runRinglet("allocate", "docker/starting")
-				address := host.listAllocations()["docker/starting"]
-				release(host)
+				startContainerd(t)
+				startDockerd(t)
+				id, address := host.requestDockerAddress(smallBlock, "")
+				release(host, id)
 				require.Contains(t, host.failRinglet("allocate", "next"), "no_space")
 
 				namespace := netnstest.Create(t, "/run", "started")

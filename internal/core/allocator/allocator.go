@@ -30,7 +30,7 @@ var (
 	// ErrIDInUse means that the ID already holds a different address.
 	ErrIDInUse = errors.New("the ID already holds another address")
 	// ErrReserved means that the requested address is never allocated.
-	ErrReserved = errors.New("the address is reserved or excluded")
+	ErrReserved = errors.New("the address is never allocated")
 )
 
 // Mode selects the new allocations that are allowed. Repeated requests, lookups
@@ -89,7 +89,7 @@ type Allocator struct {
 	free            freeList
 	packing         packing
 	lastSequence    uint64
-	lastRevision    uint64
+	lastRevision    atomic.Uint64
 	createdCount    uint64
 	watch           watch
 	buffer          []byte
@@ -185,7 +185,7 @@ func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
 	case existing != nil && existing == holder:
 		return a.markRequested(existing), nil
 	case a.Plan().IsReserved(offset):
-		return Allocation{}, fmt.Errorf("%w: %s", ErrReserved, a.Plan().ToAddress(offset))
+		return Allocation{}, a.explainReserved(offset)
 	case holder != nil:
 		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrAddressInUse, holder.ID, a.Plan().ToAddress(offset))
 	case existing != nil:
@@ -251,7 +251,8 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	if previous := a.byOffset[offset]; previous != nil {
 		delete(a.byID, previous.ID)
 	}
-	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence, FirstRevision: a.lastRevision + 1}
+	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence, FirstRevision: a.lastRevision.Load() + 1}
+	allocation.Kind = getDefaultKind(id)
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
 	a.pinned.Remove(offset)
@@ -284,8 +285,7 @@ func (a *Allocator) freeOffset(offset block.Offset) {
 }
 
 func (a *Allocator) markRequested(allocation *Allocation) Allocation {
-	a.lastRevision++
-	allocation.Revision = a.lastRevision
+	allocation.Revision = a.lastRevision.Add(1)
 	allocation.RequestedAt = a.loop.Now()
 	return *allocation
 }

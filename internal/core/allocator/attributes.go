@@ -46,13 +46,14 @@ type Attributes struct {
 	// Name is for display, such as a pod's NAMESPACE/NAME.
 	Name      string    `cbor:"1,keyasint,omitempty"`
 	Namespace Namespace `cbor:"2,keyasint,omitempty"`
-	// IsImported means that the container had the address before it was allocated.
-	IsImported bool `cbor:"4,keyasint,omitempty"`
+	Kind      Kind      `cbor:"5,keyasint,omitempty"`
 }
 
 type storedAttributes struct {
 	Attributes
 	Boot Boot `cbor:"3,keyasint,omitempty"`
+	// IsImported is what a daemon that stores no Kind reads and writes instead.
+	IsImported bool `cbor:"4,keyasint,omitempty"`
 }
 
 // SetBoot sets the current boot, after Restore. Allocations of an unknown boot count as its own.
@@ -90,7 +91,11 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	if existing == nil || existing.Offset != allocation.Offset || existing.Revision != allocation.Revision && existing.Namespace != allocation.Namespace {
 		return allocation
 	}
-	attributes.Name, attributes.IsImported = cmp.Or(attributes.Name, existing.Name), attributes.IsImported || existing.IsImported
+	attributes.Name = cmp.Or(attributes.Name, existing.Name)
+	isLaterImport := existing.Kind == KindPlain && attributes.Kind.IsImported()
+	if setsKind := allocation.IsNew || isLaterImport; !setsKind || attributes.Kind == 0 {
+		attributes.Kind = existing.Kind
+	}
 	if existing.Boot == a.boot {
 		attributes.Namespace = cmp.Or(attributes.Namespace, existing.Namespace)
 	}
@@ -136,6 +141,10 @@ func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error 
 		if existing := a.byOffset[binary.LittleEndian.Uint32(payload)]; existing != nil {
 			var stored storedAttributes
 			err := codec.Decode(payload[offsetBytes:], &stored)
+			if stored.Kind == 0 && stored.IsImported {
+				stored.Kind = SelectAPIKind(existing.ID, true)
+			}
+			stored.Kind = cmp.Or(stored.Kind, existing.Kind)
 			existing.Attributes, existing.Boot = stored.Attributes, stored.Boot
 			return err
 		}
@@ -155,7 +164,7 @@ func encodeBoot(buffer []byte, boot Boot) []byte {
 }
 
 func encodeAttributes(buffer []byte, allocation *Allocation) []byte {
-	return append(encodeOffset(buffer, allocation.Offset), codec.Encode(storedAttributes{allocation.Attributes, allocation.Boot})...)
+	return append(encodeOffset(buffer, allocation.Offset), codec.Encode(storedAttributes{allocation.Attributes, allocation.Boot, allocation.Kind.IsImported()})...)
 }
 
 // emitAttributes emits the entries that follow the assignments of allocations.
@@ -165,7 +174,7 @@ func emitAttributes(boot Boot, allocations []Allocation, pinned []block.Offset, 
 		emit(entryPin, encodeOffset(nil, offset))
 	}
 	for _, allocation := range allocations {
-		if allocation.Boot != boot || allocation.Attributes != (Attributes{}) {
+		if allocation.Boot != boot || allocation.Attributes != (Attributes{Kind: getDefaultKind(allocation.ID)}) {
 			emit(entryAttributes, encodeAttributes(nil, &allocation))
 		}
 	}

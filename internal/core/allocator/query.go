@@ -77,3 +77,6 @@ func copyAllocation(allocation *Allocation) (Allocation, bool) {
 func sortByOffset(allocations []Allocation) {
 	slices.SortFunc(allocations, func(left, right Allocation) int { return cmp.Compare(left.Offset, right.Offset) })
 }
+
+// GetLastRevision returns a revision below the FirstRevision of every later allocation.
+func (a *Allocator) GetLastRevision() uint64 { return a.lastRevision.Load() }

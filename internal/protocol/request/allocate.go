@@ -43,7 +43,9 @@ type allocationCall struct {
 	number                uint64
 	arrival, deadline     time.Duration
 	hasWaited, hasScanned bool
-	done                  func(Result, error)
+	// revokePermission, if not nil, ends an allocator.PermitClaim.
+	revokePermission func()
+	done             func(Result, error)
 }
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
@@ -52,11 +54,7 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	call := &allocationCall{Allocation: request, path: p, arrival: arrival, deadline: arrival + Timeout, hasWaited: p.node.IsVerifying(), done: done}
 	call.number = p.rollback.beginRequest(request.ID)
 	if request.IsClaim && request.IsConfigured {
-		revoke := p.node.Allocator.PermitClaim(request.ID, request.Offset)
-		call.done = func(result Result, err error) {
-			revoke()
-			done(result, err)
-		}
+		call.revokePermission = p.node.Allocator.PermitClaim(request.ID, request.Offset)
 	}
 	p.awaitVerification(call.deadline, call.checkNamespace)
 }
@@ -144,13 +142,16 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 }
 
 func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) {
+	if c.revokePermission != nil {
+		c.revokePermission()
+	}
 	rollbackSequence := c.path.rollback.endRequest(c.ID, allocation, err == nil)
 	switch {
 	case err == nil:
 		c.done(Result{allocation, c.hasWaited}, nil)
-	case errors.Is(err, ErrDisconnected), errors.Is(err, ErrSuperseded):
-		// The allocation may be durable, so a crash would leak it unless its rollback is too.
-		c.path.syncResult(rollbackSequence, err, c.deadline, func(err error) { c.done(Result{HasWaited: c.hasWaited}, err) })
+	case rollbackSequence != 0:
+		// The allocation may become durable, so a crash would leak it unless its rollback does too.
+		c.path.driver.Sync(rollbackSequence, c.deadline, func(error) { c.done(Result{HasWaited: c.hasWaited}, err) })
 	default:
 		c.done(Result{HasWaited: c.hasWaited}, err)
 	}

@@ -36,7 +36,8 @@ func selectIfFound(allocation allocator.Allocation, found bool) ([]allocator.All
 	return []allocator.Allocation{allocation}, allocation.Sequence
 }
 
-// Lookup returns the selected allocations. They are durable, and no rollback ends them.
+// Lookup returns the selected allocations. They are durable, and no rollback ends them:
+// it omits an allocation whose request has not succeeded yet.
 func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error)) {
 	deadline := p.computeDeadline()
 	p.awaitVerification(deadline, func(err error) {
@@ -50,7 +51,7 @@ func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error
 				done(nil, err)
 				return
 			}
-			done(slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !p.rollback.markReported(allocation) }), nil)
+			done(slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !p.rollback.isCommitted(allocation) }), nil)
 		})
 	})
 }

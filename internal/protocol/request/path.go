@@ -40,7 +40,7 @@ var (
 // exactly once, by deadline, in the context in which the request began: on its
 // goroutine in the daemon, and on the event loop in the simulator.
 type Driver interface {
-	// Sync makes the log durable up to sequence.
+	// Sync makes the log durable up to sequence. The write starts, and continues, even after deadline.
 	Sync(sequence uint64, deadline time.Duration, done func(error))
 	// Await runs start on the event loop, and waits until it has called finish.
 	Await(deadline time.Duration, start func(finish func()), done func(error))

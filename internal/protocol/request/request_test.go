@@ -172,24 +172,36 @@ func TestFailedRequestsLeaveNoAllocation(t *testing.T) {
 	first, repeated := f.startPut("web"), f.startPut("web")
 	f.endSync(errDisk)
 	f.endSync(errDisk)
+	f.endAllSyncs()
+	require.Equal(t, f.hosts[0].Disk.LastSequence(), f.durable, "the rollback is not durable")
 	require.ErrorIs(t, first.Err, errDisk)
 	require.ErrorIs(t, repeated.Err, errDisk)
 	require.False(t, f.isAllocated("web"))
 }
 
 func TestRollbackSparesAReportedAllocation(t *testing.T) {
-	for name, startLater := range map[string]func(*fixture) *reply{
-		"repeated request": func(f *fixture) *reply { return f.startPut("web") },
-		"lookup":           func(f *fixture) *reply { return f.startLookup(request.SelectID("web")) },
-	} {
+	f := newFixture(t)
+	f.startPut("web")
+	repeated := f.startPut("web")
+	f.syncs[0], f.syncs[1] = f.syncs[1], f.syncs[0]
+	f.endSync(nil)
+	require.Equal(t, newSuccess("web"), f.startLookup(request.SelectID("web")))
+	f.endSync(errDisk)
+	require.Equal(t, newSuccess("web"), repeated)
+	require.True(t, f.isAllocated("web"))
+}
+
+func TestLookupNeitherReportsNorKeepsTheAllocationOfAFailingRequest(t *testing.T) {
+	for _, selector := range []request.Selector{request.SelectAll, request.SelectID("web")} {
 		f := newFixture(t)
 		f.startPut("web")
-		later := startLater(f)
+		lookup := f.startLookup(selector)
 		f.syncs[0], f.syncs[1] = f.syncs[1], f.syncs[0]
 		f.endSync(nil)
 		f.endSync(errDisk)
-		require.Equal(t, newSuccess("web"), later, name)
-		require.True(t, f.isAllocated("web"), name)
+		require.True(t, lookup.IsDone)
+		require.NotContains(t, lookup.IDs, "web")
+		require.False(t, f.isAllocated("web"))
 	}
 }
 

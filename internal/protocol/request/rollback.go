@@ -23,6 +23,8 @@ type rollbackTable struct {
 type rollbackEntry struct {
 	requestCount                      int
 	createdRevision, reportedRevision uint64
+	// initialRevision precedes every allocation that these requests create.
+	initialRevision uint64
 	// supersededNumber is the newest request that began before a release of the ID.
 	supersededNumber uint64
 }
@@ -30,7 +32,10 @@ type rollbackEntry struct {
 func (t *rollbackTable) beginRequest(id string) (number uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry := t.byID[id]
+	entry, isRunning := t.byID[id]
+	if !isRunning {
+		entry.initialRevision = t.local.GetLastRevision()
+	}
 	entry.requestCount++
 	t.byID[id] = entry
 	return t.lastNumber.Add(1)
@@ -81,17 +86,13 @@ func (t *rollbackTable) endRequest(id string, allocation allocator.Allocation, i
 	return sequence
 }
 
-// markReported protects an allocation that a lookup is about to report from its
-// rollback. It returns false if the allocation no longer exists.
-func (t *rollbackTable) markReported(allocation allocator.Allocation) bool {
+// isCommitted reports whether allocation still exists, and no rollback can end it.
+func (t *rollbackTable) isCommitted(allocation allocator.Allocation) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if current, found := t.local.LookupID(allocation.ID); !found || current.FirstRevision != allocation.FirstRevision {
 		return false
 	}
-	if entry, isRunning := t.byID[allocation.ID]; isRunning {
-		entry.reportedRevision = max(entry.reportedRevision, allocation.FirstRevision)
-		t.byID[allocation.ID] = entry
-	}
-	return true
+	entry, isRunning := t.byID[allocation.ID]
+	return !isRunning || allocation.FirstRevision <= max(entry.initialRevision, entry.reportedRevision)
 }

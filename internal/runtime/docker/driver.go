@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -64,7 +63,7 @@ func NewDriver(host Host) *Driver {
 	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
 		allocations, _ := local.ListAllocations()
 		for _, allocation := range allocations {
-			if strings.HasPrefix(allocation.ID, IDPrefix) {
+			if allocation.Kind == allocator.KindDocker {
 				driver.releases.expectRelease(allocation.Offset, allocation.ID)
 			}
 		}
@@ -128,6 +127,7 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 // does not say which requests are for one endpoint, so each family gets its own allocation, except as in pairState.
 func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
 	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: caller}
+	allocation.Kind = allocator.KindDocker
 	if plan := d.host.Plan(); allocation.IsClaim {
 		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
 			return requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())

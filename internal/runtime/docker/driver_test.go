@@ -120,7 +120,7 @@ func TestGatewayIsSharedAndNeverAllocated(t *testing.T) {
 	}
 	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.9", gatewayOptions).Err, "10.32.0.1")
 	require.Empty(t, f.sendAddressCall("ReleaseAddress", "10.32.0.1", "null").Err)
-	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.1", endpointOptions).Err, "reserved")
+	require.Contains(t, f.sendAddressCall("RequestAddress", "10.32.0.1", endpointOptions).Err, "never allocated")
 	require.Empty(t, f.host.ListIDs())
 }
 

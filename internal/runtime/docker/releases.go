@@ -2,7 +2,6 @@ package docker
 
 import (
 	"maps"
-	"strings"
 	"sync"
 	"time"
 
@@ -98,7 +97,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	holder := append(holders, allocator.Allocation{})[0]
 	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
 	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
-	case !strings.HasPrefix(holder.ID, IDPrefix):
+	case holder.Kind != allocator.KindDocker:
 		return response{}, nil
 	case holder.Namespace.IsKnown() || delay <= 0 && !isAmbiguous:
 		err = d.host.Release(holder.ID, nil)

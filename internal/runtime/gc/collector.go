@@ -6,14 +6,12 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
-	"ringlet/internal/runtime/docker"
 )
 
 const (
@@ -115,7 +113,7 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 		if !allocation.Namespace.IsKnown() {
 			unlocated = append(unlocated, allocation)
 		}
-		isUnnamed := allocation.Name == "" && strings.HasPrefix(allocation.ID, docker.IDPrefix)
+		isUnnamed := allocation.Name == "" && allocation.Kind == allocator.KindDocker
 		if isUnnamed || c.config.Named == nil && c.observations.socketByID[allocation.ID] == "" {
 			unobserved = append(unobserved, c.store.describeAllocation(allocation, now))
 		}
@@ -143,7 +141,7 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 		source := c.sources[socket]
 		isOwner := func(candidate Candidate) bool { return c.config.Named != nil || socketByID[candidate.ID] == socket }
 		covered := slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
-			return !source.Covers(candidate.ID) || socketByID[candidate.ID] != "" && !isOwner(candidate)
+			return !source.Covers(candidate) || socketByID[candidate.ID] != "" && !isOwner(candidate)
 		})
 		if len(covered) == 0 {
 			continue
@@ -166,7 +164,7 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 				}
 			case isOwner(candidate):
 				verdicts[candidate.ID] = omittedByOwner
-			case strings.HasPrefix(candidate.ID, docker.IDPrefix):
+			case candidate.Kind == allocator.KindDocker:
 				verdicts[candidate.ID] = omittedByDocker
 			}
 		}
@@ -218,7 +216,7 @@ func (c *Collector) isOmittedByDocker(ctx context.Context, candidate Candidate) 
 	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
 	for _, source := range c.sources {
-		if strings.HasPrefix(candidate.ID, docker.IDPrefix) && source.Covers(candidate.ID) {
+		if candidate.Kind == allocator.KindDocker && source.Covers(candidate) {
 			live, err := source.ReadLiveSet(ctx)
 			return err == nil && !live.Contains(candidate)
 		}

@@ -161,7 +161,7 @@ func TestRuntimeFreesNothingThatTheKernelShows(t *testing.T) {
 
 func TestCollectionWithoutARuntime(t *testing.T) {
 	reusedInode := allocator.Namespace{Path: "/run/netns/other", Inode: sandbox.Inode, Cookie: sandbox.Cookie + 1}
-	located, imported := allocator.Attributes{Namespace: sandbox}, allocator.Attributes{IsImported: true}
+	located, imported := allocator.Attributes{Namespace: sandbox}, allocator.Attributes{Kind: allocator.KindImported}
 	for name, test := range map[string]struct {
 		id                               string
 		attributes                       allocator.Attributes

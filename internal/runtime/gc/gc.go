@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+
+	"ringlet/internal/core/allocator"
 )
 
 // DefaultMinAge exceeds the 4 minutes that the kubelet allows for starting a
@@ -19,10 +21,11 @@ const DefaultInterval = time.Minute
 
 // Candidate is an allocation as it was before the live set was read.
 type Candidate struct {
-	ID          string     `json:"id"`
-	Address     netip.Addr `json:"address"`
-	IPv6Address netip.Addr `json:"ipv6_address,omitzero"`
-	Revision    uint64     `json:"revision"`
+	ID          string         `json:"id"`
+	Kind        allocator.Kind `json:"kind"`
+	Address     netip.Addr     `json:"address"`
+	IPv6Address netip.Addr     `json:"ipv6_address,omitzero"`
+	Revision    uint64         `json:"revision"`
 	// Age is the time since the latest request for the ID, or since the daemon started.
 	Age time.Duration `json:"age_ns"`
 	// IsInUse means that the address is on an interface, or that its container's namespace exists.
@@ -49,8 +52,8 @@ type Store interface {
 
 // Source is a runtime's view of its containers.
 type Source interface {
-	// Covers reports whether the source would list the container of id if it existed.
-	Covers(id string) bool
+	// Covers reports whether the source would list the container of candidate if it existed.
+	Covers(candidate Candidate) bool
 	// ReadLiveSet returns the complete set, or an error.
 	ReadLiveSet(ctx context.Context) (LiveSet, error)
 }
@@ -102,7 +105,7 @@ func CollectGarbage(ctx context.Context, store Store, source Source, options Opt
 	report := Report{DryRun: options.DryRun, Released: []Candidate{}}
 	for _, candidate := range batch.Candidates {
 		switch {
-		case !source.Covers(candidate.ID):
+		case !source.Covers(candidate):
 			report.OtherCount++
 		case live.Contains(candidate):
 			report.LiveCount++

@@ -12,9 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/docker"
-	"ringlet/internal/runtime/importer"
 )
 
 const (
@@ -35,13 +34,12 @@ type ListSource struct {
 }
 
 // Covers implements Source.
-func (s ListSource) Covers(id string) bool {
+func (s ListSource) Covers(candidate Candidate) bool {
 	if len(s.Networks) > 0 {
-		attachment, isAttachment := cni.ParseAllocationID(id)
+		attachment, isAttachment := cni.ParseAllocationID(candidate.ID)
 		return isAttachment && slices.Contains(s.Networks, attachment.Network)
 	}
-	hasPrefix := func(prefix string) bool { return strings.HasPrefix(id, prefix) }
-	return !slices.ContainsFunc([]string{cni.IDPrefix, docker.IDPrefix, importer.InterfaceIDPrefix, importer.AnonymousIDPrefix}, hasPrefix)
+	return candidate.Kind == allocator.KindPlain || candidate.Kind == allocator.KindImported
 }
 
 // ReadLiveSet implements Source. The age of a regular file counts from its modification time.
@@ -60,7 +58,7 @@ func (s ListSource) ReadLiveSet(context.Context) (LiveSet, error) {
 	}
 	live.Contains = func(candidate Candidate) bool {
 		id := strings.ToLower(strings.TrimSpace(candidate.ID))
-		if attachment, isAttachment := cni.ParseAllocationID(id); isAttachment && len(s.Networks) > 0 {
+		if attachment, isAttachment := cni.ParseAllocationID(candidate.ID); isAttachment && len(s.Networks) > 0 {
 			id = attachment.ContainerID
 		}
 		if isRuntimeID(id) {

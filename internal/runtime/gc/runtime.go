@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/docker"
 )
 
 const (
@@ -76,8 +76,8 @@ type containerSource struct {
 
 // Covers omits container IDs of another form, such as those of ctr, Nomad and
 // Buildah, which the runtime never lists.
-func (s containerSource) Covers(id string) bool {
-	attachment, isAttachment := cni.ParseAllocationID(id)
+func (s containerSource) Covers(candidate Candidate) bool {
+	attachment, isAttachment := cni.ParseAllocationID(candidate.ID)
 	return isAttachment && (len(s.networks) == 0 || slices.Contains(s.networks, attachment.Network)) && isRuntimeID(attachment.ContainerID)
 }
 
@@ -108,7 +108,7 @@ type dockerSource struct {
 	socket runtimeSocket
 }
 
-func (dockerSource) Covers(id string) bool { return strings.HasPrefix(id, docker.IDPrefix) }
+func (dockerSource) Covers(candidate Candidate) bool { return candidate.Kind == allocator.KindDocker }
 
 func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 	names, err := listDockerAddresses(ctx, s.socket)

@@ -8,16 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
-	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/docker"
-	"ringlet/internal/runtime/importer"
 )
 
 // ErrStaleBatch means that a batch's revisions are those of another allocator.
@@ -49,8 +45,7 @@ func NewLocalStore(host Host, boot allocator.Boot, logger *slog.Logger) *LocalSt
 
 // isCollectable is false for plain API allocations, which stay until they are released.
 func isCollectable(allocation allocator.Allocation) bool {
-	return strings.HasPrefix(allocation.ID, cni.IDPrefix) || strings.HasPrefix(allocation.ID, docker.IDPrefix) ||
-		allocation.IsImported && !strings.HasPrefix(allocation.ID, importer.InterfaceIDPrefix)
+	return allocation.Kind != allocator.KindPlain && allocation.Kind != allocator.KindHostInterface
 }
 
 // ListCandidates implements Store.
@@ -67,7 +62,7 @@ func (s *LocalStore) ListCandidates(context.Context) (Batch, error) {
 func (s *LocalStore) describeAllocation(allocation allocator.Allocation, now time.Duration) Candidate {
 	plan := s.host.Plan()
 	return Candidate{
-		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), IPv6Address: plan.ToIPv6Address(allocation.Offset),
+		ID: allocation.ID, Kind: allocation.Kind, Address: plan.ToAddress(allocation.Offset), IPv6Address: plan.ToIPv6Address(allocation.Offset),
 		Revision: allocation.Revision, Age: now - allocation.RequestedAt,
 	}
 }
@@ -91,7 +86,7 @@ func (s *LocalStore) inspectAllocations(allocations []allocator.Allocation, now 
 		candidate.IsInUse = isAlive || len(holders) > 0
 		// Without a namespace, only a CNI allocation is known to be a container's. Another may
 		// be Docker's auxiliary address or an imported router, which no interface here ever has.
-		isContainer := allocation.Namespace.IsKnown() || hasRebooted && strings.HasPrefix(allocation.ID, cni.IDPrefix)
+		isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)
 		candidate.isGone = isContainer && !candidate.IsInUse && scan.Restriction == ""
 		candidates[index] = candidate
 		if !isAlive && len(holders) == 1 && holders[0].IsKnown() && !holders[0].Matches(scan.Host) && isCollectable(allocation) {

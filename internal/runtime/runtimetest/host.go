@@ -4,6 +4,7 @@ package runtimetest
 import (
 	"cmp"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -115,13 +116,19 @@ func (h *Host) Allocate(requested request.Allocation) (result request.Result, er
 	default:
 		result.Allocation, err = h.allocator.Allocate(requested.ID)
 	}
+	result.Allocation = h.allocator.SetAttributes(result.Allocation, requested.Attributes)
 	return result, cmp.Or(err, h.Sync(result.Sequence))
 }
 
-// MustAllocate returns the address of id, assigning one if necessary.
+// MustAllocate returns the address of id, assigning one if necessary. An ID that
+// starts with docker/ stands for an allocation of the Docker driver.
 func (h *Host) MustAllocate(t testing.TB, id string) string {
 	t.Helper()
-	result, err := h.Allocate(request.Allocation{ID: id})
+	requested := request.Allocation{ID: id}
+	if strings.HasPrefix(id, "docker/") {
+		requested.Kind = allocator.KindDocker
+	}
+	result, err := h.Allocate(requested)
 	require.NoError(t, err)
 	return h.Plan().ToAddress(result.Offset).String()
 }
