@@ -1,7 +1,7 @@
 // Command simulate-space replays a workload of ringlet-testbed on the simulator,
 // and reports how free space moved: starved starts, grants, ring size and traffic.
 // It runs all of the shipped protocol code in virtual time, where only frames and
-// handshakes take processor time.
+// handshakes take processor time. Each host defragments at the rate that it has among 1,800.
 //
 //	go run ./tools/simulate-space -preset week -hosts 113
 //	go run ./tools/simulate-space -preset herd-1s -hosts 450 -fill 0.7
@@ -22,6 +22,8 @@ const weekDeployInterval = 6 * time.Hour
 
 type options struct {
 	parameters workload.Parameters
+	// tracePath, if not empty, replaces the events that parameters define.
+	tracePath string
 	// deployInterval, if positive, adds recurring bursts whose containers end again.
 	deployInterval time.Duration
 	syncLatency    time.Duration
@@ -45,6 +47,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	seed := flags.Uint64("seed", 1, "random seed")
 	fill := flags.Float64("fill", 0, "share of the block in use (default: that of the preset)")
 	duration := flags.Duration("duration", 0, "length of the measured phase (default: that of the preset)")
+	flags.StringVar(&selected.tracePath, "trace", "", "a trace file to replay instead of the preset")
 	flags.DurationVar(&selected.syncLatency, "fsync", 300*time.Microsecond, "duration of one fsync in the measured phase")
 	flags.Float64Var(&selected.cpuShare, "cpu", 1, "each host's share of a core in the measured phase; 0 makes computation free")
 	flags.IntVar(&selected.sampleCount, "samples", 14, "number of intervals to print")

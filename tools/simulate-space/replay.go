@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -46,11 +47,28 @@ type replay struct {
 }
 
 func replayWorkload(selected options, output io.Writer) error {
-	generator, err := workload.NewGenerator(selected.parameters)
+	if selected.tracePath == "" {
+		generator, err := workload.NewGenerator(selected.parameters)
+		if err != nil {
+			return err
+		}
+		return replayTrace(selected, generator, output)
+	}
+	file, err := os.Open(selected.tracePath)
 	if err != nil {
 		return err
 	}
-	header := generator.Header()
+	defer file.Close()
+	reader, err := trace.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return replayTrace(selected, reader, output)
+}
+
+func replayTrace(selected options, source trace.Source, output io.Writer) error {
+	header := source.Header()
+	selected.parameters.Duration = (header.End - header.MeasureFrom).Duration()
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{
 		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true,
@@ -68,7 +86,7 @@ func replayWorkload(selected options, output io.Writer) error {
 	r.scheduleMeasurement(header, output)
 	r.scheduleBursts(header)
 	for {
-		event, err := generator.ReadEvent()
+		event, err := source.ReadEvent()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -104,6 +122,7 @@ func (r *replay) advanceTo(traceTime time.Duration) {
 
 func (r *replay) addHost(name, site string) {
 	added := &host{Host: r.cluster.AddHost(site), name: name}
+	added.Config.ScaledHostCount = workload.FleetHostCount
 	r.hosts, r.byName[name] = append(r.hosts, added), added
 }
 

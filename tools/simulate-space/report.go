@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/testbed/trace"
 )
@@ -19,6 +20,7 @@ const (
 	availabilityInterval = 10 * time.Millisecond
 	maxAuditedDuration   = time.Hour
 	starvedLatency       = 10 * time.Millisecond
+	windowSeconds        = 10
 	// burstSettleTime lets gossip deliver the last grant of a burst.
 	burstSettleTime = 3 * time.Second
 )
@@ -28,13 +30,15 @@ type startCounts struct {
 	total int
 	// starved counts the starts that waited over starvedLatency or were refused.
 	starved int
-	// reusedEarly counts the starts that got an address within its reuse delay.
-	reusedEarly int
+	// reusedEarly counts the starts that got an address within its reuse delay, and
+	// reusedSoon those within the first third of it.
+	reusedEarly, reusedSoon int
 }
 
 func (c startCounts) String() string {
 	computePercent := func(count int) float64 { return 100 * float64(count) / float64(max(c.total, 1)) }
-	return fmt.Sprintf("count=%d starved=%d starved_percent=%.3f reused_early_percent=%.1f", c.total, c.starved, computePercent(c.starved), computePercent(c.reusedEarly))
+	return fmt.Sprintf("count=%d starved=%d starved_percent=%.3f reused_early_percent=%.1f reused_soon_percent=%.1f",
+		c.total, c.starved, computePercent(c.starved), computePercent(c.reusedEarly), computePercent(c.reusedSoon))
 }
 
 // measurement holds the figures of the measured phase.
@@ -45,7 +49,11 @@ type measurement struct {
 	// readyAt holds, by offset, the virtual time at which the reuse delay ends.
 	readyAt                     []time.Duration
 	phaseStarts, intervalStarts startCounts
-	refusalCount                int
+	// secondStarts holds the starts of each second of the phase.
+	secondStarts []startCounts
+	// peakRing has the maxima of the printed samples.
+	peakRing     ringSize
+	refusalCount int
 	// suspectRefusalCount counts the refusals while some host, reachable or not, had space throughout refusalWindow.
 	suspectRefusalCount int
 	maxLatency          time.Duration
@@ -54,7 +62,11 @@ type measurement struct {
 
 func (r *replay) recordStart(offset block.Offset, latency time.Duration, err error) {
 	r.maxLatency = max(r.maxLatency, latency)
-	for _, counts := range []*startCounts{&r.phaseStarts, &r.intervalStarts} {
+	second := int((r.cluster.Now() - latency - r.startedAt) / time.Second)
+	for len(r.secondStarts) <= second {
+		r.secondStarts = append(r.secondStarts, startCounts{})
+	}
+	for _, counts := range []*startCounts{&r.phaseStarts, &r.intervalStarts, &r.secondStarts[second]} {
 		counts.total++
 		if err != nil || latency > starvedLatency {
 			counts.starved++
@@ -62,7 +74,22 @@ func (r *replay) recordStart(offset block.Offset, latency time.Duration, err err
 		if err == nil && r.cluster.Now() < r.readyAt[offset] {
 			counts.reusedEarly++
 		}
+		if err == nil && r.cluster.Now() < r.readyAt[offset]-node.DefaultReuseDelay*2/3 {
+			counts.reusedSoon++
+		}
 	}
+}
+
+// computeWorstStarvedPercent returns the highest starved share of any windowSeconds.
+func (m *measurement) computeWorstStarvedPercent() (worst float64) {
+	for first := range m.secondStarts {
+		var window startCounts
+		for _, counts := range m.secondStarts[max(0, min(first, len(m.secondStarts)-windowSeconds)):min(first+windowSeconds, len(m.secondStarts))] {
+			window.total, window.starved = window.total+counts.total, window.starved+counts.starved
+		}
+		worst = max(worst, 100*float64(window.starved)/float64(max(window.total, 1)))
+	}
+	return worst
 }
 
 // recordRefusal applies to the warm-up too.
@@ -97,7 +124,9 @@ func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
 	for index := 0; index <= r.sampleCount && r.sampleCount > 0; index++ {
 		elapsed := r.parameters.Duration / time.Duration(r.sampleCount) * time.Duration(index)
 		r.cluster.AfterFunc(header.MeasureFrom.Duration()+elapsed, func() {
-			fmt.Fprintf(output, "%9v fill=%.3f %s starts: %v\n", elapsed.Round(time.Second), r.measureFill(), r.describeRing(), r.intervalStarts)
+			size := r.measureRing()
+			r.peakRing = ringSize{max(r.peakRing.meanRanges, size.meanRanges), max(r.peakRing.meanCIDRs, size.meanCIDRs), max(r.peakRing.maxCIDRs, size.maxCIDRs)}
+			fmt.Fprintf(output, "%9v fill=%.3f %v starts: %v\n", elapsed.Round(time.Second), r.measureFill(), size, r.intervalStarts)
 			r.intervalStarts = startCounts{}
 		})
 	}
@@ -113,13 +142,23 @@ func (r *replay) measureFill() float64 {
 
 func (r *replay) countRanges() int { return r.hosts[0].Node.Replica.Ring().CountRanges() }
 
-// describeRing states the mean number of ranges and of CIDRs that a host owns.
-func (r *replay) describeRing() string {
-	cidrCount, hostCount := 0, float64(len(r.hosts))
+// ringSize holds the numbers of ranges and of CIDRs per host.
+type ringSize struct {
+	meanRanges, meanCIDRs float64
+	maxCIDRs              int
+}
+
+func (s ringSize) String() string {
+	return fmt.Sprintf("ranges=%.2f cidrs=%.2f max_cidrs=%d", s.meanRanges, s.meanCIDRs, s.maxCIDRs)
+}
+
+func (r *replay) measureRing() ringSize {
+	totalCount, maxCount, hostCount := 0, 0, float64(len(r.hosts))
 	for _, member := range r.hosts {
-		cidrCount += len(member.Node.Allocator.CopySpace().Owned.ListAligned())
+		cidrCount := len(member.Node.Allocator.CopySpace().Owned.ListAligned())
+		totalCount, maxCount = totalCount+cidrCount, max(maxCount, cidrCount)
 	}
-	return fmt.Sprintf("ranges=%.2f cidrs=%.2f", float64(r.countRanges())/hostCount, float64(cidrCount)/hostCount)
+	return ringSize{float64(r.countRanges()) / hostCount, float64(totalCount) / hostCount, maxCount}
 }
 
 func (r *replay) measureBurst(burst trace.Burst) {
@@ -160,7 +199,8 @@ func (r *replay) printReport(output io.Writer) {
 		float64(counters["refill.requests_sent"])/float64(max(grantCount, 1)), float64(traffic.Dials)/float64(max(grantCount, 1)))
 	seconds := (r.cluster.Now() - r.startedAt).Seconds()
 	hostSeconds := float64(len(r.hosts)) * seconds
-	fmt.Fprintf(output, "per host: %s bytes_per_second=%.0f frames_per_second=%.2f\n", r.describeRing(), float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds)
+	fmt.Fprintf(output, "per host: %s bytes_per_second=%.0f frames_per_second=%.2f\n", r.measureRing(), float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds)
+	fmt.Fprintf(output, "peak: %v starved_percent=%.3f\n", r.peakRing, r.computeWorstStarvedPercent())
 	hostBytes, sitePairBytes := r.measureBusiestTraffic()
 	fmt.Fprintf(output, "busiest: host_bytes_per_second=%.0f site_pair_bytes_per_second=%.0f\n", float64(hostBytes)/seconds, float64(sitePairBytes)/seconds)
 	for _, name := range slices.Sorted(maps.Keys(counters)) {

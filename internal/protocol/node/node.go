@@ -51,6 +51,9 @@ type Config struct {
 	InitListenDuration time.Duration
 	// FoundingVersion limits the version of a cluster that this host founds. Zero means replica.MaxVersion.
 	FoundingVersion replica.Version
+	// ScaledHostCount makes a smaller cluster defragment as slowly as one of this many
+	// hosts, so that it can stand for that one in a simulation. The daemon leaves it 0.
+	ScaledHostCount int
 	// HandleStale is called once, on the loop, when a peer proves that the
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
@@ -112,7 +115,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	sender := transfer.NewSender(host)
-	n.Refill = refill.New(host, sender)
+	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	return n
 }

@@ -39,24 +39,26 @@ type Refill struct {
 	// Timeouts decides when a waiting request is refused.
 	Timeouts *Timeouts
 
-	host         *transfer.Host
-	sender       *transfer.Sender
-	updateTask   *env.Task
-	waiters      *waiterQueue
-	demand       *demand
-	links        *matchmakerLinks
-	requester    *requester
-	search       *search
-	donor        *donor
-	matchmaker   *matchmaker
-	defragmenter *handover.Defragmenter
+	host            *transfer.Host
+	sender          *transfer.Sender
+	updateTask      *env.Task
+	waiters         *waiterQueue
+	demand          *demand
+	links           *matchmakerLinks
+	requester       *requester
+	search          *search
+	donor           *donor
+	matchmaker      *matchmaker
+	defragmenter    *handover.Defragmenter
+	scaledHostCount int
 	// updateDueAt is when update should run next, or distantFuture.
 	updateDueAt time.Duration
 }
 
-// New returns a component that is idle until Start.
-func New(host *transfer.Host, sender *transfer.Sender) *Refill {
-	r := &Refill{host: host, sender: sender, Timeouts: &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}, updateDueAt: distantFuture}
+// New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
+func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Refill {
+	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, updateDueAt: distantFuture}
+	r.Timeouts = &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}
 	r.updateTask = env.NewTask(host, r.update)
 	r.waiters = &waiterQueue{host: host, timeouts: r.Timeouts, nextTimeoutAt: distantFuture}
 	return r
@@ -73,7 +75,7 @@ func (r *Refill) Start(self hostid.Node) {
 	r.matchmaker = newMatchmaker(host, self, r.sender, calls, r.donor)
 	consents := handover.NewConsents(host, r.sender)
 	r.Drainer = handover.NewDrainer(host, r.sender, consents, r.scheduleUpdate)
-	r.defragmenter = handover.NewDefragmenter(host, r.sender, consents, r.demand)
+	r.defragmenter = handover.NewDefragmenter(host, r.sender, consents, r.demand, r.scaledHostCount)
 
 	r.registerHandlers(self, calls)
 	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, LinkChanged: r.handleLinkChange, Unreachable: r.handleUnreachable})

@@ -37,11 +37,12 @@ type Policy interface {
 // the owners next to them. No return adds a range or a CIDR, and each removes one
 // or the other, so an idle fleet comes to rest.
 type Defragmenter struct {
-	host     *transfer.Host
-	sender   *transfer.Sender
-	consents *Consents
-	policy   Policy
-	timer    *roundTimer
+	host            *transfer.Host
+	sender          *transfer.Sender
+	consents        *Consents
+	policy          Policy
+	timer           *roundTimer
+	scaledHostCount int
 	// lastCounts and lastRoundAt describe the previous round.
 	lastCounts  allocator.Counts
 	lastRoundAt time.Duration
@@ -55,9 +56,10 @@ type fragment struct {
 	recipient hostid.ID
 }
 
-// NewDefragmenter returns a Defragmenter that is idle until Schedule.
-func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, consents *Consents, policy Policy) *Defragmenter {
-	d := &Defragmenter{host: host, sender: sender, consents: consents, policy: policy}
+// NewDefragmenter returns a Defragmenter that is idle until Schedule. It shares
+// fleetReturnRate with the other members, or with scaledHostCount hosts if that is more.
+func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, consents *Consents, policy Policy, scaledHostCount int) *Defragmenter {
+	d := &Defragmenter{host: host, sender: sender, consents: consents, policy: policy, scaledHostCount: scaledHostCount}
 	d.timer = newRoundTimer(host.Environment, d.runRound)
 	host.State.Subscribe(func(change replica.Change) {
 		// A neighbor's change can complete the other half of one of the host's CIDRs.
@@ -80,7 +82,8 @@ func (d *Defragmenter) runRound(isQuiet bool) {
 	d.host.Owner.Coalesce()
 	counts, now := d.host.Allocator.Counts(), d.host.Now()
 	isIdle := counts.Created == d.lastCounts.Created && counts.Held == d.lastCounts.Held
-	d.credit = min(d.credit+fleetReturnRate*min(now-d.lastRoundAt, maxRoundWait).Seconds()/float64(d.host.CountMembers()), maxBatchSize)
+	returnRate := fleetReturnRate / float64(max(d.host.CountMembers(), d.scaledHostCount))
+	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, maxRoundWait).Seconds(), maxBatchSize)
 	if d.lastCounts, d.lastRoundAt = counts, now; isIdle && !isQuiet {
 		d.Schedule()
 		return
