@@ -48,9 +48,13 @@ type Overview struct {
 	Notices []string `json:"notices"`
 }
 
-// RouteStatus is the state of --install-routes.
+// RouteStatus is the state of --install-routes and --masquerade.
 type RouteStatus struct {
 	InstalledCount int `json:"installed_count"`
+	// UnroutedPeerCount counts the hosts to which --install-routes all cannot add routes.
+	UnroutedPeerCount int `json:"unrouted_peer_count"`
+	// Problems describes what only an operator can repair.
+	Problems []string `json:"problems,omitempty"`
 	// Error is the failure of the last update.
 	Error string `json:"error,omitempty"`
 }

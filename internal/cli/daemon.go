@@ -82,6 +82,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	flags.DurationVar(&config.FenceHook.Timeout, "fence-hook-timeout", fencehook.DefaultTimeout, "limit on one run of the fence hook")
 	flags.StringVar(&config.MachineID, "machine-id", "", "`ID` of this machine for peers' fence hooks (default: /etc/machine-id)")
 	flags.StringVar((*string)(&config.InstallRoutes), "install-routes", "none", "`routes` to keep in the kernel: none, own (this host's CIDRs) or all (also those of hosts on its layer-2 network)")
+	flags.BoolVar(&config.Masquerades, "masquerade", false, "give connections that leave the cluster's blocks this host's source address")
 	flags.StringVar(&config.MetricsListen, "metrics-listen", "", "`IP:PORT` for /metrics, /healthz and /readyz")
 	flags.StringVar(&values.logLevel, "log-level", "info", "lowest `level` that is logged: debug, info, warn or error")
 	flags.StringVar(&values.logFormat, "log-format", "text", "`format` of log records: text or json")

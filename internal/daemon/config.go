@@ -48,6 +48,7 @@ type Config struct {
 	// FlushHistory, unless nil, writes the records that HistoryHandler has buffered.
 	FlushHistory  func() error
 	InstallRoutes routes.Mode
+	Masquerades   bool
 	MetricsListen string
 	Version       string
 	Runtimes      RuntimesConfig

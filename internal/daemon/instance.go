@@ -51,7 +51,7 @@ type instance struct {
 	// fenceHookErr is the result of the last run. Only the event loop uses it.
 	fenceHookErr error
 
-	routeInstaller routes.Installer
+	routeInstaller routes.Reconciler
 
 	slowSyncs     slowSyncs
 	hasImported   atomic.Bool

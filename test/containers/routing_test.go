@@ -104,7 +104,9 @@ func TestInstalledRoutesFollowOwnership(t *testing.T) {
 		local.runRinglet("release", "static")
 		waitForSuccess(t, local.formatCommand("leave")...)
 		require.NoError(t, local.wait())
-		require.Empty(t, local.namespace.Run("ip", "route", "show", "table", "all", "proto", "82"))
+		// The machine still reaches the other hosts' containers, as its NodePorts require.
+		require.NotContains(t, local.namespace.Run("ip", "route", "show", "table", "all", "proto", "82"), "blackhole")
+		require.True(t, local.hasRoute("10.32.9.9", peer.address) && local.hasRoute("10.47.9.9", peer.address), local.listInstalledRoutes())
 		require.Contains(t, local.namespace.Run("ip", "route"), "10.40.0.0/24")
 	})
 }
@@ -221,9 +223,9 @@ func newRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	return started
 }
 
-// startContainers uses ptp on the first host and a bridge on the second.
+// startContainers uses ringlet-veth on the first host and a bridge on the second.
 func startContainers(hosts []*routedHost) {
-	for index, networkFields := range []string{ptpNetwork, bridgeNetwork} {
+	for index, networkFields := range []string{vethNetwork, bridgeNetwork} {
 		hosts[index].writeNetwork(hosts[index].address, networkFields)
 		hosts[index].startContainer()
 	}
@@ -278,7 +280,7 @@ func (h *routedHost) hasExpectedRoutes(peer *routedHost) bool {
 
 func (h *routedHost) startContainer(flags ...string) {
 	h.containerID = h.runPodman(slices.Concat([]string{"run", "--detach", "--network", h.address}, flags, []string{"--rootfs", rootFilesystem, "sleep", "600"})...)
-	h.containerAddress = parseProbe(h.t, h.runPodman("exec", h.containerID, "sh", "-c", probeScript))
+	h.containerAddress = parseInterfaceAddresses(h.runPodman("exec", h.containerID, "ip", "address", "show", "eth0"))[0].String()
 }
 
 func (h *routedHost) removeContainer() { h.runPodman("rm", "--force", "--time", "0", h.containerID) }

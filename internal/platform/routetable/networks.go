@@ -1,39 +1,30 @@
 package routetable
 
 import (
-	"context"
-	"errors"
 	"net/netip"
-	"os"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// resubscribeDelay follows the end of a subscription, which a burst of events can cause.
-const resubscribeDelay = time.Second
-
-// Network is a network on which an interface has the address LocalAddress. That is zero for IPv6.
-type Network struct {
-	Prefix       netip.Prefix
-	DeviceIndex  int
-	LocalAddress netip.Addr
+// network is the destination of a route without a gateway.
+type network struct {
+	prefix      netip.Prefix
+	deviceIndex int
 	// isAdded means that a program added the route, not the kernel with an address.
 	isAdded bool
 }
 
-// Networks lists connected networks.
-type Networks []Network
-
-// Find returns the smallest network that contains prefix, or the zero Network.
-func (n Networks) Find(prefix netip.Prefix) (found Network) {
-	for _, network := range n {
-		if network.Prefix.Contains(prefix.Addr()) && network.Prefix.Bits() <= prefix.Bits() && network.Prefix.Bits() > found.Prefix.Bits() {
-			found = network
+// FindConnectedDevice returns the interface of the smallest connected network that
+// contains prefix, as of the last Reload, or 0.
+func (t *Table) FindConnectedDevice(prefix netip.Prefix) (deviceIndex int) {
+	var found network
+	for _, candidate := range t.networks {
+		if candidate.prefix.Contains(prefix.Addr()) && candidate.prefix.Bits() <= prefix.Bits() && candidate.prefix.Bits() > found.prefix.Bits() {
+			found = candidate
 		}
 	}
-	return found
+	return found.deviceIndex
 }
 
 // isDeviceRoute selects the routes to a network without a gateway. It excludes
@@ -46,44 +37,22 @@ func isDeviceRoute(route *netlink.Route) bool {
 	return route.Gw == nil && route.Via == nil && route.LinkIndex != 0 && prefixLength > 0 && prefixLength < addressLength && !route.Dst.IP.IsLinkLocalUnicast()
 }
 
-// findBridge returns the name of the interface deviceIndex if it is a bridge, or "".
-func (t *Table) findBridge(deviceIndex int) string {
-	if link, err := t.handle.LinkByIndex(deviceIndex); err == nil && link.Type() == "bridge" {
-		return link.Attrs().Name
-	}
-	return ""
+// Path says how the kernel reaches an address. It is zero for one that is behind a router, or unreachable.
+type Path struct {
+	// DeviceIndex is the interface on whose link the address is.
+	DeviceIndex int
+	// IsLocal means that the address is this host's.
+	IsLocal bool
 }
 
-// EnableProxyARP makes the interface deviceIndex, if it is a bridge, answer at
-// once for addresses that are routed through another interface.
-func (t *Table) EnableProxyARP(deviceIndex int) error {
-	name := t.findBridge(deviceIndex)
-	if name == "" {
-		return nil
+// FindPath asks the kernel, so it does not matter which program has added the route to address.
+func (t *Table) FindPath(address netip.Addr) Path {
+	routes, err := t.handle.RouteGet(address.AsSlice())
+	if err != nil || len(routes) == 0 || routes[0].Gw != nil || routes[0].Via != nil {
+		return Path{}
 	}
-	return errors.Join(
-		os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/proxy_arp", []byte("1"), 0),
-		os.WriteFile("/proc/sys/net/ipv4/neigh/"+name+"/proxy_delay", []byte("0"), 0))
-}
-
-// WatchNetworks calls notify whenever the connected networks may have changed,
-// until ctx ends. That includes an interface that comes up again, having lost its routes.
-func WatchNetworks(ctx context.Context, notify func()) {
-	for ctx.Err() == nil {
-		subscription, cancel := context.WithCancel(ctx)
-		updates := make(chan netlink.RouteUpdate)
-		if netlink.RouteSubscribe(updates, subscription.Done()) == nil {
-			notify()
-			for update := range updates {
-				if isDeviceRoute(&update.Route) {
-					notify()
-				}
-			}
-		}
-		cancel()
-		select {
-		case <-ctx.Done():
-		case <-time.After(resubscribeDelay):
-		}
+	if routes[0].Type == unix.RTN_LOCAL {
+		return Path{IsLocal: true}
 	}
+	return Path{DeviceIndex: routes[0].LinkIndex}
 }

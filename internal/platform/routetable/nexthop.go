@@ -23,12 +23,15 @@ func DeriveNextHop(endpoint netip.Addr) netip.Addr {
 	return netip.AddrFrom16(octets)
 }
 
-// AddNextHop adds the address that derives from endpoint to the interface deviceIndex.
-func (t *Table) AddNextHop(deviceIndex int, endpoint netip.Addr) error {
+// AddNextHop adds the address that derives from endpoint to the interface that has endpoint.
+func (t *Table) AddNextHop(endpoint netip.Addr) error {
 	prefix := netip.PrefixFrom(DeriveNextHop(endpoint), linkLocalPrefixLength)
-	link, err := t.handle.LinkByIndex(deviceIndex)
-	if err == nil {
-		err = t.handle.AddrReplace(link, &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD})
+	addresses, err := t.handle.AddrList(nil, netlink.FAMILY_V4)
+	for _, address := range addresses {
+		if address.IP.Equal(endpoint.AsSlice()) && !endpoint.IsLoopback() {
+			link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: address.LinkIndex}}
+			err = t.handle.AddrReplace(link, &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD})
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("add %s to the interface of %s, on which IPv6 must be enabled: %w", prefix, endpoint, err)

@@ -101,7 +101,7 @@ type Table struct {
 	handle *netlink.Handle
 	// installed is sorted by compareKeys.
 	installed []Route
-	networks  Networks
+	networks  []network
 }
 
 // Open returns a table that knows no route until Reload.
@@ -123,20 +123,34 @@ func (t *Table) CountRoutes() (count int) {
 	return count
 }
 
-// Networks returns the connected networks as of the last Reload.
-func (t *Table) Networks() Networks { return t.networks }
+// FindPeerRoutes returns the installed routes to peers that are inside prefix.
+func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
+	first, end := findInside(t.installed, prefix)
+	return slices.DeleteFunc(slices.Clone(t.installed[first:end]), func(route Route) bool { return !route.Gateway.IsValid() })
+}
+
+// RestoreRoutes adds the installed routes to each of prefixes again, and stops at the first failure.
+func (t *Table) RestoreRoutes(prefixes []netip.Prefix) error {
+	for _, prefix := range prefixes {
+		for index, end := findInside(t.installed, prefix); index < end && t.installed[index].Prefix == prefix; index++ {
+			if err := t.handle.RouteReplace(t.installed[index].convertToNetlink()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 // Reload reads the installed routes and the connected networks from the kernel.
 func (t *Table) Reload() error {
 	installed := t.installed[:0]
-	var networks Networks
+	var networks []network
 	err := t.handle.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 		switch converted := convertFromNetlink(&route); {
 		case route.Protocol == Protocol && route.Priority == converted.getMetric() && route.Table == converted.getTable():
 			installed = append(installed, converted)
 		case isDeviceRoute(&route):
-			source, _ := netipx.FromStdIP(route.Src)
-			networks = append(networks, Network{converted.Prefix, route.LinkIndex, source, route.Protocol != unix.RTPROT_KERNEL})
+			networks = append(networks, network{converted.Prefix, route.LinkIndex, route.Protocol != unix.RTPROT_KERNEL})
 		}
 		return true
 	})
@@ -145,7 +159,7 @@ func (t *Table) Reload() error {
 		return fmt.Errorf("list the kernel's routes: %w", err)
 	}
 	// An added route counts only on a bridge, as in a migration. On a tunnel it leads to other hosts.
-	networks = slices.DeleteFunc(networks, func(network Network) bool { return network.isAdded && t.findBridge(network.DeviceIndex) == "" })
+	networks = slices.DeleteFunc(networks, func(candidate network) bool { return candidate.isAdded && t.findBridge(candidate.deviceIndex) == nil })
 	slices.SortFunc(installed, compareKeys)
 	t.installed, t.networks = installed, networks
 	return nil
@@ -200,5 +214,6 @@ func (t *Table) replaceRoutes(previous, desired []Route) (installed []Route, fir
 		}
 	}
 	slices.SortFunc(installed, compareKeys)
+	t.announceMovedAddresses(previous, installed)
 	return installed, firstErr
 }

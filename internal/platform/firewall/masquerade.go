@@ -1,0 +1,101 @@
+package firewall
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+)
+
+const (
+	tableName = "ringlet"
+	// masqueradeMarks are the bits by which portmap and kube-proxy ask for masquerading.
+	masqueradeMarks = 0x2000 | 0x4000
+)
+
+// chain is one chain of the table. It is a source NAT hook unless priority is nil.
+type chain struct {
+	name     string
+	priority *nftables.ChainPriority
+	rules    [][]expr.Any
+}
+
+func (c *chain) addRule(matches []expr.Any, actions ...expr.Any) {
+	c.rules = append(c.rules, slices.Concat(matches, actions))
+}
+
+// buildChains returns the table for blocks. Only a connection's first packet traverses it.
+func (f family) buildChains(blocks []netip.Prefix) []*chain {
+	// The first translation of a connection is final. So "egress" runs after the
+	// operator's own rules, and "internal" before the rules of the standard
+	// plugins' ipMasq, which exempt only a container's own block.
+	egress := &chain{name: "egress", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource + 20)}
+	internal := &chain{name: "internal", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource - 1)}
+	translate, keepSource := &chain{name: "translate"}, &chain{name: "keep_source"}
+	returnVerdict := &expr.Verdict{Kind: expr.VerdictReturn}
+	loadMark := &expr.Meta{Key: expr.MetaKeyMARK, Register: 1}
+	keepSource.addRule(compareMasked(loadMark, binary.NativeEndian.AppendUint32(nil, masqueradeMarks), expr.CmpOpNeq, make([]byte, 4)), returnVerdict)
+	for _, block := range blocks {
+		isFromBlock, isToBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)
+		egress.addRule(isFromBlock, &expr.Verdict{Kind: expr.VerdictGoto, Chain: translate.name})
+		translate.addRule(isToBlock, returnVerdict)
+		internal.addRule(slices.Concat(isFromBlock, f.compareAddress(f.destinationOffset, expr.CmpOpNeq, block)), &expr.Verdict{Kind: expr.VerdictGoto, Chain: keepSource.name})
+		keepSource.addRule(isToBlock, f.loadAddress(f.sourceOffset), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+	}
+	for _, prefix := range f.multicast {
+		translate.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
+	}
+	// Random ports keep simultaneous connections of different containers from choosing the same one.
+	translate.addRule(nil, &expr.Masq{FullyRandom: true})
+	if len(blocks) == 1 {
+		return []*chain{translate, egress}
+	}
+	return []*chain{translate, egress, keepSource, internal}
+}
+
+// Masquerade makes connections from blocks to any other address take the host's source
+// address. It atomically replaces the table "ringlet" of a family if that differs, and
+// deletes it if blocks has no prefix of the family.
+func (f Firewall) Masquerade(blocks []netip.Prefix) error {
+	for _, ipFamily := range families {
+		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
+		if len(selected) > 0 {
+			f.ensureTable(table, ipFamily.buildChains(selected))
+		} else if _, err := f.connection.ListTableOfFamily(tableName, table.Family); err == nil {
+			f.connection.DelTable(table)
+		}
+		if err := f.connection.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f Firewall) ensureTable(table *nftables.Table, chains []*chain) {
+	isDamaged := func(expected *chain) bool {
+		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
+		// The first three expressions of a rule with a match are that match.
+		return err != nil || !slices.EqualFunc(rules, expected.rules, func(rule *nftables.Rule, expressions []expr.Any) bool {
+			return len(rule.Exprs) == len(expressions) && (len(expressions) < 3 || reflect.DeepEqual(rule.Exprs[:3], expressions[:3]))
+		})
+	}
+	if !slices.ContainsFunc(chains, isDamaged) {
+		return
+	}
+	// Deleting a table that does not exist would fail the transaction.
+	f.connection.DelTable(f.connection.AddTable(table))
+	f.connection.AddTable(table)
+	for _, expected := range chains {
+		added := &nftables.Chain{Table: table, Name: expected.name}
+		if expected.priority != nil {
+			added.Type, added.Hooknum, added.Priority = nftables.ChainTypeNAT, nftables.ChainHookPostrouting, expected.priority
+		}
+		f.connection.AddChain(added)
+		for _, expressions := range expected.rules {
+			f.connection.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: expressions})
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package netwatch
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Offsets in struct rtmsg.
+const (
+	familyOffset   = 0
+	lengthOffset   = 1
+	protocolOffset = 5
+	scopeOffset    = 6
+	typeOffset     = 7
+)
+
+var (
+	acceptMessage, dropMessage = bpf.RetConstant{Val: math.MaxUint32}, bpf.RetConstant{}
+	loadMessageKind            = bpf.LoadAbsolute{Off: 4, Size: 2}
+	// loadNetconfInterface loads NETCONFA_IFINDEX, which is the first attribute.
+	loadNetconfInterface = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + 4 + unix.SizeofRtAttr, Size: 4}
+)
+
+// buildRouteFilter accepts changes of the settings of all interfaces, deleted routes
+// of routeProtocol, and routes that may lead directly to a network.
+func buildRouteFilter(routeProtocol uint8) []bpf.Instruction {
+	const allInterfaces = math.MaxUint32
+	loadField := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1} }
+	return slices.Concat(
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), acceptOnly(loadNetconfInterface, allInterfaces)...),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNETCONF), dropMessage),
+		runIfEqual(loadField(protocolOffset), uint32(routeProtocol), acceptOnly(loadMessageKind, encodeKind(unix.RTM_DELROUTE))...),
+		runIfEqual(loadField(familyOffset), unix.AF_INET, slices.Concat(
+			runIfEqual(loadField(lengthOffset), 32, dropMessage),
+			acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK))...),
+		runIfEqual(loadField(lengthOffset), 128, dropMessage),
+		acceptOnly(loadField(typeOffset), unix.RTN_UNICAST))
+}
+
+// buildFirewallFilter accepts the one message that ends each transaction.
+func buildFirewallFilter() []bpf.Instruction {
+	return acceptOnly(loadMessageKind, encodeKind(unix.NFNL_SUBSYS_NFTABLES<<8|unix.NFT_MSG_NEWGEN))
+}
+
+func runIfEqual(load bpf.Instruction, value uint32, body ...bpf.Instruction) []bpf.Instruction {
+	return append([]bpf.Instruction{load, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: uint8(len(body))}}, body...)
+}
+
+func acceptOnly(load bpf.Instruction, value uint32) []bpf.Instruction {
+	return append(runIfEqual(load, value, acceptMessage), dropMessage)
+}
+
+// encodeKind returns what a filter, which loads big-endian, reads for a message of kind.
+func encodeKind(kind uint16) uint32 {
+	return uint32(binary.BigEndian.Uint16(binary.NativeEndian.AppendUint16(nil, kind)))
+}

@@ -1,0 +1,132 @@
+// Package netwatch reports the changes of the kernel's routes, forwarding and
+// firewall that can undo the daemon's configuration. A socket filter discards the
+// rest in the kernel, so that starting a container does not wake the daemon.
+package netwatch
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+)
+
+const (
+	receiveBufferBytes = 2 << 20
+	// maxPrefixCount limits each list of Changes.
+	maxPrefixCount = 4096
+)
+
+// Changes describes what has happened since the previous TakeChanges.
+type Changes struct {
+	// DeletedRoutes holds the destinations of deleted routes of the watched protocol.
+	DeletedRoutes []netip.Prefix
+	// Networks holds the destinations of other routes without a gateway that were added or
+	// deleted. An interface that comes up again, having lost all its routes, appears here.
+	Networks                                 []netip.Prefix
+	HasForwardingChanged, HasFirewallChanged bool
+	// IsIncomplete means that changes of routes or forwarding were lost.
+	IsIncomplete bool
+}
+
+// Watcher collects Changes. It is safe for concurrent use.
+type Watcher struct {
+	routeProtocol uint8
+	notify        func()
+	connections   []*netlink.Conn
+	readers       sync.WaitGroup
+	mutex         sync.Mutex
+	changes       Changes
+}
+
+// Start watches the caller's network namespace, and calls notify, which must not block, after each change.
+func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
+	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
+	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol), watcher.recordRouteMessages,
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF)
+	if err != nil {
+		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
+	}
+	// A kernel without nftables has no rules to watch.
+	_ = watcher.subscribeToGroups(unix.NETLINK_NETFILTER, buildFirewallFilter(), func([]netlink.Message) { watcher.changes.HasFirewallChanged = true }, unix.NFNLGRP_NFTABLES)
+	return watcher, nil
+}
+
+// Close ends the watch.
+func (w *Watcher) Close() {
+	for _, connection := range w.connections {
+		_ = connection.Close()
+	}
+	w.readers.Wait()
+}
+
+// TakeChanges returns the changes and forgets them.
+func (w *Watcher) TakeChanges() (changes Changes) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	changes, w.changes = w.changes, Changes{}
+	return changes
+}
+
+// subscribeToGroups calls record under the mutex, with nil if messages were lost.
+func (w *Watcher) subscribeToGroups(family int, filter []bpf.Instruction, record func([]netlink.Message), groups ...int) error {
+	var config netlink.Config
+	for _, group := range groups {
+		config.Groups |= 1 << (group - 1)
+	}
+	program, err := bpf.Assemble(filter)
+	if err != nil {
+		return err
+	}
+	connection, err := netlink.Dial(family, &config)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(connection.SetBPF(program), connection.SetReadBuffer(receiveBufferBytes)); err != nil {
+		return errors.Join(err, connection.Close())
+	}
+	w.connections = append(w.connections, connection)
+	w.readers.Go(func() {
+		for {
+			messages, err := connection.Receive()
+			if err != nil && !errors.Is(err, unix.ENOBUFS) {
+				return
+			}
+			w.mutex.Lock()
+			record(messages)
+			w.mutex.Unlock()
+			w.notify()
+		}
+	})
+	return nil
+}
+
+func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
+	w.changes.IsIncomplete = w.changes.IsIncomplete || messages == nil
+	for _, message := range messages {
+		if message.Header.Type == unix.RTM_NEWNETCONF {
+			w.changes.HasForwardingChanged = true
+			continue
+		}
+		attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])
+		destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
+		if message.Data[protocolOffset] == w.routeProtocol {
+			w.appendPrefix(&w.changes.DeletedRoutes, destination)
+		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
+			w.appendPrefix(&w.changes.Networks, destination)
+		}
+	}
+}
+
+func (w *Watcher) appendPrefix(prefixes *[]netip.Prefix, prefix netip.Prefix) {
+	if len(*prefixes) == maxPrefixCount {
+		w.changes.IsIncomplete = true
+	} else {
+		*prefixes = append(*prefixes, prefix)
+	}
+}

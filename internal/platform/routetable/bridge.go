@@ -1,0 +1,83 @@
+package routetable
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/sysctl"
+)
+
+// An announcement reaches every container of a bridge. So only small CIDRs, such as a
+// static address, are announced, and at most maxAnnouncementCount addresses at a time.
+const (
+	minAnnouncedPrefixLength = 30
+	maxAnnouncementCount     = 16
+)
+
+// findBridge returns nil unless the interface deviceIndex is a bridge.
+func (t *Table) findBridge(deviceIndex int) *netlink.LinkAttrs {
+	if link, err := t.handle.LinkByIndex(deviceIndex); err == nil && link.Type() == "bridge" {
+		return link.Attrs()
+	}
+	return nil
+}
+
+// EnableProxyARP makes the interface deviceIndex, if it is a bridge, answer at
+// once for addresses that are routed through another interface.
+func (t *Table) EnableProxyARP(deviceIndex int) error {
+	bridge := t.findBridge(deviceIndex)
+	if bridge == nil {
+		return nil
+	}
+	return errors.Join(sysctl.WriteValue("ipv4/conf/"+bridge.Name+"/proxy_arp", "1"), sysctl.WriteValue("ipv4/neigh/"+bridge.Name+"/proxy_delay", "0"))
+}
+
+// announceMovedAddresses tells a bridge's containers that the addresses which previous routed
+// to it, and current does not, are now behind the host. Their ARP caches
+// would otherwise keep the removed container's MAC address for half a minute.
+func (t *Table) announceMovedAddresses(previous, current []Route) {
+	isBridged := func(route Route) bool {
+		return route.DeviceIndex != 0 && !route.Gateway.IsValid() && route.Prefix.Addr().Is4()
+	}
+	var builder netipx.IPSetBuilder
+	for _, route := range previous {
+		if isBridged(route) {
+			builder.AddPrefix(route.Prefix)
+		}
+	}
+	for _, route := range current {
+		if isBridged(route) {
+			builder.RemovePrefix(route.Prefix)
+		}
+	}
+	moved, _ := builder.IPSet() // The prefixes are valid.
+	announcementCount := 0
+	for _, prefix := range moved.Prefixes() {
+		if prefix.Bits() < minAnnouncedPrefixLength {
+			continue
+		}
+		bridge := t.findBridge(t.FindConnectedDevice(prefix))
+		for address := prefix.Addr(); bridge != nil && prefix.Contains(address) && announcementCount < maxAnnouncementCount; address = address.Next() {
+			announcementCount++
+			_ = sendGratuitousARP(bridge, address) // Without it the caches expire.
+		}
+	}
+}
+
+func sendGratuitousARP(device *netlink.LinkAttrs, address netip.Addr) error {
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	// RFC 5227: a request on Ethernet for IPv4, whose sender and target are both address.
+	packet := slices.Concat([]byte{0, unix.ARPHRD_ETHER, 8, 0, 6, 4, 0, 1}, device.HardwareAddr, address.AsSlice(), make([]byte, 6), address.AsSlice())
+	protocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ARP))
+	return unix.Sendto(descriptor, packet, unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Protocol: protocol, Ifindex: device.Index, Halen: 6, Addr: [8]byte{255, 255, 255, 255, 255, 255}})
+}

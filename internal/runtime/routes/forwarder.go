@@ -1,0 +1,62 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringlet/internal/platform/firewall"
+	"ringlet/internal/platform/netwatch"
+	"ringlet/internal/platform/sysctl"
+)
+
+// firewallSpacingFactor bounds the CPU share beside a program that changes its rules continuously, as kube-proxy does.
+const firewallSpacingFactor = 20
+
+// forwarder keeps forwarding enabled and the masquerading rules installed.
+type forwarder struct {
+	masquerades bool
+	schedule    schedule
+	// blocks, problems and err are the input and the result of the latest update.
+	blocks   []netip.Prefix
+	problems []string
+	err      error
+}
+
+func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix) {
+	if changes.HasForwardingChanged || changes.HasFirewallChanged || changes.IsIncomplete {
+		f.schedule.requestUpdate()
+	}
+	if !f.schedule.isDue() && slices.Equal(blocks, f.blocks) {
+		return
+	}
+	startTime := time.Now()
+	if f.blocks = blocks; len(blocks) > 0 {
+		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding())
+	}
+	if slices.ContainsFunc(blocks, isIPv6) {
+		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
+	}
+	f.schedule.recordUpdate(startTime, firewallSpacingFactor, f.err != nil)
+}
+
+func (f *forwarder) updateFirewall() error {
+	rules, err := firewall.Open()
+	if err == nil {
+		defer rules.Close()
+		f.problems = rules.ExplainDroppingPolicies(f.blocks)
+		var masqueraded []netip.Prefix
+		if f.masquerades {
+			masqueraded = f.blocks
+		}
+		err = rules.Masquerade(masqueraded)
+	}
+	if err != nil && f.masquerades {
+		return fmt.Errorf("install the rules of --masquerade, which needs nftables with NAT: %w", err)
+	}
+	return nil
+}
+
+func isIPv6(prefix netip.Prefix) bool { return prefix.Addr().Is6() }

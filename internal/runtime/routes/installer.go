@@ -1,0 +1,236 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"go4.org/netipx"
+
+	"ringlet/internal/api"
+	"ringlet/internal/platform/netwatch"
+	"ringlet/internal/platform/routetable"
+	"ringlet/internal/platform/sysctl"
+)
+
+// installer keeps the routes of --install-routes. It applies changes of ownership one by
+// one, and reloads the kernel's table only for an audit, or if that may have lost routes.
+type installer struct {
+	mode         Mode
+	table        *routetable.Table
+	names        *resolver
+	getOwnership func(Query) Ownership
+	reload       schedule
+
+	// blocks omits the cluster's IPv6 prefix if lacksIPv6.
+	blocks    []netip.Prefix
+	lacksIPv6 bool
+	// err is the first failure since the last reload.
+	err error
+	// isIPv6Enabled, paths and preparedDevices cache the kernel's state until the next reload.
+	isIPv6Enabled   bool
+	paths           map[netip.Addr]routetable.Path
+	preparedDevices map[int]bool
+	hasNextHop      bool
+	// unroutedPeers holds, by ID, the hosts that own addresses and to which no route can be added.
+	unroutedPeers map[string]api.HostRoutes
+}
+
+func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
+	if changes.IsIncomplete || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+		i.reload.requestUpdate()
+	}
+	if !i.reload.isDue() {
+		ownership, err := i.applyOwnership(false)
+		// A route cannot return while its interface is down, which the reload finds out.
+		isRestored := i.table.RestoreRoutes(changes.DeletedRoutes) == nil
+		// After an earlier failure, a reload is already scheduled.
+		if i.err == nil && (err != nil || !isRestored) {
+			i.err = err
+			i.reload.requestUpdate()
+		}
+		return ownership
+	}
+	startTime := time.Now()
+	var ownership Ownership
+	if i.err = i.reloadKernelState(); i.err == nil {
+		ownership, i.err = i.applyOwnership(true)
+	}
+	i.reload.recordUpdate(startTime, 1, i.err != nil || !ownership.IsKnown)
+	return ownership
+}
+
+// dependsOnNetwork reports whether network holds containers or the endpoint of a host.
+func (i *installer) dependsOnNetwork(network netip.Prefix) bool {
+	for address := range i.paths {
+		if network.Contains(address) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(i.blocks, network.Overlaps)
+}
+
+func (i *installer) reloadKernelState() error {
+	if i.mode.IsEnabled() {
+		if err := i.table.Reload(); err != nil {
+			return err
+		}
+	}
+	i.isIPv6Enabled, i.paths, i.preparedDevices, i.hasNextHop = sysctl.IsIPv6Enabled(), map[netip.Addr]routetable.Path{}, map[int]bool{}, false
+	return nil
+}
+
+func (i *installer) applyOwnership(isComplete bool) (Ownership, error) {
+	if i.paths == nil {
+		return Ownership{}, nil // No reload has succeeded yet.
+	}
+	ownership := i.getOwnership(Query{IsComplete: isComplete, ChangedEndpoints: i.names.takeChangedEndpoints()})
+	if !ownership.IsKnown {
+		return ownership, nil
+	}
+	if isComplete {
+		i.names.expireNames()
+	}
+	i.blocks = i.selectUsablePrefixes(ownership.Blocks)
+	if i.lacksIPv6 = len(i.blocks) < len(ownership.Blocks); !i.mode.IsEnabled() {
+		return ownership, nil
+	}
+	i.forgetUnroutedPrefixes(ownership.Scope)
+	var desired []routetable.Route
+	var err error
+	for _, host := range ownership.Hosts {
+		if host.CIDRs = i.selectUsablePrefixes(host.CIDRs); host.ID != ownership.SelfID {
+			desired = i.appendPeerRoutes(desired, host)
+		} else if !ownership.HasLeft {
+			local := i.planLocalRoutes(host)
+			desired, err = append(desired, local...), errors.Join(i.prepareBridges(local), i.addNextHop(host))
+		}
+	}
+	if ownership.HasLeft {
+		err = i.table.RemoveNextHops()
+	}
+	return ownership, errors.Join(err, i.table.Apply(ownership.Scope, desired))
+}
+
+// selectUsablePrefixes may overwrite prefixes.
+func (i *installer) selectUsablePrefixes(prefixes []netip.Prefix) []netip.Prefix {
+	if i.isIPv6Enabled {
+		return prefixes
+	}
+	return slices.DeleteFunc(prefixes, isIPv6)
+}
+
+// planLocalRoutes gives each CIDR a blackhole, so that a packet for a free address does not return
+// to the router. If an interface is on a network that contains the CIDR, as a containers'
+// bridge is, a blackhole would hide the containers, so the route leads to that interface.
+func (i *installer) planLocalRoutes(local api.HostRoutes) (routes []routetable.Route) {
+	for _, cidr := range local.CIDRs {
+		routes = append(routes, routetable.Route{Prefix: cidr, DeviceIndex: i.table.FindConnectedDevice(cidr)}, routetable.Route{Prefix: cidr, IsExported: true})
+	}
+	return routes
+}
+
+// appendPeerRoutes routes the CIDRs of peer to its endpoint, if that is on a link of this host.
+func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRoutes) []routetable.Route {
+	gateway := i.names.getAddress(peer.Endpoint)
+	path := i.findPath(gateway)
+	// A former member has no endpoint, and an earlier identity of this machine has a local one.
+	if peer.Endpoint == "" || path.IsLocal {
+		return routes
+	}
+	if path.DeviceIndex == 0 {
+		i.recordUnroutedPeer(peer)
+	}
+	for _, cidr := range peer.CIDRs {
+		route := routetable.Route{Prefix: cidr, Gateway: gateway, DeviceIndex: path.DeviceIndex}
+		if cidr.Addr().Is6() && gateway.Is4() {
+			route.Gateway = routetable.DeriveNextHop(gateway)
+		}
+		if !gateway.IsValid() {
+			// The name has not resolved since the daemon started, so its earlier routes stay.
+			routes = append(routes, i.table.FindPeerRoutes(cidr)...)
+		} else if path.DeviceIndex != 0 {
+			routes = append(routes, route)
+		}
+	}
+	return routes
+}
+
+func (i *installer) findPath(address netip.Addr) routetable.Path {
+	path, isCached := i.paths[address]
+	if !isCached && address.IsValid() {
+		path = i.table.FindPath(address)
+		i.paths[address] = path
+	}
+	return path
+}
+
+// prepareBridges enables proxy ARP on containers' bridges, because a container
+// takes its whole block to be on its link.
+func (i *installer) prepareBridges(localRoutes []routetable.Route) (err error) {
+	for _, route := range localRoutes {
+		if route.DeviceIndex != 0 && !i.preparedDevices[route.DeviceIndex] {
+			i.preparedDevices[route.DeviceIndex] = true
+			err = errors.Join(err, i.table.EnableProxyARP(route.DeviceIndex))
+		}
+	}
+	return err
+}
+
+// addNextHop gives a host with IPv6 CIDRs and an IPv4 endpoint the address to which its peers route them.
+func (i *installer) addNextHop(local api.HostRoutes) error {
+	if i.hasNextHop || !slices.ContainsFunc(local.CIDRs, isIPv6) {
+		return nil
+	}
+	address := i.names.getAddress(local.Endpoint)
+	if i.hasNextHop = address.Is4() && i.findPath(address).IsLocal; !i.hasNextHop {
+		return nil
+	}
+	return i.table.AddNextHop(address)
+}
+
+func (i *installer) recordUnroutedPeer(peer api.HostRoutes) {
+	if i.unroutedPeers == nil {
+		i.unroutedPeers = map[string]api.HostRoutes{}
+	}
+	if peer.CIDRs = append(i.unroutedPeers[peer.ID].CIDRs, peer.CIDRs...); len(peer.CIDRs) > 0 {
+		i.unroutedPeers[peer.ID] = peer
+	}
+}
+
+// forgetUnroutedPrefixes removes from unroutedPeers the CIDRs inside scope.
+func (i *installer) forgetUnroutedPrefixes(scope []netip.Prefix) {
+	if len(scope) == 0 || len(i.unroutedPeers) == 0 {
+		return
+	}
+	var builder netipx.IPSetBuilder
+	for _, prefix := range scope {
+		builder.AddPrefix(prefix)
+	}
+	addresses, _ := builder.IPSet() // The prefixes are valid.
+	for id, peer := range i.unroutedPeers {
+		if peer.CIDRs = slices.DeleteFunc(peer.CIDRs, addresses.ContainsPrefix); len(peer.CIDRs) == 0 {
+			delete(i.unroutedPeers, id)
+		} else {
+			i.unroutedPeers[id] = peer
+		}
+	}
+}
+
+func (i *installer) listProblems() (problems []string) {
+	if len(i.unroutedPeers) > 0 {
+		example := i.unroutedPeers[slices.Min(slices.Collect(maps.Keys(i.unroutedPeers)))]
+		cause := "is not on a link of this host; use --install-routes own with a routing daemon for hosts behind a router"
+		if !i.names.getAddress(example.Endpoint).IsValid() {
+			cause = "has not resolved; repair DNS, or advertise an IP address"
+		}
+		problems = append(problems, fmt.Sprintf("--install-routes cannot add routes to %d of the hosts, such as %q, whose endpoint %s %s", len(i.unroutedPeers), example.Name, example.Endpoint, cause))
+	}
+	if i.lacksIPv6 {
+		problems = append(problems, "this host has IPv6 disabled, so its containers get only IPv4; run `sysctl -w net.ipv6.conf.all.disable_ipv6=0`")
+	}
+	return problems
+}
