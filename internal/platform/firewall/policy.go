@@ -55,7 +55,7 @@ func (f family) explainPolicy(dropping *nftables.Chain, block netip.Prefix) stri
 // listAcceptedSources returns the source prefixes of the accepting rules of start and of the chains that it reaches.
 func (f Firewall) listAcceptedSources(ipFamily family, start *nftables.Chain) (sources []netip.Prefix) {
 	names := []string{start.Name}
-	for index := 0; index < min(len(names), maxVisitedChainCount); index++ {
+	for index := 0; index < len(names) && index < maxVisitedChainCount; index++ {
 		rules, _ := f.connection.GetRules(start.Table, &nftables.Chain{Name: names[index]})
 		for _, rule := range rules {
 			switch source, verdict := ipFamily.parseRule(rule); {
