@@ -53,6 +53,23 @@ func (f *fixture) Close() (err error) {
 	return err
 }
 
+// runIsolated repeats this command for one run of suite, in new mount, network and
+// PID namespaces. isDone is false only in that copy, which then runs the suite itself.
+func (f *fixture) runIsolated(suite string) (isDone bool, _ error) {
+	const isolationVariable = "BENCHMARK_IS_ISOLATED"
+	if os.Geteuid() != 0 {
+		fmt.Println("skipped: this suite requires root")
+		return true, nil
+	}
+	if os.Getenv(isolationVariable) != "" {
+		return false, nil
+	}
+	wrapper := []string{"--mount", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh"}
+	command := exec.CommandContext(f.ctx, "unshare", slices.Concat(wrapper, os.Args, []string{"--suites", suite, "--runs", "1"})...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolationVariable+"=1"), os.Stdout, os.Stderr
+	return true, command.Run()
+}
+
 // locateTool returns the path of an executable beside this one.
 func locateTool(name string) string { return filepath.Dir(os.Args[0]) + "/" + name }
 

@@ -16,11 +16,12 @@ import (
 	flag "github.com/spf13/pflag"
 )
 
-const allSuites = "socket,etcd,plugin,cni,burst,late,interfaces,operations,ring,scan,idle"
+const allSuites = "socket,etcd,plugin,cni,attach,burst,late,interfaces,operations,ring,scan,idle"
 
 var suites = map[string]func(*fixture) error{
 	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite, "late": runLateSuite,
 	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite, "idle": runIdleSuite, "scan": runScanSuite,
+	"attach": runAttachSuite,
 }
 
 type options struct {
@@ -30,6 +31,11 @@ type options struct {
 	hostLocalPath, etcdPath string
 	siteRoundTrip, duration time.Duration
 	isDiskBusy              bool
+	// The rest configures the attach suite.
+	attacherNames             []string
+	runningCounts, startRates []int
+	networkConfigPath         string
+	isDualStack               bool
 }
 
 func main() {
@@ -46,6 +52,11 @@ func main() {
 	flag.DurationVar(&settings.siteRoundTrip, "site-round-trip", 20*time.Millisecond, "round-trip `time` between delayed etcd members")
 	flag.DurationVar(&settings.duration, "duration", time.Second, "measured `time` per row and run")
 	flag.BoolVar(&settings.isDiskBusy, "busy-disk", false, "write and sync files on the same disk throughout, like an image extraction")
+	flag.StringSliceVar(&settings.attacherNames, "attachers", defaultAttachers, "`names` of the attach suite's rows; also ptp-ipmasq, and ipam@BUILD and shipped@BUILD for further builds")
+	flag.IntSliceVar(&settings.runningCounts, "running", []int{0, usualHeldCount}, "ascending `numbers` of running containers in the attach suite")
+	flag.IntSliceVar(&settings.startRates, "rates", []int{0, 50, 500}, "`starts` per second in the attach suite; 0 is one at a time")
+	flag.StringVar(&settings.networkConfigPath, "network-config", "packaging/10-pods.conflist", "`path` of the shipped network configuration")
+	flag.BoolVar(&settings.isDualStack, "ipv6", false, "give each container of the attach suite both families")
 	flag.Parse()
 	if *echoPath != "" {
 		log.Fatal(serveEcho(*echoPath, settings.directory))

@@ -26,8 +26,6 @@ const (
 	releaseInterval    = 3 * time.Second
 	// cpuPeriod includes one periodic collection.
 	cpuPeriod = time.Minute
-	// isolationVariable is set in the copy of the benchmark that has its own namespaces.
-	isolationVariable = "BENCHMARK_IS_ISOLATED"
 	// sandboxScript creates the sandbox $0 with a veth pair, the address $1 and three processes.
 	sandboxScript = `mkdir -p /run/netns; touch /run/netns/$0
 		unshare --net=/run/netns/$0 sh -ec "ip link add eth0 up type veth peer name $0 netns 1; ip address add $1/12 dev eth0; ip link set lo up"
@@ -37,15 +35,8 @@ const (
 
 // runScanSuite measures the namespace scan, and the daemon's CPU use, among 600 sandboxes.
 func runScanSuite(f *fixture) error {
-	if os.Geteuid() != 0 {
-		fmt.Println("skipped: this suite requires root")
-		return nil
-	}
-	if os.Getenv(isolationVariable) == "" {
-		command := exec.CommandContext(f.ctx, "unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh",
-			os.Args[0], "--suites", "scan", "--runs", "1", "--builds", f.buildDirectories[0], "--directory", f.directory, "--duration", f.duration.String())
-		command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolationVariable+"=1"), os.Stdout, os.Stderr
-		return command.Run()
+	if isDone, err := f.runIsolated("scan"); isDone {
+		return err
 	}
 	host, err := startScanHost(f)
 	if err != nil {
@@ -66,15 +57,15 @@ type scanHost struct {
 	processID int
 }
 
-func startScanHost(f *fixture) (*scanHost, error) {
+func startScanHost(f *fixture, flags ...string) (*scanHost, error) {
 	ringletPath, keyPath := filepath.Join(f.buildDirectories[0], "ringlet"), filepath.Join(f.diskRoot, "key")
 	err := errors.Join(unix.Mount("tmpfs", "/run", "tmpfs", 0, ""), exec.Command("ip", "link", "set", "lo", "up").Run(), exec.Command(ringletPath, "keygen", keyPath).Run())
 	if err != nil {
 		return nil, err
 	}
 	host := &scanHost{fixture: f, client: client.New(api.DefaultRuntimeDirectory)}
-	host.processID, err = f.startProcess(ringletPath, "daemon", "--config", os.DevNull, "--cidr", addressBlock.String(), "--listen", "127.0.0.1:0",
-		"--key-file", keyPath, "--data-dir", filepath.Join(f.diskRoot, "data"))
+	host.processID, err = f.startProcess(ringletPath, append([]string{"daemon", "--config", os.DevNull, "--cidr", addressBlock.String(), "--listen", "127.0.0.1:0",
+		"--key-file", keyPath, "--data-dir", filepath.Join(f.diskRoot, "data")}, flags...)...)
 	if err != nil {
 		return nil, err
 	}
