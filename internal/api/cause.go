@@ -13,6 +13,8 @@ const (
 	CauseNoQuorum             Cause = "no_quorum"
 	CauseScanIncomplete       Cause = "scan_incomplete"
 	CauseAddressConfigured    Cause = "address_configured"
+	CauseOverlap              Cause = "overlap"
+	CauseRouteOverlap         Cause = "route_overlap"
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
 	CauseImportIncomplete     Cause = "import_incomplete"
 	CauseVersionTooLow        Cause = "version_too_low"

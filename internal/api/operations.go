@@ -6,6 +6,8 @@ type InitRequest struct {
 	IsStandalone bool `json:"standalone,omitempty"`
 	// NeedsImport restricts the new cluster to claims until ImportFinishPath.
 	NeedsImport bool `json:"import,omitempty"`
+	// AllowsRouted accepts a block to which a host has a route.
+	AllowsRouted bool `json:"allow_routed,omitempty"`
 }
 
 // InitResult is the reply of InitPath.

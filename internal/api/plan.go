@@ -26,12 +26,14 @@ type Reservation struct {
 	IsStatic bool         `json:"static,omitempty"`
 }
 
-// PlanChange is the body of PlanChangePath. Exactly one field is set.
+// PlanChange is the body of PlanChangePath. Exactly one of its first four fields is set.
 type PlanChange struct {
 	AddedBlock *Block       `json:"add_block,omitempty"`
 	IPv6Prefix netip.Prefix `json:"enable_ipv6,omitzero"`
 	Reserved   *Reservation `json:"reserve,omitempty"`
 	Unreserved netip.Prefix `json:"unreserve,omitzero"`
+	// AllowsRouted accepts a block or an IPv6 prefix to which a host has a route.
+	AllowsRouted bool `json:"allow_routed,omitempty"`
 }
 
 // PlanChangeResult is the reply of PlanChangePath.
@@ -41,6 +43,8 @@ type PlanChangeResult struct {
 	HeldCount int              `json:"held_count"`
 	Holders   []ReservedHolder `json:"holders"`
 	Unchecked []UncheckedHost  `json:"unchecked_hosts,omitempty"`
+	// WithoutIPv6 lists, for a new IPv6 prefix, the hosts whose containers still get only IPv4.
+	WithoutIPv6 []Host `json:"hosts_without_ipv6,omitempty"`
 }
 
 // ReservedHolder is a container that holds a reserved address.

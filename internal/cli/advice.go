@@ -10,6 +10,8 @@ var adviceByCause = map[api.Cause]string{
 	api.CauseNoQuorum:             "`ringlet check` names the hosts that do not answer, and the next step.",
 	api.CauseScanIncomplete:       "`ringlet status` on each of those hosts describes its scan.",
 	api.CauseAddressConfigured:    "`ringlet status` on each of those hosts names the namespace, if the address is in one of the cluster's blocks. For a new block, --exclude omits an address.",
+	api.CauseOverlap:              "For init, change --cidr or --exclude of every daemon. For a new block, run `ringlet block add CIDR --exclude CIDR`.",
+	api.CauseRouteOverlap:         "If no other machine uses these addresses, repeat the command with --allow-routed.",
 	api.CausePlanUnconfirmed:      "`ringlet check` names the hosts that do not answer, and the next step.",
 	api.CauseImportIncomplete: "Run `ringlet import PATH` there, or `ringlet import --empty` on a host without containers. " +
 		"`ringlet import --finish --force` skips this check, and lets their containers' addresses be handed out again.",

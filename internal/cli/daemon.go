@@ -31,6 +31,7 @@ type daemonFlags struct {
 	cidr, gateway       string
 	clusterID           string
 	exclusions          []string
+	serviceCIDRs        []string
 	logLevel, logFormat string
 }
 
@@ -68,6 +69,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	flags.StringVar(&values.cidr, "cidr", "", "the cluster's address block, as a `CIDR`; the same on every host (required)")
 	flags.StringVar(&values.gateway, "gateway", "", "gateway `IP`, never allocated (default: the first address after the network address)")
 	flags.StringSliceVar(&values.exclusions, "exclude", nil, "`CIDR` or address that is never allocated; repeatable")
+	flags.StringSliceVar(&values.serviceCIDRs, "service-cidr", nil, "`CIDR` of virtual addresses, such as Kubernetes Services, that no block may overlap; repeatable")
 	flags.StringVar(&config.Name, "name", "", "this host's `name` (default: the host name)")
 	flags.StringVar(&config.Site, "site", "default", "`name` of this host's data centre; permanent once the host has joined")
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:6790", "`IP:PORT` for peers; a specific IP is also the source of outgoing connections")
@@ -105,6 +107,13 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	var clusterErr, blockErr, nameErr, hookErr error
 	config.Block, blockErr = f.parseBlock()
 	config.ClusterID, clusterErr = parseClusterID(strings.TrimSpace(f.clusterID))
+	for _, text := range splitList(f.serviceCIDRs) {
+		prefix, err := parsePrefixOrAddress(text)
+		if err != nil {
+			return config, fmt.Errorf("--service-cidr %w", err)
+		}
+		config.ServiceCIDRs = append(config.ServiceCIDRs, prefix.Masked())
+	}
 	if config.Name == "" {
 		config.Name, nameErr = os.Hostname()
 	}

@@ -41,7 +41,12 @@ func (app *application) newInitCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
 	command.Flags().BoolVar(&request.IsStandalone, "standalone", false, "found a cluster although the daemon has no --join seeds")
+	addAllowRoutedFlag(command, &request.AllowsRouted)
 	return command
+}
+
+func addAllowRoutedFlag(command *cobra.Command, allowsRouted *bool) {
+	command.Flags().BoolVar(allowsRouted, "allow-routed", false, "accept addresses to which a host has a route, because no other machine uses them")
 }
 
 func (app *application) waitForDaemon(ctx context.Context) (api.Overview, error) {

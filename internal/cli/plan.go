@@ -13,11 +13,13 @@ import (
 // newPlanCommands returns the commands that show and change the address plan.
 func (app *application) newPlanCommands() []*cobra.Command {
 	blockCommand := &cobra.Command{Use: "block", Short: "List the cluster's blocks, add one, or enable IPv6", Args: cobra.NoArgs}
-	blockCommand.AddCommand(
-		app.newBlockAddCommand(),
-		newQueryCommand(app, "list", "List the cluster's blocks", api.PlanPath, printBlocks),
-		app.newPlanChangeCommand("enable-ipv6 PREFIX", "Give every allocation a second address, from PREFIX", printBlocks,
-			func(prefix netip.Prefix) (api.PlanChange, error) { return api.PlanChange{IPv6Prefix: prefix}, nil }))
+	var allowsRouted bool
+	enableIPv6 := app.newPlanChangeCommand("enable-ipv6 PREFIX", "Give every allocation a second address, from PREFIX", printBlocks,
+		func(prefix netip.Prefix) (api.PlanChange, error) {
+			return api.PlanChange{IPv6Prefix: prefix, AllowsRouted: allowsRouted}, nil
+		})
+	addAllowRoutedFlag(enableIPv6, &allowsRouted)
+	blockCommand.AddCommand(app.newBlockAddCommand(), newQueryCommand(app, "list", "List the cluster's blocks", api.PlanPath, printBlocks), enableIPv6)
 
 	var isStatic bool
 	reserve := app.newPlanChangeCommand("reserve CIDR", "Stop every host from allocating CIDR, and name the containers in it", printReservations,
@@ -33,15 +35,17 @@ func (app *application) newPlanCommands() []*cobra.Command {
 func (app *application) newBlockAddCommand() *cobra.Command {
 	var gateway string
 	var exclusions []string
+	var allowsRouted bool
 	command := app.newPlanChangeCommand("add CIDR", "Add a block to the running cluster; safe to repeat", printBlocks,
 		func(prefix netip.Prefix) (api.PlanChange, error) {
 			added, err := parseBlockOptions(gateway, exclusions)
 			added.CIDR = prefix
-			return api.PlanChange{AddedBlock: &added}, err
+			return api.PlanChange{AddedBlock: &added, AllowsRouted: allowsRouted}, err
 		})
 	command.Long = command.Short + ".\nA block is permanent. Prepare CNI bridge networks and Docker networks first: see address-plan.md."
 	command.Flags().StringVar(&gateway, "gateway", "", "gateway `IP` of the block (default: the first address after its network address)")
 	command.Flags().StringSliceVar(&exclusions, "exclude", nil, "`CIDR` or address that is never allocated; repeatable")
+	addAllowRoutedFlag(command, &allowsRouted)
 	return command
 }
 
@@ -63,6 +67,7 @@ func (app *application) newPlanChangeCommand(use, description string, format fun
 				printSection(text, "Containers that keep a reserved address until they release it", result.Holders, func(holder api.ReservedHolder) {
 					text.printRow("", holder.Address, holder.AllocationID, holder.Host)
 				})
+				printSection(text, "Hosts with IPv6 disabled, whose containers get only IPv4", result.WithoutIPv6, func(host api.Host) { text.printRow("", host, "site "+host.Site) })
 				printUncheckedHosts(text, result.Unchecked)
 			})
 			return err

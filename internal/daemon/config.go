@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -28,8 +29,10 @@ const (
 
 // Config is the configuration of a daemon. docs/reference/configuration.md describes each value.
 type Config struct {
-	Block      block.Block
-	Name, Site string
+	Block block.Block
+	// ServiceCIDRs are virtual addresses, which are on no interface and have no route.
+	ServiceCIDRs []netip.Prefix
+	Name, Site   string
 	// MachineID defaults to /etc/machine-id, or else the DMI UUID.
 	MachineID         string
 	Listen, Advertise string

@@ -11,7 +11,7 @@ import (
 
 func (d *Daemon) newLocalServer() *server.Server {
 	localServer := server.New(d.logger, api.MaxConnectionCount)
-	localServer.AllowLargeBodies(api.ReclaimPath, api.RecoverPath)
+	localServer.AllowLargeBodies(api.PlanChangePath, api.ReclaimPath, api.RecoverPath)
 	localServer.AllowLongQueries(api.RoutesPath, api.ProfilePath)
 	localServer.AddAllocationRoutes(d)
 	for path, handler := range map[string]server.Handler{

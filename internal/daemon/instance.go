@@ -150,7 +150,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.node = node.New(node.Config{
-		Scanner: scanner, Boot: i.config.getBoot(),
+		Scanner: scanner, ReadNetwork: i.config.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
@@ -170,7 +170,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
-	i.commands = command.NewRunner(i.environment, i.node, i.getDriverState)
+	i.commands = command.NewRunner(i.environment, i.node, command.Driver{GetState: i.getDriverState, RunInBackground: i.runInBackground})
 	i.watchRoutes()
 	i.startHistory()
 	i.logRingChanges()

@@ -62,3 +62,11 @@ func runOperation[Result any](i *instance, start func(done func(Result, error)))
 	}
 	return result, convertStorageError(i.store.SyncPromise(barrier))
 }
+
+// runInBackground runs work on another goroutine, and then done on the event loop.
+func (i *instance) runInBackground(work, done func()) {
+	i.goroutines.Go(func() {
+		work()
+		i.loop.Post(done)
+	})
+}

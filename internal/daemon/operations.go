@@ -62,7 +62,7 @@ func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult,
 
 func (i *instance) leaveCluster(api.Empty) (api.Empty, error) {
 	return runOperation(i, func(done func(api.Empty, error)) {
-		i.node.Leave(func(err error) {
+		i.commands.LeaveCluster(func(err error) {
 			done(api.Empty{}, err)
 			i.handleLeaveResult(err)
 		})
@@ -72,7 +72,7 @@ func (i *instance) leaveCluster(api.Empty) (api.Empty, error) {
 // resumeLeave completes a leave that can no longer be undone, after a restart or a failure.
 func (i *instance) resumeLeave() {
 	if i.node.Membership.HasLeft() {
-		i.node.Leave(i.handleLeaveResult)
+		i.commands.LeaveCluster(i.handleLeaveResult)
 	}
 }
 

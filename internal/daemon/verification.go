@@ -89,18 +89,13 @@ func (i *instance) recordLastAlive() {
 
 // awaitVerification delays a query whose answer a stale state would falsify.
 func (i *instance) awaitVerification() error {
-	if !isClosed(i.verified) {
-		select {
-		case <-i.verified:
-		case <-i.stale:
-		case <-time.After(refill.RequestTimeout):
-			return api.NewError(api.NotReady, "the host has rebooted and is comparing its state with its peers; retry shortly")
-		}
-	}
-	if isClosed(i.stale) {
+	_, err := awaitLoop(i, queryTimeout, func(done func(api.Empty, error)) {
+		i.node.AwaitVerification(i.loop.Now()+refill.RequestTimeout, func(err error) { done(api.Empty{}, err) })
+	})
+	if i.node.IsStale() {
 		return errInstanceStopped
 	}
-	return nil
+	return convertRequestError(err)
 }
 
 func (i *instance) confirmState(api.Empty) (api.Empty, error) {

@@ -135,7 +135,7 @@ func TestHostWhoseAddressIsInTheBlockIsRefused(t *testing.T) {
 	inside.Flags["advertise"] = "10.32.0.9:" + strconv.Itoa(int(inside.Advertise.Port()))
 	require.NoError(t, inside.Start(f.newContext()))
 	_, err := inside.RunCommand(f.newContext(), "init")
-	require.ErrorContains(t, err, "is inside --cidr")
+	require.ErrorContains(t, err, `10.32.0.9, the address of host "a3"`)
 	inside.Flags["advertise"] = original
 	require.NoError(t, inside.Start(f.newContext()))
 	f.foundCluster()
@@ -143,8 +143,8 @@ func TestHostWhoseAddressIsInTheBlockIsRefused(t *testing.T) {
 	joiner := f.addHost("a4")
 	joiner.Flags["advertise"] = "10.32.0.9:6790"
 	require.NoError(t, joiner.Start(f.newContext()))
-	f.waitForOutput(joiner, "is inside --cidr", "status")
-	require.Equal(t, "waiting", f.getStatus(joiner).State)
+	f.waitForOutput(joiner, `10.32.0.9, the address of host "a4"`, "status")
+	require.Equal(t, "joining", f.getStatus(joiner).State)
 }
 
 func TestCloneOfRunningHostJoinsAsNewHost(t *testing.T) {

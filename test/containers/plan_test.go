@@ -99,10 +99,7 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "ip", "link", "set", "host2", "nomaster")
 		})
-		r.recordAction(trace.Command, a.address, func(record *history.Record) {
-			record.Arguments = []string{"block", "add", addedBlock}
-			require.Contains(t, a.failRinglet(record.Arguments...), `has confirmed it: "b"`)
-		})
+		r.runRinglet(a, "block", "add", addedBlock)
 		containers = append(containers, r.startContainer(a))
 		require.Equal(t, localapi.NoSpace, r.allocateAddress(b, "refused").Outcome)
 		r.recordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "ip", "link", "set", "host2", "master", "switch") })

@@ -10,9 +10,11 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/query"
 )
@@ -36,8 +38,17 @@ type Self struct {
 // Host is the rest of the local host.
 type Host struct {
 	DescribeSelf func() Self
-	// ScanNamespaces calls done with every address that a new scan has found, once Self.Kernel describes that scan.
-	ScanNamespaces func(done func(configured []netip.Addr))
+	// ReadKernel calls done after a new scan, which Self.Kernel then describes. change may be zero.
+	ReadKernel func(change block.Change, done func(KernelState))
+}
+
+// KernelState is the result of Host.ReadKernel.
+type KernelState struct {
+	// Configured holds every address that the scan has found.
+	Configured []netip.Addr
+	// Overlaps lists the host's other uses of the addresses that the change adds.
+	Overlaps  overlap.Findings
+	LacksIPv6 bool
 }
 
 // Auditor answers the polls of other hosts, and runs its own.

@@ -104,7 +104,7 @@ func newTestFleet(t testing.TB) *testFleet {
 		local.SetMode(allocator.Open)
 		local.Adopt(shares[index].Span)
 		host.Auditor = New(environment, host, state, local, Host{
-			DescribeSelf: func() Self { return host.self }, ScanNamespaces: func(done func([]netip.Addr)) { done(nil) },
+			DescribeSelf: func() Self { return host.self }, ReadKernel: func(_ block.Change, done func(KernelState)) { done(KernelState{}) },
 		})
 		host.holdAddress("container", shares[index].First+5)
 		fleet.hosts = append(fleet.hosts, host)
@@ -221,7 +221,7 @@ func TestUsageNamesUnreachedHosts(t *testing.T) {
 func FuzzReport(f *testing.F) {
 	fleet := newTestFleet(f)
 	request := &pollRequest{NeedsSets: true, NeedsHashes: true, Offsets: []block.Offset{5}}
-	f.Add(codec.Encode(fleet.hosts[0].buildReport(request, nil)))
+	f.Add(codec.Encode(fleet.hosts[0].buildReport(request, KernelState{})))
 	f.Add(codec.Encode(&report{Hashes: make([]uint32, segmentCount), Held: []byte{1, 2, 3}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var answer report

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/view"
 )
@@ -28,6 +29,8 @@ type Inspection struct {
 	// Unprotected lists addresses that an interface has, and that the host neither holds nor keeps gated as
 	// their owner. Only a claim can protect such an address, and it may arrive after the owner has allocated it.
 	Unprotected []netip.Addr
+	Overlaps    overlap.Findings
+	LacksIPv6   bool
 }
 
 // InspectHosts has each reachable host of survey scan its namespaces, and judge them under the
@@ -43,7 +46,13 @@ func (a *Auditor) InspectHosts(survey *Survey, change block.Change, done func([]
 		request: request, targets: targets, isBroadcast: true, needsCompleteScan: true,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
-			byNode[from] = Inspection{Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, Unprotected: answer.Unprotected}
+			if makesAddition := change != (block.Change{}); makesAddition && answer.MaxVersion < replica.Version3 {
+				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
+			}
+			byNode[from] = Inspection{
+				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,
+				Unprotected: answer.Unprotected, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6,
+			}
 		},
 		done: func(unanswered hostSet) {
 			for node, host := range unanswered {

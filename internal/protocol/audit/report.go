@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/query"
 )
@@ -62,6 +63,9 @@ type report struct {
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 	// Unprotected holds the first MaxSuspectCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
+	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon of replica.Version2.
+	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
+	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -99,17 +103,17 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 func (a *Auditor) sendReport(to hostid.Node, request *pollRequest) {
 	switch {
 	case !request.needsScan():
-		a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, nil))
+		a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, KernelState{}))
 	case !a.awaitsScan[request.ID] && len(a.awaitsScan) < maxDelayedReportCount:
 		a.awaitsScan[request.ID] = true
-		a.host.ScanNamespaces(func(configured []netip.Addr) {
+		a.host.ReadKernel(request.Change, func(kernel KernelState) {
 			delete(a.awaitsScan, request.ID)
-			a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, configured))
+			a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, kernel))
 		})
 	}
 }
 
-func (a *Auditor) buildReport(request *pollRequest, configured []netip.Addr) *report {
+func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report {
 	self := a.host.DescribeSelf()
 	answer := &report{
 		PollID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
@@ -119,7 +123,8 @@ func (a *Auditor) buildReport(request *pollRequest, configured []netip.Addr) *re
 		answer.Kernel = &self.Kernel
 	}
 	if request.NeedsUnprotected {
-		answer.Unprotected = a.listUnprotected(request.Change, configured)
+		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
+		answer.Overlaps, answer.LacksIPv6 = kernel.Overlaps, kernel.LacksIPv6
 	}
 	space := a.local.CopySpace()
 	space.Held.AndNot(&space.Gated.Bitmap)
@@ -155,7 +160,7 @@ func (a *Auditor) hashSegments() []uint32 {
 
 // decodeFields checks the report against its request, and decodes its bitmaps.
 func (r *report) decodeFields(request *pollRequest, blockSize uint32) error {
-	if request.NeedsHashes && len(r.Hashes) != segmentCount || len(r.Holdings) > len(request.Offsets)+request.HeldSpan.Count() {
+	if (request.NeedsHashes && len(r.Hashes) != segmentCount) || len(r.Holdings) > len(request.Offsets)+request.HeldSpan.Count() {
 		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its poll", len(r.Hashes), len(r.Holdings))
 	}
 	if !request.NeedsSets {

@@ -27,6 +27,7 @@ func (f *Founder) handleInitPoll(from hostid.Node, message *initPoll) error {
 		// A host that is no seed saves its promise too, for HasVoted.
 		f.vote.Prepare(message.Ballot)
 		f.saveInitVote()
+		reply.Overlaps = f.config.FindOverlaps()
 		if isAcceptor {
 			reply.Vote = &f.vote
 		}

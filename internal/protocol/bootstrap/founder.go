@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
@@ -28,6 +29,8 @@ type Config struct {
 	ListenDuration time.Duration
 	// CheckFounding returns the reason why this host must neither propose nor vote, or nil.
 	CheckFounding func() error
+	// FindOverlaps returns this host's other uses of the block.
+	FindOverlaps func() overlap.Findings
 	// HandleFounded is called after this host has decided and stored the first state.
 	HandleFounded func()
 }

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
@@ -31,6 +32,8 @@ const (
 type InitOptions struct {
 	// NeedsImport restricts the new cluster to claims until the import is finished.
 	NeedsImport bool
+	// Tolerated is the highest kind of overlap that a founder may report.
+	Tolerated overlap.Kind
 }
 
 // InitResult is the outcome of Init.
@@ -165,6 +168,10 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 	case message.Vote != nil && !run.proposer.RecordPromise(from, *message.Vote):
 		f.recordInitBallot(message.Vote.Promised)
 	default:
+		if err := message.Overlaps.CheckTolerated(message.Peer.Name, run.calls[0].options.Tolerated); err != nil {
+			f.finishInit(err)
+			break
+		}
 		run.founders[from] = message.Peer
 		if run.proposer.IsPrepared() {
 			f.task.Reschedule(min(founderTimeout+founderTimeoutPerHost*time.Duration(len(run.founders)), initReplyTimeout))

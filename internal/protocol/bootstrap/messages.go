@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/paxos"
 )
 
@@ -25,6 +26,8 @@ type initAnswer struct {
 	OtherBlock string `cbor:"4,keyasint,omitempty"`
 	// Refusal is why a seed does not vote.
 	Refusal string `cbor:"5,keyasint,omitempty"`
+	// Overlaps lists the host's other uses of the block.
+	Overlaps overlap.Findings `cbor:"6,keyasint,omitempty"`
 }
 
 func (a *initAnswer) validate(from hostid.Node) error {

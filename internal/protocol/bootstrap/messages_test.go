@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator/clock"
@@ -45,7 +46,7 @@ func newMockHost(t testing.TB) *mockHost {
 		Loop: clock.NewLoop(&clock.Scheduler{}, 1, func() {}), Random: rand.New(rand.NewPCG(1, 1)), Log: env.NewLog(h),
 		Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
 	}
-	h.founder = New(Config{CheckFounding: func() error { return nil }}, environment, h, replica.New(addresses, environment.Log))
+	h.founder = New(Config{CheckFounding: func() error { return nil }, FindOverlaps: func() overlap.Findings { return nil }}, environment, h, replica.New(addresses, environment.Log))
 	h.founder.Start(messaging.Peer{Node: 1, Site: "a"})
 	return h
 }

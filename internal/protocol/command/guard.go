@@ -1,10 +1,12 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
 )
 
@@ -44,4 +46,29 @@ func listUnchecked(survey *audit.Survey, inspections []audit.Inspection) (unchec
 		}
 	}
 	return unchecked
+}
+
+// checkOverlaps reports a finding that no flag overrides before one that a flag does.
+func (r *Runner) checkOverlaps(inspections []audit.Inspection, tolerated overlap.Kind) error {
+	for _, limit := range []overlap.Kind{max(tolerated, overlap.Route), tolerated} {
+		for _, inspection := range inspections {
+			if err := inspection.Overlaps.CheckTolerated(inspection.Host.String(), limit); err != nil {
+				return r.convertOverlapError(err)
+			}
+		}
+	}
+	return nil
+}
+
+// convertOverlapError gives an *overlap.Error its cause, and returns any other err unchanged.
+func (r *Runner) convertOverlapError(err error) error {
+	refusal, isOverlap := errors.AsType[*overlap.Error](err)
+	if !isOverlap {
+		return err
+	}
+	cause := api.CauseOverlap
+	if refusal.HasOnlyRoutes() {
+		cause = api.CauseRouteOverlap
+	}
+	return r.refuseCommand(cause, "nothing was changed, because %v; choose other addresses, or exclude those", err)
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"ringlet/internal/api"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/bootstrap"
 )
 
@@ -13,6 +14,7 @@ type InitRequest struct {
 }
 
 // InitCluster founds a cluster, unless the host has one. It refuses if any seed does not answer.
+// Another silent host is no founder, and runs the overlap check when it joins.
 func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult, error)) {
 	// The same configuration on the next host would found another cluster.
 	if request.LacksSeeds && !request.IsStandalone && r.node.Replica.Genesis() == nil {
@@ -20,5 +22,12 @@ func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult
 			"beside any other on %s; set `join` and restart the daemon", r.node.Replica.Block().Prefix))
 		return
 	}
-	r.node.Founder.Init(bootstrap.InitOptions{NeedsImport: request.NeedsImport}, done)
+	options := bootstrap.InitOptions{NeedsImport: request.NeedsImport}
+	if request.NeedsImport {
+		// The allocator that the import replaces has bridges and routes in the block.
+		options.Tolerated = overlap.InterfaceNetwork
+	} else if request.AllowsRouted {
+		options.Tolerated = overlap.Route
+	}
+	r.node.Founder.Init(options, func(result bootstrap.InitResult, err error) { done(result, r.convertOverlapError(err)) })
 }

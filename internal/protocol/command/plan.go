@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/view"
 )
@@ -16,6 +17,20 @@ import (
 // PlanRequest is the parameter of ChangePlan.
 type PlanRequest struct {
 	Change block.Change
+	// AllowsRouted accepts addresses to which a host has a route.
+	AllowsRouted bool
+}
+
+func (r PlanRequest) getToleratedOverlap() overlap.Kind {
+	switch addsPrefix := r.Change.AddedBlock != nil || r.Change.IPv6Prefix.IsValid(); {
+	case !addsPrefix:
+		// The routes and the addresses inside a block may be the cluster's own.
+		return overlap.InterfaceAddress
+	case r.AllowsRouted:
+		return overlap.Route
+	default:
+		return 0
+	}
 }
 
 // planChange is one call of ChangePlan.
@@ -67,9 +82,18 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
 		return !wasUsable
 	}
 	c.Auditor.InspectHosts(survey, c.Change, func(inspections []audit.Inspection) {
-		if err := c.checkInterfaces(inspections, isAffected); err != nil {
+		err := c.checkInterfaces(inspections, isAffected)
+		if err == nil {
+			err = c.checkOverlaps(inspections, c.getToleratedOverlap())
+		}
+		if err != nil {
 			c.finishChange(err)
 			return
+		}
+		for _, inspection := range inspections {
+			if inspection.LacksIPv6 && c.Change.IPv6Prefix.IsValid() {
+				c.result.WithoutIPv6 = append(c.result.WithoutIPv6, inspection.Host)
+			}
 		}
 		c.result.Unchecked = listUnchecked(survey, inspections)
 		c.requestChange()

@@ -7,11 +7,12 @@ package command
 
 import (
 	"fmt"
-	"net/netip"
 	"strings"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/node"
 )
@@ -28,25 +29,32 @@ type DriverState struct {
 	Kernel       api.KernelReport
 }
 
+// Driver is the daemon or the simulator.
+type Driver struct {
+	GetState func() DriverState
+	// RunInBackground runs work, which may block, and then done on the event loop.
+	RunInBackground func(work, done func())
+}
+
 // Runner runs the commands of one host. Each calls its done function once.
 type Runner struct {
 	// Auditor serves the commands that change nothing.
 	Auditor *audit.Auditor
 
-	environment    *env.Environment
-	node           *node.Node
-	getDriverState func() DriverState
+	environment *env.Environment
+	node        *node.Node
+	driver      Driver
 }
 
 // NewRunner must precede the start of host.
-func NewRunner(environment *env.Environment, host *node.Node, getDriverState func() DriverState) *Runner {
-	r := &Runner{environment: environment, node: host, getDriverState: getDriverState}
-	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ScanNamespaces: r.scanNamespaces})
+func NewRunner(environment *env.Environment, host *node.Node, driver Driver) *Runner {
+	r := &Runner{environment: environment, node: host, driver: driver}
+	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ReadKernel: r.readKernel})
 	return r
 }
 
 func (r *Runner) describeSelf() audit.Self {
-	peer, state := r.node.Peer(), r.getDriverState()
+	peer, state := r.node.Peer(), r.driver.GetState()
 	self := audit.Self{
 		Node: peer.Node, Host: api.Host{Name: peer.Name, Site: peer.Site}, HasImported: state.HasImported, Kernel: state.Kernel,
 		HasConflicts: state.HasConflicts || len(r.node.Ownership.ListConflicts()) > 0 || r.node.Overlay.ExplainForeignCluster() != "",
@@ -57,8 +65,22 @@ func (r *Runner) describeSelf() audit.Self {
 	return self
 }
 
-func (r *Runner) scanNamespaces(done func([]netip.Addr)) {
-	r.node.Allocator.AwaitScan(func() { done(r.node.Gate.LatestScan().Addresses) })
+func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
+	var state audit.KernelState
+	plan := r.node.Replica.Plan()
+	r.driver.RunInBackground(func() {
+		// After an error, as for a zero change, next is plan.
+		if next, _ := plan.Apply(change); next != plan {
+			addition := overlap.ComputeAddition(plan, next)
+			network := r.node.ReadNetwork(addition.OverlapsRoute)
+			state.Overlaps, state.LacksIPv6 = addition.FindOverlaps(network), network.LacksIPv6
+		}
+	}, func() {
+		r.node.Allocator.AwaitScan(func() {
+			state.Configured = r.node.Gate.LatestScan().Addresses
+			done(state)
+		})
+	})
 }
 
 // refuseCommand counts the refusal of a guard, and returns its error.

@@ -19,6 +19,12 @@ func (m *Membership) EligibleEpoch() uint32 { return m.identity.getEligibleEpoch
 // IsEligible reports whether Self is eligible under the replica's newest epoch of its domain.
 func (m *Membership) IsEligible() bool { return m.identity.isEligible() }
 
+// SetJoinCondition postpones the first admission while mayJoin is false. It must precede Start.
+func (m *Membership) SetJoinCondition(mayJoin func() bool) { m.identity.mayJoin = mayJoin }
+
+// RetryAdmission evaluates the condition of SetJoinCondition again.
+func (m *Membership) RetryAdmission() { m.admission.scheduleAdmission() }
+
 // HasLeft reports whether Leave has passed the point after which it cannot be undone.
 func (m *Membership) HasLeft() bool { return m.identity.hasLeft() }
 

@@ -52,8 +52,10 @@ type identityKeeper struct {
 	// isSynchronized means that, since the process started, the replica has
 	// included that of a peer in the cluster.
 	isSynchronized bool
-	isLeaving      bool
-	observers      []func()
+	// mayJoin, if not nil, is the condition of the first admission.
+	mayJoin   func() bool
+	isLeaving bool
+	observers []func()
 }
 
 func (k *identityKeeper) getAdmittedID() hostid.ID {
@@ -182,7 +184,7 @@ func (k *identityKeeper) needsAdmission() bool {
 	switch k.Phase {
 	case phaseNone:
 		// With an incomplete replica, a founder could mistake itself for a joiner.
-		return k.isSynchronized
+		return k.isSynchronized && (k.mayJoin == nil || k.mayJoin())
 	case phaseAdmitted:
 		return !k.isEligible()
 	default:

@@ -37,15 +37,3 @@ func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 		},
 	})
 }
-
-// Leave grants the host's space to its peers and ends its identity. It calls
-// done once. After an error, a host that has not yet marked itself left serves again.
-func (n *Node) Leave(done func(error)) {
-	n.Allocator.AwaitScan(func() {
-		if err := n.Gate.LatestScan().Err; err != nil {
-			done(fmt.Errorf("a container may still have an address, because the namespace scan is incomplete: %w", err))
-		} else {
-			n.leaveIfEmpty(done)
-		}
-	})
-}

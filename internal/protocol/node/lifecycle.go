@@ -37,8 +37,8 @@ var ErrHasAllocations = errors.New("the host still has allocations, or addresses
 
 type lifecycle struct {
 	isLeaving, isStale bool
-	// deferred holds the requests that wait for the host to become ready.
-	deferred []*deferredRequest
+	waiters            []*stateWaiter
+	joinCheck          joinCheck
 }
 
 func (n *Node) startLifecycle() {
@@ -92,6 +92,9 @@ func (n *Node) ExplainState() string {
 	case Leaving:
 		return "the host is leaving the cluster; start the container on another host"
 	case Waiting, Joining:
+		if n.joinCheck.refusal != nil {
+			return n.explainJoinRefusal()
+		}
 		explanation := n.Membership.ExplainNotReady()
 		// A host that must not found a cluster does not suggest init.
 		if refusal := n.Overlay.CheckFounding(); refusal != nil && n.State() == Waiting {
@@ -122,17 +125,16 @@ func (n *Node) applyState() {
 		n.Allocator.SetMode(allocator.Closed)
 	}
 	n.publishState(state)
-	if len(n.deferred) > 0 && !isTransient(state) {
-		n.environment.Post(n.retryDeferred)
-	}
+	n.resumeWaiters(state)
 	if state == Stale && !n.isStale {
 		n.isStale = true
 		n.config.HandleStale(n.StaleReason())
 	}
 }
 
-// leaveIfEmpty is the part of Leave that follows the scan.
-func (n *Node) leaveIfEmpty(done func(error)) {
+// Leave grants the host's space to its peers and ends its identity. It must follow a complete scan,
+// and calls done once. After an error, a host that has not yet marked itself left serves again.
+func (n *Node) Leave(done func(error)) {
 	if n.isLeaving {
 		done(errors.New("another leave is in progress"))
 		return

@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/claims"
@@ -44,7 +45,9 @@ type Config struct {
 	ReuseDelay time.Duration
 	// Scanner reads the host's network namespaces. It may be nil.
 	Scanner gate.Scanner
-	Boot    allocator.Boot
+	// ReadNetwork may be nil.
+	ReadNetwork overlap.Reader
+	Boot        allocator.Boot
 	// ClusterID, if not zero, is the only cluster that the host joins. It then never founds one.
 	ClusterID replica.ClusterID
 	// InitListenDuration replaces bootstrap.DefaultListenDuration if it is not zero.
@@ -108,9 +111,11 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership.GetRecoveryPort())
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
-		CheckFounding: n.Overlay.CheckFounding, HandleFounded: n.handleFounded,
+		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,
 	}, environment, n.Network, n.Replica)
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
+	n.joinCheck.expiry = env.NewTask(environment, n.retryJoin)
+	n.Membership.SetJoinCondition(n.mayJoin)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}

@@ -2,12 +2,9 @@ package node
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -17,11 +14,6 @@ const (
 	// deferralTimeout is how long a request waits for that.
 	deferralTimeout = 1200 * time.Millisecond
 )
-
-type deferredRequest struct {
-	refill.Request
-	timer env.Timer
-}
 
 // isTransient reports whether state normally ends within a request's deadline.
 func isTransient(state State) bool { return state == Waiting || state == Joining || state == Verifying }
@@ -40,27 +32,15 @@ func (n *Node) Enqueue(request refill.Request) {
 		n.Claims.Enqueue(request)
 	case state == Serving:
 		n.Refill.Enqueue(request)
-	case isTransient(state) && len(n.deferred) < maxDeferredCount:
-		deferred := &deferredRequest{Request: request}
-		deferred.timer = n.environment.AfterFunc(min(deferralTimeout, request.Deadline-n.environment.Now()), func() {
-			n.deferred = slices.DeleteFunc(n.deferred, func(other *deferredRequest) bool { return other == deferred })
-			n.refuseRequest(request)
+	case isTransient(state) && len(n.waiters) < maxDeferredCount:
+		n.waitForState(isTransient, min(n.environment.Now()+deferralTimeout, request.Deadline), func(err error) {
+			if err != nil {
+				request.Done(allocator.Allocation{}, err)
+			} else {
+				n.Enqueue(request)
+			}
 		})
-		n.deferred = append(n.deferred, deferred)
 	default:
-		n.refuseRequest(request)
+		request.Done(allocator.Allocation{}, n.newNotReadyError())
 	}
-}
-
-func (n *Node) retryDeferred() {
-	requests := n.deferred
-	n.deferred = nil
-	for _, deferred := range requests {
-		deferred.timer.Stop()
-		n.Enqueue(deferred.Request)
-	}
-}
-
-func (n *Node) refuseRequest(request refill.Request) {
-	request.Done(allocator.Allocation{}, fmt.Errorf("%w: %s", allocator.ErrNotReady, n.ExplainState()))
 }

@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -32,7 +31,7 @@ func (g *clusterGuard) CheckFounding() error {
 		return fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
 			g.contactCluster, g.contact.endpoint, g.self.Name)
 	}
-	return g.checkJoinerAddress(g.self.Name, g.self.Endpoint)
+	return nil
 }
 
 // ExplainForeignCluster describes another cluster with an overlapping block, or a conflicting
@@ -42,27 +41,6 @@ func (g *clusterGuard) ExplainForeignCluster() string {
 		return ""
 	}
 	return g.foreignMessage
-}
-
-// checkJoiners refuses a link on which either host would join with an address that containers can get.
-func (g *clusterGuard) checkJoiners(remote *hello) error {
-	if err := g.checkJoinerAddress(g.self.Name, g.self.Endpoint); err != nil && g.getCluster() == 0 {
-		return err
-	}
-	if remote.Cluster == 0 {
-		return g.checkJoinerAddress(remote.Peer.Name, remote.Peer.Endpoint)
-	}
-	return nil
-}
-
-func (g *clusterGuard) checkJoinerAddress(name, endpoint string) error {
-	addresses := g.state.Plan()
-	parsed, err := netip.ParseAddrPort(endpoint)
-	if offset, isInside := addresses.ToOffset(parsed.Addr()); err == nil && isInside && !addresses.IsReserved(offset) {
-		return fmt.Errorf("the address %s of host %q is inside --cidr %s, so a container could get it; choose another block, or --exclude or `ringlet reserve` the hosts' network",
-			parsed.Addr(), name, addresses.FormatPrefixes())
-	}
-	return nil
 }
 
 // recordForeignCluster runs for every hello, also one that is refused.

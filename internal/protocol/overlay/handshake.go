@@ -146,7 +146,7 @@ func (h *handshaker) checkCompatibility(remote *hello) error {
 		return fmt.Errorf("host %q is configured with [%.200s], but host %q with [%.200s]; correct --cidr, --gateway and --exclude",
 			h.self.Name, h.state.Block(), remote.Peer.Name, remote.Block)
 	}
-	return cmp.Or(h.clusters.checkJoiners(remote), h.checkCluster(remote.Peer.Name, remote.Cluster))
+	return h.checkCluster(remote.Peer.Name, remote.Cluster)
 }
 
 // checkCapacity limits inbound gossip links. A full host redirects a link of

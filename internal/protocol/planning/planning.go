@@ -6,7 +6,6 @@ package planning
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 )
 
@@ -148,17 +148,13 @@ func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	return next, nil
 }
 
-// checkEndpoints refuses a plan that would newly give a container a member's own address.
+// checkEndpoints is the overlap check for what is known of every member, also of one that does not answer.
 func (p *Planner) checkEndpoints(next *block.Plan) error {
-	isUsable := func(plan *block.Plan, address netip.Addr) bool {
-		_, isUsable := plan.ToUsableOffset(address)
-		return isUsable
-	}
+	addition := overlap.ComputeAddition(p.state.Plan(), next)
 	for _, newest := range p.state.Epochs() {
 		for _, member := range newest.Members {
-			endpoint, _ := netip.ParseAddrPort(member.Endpoint) // A host name is inside no block.
-			if isUsable(next, endpoint.Addr()) && !isUsable(p.state.Plan(), endpoint.Addr()) {
-				return fmt.Errorf("a container could then get %s, the address of host %q; choose another CIDR, or pass --exclude for the hosts' addresses", endpoint.Addr(), member.Name)
+			if err := addition.FindOverlaps(overlap.Network{Endpoint: member.Endpoint}).CheckTolerated(member.Name, 0); err != nil {
+				return api.NewRefusal(api.InvalidRequest, api.CauseOverlap, "%v; choose other addresses, or exclude those", err)
 			}
 		}
 	}

@@ -2,11 +2,13 @@ package simulator
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
@@ -130,7 +132,7 @@ func (h *Host) Start() {
 		Counters: h.Counters,
 	}
 	h.Node = node.New(h.completeConfig(), environment, h.transport)
-	h.Commands = command.NewRunner(environment, h.Node, h.getDriverState)
+	h.Commands = command.NewRunner(environment, h.Node, command.Driver{GetState: h.getDriverState, RunInBackground: h.runInBackground})
 	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})
 	h.transport.Handler = h.Node.Overlay
 	h.Node.Replica.Subscribe(h.observeChange)
@@ -156,6 +158,7 @@ func (h *Host) Start() {
 func (h *Host) completeConfig() node.Config {
 	config := h.Config
 	config.Scanner = h.scanKernel
+	config.ReadNetwork = func(func(netip.Prefix) bool) overlap.Network { return h.Kernel.Network }
 	if config.Seeds == nil {
 		config.Seeds = h.cluster.Seeds
 	}

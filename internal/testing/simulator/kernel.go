@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/gate"
 )
 
@@ -18,6 +19,8 @@ type Kernel struct {
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and find nothing.
 	FailsScans bool
+	// Network is the configuration of the host's own namespace.
+	Network overlap.Network
 }
 
 // scanKernel implements gate.Scanner.

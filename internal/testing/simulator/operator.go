@@ -29,6 +29,11 @@ func (h *Host) getDriverState() (state command.DriverState) {
 	return state
 }
 
+func (h *Host) runInBackground(work, done func()) {
+	work()
+	h.loop.Post(done)
+}
+
 // CheckFleet runs `ringlet check`.
 func (h *Host) CheckFleet() *Call[api.CheckResult] {
 	return startCall(h, "check", func(call *Call[api.CheckResult]) { h.Commands.Auditor.Check(call.sendReply) })
@@ -51,7 +56,7 @@ func (h *Host) Init() *Call[bootstrap.InitResult] {
 // Leave runs `ringlet leave`. After a success the machine is destroyed.
 func (h *Host) Leave() *Call[struct{}] {
 	return startCall(h, "leave", func(call *Call[struct{}]) {
-		h.Node.Leave(func(err error) {
+		h.Commands.LeaveCluster(func(err error) {
 			call.sendDurableReply(struct{}{}, err)
 			h.Disk.Sync(h.log.Barrier(), func(syncErr error) {
 				if err == nil && syncErr == nil {

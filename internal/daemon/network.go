@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"net/netip"
+
+	"ringlet/internal/core/overlap"
+	"ringlet/internal/platform/hostnetwork"
+)
+
+// newNetworkReader reads the kernel only if the daemon also scans its namespaces.
+func (c *Config) newNetworkReader(readsKernel bool) overlap.Reader {
+	return func(isRelevant func(netip.Prefix) bool) (network overlap.Network) {
+		if readsKernel {
+			network = hostnetwork.ReadNetwork(isRelevant)
+		}
+		network.ServiceCIDRs = c.ServiceCIDRs
+		return network
+	}
+}

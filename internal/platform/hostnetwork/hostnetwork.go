@@ -1,0 +1,77 @@
+// Package hostnetwork reads the interfaces and routes of the daemon's network namespace for package overlap.
+package hostnetwork
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/core/overlap"
+	"ringlet/internal/platform/routetable"
+)
+
+// maxDumpCount limits the repeats of a dump that a concurrent change has interrupted.
+const maxDumpCount = 3
+
+// ReadNetwork is an overlap.Reader.
+func ReadNetwork(isRelevant func(route netip.Prefix) bool) (network overlap.Network) {
+	setting, err := os.ReadFile("/proc/sys/net/ipv6/conf/default/disable_ipv6")
+	network.LacksIPv6 = err != nil || !bytes.HasPrefix(setting, []byte("0"))
+	network.Err = repeatDump(func() error { return addInterfaces(&network) })
+	if network.Err == nil && isRelevant != nil {
+		network.Err = repeatDump(func() error { return addRoutes(&network, isRelevant) })
+	}
+	return network
+}
+
+// repeatDump accepts the union of several interrupted dumps, since a host that keeps
+// starting containers may never give an uninterrupted one.
+func repeatDump(dump func() error) error {
+	for range maxDumpCount {
+		if err := dump(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			return err
+		}
+	}
+	return nil
+}
+
+func addInterfaces(network *overlap.Network) error {
+	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	for _, address := range addresses {
+		prefix, isValid := netipx.FromStdIPNet(address.IPNet)
+		if !isValid || !prefix.Addr().IsGlobalUnicast() {
+			continue
+		}
+		configured := overlap.Interface{Name: address.Label, Address: prefix}
+		// Only an IPv4 address has a label.
+		if configured.Name == "" {
+			if link, err := netlink.LinkByIndex(address.LinkIndex); err == nil {
+				configured.Name = link.Attrs().Name
+			}
+		}
+		if !slices.Contains(network.Interfaces, configured) {
+			network.Interfaces = append(network.Interfaces, configured)
+		}
+	}
+	return err
+}
+
+// addRoutes reads every routing table.
+func addRoutes(network *overlap.Network, isRelevant func(netip.Prefix) bool) error {
+	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC, Type: unix.RTN_UNICAST}
+	return netlink.RouteListFilteredIter(netlink.FAMILY_ALL, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_TYPE, func(route netlink.Route) bool {
+		if route.Dst == nil || route.Protocol == routetable.Protocol {
+			return true
+		}
+		if prefix, isValid := netipx.FromStdIPNet(route.Dst); isValid && isRelevant(prefix) {
+			network.Routes = append(network.Routes, prefix)
+		}
+		return true
+	})
+}

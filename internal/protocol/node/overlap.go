@@ -1,0 +1,58 @@
+package node
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/overlap"
+)
+
+// joinCheckInterval is how long the result of a joiner's overlap check stays valid.
+const joinCheckInterval = 2 * time.Second
+
+// joinCheck keeps a host from joining while it has another use for addresses that containers can get.
+type joinCheck struct {
+	refusal error
+	expiry  *env.Task
+}
+
+// ReadNetwork is an overlap.Reader that also sets the endpoint. It is safe for concurrent use.
+func (n *Node) ReadNetwork(isRelevant func(netip.Prefix) bool) (network overlap.Network) {
+	if n.config.ReadNetwork != nil {
+		network = n.config.ReadNetwork(isRelevant)
+	}
+	network.Endpoint = n.config.Endpoint
+	return network
+}
+
+// findFoundingOverlaps blocks the event loop, on which a host without a cluster serves no request.
+func (n *Node) findFoundingOverlaps() overlap.Findings {
+	addition := overlap.ComputeAddition(nil, n.Replica.Plan())
+	return addition.FindOverlaps(n.ReadNetwork(addition.OverlapsRoute))
+}
+
+// mayJoin tolerates the routes and the addresses that may be the cluster's own.
+func (n *Node) mayJoin() bool {
+	if !n.joinCheck.expiry.IsScheduled() {
+		tolerated := overlap.InterfaceAddress
+		if genesis := n.Replica.Genesis(); genesis != nil && genesis.NeedsImport {
+			tolerated = overlap.InterfaceNetwork
+		}
+		n.joinCheck.refusal = overlap.ComputeAddition(nil, n.Replica.Plan()).FindOverlaps(n.ReadNetwork(nil)).CheckTolerated(n.config.Name, tolerated)
+		n.joinCheck.expiry.Reschedule(joinCheckInterval)
+	}
+	return n.joinCheck.refusal == nil
+}
+
+func (n *Node) retryJoin() {
+	if n.joinCheck.refusal != nil {
+		n.joinCheck.refusal = nil
+		n.Membership.RetryAdmission()
+	}
+}
+
+func (n *Node) explainJoinRefusal() string {
+	return fmt.Sprintf("the host does not join, because %v; change the host's network, or run `ringlet reserve CIDR` for it on a member", n.joinCheck.refusal)
+}
