@@ -31,6 +31,7 @@ const (
 	ConfirmStatePath   = "/v1/confirm-state"
 	LeavePath          = "/v1/leave"
 	ReclaimPath        = "/v1/reclaim"
+	RecoverPollPath    = "/v1/recover/poll"
 	RecoverPath        = "/v1/recover"
 	LookupPath         = "/v1/lookup"
 	CheckPath          = "/v1/check"

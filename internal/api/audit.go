@@ -50,6 +50,10 @@ type CheckResult struct {
 	Scanning []Host `json:"scanning_hosts"`
 	// SitesWithoutQuorum lists the sites of which too few voters answered.
 	SitesWithoutQuorum []string `json:"sites_without_quorum"`
+	// IsPlanBlocked means that one of those sites decides the address plan.
+	IsPlanBlocked bool `json:"plan_blocked"`
+	// HasUnfinishedRecovery means that a site is closed, and that its space has not returned yet.
+	HasUnfinishedRecovery bool `json:"unfinished_recovery"`
 }
 
 // Duplicate is an address with more than one holder.

@@ -17,6 +17,7 @@ const (
 	CauseRouteOverlap         Cause = "route_overlap"
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
 	CauseImportIncomplete     Cause = "import_incomplete"
+	CauseRecoveryVersion      Cause = "recovery_version"
 	CauseVersionTooLow        Cause = "version_too_low"
 	CauseUpgradeUnconfirmed   Cause = "upgrade_unconfirmed"
 )

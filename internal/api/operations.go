@@ -49,22 +49,6 @@ type UncheckedHost struct {
 	Reason string `json:"reason"`
 }
 
-// RecoverRequest is the body of RecoverPath.
-type RecoverRequest struct {
-	// Destroyed lists every unfenced host of the fleet that is gone for good.
-	Destroyed []string `json:"destroyed"`
-	// HasNoUnknownDaemons confirms that no daemon unknown to the fleet is running.
-	HasNoUnknownDaemons bool `json:"no_unknown_daemons"`
-}
-
-// RecoverResult is the reply of RecoverPath.
-type RecoverResult struct {
-	// Sites lists the sites that received new voters.
-	Sites []string `json:"sites"`
-	// Absent lists the hosts that did not answer. The space of the destroyed hosts waits for them.
-	Absent []Host `json:"absent_hosts"`
-}
-
 // ImportFinishRequest is the body of ImportFinishPath.
 type ImportFinishRequest struct {
 	// IsForced skips the check that every host has imported.

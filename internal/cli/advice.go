@@ -15,7 +15,8 @@ var adviceByCause = map[api.Cause]string{
 	api.CausePlanUnconfirmed:      "`ringlet check` names the hosts that do not answer, and the next step.",
 	api.CauseImportIncomplete: "Run `ringlet import PATH` there, or `ringlet import --empty` on a host without containers. " +
 		"`ringlet import --finish --force` skips this check, and lets their containers' addresses be handed out again.",
-	api.CauseVersionTooLow: "Once every host is upgraded, run `ringlet cluster-version raise`.",
+	api.CauseRecoveryVersion: "Upgrade every remaining host, then run `ringlet cluster-version raise --force`.",
+	api.CauseVersionTooLow:   "Once every host is upgraded, run `ringlet cluster-version raise`.",
 	api.CauseUpgradeUnconfirmed: "`ringlet cluster-version raise --force` skips this check. " +
 		"A host with an older daemon then loses its links, and serves only from its own space until it is upgraded.",
 }

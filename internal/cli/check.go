@@ -98,8 +98,15 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	printHost := func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) }
 	printSection(text, "Hosts whose ring persistently differs from this host's: run `ringlet status` on each", result.Disagreeing, printHost)
 	printSection(text, "Hosts with conflict alarms: run `ringlet status` on each", result.Alarmed, printHost)
-	printSection(text, "Sites without a quorum: bring back their voters, or run `ringlet recover` if most are gone for good", result.SitesWithoutQuorum,
+	printSection(text, "Sites without a quorum: bring back their voters, or run `ringlet recover --inventory-command PROGRAM` if most are gone for good", result.SitesWithoutQuorum,
 		func(site string) { text.printRow("", "site "+site) })
+	if result.IsPlanBlocked {
+		text.printLinef("  One of them decides the address plan, which cannot change until then.")
+	}
+	if result.HasUnfinishedRecovery {
+		text.printRow()
+		text.printLinef("A lost site is closed, and its space is locked: run `ringlet recover --inventory-command PROGRAM` until it succeeds.")
+	}
 	printSection(text, "Hosts that are reachable, but not checked because their namespace scan did not end: run `ringlet status` on each", result.Scanning, printHost)
 	silent := slices.DeleteFunc(slices.Clone(result.Unreached), func(host api.Host) bool { return slices.Contains(result.Scanning, host) })
 	printSection(text, "Hosts that did not answer, and are not checked", silent, printHost)

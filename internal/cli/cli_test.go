@@ -66,7 +66,7 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	failure := decodeOutput[api.Error](t, runOnHost(t, hosts[0], 1, "allocate", "web/2", "--address", address, "--json"))
 	require.Equal(t, api.AddressInUse, failure.Code)
 	require.Contains(t, runOnHost(t, hosts[0], 1, "reclaim", "a-2", "--destroyed"), "no evidence was recorded")
-	require.Contains(t, runOnHost(t, hosts[0], 1, "recover"), "--no-unknown-daemons")
+	require.Contains(t, runOnHost(t, hosts[0], 1, "recover"), "--inventory-command is required")
 	require.Contains(t, runOnHost(t, hosts[0], 1, "reset", "--data-dir", hosts[0].Config.Storage.DataDirectory), "in use by another ringlet process")
 	require.Contains(t, runOnHost(t, hosts[1], 1, "leave"), "still has allocations")
 
@@ -172,7 +172,7 @@ func TestInvalidInvocationsNameTheCause(t *testing.T) {
 	for command, expected := range map[string]string{
 		"status": "start `ringlet daemon`", "allocate": "usage: ringlet allocate ID", "allocate a --address 10.32": "not an IP address",
 		"lookup web-1": "not an IP address", "status --verbose": "ringlet status --help", "key rotate": "unknown command",
-		"recover --destroyed c-1 c-2": "with commas", "init": "cannot reach the daemon",
+		"recover list-machines": "usage: ringlet recover --inventory-command PROGRAM", "init": "cannot reach the daemon",
 		"import": "--empty", "import --force": "only to --finish", "reset --data-dir " + directory + "/missing": "--data-dir",
 		daemon: "missing.key", daemon + "--cidr=": "--cidr is required", daemon + "--cidr 10.32.0.1/12": "host bits",
 		daemon + "--join a-001": "HOST:PORT", daemon + "--advertise 0.0.0.0:1": "--advertise", daemon + "--exclude 10.99.0.1": "not inside",

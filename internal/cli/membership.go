@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -55,38 +54,4 @@ func printHostReport(text *printer, indent string, report api.HostReport) {
 	text.printLinef("%s%s (site %s, identity %s): %s, owns %s",
 		indent, report.String(), report.Site, report.ID, report.State, formatQuantity(report.OwnedCount, "address"))
 	text.printLinef("%s  %s", indent, report.Explanation)
-}
-
-func (app *application) newRecoverCommand() *cobra.Command {
-	var request api.RecoverRequest
-	command := &cobra.Command{
-		Use: "recover", Short: "Give new voters to a site that has lost a majority of them for good",
-		Long: "Give new voters to every site that has lost a majority of them for good.\n\n" +
-			"More than half of the hosts that are not listed in --destroyed must answer.\nThe space of the destroyed hosts returns once the others have answered too, at any later time.",
-		Example: "  ringlet recover --no-unknown-daemons --destroyed c-001,c-002",
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 {
-				return fmt.Errorf("unexpected argument %q; list the hosts with commas, as --destroyed HOST,HOST", arguments[0])
-			}
-			for index, host := range request.Destroyed {
-				request.Destroyed[index] = strings.TrimSpace(host)
-			}
-			_, err := postAndPrint(command.Context(), app, api.RecoverPath, request, func(text *printer, result api.RecoverResult) {
-				if len(result.Sites) == 0 {
-					text.printLinef("No site needed new voters.")
-				}
-				for _, site := range result.Sites {
-					text.printLinef("Site %s has new voters.", site)
-				}
-				if len(result.Sites) > 0 {
-					printSection(text, "The destroyed hosts' space returns once these hosts have answered or have been declared destroyed", result.Absent,
-						func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) })
-				}
-			})
-			return err
-		},
-	}
-	command.Flags().StringSliceVar(&request.Destroyed, "destroyed", nil, "every host that is gone for good with its containers, as `HOST,...`")
-	command.Flags().BoolVar(&request.HasNoUnknownDaemons, "no-unknown-daemons", false, "confirm that silent hosts are down, not cut off, and that every machine that is no member will never run again (required)")
-	return command
 }

@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/protocol/command"
-	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/view"
 )
 
@@ -40,24 +39,12 @@ func (i *instance) reclaimHosts(request api.ReclaimRequest) (api.ReclaimResult, 
 	return api.ReclaimResult{Hosts: view.ConvertHostReports(result.Reports), Unchecked: result.Unchecked}, err
 }
 
-func (i *instance) recoverQuorum(request api.RecoverRequest) (api.RecoverResult, error) {
-	if !request.HasNoUnknownDaemons {
-		return api.RecoverResult{}, api.NewError(api.InvalidRequest,
-			"recovery is safe only if each host that does not answer is down rather than cut off, and every machine that `ringlet members` lacks will never run again; confirm that with --no-unknown-daemons")
-	}
-	return runOperation(i, func(done func(api.RecoverResult, error)) {
-		i.commands.RecoverSites(request.Destroyed, func(result recovery.Result, err error) {
-			sites := make([]string, len(result.Epochs))
-			for index, recovered := range result.Epochs {
-				sites[index] = recovered.Site
-			}
-			absent := make([]api.Host, len(result.Absent))
-			for index, member := range result.Absent {
-				absent[index] = view.DescribeHost(i.node.Replica, member.ID)
-			}
-			done(api.RecoverResult{Sites: sites, Absent: absent}, err)
-		})
-	})
+func (i *instance) pollForRecovery(api.Empty) (api.RecoverPoll, error) {
+	return runOperation(i, i.commands.PollForRecovery)
+}
+
+func (i *instance) takeRecoveryStep(request api.RecoverRequest) (api.RecoverResult, error) {
+	return runCommand(i, i.commands.TakeRecoveryStep, request)
 }
 
 func (i *instance) leaveCluster(api.Empty) (api.Empty, error) {

@@ -97,7 +97,7 @@ func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints m
 
 // describeOwnership runs on the event loop.
 func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) routes.Ownership {
-	self, includesPeers, hasLeft := i.node.Membership.Self(), i.config.InstallRoutes == routes.All, isClosed(i.left)
+	self, includesPeers, hasLeft := i.node.Membership.GetNewestOwnerID(), i.config.InstallRoutes == routes.All, isClosed(i.left)
 	defer func() { *changes = routeChanges{self: self} }()
 	ownership := routes.Ownership{HasLeft: hasLeft, SelfID: self.String(), LocalChange: i.routeWatch.local.subscribe()}
 	if includesPeers {

@@ -59,6 +59,9 @@ func (i *instance) watchRoutes() {
 		i.routeWatch.fleet.notifySubscribers()
 		self := i.node.Membership.Self()
 		ownedCount := i.node.Replica.Ring().CountOwned(self)
+		for _, closedID := range i.node.Membership.ListClosedIdentities() {
+			ownedCount += i.node.Replica.Ring().CountOwned(closedID)
+		}
 		isAffected := ownedCount != previousCount || change.Plan != nil
 		for _, record := range change.Changed {
 			isAffected = isAffected || record.Owner == self

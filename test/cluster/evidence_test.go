@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -146,32 +145,4 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		_, err := observer.RunCommand(f.t.Context(), "check")
 		require.NoError(t, err)
 	})
-}
-
-// A site is lost while a host of another site is in repair.
-func TestRecoverWhileAHostIsInRepair(t *testing.T) {
-	t.Parallel()
-	f := startCluster(t, 5, 3)
-	operator, absent := f.FindHost("a1"), f.FindHost("a5")
-	f.startContainers(absent, 10)
-	require.NoError(t, absent.Kill())
-	assert.Contains(t, f.requireCheckExitCode(operator, 2), "a5")
-
-	names := []string{"b1", "b2", "b3"}
-	for _, name := range names {
-		f.destroyHost(f.FindHost(name))
-	}
-	assert.Regexp(t, `Sites without a quorum.*\n +site b`, f.requireCheckExitCode(operator, 1))
-	require.Regexp(t, `(?s)Site b has new voters.*a5`, f.mustRun(operator, "recover", "--no-unknown-daemons", "--destroyed", strings.Join(names, ",")))
-	joiner := f.startServing(f.addHost("b4"))
-	f.waitUntil(func(t *assert.CollectT) {
-		require.Equal(t, localapi.OK, f.startContainer(joiner, netip.Addr{}).Outcome)
-	})
-	f.waitForStatusText(operator, `site "b" was recovered.*"a5"`)
-	require.NotEmpty(t, listOwnedRanges(t, operator, f.FindHost("b1")))
-
-	f.startServing(absent)
-	f.requireWholeBlockUsable(joiner)
-	f.requireAllocationsKept(absent)
-	f.mustRun(operator, "check")
 }

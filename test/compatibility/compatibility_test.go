@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/cli"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/testing/testbed/network"
@@ -124,8 +126,26 @@ func TestDaemonOpensSavedDataDirectories(t *testing.T) {
 			// An admission needs the saved voters, and a donation the saved record versions.
 			joiner := newHost(t, "a-joiner", "127.0.0.1:0", hosts[0]).Start()
 			joiner.WaitUntilServing()
+			finishEarlierRecovery(t, append(hosts, joiner))
 			requireWholePlanUsable(t, plan, joiner, hosts)
 		})
+	}
+}
+
+// finishEarlierRecovery closes the site that an earlier release has recovered while a host was absent, if there is one.
+func finishEarlierRecovery(t *testing.T, hosts []*daemontest.Host) {
+	isAboutRecovery := func(notice string) bool { return strings.Contains(notice, "an earlier release recovered") }
+	if !slices.ContainsFunc(hosts[0].GetOverview().Notices, isAboutRecovery) {
+		return
+	}
+	inventoryCommand := `printf '%s\n'`
+	for _, host := range hosts {
+		inventoryCommand += " " + host.Config.Name
+	}
+	for _, arguments := range [][]string{{"cluster-version", "raise", "--force"}, {"recover", "--inventory-command", inventoryCommand}} {
+		var output strings.Builder
+		arguments = append(arguments, "--runtime-dir", hosts[0].Config.Storage.RuntimeDirectory, "--config", os.DevNull)
+		require.Zero(t, cli.Run(t.Context(), arguments, nil, &output, &output), &output)
 	}
 }
 

@@ -36,7 +36,7 @@ var fixtureName = flag.String("fixture", "", "the `name` of a new directory in t
 
 // TestGenerateFixture saves a cluster whose logs hold every entry kind except a
 // quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log
-// tail. Host a-2 is absent from the recovery of site c.
+// tail. Host a-2 is down while site c is closed.
 func TestGenerateFixture(t *testing.T) {
 	require.NotEmpty(t, *fixtureName, "pass -fixture NAME")
 	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "c-1")
@@ -77,7 +77,9 @@ func TestGenerateFixture(t *testing.T) {
 	time.Sleep(idleDuration)
 	absentState := stopHosts(t, survivors[1])
 	soleVoter.Stop()
-	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{Destroyed: []string{"c-1"}, HasNoUnknownDaemons: true})
+	poll, err := client.Post[api.RecoverPoll](t.Context(), founder.Client, api.RecoverPollPath, nil)
+	require.NoError(t, err)
+	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{PollID: poll.PollID, Inventory: []string{"a-1", "a-2", "b-1"}})
 	time.Sleep(idleDuration)
 	states := slices.Insert(stopHosts(t, founder, survivors[2]), 1, absentState...)
 	for _, state := range states {

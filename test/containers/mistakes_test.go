@@ -91,7 +91,6 @@ func TestLostIdentityIsNotReclaimedWhileItsContainersRun(t *testing.T) {
 
 		expected := address + ` on host "a-002"`
 		require.Contains(t, remote.failRinglet("reclaim", status.HostID, "--destroyed"), expected)
-		require.Contains(t, remote.failRinglet("recover", "--no-unknown-daemons", "--destroyed", status.HostID), expected)
 		container.Unmount()
 		waitForSuccess(t, remote.formatCommand("reclaim", status.HostID, "--destroyed")...)
 		waitForSuccess(t, remote.formatCommand("allocate", "next", "--address", address)...)

@@ -35,7 +35,7 @@ func (e *Epoch) IsDefunct(epochs []*Epoch) bool {
 		!e.IsPollQuorum(e.CollectActiveVoters(epochs))
 }
 
-// IsSuperseded reports whether nothing needs the domain's quorum: it is defunct, owns
+// IsSuperseded reports whether no host and no address needs the domain's quorum: it is defunct, owns
 // no address of state, and its site has a domain that is not defunct.
 func (e *Epoch) IsSuperseded(epochs []*Epoch, state *ring.Ring) bool {
 	return e.IsDefunct(epochs) &&
@@ -56,4 +56,8 @@ func (e *Epoch) IsObsolete(epochs []*Epoch, state *ring.Ring, running hostid.Nod
 	}
 	remaining[running] = true
 	return !e.IsPollQuorum(remaining)
+}
+
+func hasNodeRow(epochs []*Epoch, node hostid.Node, matches func(*Member) bool) bool {
+	return slices.ContainsFunc(epochs, func(newest *Epoch) bool { return slices.ContainsFunc(newest.ListNodeMembers(node), matches) })
 }

@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/ring"
 )
 
@@ -58,12 +57,6 @@ type Epoch struct {
 
 	// tableHash caches hashTable(Members). Zero means that it is not computed.
 	tableHash uint64
-}
-
-// Recovery identifies one recovered epoch.
-type Recovery struct {
-	Number uint32       `cbor:"1,keyasint"`
-	Ballot paxos.Ballot `cbor:"2,keyasint"`
 }
 
 // FindMember returns the member with the given identity, or nil.
@@ -147,9 +140,6 @@ func (e *Epoch) Validate(blockSize uint32) error {
 func (e *Epoch) validateHeader(blockSize uint32) error {
 	if e == nil || e.Domain == 0 || e.Number == 0 || len(e.Site) > MaxFieldBytes {
 		return fmt.Errorf("epoch: the domain and the number must be non-zero, and the site at most %d bytes", MaxFieldBytes)
-	}
-	if !slices.IsSorted(e.Absence.Nodes) {
-		return e.wrapError(errors.New("the absent nodes are not sorted"))
 	}
 	blockSize, err := e.validatePlan(blockSize)
 	if err != nil {

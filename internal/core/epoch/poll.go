@@ -67,8 +67,6 @@ type PollResult struct {
 	// Plan is the coordinator's address plan, or nil at cluster version 1.
 	// ProposedPlan, if not nil, is Plan with one change.
 	Plan, ProposedPlan *block.Plan
-	// Reported holds the absent hosts whose reports Checkpoint includes.
-	Reported map[hostid.Node]bool
 	// SharedMachineIDs is FindSharedMachineIDs of Epochs, or nil if the cluster version cannot record them.
 	SharedMachineIDs map[string]bool
 }

@@ -32,12 +32,28 @@ func (e *Epoch) IsReleased() bool { return e.Closure.ReleasedCount == e.Closure.
 // and its pending exports after it stored the closures of e, or is retired. An admission
 // without these closures has a row one epoch after Since at the latest.
 func (e *Epoch) IsSettled() bool {
-	return e.Number > e.Closure.Since && len(e.ListUnsettledMembers()) == 0
+	return e.Number > e.Closure.Since && !slices.ContainsFunc(e.Members, e.isUnsettled)
 }
 
-// ListUnsettledMembers returns the members, fenced ones included, that have answered no poll since e.Closure.Since.
-func (e *Epoch) ListUnsettledMembers() []*Member {
-	return slices.DeleteFunc(slices.Clone(e.Members), func(member *Member) bool { return e.GetInterval(member).LastAnswered >= e.Closure.Since })
+func (e *Epoch) isUnsettled(member *Member) bool {
+	return e.GetInterval(member).LastAnswered < e.Closure.Since
+}
+
+// ListSettlementBlockers returns the suspended members that must answer or be fenced before the
+// domain settles: those that are silent since the closure, and those that block a retirement.
+func (e *Epoch) ListSettlementBlockers() (blockers []*Member) {
+	for _, member := range e.Members {
+		if member.State == Suspended && e.isUnsettled(member) {
+			blockers = append(blockers, member)
+		}
+	}
+	for fenced, linked := range e.FindBlockers() {
+		if e.isUnsettled(fenced) {
+			blockers = append(blockers, linked...)
+		}
+	}
+	slices.SortFunc(blockers, compareMembers)
+	return slices.Compact(blockers)
 }
 
 // FindConfirmedMember returns the unfenced row of node that has answered a poll after the

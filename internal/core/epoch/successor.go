@@ -5,14 +5,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/ring"
 )
-
-// RecoveryGap is the number of epochs and generations that a recovery skips for
-// each ballot. The lost voters, or an earlier recovery, may have decided epochs
-// that no running host has. If a disk with those comes back, they lose the merge.
-const RecoveryGap = 1 << 16
 
 // ComputeNext returns the successor of e that a round proposes after poll.
 func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
@@ -20,60 +13,10 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.removeRetired(e)
 	next.replaceVoters(next.selectVoters(poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || !slices.Equal(e.Voters, next.Voters)
-	next.Absence = next.computeAbsence(e, poll)
 	next.recordClosures(e, poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
 	return next
-}
-
-// ComputeRecovered returns the successor of e that a recovery commits. It
-// retires nobody and takes nothing over, and its poll needs only its own voters.
-// absent is sorted, and holds the hosts that neither answered nor were destroyed.
-func (e *Epoch) ComputeRecovered(poll *PollResult, ballot paxos.Ballot, absent []hostid.Node) *Epoch {
-	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
-	extended := *poll
-	extended.Admissions = slices.Concat(poll.Admissions, inferAdmissions(merged))
-	next := e.computeTable(&extended)
-	gap := RecoveryGap * uint32(ballot.Counter-e.Recovery.Ballot.Counter)
-	next.Number, next.Generation = next.Number+gap, next.Generation+gap
-	for index, member := range next.Members {
-		next.Members[index] = next.assumeAdmission(member, next.Number-1)
-	}
-	next.Recovery = Recovery{Number: next.Number, Ballot: ballot}
-	if len(absent) > 0 {
-		next.Absence = Absence{next.Number, absent}
-	}
-	// Only a host that has answered can store the merged ring.
-	next.Voters = slices.DeleteFunc(slices.Clone(e.Voters), func(id hostid.ID) bool {
-		_, hasAnswered := poll.Responders[id]
-		return !hasAnswered
-	})
-	next.Voters = next.selectVoters(poll)
-	next.Records = exports
-	next.NeedsFollowUp = true
-	return next
-}
-
-// inferAdmissions returns a first admission, without a description, for each host
-// that owns a range. The lost voters may have held the only record of the real
-// one, and the host's containers may run while its daemon does not.
-func inferAdmissions(merged *ring.Ring) []Admission {
-	var admissions []Admission
-	for _, owner := range merged.ListOwners() {
-		if !owner.IsPool() {
-			admissions = append(admissions, Admission{&Member{ID: owner}, owner.Epoch})
-		}
-	}
-	return admissions
-}
-
-// assumeAdmission raises a row's LastEligible to number. The lost voters may
-// have admitted any member under that epoch.
-func (e *Epoch) assumeAdmission(member *Member, number uint32) *Member {
-	interval := e.GetInterval(member)
-	interval.LastEligible = max(interval.LastEligible, number)
-	return member.copyWithState(member.State, interval)
 }
 
 // computeTable returns a successor of e with its generation and its members'
@@ -81,7 +24,7 @@ func (e *Epoch) assumeAdmission(member *Member, number uint32) *Member {
 func (e *Epoch) computeTable(poll *PollResult) *Epoch {
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: e.Number + 1, Generation: e.computeNextGeneration(poll),
-		Voters: e.Voters, Recovery: e.Recovery, Extensions: e.Extensions,
+		Voters: e.Voters, Recovery: e.Recovery, Absence: e.Absence, Extensions: e.Extensions,
 	}
 	added, admittedUnder := e.collectAdmissions(poll)
 	next.Members = slices.Concat(e.Members, added)

@@ -7,8 +7,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/ring"
 )
 
 func TestSilentMemberIsSuspendedUntilItAnswers(t *testing.T) {
@@ -68,39 +66,4 @@ func TestReportedAdmissionsExtendIntervals(t *testing.T) {
 	require.True(t, h.HasState(joiner, epoch.Suspended))
 	require.True(t, h.IsRetired(retired))
 	require.True(t, h.NeedsFollowUp)
-}
-
-func TestRecoveredEpochRetiresNobodyAndOutranksLostEpochs(t *testing.T) {
-	h := newHistory(t, 5)
-	survivor, fenced, destroyed := createID(1), createID(5), []hostid.ID{createID(2), createID(3), createID(4)}
-	h.assignRange(0, blockSize, fenced)
-	h.fenceMembers(fenced)
-	h.ring.Merge(createRecord(0, 1, ring.Version{Generation: 40}, hostid.NewPoolID(2), createForeignID(2, 9)))
-	poll := h.createPoll(destroyed...)
-	for _, id := range destroyed {
-		poll.Evidence[id] = true
-	}
-	lost := h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}, nil)
-	require.Greater(t, lost.Number, h.Number+epoch.RecoveryGap)
-	require.Greater(t, lost.Generation, uint32(40+epoch.RecoveryGap))
-
-	h.Epoch = h.ComputeRecovered(poll, paxos.Ballot{Counter: 2}, nil)
-	require.NoError(t, h.Validate(blockSize))
-	require.Equal(t, lost.Number+epoch.RecoveryGap, h.Number)
-	require.Len(t, h.Members, 5)
-	require.Empty(t, h.Records)
-	require.Equal(t, [2]uint32{0, h.Number - 1}, h.getMemberInterval(fenced))
-	require.True(t, h.IsPollQuorum(paxos.NodeSet{survivor.Node: true}))
-
-	h.runRound()
-	require.Len(t, h.Members, 1)
-	require.Equal(t, blockSize-1, h.ring.CountOwned(survivor))
-}
-
-func TestRecoveredEpochIncludesReportedExports(t *testing.T) {
-	h := newHistory(t, 3)
-	h.assignRange(0, 100, createID(3))
-	poll := h.createPoll(createID(3))
-	poll.Exports = ring.Records{createRecord(0, 10, ring.Version{Generation: 1, Counter: 1}, createID(3), createForeignID(2, 9))}
-	require.Equal(t, poll.Exports, h.ComputeRecovered(poll, paxos.Ballot{Counter: 1}, nil).Records)
 }

@@ -68,9 +68,3 @@ func TestHalfOfVotersIsNoMajority(t *testing.T) {
 	require.False(t, voters.IsMajority(paxos.NodeSet{1: true, 2: true, 99: true}))
 	require.True(t, voters.IsMajority(paxos.NodeSet{1: true, 2: true, 3: true}))
 }
-
-// The operator cannot name a borrowed voter whose row was lost with its own domain's epoch.
-func TestRecoveryKeepsNoSilentVoter(t *testing.T) {
-	h := newHistory(t, 2, createForeignID(2, 9))
-	require.Equal(t, epoch.Voters{createID(1), createID(2)}, h.ComputeRecovered(h.createPoll(), paxos.Ballot{Counter: 1}, nil).Voters)
-}

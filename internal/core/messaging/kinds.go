@@ -40,9 +40,8 @@ const (
 	KindInitAcceptance Kind = 0x2e
 )
 
-// Package recovery.
+// Package recovery. The second release also sends 0x31.
 const (
-	KindAbsenceReport  Kind = 0x31
 	KindRecoveryPoll   Kind = 0x3e
 	KindRecoveryAnswer Kind = 0x3f
 )

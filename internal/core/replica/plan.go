@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/ring"
 )
 
@@ -90,4 +91,9 @@ func (r *Replica) restorePlan(payload []byte) error {
 		r.applyPlan(&plan)
 	}
 	return err
+}
+
+// NeedsQuorum reports whether anything depends on the voters of an open domain: a host, an address or the plan.
+func (r *Replica) NeedsQuorum(newest *epoch.Epoch) bool {
+	return newest.Domain == r.plan.Domain || !newest.IsSuperseded(r.openEpochs, r.ring)
 }

@@ -223,7 +223,7 @@ func (r *Replica) commitEpoch(change Change) error {
 		r.log.Append(entryEpoch, codec.Encode(change.Epoch))
 	}
 	if change.Source == Local {
-		// No voter holds a recovered epoch, so it must be durable before anything sends it.
+		// No voter holds a domain's first epoch, so it must be durable before anything sends it.
 		r.log.RaiseBarrier()
 	}
 	change.MergeResult = r.applyEpoch(change.Epoch)

@@ -199,6 +199,11 @@ func (c *check) buildResult() api.CheckResult {
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
 	result.SitesWithoutQuorum = c.listSitesWithoutQuorum()
 	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(result.SitesWithoutQuorum) > 0
+	if deciding := c.state.Epoch(c.state.Plan().Domain); deciding != nil && !c.state.IsClosed(deciding.Domain) {
+		result.IsPlanBlocked = !deciding.IsPollQuorum(c.survey.CollectNodes())
+	}
+	result.HasUnfinishedRecovery = c.state.HasUnreleasedClosure()
+	result.HasFindings = result.HasFindings || result.HasUnfinishedRecovery
 	result.HasPassed = !result.HasFindings && len(c.unreached) == 0
 	return result
 }
@@ -206,7 +211,7 @@ func (c *check) buildResult() api.CheckResult {
 func (c *check) listSitesWithoutQuorum() []string {
 	sites, reachable := []string{}, c.survey.CollectNodes()
 	for _, newest := range c.state.Epochs() {
-		if !newest.IsPollQuorum(reachable) && !newest.IsSuperseded(c.state.Epochs(), c.state.Ring()) {
+		if !newest.IsPollQuorum(reachable) && c.state.NeedsQuorum(newest) {
 			sites = append(sites, newest.Site)
 		}
 	}

@@ -81,7 +81,7 @@ func (c *confirmer) isConfirmed() bool {
 func (c *confirmer) listUnconfirmedDomains() []*epoch.Epoch {
 	state := c.auditor.state
 	return slices.DeleteFunc(slices.Clone(state.Epochs()), func(newest *epoch.Epoch) bool {
-		return newest.Voters.IsMajority(c.answered) || newest.IsSuperseded(state.Epochs(), state.Ring())
+		return newest.Voters.IsMajority(c.answered) || !state.NeedsQuorum(newest)
 	})
 }
 

@@ -1,17 +1,72 @@
 package command
 
 import (
+	"net/netip"
+
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/recovery"
+	"ringlet/internal/protocol/view"
 )
 
-// RecoverSites gives new voters to the sites that have lost their quorum with the hosts of destroyed.
-func (r *Runner) RecoverSites(destroyed []string, done func(recovery.Result, error)) {
-	r.checkDestroyed(destroyed, func(_ []api.UncheckedHost, err error) {
-		if err != nil {
-			done(recovery.Result{}, err)
-			return
-		}
-		r.node.Recovery.Recover(destroyed, done)
+// PollForRecovery is the first half of each step of a recovery. The caller then reads the inventory.
+func (r *Runner) PollForRecovery(done func(api.RecoverPoll, error)) {
+	if err := r.checkRecovery(); err != nil {
+		done(api.RecoverPoll{}, err)
+		return
+	}
+	r.node.Recovery.PollFleet(done)
+}
+
+// TakeRecoveryStep closes the lost domains, or returns their space. It waits for
+// each machine of the inventory that is silent, and takes every other one for destroyed.
+func (r *Runner) TakeRecoveryStep(request api.RecoverRequest, done func(api.RecoverResult, error)) {
+	if err := r.checkRecovery(); err != nil {
+		done(api.RecoverResult{}, err)
+		return
+	}
+	r.node.Recovery.TakeStep(recovery.Request{RecoverRequest: request, CheckRelease: r.checkRelease}, func(result api.RecoverResult, err error) {
+		result.Plan = view.DescribePlan(r.node.Replica)
+		done(result, err)
+	})
+}
+
+func (r *Runner) checkRecovery() error {
+	switch state := r.node.Replica; {
+	case state.Genesis() == nil || r.node.StaleReason() != "":
+		return api.NewRefusal(api.NotReady, api.CauseNotJoined, "%s", r.node.ExplainState())
+	case r.node.CheckConfirmed() != nil:
+		return api.NewError(api.NotReady, "%v", r.node.CheckConfirmed())
+	case state.Version() < replica.Version3:
+		return r.refuseCommand(api.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.Version3, state.Version())
+	}
+	return nil
+}
+
+// checkRelease refuses if a running container has a locked address without an allocation. That
+// happens after a host of a closed domain has lost its state, and has rejoined under its old name.
+// It waits for each reachable host without a complete scan.
+func (r *Runner) checkRelease(done func([]api.RecoverWait, error)) {
+	state := r.node.Replica
+	isLocked := func(address netip.Addr) bool {
+		offset, isInside := state.Plan().ToOffset(address)
+		return isInside && state.Closures().IsLocked(state.Ring().Lookup(offset))
+	}
+	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
+		r.Auditor.InspectHosts(survey, block.Change{}, func(inspections []audit.Inspection) {
+			var awaited []api.RecoverWait
+			for _, inspection := range inspections {
+				if inspection.ScanError != "" {
+					awaited = append(awaited, api.RecoverWait{Reason: api.WaitScan, Host: inspection.Host})
+				}
+			}
+			if len(awaited) > 0 {
+				done(awaited, nil)
+			} else {
+				done(nil, r.checkInterfaces(inspections, isLocked))
+			}
+		})
 	})
 }

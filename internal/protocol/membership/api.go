@@ -47,11 +47,6 @@ func (m *Membership) Export(records ring.Records, done func()) { m.exports.start
 // PendingExports returns the logged exports that are not yet in the ring.
 func (m *Membership) PendingExports() ring.Records { return m.exports.listPending() }
 
-// AcceptsFrom reports whether the host may act on ring records that arrive in a
-// message from node. After a recovery it is false for the destroyed hosts, and
-// for hosts without a row, which the operator could not have named.
-func (m *Membership) AcceptsFrom(node hostid.Node) bool { return m.freezer.acceptsFrom(node) }
-
 // ExplainNotReady says why Self is zero, and the next step.
 func (m *Membership) ExplainNotReady() string { return m.reporter.explainNotReady() }
 
@@ -76,7 +71,7 @@ func (m *Membership) Leave(done func(error)) { m.leaver.startLeave(done) }
 // ListMissingQuorums maps each site that seems to have no quorum to an explanation. It sends nothing.
 func (m *Membership) ListMissingQuorums() map[string]string { return m.reporter.listMissingQuorums() }
 
-// ListNotices describes shared machine IDs, and recoveries that wait for absent hosts.
+// ListNotices describes shared machine IDs, and an unfinished recovery.
 func (m *Membership) ListNotices() []string { return m.reporter.listNotices() }
 
 // SetStorageFailed tells whether the log cannot be synced. While it cannot, the host
@@ -87,9 +82,4 @@ func (m *Membership) SetStorageFailed(hasFailed bool) {
 		clear(m.health.suspects)
 		m.storage.announceFailure()
 	}
-}
-
-// GetRecoveryPort returns the interface for package recovery.
-func (m *Membership) GetRecoveryPort() RecoveryPort {
-	return RecoveryPort{&m.process, m.commands, m.poller, m.freezer, m.domains}
 }

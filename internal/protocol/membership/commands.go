@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxTargetCount limits the hosts that one Reclaim or Recover names.
+	// MaxTargetCount limits the hosts that one Reclaim names.
 	MaxTargetCount = epoch.MaxMemberCount
 	// maxRecentlyRetiredCount limits the retired members that can still be named.
 	maxRecentlyRetiredCount = 256

@@ -74,7 +74,6 @@ func (m *Membership) Subscribe(observer func()) {
 func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
 func (m *Membership) handleChange(change replica.Change) {
-	m.freezer.syncUnreportedRecords(change)
 	if !m.isRunning() || m.staleness.detectStaleRecords(change) || m.staleness.detectLostRanges(change) {
 		return
 	}

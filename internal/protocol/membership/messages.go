@@ -213,36 +213,18 @@ func validateSite(site string) error {
 	return nil
 }
 
-// livenessRequest asks hosts whether they are running. With Freeze it also asks for a recovery's promise.
+// livenessRequest asks hosts whether they are running. Key 2 is that of an earlier release.
 type livenessRequest struct {
-	Token  uint64         `cbor:"1,keyasint"`
-	Freeze *FreezeRequest `cbor:"2,keyasint,omitempty"`
+	Token uint64 `cbor:"1,keyasint"`
 }
 
-// FreezeRequest asks a host for the promise of a recovery.
-type FreezeRequest struct {
-	Ballot    paxos.Ballot    `cbor:"1,keyasint"`
-	Domains   []hostid.Domain `cbor:"2,keyasint"`
-	Destroyed []hostid.ID     `cbor:"3,keyasint,omitempty"`
-	// Incarnations lists the processes that take part in the recovery.
-	Incarnations []uint64 `cbor:"4,keyasint"`
-}
-
-// LivenessAnswer is the answer of one host to a LivenessPoll.
+// LivenessAnswer is the answer of one host to a LivenessPoll. Keys 3 to 6 are those of an earlier release.
 type LivenessAnswer struct {
-	Token       uint64       `cbor:"1,keyasint"`
-	Host        introduction `cbor:"2,keyasint"`
-	Incarnation uint64       `cbor:"3,keyasint"`
-	// Promised is the highest recovery ballot that the host has promised.
-	Promised paxos.Ballot    `cbor:"4,keyasint,omitzero"`
-	Frozen   []hostid.Domain `cbor:"5,keyasint,omitempty"`
-	// Writes holds the quorum writes that the host stores for the frozen domains.
-	Writes []storedWrite `cbor:"6,keyasint,omitempty"`
+	Token uint64       `cbor:"1,keyasint"`
+	Host  introduction `cbor:"2,keyasint"`
 }
 
-func (a *LivenessAnswer) validate(from hostid.Node, blockSize uint32) error {
-	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
-}
+func (a *LivenessAnswer) validate(from hostid.Node, _ uint32) error { return a.Host.validate(from) }
 
 // unsyncedAnswer says only that the host runs, so it does not wait for the log.
 type unsyncedAnswer struct {

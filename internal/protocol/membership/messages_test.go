@@ -56,8 +56,9 @@ func FuzzMessage(f *testing.F) {
 		messaging.KindSplitReport:          splitReport{1, true},
 		messaging.KindResume:               resume{},
 		messaging.KindDomainRequest:        domainRequest{Site: "b"},
-		messaging.KindLivenessRequest:      livenessRequest{1, &FreezeRequest{ballot, []hostid.Domain{1}, []hostid.ID{peerID}, []uint64{1}}},
-		messaging.KindLivenessAnswer:       LivenessAnswer{Host: host, Writes: writes},
+		messaging.KindLivenessRequest:      livenessRequest{1},
+		messaging.KindLivenessAnswer:       LivenessAnswer{Host: host},
+		messaging.KindRelease:              release{1, 0},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))
 	}

@@ -49,9 +49,8 @@ func (h *mockHost) Multicast(messaging.Scope, []hostid.Node, messaging.Kind, any
 func (h *mockHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	h.handlers[kind] = handler
 }
-func (h *mockHost) Subscribe(messaging.Observer)         {}
-func (h *mockHost) Neighbors() []messaging.Peer          { return nil }
-func (h *mockHost) CloseLinks(func(messaging.Peer) bool) {}
+func (h *mockHost) Subscribe(messaging.Observer) {}
+func (h *mockHost) Neighbors() []messaging.Peer  { return nil }
 
 func (h *mockHost) Append(kind env.EntryKind, payload []byte) uint64 {
 	h.entries = append(h.entries, logEntry{kind, slices.Clone(payload)})

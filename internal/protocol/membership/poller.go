@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +24,6 @@ type LivenessPoll struct {
 	// Declared lists the hosts that an operator calls destroyed. If they are silent,
 	// they are also asked in a way that does not depend on their disks.
 	Declared []hostid.ID
-	Freeze   *FreezeRequest
 	Timeout  time.Duration
 	// IsSufficient, if set, ends the poll before all targets have answered.
 	IsSufficient func(answered paxos.NodeSet) bool
@@ -56,7 +54,6 @@ type LivenessAnswers map[hostid.Node]*LivenessAnswer
 // poller asks hosts whether they are running, and answers that question.
 type poller struct {
 	*process
-	freezer  *freezer
 	identity *identityKeeper
 	storage  *storageWatch
 
@@ -73,18 +70,6 @@ func (a LivenessAnswers) CollectNodes() paxos.NodeSet {
 	return nodes
 }
 
-// BuildPollResult returns what the answers to a FreezeRequest report.
-func (a LivenessAnswers) BuildPollResult() *epoch.PollResult {
-	result := &epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder)}
-	for _, node := range a.ListNodes() {
-		addToPollResult(result, a[node].Host, a[node].Writes)
-	}
-	return result
-}
-
-// ListNodes returns the hosts that answered, sorted.
-func (a LivenessAnswers) ListNodes() []hostid.Node { return slices.Sorted(maps.Keys(a)) }
-
 func (p *poller) startPoll(run *LivenessPoll) {
 	run.answers, run.storage, run.unsynced = LivenessAnswers{}, p.storage, make(map[hostid.Node]hostid.ID)
 	run.token = p.queries.Start(query.Query[LivenessAnswer]{
@@ -93,7 +78,7 @@ func (p *poller) startPoll(run *LivenessPoll) {
 			if isRetry := p.polls[token] != nil; isRetry {
 				p.askWithoutLog(run)
 			}
-			return livenessRequest{token, run.Freeze}
+			return livenessRequest{token}
 		},
 		HandleAnswer: func(from hostid.Node, answer *LivenessAnswer) (bool, error) {
 			run.answers[from] = answer
@@ -135,15 +120,9 @@ func (p *poller) handleUnsyncedAnswer(from hostid.Node, message *unsyncedAnswer)
 }
 
 func (p *poller) handleRequest(from hostid.Node, message *livenessRequest) error {
-	reply := LivenessAnswer{Token: message.Token, Incarnation: p.self.Incarnation}
-	if message.Freeze != nil {
-		p.freezer.answerFreezeRequest(message.Freeze, &reply)
-	} else if p.identity.hasIdentity() {
+	reply := LivenessAnswer{Token: message.Token}
+	if p.identity.hasIdentity() {
 		reply.Host.ID = p.identity.ID
-	}
-	reply.Promised = p.freezer.promise.Ballot
-	for _, newest := range p.freezer.listFrozenEpochs() {
-		reply.Frozen = append(reply.Frozen, newest.Domain)
 	}
 	p.network.Send(from, messaging.KindLivenessAnswer, reply)
 	return nil

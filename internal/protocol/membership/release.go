@@ -38,7 +38,7 @@ func (r *releaser) sendRelease(newest *epoch.Epoch) {
 
 func (r *releaser) handleRelease(_ hostid.Node, message *release) error {
 	newest, closures := r.replica.Epoch(message.Domain), r.replica.Closures()
-	if newest == nil || message.ClosureCount != closures.Count() {
+	if newest == nil || closures == nil || message.ClosureCount != closures.Count() {
 		return nil
 	}
 	rounds := r.domains.getDomain(message.Domain).scheduler

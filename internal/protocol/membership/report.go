@@ -19,8 +19,8 @@ const (
 	NeedsBlockers Requirement = "blockers"
 	// NeedsStorage means that the host is alive, and that its disk has failed.
 	NeedsStorage Requirement = "storage"
-	// NeedsAbsentHosts means that a recovery still waits for the rings of hosts that did not answer it.
-	NeedsAbsentHosts Requirement = "absent_hosts"
+	// NeedsRecovery means that the host's space returns only through `ringlet recover`.
+	NeedsRecovery Requirement = "recovery"
 )
 
 const stateRetired = "retired"
@@ -90,11 +90,13 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		State: member.State.String(), OwnedCount: r.replica.Ring().CountOwned(member.ID), Blockers: blockers,
 		IsUnidentifiable: !r.machineIDs.isIdentifiable(member),
 	}
-	isRetired := newest.IsRetired(member.ID)
+	isRetired := newest.IsRetired(member.ID) || r.replica.IsClosed(newest.Domain)
 	if isRetired {
 		report.State = stateRetired
 	}
 	switch {
+	case r.replica.IsClosed(newest.Domain) && report.OwnedCount > 0:
+		report.Missing, report.Explanation = NeedsRecovery, unfinishedRecoveryNotice
 	case isRetired && report.OwnedCount == 0:
 		report.Explanation = "the host is retired and its space has been reclaimed"
 	case r.storage.hasFailedStorage(member.ID.Node) && !newest.IsFencedOrRetired(member.ID):
@@ -115,7 +117,7 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		report.Explanation = fmt.Sprintf("the host is fenced, but these blockers may hold an unreported grant from it: %s; "+
 			"start them, or declare them destroyed if they are gone for good", FormatMembers(blockers))
 	case newest.IsTakeoverDeferred(member.ID):
-		report.Missing, report.Explanation = NeedsAbsentHosts, r.explainAbsence(newest)
+		report.Missing, report.Explanation = NeedsRecovery, explainAbsence(newest)
 	default:
 		report.Explanation = "nothing is missing; the next rounds reclaim the host's space"
 	}
@@ -124,11 +126,11 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 
 func (r *reporter) explainMissingQuorum(newest *epoch.Epoch) string {
 	if r.freezer.isFrozen(newest) {
-		return fmt.Sprintf("site %q (domain %s) has no quorum until its recovery finishes; if none is running, run `ringlet recover` again",
+		return fmt.Sprintf("site %q (domain %s) has no quorum, because a recovery of an earlier release did not finish; run `ringlet recover --inventory-command PROGRAM`",
 			newest.Site, newest.Domain)
 	}
 	return fmt.Sprintf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host; "+
-		"retry if they are overloaded, restore connectivity to that site, or run `ringlet recover` if those voters are gone for good",
+		"retry if they are overloaded, restore connectivity to that site, or run `ringlet recover --inventory-command PROGRAM` if those voters are gone for good",
 		len(newest.Voters), newest.Site, newest.Domain)
 }
 
@@ -166,8 +168,11 @@ func (r *reporter) listMissingQuorums() map[string]string {
 	explanations := make(map[string]string)
 	for _, newest := range r.replica.Epochs() {
 		isMissing := r.domains.getDomain(newest.Domain).split.isUnreachable() || !r.estimateQuorum(newest)
-		if isMissing && !r.storage.hasFailed && !newest.IsSuperseded(r.replica.Epochs(), r.replica.Ring()) {
+		if isMissing && !r.storage.hasFailed && r.replica.NeedsQuorum(newest) {
 			explanations[newest.Site] = r.explainMissingQuorum(newest)
+			if newest.Domain == r.replica.Plan().Domain {
+				explanations[newest.Site] += "; until then the address plan cannot change, because these voters decide it"
+			}
 		}
 	}
 	return explanations
@@ -177,21 +182,17 @@ func (r *reporter) listNotices() []string {
 	notices := r.machineIDs.explainShared()
 	for _, newest := range r.replica.Epochs() {
 		if newest.AwaitsAbsentHosts() {
-			notices = append(notices, r.explainAbsence(newest))
+			notices = append(notices, explainAbsence(newest))
 		}
+	}
+	if r.replica.HasUnreleasedClosure() {
+		notices = append(notices, unfinishedRecoveryNotice)
 	}
 	return notices
 }
 
-func (r *reporter) explainAbsence(recovered *epoch.Epoch) string {
-	var absent []*epoch.Member
-	for _, newest := range r.replica.Epochs() {
-		for _, member := range newest.Members {
-			if member.State != epoch.Fenced && recovered.Absence.Contains(member.ID.Node) {
-				absent = append(absent, member)
-			}
-		}
-	}
-	return fmt.Sprintf("site %q was recovered, and its stranded space returns once these hosts have answered or have been declared destroyed: %s",
-		recovered.Site, FormatMembers(absent))
+const unfinishedRecoveryNotice = "a lost site has been closed, and its space is locked until `ringlet recover --inventory-command PROGRAM` has succeeded"
+
+func explainAbsence(recovered *epoch.Epoch) string {
+	return fmt.Sprintf("an earlier release recovered site %q while hosts were absent; its stranded space returns with `ringlet recover --inventory-command PROGRAM`", recovered.Site)
 }

@@ -38,6 +38,7 @@ type round struct {
 	proposal           *proposal
 	timeout, heartbeat *env.Task
 	isRepeated         bool
+	hasInvited         bool
 	// hasUnawaitedJoiner means that a host relies on the poll for its admission, so more probably do.
 	hasUnawaitedJoiner bool
 	// completesTakeover means that the decision releases the other domains.
@@ -118,7 +119,7 @@ func (r *round) computeTimeout() time.Duration {
 
 // finishPoll runs when a quorum and every awaited host have answered.
 func (r *round) finishPoll() {
-	if !r.isRepeated && r.inviteVoters() {
+	if r.inviteVoters() {
 		r.repeatPoll()
 	} else {
 		r.sendProposal()
@@ -153,8 +154,13 @@ func addToPollResult(result *epoch.PollResult, host introduction, writes []store
 func (r *round) hasQuorum() bool { return r.proposer.IsPrepared() && r.polled.IsPollQuorum(r.answered) }
 
 // inviteVoters awaits hosts of other domains if too few responders could be
-// voters, and reports whether it found any.
+// voters, and reports whether it found any. It runs once, and only with a quorum: an invited
+// host cannot leave until the round is decided.
 func (r *round) inviteVoters() bool {
+	if r.hasInvited || !r.hasQuorum() {
+		return false
+	}
+	r.hasInvited = true
 	stayingCount := 0
 	for _, responder := range r.result.Responders {
 		if !responder.IsLeaving {
@@ -209,7 +215,7 @@ func (r *round) handleTimeout() {
 		r.inviteVoters()
 		r.repeatPoll()
 	case r.proposal == nil && r.hasQuorum():
-		r.sendProposal()
+		r.finishPoll()
 	case !r.isRepeated:
 		r.coordinator.countEvent("proposal_repeated")
 		r.repeatRequest(listNodes(r.polled.Voters), messaging.KindProposal, r.proposal)

@@ -37,7 +37,6 @@ const (
 	reasonRetirement roundReason = "retirement"
 	reasonTakeover   roundReason = "takeover"
 	reasonVoters     roundReason = "voters"
-	reasonAbsence    roundReason = "absence"
 	reasonClosure    roundReason = "closure"
 	reasonMachineID  roundReason = "machine_id"
 )
@@ -58,8 +57,6 @@ type scheduler struct {
 	slowdown slowdown
 	// releasedCount is the closure count of the last release that this process has received.
 	releasedCount uint32
-	// reports maps the absent hosts whose rings this process has received to their epoch.Absence.Since.
-	reports map[hostid.Node]uint32
 	epochState
 }
 
@@ -103,8 +100,6 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonUndecided
 	case s.voter.holdsUnrecordedAdmission():
 		return reasonAdmission
-	case len(s.reports) > 0 || newest.Absence.HaveAllEnded(s.replica.Epochs()):
-		return reasonAbsence
 	case s.machineIDs.needsRecording(newest):
 		return reasonMachineID
 	case s.needsClosureRound():
@@ -229,9 +224,6 @@ func (s *scheduler) resetScheduler(isUnchanged bool) {
 	newest, previous := s.getNewestEpoch(), *s
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
-	maps.DeleteFunc(s.reports, func(node hostid.Node, since uint32) bool {
-		return since != newest.Absence.Since || !newest.Absence.Contains(node)
-	})
 	s.epochState = epochState{}
 	s.slowdown.exponent = max(0, previous.slowdown.exponent-1)
 	if !isUnchanged {
@@ -256,18 +248,10 @@ func (s *scheduler) holdEvidence(from hostid.Node, ids []hostid.ID) {
 	}
 }
 
-func (s *scheduler) holdReport(node hostid.Node, since uint32) {
-	s.reports[node] = since
-	s.scheduleRound()
-}
-
 // completeResult adds to the answers of a poll what the coordinator itself knows.
 func (s *scheduler) completeResult(result *epoch.PollResult) {
-	result.Checkpoint, result.Epochs, result.Reported = s.replica.Ring(), s.replica.Epochs(), make(map[hostid.Node]bool)
+	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
 	s.addClosuresToPoll(result)
-	for node := range s.reports {
-		result.Reported[node] = true
-	}
 	if s.replica.Version() >= replica.Version2 {
 		result.SharedMachineIDs = s.machineIDs.getShared()
 	}

@@ -53,6 +53,14 @@ func (m *Membership) ListClosedIdentities() (ids []hostid.ID) {
 	return ids
 }
 
+// GetNewestOwnerID returns Self, or the last of ListClosedIdentities while the host joins another domain.
+func (m *Membership) GetNewestOwnerID() hostid.ID {
+	if closedIDs := m.ListClosedIdentities(); m.Self().IsZero() && len(closedIDs) > 0 {
+		return closedIDs[len(closedIDs)-1]
+	}
+	return m.Self()
+}
+
 // handleClosures reacts to the replica's closures, after they have changed and at each start.
 func (m *Membership) handleClosures() {
 	if m.replica.Closures() == nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -38,22 +39,29 @@ func TestRestartedVoterReportsItsWritesAndVote(t *testing.T) {
 	}
 }
 
-func TestRecoveryPromiseFreezesDomainAcrossRestart(t *testing.T) {
+func TestStoredPromiseOfAnEarlierReleaseFreezesItsDomain(t *testing.T) {
+	ballot := paxos.Ballot{Counter: 1}
+	stored := codec.Encode(map[int]any{1: ballot, 2: map[hostid.Domain]paxos.Ballot{1: ballot}, 3: []any{[]any{peerID, 1}}})
+	h := newMockHost(t, logEntry{entryRecoveryPromise, stored})
+	for _, restarted := range []*mockHost{h, restartBothWays(t, h)[1]} {
+		require.Equal(t, []hostid.Domain{1}, restarted.ListFrozenDomains())
+		requireNoParticipation(t, restarted)
+	}
+}
+
+func TestHostTakesNoPartInAClosedDomain(t *testing.T) {
 	h := newMockHost(t)
-	require.True(t, h.AcceptsFrom(peerID.Node))
-	require.NoError(t, h.deliverMessage(peerID, messaging.KindWriteRequest, createExportRequest(peerID, 110)))
-	freeze := livenessRequest{Freeze: &FreezeRequest{Ballot: paxos.Ballot{Counter: 1}, Domains: []hostid.Domain{1}, Destroyed: []hostid.ID{peerID}}}
-	require.NoError(t, h.deliverMessage(foreignID, messaging.KindLivenessRequest, freeze))
-	for _, restarted := range restartBothWays(t, h) {
-		require.False(t, restarted.AcceptsFrom(peerID.Node))
-		require.NoError(t, restarted.deliverMessage(foreignID, messaging.KindLivenessRequest, freeze))
-		require.Len(t, restarted.sent[0].(LivenessAnswer).Writes, 1, "the export may have completed")
-		for kind, body := range map[messaging.Kind]any{
-			messaging.KindPoll: poll{Header: firstHeader}, messaging.KindWriteRequest: createExportRequest(peerID, 110), messaging.KindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
-		} {
-			require.NoError(t, restarted.deliverMessage(peerID, kind, body))
-			require.Empty(t, restarted.sent)
-		}
+	require.NoError(t, h.replica.StoreClosures(&epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{2}, Candidate: 2}}}, 1))
+	require.Equal(t, []hostid.ID{localID}, h.ListClosedIdentities())
+	requireNoParticipation(t, h)
+}
+
+func requireNoParticipation(t *testing.T, h *mockHost) {
+	for kind, body := range map[messaging.Kind]any{
+		messaging.KindPoll: poll{Header: firstHeader}, messaging.KindWriteRequest: createExportRequest(peerID, 110), messaging.KindProposal: h.createProposal(paxos.Ballot{Counter: 9}),
+	} {
+		require.NoError(t, h.deliverMessage(peerID, kind, body))
+		require.Empty(t, h.sent)
 	}
 }
 
@@ -71,19 +79,6 @@ func TestFullTableRefusesOnlyFirstAdmissions(t *testing.T) {
 		require.NoError(t, h.deliverMessage(sender, messaging.KindWriteRequest, request))
 		require.Len(t, h.sent[0].(writeAcknowledgement).Tokens, expectedTokenCount)
 	}
-}
-
-func TestUnreportedRecordIsDurableBeforeItIsPassedOn(t *testing.T) {
-	h := newMockHost(t)
-	recovered := *h.replica.Epoch(1)
-	recovered.Number, recovered.Absence, h.identity.AnsweredEpoch = 2, epoch.Absence{Since: 2, Nodes: []hostid.Node{foreignID.Node}}, 1
-	require.NoError(t, h.replica.StoreEpoch(&recovered, 1))
-	require.NoError(t, h.replica.MergeRecords(createExportRequest(peerID, 120).Writes[0].Exports, 1))
-	require.Less(t, h.environment.Log.Barrier(), uint64(len(h.entries)), "an active host's record is on that host's disk")
-	export := createExportRequest(fencedID, 110).Writes[0].Exports
-	export[0].Version.Counter++
-	require.NoError(t, h.replica.MergeRecords(export, 1))
-	require.Equal(t, uint64(len(h.entries)), h.environment.Log.Barrier())
 }
 
 func TestHostResumesAnIdentityThatItAbandonedUnderTheSameEpoch(t *testing.T) {

@@ -44,8 +44,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.health = healthTracker{process: p, domains: m.domains, storage: m.storage}
 	*m.resumer = resumer{process: p, domains: m.domains}
 	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity}
-	*m.freezer = freezer{process: p, identity: m.identity, domains: m.domains}
-	*m.poller = poller{process: p, freezer: m.freezer, identity: m.identity, storage: m.storage}
+	*m.freezer = freezer{process: p}
+	*m.poller = poller{process: p, identity: m.identity, storage: m.storage}
 	*m.waitList = waitList{process: p}
 	*m.commands = commandChecker{process: p, identity: m.identity, reporter: m.reporter, poller: m.poller, waitList: m.waitList}
 	*m.reporter = reporter{process: p, domains: m.domains, health: m.health, freezer: m.freezer, identity: m.identity, storage: m.storage, machineIDs: m.machineIDs}
@@ -91,7 +91,6 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
-	d.scheduler.reports = make(map[hostid.Node]uint32)
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
 	d.notices.descriptionTask = m.newTask(d.notices.requestDescription)
 	d.notices.reportTask = m.newTask(d.notices.reportUnreachable)

@@ -108,7 +108,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handleVerificationChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
-	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership.GetRecoveryPort())
+	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,
@@ -155,7 +155,7 @@ func (n *Node) Start(progress verification.Progress) error {
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)
-	n.Recovery.Start()
+	n.Recovery.Start(self)
 	n.Ownership.Start()
 	n.Refill.Start(self.Node)
 	n.Claims.Start()

@@ -35,19 +35,17 @@ type scriptedMembership struct {
 	eligibleEpoch uint32
 	isSuspended   bool
 	staleReason   string
-	excludedNode  hostid.Node
 	exports       ring.Records
 	finishExport  func()
 	observer      func()
 }
 
-func (m *scriptedMembership) Subscribe(observer func())         { m.observer = observer }
-func (m *scriptedMembership) Self() hostid.ID                   { return m.self }
-func (m *scriptedMembership) EligibleEpoch() uint32             { return m.eligibleEpoch }
-func (m *scriptedMembership) IsEligible() bool                  { return !m.isSuspended }
-func (m *scriptedMembership) StaleReason() string               { return m.staleReason }
-func (m *scriptedMembership) AcceptsFrom(node hostid.Node) bool { return node != m.excludedNode }
-func (m *scriptedMembership) PendingExports() ring.Records      { return m.exports }
+func (m *scriptedMembership) Subscribe(observer func())    { m.observer = observer }
+func (m *scriptedMembership) Self() hostid.ID              { return m.self }
+func (m *scriptedMembership) EligibleEpoch() uint32        { return m.eligibleEpoch }
+func (m *scriptedMembership) IsEligible() bool             { return !m.isSuspended }
+func (m *scriptedMembership) StaleReason() string          { return m.staleReason }
+func (m *scriptedMembership) PendingExports() ring.Records { return m.exports }
 
 func (m *scriptedMembership) Export(records ring.Records, done func()) {
 	m.exports, m.finishExport = append(m.exports, records...), done

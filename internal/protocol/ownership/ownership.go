@@ -34,7 +34,6 @@ type Membership interface {
 	EligibleEpoch() uint32
 	IsEligible() bool
 	StaleReason() string
-	AcceptsFrom(node hostid.Node) bool
 	Export(records ring.Records, done func())
 	PendingExports() ring.Records
 }
@@ -116,14 +115,10 @@ func (o *Ownership) SetReadOnly(isReadOnly bool) {
 // been adopted or revoked. It must not call Transfer or Coalesce.
 func (o *Ownership) Subscribe(observer func()) { o.observers = append(o.observers, observer) }
 
-// ReceiveRecords merges the records that arrived in a message from sender, and
+// ReceiveRecords merges the records that arrived in a message, and
 // thereby adopts those that name the local host.
-func (o *Ownership) ReceiveRecords(sender hostid.Node, records ring.Records) error {
+func (o *Ownership) ReceiveRecords(records ring.Records) error {
 	if len(records) == 0 {
-		return nil
-	}
-	if !o.mayReceiveFrom(sender) {
-		o.environment.Counters.Increment("ownership.excluded_senders_ignored")
 		return nil
 	}
 	return o.state.MergeRecords(records, replica.Local)

@@ -69,12 +69,6 @@ func (o *Ownership) relinquishSpan(span block.Span) bool {
 	return true
 }
 
-// mayReceiveFrom is the rule that a host accepts no record from a host that a
-// recovery has excluded.
-func (o *Ownership) mayReceiveFrom(sender hostid.Node) bool {
-	return o.member.AcceptsFrom(sender)
-}
-
 // isLocked is the rule that a host neither adopts nor rewrites a range whose owner or author
 // belongs to a closed domain. The takeover domain could not otherwise know who holds it.
 func (o *Ownership) isLocked(register ring.Register) bool {

@@ -186,14 +186,9 @@ func TestRestartFromEveryLogPrefixAdoptsExactlyTheOwnedAddresses(t *testing.T) {
 	}
 }
 
-// A recovery excludes the delayed messages of the destroyed hosts.
-func TestIgnoresRecordsFromExcludedSender(t *testing.T) {
+func TestAdoptsOnlyValidRecordsOfAMessage(t *testing.T) {
 	f := newFixture(t)
-	f.member.excludedNode = remoteID.Node
-	records := ring.Records{newRecord(20, 30, 1, 1, selfID, remoteID)}
-	require.NoError(t, f.ReceiveRecords(remoteID.Node, records))
-	require.Empty(t, f.listRanges())
-	require.NoError(t, f.ReceiveRecords(peerID.Node, records))
+	require.NoError(t, f.ReceiveRecords(ring.Records{newRecord(20, 30, 1, 1, selfID, remoteID)}))
 	f.requireAdopted(20, 30)
-	require.Error(t, f.ReceiveRecords(peerID.Node, ring.Records{newTakeover(250, 300, 1, selfID)}))
+	require.Error(t, f.ReceiveRecords(ring.Records{newTakeover(250, 300, 1, selfID)}))
 }

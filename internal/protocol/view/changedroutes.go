@@ -25,6 +25,9 @@ func extendToOwnerBoundaries(ownership *ring.Ring, changed *block.Set) *block.Se
 	var extended block.Set
 	size := ownership.Span().End
 	for span := range changed.Spans() {
+		if span.First >= size {
+			break // The plan has dropped the block.
+		}
 		first, last := max(span.First, 1)-1, min(span.End, size-1)
 		if !extended.Contains(first) {
 			first = findRunStart(ownership, first)

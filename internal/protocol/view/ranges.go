@@ -1,12 +1,14 @@
 package view
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
@@ -33,13 +35,15 @@ func compareAddresses(left, right block.Entry) int {
 // ListLocalRoutes returns the routes of the local host. The list is empty while
 // the host has no identity.
 func ListLocalRoutes(host *node.Node) []api.HostRoutes {
-	self := host.Membership.Self()
+	self := host.Membership.GetNewestOwnerID()
 	if self.IsZero() {
 		return []api.HostRoutes{}
 	}
 	var spans []block.Span
-	for _, record := range host.Replica.Ring().ListOwnedRanges(self) {
-		spans = appendJoined(spans, record.Span)
+	for _, owner := range append(host.Membership.ListClosedIdentities(), self) {
+		for _, record := range host.Replica.Ring().ListOwnedRanges(owner) {
+			spans = append(spans, record.Span)
+		}
 	}
 	routes := describeRoutes(host.Replica, self, spans, collectUnrouted(host.Replica.Plan()))
 	routes.Name, routes.Endpoint = host.Peer().Name, host.Peer().Endpoint
@@ -60,10 +64,24 @@ func listRoutesIn(host *node.Node, offsets *block.Set) []api.HostRoutes {
 	}
 	routes, unrouted := make([]api.HostRoutes, 0, len(spansByOwner)), collectUnrouted(host.Replica.Plan())
 	for owner, spans := range spansByOwner {
-		routes = append(routes, describeRoutes(host.Replica, owner, spans, unrouted))
+		routes = append(routes, describeRoutes(host.Replica, resolveSurvivor(host, owner), spans, unrouted))
 	}
 	slices.SortFunc(routes, func(left, right api.HostRoutes) int { return CompareHosts(left.Host, right.Host) })
 	return routes
+}
+
+// resolveSurvivor returns the identity under which the host of a closed owner now runs, or else owner.
+func resolveSurvivor(host *node.Node, owner hostid.ID) hostid.ID {
+	if !host.Replica.IsClosed(owner.Domain) {
+		return owner
+	}
+	if owner.Node == host.Peer().Node {
+		return cmp.Or(host.Membership.GetNewestOwnerID(), owner)
+	}
+	if survivor := epoch.FindConfirmedMember(host.Replica.Epochs(), owner.Node); survivor != nil {
+		return survivor.ID
+	}
+	return owner
 }
 
 func appendJoined(spans []block.Span, next block.Span) []block.Span {

@@ -22,7 +22,7 @@ func BuildStatus(host *node.Node) api.Status {
 		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.CountUnconfigured(), AllocationCount: counts.Held,
 		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
 	}
-	if id := host.Membership.Self(); !id.IsZero() {
+	if id := host.Membership.GetNewestOwnerID(); !id.IsZero() {
 		status.HostID = id.String()
 	}
 	if genesis := host.Replica.Genesis(); genesis != nil {
@@ -90,7 +90,7 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 		if newest := host.Replica.Epoch(owner.Domain); newest != nil {
 			site, ownedCount := getSite(newest.Site), host.Replica.Ring().CountOwned(owner)
 			site.OwnedCount += ownedCount
-			if owner.IsPool() || newest.IsRetired(owner) {
+			if owner.IsPool() || newest.IsRetired(owner) || host.Replica.IsClosed(owner.Domain) {
 				site.StrandedCount += ownedCount
 			}
 		}

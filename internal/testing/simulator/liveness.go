@@ -22,7 +22,9 @@ func (c *Cluster) ExplainReplicaDifference() string {
 			return "the rings of " + first.String() + " and " + host.String() + " differ"
 		case host.Node.Replica.Plan().Revision != first.Node.Replica.Plan().Revision:
 			return "the address plans of " + first.String() + " and " + host.String() + " differ"
-		case !slices.EqualFunc(first.Node.Replica.Epochs(), host.Node.Replica.Epochs(), isSameEpoch):
+		case host.Node.Replica.Closures().Count() != first.Node.Replica.Closures().Count():
+			return "the closures of " + first.String() + " and " + host.String() + " differ"
+		case !slices.EqualFunc(first.Node.Replica.AllEpochs(), host.Node.Replica.AllEpochs(), isSameEpoch):
 			return "the epochs of " + first.String() + " and " + host.String() + " differ"
 		}
 	}
@@ -71,6 +73,9 @@ func (c *Cluster) ExplainStrandedSpace() string {
 	}
 	hosts := c.FilterHosts((*Host).IsRunning)
 	local := hosts[0].Node.Replica
+	if local.HasUnreleasedClosure() || local.CountLocked() > 0 || local.IsClosed(local.Plan().Domain) {
+		return "a recovery has not finished"
+	}
 	for _, newest := range local.Epochs() {
 		for _, member := range newest.Members {
 			if !c.isRunningAs(member.ID) {
@@ -85,7 +90,7 @@ func (c *Cluster) ExplainStrandedSpace() string {
 	}
 	for _, host := range hosts {
 		id := host.ID()
-		if !local.Epoch(id.Domain).HasState(id, epoch.Active) {
+		if id.IsZero() || !local.Epoch(id.Domain).HasState(id, epoch.Active) {
 			return fmt.Sprintf("%s is not active", host)
 		}
 		if ownedCount, adoptedCount := local.Ring().CountOwned(id), host.Node.Allocator.Counts().Owned; ownedCount != adoptedCount {

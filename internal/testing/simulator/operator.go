@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
-	"ringlet/internal/protocol/recovery"
 )
 
 // fenceHookLatency is the run time of the simulated fence hook.
@@ -75,13 +74,6 @@ func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membershi
 		h.Commands.ReclaimHosts(api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed}, func(result command.ReclaimResult, err error) {
 			call.sendDurableReply(result.Reports, err)
 		})
-	})
-}
-
-// Recover runs `ringlet recover` with evidence for destroyedIDs.
-func (h *Host) Recover(destroyedIDs ...hostid.ID) *Call[recovery.Result] {
-	return startCall(h, "recover without "+h.cluster.formatValue(destroyedIDs), func(call *Call[recovery.Result]) {
-		h.Commands.RecoverSites(formatIDs(destroyedIDs), call.sendDurableReply)
 	})
 }
 

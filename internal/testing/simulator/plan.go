@@ -38,7 +38,7 @@ func (h *Host) AddBlock(cidr string) *Call[api.PlanChangeResult] {
 	return h.ChangePlan(block.Change{AddedBlock: &added})
 }
 
-// observePlan checks that the running hosts' plans form one sequence.
+// observePlan checks that the running hosts' plans form one sequence, apart from those of closed domains.
 func (h *Host) observePlan(plan *block.Plan) {
 	c := h.cluster
 	c.history.ring.Grow(plan.Size())
@@ -48,7 +48,9 @@ func (h *Host) observePlan(plan *block.Plan) {
 		if earlier.Revision > later.Revision {
 			earlier, later = later, earlier
 		}
-		if !later.Extends(earlier) || earlier.Domain != 0 && earlier.Domain != later.Domain {
+		isReplaced := earlier.Domain != later.Domain && (h.Node.Replica.IsClosed(earlier.Domain) || other.Node.Replica.IsClosed(earlier.Domain))
+		isSuccessor := later.Extends(earlier) && (earlier.Domain == 0 || earlier.Domain == later.Domain)
+		if !isSuccessor && !isReplaced {
 			c.ReportViolation(Agreement, "%s and %s have two address plans: %s decided by %s, and %s decided by %s",
 				h, other, earlier.FormatPrefixes(), earlier.Domain, later.FormatPrefixes(), later.Domain)
 		}

@@ -80,7 +80,8 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 		d.consents.collect(nil, d.continueDrain)
 		return
 	}
-	ownedCount := d.host.Allocator.Counts().Owned
+	// Locked addresses cannot move. They return by takeover after the host has left.
+	ownedCount := d.host.Allocator.Counts().Owned - d.host.Owner.CollectLocked().Count()
 	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
 		d.roundCount++
 		d.consents.collect(d.listCandidates(), d.continueDrain)

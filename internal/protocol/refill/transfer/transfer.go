@@ -123,7 +123,7 @@ func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
 }
 
 // Receive adopts a grant that donor has written.
-func (s *Sender) Receive(donor hostid.Node, grant Grant) error {
+func (s *Sender) Receive(_ hostid.Node, grant Grant) error {
 	for _, delay := range grant.Delays {
 		for _, span := range delay.Spans {
 			if err := span.Validate(s.host.State.Plan().Size()); err != nil {
@@ -131,7 +131,7 @@ func (s *Sender) Receive(donor hostid.Node, grant Grant) error {
 			}
 		}
 	}
-	if err := s.host.Owner.ReceiveRecords(donor, grant.Records); err != nil {
+	if err := s.host.Owner.ReceiveRecords(grant.Records); err != nil {
 		return err
 	}
 	s.host.Allocator.ResumeDelays(grant.Delays)

@@ -54,10 +54,6 @@ var Mutations = []Mutation{
 	removeLivenessRule("leave-when-replaced",
 		Edit{"protocol/membership/leave.go", "!newest.IsRecentVoter(l.self.Node)", "!newest.Voters.Contains(l.self.Node)"},
 		Edit{"protocol/membership/leave.go", "l.hasEnded(l.identity.ID) && l.canLeave()", "true"}),
-	removeRule("accept-from-excluded",
-		returnEarly("protocol/ownership/rules.go", "mayReceiveFrom(sender hostid.Node) bool", "true")),
-	removeRule("no-freeze",
-		returnEarly("protocol/membership/freezer.go", "isFrozen(newest *epoch.Epoch) bool", "false")),
 
 	removeRule("send-before-barrier",
 		Edit{"protocol/overlay/link.go", "t.environment.Log.Barrier()", "0"}),

@@ -8,7 +8,6 @@ var planningTests = Test{"internal/protocol/planning", "."}
 var planMutations = []Mutation{
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
-	removeTestedRule("plan-ignores-absent-hosts", planningTests, Edit{"core/epoch/plan.go", "plan == nil || e.AwaitsAbsentHosts():", "plan == nil:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {", "a.pinned.CheckedAdd(existing.Offset) && false {"}),

@@ -52,9 +52,10 @@ func (s *script) waitForState(observer *host, id hostid.ID, state epoch.State) {
 	s.waitUntil(s.FindHost(id.Node).String()+" is "+state.String(), func() bool { return getEpoch(observer, id).HasState(id, state) })
 }
 
-// waitForTakeover waits until observer knows that id is retired and owns nothing.
+// waitForTakeover waits until observer knows that id is retired or closed, and owns nothing.
 func (s *script) waitForTakeover(observer *host, id hostid.ID) {
-	if !s.RunUntil(promisedTimeout, func() bool { return getEpoch(observer, id).IsRetired(id) && countOwned(observer, id) == 0 }) {
+	hasEnded := func() bool { return getEpoch(observer, id).IsRetired(id) || observer.Node.Replica.IsClosed(id.Domain) }
+	if !s.RunUntil(promisedTimeout, func() bool { return hasEnded() && countOwned(observer, id) == 0 }) {
 		s.ReportViolation(simulator.Liveness, "%s is not reclaimed after %v", s.FindHost(id.Node), promisedTimeout)
 	}
 }

@@ -122,8 +122,8 @@ func (i *interpreter) runCommand(words []string) bool {
 		getHost(1).Reclaim(true, getHost(2).ID())
 	case "destroy-and-reclaim": // OPERATOR HOST
 		i.reclaimHost(getHost(1), getHost(2))
-	case "recover": // OPERATOR HOSTS
-		return getHost(1).Recover(listIDs(getHosts(2)...)...).Wait().Err == nil
+	case "recover": // OPERATOR
+		return getHost(1).Recover().Wait().Err == nil
 	case "wait-for-takeover": // OBSERVER HOST
 		i.waitForTakeover(getHost(1), getHost(2).ID())
 

@@ -123,7 +123,7 @@ func hasAdopted(owner *host, span block.Span) bool {
 }
 
 // hideExport destroys site "a" after an export to recipient has reached only carrier,
-// which then goes down. It recovers the site without carrier.
+// which then goes down. It then runs recover, which must wait for carrier.
 func (d *transferDriver) hideExport(carrier, recipient *host) block.Span {
 	donor, span := d.a[2], selectSpan(d.a[2], 0)
 	d.separateGroups(append([]*host{carrier}, d.a...))
@@ -131,10 +131,10 @@ func (d *transferDriver) hideExport(carrier, recipient *host) block.Span {
 	d.RunFor(settleTime)
 	d.NoError(carrier.AllocateNext().Wait().Err)
 	carrier.CutPower()
-	ids := simulator.DestroyHosts(d.a...)
+	simulator.DestroyHosts(d.a...)
 	d.Heal()
 	d.RunFor(settleTime)
-	d.NoError(d.b[0].Recover(ids...).Wait().Err)
+	d.b[0].Recover().Wait()
 	d.RunFor(settleTime)
 	return span
 }

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"ringlet/internal/testing/simulator"
@@ -59,7 +58,9 @@ var allActions = []action{
 	{"schedule.leave", 1, (*run).leaveHost},
 	{"schedule.evidence", 3, func(r *run) { r.declareEvidence(r.drawHost()) }},
 	{initAction, 1, func(r *run) { r.drawHost().Init() }},
-	{"schedule.recover", 3, (*run).recoverIfPermitted},
+	{"schedule.recover", 3, (*run).recoverAmongFaults},
+	{"schedule.close_by_mistake", 1, (*run).closeByMistake},
+	{"schedule.lose_site", 1, (*run).loseSiteUnderChurn},
 	{"schedule.lose_quorum", 1, (*run).loseQuorumDuringRepair},
 	{"schedule.empty_site", 1, (*run).emptySite},
 }
@@ -201,18 +202,5 @@ func (r *run) leaveHost() {
 			host.ReleaseAll()
 		}
 		host.Leave()
-	}
-}
-
-// recoverIfPermitted runs recover among the faults, if the operator can
-// truthfully confirm that no daemon is unknown to the coordinator.
-func (r *run) recoverIfPermitted() {
-	coordinator := r.drawHost()
-	if !coordinator.IsServing() || !r.hasLostQuorum(coordinator) {
-		return
-	}
-	members := listUnfencedMembers(coordinator)
-	if !slices.ContainsFunc(r.Hosts, func(host *simulator.Host) bool { return host.IsAlive() && !slices.Contains(members, host.ID()) }) {
-		r.startRecovery(coordinator)
 	}
 }

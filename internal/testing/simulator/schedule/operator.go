@@ -5,9 +5,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -37,34 +35,7 @@ func (r *run) declareEvidence(host *simulator.Host) {
 	}
 }
 
-// hasLostQuorum reports whether the hosts that are alive cannot poll some epoch of host.
-func (r *run) hasLostQuorum(host *simulator.Host) bool {
-	alive := make(paxos.NodeSet)
-	for _, other := range r.Hosts {
-		if other.IsAlive() && other.Node != nil {
-			alive[other.Node.Peer().Node] = true
-		}
-	}
-	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
-}
-
-func (r *run) startRecovery(coordinator *simulator.Host) {
-	call := coordinator.Recover(r.listEvidence(coordinator)...)
-	if r.isHealed {
-		// A call that is still running may freeze a domain again after this one succeeds.
-		r.recoveries = slices.DeleteFunc(r.recoveries, func(earlier *simulator.Call[recovery.Result]) bool { return !earlier.IsRunning() })
-	}
-	r.recoveries = append(r.recoveries, call)
-}
-
-// hasUnfinishedRecovery reports whether a recover has not succeeded. It may have
-// left domains frozen, so the operator must run it again.
-func (r *run) hasUnfinishedRecovery() bool {
-	return slices.ContainsFunc(r.recoveries, func(call *simulator.Call[recovery.Result]) bool { return !call.IsDone || call.Err != nil })
-}
-
-// runOperatorCommands does what a healed cluster cannot do by itself. It never
-// runs recover unless hosts have vanished: orderly departures must keep every quorum.
+// runOperatorCommands does what a healed cluster cannot do by itself.
 func (r *run) runOperatorCommands() {
 	if r.survivor.Node.State() == node.Waiting {
 		r.survivor.Init()
@@ -79,10 +50,11 @@ func (r *run) runOperatorCommands() {
 		}
 	}
 	r.confirmLastMembers()
+	if host := r.drawHost(); host.IsRunning() && r.needsRecovery(host) {
+		r.startRecovery(host, operatorInterval)
+	}
 	if serving := r.FilterHosts((*simulator.Host).IsServing); len(serving) > 0 {
-		if host := drawElement(r, serving); r.hasUnfinishedRecovery() || r.hasLostHosts && r.hasLostQuorum(host) {
-			r.startRecovery(host)
-		} else if !r.Options.HasFenceHook {
+		if host := drawElement(r, serving); !r.Options.HasFenceHook {
 			r.declareEvidence(host)
 		} else {
 			r.reclaimUnidentifiable(host)

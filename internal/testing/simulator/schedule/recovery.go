@@ -71,7 +71,7 @@ func (r *run) requireIdleCluster() {
 }
 
 func (r *run) isHealthy() bool {
-	return !r.hasUnfinishedRecovery() && r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.survivor)
+	return r.ExplainStrandedSpace() == "" && !r.hasLostQuorum(r.survivor)
 }
 
 // releaseUnacknowledged does the work of garbage collection: it releases the

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -39,7 +38,6 @@ type run struct {
 	// hasLostHosts is true once a host has vanished without leaving.
 	hasLostHosts bool
 	traps        []*messageTrap
-	recoveries   []*simulator.Call[recovery.Result]
 	isHealed     bool
 	images       map[*simulator.Host]disk.Image
 }

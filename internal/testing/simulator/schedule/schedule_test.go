@@ -15,7 +15,7 @@ var rarePaths = []string{
 	"membership.accepted_value_proposed", "membership.admitted_by_epoch", "membership.ballot_rejected", "membership.domain_founded",
 	"membership.export_decided", "membership.export_restarted", "membership.fence_hook_evidence", "membership.identity_abandoned",
 	"bootstrap.init_preempted", "membership.leave_refused", "membership.readmitted", "membership.reclaim_refused",
-	"recovery.committed", "recovery.reports_sent", "membership.round_for_takeover", "membership.round_for_voters", "membership.round_without_quorum",
+	"recovery.candidates_founded", "membership.round_for_closure", "membership.round_for_takeover", "membership.round_for_voters", "membership.round_without_quorum",
 	"membership.stale_state_proved", "membership.takeover_decided",
 	"overlay.deltas_without_base", "overlay.endpoints_reassigned", "overlay.links_timed_out", "overlay.pulls_stalled",
 	"overlay.pushes_before_genesis", "overlay.redirects",

@@ -24,7 +24,7 @@ func (r *run) loseQuorumDuringRepair() {
 	absent := r.drawHost()
 	r.focus = nil
 	donor := r.drawHost()
-	if absent == donor || !absent.IsServing() || !donor.IsServing() {
+	if absent == donor || !absent.IsServing() || !donor.IsServing() || donor.ID().IsZero() {
 		return
 	}
 	newest := donor.Node.Replica.Epoch(donor.ID().Domain)
@@ -40,7 +40,7 @@ func (r *run) loseQuorumDuringRepair() {
 	absent.CutPower()
 	r.Heal()
 	r.RunFor(r.Options.EvidenceDelay + r.drawDuration(time.Second, 5*time.Second))
-	r.recoverIfPermitted()
+	r.recoverAmongFaults()
 	r.RunFor(r.drawDuration(3*time.Second, 20*time.Second))
 	r.scheduleUndo(drawChoice(r.Random, absent.Start, absent.Start, func() { r.destroyHost(absent) }))
 }

@@ -12,7 +12,7 @@ var triggerCounters = []string{
 	"ownership.ranges_adopted", "ownership.coalesces_written", "ownership.grants_pooled",
 	"membership.poll_answered", "membership.proposal_sent", "membership.proposal_received", "membership.epoch_decided",
 	"membership.write_stored", "membership.export_acknowledged", "membership.identity_created", "membership.admitted",
-	"bootstrap.init_voted", "membership.left", "membership.recovery_promised", "recovery.reports_sent", "overlay.messages_held",
+	"bootstrap.init_voted", "membership.left", "recovery.closures_added", "membership.identity_closed", "membership.release_sent", "overlay.messages_held",
 }
 
 // waitForTrigger runs until a random protocol event happens on any host, which

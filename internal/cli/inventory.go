@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+	"unicode/utf8"
+
+	"ringlet/internal/protocol/recovery"
+)
+
+const (
+	// inventoryTimeout leaves the daemon time to receive the result within recovery.MaxPollAge.
+	inventoryTimeout  = recovery.MaxPollAge * 3 / 4
+	maxInventoryBytes = 512 << 10
+)
+
+var errInventoryTooLarge = fmt.Errorf("the output exceeds %d bytes", maxInventoryBytes)
+
+// readInventory runs program, which is an executable or else a shell command, and returns
+// the lines of its output. Any irregularity is an error, because an omitted machine counts as destroyed.
+func readInventory(ctx context.Context, program string, diagnostics io.Writer) ([]string, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, inventoryTimeout, fmt.Errorf("timeout after %s", inventoryTimeout))
+	defer cancel()
+	command := exec.CommandContext(ctx, program)
+	if _, err := exec.LookPath(program); err != nil {
+		command = exec.CommandContext(ctx, "/bin/sh", "-ec", program)
+	}
+	var output inventoryBuffer
+	command.Stdout, command.Stderr = &output, diagnostics
+	// A timeout kills the whole process group, so that a pipeline leaves no children.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = time.Second
+	switch err := command.Run(); {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case len(output.data) > maxInventoryBytes:
+		return nil, errInventoryTooLarge
+	case err != nil:
+		return nil, err
+	}
+	return parseInventory(output.data)
+}
+
+// parseInventory omits blank lines, and lines that start with "#".
+func parseInventory(output []byte) (lines []string, err error) {
+	if !utf8.Valid(output) || bytes.ContainsRune(output, 0) {
+		return nil, errors.New("the output is not UTF-8 text")
+	}
+	isLineEnd := func(character rune) bool { return character == '\n' || character == '\r' }
+	for line := range strings.FieldsFuncSeq(strings.TrimPrefix(string(output), "\ufeff"), isLineEnd) {
+		if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "#") {
+			lines = append(lines, line)
+		}
+	}
+	if len(lines) == 0 {
+		return nil, errors.New("the output lists no machine")
+	}
+	return lines, nil
+}
+
+// inventoryBuffer fails the write that exceeds maxInventoryBytes.
+type inventoryBuffer struct{ data []byte }
+
+func (b *inventoryBuffer) Write(data []byte) (int, error) {
+	if b.data = append(b.data, data...); len(b.data) > maxInventoryBytes {
+		return 0, errInventoryTooLarge
+	}
+	return len(data), nil
+}

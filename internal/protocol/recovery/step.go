@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"ringlet/internal/api"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/paxos"
+)
+
+// Request is the input of one step.
+type Request struct {
+	api.RecoverRequest
+	// CheckRelease runs before a release, and prevents it by passing a wait or an error to done.
+	CheckRelease func(done func([]api.RecoverWait, error))
+}
+
+// step compares one poll with the inventory that was read after it.
+type step struct {
+	*Recovery
+	poll     *fleetPoll
+	machines []*machine
+	// existing holds the hosts that have answered, and the members that a silent line names.
+	existing paxos.NodeSet
+	// silentNames describes the lines that are names without an answer.
+	silentNames []api.RecoverWait
+	result      api.RecoverResult
+}
+
+// TakeStep closes the lost domains, or releases their space, or reports what that waits for. It calls done once.
+func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)) {
+	poll, err := r.takePoll(request.PollID)
+	if err != nil {
+		done(api.RecoverResult{}, err)
+		return
+	}
+	s := &step{Recovery: r, poll: poll, result: api.RecoverResult{ClosedSites: []string{}, Awaited: []api.RecoverWait{}}}
+	finishStep := func(err error) {
+		s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
+		done(s.result, err)
+	}
+	var unlisted []api.RecoverWait
+	s.machines, unlisted = pairInventory(request.Inventory, poll.answers)
+	s.resolveSilentLines()
+	switch lost := s.listLostDomains(); {
+	case len(unlisted) > 0:
+		s.result.Awaited = unlisted
+	case s.hasNewClosure():
+		s.awaitSite(api.WaitRound, r.self.Site)
+	case len(lost) > 0 || s.lacksTakeoverDomain():
+		err = s.closeDomains(lost, request.IsForced)
+	case !s.isTakeoverDomainUnreleased():
+		s.awaitTakeovers()
+	case s.checkAcknowledgements():
+		request.CheckRelease(func(awaited []api.RecoverWait, err error) {
+			if s.result.Awaited = awaited; len(awaited) == 0 && err == nil && !s.hasNewClosure() {
+				r.member.ReleaseTakeoverDomain()
+			}
+			s.awaitSite(api.WaitRound, s.getTakeoverEpoch().Site)
+			finishStep(err)
+		})
+		return
+	}
+	finishStep(err)
+}
+
+// hasNewClosure reports whether the replica has a closure that the poll did not bring to the hosts.
+func (s *step) hasNewClosure() bool { return s.replica.Closures().Count() != s.poll.closures.Count() }
+
+func (s *step) lacksTakeoverDomain() bool {
+	return s.poll.closures != nil && s.getTakeoverEpoch() == nil
+}
+
+func (s *step) getTakeoverEpoch() *epoch.Epoch {
+	return s.replica.Epoch(s.poll.closures.FindTakeoverDomain())
+}
+
+func (s *step) isTakeoverDomainUnreleased() bool {
+	return s.poll.closures != nil && !s.getTakeoverEpoch().TakesOverLockedRanges(s.poll.closures)
+}
+
+func (s *step) awaitSite(reason api.WaitReason, site string) {
+	s.awaitHost(reason, api.Host{Site: site})
+}
+
+func (s *step) awaitHost(reason api.WaitReason, host api.Host) {
+	s.result.Awaited = append(s.result.Awaited, api.RecoverWait{Reason: reason, Host: host})
+}
+
+// awaitTakeovers follows the release, if there was a closure. A repeated release is forwarded again.
+func (s *step) awaitTakeovers() {
+	for _, polled := range s.poll.epochs {
+		if !s.hasQuorum(polled, s.poll.answered) {
+			s.awaitSite(api.WaitQuorum, polled.Site)
+		}
+	}
+	if s.replica.HasUnreleasedClosure() || s.replica.CountLocked() > 0 || s.replica.IsClosed(s.replica.Plan().Domain) {
+		s.member.ReleaseTakeoverDomain()
+		s.awaitSite(api.WaitRound, s.getTakeoverEpoch().Site)
+	}
+}
+
+// checkAcknowledgements reports whether every existing machine has stored the closures and
+// then reported its records, and the local ring includes them. It notes what is missing.
+func (s *step) checkAcknowledgements() bool {
+	for _, polled := range s.poll.epochs {
+		s.checkSettled(polled)
+	}
+	if len(s.poll.epochs) < len(s.poll.closures.ListOpenDomains()) {
+		// The epoch of an open domain arrived only during the poll.
+		s.awaitSite(api.WaitRound, s.self.Site)
+	}
+	s.result.Awaited = append(s.result.Awaited, s.silentNames...)
+	for _, listed := range s.machines {
+		s.checkConfirmed(listed)
+	}
+	return len(s.result.Awaited) == 0
+}
+
+func (s *step) checkSettled(polled *epoch.Epoch) {
+	switch {
+	case !polled.IsPollQuorum(s.poll.answered):
+		s.awaitSite(api.WaitQuorum, polled.Site)
+	case polled.Closure.Count != s.poll.closures.Count():
+		s.awaitSite(api.WaitRound, polled.Site)
+	case !polled.IsSettled():
+		members := polled.ListSettlementBlockers()
+		for _, member := range members {
+			s.awaitHost(api.WaitUnsettledMember, describeMember(polled, member))
+		}
+		if len(members) == 0 {
+			s.awaitSite(api.WaitRound, polled.Site)
+		}
+	}
+}
+
+func (s *step) checkConfirmed(listed *machine) {
+	switch {
+	case listed.node == 0 || epoch.FindConfirmedMember(s.poll.epochs, listed.node) != nil:
+	case listed.answer == nil:
+		s.awaitHost(api.WaitJoiningHost, api.Host{ID: listed.line})
+	case !listed.answer.HasLeft:
+		s.awaitHost(api.WaitJoiningHost, api.Host{Name: listed.answer.Name, Site: listed.answer.Site})
+	}
+}
+
+func describeMember(newest *epoch.Epoch, member *epoch.Member) api.Host {
+	return api.Host{ID: member.ID.String(), Name: member.Name, Site: newest.Site}
+}

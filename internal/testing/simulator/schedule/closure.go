@@ -1,0 +1,86 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator"
+)
+
+// hasLostQuorum reports whether the hosts that are alive cannot poll some epoch of host.
+func (r *run) hasLostQuorum(host *simulator.Host) bool {
+	alive := make(paxos.NodeSet)
+	for _, other := range r.Hosts {
+		if other.IsAlive() && other.Node != nil {
+			alive[other.Node.Peer().Node] = true
+		}
+	}
+	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
+}
+
+// needsRecovery reports whether the operator of host runs recover. Orderly departures
+// must keep every quorum, so a lost one counts only after hosts have vanished.
+func (r *run) needsRecovery(host *simulator.Host) bool {
+	return host.Node.Replica.HasUnreleasedClosure() || (r.hasLostHosts && r.hasLostQuorum(host))
+}
+
+// startRecovery runs recover with a true inventory, which is safe at any time and on any host.
+func (r *run) startRecovery(host *simulator.Host, timeout time.Duration) {
+	if host.IsRunning() && host.Node.Replica.Version() < replica.Version3 {
+		host.ForceVersion()
+		return
+	}
+	listMachines := drawChoice(r.Random, r.ListMachines, r.ListMachinesWithIdentities)
+	host.RecoverWith(simulator.RecoverOptions{ListMachines: listMachines, IsForced: r.Random.IntN(2) == 0, Timeout: timeout})
+}
+
+func (r *run) recoverAmongFaults() {
+	r.startRecovery(r.drawHost(), r.drawDuration(time.Second, 4*operatorInterval))
+}
+
+// closeByMistake closes the domains across a cut, which keep their quorums and go on deciding.
+func (r *run) closeByMistake() {
+	if r.Random.IntN(2) == 0 {
+		r.IsolateSite(r.drawHost().Config.Site)
+	}
+	// A founded domain has one voter, which may leave or vanish before a second joins.
+	r.hasLostHosts = true
+	r.drawHost().CloseUnreachableDomains()
+}
+
+// loseSiteUnderChurn cuts a site off, lets it go on alone, and destroys its quorum or all of it. It then
+// recovers, while hosts of all sites allocate, join, leave, restart and vanish.
+func (r *run) loseSiteUnderChurn() {
+	member := r.drawHost()
+	if r.focus = nil; member.ID().IsZero() {
+		return
+	}
+	domain := member.ID().Domain
+	if r.Random.IntN(2) == 0 {
+		r.IsolateSite(member.Config.Site)
+	}
+	r.applyChurn(r.Random.IntN(4))
+	r.destroyVoters(member.Node.Replica.Epoch(domain))
+	if r.Random.IntN(3) == 0 {
+		for _, host := range r.FilterHosts(func(host *simulator.Host) bool { return host.Config.Site == member.Config.Site }) {
+			r.destroyHost(host)
+		}
+	}
+	r.scheduleUndo(r.Heal)
+	for range 1 + r.Random.IntN(3) {
+		r.recoverAmongFaults()
+		r.applyChurn(2 + r.Random.IntN(6))
+	}
+}
+
+func (r *run) applyChurn(actionCount int) {
+	for range actionCount {
+		drawChoice(r.Random, r.allocateBurst, r.allocateBurst, r.allocateBurst, r.releaseContainers, r.joinHost, r.joinHost, r.leaveHost,
+			func() { r.interruptHost((*simulator.Host).CutPower, (*simulator.Host).Start) },
+			func() { r.destroyHost(r.drawHost()) })()
+		r.RunFor(r.drawDuration(20*time.Millisecond, 5*time.Second))
+	}
+}
