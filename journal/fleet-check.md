@@ -11,7 +11,7 @@
 | Every allocation with its ID | about 80 MB of CNI IDs per million (calculated) | not built |
 | A bitmap of held addresses and one of owned addresses, folded into a union and a "seen twice" set | four bitmaps of at most 128 kB for a /12 (calculated) | chosen; IDs are requested only for suspects |
 
-The request is one broadcast. Hosts delay their answers at random, so that about 2,000 arrive per second. Silent hosts are asked again until three attempts in a row bring no new answer.
+The request is one broadcast. Hosts delay their answers at random, so that about 2,000 arrive per second. Silent hosts are asked again until 3 s bring no new answer (see [command-guards.md](command-guards.md)).
 
 ## Telling faults from changes in transit
 

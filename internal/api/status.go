@@ -115,6 +115,8 @@ type Member struct {
 	OwnedCount int    `json:"owned_count"`
 	IsVoter    bool   `json:"voter,omitempty"`
 	MachineID  string `json:"machine_id,omitempty"`
+	// IsUnreachable means that the host, or the quorum of its site, does not answer. Only a quorum changes State.
+	IsUnreachable bool `json:"unreachable,omitempty"`
 }
 
 // MemberList is the reply of MembersPath, sorted by site and name.

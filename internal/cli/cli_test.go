@@ -86,7 +86,7 @@ func TestCommandsNameAnUnreachableHost(t *testing.T) {
 	require.Regexp(t, `(?s)unknown.*a-3`, runOnHost(t, hosts[0], 1, "lookup", address.String()))
 	overview := hosts[0].WaitUntil("an unreachable host", func(overview api.Overview) bool { return len(overview.UnreachableHosts) == 1 })
 	require.Positive(t, overview.Sites[0].StrandedCount)
-	require.Regexp(t, `(?s)Unreachable hosts \(1\)\n  a-3.*ringlet reclaim HOST --destroyed`, runOnHost(t, hosts[0], 0, "status"))
+	require.Regexp(t, `(?s)Unreachable hosts \(1\)\n  a-3.*ringlet reclaim IDENTITY --destroyed`, runOnHost(t, hosts[0], 0, "status"))
 
 	runOnHost(t, hosts[2], 0, "reset", "--data-dir", hosts[2].Config.Storage.DataDirectory)
 	require.NotEqual(t, overview.UnreachableHosts[0].ID, hosts[2].Start().WaitUntilServing().HostID)

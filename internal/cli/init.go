@@ -74,7 +74,7 @@ func printInitResult(text *printer, result api.InitResult) {
 	}
 	text.printLinef("Set cluster-id = %q on every host, so that none can found a second cluster on this block.", result.ClusterID)
 	if result.IsImporting {
-		text.printLinef("Next: run `ringlet import` on every host, then `ringlet import --finish` on a seed.")
+		text.printLinef("Next: run `ringlet import PATH` or `ringlet import --empty` on every host, then `ringlet import --finish` on a seed.")
 	}
 }
 

@@ -38,7 +38,7 @@ func (app *application) newKeyCommand() *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use: "key", Short: "Rotate the cluster key without downtime",
-		Long: "Rotate the cluster key without downtime. Make one new key with `ringlet keygen`,\n" +
+		Long: "Rotate the cluster key without downtime. Make one new key with `ringlet keygen FILE`,\n" +
 			"then finish each step on every host before the next:\n\n" +
 			"  1. ringlet key add NEW_FILE\n  2. ringlet key use NEW_FINGERPRINT\n  3. ringlet key remove OLD_FINGERPRINT",
 		Args: cobra.NoArgs,
@@ -104,7 +104,7 @@ func removeKey(keys clusterkey.Keyring, fingerprint string) (clusterkey.Keyring,
 		return nil, err
 	}
 	if index == 0 {
-		return nil, fmt.Errorf("this host presents key %s to its peers; run `ringlet key use` with another key first", keys[0].Fingerprint())
+		return nil, fmt.Errorf("this host presents key %s to its peers; run `ringlet key use FINGERPRINT` with another key first", keys[0].Fingerprint())
 	}
 	return slices.Delete(keys, index, index+1), nil
 }

@@ -8,12 +8,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/epoch"
 )
 
 func (app *application) newMembersCommand() *cobra.Command {
 	return newQueryCommand(app, "members", "List the hosts of all sites", api.MembersPath, func(text *printer, list api.MemberList) {
 		text.printRow("NAME", "SITE", "STATE", "OWNED", "ENDPOINT", "IDENTITY", "MACHINE")
 		for _, member := range list.Members {
+			if member.IsUnreachable && member.State == epoch.Active.String() {
+				member.State = "unreachable"
+			}
 			if member.IsVoter {
 				member.State += ",voter"
 			}

@@ -117,7 +117,7 @@ func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
 		}
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{
 			Addresses: allocations[id].Address.String(), AllocationIDs: []string{id},
-			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; restart the container, or run `ringlet release` if it is gone",
+			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; restart the container, or run `ringlet release ID` if it is gone",
 				id, view.DescribeHost(i.node.Replica, owner)),
 		})
 	}

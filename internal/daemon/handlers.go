@@ -17,7 +17,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 	for path, handler := range map[string]server.Handler{
 		api.StatusPath:        newQueryHandler(d, (*instance).buildStatus),
 		api.OverviewPath:      newQueryHandler(d, (*instance).buildOverview),
-		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node.Replica) }),
+		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node) }),
 		api.CheckProgressPath: newQueryHandler(d, func(i *instance) api.CheckProgress { return i.commands.Auditor.GetProgress() }),
 		api.PlanPath:          newQueryHandler(d, func(i *instance) api.Plan { return view.DescribePlan(i.node.Replica) }),
 		api.RingPath:          d.serveRing,

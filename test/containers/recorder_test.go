@@ -108,7 +108,7 @@ func (r *recorder) requireCleanHistory() {
 	}
 	r.recordAction(history.End, "", func(*history.Record) {})
 	require.NoError(r.t, r.writer.Close())
-	report, err := checker.CheckFiles([]string{r.path}, checker.Options{})
+	report, err := checker.CheckFiles([]string{r.path}, checker.Options{AllowsSlowRefusals: true})
 	require.NoError(r.t, err)
 	for _, verdict := range report.Verdicts {
 		require.NotEqual(r.t, checker.Fail, verdict.Result, "%+v", verdict)

@@ -60,7 +60,7 @@ func (p *Plan) addBlock(added Block) (hasChanged bool, err error) {
 		case entry.Block.Equal(added):
 			return false, nil
 		case entry.Block.Prefix == added.Prefix:
-			return false, fmt.Errorf("the cluster already has [%.200s], whose gateway and exclusions cannot change; use `ringlet reserve`", entry.Block)
+			return false, fmt.Errorf("the cluster already has [%.200s], whose gateway and exclusions cannot change; use `ringlet reserve CIDR`", entry.Block)
 		case entry.Block.Prefix.Overlaps(added.Prefix):
 			return false, fmt.Errorf("cidr %s overlaps the cluster's block %s", added.Prefix, entry.Block.Prefix)
 		}

@@ -52,7 +52,7 @@ type Keyring []Key
 func ReadFile(path string) (Keyring, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("read key file: %w; copy the cluster's key file here, or create the first with `ringlet keygen`", err)
+		return nil, fmt.Errorf("read key file: %w; copy the cluster's key file here, or create the first with `ringlet keygen FILE`", err)
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
@@ -70,7 +70,7 @@ func ReadFile(path string) (Keyring, error) {
 		}
 		secret, err := hex.DecodeString(line)
 		if err != nil || len(secret) != len(Key{}) {
-			return nil, fmt.Errorf("key file %s, line %d: expected 64 hexadecimal digits in ASCII or UTF-8, as written by `ringlet keygen`", path, index+1)
+			return nil, fmt.Errorf("key file %s, line %d: expected 64 hexadecimal digits in ASCII or UTF-8, as written by `ringlet keygen FILE`", path, index+1)
 		}
 		keys = append(keys, Key(secret))
 	}

@@ -167,7 +167,27 @@ func TestFinishImportNamesEveryHostThatPreventsIt(t *testing.T) {
 	hosts[2].CutPower()
 	_, err = runCommand(t, cluster, hosts[0], hosts[0].Commands.FinishImport, api.ImportFinishRequest{})
 	requireRefusal(t, err, api.CauseImportIncomplete, fmt.Sprintf("not imported: %q, %q; unreachable: %q", hosts[0], hosts[1], hosts[2]))
+	for _, host := range hosts {
+		host.HasImported = true
+	}
+	_, err = runCommand(t, cluster, hosts[0], hosts[0].Commands.FinishImport, api.ImportFinishRequest{})
+	requireRefusal(t, err, api.CauseImportIncomplete, fmt.Sprintf("not imported: none; unreachable: %q", hosts[2]))
 	require.True(t, hosts[0].Node.Replica.IsImporting())
+
+	hosts[2].Start()
+	cluster.RunFor(time.Minute)
+	_, err = runCommand(t, cluster, hosts[0], hosts[0].Commands.FinishImport, api.ImportFinishRequest{})
+	require.NoError(t, err)
+	require.False(t, hosts[0].Node.Replica.IsImporting())
+}
+
+func TestLeaveIsRefusedWhileTheScanHangs(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	host := sites[0][3]
+	host.Kernel.ScanDuration = time.Minute
+	requireRefusal(t, host.Leave().Wait().Err, api.CauseScanIncomplete, "no result")
+	cluster.RunFor(5 * time.Minute)
+	require.True(t, host.IsServing())
 }
 
 func TestCheckTellsALostQuorumFromMissingAnswers(t *testing.T) {

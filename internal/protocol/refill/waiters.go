@@ -143,7 +143,7 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 	for _, queued := range overdue {
 		q.host.Counters.Increment("refill.requests_refused")
 		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", allocator.ErrNoSpace, q.timeouts.ExplainTimeout(queued,
-			"no reachable host has granted one; release addresses, or see `ringlet status` for space on unreachable hosts")))
+			"no reachable host has granted one; release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts")))
 	}
 	return q.nextTimeoutAt
 }

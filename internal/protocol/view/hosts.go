@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/node"
 )
 
 // DescribeHost returns what the member tables say about id.
@@ -31,11 +32,17 @@ func describeMember(state *replica.Replica, id hostid.ID) api.Member {
 }
 
 // ListMembers returns the members of all domains.
-func ListMembers(state *replica.Replica) api.MemberList {
+func ListMembers(host *node.Node) api.MemberList {
+	state, isUnreachable := host.Replica, map[hostid.ID]bool{}
+	for _, report := range host.Membership.ListUnreachableHosts() {
+		isUnreachable[report.ID] = true
+	}
 	members := []api.Member{}
 	for _, newest := range state.Epochs() {
 		for _, member := range newest.Members {
-			members = append(members, describeMember(state, member.ID))
+			described := describeMember(state, member.ID)
+			described.IsUnreachable = isUnreachable[member.ID]
+			members = append(members, described)
 		}
 	}
 	slices.SortFunc(members, func(left, right api.Member) int { return CompareHosts(left.Host, right.Host) })

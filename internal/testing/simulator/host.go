@@ -40,6 +40,8 @@ type Host struct {
 	Machine  *network.Machine
 	Disk     *disk.Disk
 	Kernel   Kernel
+	// HasImported means that `ringlet import` has succeeded.
+	HasImported bool
 	// Counters accumulates over all processes.
 	Counters env.Counters
 	// Successor is the host that replaced this one on its machine, if any.

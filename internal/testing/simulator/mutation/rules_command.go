@@ -16,5 +16,8 @@ var commandMutations = []Mutation{
 	removeGuard("init-ignores-overlaps", "bootstrap/acceptor.go", "reply.Overlaps = f.config.FindOverlaps()", ""),
 	removeGuard("joiner-ignores-overlaps", "node/overlap.go", "return n.joinCheck.refusal == nil", "return true"),
 	removeGuard("plan-change-ignores-overlaps", "command/plan.go", "c.checkOverlaps(inspections, c.getToleratedOverlap())", "nil"),
+	removeGuard("import-ignores-silent-hosts", "command/import.go", "len(notImported)+len(unreached) == 0", "len(notImported) == 0"),
+	removeTestedRule("delayed-proposal-applies", planningTests,
+		Edit{"protocol/planning/planning.go", "if message.BaseRevision != plan.Revision {", "if message.BaseRevision = plan.Revision; false {"}),
 	removeGuard("raise-ignores-silent-sites", "command/version.go", "return margin > 0", "return margin >= 0"),
 }

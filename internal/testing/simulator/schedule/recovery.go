@@ -43,6 +43,7 @@ func (r *run) requireRecovery() {
 	for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {
 		releaseUnacknowledged(host)
 	}
+	r.requireCleanCheck()
 	r.RequireFullAllocation(r.drawHost())
 	for _, host := range r.Hosts {
 		if count := host.Counters["overlay.frames_rejected"]; count > 0 {

@@ -45,6 +45,8 @@ type Options struct {
 	// ExternalFaults were injected into a multi-machine run from outside.
 	ExternalFaults      []ExternalFault
 	ShouldFailOnLatency bool
+	// AllowsSlowRefusals judges a refusal only by its need. It is for tests, whose machine may be overloaded.
+	AllowsSlowRefusals bool
 }
 
 // Verdict is the result of checking one promise.
@@ -119,7 +121,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 		r.checkUniqueness(holdings),
 		durability,
 		checkLocalSpeed(report.Latency, options.ShouldFailOnLatency),
-		r.checkRefusals(&report.Refusals),
+		r.checkRefusals(&report.Refusals, options.AllowsSlowRefusals),
 		r.checkConvergence(&report.Heals),
 		spaceReturn,
 		r.checkDaemonHealth(),

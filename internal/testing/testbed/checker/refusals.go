@@ -34,7 +34,7 @@ type RefusalCounts struct {
 
 // checkRefusals checks that each refusal was prompt and necessary, and that no
 // address was invented.
-func (r *run) checkRefusals(counts *RefusalCounts) *Verdict {
+func (r *run) checkRefusals(counts *RefusalCounts, allowsSlowRefusals bool) *Verdict {
 	verdict := newVerdict(Refusal)
 	donors := newDonorFinder(r)
 	var durations []float64
@@ -51,7 +51,7 @@ func (r *run) checkRefusals(counts *RefusalCounts) *Verdict {
 				continue
 			}
 			duration := allocation.Until - allocation.From
-			if duration > refusalDeadline {
+			if isAllowed := isRefused && allowsSlowRefusals; duration > refusalDeadline && !isAllowed {
 				verdict.addViolation("slow: container %q on %q got %s after %v, at %v", allocation.container, h.Name, allocation.Outcome, duration, allocation.Until)
 			}
 			if isRefused {

@@ -25,6 +25,7 @@ func (o *reportOptions) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.isJSON, "json", false, "print the report as JSON")
 	flags.StringVar(&o.plotPath, "plot", "", "write an SVG plot of latency over time to `FILE`")
 	flags.BoolVar(&o.ShouldFailOnLatency, "fail-on-latency", false, "treat a late-start share above the target as a violation")
+	flags.BoolVar(&o.AllowsSlowRefusals, "allow-slow-refusals", false, "accept a refusal after more than 2 s, for tests on a shared machine")
 }
 
 // checkHistory prints the report, and returns exitViolation if a check failed.

@@ -53,7 +53,7 @@ func TestReplayDetectsPlantedDefects(t *testing.T) {
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
-			command := exec.Command(os.Args[0], "replay", "-", "--json", "--ringlet", os.Args[0],
+			command := exec.Command(os.Args[0], "replay", "-", "--json", "--allow-slow-refusals", "--ringlet", os.Args[0],
 				"--work-dir", t.TempDir(), "--daemon-env", defectVariable+"="+defect)
 			var diagnostics bytes.Buffer
 			command.Stdin, command.Stderr = strings.NewReader(mockTrace), &diagnostics

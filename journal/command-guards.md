@@ -1,0 +1,42 @@
+# Guards that do not take silence for consent
+
+## Problem
+
+Four commands were guarded by an audit poll, which ended after three attempts of 750 ms without a new answer. A host answered only after its namespace scan. On a host that was starting containers the scan took 2.3 s, so the guard skipped that host, and `reclaim --destroyed` reissued 4 of 10 live addresses. A scan that *failed* was worse: the host answered with an empty list. The guards lived in the daemon, so no simulated schedule had ever run one.
+
+The same pattern was in three more places. `reserve` asked only the sites that owned its addresses, `unreserve` asked nobody if the local plan lacked the reservation, and `cluster-version raise` succeeded on a host that reached no peer.
+
+## Telling a slow host from a dead one
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Not built. Every `reclaim` has a dead host, so each would wait the whole timeout, and a slower scan would still be skipped. |
+| A preliminary "still scanning" answer | Not built. A daemon of cc51cfe never sends it, and as the requester would take it for the final answer. A mixed fleet needs the next option anyway. |
+| A survey that needs no scan, then an inspection of the hosts that answered | Chosen. It needs no new message, and daemons of cc51cfe answer both. It costs one more flood. |
+
+The two queries run in sequence. Running them together would save the spread of one query (calculated: 0.9 s among 1,800 hosts), but the inspection could then end before the survey has found a host that no member table lists.
+
+Two details were found by reading the old responder:
+
+- It reports a failed scan only in the first pass of `check`. While the survey shows such a daemon, the inspection therefore also asks for that pass's bitmaps.
+- Requests that waited for a scan shared one limit of 64 with all others. A hung scan filled it, after which the host dropped surveys too, and looked dead. They now have separate limits, and a repeated request takes no second slot. A daemon of cc51cfe still goes silent after about five refused commands, and is then listed as not checked.
+
+A guard on a cut-off host saw only silence, and the change was then retried for 15 s. A heal in that time let it through with no host checked. The survey must now include a majority of the deciding site's voters.
+
+Liveness polls share the retry loop, but keep their message kind: their answers must bring the sender's epochs, and audits must work while rings differ.
+
+## Plan changes in a split
+
+Refusing every change while any site is cut off would keep a full block from growing for hours. So the change is made, and only the exit status waits for every site. A wrong guess: a split always fails the command. A site of one host has borrowed voters, most of which are on the other side, so there it succeeds, and the change does survive.
+
+## Overlaps
+
+The first design refused any interface network that overlaps a block. That refuses three documented setups: a bridge that is prepared with the new gateway, a migration, and a host that rejoins beside its old routes and addresses. So findings have an order, and each caller tolerates a prefix of it.
+
+`docker0` with the block `172.17.0.0/16` looks exactly like a prepared bridge. Only its name tells them apart, hence a list of five default bridges. Another bridge that has exactly a block's gateway and prefix length is not detected.
+
+A joiner used to be refused in the handshake, where it knows only its `--cidr`. The advice to `reserve` its network therefore could not work. It now links, receives the plan, and postpones its admission instead.
+
+## Tests on wall time
+
+The tests that replay a trace on real daemons applied the checker's 2 s limit for refusals, which a loaded machine can miss. They now pass `--allow-slow-refusals`; a refusal that is needless, or a request that times out, still fails them. The limit is asserted on injected clocks: for every request of every simulated schedule, and under `testing/synctest` for the daemon's real event loop, request driver and store.
