@@ -4,7 +4,8 @@
  * address and one usable address. A file in ../configurations sets:
  *
  *   IS_UPGRADED     1: the cluster was founded at version 1, so no domain decides yet.
- *   RECOVERY_LIMIT  losses of a domain's voters, each followed by a recovery
+ *
+ * ../closure/plan.go models the loss of the deciding domain.
  */
 
 #include "../check.pml"
@@ -16,14 +17,13 @@ mtype = {
 };
 
 /* Events whose reachability shows that a configuration exercises the protocol. */
-mtype = { grown_twice, grown_after_recovery, reservation_confirmed };
+mtype = { grown_twice, reservation_confirmed };
 
 /* Rules. */
 mtype = {
   one_deciding_domain,     /* Only the plan's domain changes it. */
   select_by_takeover,      /* A domain selects itself only in the round that takes over the network address. */
   plan_precedes_frames,    /* A host sends its plan before any other frame. */
-  plan_awaits_absent,      /* After a recovery, the plan changes only once every absent host has answered. */
   confirm_with_owner,      /* `reserve` succeeds only when the address's owner has the reservation, */
   confirm_with_voters      /* and so have the voters of the owner's domain. */
 };
@@ -37,14 +37,14 @@ mtype = {
 /* A plan is an index, in the order of revisions. A table is a base-3 number with one digit per added block. */
 byte plan_count, table_of[PLAN_LIMIT + 1], domain_of[PLAN_LIMIT + 1];
 bool has_reservation[PLAN_LIMIT + 1];
-byte host_plan[HOST_COUNT], voter_plan[3], absent_hosts[3];
-byte network_address_owner, address_owner = 1, recovery_count;
+byte host_plan[HOST_COUNT], voter_plan[3];
+byte network_address_owner, address_owner = 1;
 bool is_reservation_confirmed, is_taken_over;
 
 #define IS_PREFIX(first, second) ((first) == 0 || (first) == (second) || (first) == (second) / 3 || (first) == (second) / 9)
 #define AGREE(first, second) ((IS_PREFIX(table_of[first], table_of[second]) || IS_PREFIX(table_of[second], table_of[first])) && \
   (domain_of[first] == domain_of[second] || domain_of[first] == 0 || domain_of[second] == 0))
-#define MAY_DECIDE(domain) (plan_count < PLAN_LIMIT && (absent_hosts[domain] == 0 || !IS_ENFORCED(plan_awaits_absent)))
+#define MAY_DECIDE (plan_count < PLAN_LIMIT)
 
 /* The coordinator, host, extends the newest plan that its poll has found. */
 inline copy_plan() {
@@ -60,12 +60,12 @@ inline run_round() {
   RAISE(voter_plan[domain], host_plan[host]);
   host_plan[host] = voter_plan[domain];
   if
-  :: MAY_DECIDE(domain) && domain_of[voter_plan[domain]] == 0 &&
+  :: MAY_DECIDE && domain_of[voter_plan[domain]] == 0 &&
      (network_address_owner == POOL(domain) || !IS_ENFORCED(select_by_takeover)) ->
     copy_plan();
     domain_of[plan_count] = domain;
     WHEN(network_address_owner == POOL(domain)) network_address_owner = host END_WHEN
-  :: MAY_DECIDE(domain) && domain_of[voter_plan[domain]] != 0 &&
+  :: MAY_DECIDE && domain_of[voter_plan[domain]] != 0 &&
      (domain_of[voter_plan[domain]] == domain || !IS_ENFORCED(one_deciding_domain)) ->
     copy_plan();
     if
@@ -73,8 +73,7 @@ inline run_round() {
     :: table_of[plan_count] = 3 * table_of[plan_count] + 2
     :: has_reservation[plan_count] = true
     fi;
-    WHEN(table_of[plan_count] >= 3) report_event(grown_twice) END_WHEN;
-    WHEN(table_of[plan_count] > 0 && recovery_count > 0) report_event(grown_after_recovery) END_WHEN
+    WHEN(table_of[plan_count] >= 3) report_event(grown_twice) END_WHEN
   :: skip
   fi
 }
@@ -106,23 +105,11 @@ active proctype cluster() {
       network_address_owner = POOL(domain);
       RAISE(voter_plan[domain], host_plan[host])
     /* The address's owner is destroyed, and a round of its domain takes the address over. */
-    :: address_owner != host && DOMAIN_OF(address_owner) == domain && absent_hosts[domain] == 0 && !is_taken_over ->
+    :: address_owner != host && DOMAIN_OF(address_owner) == domain && !is_taken_over ->
       is_taken_over = true;
       RAISE(voter_plan[domain], host_plan[host]);
       host_plan[host] = voter_plan[domain];
       address_owner = host
-    /* The voters are lost, with the member host. Its replacement starts from the plan of peer. */
-    :: recovery_count < RECOVERY_LIMIT && address_owner != host && network_address_owner != host ->
-      CHOOSE_HOST(peer);
-      recovery_count++;
-      host_plan[host] = host_plan[peer];
-      voter_plan[domain] = host_plan[peer];
-      absent_hosts[domain] = 7 & ~BIT(host) & ~BIT(peer)
-    /* An absent host answers a round that host coordinates. */
-    :: CHOOSE_HOST(peer);
-      RAISE(host_plan[host], host_plan[peer]);
-      RAISE(voter_plan[domain], host_plan[host]);
-      REMOVE(absent_hosts[domain], peer)
     :: has_reservation[host_plan[host]] && (has_reservation[host_plan[address_owner]] || !IS_ENFORCED(confirm_with_owner)) &&
        (has_reservation[voter_plan[DOMAIN_OF(address_owner)]] || !IS_ENFORCED(confirm_with_voters)) ->
       is_reservation_confirmed = true;
