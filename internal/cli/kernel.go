@@ -12,7 +12,7 @@ func printKernelFindings(text *printer, prefix string, report *api.KernelReport)
 		text.printLinef("  %sin all, %s not allocated and %s configured twice", prefix, formatCount(report.UnallocatedCount), formatCount(report.DuplicateCount))
 	}
 	if report.ScanError != "" {
-		text.printLinef("  %sthe namespace scan fails, so no released address is reused: %s", prefix, report.ScanError)
+		text.printLinef("  %sthe namespace scan is incomplete, so released addresses may stay unused: %s", prefix, report.ScanError)
 	}
 }
 

@@ -64,6 +64,7 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 	if err != nil {
 		return reply, convertRequestError(err)
 	}
+	i.trackNamespace(allocation.Namespace)
 	reply = i.describeAllocation(result.Allocation)
 	reply.Waited = result.HasWaited
 	return reply, nil

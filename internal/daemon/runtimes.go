@@ -34,6 +34,8 @@ type runtimes struct {
 	// collector is nil until startRuntimes, while peers can already ask for a report.
 	collector       atomic.Pointer[gc.Collector]
 	dockerAllocated chan struct{}
+	// untracked is nil if scans are off.
+	untracked chan<- netns.Reference
 }
 
 // startRuntimes runs after the state is restored and before the instance serves requests.

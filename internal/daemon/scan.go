@@ -3,17 +3,13 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/daemon/metrics"
-	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/verification"
 )
@@ -27,7 +23,7 @@ var (
 		func(overview *api.Overview) int { return overview.Kernel.SuspectedLeakCount })
 	_ = metrics.DefineGauge("gated_addresses", "Addresses without an allocation that no namespace scan has passed yet.",
 		func(overview *api.Overview) int { return overview.Kernel.GatedCount })
-	_ = metrics.DefineFlag("scan_incomplete", "1 if the latest namespace scan failed, so that no released address is reused.",
+	_ = metrics.DefineFlag("scan_incomplete", "1 if the latest namespace scan failed, or the running one has taken over a second.",
 		func(overview *api.Overview) bool { return overview.Kernel.ScanError != "" })
 	_ = metrics.DefineFlag("scan_restricted", "1 if the daemon may not inspect every network namespace.",
 		func(overview *api.Overview) bool { return overview.Kernel.Restriction != "" })
@@ -45,71 +41,12 @@ func (i *instance) markEarlierBoot(progress verification.Progress) {
 	}
 }
 
-// newScanner returns a scanner that runs off the event loop, except for its first
-// scan, which must end before the first allocation.
-func (i *instance) newScanner() (gate.Scanner, error) {
-	var scanner netns.Scanner
-	switch strings.ToLower(i.config.Runtimes.Scan) {
-	case "off", "":
-		return nil, nil
-	case "peers":
-		scanner.ReadsOnlyPeers = true
-	case "all":
-	default:
-		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
-	}
-	readNamespaces := func() gate.Scan {
-		plan := i.node.Allocator.Plan()
-		return convertScan(scanner.ReadNamespaces(plan.IPv6Prefix.IsValid()), plan)
-	}
-	// The gate runs one scan at a time, so a send never blocks.
-	requests, isFirst := make(chan func(gate.Scan), 1), true
-	return func(done func(gate.Scan)) {
-		if !isFirst {
-			requests <- done
-			return
-		}
-		isFirst = false
-		done(readNamespaces())
-		go func() {
-			defer scanner.Close()
-			for {
-				select {
-				case <-i.lifetime.Done():
-					return
-				case done := <-requests:
-					scan := readNamespaces()
-					i.loop.Post(func() { done(scan) })
-				}
-			}
-		}()
-	}, nil
-}
-
-func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {
-	converted := gate.Scan{Configured: make(map[block.Offset][]allocator.Namespace, len(scan.Namespaces)), Err: scan.Err, Restriction: scan.Restriction}
-	for index, namespace := range scan.Namespaces {
-		reference := allocator.Namespace(namespace.Reference)
-		if index == 0 {
-			converted.Host = reference
-		}
-		converted.Namespaces = append(converted.Namespaces, reference)
-		converted.Addresses = append(converted.Addresses, namespace.Addresses...)
-		for _, address := range namespace.Addresses {
-			if offset, isInside := plan.ToOffset(address); isInside && !slices.Contains(converted.Configured[offset], reference) {
-				converted.Configured[offset] = append(converted.Configured[offset], reference)
-			}
-		}
-	}
-	return converted
-}
-
 // buildKernelReport runs on the event loop.
 func (i *instance) buildKernelReport() api.KernelReport {
 	scan := i.node.Gate.LatestScan()
 	report := api.KernelReport{Restriction: scan.Restriction, GatedCount: i.node.Allocator.Counts().Gated}
-	if scan.Err != nil {
-		report.ScanError = scan.Err.Error()
+	if err := i.node.Gate.GetScanError(); err != nil {
+		report.ScanError = err.Error()
 	}
 	if collector := i.runtimes.collector.Load(); collector != nil {
 		report.SuspectedLeakCount = collector.CountSuspectedLeaks()
@@ -130,7 +67,9 @@ func (i *instance) buildKernelReport() api.KernelReport {
 
 func (i *instance) describeFinding(finding gate.Finding) api.Mismatch {
 	message := fmt.Sprintf("configured in %q", finding.Namespaces[0].Path)
-	if finding.IsDuplicate() {
+	if finding.IsHidden {
+		message = fmt.Sprintf("possibly in use on an interface without an address in %q", finding.Namespaces[0].Path)
+	} else if finding.IsDuplicate() {
 		message = fmt.Sprintf("DUPLICATE in %d namespaces: %s and %q", len(finding.Namespaces), message, finding.Namespaces[1].Path)
 	}
 	if holder, isHeld := i.node.Allocator.LookupOffset(finding.Offset); isHeld {

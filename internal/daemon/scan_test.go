@@ -26,9 +26,10 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 	namespaces := []allocator.Namespace{{Inode: 1}, {Inode: 2}}
 	require.Equal(t, gate.Scan{
 		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
+		Private:    map[block.Offset][]allocator.Namespace{},
 		Addresses:  []netip.Addr{outside, inside, inside, inside},
 		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction,
-	}, convertScan(scan, block.NewPlan(addresses)))
+	}, convertScan(scan, nil, block.NewPlan(addresses)))
 }
 
 // The node opens its allocator once the scanner has returned.
@@ -46,7 +47,7 @@ func TestFirstScanEndsBeforeTheScannerReturns(t *testing.T) {
 	results := make(chan bool)
 	loop.Post(func() {
 		hasEnded := false
-		scanner(func(gate.Scan) { hasEnded = true })
+		scanner(gate.Request{ScanTicket: i.node.Allocator.BeginScan()}, func(gate.Scan) { hasEnded = true })
 		results <- hasEnded
 	})
 	require.True(t, <-results)

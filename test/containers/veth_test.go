@@ -279,6 +279,8 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 		first.Run(formatPing(uplinkAddress)...)
 
 		first.Run("ip", "address", "flush", "eth0")
+		require.Equal(t, 100, host.runPluginCommand("ADD", moved).Code, "an interface without an address may hide it")
+		first.Run("ip", "address", "add", "198.51.100.9", "dev", "eth0")
 		require.Equal(t, address, host.addContainer(moved))
 		host.deleteContainer(call)
 		second.Run(formatPing(uplinkAddress)...)

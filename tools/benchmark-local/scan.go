@@ -98,7 +98,7 @@ func (h *scanHost) measureScans() error {
 	for index := range durations {
 		time.Sleep(100 * time.Millisecond)
 		start := time.Now()
-		scan := scanner.ReadNamespaces(false)
+		scan := scanner.ReadNamespaces(netns.Request{})
 		durations[index] = time.Since(start)
 		if scan.Err != nil || len(scan.Namespaces) != 1+scanNamespaceCount {
 			return fmt.Errorf("a scan found %d namespaces, expected %d; error: %w", len(scan.Namespaces), 1+scanNamespaceCount, scan.Err)

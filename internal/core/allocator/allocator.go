@@ -146,8 +146,8 @@ func (a *Allocator) Allocate(id string) (Allocation, error) {
 	if existing := a.byID[id]; existing != nil {
 		return a.markRequested(existing), nil
 	}
-	if a.mode != Open {
-		return Allocation{}, ErrNotReady
+	if err := a.checkOpen(); err != nil {
+		return Allocation{}, err
 	}
 	offset, found := a.selectNext()
 	if !found {
@@ -157,6 +157,17 @@ func (a *Allocator) Allocate(id string) (Allocation, error) {
 	return a.createAllocation(id, offset), nil
 }
 
+func (a *Allocator) checkOpen() error {
+	switch {
+	case a.mode != Open:
+		return ErrNotReady
+	case a.gated.isUnscanned:
+		return errUnscanned
+	default:
+		return nil
+	}
+}
+
 // AllocateIn is Allocate for a caller that can use only the addresses of allowed.
 func (a *Allocator) AllocateIn(id string, allowed *block.Set) (Allocation, error) {
 	a.mutex.Lock()
@@ -164,8 +175,8 @@ func (a *Allocator) AllocateIn(id string, allowed *block.Set) (Allocation, error
 	if existing := a.byID[id]; existing != nil {
 		return a.markRequested(existing), nil
 	}
-	if a.mode != Open {
-		return Allocation{}, ErrNotReady
+	if err := a.checkOpen(); err != nil {
+		return Allocation{}, err
 	}
 	if offset, found := a.free.selectNextIn(allowed, a.loop.Now()); found {
 		return a.createAllocation(id, offset), nil
@@ -263,14 +274,15 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 
 // applyRelease removes the holder of offset, if any, and gates the address.
 func (a *Allocator) applyRelease(offset block.Offset) {
-	var releasedID string
-	if allocation := a.byOffset[offset]; allocation != nil {
-		releasedID = allocation.ID
-		delete(a.byID, allocation.ID)
-		delete(a.byOffset, offset)
-		a.held.Remove(offset)
+	allocation := a.byOffset[offset]
+	if allocation == nil {
+		a.gateReleased(&Allocation{Offset: offset})
+		return
 	}
-	a.gateReleased(offset, releasedID)
+	delete(a.byID, allocation.ID)
+	delete(a.byOffset, offset)
+	a.held.Remove(offset)
+	a.gateReleased(allocation)
 }
 
 // freeOffset starts the reuse delay of an address that is on no interface.

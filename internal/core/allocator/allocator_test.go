@@ -198,6 +198,7 @@ func TestLogAndSnapshotReproduceRandomHistories(t *testing.T) {
 					require.NoError(t, fromSnapshot.Restore(kind, payload))
 				})
 			}
+			require.NoError(t, f.CheckInvariants(), "seed %d, step %d", seed, step)
 			expectedFree := f.CopySpace().Owned
 			expectedFree.AndNot(&f.CopySpace().Held.Bitmap)
 			expectedFree.RemoveSpan(block.NewSpan(0, 2))

@@ -68,6 +68,13 @@ func (a *Allocator) SetBoot(boot Boot) {
 	}
 }
 
+// GetBoot returns the current boot.
+func (a *Allocator) GetBoot() Boot {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.boot
+}
+
 // SaveAttributes makes the boot, the pins and all attributes durable from now on. Until then
 // a restart forgets them, so that a daemon of cluster version 1 can still open the log.
 func (a *Allocator) SaveAttributes() {

@@ -26,6 +26,7 @@ func (f *fixture) restoreInBoot(t *testing.T, boot Boot) []*fixture {
 	var all []*fixture
 	for _, entries := range [][]logEntry{f.entries, snapshot.entries} {
 		restored := newFixture(t)
+		restored.EnableGate(func(bool) {})
 		for _, entry := range entries {
 			if entry.kind&env.ComponentMask == env.AttributeEntries {
 				require.NoError(t, restored.RestoreAttributes(entry.kind, entry.payload))

@@ -3,7 +3,6 @@ package allocator
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -13,9 +12,11 @@ import (
 // ErrAddressInUse if the latest scan found the address, and else with ErrNotReady.
 var ErrGated = errors.New("it stays unused")
 
+var errUnscanned = fmt.Errorf("%w: %w until the first namespace scan has ended", ErrNotReady, ErrGated)
+
 // gatedSet holds the addresses that have no allocation but may be on an interface:
 // the released ones, and those that a scan has found. None can be allocated, claimed
-// or relinquished. The only exit is a complete scan that began after the entry.
+// or relinquished. The only exit is a scan that began after the entry.
 type gatedSet struct {
 	offsets block.Set
 	entries map[block.Offset]gatedEntry
@@ -31,10 +32,16 @@ type gatedSet struct {
 	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
 	isRequested, isUrgent bool
 	scanWaiters           []func()
+	// gateWaiters holds the calls of AwaitGate, and scanCount counts the calls of BeginScan.
+	gateWaiters []gateWaiter
+	scanCount   uint64
+	// isUnscanned is true during the first scan, when any free address may be on an interface.
+	isUnscanned bool
 }
 
-// scanBatchSize bounds the entries that FinishScan handles per hold of the mutex.
-const scanBatchSize = 128
+// urgentScanDivisor makes a scan urgent once it would add over a quarter to the free
+// addresses. See journal/namespace-index.md.
+const urgentScanDivisor = 4
 
 type gatedKey struct {
 	number uint64
@@ -43,6 +50,8 @@ type gatedKey struct {
 
 type gatedEntry struct {
 	number uint64
+	// boot is the one in which Namespace was recorded.
+	boot Boot
 	GatedAddress
 }
 
@@ -51,97 +60,18 @@ type GatedAddress struct {
 	Offset block.Offset
 	// ReleasedID held the address last. It is empty if that is unknown.
 	ReleasedID string
+	// Namespace is the one that was recorded for ReleasedID, if any.
+	Namespace Namespace
 	// Since is the loop time of the entry.
 	Since time.Duration
-	// IsConfigured means that the latest scan found the address.
+	// IsConfigured means that the latest scan found the address, or an interface of Namespace that may hide it.
 	IsConfigured bool
-}
-
-// ScanTicket identifies the instant at which a scan began.
-type ScanTicket struct {
-	entryCount uint64
-	waiters    []func()
 }
 
 // EnableGate must precede Restore. The allocator then posts requestScan to the
 // event loop when it needs a scan. Without it, a released address is free at once.
 func (a *Allocator) EnableGate(requestScan func(isUrgent bool)) {
 	a.gated = gatedSet{requestScan: requestScan, entries: map[block.Offset]gatedEntry{}, claimants: map[block.Offset]string{}}
-}
-
-// AwaitScan runs callback on the event loop after an urgent scan that begins after
-// this call, whether or not that scan is complete.
-func (a *Allocator) AwaitScan(callback func()) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.gated.requestScan == nil {
-		a.loop.Post(callback)
-		return
-	}
-	a.gated.scanWaiters = append(a.gated.scanWaiters, callback)
-	a.postScanRequest(true)
-}
-
-// BeginScan must return before the scan reads anything. Scans must not overlap.
-func (a *Allocator) BeginScan() ScanTicket {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	gated := &a.gated
-	ticket := ScanTicket{entryCount: gated.entryCount, waiters: gated.scanWaiters}
-	gated.scanWaiters, gated.unscannedCount, gated.isRequested, gated.isUrgent = nil, 0, false, false
-	return ticket
-}
-
-// FinishScan gates the addresses of configured that have no allocation. If the
-// scan is complete, it frees the others that were gated before ticket, and
-// starts their reuse delay. It returns the addresses that remain, oldest first.
-// Requests run between its batches; what they release waits for the next scan.
-func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	unallocated := configured.Copy()
-	unallocated.AndNot(&a.held.Bitmap)
-	unallocated.AndNot(&a.gated.offsets.Bitmap)
-	for _, offset := range unallocated.ToArray() {
-		if !a.Plan().IsReserved(offset) {
-			a.addGated(offset, "")
-		}
-	}
-	keys := a.gated.order
-	a.gated.order = nil
-	var remainingKeys []gatedKey
-	for index, key := range keys {
-		if index%scanBatchSize == scanBatchSize-1 {
-			a.yieldMutex()
-		}
-		entry := a.gated.entries[key.offset]
-		if entry.number != key.number {
-			continue
-		}
-		isFound := configured.Contains(entry.Offset)
-		if isComplete && !isFound && entry.number <= ticket.entryCount {
-			a.gated.removeOffset(entry.Offset)
-			a.freeOffset(entry.Offset)
-			continue
-		}
-		entry.IsConfigured = isFound || entry.IsConfigured && !isComplete
-		a.gated.entries[entry.Offset] = entry
-		remaining, remainingKeys = append(remaining, entry.GatedAddress), append(remainingKeys, key)
-	}
-	a.gated.order = append(remainingKeys, a.gated.order...)
-	a.checkWatch()
-	for _, callback := range ticket.waiters {
-		a.loop.Post(callback)
-	}
-	return remaining
-}
-
-// yieldMutex lets the requests that wait for the mutex run. Without Gosched, this
-// goroutine would lock it again before they wake.
-func (a *Allocator) yieldMutex() {
-	a.mutex.Unlock()
-	runtime.Gosched()
-	a.mutex.Lock()
 }
 
 // PermitClaim lets id claim the gated offset, until revoke is called. It
@@ -197,6 +127,8 @@ func (a *Allocator) CountUnconfigured() (count int) {
 func (a *Allocator) checkGate(id string, offset block.Offset) error {
 	entry, found := a.gated.entries[offset]
 	switch {
+	case a.gated.isUnscanned:
+		return errUnscanned
 	case !found || a.gated.claimants[offset] == id:
 		return nil
 	case entry.IsConfigured:
@@ -207,29 +139,28 @@ func (a *Allocator) checkGate(id string, offset block.Offset) error {
 }
 
 // gateReleased handles an address that has lost its allocation.
-func (a *Allocator) gateReleased(offset block.Offset, releasedID string) {
+func (a *Allocator) gateReleased(released *Allocation) {
 	if a.gated.requestScan == nil {
-		a.freeOffset(offset)
+		a.freeOffset(released.Offset)
 		return
 	}
-	a.addGated(offset, releasedID)
+	a.addGated(released)
 	a.gated.unscannedCount++
 	a.requestScanIfNeeded()
 }
 
-func (a *Allocator) addGated(offset block.Offset, releasedID string) {
-	gated := &a.gated
+func (a *Allocator) addGated(released *Allocation) {
+	gated, offset := &a.gated, released.Offset
 	a.free.removeOffset(offset)
 	gated.entryCount++
 	gated.offsets.Add(offset)
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
-	gated.entries[offset] = gatedEntry{gated.entryCount, GatedAddress{Offset: offset, ReleasedID: releasedID, Since: a.loop.Now()}}
+	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
 }
 
-// requestScanIfNeeded makes the scan urgent once it would more than double the free addresses.
 func (a *Allocator) requestScanIfNeeded() {
 	if unscannedCount := a.gated.unscannedCount; unscannedCount > 0 {
-		a.postScanRequest(unscannedCount > a.free.count())
+		a.postScanRequest(unscannedCount > a.free.count()/urgentScanDivisor)
 	}
 }
 

@@ -54,7 +54,7 @@ func TestScanFreesInReleaseOrderAcrossBatches(t *testing.T) {
 // The hook has the effect of requests that run between two batches.
 func TestReleaseDuringFinishScanWaitsForTheNextScan(t *testing.T) {
 	f := newReleasedFixture(t, 3*scanBatchSize)
-	hasRun := false
+	hasRun, ticket := false, f.BeginScan()
 	f.loop = hookedClock{f, func() {
 		if !hasRun {
 			hasRun = true
@@ -62,11 +62,41 @@ func TestReleaseDuringFinishScanWaitsForTheNextScan(t *testing.T) {
 			f.applyRelease(10)
 		}
 	}}
-	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	f.FinishScan(ticket, block.NewSet(), true)
 	entry, isGated := f.LookupGated(10)
 	require.True(t, isGated)
 	require.Equal(t, "imported", entry.ReleasedID)
 	require.Equal(t, 1, f.Counts().Gated)
 	f.FinishScan(f.BeginScan(), block.NewSet(), true)
 	require.Zero(t, f.Counts().Gated)
+}
+
+func TestNothingIsAssignedOrGivenAwayDuringTheFirstScan(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	ticket := f.BeginScan()
+	_, allocationErr := f.Allocate("web")
+	_, claimErr := f.Claim("web", 10)
+	require.ErrorIs(t, allocationErr, ErrGated)
+	require.ErrorIs(t, claimErr, ErrGated)
+	require.False(t, f.Relinquish(block.NewSpan(10, 20)))
+	f.FinishScan(ticket, block.NewSet(block.NewSpan(10, 11)), true)
+	require.Equal(t, 11, f.allocateOffset(t, "web"))
+}
+
+func TestNamespaceOfAReleasedAddressSurvivesARestartButNoReboot(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	f.SetBoot(1)
+	f.SaveAttributes()
+	f.allocateWithAttributes(t, "web", webAttributes)
+	f.Release("web")
+	f.allocateOffset(t, "web")
+	for boot, expected := range map[Boot][]GatedAddress{1: {{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, 2: nil} {
+		for _, restored := range f.restoreInBoot(t, boot) {
+			require.Equal(t, expected, restored.BeginScan().Located)
+			require.Equal(t, 1, restored.Counts().Held)
+			require.NoError(t, restored.CheckInvariants())
+		}
+	}
 }

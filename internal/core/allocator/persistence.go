@@ -77,6 +77,8 @@ type Snapshot struct {
 	allocations     []Allocation
 	boot            Boot
 	savesAttributes bool
+	// located holds the released allocations whose namespace the gate needs.
+	located []Allocation
 }
 
 // CaptureSnapshot copies the allocator's state. It calls markCut while no
@@ -87,7 +89,13 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	markCut()
 	a.free.expireDelays(a.loop.Now())
 	released := slices.Concat(a.free.delayed.ToArray(), a.free.pinned.ToArray(), a.gated.offsets.ToArray())
-	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes}
+	var located []Allocation
+	for offset, entry := range a.gated.entries {
+		if entry.Namespace.IsKnown() && a.savesAttributes {
+			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: Attributes{Namespace: entry.Namespace}, Boot: entry.boot})
+		}
+	}
+	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes, located}
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.
@@ -98,6 +106,12 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	}
 	for _, offset := range s.delayed {
 		emit(entryRelease, encodeOffset(buffer, offset))
+	}
+	sortByOffset(s.located)
+	for _, released := range s.located {
+		emit(entryAssign, encodeAssignment(buffer, released.ID, released.Offset))
+		emit(entryAttributes, encodeAttributes(buffer, &released))
+		emit(entryRelease, encodeOffset(buffer, released.Offset))
 	}
 	sortByOffset(s.allocations)
 	for _, allocation := range s.allocations {

@@ -26,7 +26,7 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	returned.And(&a.owned.Bitmap)
 	returned.AndNot(&a.held.Bitmap)
 	for _, offset := range returned.ToArray() {
-		a.gateReleased(offset, "")
+		a.gateReleased(&Allocation{Offset: offset})
 	}
 	a.checkWatch()
 }

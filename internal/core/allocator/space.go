@@ -19,7 +19,7 @@ func (a *Allocator) Adopt(span block.Span) {
 func (a *Allocator) Relinquish(span block.Span) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.owned.CountInSpan(span) != span.Count() || a.held.CountInSpan(span) > 0 || a.gated.offsets.CountInSpan(span) > 0 {
+	if a.owned.CountInSpan(span) != span.Count() || a.held.CountInSpan(span) > 0 || a.gated.offsets.CountInSpan(span) > 0 || a.gated.isUnscanned {
 		return false
 	}
 	a.disownSpan(span)

@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"slices"
 
+	"ringlet/internal/platform/rtnetlink"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -43,7 +45,7 @@ func Identify(path string) (Reference, error) {
 	reference, err := Resolve(path)
 	if err == nil {
 		_ = reference.useSocket(nil, func(socket routeSocket) error {
-			reference.Cookie = socket.getCookie()
+			reference.Cookie = socket.GetCookie()
 			return nil
 		})
 	}
@@ -57,15 +59,12 @@ func (r Reference) CanInspect() bool {
 
 // RemoveAddress removes address from every interface that has it.
 func (r Reference) RemoveAddress(address netip.Addr) error {
-	return r.useSocket(make([]byte, datagramBytes), func(socket routeSocket) error {
-		var messages [][]byte
-		err := socket.visitAddresses(unix.AF_UNSPEC, noPeerID, func(configured netip.Addr, message []byte) {
-			if configured == address {
-				messages = append(messages, slices.Clone(message))
-			}
-		})
+	return r.useSocket(make([]byte, rtnetlink.DatagramBytes), func(socket routeSocket) error {
+		messages, err := dumpObjects(socket, unix.RTM_GETADDR, make([]byte, unix.SizeofIfAddrmsg), slices.Clone)
 		for _, message := range messages {
-			err = errors.Join(err, socket.sendRequest(unix.RTM_DELADDR, unix.NLM_F_ACK, message, nil))
+			if parseAddress(message).Addr == address {
+				err = errors.Join(err, socket.Send(rtnetlink.Request{Kind: unix.RTM_DELADDR, Payload: message}))
+			}
 		}
 		return err
 	})
@@ -73,30 +72,28 @@ func (r Reference) RemoveAddress(address netip.Addr) error {
 
 // useSocket calls action with a socket of the namespace.
 func (r Reference) useSocket(buffer []byte, action func(routeSocket) error) error {
-	descriptor, inode, err := openNamespace(r.Path)
+	handle, err := r.openHandle(buffer)
 	if err != nil {
 		return err
 	}
-	defer unix.Close(descriptor)
-	if inode != r.Inode {
-		return ErrNotVisible
-	}
-	return restoreNamespaceAfter(func() error {
-		socket, err := enterNamespace(descriptor, buffer)
-		if err != nil {
-			return fmt.Errorf("enter network namespace %q: %w", r.Path, err)
-		}
-		defer socket.closeSocket()
-		return action(socket)
-	})
+	defer handle.Close()
+	return action(routeSocket{handle.Socket})
 }
 
-// enterNamespace moves the thread, which requires CAP_SYS_ADMIN, and opens a socket there.
-func enterNamespace(descriptor int, buffer []byte) (routeSocket, error) {
-	if err := unix.Setns(descriptor, unix.CLONE_NEWNET); err != nil {
-		return routeSocket{}, err
+// openHandle returns ErrNotVisible unless Path still refers to the namespace.
+func (r Reference) openHandle(buffer []byte) (*Handle, error) {
+	handle, err := OpenHandle(r.Path, buffer)
+	if err == nil && !r.matches(handle.Reference) {
+		handle.Close()
+		return nil, ErrNotVisible
 	}
-	return openRouteSocket(buffer)
+	return handle, err
+}
+
+// matches reports whether r and other can be the same namespace.
+func (r Reference) matches(other Reference) bool {
+	hasCookies := r.Cookie != 0 && other.Cookie != 0
+	return r.Inode == other.Inode && (!hasCookies || r.Cookie == other.Cookie)
 }
 
 // restoreNamespaceAfter runs action on a thread that it may move to other namespaces.

@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/platform/rtnetlink"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -86,7 +88,8 @@ func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 		defer descriptor.Close()
 		runScript(t, "ip netns delete peer4")
 
-		scan, cachedScan := scanner.ReadNamespaces(true), scanner.ReadNamespaces(true)
+		require.Len(t, (&Scanner{ReadsOnlyPeers: true}).ReadNamespaces(Request{}).Namespaces, 3)
+		scan, cachedScan := scanner.ReadNamespaces(Request{IncludesIPv6: true}), scanner.ReadNamespaces(Request{IncludesIPv6: true})
 		require.ElementsMatch(t, scan.Namespaces, cachedScan.Namespaces)
 		for _, address := range strings.Fields("10.32.0.2 fd00::2 10.99.0.1 10.32.0.3 10.32.0.4 fd00::4 10.32.0.5 fd00::5 10.32.0.6") {
 			require.Equal(t, 1, countNamespaces(t, scan, address), address)
@@ -95,8 +98,7 @@ func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 		reference, err := Identify(mounted.Path)
 		require.NoError(t, err)
 		require.NotZero(t, reference.Cookie)
-		require.Equal(t, reference, scan.Namespaces[1].Reference)
-		require.Len(t, (&Scanner{ReadsOnlyPeers: true}).ReadNamespaces(false).Namespaces, 3)
+		require.True(t, slices.ContainsFunc(scan.Namespaces, func(namespace Namespace) bool { return namespace.Reference == reference }))
 	})
 }
 
@@ -105,11 +107,11 @@ func TestScanFindsANamespaceThatReusesAnInode(t *testing.T) {
 	runIsolated(t, func() {
 		for range 20 {
 			runScript(t, "ip netns add pod; ip link add veth type veth peer name eth0 netns pod")
-			require.Len(t, scanner.ReadNamespaces(false).Namespaces, 2)
+			require.Eventually(t, func() bool { return len(scanner.ReadNamespaces(Request{}).Namespaces) == 2 }, time.Minute, time.Millisecond)
 			runScript(t, `ip netns delete pod; while ip link show veth; do sleep 0.01; done; sleep 0.05
 				ip netns add other; ip netns add pod; ip link add veth type veth peer name eth0 netns pod
 				ip -n other address add 10.32.0.2/32 dev lo; ip -n pod address add 10.32.0.3/32 dev lo`)
-			scan := scanner.ReadNamespaces(false)
+			scan := scanner.ReadNamespaces(Request{})
 			require.Equal(t, []int{1, 1}, []int{countNamespaces(t, scan, "10.32.0.2"), countNamespaces(t, scan, "10.32.0.3")})
 			runScript(t, "ip -all netns delete; while ip link show veth; do sleep 0.01; done")
 		}
@@ -122,15 +124,22 @@ func TestScanFindsANamespaceWhoseProcessesKeepExiting(t *testing.T) {
 		namespace := netnstest.Create(t, "/run", "forking")
 		namespace.AddInterface("10.32.0.2/12")
 		require.NoError(t, os.WriteFile("/run/fork", []byte("sh /run/fork &\n"), 0o600))
-		runScript(t, "for _ in $(seq 200); do sleep 600 >/dev/null 2>&1 & done")
+		startIdleProcesses(t)
 		startScript(t, namespace, "echo; exec sh /run/fork")
+		reference, err := Resolve(namespace.Path)
+		require.NoError(t, err)
 		namespace.Unmount()
-		for completeCount := 0; completeCount < 300; {
-			if scan := scanner.ReadNamespaces(true); scan.Err == nil {
-				require.Equal(t, 1, countNamespaces(t, scan, "10.32.0.2"))
-				completeCount++
-			}
+		// A scan would index the namespace at its first success, so this repeats only the search.
+		var processes processTable
+		for range 300 {
+			isFound := false
+			require.NoError(t, processes.visitNamespaces(func(_ string, inode uint64) error {
+				isFound = isFound || inode == reference.Inode
+				return nil
+			}))
+			require.True(t, isFound)
 		}
+		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
 	})
 }
 
@@ -138,19 +147,19 @@ func TestScanFindsANamespaceWhoseProcessesKeepExiting(t *testing.T) {
 func TestScanFindsMorePeersThanOneDumpLists(t *testing.T) {
 	runIsolated(t, func() {
 		const namespaceCount = 1300
-		own, err := openRouteSocket(make([]byte, datagramBytes))
+		own, err := openRouteSocket(make([]byte, rtnetlink.DatagramBytes))
 		require.NoError(t, err)
 		require.NoError(t, restoreNamespaceAfter(func() error {
 			for range namespaceCount {
 				require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
 				descriptor, _, err := openNamespace(currentThreadPath)
 				require.NoError(t, err)
-				request := appendAttribute(appendAttribute(make([]byte, unix.NLMSG_ALIGNTO), unix.NETNSA_FD, int32(descriptor)), unix.NETNSA_NSID, noPeerID)
-				require.NoError(t, own.sendRequest(unix.RTM_NEWNSID, unix.NLM_F_ACK, request, nil))
+				_, err = own.assignPeerID(descriptor)
+				require.NoError(t, err)
 			}
 			return nil
 		}))
-		scan := scanner.ReadNamespaces(true)
+		scan := scanner.ReadNamespaces(Request{IncludesIPv6: true})
 		require.NoError(t, scan.Err)
 		require.Equal(t, 1+namespaceCount, len(scan.Namespaces), fmt.Sprint("last: ", scan.Namespaces[len(scan.Namespaces)-1].Path))
 	})
@@ -178,4 +187,99 @@ func TestResolveRejectsOtherFiles(t *testing.T) {
 		_, err := Resolve(path)
 		require.ErrorIs(t, err, ErrNotVisible, path)
 	}
+}
+
+// startIdleProcesses starts 300 processes whose PIDs are above those of later ones, as after a wraparound.
+func startIdleProcesses(t *testing.T) {
+	runScript(t, `echo $(($(cat /proc/sys/kernel/pid_max) - 400)) >/proc/sys/kernel/ns_last_pid
+		for _ in $(seq 300); do sleep 600 >/dev/null 2>&1 & done`)
+}
+
+func TestScanIsCompleteAmongForkLoops(t *testing.T) {
+	runIsolated(t, func() {
+		startIdleProcesses(t)
+		runScript(t, "for _ in $(seq 8); do unshare --net sh -c 'while :; do (:); done' >/dev/null 2>&1 & done")
+		for range 40 {
+			require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
+		}
+	})
+}
+
+func TestScanLeavesMostDescriptorsToRequests(t *testing.T) {
+	runIsolated(t, func() {
+		startIdleProcesses(t)
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 256, Max: 256}))
+		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
+		descriptors, err := listDirectory("/proc/self/fd")
+		require.NoError(t, err)
+		require.Less(t, len(descriptors), 64)
+	})
+}
+
+func TestScanFollowsAddressChanges(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, "ip netns add quiet; ip netns add noisy")
+		// The second round overflows the queue of announcements.
+		for _, changeCount := range []int{0, 10000} {
+			require.Zero(t, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
+			runScript(t, fmt.Sprintf(`yes 'address replace 10.99.0.1/32 dev lo' | head -n %d | ip -n noisy -batch -
+				ip -n quiet address add 10.32.0.2/32 dev lo; ip address add 10.32.0.2/32 dev lo`, changeCount))
+			require.Equal(t, 2, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
+			runScript(t, "ip -n quiet address del 10.32.0.2/32 dev lo; ip address del 10.32.0.2/32 dev lo")
+		}
+	})
+}
+
+func TestScanWithoutASearchProvesTheStateOfATrackedNamespace(t *testing.T) {
+	runIsolated(t, func() {
+		tracked, untracked := netnstest.Create(t, "/run", "tracked"), netnstest.Create(t, "/run", "untracked")
+		request := Request{SkipsSearch: true}
+		for _, namespace := range []netnstest.Namespace{tracked, untracked} {
+			namespace.AddInterface("10.32.0.2")
+			reference, err := Identify(namespace.Path)
+			require.NoError(t, err)
+			request.Releases = append(request.Releases, Release{reference, netip.MustParseAddr("10.32.0.2")})
+		}
+		startScript(t, untracked, "echo; exec sleep 600")
+		untracked.Unmount()
+		requireState := func(expected ReleaseState, description string) {
+			require.Equal(t, []ReleaseState{expected, NotLocated}, scanner.ReadNamespaces(request).ReleaseStates, description)
+		}
+		requireState(Attached, "configured")
+		tracked.Run("ip", "address", "flush", "dev", "eth0")
+		requireState(Attached, "hidden")
+		tracked.DeleteInterface()
+		requireState(Detached, "no interface")
+
+		tracked.Run("ip", "link", "add", "eth0", "type", "veth")
+		descriptor, err := os.Open(tracked.Path)
+		require.NoError(t, err)
+		tracked.Unmount()
+		requireState(Attached, "hidden, and only a descriptor keeps the namespace")
+		require.NoError(t, descriptor.Close())
+		require.Eventually(t, func() bool { return scanner.ReadNamespaces(request).ReleaseStates[0] == Detached }, time.Minute, time.Millisecond, "ended")
+	})
+}
+
+func TestScanTellsPrivateNetworksFromTheHosts(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, `connect() { ip netns add $2; ip $1 link add $2 up $4 type veth peer name eth0 netns $2; ip -n $2 link set eth0 up; [ -z "$3" ] || ip -n $2 address add $3 dev eth0; }
+			connect "" pod 10.32.0.2
+			ip -n pod link add cni0 up type bridge; ip -n pod address add 10.42.0.1/24 dev cni0; ip -n pod address add 10.32.0.3 dev lo
+			connect "-n pod" inner 10.42.0.2 "master cni0"
+			ip netns add pasta; ip -n pasta tuntap add eth0 mode tap; ip -n pasta address add 10.32.0.2 dev eth0; ip -n pasta address add 10.32.0.4 dev eth0
+			connect "" switch
+			ip -n switch link add lan up type bridge; ip -n switch link set eth0 master lan; ip -n switch address add 10.32.0.5 dev lan
+			connect "-n switch" switched 10.32.0.6 "master lan"
+			connect "" sandbox`)
+		scan := scanner.ReadNamespaces(Request{IsThorough: true, IsAssigned: func(address netip.Addr) bool { return address.String() == "10.32.0.2" }})
+		actual := map[string]string{}
+		for _, namespace := range scan.Namespaces[1:] {
+			actual[filepath.Base(namespace.Path)] = fmt.Sprint(namespace.Addresses, namespace.PrivateAddresses, namespace.IsSandbox)
+		}
+		require.Equal(t, map[string]string{
+			"pod": "[10.32.0.3 10.32.0.2] [10.42.0.1] false", "inner": "[] [10.42.0.2] false", "pasta": "[10.32.0.4] [10.32.0.2] false",
+			"switch": "[10.32.0.5] [] false", "switched": "[10.32.0.6] [] false", "sandbox": "[] [] true",
+		}, actual)
+	})
 }

@@ -1,170 +1,225 @@
 package netns
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
 	"net/netip"
-	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A scan yields its processor once per yieldInterval, because the kernel often wakes a
-	// request's thread there. After maxYieldingTime the host is busy, and the scan must end.
-	yieldInterval   = 400 * time.Microsecond
-	maxYieldingTime = 100 * time.Millisecond
-	// initialPIDNamespace is the kernel's PROC_PID_INIT_INO.
-	initialPIDNamespace = 0xeffffffc
-	// initialNetworkPath exists only in the initial network namespace.
-	initialNetworkPath = "/proc/sys/net/core/netdev_max_backlog"
-)
+// socketLingerTime bounds the wait for a closed netlink socket to release its namespace,
+// which takes the kernel one RCU grace period.
+const socketLingerTime = 300 * time.Millisecond
 
-// Namespace is a network namespace with its addresses. One that was found only by
+var errNotSearched = errors.New("the mounts and processes were not searched")
+
+// Namespace is a network namespace with its addresses. One that is known only by
 // its peer ID has no Inode, and a description as its Path.
 type Namespace struct {
 	Reference
+	// Addresses omits loopback and link-local IPv6 addresses, and PrivateAddresses.
 	Addresses []netip.Addr
+	// PrivateAddresses belong to a network inside a container, which the host's network does not reach.
+	PrivateAddresses []netip.Addr
+	// IsSandbox means that the namespace is connected but shows no address, as under gVisor,
+	// whose own network stack has the address. Only a thorough scan sets it.
+	IsSandbox bool
+}
+
+// Release is an address that was allocated for a known namespace, and has been released.
+type Release struct {
+	Namespace Reference
+	Address   netip.Addr
+}
+
+// ReleaseState is what a scan has found in the namespace of a Release.
+type ReleaseState uint8
+
+// The states.
+const (
+	// NotLocated means that the scanner has never seen the namespace, or could not read every namespace of its index.
+	NotLocated ReleaseState = iota
+	// Attached means that the namespace has the address, or an interface that may hide it.
+	Attached
+	// Detached means that the namespace has neither, or has ended.
+	Detached
+)
+
+// Request selects the work of one scan.
+type Request struct {
+	IncludesIPv6 bool
+	// IsThorough reads every namespace again, and not only those that have announced a change.
+	// Otherwise the result may include a namespace that has just ended.
+	IsThorough bool
+	// SkipsSearch reads neither mounts nor processes. The scan is then incomplete.
+	SkipsSearch bool
+	Releases    []Release
+	// IsAssigned, unless nil, reports whether this host has given an address to a container.
+	// The only holder of such an address never has it among its PrivateAddresses.
+	IsAssigned func(netip.Addr) bool
+	// IsGated, unless nil, selects the addresses whose holders are read as in a thorough scan.
+	IsGated func(netip.Addr) bool
 }
 
 // Scan is the result of Scanner.ReadNamespaces.
 type Scan struct {
 	// Namespaces starts with the caller's own.
 	Namespaces []Namespace
+	// ReleaseStates has one element for each of Request.Releases.
+	ReleaseStates []ReleaseState
 	// Err is not nil if a namespace may be missing that another scan can find.
 	Err error
 	// Restriction, if not empty, says why the caller cannot inspect every namespace.
 	Restriction string
 }
 
-// Scanner reads network namespaces. The zero value is ready, and is not safe for concurrent use.
+// Scanner reads network namespaces. The zero value is ready. It is safe for concurrent
+// use, except that only one scan at a time may lack Request.SkipsSearch.
 type Scanner struct {
 	// ReadsOnlyPeers limits a scan to the caller's namespace, and those with a peer ID in it.
 	ReadsOnlyPeers bool
-	peers          peerCache
-	links          processLinks
-	buffer         []byte
-	mountTable     bytes.Buffer
+	search         searchState
+
+	mutex sync.Mutex
+	index index
 }
 
-// Close releases the descriptors that the scanner keeps between scans.
+// Close releases the descriptors that the scanner keeps between scans. No other call may be running.
 func (s *Scanner) Close() {
-	s.peers.closeCache()
-	s.links.retain(nil)
+	s.index.closeIndex()
+	closeMountTables(s.search.tables)
+	closeLinks(s.search.processes.links)
+	s.search = searchState{}
 }
 
-// runningScan is one call of ReadNamespaces.
-type runningScan struct {
-	*Scanner
-	Scan
-	family       uint8
-	beganAt      time.Time
-	yieldedAfter time.Duration
-	// own stays in the caller's namespace while the thread moves.
-	own    routeSocket
-	isRead map[uint64]bool
-	// unreadPeerIDs holds the peer IDs whose namespace has not been read.
-	unreadPeerIDs map[int32]bool
+// TrackNamespace lets later scans locate the namespace without a search, even after its
+// path is gone. It does nothing if the path does not lead to that namespace.
+func (s *Scanner) TrackNamespace(reference Reference) {
+	if s.isIndexed(reference) {
+		return
+	}
+	if handle, err := reference.openHandle(nil); err == nil {
+		_ = s.addToIndex(handle) // A search reports the same error.
+		handle.Close()
+	}
+}
+
+func (s *Scanner) isIndexed(reference Reference) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index.findEntry(reference) != nil || s.index.hasEnded(reference)
+}
+
+func (s *Scanner) addToIndex(handle *Handle) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index.addNamespace(handle)
 }
 
 // ReadNamespaces reads every network namespace that is mounted, has a process, or has a peer
 // ID in the caller's. Unless Err or Restriction is set, it finds each such namespace that
-// exists throughout the call.
-func (s *Scanner) ReadNamespaces(includesIPv6 bool) Scan {
-	if s.buffer == nil {
-		s.buffer = make([]byte, datagramBytes)
+// exists throughout the call. Later scans find it for as long as it exists.
+func (s *Scanner) ReadNamespaces(request Request) Scan {
+	family := uint8(unix.AF_INET)
+	if request.IncludesIPv6 {
+		family = unix.AF_UNSPEC
 	}
-	own, err := openRouteSocket(s.buffer)
-	if err != nil {
-		return Scan{Err: fmt.Errorf("open a netlink socket: %w", err)}
+	for _, release := range request.Releases {
+		s.TrackNamespace(release.Namespace)
 	}
-	defer own.closeSocket()
-	running := &runningScan{Scanner: s, beganAt: time.Now(), family: unix.AF_INET, own: own, isRead: map[uint64]bool{}, unreadPeerIDs: map[int32]bool{}}
-	if includesIPv6 {
-		running.family = unix.AF_UNSPEC
+	if request.IsThorough {
+		s.awaitClosedSockets()
 	}
-	// The first read also tells the kernel the buffer's size, which the next dump needs.
-	err = errors.Join(running.readOwnNamespace(), running.listPeerIDs(), running.scanPaths())
-	running.Err = errors.Join(err, running.readPeers(slices.Sorted(maps.Keys(running.unreadPeerIDs))))
-	return running.Scan
+	search := searchResult{err: errNotSearched}
+	if !request.SkipsSearch {
+		search = s.searchNamespaces(family)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	scan := Scan{ReleaseStates: make([]ReleaseState, len(request.Releases))}
+	if scan.Err = s.index.applyEvents(); scan.Err != nil {
+		return scan
+	}
+	s.index.markChanged(family, request.IsThorough)
+	entries, err := s.readChanged(request, &search)
+	if err == nil {
+		for index, release := range request.Releases {
+			scan.ReleaseStates[index] = s.inspectRelease(release, search.unindexed[release.Namespace.Inode])
+		}
+	}
+	scan.Namespaces = s.index.describeNamespaces(entries, request)
+	scan.Err, scan.Restriction = errors.Join(err, search.err), search.restriction
+	return scan
 }
 
-func (s *runningScan) scanPaths() error {
-	if s.ReadsOnlyPeers {
-		s.restrict("it scans only peer namespaces")
-		return nil
+// awaitClosedSockets gives a namespace that was deleted with its addresses time to end.
+// Otherwise a socket that was closed just before, even the scanner's own, would make it look alive.
+func (s *Scanner) awaitClosedSockets() {
+	s.mutex.Lock()
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(s.index.byInode)), func(entry *indexEntry) bool { return entry.hasLostPath || entry.hasEnded })
+	s.mutex.Unlock()
+	entries = slices.DeleteFunc(entries, func(entry *indexEntry) bool {
+		var status unix.Stat_t
+		return entry.id == noPeerID || (unix.Stat(entry.Path, &status) == nil && status.Ino == entry.Inode)
+	})
+	for deadline := time.Now().Add(socketLingerTime); ; time.Sleep(time.Millisecond) {
+		s.mutex.Lock()
+		_ = s.index.applyEvents() // An error empties the index.
+		entries = slices.DeleteFunc(entries, func(entry *indexEntry) bool {
+			entry.hasLostPath = true
+			return s.index.byID[entry.id] != entry || s.index.readEntry(entry) != nil || entry.hasEnded || !slices.ContainsFunc(entry.addresses, isGlobal)
+		})
+		s.mutex.Unlock()
+		if len(entries) == 0 || time.Now().After(deadline) {
+			return
+		}
 	}
-	if !canListProcesses() {
-		s.restrict("it has its own PID namespace (in Kubernetes, set hostPID)")
-	}
-	// Mounts come first: a process can enter a mounted namespace before it is unmounted.
-	err := restoreNamespaceAfter(func() error { return errors.Join(s.scanMounts(), s.scanProcesses()) })
-	if errors.Is(err, fs.ErrPermission) {
-		s.restrict("it lacks CAP_SYS_ADMIN: " + err.Error())
-		return nil
-	}
-	return err
 }
 
-func (s *runningScan) yieldProcessor() {
-	if elapsed := time.Since(s.beganAt); elapsed-s.yieldedAfter >= yieldInterval && elapsed < maxYieldingTime {
-		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		s.yieldedAfter = time.Since(s.beganAt)
+// readChanged returns the entry of every namespace that exists, starting with the caller's.
+func (s *Scanner) readChanged(request Request, search *searchResult) (entries []*indexEntry, firstErr error) {
+	// The kernel announces the end of a namespace late, so those that hold up a release are always read.
+	for _, release := range request.Releases {
+		if entry := s.index.findEntry(release.Namespace); entry != nil {
+			entry.isCurrent = false
+		}
 	}
+	isGated := func(address interfaceAddress) bool { return request.IsGated != nil && request.IsGated(address.Addr) }
+	entries = make([]*indexEntry, 0, len(s.index.byID))
+	for _, entry := range s.index.byID {
+		if !entry.hasEnded && (!entry.isCurrent || slices.ContainsFunc(entry.addresses, isGated)) {
+			if err := s.index.readEntry(entry); !search.absorbPermissionError(err) {
+				firstErr = cmp.Or(firstErr, err)
+			}
+		}
+		if entry.id == noPeerID || (entry.hasExisted && !entry.hasEnded) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(left, right *indexEntry) int { return cmp.Compare(left.id, right.id) })
+	return slices.AppendSeq(entries, maps.Values(search.unindexed)), firstErr
 }
 
-func (s *runningScan) addNamespace(reference Reference, addresses []netip.Addr) {
-	s.yieldProcessor()
-	s.isRead[reference.Inode] = true
-	s.Namespaces = append(s.Namespaces, Namespace{reference, addresses})
-}
-
-func (s *runningScan) restrict(reason string) { s.Restriction = cmp.Or(s.Restriction, reason) }
-
-// canListProcesses is false in a container that has a PID namespace of its own.
-func canListProcesses() bool {
-	var status unix.Stat_t
-	hasInitialPIDs := unix.Stat("/proc/self/ns/pid", &status) == nil && status.Ino == initialPIDNamespace
-	return hasInitialPIDs || os.Getpid() != 1 && unix.Access(initialNetworkPath, unix.F_OK) != nil
-}
-
-func (s *runningScan) readOwnNamespace() error {
-	reference, resolveErr := Resolve(currentThreadPath)
-	reference.Path, reference.Cookie = "/proc/self/ns/net", s.own.getCookie()
-	addresses, err := s.own.listAddresses(s.family, noPeerID)
-	s.addNamespace(reference, addresses)
-	return errors.Join(resolveErr, err)
-}
-
-// readNamespace moves the thread to the namespace at path, unless that has been read.
-func (s *runningScan) readNamespace(path string, expectedInode uint64) error {
-	if s.isRead[expectedInode] {
-		return nil
+// inspectRelease takes the entry, if any, that the search has read outside the index.
+func (s *Scanner) inspectRelease(release Release, entry *indexEntry) ReleaseState {
+	if entry == nil || !entry.matches(release.Namespace) {
+		entry = s.index.findEntry(release.Namespace)
 	}
-	descriptor, inode, err := openNamespace(path)
-	if err != nil {
-		return err
+	switch {
+	case s.index.hasEnded(release.Namespace):
+		return Detached
+	case entry == nil || entry.hasEnded || entry.Inode == s.index.own.Inode:
+		return NotLocated
+	case slices.ContainsFunc(entry.addresses, func(address interfaceAddress) bool { return address.Addr == release.Address }):
+		return Attached
 	}
-	defer unix.Close(descriptor)
-	if inode != expectedInode {
-		return ErrNotVisible
+	if err := s.index.readLinks(entry, true); err != nil || slices.ContainsFunc(entry.links, entry.mayHideAddress) {
+		return Attached
 	}
-	socket, err := enterNamespace(descriptor, s.own.buffer)
-	if err != nil {
-		return fmt.Errorf("enter network namespace %q: %w", path, err)
-	}
-	defer socket.closeSocket()
-	addresses, err := socket.listAddresses(s.family, noPeerID)
-	if err != nil {
-		return fmt.Errorf("list the addresses of network namespace %q: %w", path, err)
-	}
-	reference := Reference{path, inode, socket.getCookie()}
-	s.addNamespace(reference, addresses)
-	return s.recordPeerID(descriptor, reference)
+	return Detached
 }

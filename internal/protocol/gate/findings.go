@@ -17,6 +17,8 @@ const teardownTime = 2 * time.Second
 type Finding struct {
 	Offset     block.Offset
 	Namespaces []allocator.Namespace
+	// IsHidden means that the namespace shows no address on an interface that may have this one.
+	IsHidden bool
 	// IsUnallocated means that no ID of this host holds the address. ReleasedID may name the last that did.
 	IsUnallocated bool
 	ReleasedID    string
@@ -29,6 +31,11 @@ func (f Finding) IsDuplicate() bool { return len(f.Namespaces) > 1 }
 
 // ListFindings compares the latest scan with the allocations. The result is sorted by offset.
 func (g *Gate) ListFindings() (findings []Finding) {
+	for _, offset := range g.latest.Attached {
+		if entry, isGated := g.local.LookupGated(offset); isGated && g.latest.Configured[offset] == nil && g.scannedAt-entry.Since >= teardownTime {
+			findings = append(findings, Finding{Offset: offset, Namespaces: []allocator.Namespace{entry.Namespace}, IsHidden: true, IsUnallocated: true, ReleasedID: entry.ReleasedID})
+		}
+	}
 	for offset, namespaces := range g.latest.Configured {
 		finding := Finding{Offset: offset, Namespaces: namespaces}
 		if entry, isGated := g.local.LookupGated(offset); isGated && entry.IsConfigured {
@@ -38,7 +45,7 @@ func (g *Gate) ListFindings() (findings []Finding) {
 				finding.ClaimErr = cmp.Or(g.claimErrors[offset], allocator.ErrNotOwned)
 			}
 		}
-		if finding.IsUnallocated || finding.IsDuplicate() && !g.local.Plan().IsReserved(offset) {
+		if (finding.IsUnallocated || finding.IsDuplicate()) && !g.local.Plan().IsReserved(offset) {
 			findings = append(findings, finding)
 		}
 	}
@@ -47,11 +54,17 @@ func (g *Gate) ListFindings() (findings []Finding) {
 }
 
 // selectConfigured omits the addresses on the host's own interfaces that other hosts may
-// share, such as a bridge's gateway. An import gives each to one host.
+// share, such as a bridge's gateway. An import gives each to one host. A private address is never
+// claimed from another host, but its own host does not hand it out.
 func (g *Gate) selectConfigured(scan Scan) *block.Set {
 	var configured block.Set
 	for offset, namespaces := range scan.Configured {
 		if len(namespaces) > 1 || !namespaces[0].Matches(scan.Host) || g.isOwned(offset) && !g.host.IsImporting() {
+			configured.Add(offset)
+		}
+	}
+	for offset := range scan.Private {
+		if g.isOwned(offset) && !g.host.IsImporting() {
 			configured.Add(offset)
 		}
 	}

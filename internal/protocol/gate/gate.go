@@ -3,10 +3,12 @@
 //
 // A released address becomes allocatable, grantable or claimable only after a complete
 // scan of the host's network namespaces, begun after the release, has not found it.
+// If that scan is slow or fails, the state of the address's recorded namespace suffices.
 package gate
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 	"time"
@@ -22,6 +24,8 @@ const (
 	// idleInterval is the longest time between two scans. It exceeds the default interval
 	// of garbage collection, whose scans then suffice.
 	idleInterval = 75 * time.Second
+	// checkDelay is how long an address with a recorded namespace waits for a running scan.
+	checkDelay = 100 * time.Millisecond
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
@@ -30,11 +34,18 @@ const (
 type Scan struct {
 	// Configured holds the namespaces that have each address of the block.
 	Configured map[block.Offset][]allocator.Namespace
-	// Addresses holds every address that was found, also outside the blocks.
+	// Private is Configured for the networks inside containers, which the host's network does not reach.
+	Private map[block.Offset][]allocator.Namespace
+	// Addresses holds every address that was found, also outside the blocks, except the private ones.
 	Addresses []netip.Addr
 	// Namespaces holds every namespace that was found, and Host is the daemon's own.
 	Namespaces []allocator.Namespace
 	Host       allocator.Namespace
+	// Sandboxes holds the namespaces that are connected but show no address, if the scan was awaited.
+	Sandboxes []allocator.Namespace
+	// Attached holds the offsets of the ticket's Located whose namespace has the address or may
+	// hide it, and Detached those whose namespace has ended, or provably does neither.
+	Attached, Detached []block.Offset
 	// Err is not nil if the scan may have missed a namespace that the next one can find.
 	Err error
 	// Restriction, if not empty, says why this daemon cannot inspect every namespace.
@@ -42,8 +53,16 @@ type Scan struct {
 	Restriction string
 }
 
+// Request describes one scan.
+type Request struct {
+	allocator.ScanTicket
+	// IsCheck limits the scan to the namespaces that are known without a search of the mounts
+	// and processes. One check at a time may run beside one other scan.
+	IsCheck bool
+}
+
 // Scanner starts a scan, and calls done on the event loop.
-type Scanner func(done func(Scan))
+type Scanner func(request Request, done func(Scan))
 
 // Host is the rest of the node.
 type Host struct {
@@ -67,8 +86,10 @@ type Gate struct {
 	// restUntil delays urgent scans, which thus take at most half of one processor.
 	restUntil time.Duration
 	latest    Scan
-	scannedAt time.Duration
-	gated     []allocator.GatedAddress
+	// beganAt is the start of the newest scan, and scannedAt that of latest.
+	beganAt, scannedAt time.Duration
+	check              checkState
+	gated              []allocator.GatedAddress
 	// startDeadlines holds the arguments of ExpectConfiguration.
 	startDeadlines map[block.Offset]time.Duration
 	// claimErrors holds the latest failure to claim each configured address of another host.
@@ -80,13 +101,14 @@ type Gate struct {
 // New makes local gate its released addresses. A nil scanner finds no namespace.
 func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, host Host) *Gate {
 	if scanner == nil {
-		scanner = func(done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
+		scanner = func(_ Request, done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
 		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
+	g.check.task = env.NewTask(environment, g.beginCheck)
 	local.EnableGate(g.requestScan)
 	return g
 }
@@ -96,6 +118,31 @@ func (g *Gate) Start() { g.beginScan() }
 
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
+
+// GetScanError returns an error if the running scan is overdue, or else that of the latest scan.
+func (g *Gate) GetScanError() error {
+	if elapsed := g.environment.Now() - g.beganAt; g.isScanning && elapsed >= batchDelay {
+		return fmt.Errorf("it has waited for the kernel for %s", elapsed.Round(checkDelay))
+	}
+	return g.latest.Err
+}
+
+// AwaitTeardown is allocator.AwaitGate for one address. If an ID has released it, the scan is
+// repeated until isUsable, for a short time: the kernel ends a namespace some time after its deletion.
+func (g *Gate) AwaitTeardown(offset block.Offset, isUsable func() bool, done func()) {
+	deadline := g.environment.Now() + teardownTime/4
+	var awaitGate func()
+	awaitGate = func() {
+		g.local.AwaitGate(block.NewSet(block.NewSpan(offset, offset+1)), func() {
+			if entry, _ := g.local.LookupGated(offset); entry.ReleasedID == "" || isUsable() || g.environment.Now() >= deadline {
+				done()
+			} else {
+				g.environment.AfterFunc(checkDelay/10, awaitGate)
+			}
+		})
+	}
+	awaitGate()
+}
 
 // AwaitClaims calls done after a new scan, once the claims that follow from it have ended.
 func (g *Gate) AwaitClaims(done func()) {
@@ -112,6 +159,7 @@ func (g *Gate) requestScan(isUrgent bool) {
 	}
 	if g.isScanning {
 		g.nextDelay = min(g.nextDelay, delay)
+		g.scheduleCheck(delay)
 	} else {
 		g.task.ScheduleWithin(max(delay, g.restUntil-g.environment.Now()))
 	}
@@ -120,11 +168,18 @@ func (g *Gate) requestScan(isUrgent bool) {
 func (g *Gate) beginScan() {
 	g.isScanning, g.nextDelay = true, idleInterval
 	ticket, beganAt := g.local.BeginScan(), g.environment.Now()
-	g.scanner(func(scan Scan) {
+	g.beganAt = beganAt
+	g.scheduleCheck(0)
+	g.scanner(Request{ScanTicket: ticket}, func(scan Scan) {
+		g.check.task.Cancel()
 		g.recordScan(scan)
+		if scan.Err != nil {
+			g.passDetached(ticket, scan)
+		}
 		g.scannedAt = beganAt
 		configured := g.selectConfigured(scan)
 		g.addStarting(configured)
+		configured.AddMany(scan.Attached)
 		g.gated = g.local.FinishScan(ticket, configured, scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.restUntil = false, now+min(now-beganAt, batchDelay)

@@ -105,7 +105,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		queued.Done = func(assigned allocator.Allocation, err error) {
-			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return err })
+			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return p.explainShortage(err) })
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
 		}

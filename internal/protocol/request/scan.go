@@ -1,34 +1,60 @@
 package request
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/gate"
 )
 
-// awaitScan passes on the result of a scan that begins after the call.
-func (p *Path) awaitScan(deadline time.Duration, done func(gate.Scan, error)) {
+// ErrScanTimeout means that a request needed a namespace scan, which did not end in time.
+var ErrScanTimeout = fmt.Errorf("%w: the scan of its network namespaces is still waiting for the kernel; retry shortly", allocator.ErrNotReady)
+
+// awaitScan passes on the latest scan once subscribe has called back, which it does on the event loop.
+func (p *Path) awaitScan(deadline time.Duration, subscribe func(callback func()), done func(gate.Scan, error)) {
 	var scan gate.Scan
+	var isSubscribed atomic.Bool
 	p.driver.Await(deadline-syncMargin, func(finish func()) {
-		p.node.Allocator.AwaitScan(func() {
+		isSubscribed.Store(true)
+		subscribe(func() {
 			scan = p.node.Gate.LatestScan()
 			finish()
 		})
 	}, func(err error) {
-		if err != nil {
-			done(gate.Scan{}, fmt.Errorf("wait for a namespace scan: %w", err))
-		} else {
+		switch {
+		case err == nil:
 			done(scan, nil)
+		case errors.Is(err, ErrLoopTimeout) && isSubscribed.Load():
+			done(gate.Scan{}, ErrScanTimeout)
+		default:
+			done(gate.Scan{}, err)
 		}
 	})
 }
 
+// explainShortage replaces a refusal for lack of space whose cause is the scan. It runs on the event loop.
+func (p *Path) explainShortage(refusal error) error {
+	if !errors.Is(refusal, allocator.ErrNoSpace) {
+		return refusal
+	}
+	if scanErr := p.node.Gate.GetScanError(); scanErr != nil {
+		if count := p.node.Allocator.CountUnconfigured(); count > 0 {
+			return fmt.Errorf("%w: %d released addresses wait for the scan of this host's network namespaces (%w), and no peer has provided another",
+				allocator.ErrNoSpace, count, scanErr)
+		}
+	}
+	return refusal
+}
+
 // Scan returns the result of a namespace scan that begins after the call.
 func (s *Service) Scan() (scan gate.Scan, err error) {
-	s.path.awaitScan(s.path.computeDeadline(), func(value gate.Scan, failure error) { scan, err = value, failure })
+	s.path.awaitScan(s.path.computeDeadline(), s.path.node.Allocator.AwaitScan, func(value gate.Scan, failure error) { scan, err = value, failure })
 	return scan, err
 }
 
@@ -46,11 +72,15 @@ func (c *allocationCall) checkNamespace(err error) {
 		return
 	}
 	c.hasWaited = true
-	c.path.awaitScan(c.deadline, func(scan gate.Scan, err error) {
+	c.path.awaitScan(c.deadline, c.path.node.Allocator.AwaitScan, func(scan gate.Scan, err error) {
 		if scan.Err != nil {
 			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
 		}
-		for _, other := range scan.Configured[existing.Offset] {
+		holders := scan.Configured[existing.Offset]
+		if existing.Boot == c.path.node.Allocator.GetBoot() && slices.ContainsFunc(scan.Sandboxes, existing.Namespace.Matches) {
+			holders = []allocator.Namespace{existing.Namespace}
+		}
+		for _, other := range holders {
 			if !other.Matches(c.Namespace) {
 				err = fmt.Errorf("%w: the address of %q is still on an interface in the network namespace %q", allocator.ErrAddressInUse, c.ID, other.Path)
 			}
@@ -65,6 +95,26 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 		return false
 	}
 	c.hasScanned, c.hasWaited = true, true
-	c.path.awaitScan(c.deadline, func(_ gate.Scan, err error) { c.assignAddress(err) })
+	local, hostGate := c.path.node.Allocator, c.path.node.Gate
+	c.path.awaitScan(c.deadline, func(callback func()) {
+		if c.IsClaim {
+			hostGate.AwaitTeardown(c.Offset, func() bool { return c.isReattachment(hostGate.LatestScan()) }, callback)
+		} else {
+			local.AwaitGate(cmp.Or(c.Allowed, block.NewSet()), callback)
+		}
+	}, func(scan gate.Scan, err error) {
+		if err == nil && c.isReattachment(scan) {
+			c.revokePermission = local.PermitClaim(c.ID, c.Offset)
+		}
+		c.assignAddress(err)
+	})
 	return true
+}
+
+// isReattachment reports whether only the claimant's own namespace keeps the address gated.
+// A plugin may create the interface first, which then looks as if it hid the address.
+func (c *allocationCall) isReattachment(scan gate.Scan) bool {
+	entry, _ := c.path.node.Allocator.LookupGated(c.Offset)
+	isOnlyHidden := scan.Err == nil && scan.Configured[c.Offset] == nil && slices.Contains(scan.Attached, c.Offset)
+	return c.IsClaim && isOnlyHidden && entry.Namespace.Matches(c.Namespace)
 }

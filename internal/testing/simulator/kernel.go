@@ -9,25 +9,39 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/request"
 )
 
 // Kernel holds the addresses that a script has put on a host's interfaces. No
 // container may get one of them, on any host.
 type Kernel struct {
 	Configured block.Set
-	// ScanDuration is the time from reading Configured to reporting it.
+	// Hidden holds the addresses of sandboxes, which a scan detects only in a recorded namespace.
+	Hidden block.Set
+	// ScanDuration is the time from reading Configured to reporting it. A check takes none.
 	ScanDuration time.Duration
-	// FailsScans makes each scan incomplete, and find nothing.
+	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
 	// Network is the configuration of the host's own namespace.
 	Network overlap.Network
 }
 
+func (k *Kernel) hasAddress(offset block.Offset) bool {
+	return k.Configured.Contains(offset) || k.Hidden.Contains(offset)
+}
+
 // scanKernel implements gate.Scanner.
-func (h *Host) scanKernel(done func(gate.Scan)) {
+func (h *Host) scanKernel(requested gate.Request, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own}
-	if h.Kernel.FailsScans {
+	for _, entry := range requested.Located {
+		if h.Kernel.hasAddress(entry.Offset) {
+			scan.Attached = append(scan.Attached, entry.Offset)
+		} else {
+			scan.Detached = append(scan.Detached, entry.Offset)
+		}
+	}
+	if h.Kernel.FailsScans || requested.IsCheck {
 		scan.Err = errors.New("simulated scan failure")
 	} else {
 		for _, offset := range h.Kernel.Configured.ToArray() {
@@ -35,7 +49,7 @@ func (h *Host) scanKernel(done func(gate.Scan)) {
 			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
 		}
 	}
-	if h.Kernel.ScanDuration == 0 {
+	if h.Kernel.ScanDuration == 0 || requested.IsCheck {
 		done(scan)
 	} else {
 		h.loop.AfterFunc(h.Kernel.ScanDuration, func() { done(scan) })
@@ -45,8 +59,13 @@ func (h *Host) scanKernel(done func(gate.Scan)) {
 // checkNotConfigured runs when a new container gets offset.
 func (h *Host) checkNotConfigured(id string, offset block.Offset) {
 	for _, other := range h.cluster.Hosts {
-		if other.Kernel.Configured.Contains(offset) {
+		if other.Kernel.hasAddress(offset) {
 			h.cluster.ReportViolation(Uniqueness, "%s gave offset %d to %q, but an interface of %s has it", h, offset, id, other)
 		}
 	}
+}
+
+// ClaimInNamespace is Claim for a container whose network namespace is recorded.
+func (h *Host) ClaimInNamespace(id string, offset block.Offset, inode uint64) *Call[block.Offset] {
+	return h.requestAddress(request.Allocation{ID: id, IsClaim: true, Offset: offset, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: inode}}})
 }

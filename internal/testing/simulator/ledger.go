@@ -24,6 +24,9 @@ func (h *Host) checkAllocator() {
 	}
 	h.isRolledBack = false
 	h.checkedAppendCount = h.countAllocatorEntries()
+	if err := h.Node.Allocator.CheckInvariants(); err != nil {
+		h.cluster.ReportViolation(Uniqueness, "%s: %v", h, err)
+	}
 	space := h.Node.Allocator.CopySpace()
 	h.checkReservations(space)
 	space.Held.AndNot(&space.Gated.Bitmap)

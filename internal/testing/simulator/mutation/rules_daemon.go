@@ -24,11 +24,11 @@ var daemonMutations = []Mutation{
 		"outcome != storage.Intact && outcome != storage.RestoredFromMirror", "outcome == storage.Fresh || outcome == storage.StateSetAside"),
 	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
 		Edit{"daemon/runtimes.go", "|| !isContainer && i.node", "|| i.node"}),
-	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scan.go", "done(readNamespaces())", "requests <- done"),
+	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scanner.go", "if !s.hasStarted {", "if false {"),
 	removeDaemonRule("operation-reads-earlier-barrier", "TestOperationWaitsForItsOwn", "loopcall.go",
 		"start(func(value Result, err error) {\n\t\t\tbarrier = i.environment.Log.Barrier()",
 		"barrier = i.environment.Log.Barrier(); start(func(value Result, err error) {"),
 	removeTestedRule("plain-claim-skips-gate", Test{"test/containers", "TestNewContainerCannotClaim"},
 		Edit{"daemon/allocation.go", "IsConfigured: body.IsConfigured,", "IsConfigured: body.IsConfigured || body.Namespace == (api.Namespace{}),"}),
-	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scan.go", "Err: scan.Err, ", ""),
+	removeDaemonRule("scan-error-is-dropped", "TestConvertedScan", "scanner.go", "Err: scan.Err, ", ""),
 }

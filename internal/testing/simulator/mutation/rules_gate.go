@@ -3,20 +3,25 @@ package mutation
 func init() { Mutations = append(Mutations, gateMutations...) }
 
 func removeGateRule(name, file, oldText, newText string) Mutation {
-	return removeTestedRule(name, Test{"internal/testing/simulator/scenario", "TestGate"}, Edit{"core/allocator/" + file, oldText, newText})
+	return removeTestedRule(name, Test{"internal/testing/simulator/scenario", "TestGate"}, Edit{file, oldText, newText})
 }
 
 // gateMutations remove the rules that keep an address on an interface from being reused.
 var gateMutations = []Mutation{
-	removeGateRule("incomplete-scan-passes", "gated.go", "if isComplete && !isFound", "if !isFound"),
-	removeGateRule("earlier-scan-passes", "gated.go", " && entry.number <= ticket.entryCount", ""),
-	removeGateRule("release-skips-gate", "gated.go", "a.addGated(offset, releasedID)", "a.freeOffset(offset)"),
-	removeGateRule("claim-skips-gate", "gated.go", "case !found || ", "case true || !found || "),
-	removeGateRule("configured-address-stays-free", "gated.go", `a.addGated(offset, "")`, ""),
-	removeTestedRule("scan-trusts-exited-process", Test{"internal/platform/netns", "TestScan"},
-		Edit{"platform/netns/paths.go", "isComplete && !errors.Is(err, ErrNotVisible)", "isComplete && true"}),
-	removeTestedRule("scan-keeps-ended-peer", Test{"internal/platform/netns", "TestScan"},
-		Edit{"platform/netns/peers.go", "delete(c.byID, parsePeerID(message.Data))", ""}),
-	removeTestedRule("scan-trusts-truncated-dump", Test{"internal/platform/netns", "TestScan"},
-		Edit{"platform/netns/peers.go", "len(s.unreadPeerIDs) >= fullDumpCount", "false"}),
+	removeGateRule("incomplete-scan-passes", "core/allocator/scan.go", "if isComplete && !isFound", "if !isFound"),
+	removeGateRule("earlier-scan-passes", "core/allocator/scan.go", "entry.number <= ticket.entryCount", "true"),
+	removeGateRule("release-skips-gate", "core/allocator/gated.go", "a.addGated(released)", "a.freeOffset(released.Offset)"),
+	removeGateRule("claim-skips-gate", "core/allocator/gated.go", "case !found || ", "case true || !found || "),
+	removeGateRule("configured-address-stays-free", "core/allocator/scan.go", "a.addGated(&Allocation{Offset: offset})", ""),
+	removeGateRule("hidden-address-passes", "protocol/gate/gate.go", "configured.AddMany(scan.Attached)", ""),
+	removeTestedRule("allocation-during-first-scan", Test{"internal/core/allocator", "TestNothingIsAssigned"},
+		Edit{"core/allocator/scan.go", "gated.scanCount == 1", "false"}),
+	removeScanRule("scan-trusts-exited-process", "processes.go", "pid != lastPID; {", "false; {"),
+	removeScanRule("scan-keeps-ended-peer", "index.go", "delete(x.byInode, previous.Inode)\n\tif isNew", "if isNew"),
+	removeScanRule("scan-trusts-truncated-dump", "index.go", "len(ids) >= fullDumpCount", "false"),
+	removeScanRule("scan-ignores-lost-events", "events.go", "isComplete = false\n", ""),
+}
+
+func removeScanRule(name, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/platform/netns", "TestScan"}, Edit{"platform/netns/" + file, oldText, newText})
 }

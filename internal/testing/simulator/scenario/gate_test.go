@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -132,5 +133,46 @@ func TestGateUnderRandomChurn(t *testing.T) {
 		}
 		s.RunFor(2 * time.Minute)
 		s.requireRecovery()
+	})
+}
+
+// scanFaults are the states of a kernel in which scans succeed, fail or do not end.
+var scanFaults = map[string]func(*simulator.Kernel){
+	"complete": func(*simulator.Kernel) {},
+	"failing":  func(kernel *simulator.Kernel) { kernel.FailsScans = true },
+	"stalled":  func(kernel *simulator.Kernel) { kernel.ScanDuration = time.Hour },
+}
+
+func TestGateJudgesAnAddressByItsRecordedNamespace(t *testing.T) {
+	for name, injectFault := range scanFaults {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, smallBlock, func(s *script) {
+				target := s.startGateHosts()[0]
+				const offset = 9
+				injectFault(&target.Kernel)
+				for inode := range uint64(5) {
+					s.NoError(target.Release("static").Wait().Err)
+					s.NoError(target.ClaimInNamespace("static", offset, 100+inode).Wait().Err)
+				}
+				target.Kernel.Hidden.Add(offset)
+				s.NoError(target.Release("static").Wait().Err)
+				s.Error(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+				s.exhaustSpace(target)
+				target.Kernel.Hidden.Clear()
+				s.NoError(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+			})
+		})
+	}
+}
+
+func TestGateNamesAStalledScan(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		target := s.startGateHosts()[0]
+		s.exhaustSpace(target)
+		target.Kernel.ScanDuration = time.Hour
+		target.ReleaseAll()
+		s.ErrorContains(target.AllocateNext().Wait().Err, "wait for the scan")
+		s.ErrorIs(target.Claim(9).Wait().Err, request.ErrScanTimeout)
+		s.ErrorContains(target.Node.Gate.GetScanError(), "waited for the kernel")
 	})
 }

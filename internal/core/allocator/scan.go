@@ -1,0 +1,183 @@
+package allocator
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/block"
+)
+
+// scanBatchSize bounds the entries that FinishScan handles per hold of the mutex.
+const scanBatchSize = 128
+
+// ScanTicket describes the instant at which a scan began.
+type ScanTicket struct {
+	// BeganAt is on the clock of the event loop.
+	BeganAt time.Duration
+	// Located holds the gated addresses whose namespace was recorded during this boot.
+	Located []GatedAddress
+	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
+	Assigned, Gated *block.Set
+	// IsAwaited means that a caller of AwaitScan needs the state of the whole host.
+	IsAwaited bool
+
+	entryCount, scanCount uint64
+	waiters               []func()
+}
+
+type gateWaiter struct {
+	offsets *block.Set
+	// scanCount counts the scans that began too early for this waiter.
+	scanCount uint64
+	callback  func()
+}
+
+// AwaitScan runs callback on the event loop after an urgent scan of the whole host that
+// begins after this call, whether or not that scan is complete.
+func (a *Allocator) AwaitScan(callback func()) {
+	a.addScanWaiter(callback, func() { a.gated.scanWaiters = append(a.gated.scanWaiters, callback) })
+}
+
+// AwaitGate runs callback on the event loop once one of offsets has passed the gate, or
+// else after an urgent scan that begins after this call.
+func (a *Allocator) AwaitGate(offsets *block.Set, callback func()) {
+	a.addScanWaiter(callback, func() {
+		if a.gated.isUnscanned || a.gated.offsets.Intersects(&offsets.Bitmap) {
+			a.gated.gateWaiters = append(a.gated.gateWaiters, gateWaiter{offsets, a.gated.scanCount, callback})
+		} else {
+			a.loop.Post(callback)
+		}
+	})
+}
+
+func (a *Allocator) addScanWaiter(callback, addWaiter func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.gated.requestScan == nil {
+		a.loop.Post(callback)
+		return
+	}
+	addWaiter()
+	a.postScanRequest(true)
+}
+
+// BeginScan must return before the scan reads anything. Scans must not overlap.
+func (a *Allocator) BeginScan() ScanTicket {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	gated := &a.gated
+	gated.scanCount++
+	ticket := a.issueTicket()
+	ticket.waiters, ticket.IsAwaited = gated.scanWaiters, len(gated.scanWaiters) > 0
+	gated.scanWaiters, gated.unscannedCount, gated.isUnscanned = nil, 0, gated.scanCount == 1
+	return ticket
+}
+
+// BeginCheck is BeginScan for an incomplete scan that ends with PassGated. It may overlap another scan.
+func (a *Allocator) BeginCheck() ScanTicket {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.issueTicket()
+}
+
+func (a *Allocator) issueTicket() ScanTicket {
+	gated := &a.gated
+	gated.isRequested, gated.isUrgent = false, false
+	ticket := ScanTicket{BeganAt: a.loop.Now(), Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount}
+	for _, key := range gated.order {
+		if entry := gated.entries[key.offset]; entry.number == key.number && entry.ReleasedID != "" {
+			ticket.Assigned.Add(entry.Offset)
+			if entry.Namespace.IsKnown() && entry.boot == a.boot {
+				ticket.Located = append(ticket.Located, entry.GatedAddress)
+			}
+		}
+	}
+	return ticket
+}
+
+// PassGated frees those of offsets that were gated before ticket, and starts their reuse delay.
+func (a *Allocator) PassGated(ticket ScanTicket, offsets []block.Offset) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var passed block.Set
+	for _, offset := range offsets {
+		if entry, found := a.gated.entries[offset]; found && a.passEntry(ticket, entry) {
+			passed.Add(offset)
+		}
+	}
+	a.checkWatch()
+	a.notifyGateWaiters(func(waiter gateWaiter) bool { return waiter.offsets.Intersects(&passed.Bitmap) })
+}
+
+func (a *Allocator) passEntry(ticket ScanTicket, entry gatedEntry) (hasPassed bool) {
+	if hasPassed = entry.number <= ticket.entryCount; hasPassed {
+		a.gated.removeOffset(entry.Offset)
+		a.freeOffset(entry.Offset)
+	}
+	return hasPassed
+}
+
+func (a *Allocator) notifyGateWaiters(isDue func(gateWaiter) bool) {
+	a.gated.gateWaiters = slices.DeleteFunc(a.gated.gateWaiters, func(waiter gateWaiter) bool {
+		if !isDue(waiter) {
+			return false
+		}
+		a.loop.Post(waiter.callback)
+		return true
+	})
+}
+
+// FinishScan gates the addresses of configured that have no allocation. If the
+// scan is complete, it frees the others that were gated before ticket, and
+// starts their reuse delay. It returns the addresses that remain, oldest first.
+// Requests run between its batches; what they release waits for the next scan.
+func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	unallocated := configured.Copy()
+	unallocated.AndNot(&a.held.Bitmap)
+	unallocated.AndNot(&a.gated.offsets.Bitmap)
+	for _, offset := range unallocated.ToArray() {
+		if !a.Plan().IsReserved(offset) {
+			a.addGated(&Allocation{Offset: offset})
+		}
+	}
+	keys := a.gated.order
+	a.gated.order, a.gated.isUnscanned = nil, false
+	var remainingKeys []gatedKey
+	for index, key := range keys {
+		if index%scanBatchSize == scanBatchSize-1 {
+			a.yieldMutex()
+		}
+		entry := a.gated.entries[key.offset]
+		if entry.number != key.number {
+			continue
+		}
+		// A reserved address is never free, and the end of its reservation gates it again.
+		isFound := configured.Contains(entry.Offset) && (entry.ReleasedID != "" || !a.Plan().IsReserved(entry.Offset))
+		if isComplete && !isFound && a.passEntry(ticket, entry) {
+			continue
+		}
+		entry.IsConfigured = isFound || (entry.IsConfigured && !isComplete)
+		a.gated.entries[entry.Offset] = entry
+		remaining, remainingKeys = append(remaining, entry.GatedAddress), append(remainingKeys, key)
+	}
+	a.gated.order = append(remainingKeys, a.gated.order...)
+	a.checkWatch()
+	for _, callback := range ticket.waiters {
+		a.loop.Post(callback)
+	}
+	a.notifyGateWaiters(func(waiter gateWaiter) bool {
+		return waiter.scanCount < ticket.scanCount || !a.gated.offsets.Intersects(&waiter.offsets.Bitmap)
+	})
+	return remaining
+}
+
+// yieldMutex lets the requests that wait for the mutex run. Without Gosched, this
+// goroutine would lock it again before they wake.
+func (a *Allocator) yieldMutex() {
+	a.mutex.Unlock()
+	runtime.Gosched()
+	a.mutex.Lock()
+}

@@ -1,0 +1,162 @@
+package daemon
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/protocol/gate"
+)
+
+const (
+	// firstScanTimeout is how long the first scan may delay the socket. Until that scan has
+	// ended, the allocator assigns no address.
+	firstScanTimeout = time.Second
+	// maxUntrackedCount limits the namespaces that wait to be tracked. A search finds any others.
+	maxUntrackedCount = 1024
+)
+
+// namespaceScanner runs a netns.Scanner off the event loop.
+type namespaceScanner struct {
+	netns.Scanner
+	instance *instance
+	// The gate runs one scan and one check at a time, so a send never blocks.
+	scans, checks chan func()
+	untracked     chan netns.Reference
+	hasStarted    bool
+}
+
+// newScanner returns nil if scans are off.
+func (i *instance) newScanner() (gate.Scanner, error) {
+	mode := strings.ToLower(i.config.Runtimes.Scan)
+	if mode == "off" || mode == "" {
+		return nil, nil
+	} else if mode != "all" && mode != "peers" {
+		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
+	}
+	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), checks: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
+	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
+	// The instance does not wait for these goroutines, which the kernel can block.
+	go s.runWorkers()
+	return s.startScan, nil
+}
+
+// trackNamespace lets the gate prove the end of a new allocation's namespace.
+func (i *instance) trackNamespace(namespace allocator.Namespace) {
+	if namespace.IsKnown() {
+		select {
+		case i.runtimes.untracked <- netns.Reference(namespace):
+		default:
+		}
+	}
+}
+
+func (s *namespaceScanner) runWorkers() {
+	stopped, runJob := s.instance.lifetime.Done(), func(job func()) { job() }
+	var workers sync.WaitGroup
+	workers.Go(func() { consumeQueue(stopped, s.scans, runJob) })
+	workers.Go(func() { consumeQueue(stopped, s.checks, runJob) })
+	consumeQueue(stopped, s.untracked, s.TrackNamespace)
+	workers.Wait()
+	s.Close()
+}
+
+func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle func(Item)) {
+	for {
+		select {
+		case <-stopped:
+			return
+		case item := <-queue:
+			handle(item)
+		}
+	}
+}
+
+// startScan implements gate.Scanner. It normally ends the first scan before it returns,
+// so that the first requests need not wait.
+func (s *namespaceScanner) startScan(request gate.Request, done func(gate.Scan)) {
+	queue, result := s.scans, make(chan gate.Scan, 1)
+	if request.IsCheck {
+		queue = s.checks
+	}
+	queue <- func() {
+		result <- s.readNamespaces(request)
+		s.instance.loop.Post(func() {
+			if len(result) > 0 {
+				done(<-result)
+			}
+		})
+	}
+	if !s.hasStarted {
+		s.hasStarted = true
+		select {
+		case scan := <-result:
+			done(scan)
+		case <-time.After(firstScanTimeout):
+			s.instance.logger.Warn("the first namespace scan is slow; new allocations wait for it")
+		}
+	}
+}
+
+func (s *namespaceScanner) readNamespaces(request gate.Request) gate.Scan {
+	plan := s.instance.node.Allocator.Plan()
+	newPredicate := func(offsets *block.Set) func(netip.Addr) bool {
+		return func(address netip.Addr) bool {
+			offset, isInside := plan.ToOffset(address)
+			return isInside && offsets.Contains(offset)
+		}
+	}
+	converted := netns.Request{
+		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: request.IsAwaited, SkipsSearch: request.IsCheck,
+		IsAssigned: newPredicate(request.Assigned), IsGated: newPredicate(request.Gated),
+	}
+	for _, entry := range request.Located {
+		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
+	}
+	return convertScan(s.ReadNamespaces(converted), request.Located, plan)
+}
+
+func convertScan(scan netns.Scan, located []allocator.GatedAddress, plan *block.Plan) gate.Scan {
+	converted := gate.Scan{
+		Configured: make(map[block.Offset][]allocator.Namespace, len(scan.Namespaces)), Private: map[block.Offset][]allocator.Namespace{},
+		Namespaces: make([]allocator.Namespace, len(scan.Namespaces)), Addresses: make([]netip.Addr, 0, 2*len(scan.Namespaces)),
+		Err: scan.Err, Restriction: scan.Restriction,
+	}
+	for index, namespace := range scan.Namespaces {
+		reference := allocator.Namespace(namespace.Reference)
+		if index == 0 {
+			converted.Host = reference
+		}
+		if namespace.IsSandbox {
+			converted.Sandboxes = append(converted.Sandboxes, reference)
+		}
+		converted.Namespaces[index] = reference
+		converted.Addresses = append(converted.Addresses, namespace.Addresses...)
+		addHolder(converted.Configured, reference, namespace.Addresses, plan)
+		addHolder(converted.Private, reference, namespace.PrivateAddresses, plan)
+	}
+	for index, state := range scan.ReleaseStates {
+		switch state {
+		case netns.Attached:
+			converted.Attached = append(converted.Attached, located[index].Offset)
+		case netns.Detached:
+			converted.Detached = append(converted.Detached, located[index].Offset)
+		case netns.NotLocated:
+		}
+	}
+	return converted
+}
+
+func addHolder(holders map[block.Offset][]allocator.Namespace, holder allocator.Namespace, addresses []netip.Addr, plan *block.Plan) {
+	for _, address := range addresses {
+		if offset, isInside := plan.ToOffset(address); isInside && !slices.Contains(holders[offset], holder) {
+			holders[offset] = append(holders[offset], holder)
+		}
+	}
+}

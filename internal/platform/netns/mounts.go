@@ -1,0 +1,100 @@
+package netns
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// visitFunc receives a path of the namespace with inode. It returns ErrNotVisible if the path is obsolete.
+type visitFunc func(path string, inode uint64) error
+
+// mountTable is the mountinfo file of one mount namespace.
+type mountTable struct {
+	// The file is outside Go's poller, which would consume its events.
+	descriptor int
+	// root precedes each mount point.
+	root string
+	// isVisited means that every namespace was visited after the latest change that poll has reported.
+	isVisited bool
+	content   []byte
+}
+
+// openMountTables opens the caller's table, and that of PID 1, which is the host's if
+// the caller runs in a container.
+func openMountTables() (tables []*mountTable, _ error) {
+	rootByProcess := map[string]string{"/proc/self": ""}
+	own, _ := os.Readlink("/proc/self/ns/mnt")
+	if first, _ := os.Readlink("/proc/1/ns/mnt"); first != own && first != "" {
+		rootByProcess["/proc/1"] = "/proc/1/root"
+	}
+	for process, root := range rootByProcess {
+		descriptor, err := unix.Open(process+"/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			closeMountTables(tables)
+			return nil, &fs.PathError{Op: "open", Path: process + "/mountinfo", Err: err}
+		}
+		tables = append(tables, &mountTable{descriptor: descriptor, root: root})
+	}
+	return tables, nil
+}
+
+func closeMountTables(tables []*mountTable) {
+	for _, table := range tables {
+		_ = unix.Close(table.descriptor)
+	}
+}
+
+// pollChange clears isVisited if a mount has changed since the last call.
+func (t *mountTable) pollChange() {
+	eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0)
+	t.isVisited = t.isVisited && eventCount == 0 && err == nil
+}
+
+// visitNamespaces visits each mounted network namespace, unless isVisited.
+func (t *mountTable) visitNamespaces(visit visitFunc) error {
+	if t.isVisited {
+		return nil
+	}
+	if err := t.readContent(); err != nil {
+		return &fs.PathError{Op: "read", Path: "mountinfo", Err: err}
+	}
+	for line := range bytes.Lines(t.content) {
+		if !bytes.Contains(line, []byte(" - nsfs ")) {
+			continue
+		}
+		// The fourth field is the mount's root, and the fifth its mount point.
+		fields := strings.SplitN(string(line), " ", 6)
+		if inode, isNetwork := parseLink(fields[3]); isNetwork {
+			if err := visit(t.root+unescapeMountPoint(fields[4]), inode); err != nil && !errors.Is(err, ErrNotVisible) {
+				return err
+			}
+		}
+	}
+	t.isVisited = true
+	return nil
+}
+
+func (t *mountTable) readContent() error {
+	for t.content = t.content[:0]; ; {
+		t.content = slices.Grow(t.content, os.Getpagesize())
+		count, err := unix.Pread(t.descriptor, t.content[len(t.content):cap(t.content)], int64(len(t.content)))
+		if count <= 0 {
+			return err
+		}
+		t.content = t.content[:len(t.content)+count]
+	}
+}
+
+// unescapeMountPoint decodes the four octal escapes that the kernel writes.
+func unescapeMountPoint(path string) string {
+	if !strings.Contains(path, `\`) {
+		return path
+	}
+	return strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace(path)
+}

@@ -1,0 +1,61 @@
+package containers
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/netns/netnstest"
+)
+
+// gVisor moves a sandbox's address from its interface to a network stack in user space.
+func TestReleasedAddressOfASandboxStaysUnused(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, smallBlock)
+		host.fillBlock(smallBlockCapacity - 1)
+		sandbox := netnstest.Create(t, "/run", "sandbox")
+		host.addContainer(pluginCall{mainPlugin: "bridge", containerID: "sandbox", namespacePath: sandbox.Path})
+		sandbox.Run("ip", "address", "flush", "dev", "eth0")
+		host.deleteContainer(pluginCall{containerID: "sandbox"})
+		require.Contains(t, host.failRinglet("allocate", "next"), "no_space")
+		host.restart()
+		require.Contains(t, host.failRinglet("allocate", "next"), "no_space")
+		waitUntil(t, "check names the sandbox", func() bool {
+			output, _ := newCommand(host.formatCommand("check")...).Output()
+			return strings.Contains(string(output), sandbox.Path)
+		})
+		sandbox.Unmount()
+		host.runRinglet("allocate", "next")
+	})
+}
+
+// The bridge plugin creates the new interface before it asks for the address.
+func TestNamespaceGetsItsStaticAddressAgain(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		call := pluginCall{mainPlugin: "bridge", containerID: "web", namespacePath: netnstest.Create(t, "/run", "web").Path, fields: `"runtimeConfig": {"ips": ["10.40.0.9"]},`}
+		for range 3 {
+			require.Equal(t, "10.40.0.9", host.addContainer(call))
+			host.deleteContainer(call)
+		}
+	})
+}
+
+func TestPrivateNetworksAndReservedAddressesAreNoFindings(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		for _, name := range []string{"first", "second"} {
+			runCommand(t, "ip", "netns", "add", name)
+			host.addContainer(pluginCall{mainPlugin: "ptp", containerID: name, namespacePath: "/run/netns/" + name})
+			runCommand(t, "sh", "-ec", `ip -n $0 link add cni0 up type bridge; ip -n $0 address add 10.42.0.1/24 dev cni0; ip netns add $0-inner
+				ip -n $0 link add port up master cni0 type veth peer name eth0 netns $0-inner; ip -n $0-inner address add 10.42.0.2/24 dev eth0`, name)
+		}
+		host.runRinglet("check")
+
+		runCommand(t, "ip", "-n", "first", "address", "add", "10.32.5.5", "dev", "eth0")
+		require.Contains(t, host.failRinglet("check"), "10.32.5.5")
+		host.runRinglet("reserve", "10.32.5.5")
+		host.runRinglet("check")
+	})
+}
