@@ -14,7 +14,11 @@ trap 'rm -rf "$root"' EXIT
 
 export CGO_ENABLED=0
 go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/image/" ./cmd/ringlet ./cmd/ringlet-ipam ./cmd/ringlet-kubernetes
-install -m 755 packaging/fence-hook.sh "$root/image"
+install -m 755 packaging/fence-hook.sh packaging/kubernetes/kubernetes-fence-hook.sh "$root/image"
+# Garbage collection finds the runtime's socket through these links, since the pod shares the
+# node's PID namespace. Mounting the directories would also mount every container's file system.
+mkdir "$root/image/run"
+for directory in containerd crio k3s; do ln -s "/proc/1/root/run/$directory" "$root/image/run"; done
 podman build --quiet --arch "$(go env GOARCH)" ${BASE_IMAGE:+--build-arg "BASE_IMAGE=$BASE_IMAGE"} \
 	--file packaging/kubernetes/Containerfile --tag "$image" "$root/image" >/dev/null
 

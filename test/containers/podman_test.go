@@ -68,6 +68,7 @@ func TestContainerImageRunsRinglet(t *testing.T) {
 		runCommand(t, "podman", "load", "--input", imageArchive)
 		runCommand(t, "cp", "-R", binaryDirectory, "/run/context")
 		runCommand(t, "cp", "../../packaging/fence-hook.sh", "/run/context")
+		runCommand(t, "mkdir", "/run/context/run")
 		runCommand(t, "podman", "build", "--pull-never", "--build-arg", "BASE_IMAGE="+imageName,
 			"--file", "../../packaging/kubernetes/Containerfile", "--tag", "localhost/ringlet", "/run/context")
 		require.Contains(t, runCommand(t, "podman", "run", "--rm", "--network", "none", "localhost/ringlet", "--version"), "ringlet version")

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,18 +17,13 @@ const (
 	webPodCount = 30
 )
 
-// Each step builds on the previous ones.
 func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 	c := startCluster(t)
-	for _, step := range []struct {
-		name string
-		run  func()
-	}{
+	c.runSteps([]step{
 		{"install", c.checkInstallation},
 		{"static address and names", c.checkStaticAddress},
 		{"split", c.checkSplit},
 		{"API server outage", c.checkAPIServerOutage},
-		{"upgrade under load", c.checkUpgrade},
 		{"key rotation", c.checkKeyRotation},
 		{"replacement", c.checkReplacement},
 		{"crash", c.checkCrash},
@@ -38,23 +32,27 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 		{"one cluster per site", c.checkSecondRelease},
 		{"growth and IPv6", c.checkGrowth},
 		{"migration", c.checkMigration},
-	} {
-		startTime := time.Now()
-		step.run()
-		t.Logf("%s: passed in %s", step.name, time.Since(startTime).Round(time.Second))
-	}
+	})
 }
 
 func (c *cluster) checkInstallation() {
 	c.addNodes("a-1", "a-2", "b-1", "b-2", "c-1", "c-2")
-	// A node is not ready while its daemon cannot join.
-	c.nodes["c-2"].runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "REJECT")
-	c.installChart(oldVersion)
-	c.nodes["c-2"].waitForOutput("waiting", "ringlet", "status", "--json")
-	require.Empty(c.t, c.nodes["c-2"].runCommand("ls", "/etc/cni/net.d"))
-	require.Contains(c.t, c.runKubectl("get", "node", "c-2"), "NotReady")
-	c.nodes["c-2"].runCommand("iptables", "--flush", "INPUT")
+	// The others found the cluster without the first node, which is not ready while its daemon cannot join.
+	isolated := c.nodes["a-1"]
+	isolated.runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "DROP")
+	c.installChart(newVersion)
+	c.runKubectl("wait", "nodes/a-2", "--for", "condition=Ready", "--timeout", waitTimeout.String())
+	isolated.waitForOutput("waiting", "ringlet", "status", "--json")
+	require.Empty(c.t, isolated.runCommand("ls", "/etc/cni/net.d"))
+	require.Contains(c.t, c.runKubectl("get", "node", "a-1"), "NotReady")
+	isolated.runCommand("iptables", "--flush", "INPUT")
 	c.waitForReadyNodes()
+
+	key := c.readClusterKey()
+	require.Len(c.t, key, 64)
+	release := c.control.runCommand("helm", "get", "all", "ringlet", "--namespace", "kube-system")
+	require.NotContains(c.t, release, key)
+	require.NotContains(c.t, release, "cluster.key")
 
 	foundingCount := 0
 	for name, node := range c.nodes {
@@ -130,42 +128,10 @@ func (c *cluster) checkAPIServerOutage() {
 	c.waitForReadyNodes()
 }
 
-// Pod starts are too sparse to meet each daemon's restart, so every node also calls the plugin without a pause.
-func (c *cluster) checkUpgrade() {
-	const callPlugin = `export CNI_CONTAINERID=load CNI_IFNAME=eth0 CNI_NETNS=/dev/null
-		until [ -e "$SHARED/upgraded" ]; do
-			for command in ADD DEL; do
-				echo '{"cniVersion": "1.0.0", "name": "load", "ipam": {}}' | CNI_COMMAND=$command /opt/cni/bin/ringlet-ipam >/run/load || { cat /run/load; exit 1; }
-			done
-			sleep 0.1
-		done`
-	results := make(chan error, len(c.nodes))
-	for _, node := range c.nodes {
-		go func() {
-			_, err := node.tryCommand("sh", "-c", callPlugin)
-			results <- err
-		}()
-	}
-	c.runKubectl("rollout", "restart", "deployment/web")
-	c.installChart(newVersion)
-	c.waitForRollout("deployment/web")
-	c.runKubectl("rollout", "restart", "deployment/web")
-	c.waitForReadyNodes()
-	c.waitForRollout("deployment/web")
-	require.NoError(c.t, os.WriteFile(c.sharedDirectory+"/upgraded", nil, 0o600))
-	for _, node := range c.nodes {
-		require.NoError(c.t, <-results)
-		require.Equal(c.t, newVersion, getStatus(node).Version)
-		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
-	}
-	c.requireNoFailedStart()
-	c.requireConsistentAddresses(webPodCount)
-}
-
 // The nodes that join later have only the new key.
 func (c *cluster) checkKeyRotation() {
 	node, keyFile := c.getAnyNode(), c.sharedDirectory+"/cluster.key"
-	c.control.runCommand("sh", "-c", `kubectl --namespace kube-system get secret ringlet-key --output 'jsonpath={.data.cluster\.key}' | base64 -d >"$0"`, keyFile)
+	require.NoError(c.t, os.WriteFile(keyFile, []byte(c.readClusterKey()), 0o600))
 	runKeyCommand := func(arguments ...string) string {
 		return node.runCommand(append([]string{"ringlet", "--runtime-dir", "/nonexistent", "key", "--key-file", keyFile}, arguments...)...)
 	}

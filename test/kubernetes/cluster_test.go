@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -41,7 +42,7 @@ type cluster struct {
 	nodes map[string]*machine
 }
 
-// startCluster starts a control plane without nodes, and builds two versions of the chart.
+// startCluster starts a control plane without nodes, and builds the chart as newVersion.
 func startCluster(t *testing.T) *cluster {
 	prerequisite.RequireRoot(t)
 	prerequisite.RequirePrograms(t, "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "etcd", "helm",
@@ -49,10 +50,11 @@ func startCluster(t *testing.T) *cluster {
 	if findCgroupRoot() == "" {
 		prerequisite.ReportMissing(t, "this test requires cgroup v2")
 	}
+	t.Parallel()
 	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}}
 	c.control = bootMachine(t, "control", c.sharedDirectory)
 	var group errgroup.Group
-	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"testdata/build-images.sh", "../..", oldVersion, newVersion}} {
+	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"sh", "-ec", "testdata/build-base-image.sh; testdata/build-chart.sh ../.. " + newVersion}} {
 		group.Go(func() error {
 			_, err := c.control.tryCommand(command...)
 			return err
@@ -60,6 +62,20 @@ func startCluster(t *testing.T) *cluster {
 	}
 	require.NoError(t, group.Wait())
 	return c
+}
+
+// step builds on the previous ones.
+type step struct {
+	name string
+	run  func()
+}
+
+func (c *cluster) runSteps(steps []step) {
+	for _, current := range steps {
+		startTime := time.Now()
+		current.run()
+		c.t.Logf("%s: passed in %s", current.name, time.Since(startTime).Round(time.Second))
+	}
 }
 
 func getNodeAddress(name string) string {
@@ -122,9 +138,18 @@ func (c *cluster) runInRingletPod(nodeName string, arguments ...string) string {
 	return c.runKubectl(append([]string{"--namespace", pod[0], "exec", pod[1], "--"}, arguments...)...)
 }
 
-func (c *cluster) installChart(version string) {
+// installChart installs or upgrades the release. Each of values is NAME=VALUE.
+func (c *cluster) installChart(version string, values ...string) {
+	defaults := []string{"cidr=" + blockCIDR, "maxSurge=50%", "nodeSelector.release=first"}
+	if version == newVersion {
+		defaults = append(defaults, "minReadySeconds=0", "settings.gc-interval=2s", "settings.gc-min-age=20s")
+	}
 	c.control.runCommand("helm", "upgrade", "--install", "ringlet", c.sharedDirectory+"/ringlet-"+version+".tgz",
-		"--namespace", "kube-system", "--set", "cidr="+blockCIDR, "--set", "maxSurge=50%", "--set", "nodeSelector.release=first")
+		"--namespace", "kube-system", "--set", strings.Join(append(defaults, values...), ","))
+}
+
+func (c *cluster) readClusterKey() string {
+	return c.runKubectl("--namespace", "kube-system", "get", "secret", "ringlet-key", "--output", `go-template={{index .data "cluster.key" | base64decode}}`)
 }
 
 func (c *cluster) waitForRollout(arguments ...string) {
@@ -136,6 +161,7 @@ func (c *cluster) waitForReadyNodes() {
 	c.t.Helper()
 	c.runKubectl("wait", "nodes", "--all", "--for", "condition=Ready", "--timeout", waitTimeout.String())
 	c.waitForRollout("--namespace", "kube-system", "daemonset/ringlet")
+	c.control.waitForOutput("", "sh", "-c", `test "$(kubectl --namespace kube-system get pods --output 'jsonpath={.items[*].metadata.labels.controller-revision-hash}' | tr ' ' '\n' | sort -u | wc -l)" = 1`)
 }
 
 // queryRinglet runs the node's own ringlet command.

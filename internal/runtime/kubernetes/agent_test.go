@@ -2,15 +2,21 @@ package kubernetes
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
+	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,93 +24,191 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/platform/clusterkey"
 )
 
-// fakeAPIServer has one Node, a list of pods and the record.
+const recordName = "ringlet-cluster"
+
+// fakeAPIServer has the objects that the chart installs, and answers for any Node.
 type fakeAPIServer struct {
-	mutex      sync.Mutex
-	node, pods string
-	// record is nil if the ConfigMap is missing.
-	record  map[string]string
-	version int
+	// firstAddress precedes the nodes' addresses. Each server has its own part of the loopback network.
+	firstAddress netip.Addr
+	// podStates has Pending, Running or Ready for each node.
+	podStates []string
+
+	mutex sync.Mutex
+	node  string
+	// data holds the ConfigMaps and the Secret by name.
+	data       map[string]map[string]string
+	version    int
+	retryAfter string
+}
+
+func newFakeAPIServer(podStates ...string) *fakeAPIServer {
+	return &fakeAPIServer{
+		firstAddress: netip.AddrFrom4([4]byte{127, byte(128 + os.Getpid()%100), byte(serverCount.Add(1))}), podStates: podStates,
+		node: `{"metadata": {"labels": {"zone": "a"}}}`, data: map[string]map[string]string{recordName: {}, "ringlet-key": {}},
+	}
+}
+
+var serverCount atomic.Int32
+
+func (f *fakeAPIServer) getNodeAddress(number int) netip.Addr {
+	address := f.firstAddress.As4()
+	address[3] = byte(number)
+	return netip.AddrFrom4(address)
 }
 
 func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch {
+	switch name := path.Base(request.URL.Path); {
+	case f.retryAfter != "":
+		writer.Header().Set("Retry-After", f.retryAfter)
+		writer.WriteHeader(http.StatusTooManyRequests)
 	case strings.Contains(request.URL.Path, "/nodes/"):
 		fmt.Fprint(writer, f.node)
-	case strings.HasSuffix(request.URL.Path, "/pods"):
-		fmt.Fprintf(writer, `{"items": [%s]}`, f.pods)
-	case f.record == nil:
+	case strings.Contains(request.URL.Path, "/daemonsets/"):
+		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
+	case name == "servicecidrs":
+		fmt.Fprint(writer, `{"items": [{"spec": {"cidrs": ["10.96.0.0/12"]}}]}`)
+	case name == "endpointslices":
+		fmt.Fprint(writer, `{"items": [{"endpoints": [{"addresses": ["::1"], "conditions": {"ready": true}}`)
+		for index, state := range slices.Backward(f.podStates) {
+			if state != "Pending" {
+				fmt.Fprintf(writer, `, {"addresses": [%q], "conditions": {"ready": %t}}`, f.getNodeAddress(index+1), state == "Ready")
+			}
+		}
+		fmt.Fprint(writer, "]}]}")
+	case f.data[name] == nil:
 		writer.WriteHeader(http.StatusNotFound)
 	default:
-		var current record
+		var current dataObject
 		if request.Method == http.MethodPatch {
 			_ = json.NewDecoder(request.Body).Decode(&current)
 			if version := current.Metadata.ResourceVersion; version != "" && version != strconv.Itoa(f.version) {
 				writer.WriteHeader(http.StatusConflict)
 				return
 			}
-			f.record, f.version = current.Data, f.version+1
+			f.data[name], f.version = current.Data, f.version+1
 		}
-		current.Data, current.Metadata.ResourceVersion = f.record, strconv.Itoa(f.version)
+		current.Data, current.Metadata.ResourceVersion = f.data[name], strconv.Itoa(f.version)
 		_ = json.NewEncoder(writer).Encode(current)
 	}
 }
 
-// formatPods describes the pods of the nodes n1, n2 and so on. A state is Pending, Running or Ready.
-func formatPods(states ...string) string {
-	pods := make([]string, len(states))
-	for index, state := range states {
-		pods[index] = fmt.Sprintf(`{"spec": {"nodeName": "n%d"}, "status": {"hostIP": "192.0.2.%[1]d", "phase": %q, "conditions": [{"type": %q, "status": "True"}]}}`,
-			index+1, strings.Replace(state, "Ready", "Running", 1), state)
-	}
-	return strings.Join(pods, ",")
-}
-
-func newFakeAPIServer(podStates ...string) *fakeAPIServer {
-	return &fakeAPIServer{node: `{"metadata": {"labels": {"zone": "a"}}}`, pods: formatPods(podStates...), record: map[string]string{}}
-}
-
-// newAgent returns the agent of the node n1.
+// newAgent returns the agent of node 1.
 func newAgent(t *testing.T, fake *fakeAPIServer) *agent {
 	server := httptest.NewServer(fake)
 	t.Cleanup(server.Close)
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(directory+"/token", nil, 0o600))
-	values := &options{nodeName: "n1", siteLabel: "zone", peerPort: "6790", tokenDirectory: directory, dataDirectory: directory}
-	return &agent{options: values, logger: slog.New(slog.DiscardHandler), server: &apiServer{values, server.URL, server.Client()}}
+	values := &options{
+		nodeName: "n1", hostIP: fake.getNodeAddress(1), siteLabel: "zone", peerPort: "16790", metricsPort: "0", tokenDirectory: directory, dataDirectory: directory,
+		recordName: recordName, keySecretName: "ringlet-key", generatesKey: true, dryRunTimeout: livenessTimeout,
+	}
+	return &agent{options: values, logger: slog.New(slog.DiscardHandler), server: &apiServer{options: values, url: server.URL, client: server.Client()}}
 }
 
 func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 	for name, test := range map[string]struct {
+		// The agent is on node 2. A Dead node's pod is Running, but accepts no connection.
 		podStates []string
 		prepare   func(*fakeAPIServer, *agent)
-		isFounder bool
+		// expectedSeeds is nil unless the agent founds the cluster.
+		expectedSeeds   []int
+		expectedWarning string
 	}{
-		"first running pod":     {podStates: []string{"Running", "Running", "Pending"}, isFounder: true},
-		"only node":             {podStates: []string{"Running"}, isFounder: true},
-		"another pod is first":  {podStates: []string{"Pending", "Running", "Running"}},
-		"most pods are pending": {podStates: []string{"Running", "Pending"}},
-		"a pod is ready":        {podStates: []string{"Running", "Ready"}},
-		"recorded cluster":      {podStates: []string{"Running"}, prepare: func(f *fakeAPIServer, _ *agent) { f.record[clusterIDKey] = "x" }},
-		"missing record":        {podStates: []string{"Running"}, prepare: func(f *fakeAPIServer, _ *agent) { f.record = nil }},
-		"previous cluster":      {podStates: []string{"Running"}, prepare: func(_ *fakeAPIServer, a *agent) { a.settings.ClusterID = "x" }},
-		"configured cluster":    {podStates: []string{"Running"}, prepare: func(_ *fakeAPIServer, a *agent) { a.options.clusterID = "x" }},
+		"first running pod":     {podStates: []string{"Pending", "Running", "Running"}, expectedSeeds: []int{2, 3}},
+		"first node is dead":    {podStates: []string{"Dead", "Running", "Running"}, expectedSeeds: []int{2, 3}},
+		"a later node is dead":  {podStates: []string{"Pending", "Running", "Dead", "Running", "Running"}, expectedSeeds: []int{2, 4, 5}},
+		"another pod is first":  {podStates: []string{"Running", "Running", "Running"}, expectedWarning: ".1 to found the cluster"},
+		"most pods are pending": {podStates: []string{"Pending", "Running"}, expectedWarning: "needs 2 daemons, but this node reaches 1"},
+		"most nodes are dead":   {podStates: []string{"Dead", "Running", "Dead"}, expectedWarning: "needs 2 daemons, but this node reaches 1"},
+		"a pod is ready":        {podStates: []string{"Pending", "Running", "Ready"}, expectedWarning: "a cluster exists"},
+		"recorded cluster":      {prepare: func(f *fakeAPIServer, _ *agent) { f.data[recordName][clusterIDField] = "x" }},
+		"missing record":        {prepare: func(f *fakeAPIServer, _ *agent) { delete(f.data, recordName) }, expectedWarning: "404"},
+		"previous cluster":      {prepare: func(_ *fakeAPIServer, a *agent) { a.settings.ClusterID = "x" }},
+		"configured cluster":    {prepare: func(_ *fakeAPIServer, a *agent) { a.options.clusterID = "x" }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			fake := newFakeAPIServer(test.podStates...)
 			local := newAgent(t, fake)
-			if test.prepare != nil {
+			if local.options.hostIP = fake.getNodeAddress(2); test.prepare != nil {
+				fake.podStates = []string{"Pending", "Running", "Running"}
 				test.prepare(fake, local)
 			}
-			found, err := local.discoverSettings(t.Context(), "")
-			require.Equal(t, fake.record == nil, err != nil, err)
-			require.Equal(t, test.isFounder, found.isFounder)
+			for index, state := range fake.podStates {
+				if state == "Running" {
+					listener, err := net.Listen("tcp", local.options.formatPeerEndpoint(fake.getNodeAddress(index+1)))
+					require.NoError(t, err)
+					defer listener.Close()
+				}
+			}
+			// No daemon runs, so a call of init shows as a warning.
+			local.client = client.New("/nonexistent")
+			if local.findCluster(t.Context(), api.Status{}) != nil {
+				require.NoError(t, local.findCluster(t.Context(), api.Status{}), "the settings must be stable")
+			}
+			require.Contains(t, local.lastWarning, test.expectedWarning)
+			require.Equal(t, test.expectedSeeds != nil, strings.Contains(local.lastWarning, "cannot reach the daemon"), local.lastWarning)
+			for index, number := range test.expectedSeeds {
+				require.Len(t, local.settings.Seeds, len(test.expectedSeeds))
+				require.Equal(t, local.options.formatPeerEndpoint(fake.getNodeAddress(number)), local.settings.Seeds[index])
+			}
 		})
 	}
+}
+
+func newAgentWithoutKey(t *testing.T, fake *fakeAPIServer) *agent {
+	local := newAgent(t, fake)
+	var err error
+	local.keys, err = createMemoryFile()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = local.keys.Close() })
+	return local
+}
+
+func TestConcurrentAgentsGenerateOneKey(t *testing.T) {
+	t.Parallel()
+	fake := newFakeAPIServer()
+	var group sync.WaitGroup
+	agents := make([]*agent, 20)
+	for index := range agents {
+		local := newAgentWithoutKey(t, fake)
+		agents[index] = local
+		group.Go(func() { local.retryUntilSuccess(t.Context(), local.prepareKeys) })
+	}
+	group.Wait()
+	for _, local := range agents {
+		keys, err := clusterkey.ReadFile(local.keys.getPath())
+		require.NoError(t, err)
+		require.Equal(t, fake.data["ringlet-key"][keyField], base64.StdEncoding.EncodeToString(fmt.Appendf(nil, "%x\n", keys[0][:])))
+	}
+}
+
+func TestNoKeyIsGeneratedForAnExistingCluster(t *testing.T) {
+	for _, prepare := range []func(*agent){
+		func(a *agent) { a.settings.ClusterID = "x" },
+		func(a *agent) { a.options.extraSeeds = []string{"192.0.2.1:6790"} },
+		func(a *agent) { a.options.generatesKey = false },
+	} {
+		fake := newFakeAPIServer()
+		local := newAgentWithoutKey(t, fake)
+		prepare(local)
+		require.ErrorContains(t, local.prepareKeys(t.Context()), `the Secret ringlet-key has no "cluster.key"`)
+		require.Empty(t, fake.data["ringlet-key"])
+	}
+}
+
+func TestRetryAfterDelaysTheNextRequest(t *testing.T) {
+	fake := newFakeAPIServer()
+	fake.retryAfter = "200"
+	local := newAgent(t, fake)
+	require.ErrorContains(t, local.prepareSettings(t.Context()), "429")
+	require.Greater(t, local.drawDiscoveryDelay(), 100*time.Second)
 }
 
 func TestConcurrentFoundersRecordOneCluster(t *testing.T) {
@@ -125,15 +229,15 @@ func TestConcurrentFoundersRecordOneCluster(t *testing.T) {
 	}
 	group.Wait()
 	for index, local := range agents {
-		require.Equal(t, fake.record[clusterIDKey], local.options.loadSettings().ClusterID)
-		require.Equal(t, strconv.Itoa(index) != fake.record[clusterIDKey], local.needsReset)
+		require.Equal(t, fake.data[recordName][clusterIDField], local.options.loadSettings().ClusterID)
+		require.Equal(t, strconv.Itoa(index) != fake.data[recordName][clusterIDField], local.needsReset)
 	}
 }
 
 func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 	for _, allocationCount := range []int{0, 1} {
 		fake := newFakeAPIServer("Running")
-		fake.record[clusterIDKey] = "recorded"
+		fake.data[recordName][clusterIDField] = "recorded"
 		local := newAgent(t, fake)
 		local.hasSeenNoCluster = allocationCount > 0
 		require.NoError(t, local.findCluster(t.Context(), api.Status{ClusterID: "other", AllocationCount: allocationCount}))
@@ -146,11 +250,12 @@ func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 func TestSettingsFollowTheNodeAndItsReadyPeers(t *testing.T) {
 	fake := newFakeAPIServer("Ready", "Running", "Ready")
 	local := newAgent(t, fake)
-	require.True(t, local.prepareSettings(t.Context()))
-	require.Equal(t, settings{Site: "a", Seeds: []string{"192.0.2.3:6790"}}, local.settings)
+	require.NoError(t, local.prepareSettings(t.Context()))
+	require.Equal(t, settings{Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
 
+	require.NoError(t, local.options.saveSettings(local.settings))
 	fake.node = `{"metadata": {"labels": {"zone": "b"}}}`
-	require.True(t, local.prepareSettings(t.Context()))
+	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, "a", local.settings.Site, "a site is permanent")
 
 	fake.node = `{"spec": {"taints": [{"key": "` + uninitializedTaint + `"}]}}`
@@ -163,7 +268,7 @@ func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {
 	openLock := func() *daemonLock {
 		lock, err := openDaemonLock(directory)
 		require.NoError(t, err)
-		t.Cleanup(lock.close)
+		t.Cleanup(lock.Close)
 		return lock
 	}
 	previous, next := openLock(), openLock()
@@ -175,7 +280,7 @@ func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {
 	go func() {
 		defer close(resumed)
 		assert.Eventually(t, previous.isRequested, time.Minute, time.Millisecond)
-		previous.yield(context.Background())
+		previous.yieldLock(context.Background())
 	}()
 	require.NoError(t, next.takeOver(t.Context(), time.Minute))
 	select {
@@ -183,7 +288,7 @@ func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {
 		t.Fatal("two agents hold the lock")
 	case <-time.After(2 * tickInterval):
 	}
-	next.close()
+	next.Close()
 	<-resumed
 	require.Error(t, openLock().takeOver(t.Context(), time.Millisecond))
 }

@@ -12,7 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -22,17 +22,20 @@ import (
 
 const (
 	apiTimeout = 5 * time.Second
-	// podSampleSize limits a list of pods, so that a node's start costs the same in any
-	// size of cluster. The API server lists by name, so all agents get the same random sample.
-	podSampleSize = 32
-	clusterIDKey  = "clusterID"
+	// maxRetryAfterSeconds limits the delay that a Retry-After header can cause.
+	maxRetryAfterSeconds = 300
 )
 
-// apiServer makes the agent's four requests. It does without client-go to stay small on every node.
+var errNotFound = errors.New("404 Not Found")
+
+// apiServer makes the agent's requests, whose cost does not grow with the number of
+// pods. It does without client-go to stay small on every node.
 type apiServer struct {
 	options *options
 	url     string
 	client  *http.Client
+	// retryTime is when the last Retry-After header permits the next request.
+	retryTime time.Time
 }
 
 type node struct {
@@ -46,18 +49,14 @@ type node struct {
 	}
 }
 
-type pod struct {
-	Spec   struct{ NodeName string }
-	Status struct {
-		Phase, HostIP string
-		Conditions    []podCondition
-	}
+// endpoint is one pod in an EndpointSlice.
+type endpoint struct {
+	Addresses  []netip.Addr
+	Conditions struct{ Ready bool }
 }
 
-type podCondition struct{ Type, Status string }
-
-// record is the ConfigMap that names the cluster.
-type record struct {
+// dataObject is a ConfigMap or a Secret.
+type dataObject struct {
 	Metadata struct {
 		ResourceVersion string `json:"resourceVersion"`
 	} `json:"metadata"`
@@ -72,35 +71,76 @@ func newAPIServer(values *options) (*apiServer, error) {
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(authority)
 	serviceURL := "https://" + net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
-	return &apiServer{values, strings.TrimSuffix(cmp.Or(values.apiServer, serviceURL), "/"), &http.Client{
-		Timeout: apiTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true},
+	return &apiServer{options: values, url: strings.TrimSuffix(cmp.Or(values.apiServer, serviceURL), "/"), client: &http.Client{
+		Timeout: apiTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, IdleConnTimeout: apiTimeout},
 	}}, nil
 }
 
+func (s *apiServer) formatNamespacedPath(group, resource string) string {
+	return group + "/namespaces/" + s.options.namespace + "/" + resource
+}
+
 func (s *apiServer) getNode(ctx context.Context) (result node, err error) {
-	err = s.sendRequest(ctx, http.MethodGet, "nodes/"+s.options.nodeName, nil, &result)
+	err = s.sendRequest(ctx, http.MethodGet, "/api/v1/nodes/"+s.options.nodeName, nil, &result)
 	return result, err
 }
 
-func (s *apiServer) samplePods(ctx context.Context) ([]pod, error) {
-	var list struct{ Items []pod }
-	query := url.Values{"labelSelector": {s.options.podSelector}, "limit": {strconv.Itoa(podSampleSize)}}
-	err := s.sendRequest(ctx, http.MethodGet, "namespaces/"+s.options.namespace+"/pods?"+query.Encode(), nil, &list)
-	return list.Items, err
+// sampleEndpoints returns the Ringlet pods in the first EndpointSlices of their Service, each of
+// which has up to 100. A list of the pods themselves would read every pod of the namespace from etcd.
+func (s *apiServer) sampleEndpoints(ctx context.Context) (endpoints []endpoint, err error) {
+	var list struct {
+		Items []struct{ Endpoints []endpoint }
+	}
+	path := s.formatNamespacedPath("/apis/discovery.k8s.io/v1", "endpointslices?labelSelector=kubernetes.io%2Fservice-name%3Dringlet-peers&limit=4")
+	err = s.sendRequest(ctx, http.MethodGet, path, nil, &list)
+	for _, slice := range list.Items {
+		endpoints = append(endpoints, slice.Endpoints...)
+	}
+	return endpoints, err
 }
 
-// recordClusterID returns the recorded ID, or "". If there is none, it first records
-// candidate, unless that is empty. Of concurrent candidates exactly one is recorded.
-func (s *apiServer) recordClusterID(ctx context.Context, candidate string) (string, error) {
-	path := "namespaces/" + s.options.namespace + "/configmaps/" + s.options.recordName
-	var current record
-	err := s.sendRequest(ctx, http.MethodGet, path, nil, &current)
-	if recorded := strings.TrimSpace(current.Data[clusterIDKey]); err != nil || recorded != "" || candidate == "" {
-		return recorded, err
+// countNodes returns the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
+func (s *apiServer) countNodes(ctx context.Context) (int, error) {
+	var daemonSet struct {
+		Status struct{ DesiredNumberScheduled int }
+	}
+	err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "daemonsets/ringlet"), nil, &daemonSet)
+	return daemonSet.Status.DesiredNumberScheduled, err
+}
+
+// listServiceCIDRs returns the ranges of the Services' addresses. Before Kubernetes 1.33 the
+// API server does not publish them, and only its own address is known.
+func (s *apiServer) listServiceCIDRs(ctx context.Context) (cidrs []string, err error) {
+	var list struct {
+		Items []struct{ Spec struct{ CIDRs []string } }
+	}
+	if err = s.sendRequest(ctx, http.MethodGet, "/apis/networking.k8s.io/v1/servicecidrs", nil, &list); errors.Is(err, errNotFound) {
+		if address, err := netip.ParseAddr(os.Getenv("KUBERNETES_SERVICE_HOST")); err == nil {
+			cidrs = append(cidrs, netip.PrefixFrom(address, address.BitLen()).String())
+		}
+		return cidrs, nil
+	}
+	for _, item := range list.Items {
+		cidrs = append(cidrs, item.Spec.CIDRs...)
+	}
+	return cidrs, err
+}
+
+func (s *apiServer) getDataObject(ctx context.Context, resource string) (result dataObject, err error) {
+	err = s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/api/v1", resource), nil, &result)
+	return result, err
+}
+
+// initializeField returns a field of a dataObject, or "". If the field is empty, it first
+// stores candidate, unless that is empty too. Of concurrent candidates exactly one is stored.
+func (s *apiServer) initializeField(ctx context.Context, resource, field, candidate string) (string, error) {
+	current, err := s.getDataObject(ctx, resource)
+	if stored := strings.TrimSpace(current.Data[field]); err != nil || stored != "" || candidate == "" {
+		return stored, err
 	}
 	// The API server refuses a patch whose resourceVersion is not the current one.
-	current.Data = map[string]string{clusterIDKey: candidate}
-	if err := s.sendRequest(ctx, http.MethodPatch, path, current, &current); err != nil {
+	current.Data = map[string]string{field: candidate}
+	if err := s.sendRequest(ctx, http.MethodPatch, s.formatNamespacedPath("/api/v1", resource), current, &current); err != nil {
 		return "", err
 	}
 	return candidate, nil
@@ -111,9 +151,9 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch,
 	token, tokenErr := os.ReadFile(filepath.Join(s.options.tokenDirectory, "token"))
 	var body bytes.Buffer
 	if patch != nil {
-		_ = json.NewEncoder(&body).Encode(patch) // A record always encodes.
+		_ = json.NewEncoder(&body).Encode(patch) // A dataObject always encodes.
 	}
-	request, err := http.NewRequestWithContext(ctx, method, s.url+"/api/v1/"+path, &body)
+	request, err := http.NewRequestWithContext(ctx, method, s.url+path, &body)
 	if err = errors.Join(tokenErr, err); err != nil {
 		return err
 	}
@@ -124,9 +164,16 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch,
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		s.retryTime = time.Now().Add(time.Duration(min(seconds, maxRetryAfterSeconds)) * time.Second)
+	}
+	switch response.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(response.Body).Decode(reply)
+	case http.StatusNotFound:
+		return fmt.Errorf("%s %s: %w", method, request.URL, errNotFound)
+	default:
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 		return fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, message)
 	}
-	return json.NewDecoder(response.Body).Decode(reply)
 }

@@ -5,7 +5,9 @@
 package kubernetes
 
 import (
+	"context"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,8 +21,11 @@ import (
 
 // options are the agent's flags. The daemon's own settings are RINGLET_ variables, which it inherits.
 type options struct {
-	namespace, nodeName, hostIP         string
-	apiServer, podSelector, recordName  string
+	namespace, nodeName                 string
+	hostIP                              netip.Addr
+	apiServer, recordName               string
+	keySecretName                       string
+	generatesKey                        bool
 	peerPort, metricsPort               string
 	site, siteLabel, machineIDSource    string
 	clusterID                           string
@@ -31,35 +36,29 @@ type options struct {
 	pluginDirectory, commandDirectory   string
 	networkConfigFile, networkConfig    string
 	executableDirectory, tokenDirectory string
+	dryRunTimeout                       time.Duration
 }
 
 // NewCommand returns the root command of ringlet-kubernetes.
 func NewCommand() *cobra.Command {
-	values := options{tokenDirectory: "/var/run/secrets/kubernetes.io/serviceaccount"}
+	values := options{tokenDirectory: "/var/run/secrets/kubernetes.io/serviceaccount", dryRunTimeout: livenessTimeout}
 	root := &cobra.Command{Use: "ringlet-kubernetes", Short: "Run Ringlet in the pod of its Helm chart", SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&values.runtimeDirectory, "runtime-dir", api.DefaultRuntimeDirectory, "the daemon's runtime `directory`")
+	// The fence hook takes no arguments, so these two also come from the pod's environment.
+	root.PersistentFlags().StringVar(&values.namespace, "namespace", os.Getenv("POD_NAMESPACE"), "the pod's namespace")
+	root.PersistentFlags().StringVar(&values.apiServer, "api-server", os.Getenv("API_SERVER_URL"), "`URL` of the API server (default: the kubernetes Service)")
 	run := &cobra.Command{
 		Use: "run", Short: "Configure, start and supervise the daemon", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			executable, err := os.Executable()
-			if err != nil {
-				return err
-			}
-			values.executableDirectory = filepath.Dir(executable)
-			server, err := newAPIServer(&values)
-			if err != nil {
-				return err
-			}
-			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("component", "agent")
-			return (&agent{options: &values, logger: logger, server: server, client: client.New(values.runtimeDirectory)}).run(command.Context())
-		},
+		RunE: values.withAPIServer(func(ctx context.Context, server *apiServer) error {
+			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("component", "agent")
+			return (&agent{options: &values, logger: logger, server: server, client: client.New(values.runtimeDirectory)}).manageNode(ctx)
+		}),
 	}
 	flags := run.Flags()
-	flags.StringVar(&values.namespace, "namespace", "", "the pod's namespace")
 	flags.StringVar(&values.nodeName, "node", "", "the node's name")
-	flags.StringVar(&values.hostIP, "host-ip", "", "the node's address")
-	flags.StringVar(&values.apiServer, "api-server", "", "`URL` of the API server (default: the kubernetes Service)")
-	flags.StringVar(&values.podSelector, "pod-selector", "app.kubernetes.io/name=ringlet", "selects the pods whose nodes are seeds")
+	flags.TextVar(&values.hostIP, "host-ip", netip.Addr{}, "the node's address")
+	flags.StringVar(&values.keySecretName, "key-secret", "ringlet-key", "the Secret that is mounted at --key-file")
+	flags.BoolVar(&values.generatesKey, "generate-key", true, "store a random key in --key-secret if it has none and no cluster exists")
 	flags.StringVar(&values.recordName, "record", "ringlet-cluster", "the ConfigMap that records the cluster's ID")
 	flags.StringVar(&values.peerPort, "peer-port", "6790", "TCP port for peers")
 	flags.StringVar(&values.metricsPort, "metrics-port", "6791", "TCP port for metrics")
@@ -72,15 +71,34 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")
 	flags.StringVar(&values.readyFile, "ready-file", "/tmp/ready", "`file` that exists while the pod is ready")
-	flags.StringVar(&values.pluginDirectory, "plugin-dir", "", "`directory` that receives ringlet-ipam")
+	flags.StringVar(&values.pluginDirectory, "plugin-dir", "", "`directory` that receives the CNI plugins")
 	flags.StringVar(&values.commandDirectory, "command-dir", "", "`directory` that receives ringlet")
 	flags.StringVar(&values.networkConfigFile, "network-config-file", "", "`file` that receives --network-config once the daemon serves")
 	flags.StringVar(&values.networkConfig, "network-config", "", "the CNI network configuration, as `JSON`")
-	for _, name := range []string{"namespace", "node", "host-ip"} {
+	for _, name := range []string{"node", "host-ip"} {
 		_ = run.MarkFlagRequired(name) // The flag exists.
 	}
-	root.AddCommand(run, newOfflineCommand(&values))
+	root.AddCommand(run, newOfflineCommand(&values), &cobra.Command{
+		Use: "fence-hook", Short: "Act as a fence hook that reports the machines in the ConfigMap ringlet-terminated", Args: cobra.NoArgs,
+		RunE: values.withAPIServer(runFenceHook),
+	})
 	return root
+}
+
+// withAPIServer returns the body of a command that completes o and then calls action.
+func (o *options) withAPIServer(action func(context.Context, *apiServer) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		executable, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		o.executableDirectory = filepath.Dir(executable)
+		server, err := newAPIServer(o)
+		if err != nil {
+			return err
+		}
+		return action(command.Context(), server)
+	}
 }
 
 func newOfflineCommand(values *options) *cobra.Command {
@@ -92,7 +110,7 @@ func newOfflineCommand(values *options) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer lock.close()
+			defer lock.Close()
 			if err := lock.takeOver(command.Context(), time.Minute); err != nil {
 				return err
 			}

@@ -2,15 +2,22 @@ package kubernetes
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 )
 
-// initTimeout exceeds the daemon's own limit on init.
-const initTimeout = 40 * time.Second
+const (
+	// initTimeout exceeds the daemon's own limit on init.
+	initTimeout = 40 * time.Second
+	// maxCandidateCount limits the peers among which the founder is selected.
+	maxCandidateCount = 32
+	clusterIDField    = "clusterID"
+)
 
 // findCluster takes the next step for a daemon that is not in the recorded
 // cluster: it founds one, records one, or returns errRestart for new settings.
@@ -31,14 +38,48 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 			return nil
 		}
 	}
+	isFounder := false
+	if found.ClusterID == "" {
+		isFounder, err = a.selectFounder(ctx, &found)
+		a.logWarning(err)
+	}
 	if !found.equals(a.settings) {
-		a.adoptSettings(found.settings)
+		a.settings = found.settings
+		a.logWarning(a.options.saveSettings(a.settings))
 		return errRestart
 	}
-	if found.isFounder {
+	if isFounder {
 		a.foundCluster(ctx)
 	}
 	return nil
+}
+
+// selectFounder reports whether this node is to run init, or else says what it waits for.
+// The founder is the reachable peer with the lowest address. Its found.Seeds become
+// reachable peers only, because init needs the vote of every seed.
+func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder bool, _ error) {
+	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady }) {
+		return false, fmt.Errorf("a pod is ready, so a cluster exists; waiting for its ID in the ConfigMap %s, which a restart of that pod records", a.options.recordName)
+	}
+	candidates := found.peers[:min(len(found.peers), maxCandidateCount)]
+	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
+		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers to found the cluster")
+	}
+	nodeCount, err := a.server.countNodes(ctx)
+	if err != nil || nodeCount == 0 {
+		return false, err
+	}
+	// Waiting for most nodes lets those that hold the state of an unrecorded cluster record it.
+	reachable, requiredCount := a.filterReachable(ctx, candidates), min(max(nodeCount, len(candidates)), maxCandidateCount)/2+1
+	if len(reachable) < requiredCount {
+		return false, fmt.Errorf("founding the cluster needs %d daemons, but this node reaches %d on TCP port %s; check the pods and the firewall, and delete the Nodes of dead machines",
+			requiredCount, len(reachable), a.options.peerPort)
+	}
+	if founder := reachable[0].address; founder != a.options.hostIP {
+		return false, fmt.Errorf("waiting for the node %s to found the cluster", founder)
+	}
+	found.Seeds = a.selectSeeds(reachable)
+	return true, nil
 }
 
 func (a *agent) foundCluster(ctx context.Context) {

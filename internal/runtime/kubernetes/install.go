@@ -9,9 +9,16 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// installExecutables copies the plugin and the command from the image to the node.
+// pluginNames lists the CNI plugins in the image.
+var pluginNames = []string{"ringlet-ipam"}
+
+// installExecutables copies the plugins and the command from the image to the node.
 func (o *options) installExecutables() error {
-	return errors.Join(o.installExecutable("ringlet-ipam", o.pluginDirectory), o.installExecutable("ringlet", o.commandDirectory))
+	err := o.installExecutable("ringlet", o.commandDirectory)
+	for _, name := range pluginNames {
+		err = errors.Join(err, o.installExecutable(name, o.pluginDirectory))
+	}
+	return err
 }
 
 // installExecutable does nothing if directory is empty. The runtime never executes a partial file.
@@ -33,14 +40,6 @@ func (o *options) installExecutable(name, directory string) error {
 		return err
 	}
 	return target.CloseAtomicallyReplace()
-}
-
-// writeNetworkConfig makes the container runtime report the node's network as ready.
-func (o *options) writeNetworkConfig() error {
-	if current, _ := os.ReadFile(o.networkConfigFile); o.networkConfigFile == "" || string(current) == o.networkConfig {
-		return nil
-	}
-	return renameio.WriteFile(o.networkConfigFile, []byte(o.networkConfig), 0o644, renameio.WithTempDir(filepath.Dir(o.networkConfigFile)))
 }
 
 func (o *options) setReadiness(isReady bool) error {

@@ -27,7 +27,8 @@ func openDaemonLock(runtimeDirectory string) (*daemonLock, error) {
 	return &daemonLock{holder, request}, errors.Join(holderErr, requestErr)
 }
 
-func (l *daemonLock) close() {
+// Close releases the lock.
+func (l *daemonLock) Close() {
 	_ = l.holder.Close()
 	_ = l.request.Close()
 }
@@ -42,7 +43,7 @@ func (l *daemonLock) takeOver(ctx context.Context, timeout time.Duration) error 
 	defer cancel()
 	defer tryLock(l.request, unix.LOCK_UN)
 	for !tryLock(l.request, unix.LOCK_EX) || !tryLock(l.holder, unix.LOCK_EX) {
-		if !sleep(ctx, takeoverPollInterval) {
+		if !sleepFor(ctx, takeoverPollInterval) {
 			return context.Cause(ctx)
 		}
 	}
@@ -55,22 +56,19 @@ func (l *daemonLock) isRequested() bool {
 	return !tryLock(l.request, unix.LOCK_SH)
 }
 
-// yield releases the lock, and returns once no other process has or requests it, or ctx has ended.
-func (l *daemonLock) yield(ctx context.Context) {
-	tryLock(l.holder, unix.LOCK_UN)
-	for sleep(ctx, tickInterval) {
-		if !l.isRequested() && tryLock(l.holder, unix.LOCK_EX) {
-			return
+// tryAcquire acquires the lock if no other process has or requests it.
+func (l *daemonLock) tryAcquire() bool { return !l.isRequested() && tryLock(l.holder, unix.LOCK_EX) }
+
+func (l *daemonLock) releaseLock() { tryLock(l.holder, unix.LOCK_UN) }
+
+// yieldLock releases the lock, and acquires it again once no other process has or
+// requests it. It returns false if ctx ends first.
+func (l *daemonLock) yieldLock(ctx context.Context) bool {
+	l.releaseLock()
+	for sleepFor(ctx, tickInterval) {
+		if l.tryAcquire() {
+			return true
 		}
 	}
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
+	return false
 }

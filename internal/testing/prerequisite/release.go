@@ -38,11 +38,23 @@ func buildExecutable(t testing.TB, parentDirectory, commit string) string {
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
+	output, err := exec.Command("env", "GOFLAGS=", "go", "build", "-C", extractSource(t, parentDirectory, commit), "-trimpath", "./cmd/ringlet").CombinedOutput()
+	require.NoError(t, err, "build commit %s: %s", commit, output)
+	return path
+}
+
+// ExtractReleasedSource returns a directory in parentDirectory with the released source.
+func ExtractReleasedSource(t testing.TB, parentDirectory string) string {
+	return extractSource(t, parentDirectory, releasedCommit)
+}
+
+func extractSource(t testing.TB, parentDirectory, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		ReportMissing(t, "needs git, and commit %s in the history: %v", commit, err)
 	}
-	const script = `mkdir -p "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1" && GOFLAGS= go build -C "$1" -trimpath ./cmd/ringlet`
+	directory := filepath.Join(parentDirectory, commit)
+	const script = `mkdir -p "$1" && git -C "$(git rev-parse --show-toplevel)" archive "$2" | tar -x -C "$1"`
 	output, err := exec.Command("sh", "-c", script, "sh", directory, commit).CombinedOutput()
-	require.NoError(t, err, "build commit %s: %s", commit, output)
-	return path
+	require.NoError(t, err, "extract commit %s: %s", commit, output)
+	return directory
 }

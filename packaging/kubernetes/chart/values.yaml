@@ -24,9 +24,8 @@ extraSeeds: []
 # Founds the cluster for a migration: no address is handed out before `ringlet import --finish`.
 import: false
 
-# The Secret whose "cluster.key" is the key file. If it is missing, `helm install`
-# creates it with a random key. A tool that renders the chart without access to the
-# cluster, as Argo CD does, would create a new key each time: set create to false there.
+# The Secret whose "cluster.key" is the key file. With create, the chart installs it empty
+# if it is missing, and the first pod of a new cluster stores a random key in it.
 keySecret:
   name: ringlet-key
   create: true
@@ -80,3 +79,6 @@ nodeSelector: {kubernetes.io/os: linux}
 tolerations: [{operator: Exists}]
 # How many nodes upgrade at once.
 maxSurge: 5%
+# How long a node's new pod must be ready before the old one is deleted. If the new daemon
+# fails until then, the old one returns and the rollout halts.
+minReadySeconds: 30

@@ -8,10 +8,11 @@ metadata:
 spec:
   selector:
     matchLabels: {app.kubernetes.io/name: ringlet}
-  # The new pod starts beside the old one and takes its daemon's place. A
+  # The new pod starts beside the old one and replaces its daemon. A
   # declared port would keep it from being scheduled.
   updateStrategy:
     rollingUpdate: {maxSurge: {{ .Values.maxSurge }}, maxUnavailable: 0}
+  minReadySeconds: {{ dig "minReadySeconds" 30 .Values.AsMap }}
   template:
     metadata:
       labels: {app.kubernetes.io/name: ringlet}
@@ -32,7 +33,6 @@ spec:
           imagePullPolicy: IfNotPresent
           command: [ringlet-kubernetes, run]
           args:
-            - --namespace={{ .Release.Namespace }}
             - --node=$(NODE_NAME)
             - --host-ip=$(HOST_IP)
             - --peer-port={{ .Values.peerPort }}
@@ -40,7 +40,8 @@ spec:
             - --machine-id-source={{ .Values.machineIDSource }}
             - --cluster-id={{ .Values.clusterID }}
             - --import={{ .Values.import }}
-            - {{ print "--api-server=" .Values.apiServer | quote }}
+            - --generate-key={{ .Values.keySecret.create }}
+            - {{ print "--key-secret=" .Values.keySecret.name | quote }}
             - {{ print "--site=" .Values.site | quote }}
             - {{ print "--site-label=" .Values.siteLabel | quote }}
             - {{ print "--extra-seeds=" (join "," .Values.extraSeeds) | quote }}
@@ -55,11 +56,12 @@ spec:
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
-            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "log-format" "json" "fence-hook" "/bin/fence-hook.sh" }}
+            - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
+            - {name: API_SERVER_URL, value: {{ quote .Values.apiServer }}}
+            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "log-format" "json" "fence-hook" "/bin/kubernetes-fence-hook.sh" }}
             {{- range $name, $value := mergeOverwrite $settings .Values.settings }}
             - {name: RINGLET_{{ $name | replace "-" "_" | upper }}, value: {{ join "," $value | quote }}}
             {{- end }}
-            - {name: DESTROYED_MACHINES_FILE, value: /etc/ringlet-terminated}
           securityContext: {privileged: true}
           resources: {{ toJson .Values.resources }}
           # During an upgrade the metrics port may still be the old pod's. The agent restarts a hung daemon itself.
@@ -69,7 +71,6 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: key, mountPath: /etc/ringlet, readOnly: true}
-            - {name: terminated, mountPath: /etc/ringlet-terminated, readOnly: true}
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
             # The plugin follows a link into this directory, so its path must be the host's.
             - {name: data, mountPath: /var/lib/ringlet}
@@ -85,7 +86,6 @@ spec:
             {{- end }}
       volumes:
         - {name: key, secret: {secretName: {{ quote .Values.keySecret.name }}, defaultMode: 256}}
-        - {name: terminated, configMap: {name: ringlet-terminated, optional: true}}
         - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
         {{- range $name, $path := dict "data" "/var/lib/ringlet" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
         {{- if $path }}

@@ -6,7 +6,10 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata: {name: ringlet-{{ .Release.Namespace }}, namespace: {{ .Release.Namespace }}}
 rules:
-  - {apiGroups: [""], resources: [pods], verbs: [list]}
+  - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet], verbs: [get]}
+  - {apiGroups: [""], resources: [secrets], resourceNames: [{{ quote .Values.keySecret.name }}], verbs: [get{{ if .Values.keySecret.create }}, patch{{ end }}]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-terminated], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster], verbs: [get, patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -14,6 +17,7 @@ kind: ClusterRole
 metadata: {name: ringlet-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
+  - {apiGroups: [networking.k8s.io], resources: [servicecidrs], verbs: [list]}
 {{- range list "Role" "ClusterRole" }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1

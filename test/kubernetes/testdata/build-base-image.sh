@@ -1,9 +1,6 @@
 #!/bin/sh
-# Usage: build-images.sh SOURCE_DIRECTORY VERSION...
-# Writes the images and the chart of each VERSION to $SHARED, without a registry.
+# Configures Podman, and writes a BusyBox image to $SHARED, without a registry.
 set -eu
-source_directory=$1
-shift
 printf '[storage]\ndriver = "vfs"\nrunroot = "/run/containers"\ngraphroot = "/var/lib/containers"\n' >/etc/containers/storage.conf
 printf '[engine]\ncgroup_manager = "cgroupfs"\nevents_logger = "none"\n' >/etc/containers/containers.conf
 echo '{"default": [{"type": "insecureAcceptAnything"}]}' >/etc/containers/policy.json
@@ -14,7 +11,3 @@ for applet in $(busybox --list | grep -vx busybox); do ln -s busybox "/run/base/
 tar -C /run/base -cf /run/base.tar .
 podman import --change 'ENV PATH=/bin' --change 'CMD ["sleep", "86400"]' /run/base.tar localhost/busybox:test
 podman save --output "$SHARED/image-busybox.tar" localhost/busybox:test
-for version; do
-	VERSION=$version BASE_IMAGE=localhost/busybox:test "$source_directory/packaging/kubernetes/build.sh" localhost/ringlet "$SHARED"
-	podman save --output "$SHARED/image-$version.tar" "localhost/ringlet:$version"
-done

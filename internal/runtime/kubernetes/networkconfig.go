@@ -1,0 +1,93 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+)
+
+// pluginCall is the input that a container runtime gives to one of pluginNames.
+type pluginCall struct {
+	executable string
+	config     []byte
+}
+
+// listPluginCalls returns the calls of Ringlet's plugins that the network configuration
+// causes. It fails if the node lacks another plugin that the configuration needs.
+func (o *options) listPluginCalls() (calls []pluginCall, _ error) {
+	if o.networkConfigFile == "" {
+		return nil, nil
+	}
+	entries, err := splitNetworkConfig([]byte(o.networkConfig), filepath.Ext(o.networkConfigFile) == ".conflist")
+	if err != nil {
+		return nil, fmt.Errorf("cni.config: %w", err)
+	}
+	for _, entry := range entries {
+		var fields struct {
+			Type         string
+			IPAM         struct{ Type string }
+			Capabilities map[string]bool
+		}
+		if err := json.Unmarshal(entry, &fields); err != nil {
+			return nil, fmt.Errorf("cni.config: %w", err)
+		}
+		executables := []string{fields.Type}
+		if fields.IPAM.Type != "" {
+			executables = append(executables, fields.IPAM.Type)
+		}
+		if fields.Type == "ringlet-veth" && fields.Capabilities["portMappings"] {
+			executables = append(executables, "portmap")
+		}
+		for _, executable := range executables {
+			if slices.Contains(pluginNames, executable) {
+				calls = append(calls, pluginCall{executable, entry})
+			} else if _, err := exec.LookPath(filepath.Join(o.pluginDirectory, executable)); err != nil {
+				return nil, fmt.Errorf("cni.config needs the plugin %q in the node's cni.pluginDirectory: %w", executable, err)
+			}
+		}
+	}
+	return calls, nil
+}
+
+// splitNetworkConfig returns the configuration of each plugin, as a container runtime derives it.
+func splitNetworkConfig(config []byte, isList bool) (entries [][]byte, _ error) {
+	if !isList {
+		return [][]byte{config}, nil
+	}
+	var list struct {
+		CNIVersion, Name string
+		Plugins          []map[string]any
+	}
+	if err := json.Unmarshal(config, &list); err != nil {
+		return nil, err
+	}
+	if len(list.Plugins) == 0 || slices.ContainsFunc(list.Plugins, func(plugin map[string]any) bool { return plugin == nil }) {
+		return nil, errors.New(`"plugins" must list one or more objects`)
+	}
+	for _, plugin := range list.Plugins {
+		plugin["cniVersion"], plugin["name"] = list.CNIVersion, list.Name
+		entry, _ := json.Marshal(plugin) // Decoded JSON always encodes.
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// hasOtherNetworkConfig reports whether writeNetworkConfig would replace a file.
+func (o *options) hasOtherNetworkConfig() bool {
+	current, err := os.ReadFile(o.networkConfigFile)
+	return err == nil && string(current) != o.networkConfig
+}
+
+// writeNetworkConfig makes the container runtime report the node's network as ready.
+func (o *options) writeNetworkConfig() error {
+	if current, _ := os.ReadFile(o.networkConfigFile); o.networkConfigFile == "" || string(current) == o.networkConfig {
+		return nil
+	}
+	return renameio.WriteFile(o.networkConfigFile, []byte(o.networkConfig), 0o644, renameio.WithTempDir(filepath.Dir(o.networkConfigFile)))
+}

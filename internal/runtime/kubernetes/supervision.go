@@ -1,0 +1,133 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/platform/masquerade"
+)
+
+const (
+	// checkInterval separates the checks of a daemon that is ready.
+	checkInterval = 2 * time.Second
+	// A daemon that has not answered for livenessTimeout is restarted.
+	livenessTimeout = time.Minute
+)
+
+// errRestart ends the supervision of a daemon that needs other settings.
+var errRestart = errors.New("the daemon's settings have changed")
+
+// supervision is what the agent knows about one process of the daemon.
+type supervision struct {
+	daemon                           *process
+	startTime, answerTime, checkTime time.Time
+	// isInstalled means that the node has this pod's executables and settings.
+	isInstalled bool
+	// exemptBlockCount is the number of blocks that exemptBlocks has installed.
+	exemptBlockCount int
+}
+
+// runDaemon runs one process of the daemon, until it exits or must stop.
+func (a *agent) runDaemon(ctx context.Context) error {
+	if a.needsReset {
+		a.needsReset = false
+		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))
+	}
+	daemon, err := startProcess(a.newRingletCommand(context.WithoutCancel(ctx), "daemon"))
+	if err != nil {
+		return err
+	}
+	defer daemon.Stop()
+	state := &supervision{daemon: daemon, startTime: time.Now(), answerTime: time.Now()}
+	for !a.lock.isRequested() {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-daemon.exited:
+			return daemon.err
+		case <-time.After(tickInterval):
+		}
+		if time.Now().Before(state.checkTime) {
+			continue
+		}
+		if err := a.checkDaemon(ctx, state); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *agent) getStatus(ctx context.Context) (api.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkInterval)
+	defer cancel()
+	return client.Get[api.Status](ctx, a.client, api.StatusPath)
+}
+
+func isServing(status api.Status) bool { return status.State == "serving" && status.StorageError == "" }
+
+// checkDaemon returns an error if the daemon must stop.
+func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
+	status, err := a.getStatus(ctx)
+	if regression := findRegression(a.previousStatus, status); regression != nil {
+		if time.Since(state.startTime) > upgradeTimeout {
+			return regression
+		}
+		return nil
+	}
+	a.previousStatus = api.Status{}
+	if err != nil {
+		// A daemon that is starting leaves the readiness as it was.
+		if time.Since(state.answerTime) > upgradeTimeout {
+			a.logWarning(a.options.setReadiness(false))
+		}
+		if time.Since(state.answerTime) > livenessTimeout {
+			return fmt.Errorf("no answer for %s: %w", livenessTimeout, err)
+		}
+		return nil
+	}
+	state.answerTime = time.Now()
+	if a.copyMountedKeys() {
+		a.logWarning(state.daemon.Signal(syscall.SIGHUP))
+	}
+	// The plugins follow the daemon, since a daemon understands every older plugin.
+	if !state.isInstalled {
+		a.logWarning(a.options.saveSettings(a.settings))
+		err = a.options.installExecutables()
+		state.isInstalled = err == nil
+	}
+	isMember := status.ClusterID != "" && status.ClusterID == a.settings.ClusterID
+	isReady := err == nil && isMember && isServing(status)
+	if isReady {
+		a.logWarning(a.exemptBlocks(status, state))
+		err = a.options.writeNetworkConfig()
+		state.checkTime = time.Now().Add(checkInterval)
+	}
+	a.logWarning(errors.Join(err, a.options.setReadiness(isReady && err == nil)))
+	if (isMember && status.HostID != "") || time.Now().Before(a.discoveryTime) {
+		return nil
+	}
+	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
+	return a.findCluster(ctx, status)
+}
+
+// exemptBlocks keeps the network configuration's ipMasq from applying between pods of different blocks.
+func (a *agent) exemptBlocks(status api.Status, state *supervision) error {
+	blocks := slices.DeleteFunc(status.ListCIDRs(), func(cidr netip.Prefix) bool { return !cidr.Addr().Is4() })
+	// The chart passes the configuration without white space.
+	if len(blocks) <= max(1, state.exemptBlockCount) || !strings.Contains(a.options.networkConfig, `"ipMasq":true`) {
+		return nil
+	}
+	err := masquerade.ExemptBlocks(blocks)
+	if err == nil {
+		state.exemptBlockCount = len(blocks)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ringlet/internal/api"
+)
+
+const (
+	// upgradeTimeout is how soon a daemon must work as well as the one that it replaces.
+	// A pod of commit cc51cfe loses its readiness 10 s after it has released the lock.
+	upgradeTimeout = 6 * time.Second
+	// restartDelay follows an early failure of the daemon. Another pod may take the lock meanwhile.
+	restartDelay = 4 * tickInterval
+	// The delay between attempts to replace another pod doubles between these limits.
+	// The minimum exceeds the time that the readiness probe needs to notice a failure.
+	minUpgradeRetryDelay = 30 * time.Second
+	maxUpgradeRetryDelay = time.Hour
+)
+
+// acquireLock returns once this pod has the lock, or ctx has ended. It stops another
+// pod's daemon, or proceeds to replace a network configuration, only after a dry run.
+func (a *agent) acquireLock(ctx context.Context) {
+	if !a.options.hasOtherNetworkConfig() && a.lock.tryAcquire() {
+		return
+	}
+	for ctx.Err() == nil {
+		err := a.performDryRun(ctx)
+		if err == nil {
+			a.previousStatus, _ = a.getStatus(ctx) // It is zero if no daemon answers.
+			err = a.lock.takeOver(ctx, livenessTimeout)
+		}
+		if err == nil {
+			return
+		}
+		sleepFor(ctx, a.recordFailedUpgrade(err))
+	}
+}
+
+// findRegression returns an error if a daemon works less well than its predecessor did.
+// The status of a daemon that does not answer is zero.
+func findRegression(previous, current api.Status) error {
+	switch {
+	case previous.State != "" && current.State == "":
+		return errors.New("the daemon does not answer")
+	case isServing(previous) && !isServing(current):
+		return fmt.Errorf("the previous daemon served, but this one does not: %s %s", current.Explanation, current.StorageError)
+	case isServing(previous) && previous.NeighborCount > 0 && current.NeighborCount == 0:
+		return errors.New("the previous daemon reached its peers, but this one reaches none; check keySecret and peerPort")
+	}
+	return nil
+}
+
+// handleDaemonFailure returns once this pod may start the daemon again. If the daemon
+// failed early, the previous pod gets the lock back, provided that it still runs.
+func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime time.Duration) {
+	a.previousStatus = api.Status{}
+	a.logger.Error("the daemon has failed", "error", cause)
+	a.logWarning(a.options.setReadiness(false))
+	if uptime > livenessTimeout {
+		return
+	}
+	a.lock.releaseLock()
+	if !sleepFor(ctx, restartDelay) || a.lock.tryAcquire() {
+		return
+	}
+	untilRetry, cancel := context.WithTimeout(ctx, a.recordFailedUpgrade(cause))
+	defer cancel()
+	if !a.lock.yieldLock(untilRetry) {
+		a.acquireLock(ctx)
+	}
+}
+
+// recordFailedUpgrade returns the delay before the next attempt.
+func (a *agent) recordFailedUpgrade(cause error) time.Duration {
+	a.upgradeRetryDelay = min(max(2*a.upgradeRetryDelay, minUpgradeRetryDelay), maxUpgradeRetryDelay)
+	a.logger.Error("the upgrade of this node has failed, so this pod stays unready and the rollout halts; correct the values, or run `helm rollback`",
+		"error", cause, "retry_delay", a.upgradeRetryDelay.String())
+	return a.upgradeRetryDelay
+}

@@ -1,0 +1,111 @@
+package kubernetes
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ringlet/internal/testing/prerequisite"
+)
+
+// haltObservationTime exceeds the time in which a pod turns unready, and the DaemonSet controller reacts.
+const haltObservationTime = 20 * time.Second
+
+func TestChartUpgradesTheReleasedChart(t *testing.T) {
+	c := startCluster(t)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractReleasedSource(t, c.sharedDirectory), oldVersion)
+	var stopLoad func()
+	c.runSteps([]step{
+		{"install the released chart", func() {
+			c.addNodes("a-1", "b-1", "c-1")
+			c.installChart(oldVersion)
+			c.waitForReadyNodes()
+			c.runKubectl("apply", "--filename", "testdata/web.yaml", "--filename", "testdata/churn.yaml")
+			c.waitForRollout("deployment/web")
+			stopLoad = c.startLoad()
+		}},
+		{"upgrade that resets cidr", func() { c.requireHaltedRollout(oldVersion, "10.32.0.0/12", "cidr=10.32.0.0/12") }},
+		{"upgrade", c.checkUpgrade},
+		{"upgrade with an invalid setting", func() {
+			c.requireHaltedRollout(newVersion, "RINGLET_REUSE_DELAY", "settings.reuse-delay=60")
+			c.control.runCommand("helm", "rollback", "ringlet", "--namespace", "kube-system")
+			c.waitForReadyNodes()
+			stopLoad()
+			c.requireNoFailedStart()
+		}},
+		{"pods of the released chart", c.checkOldPods},
+	})
+}
+
+// startLoad replaces the pods of churn.yaml continuously. Pod starts are too sparse to meet
+// each restart of a daemon, so every node also calls the plugin without a pause.
+func (c *cluster) startLoad() (stop func()) {
+	const callPlugin = `export CNI_CONTAINERID=load CNI_IFNAME=eth0 CNI_NETNS=/dev/null
+		for command in ADD DEL; do
+			echo '{"cniVersion": "1.0.0", "name": "load", "ipam": {}}' | CNI_COMMAND=$command /opt/cni/bin/ringlet-ipam >/run/load || { cat /run/load; exit 1; }
+		done
+		sleep 0.1`
+	const replacePods = `kubectl rollout restart deployment/churn; kubectl rollout status --timeout 2m deployment/churn >/dev/null; sleep 1`
+	var group errgroup.Group
+	repeatScript := func(target *machine, script string) {
+		group.Go(func() error {
+			_, err := target.tryCommand("sh", "-ec", `until [ -e "$SHARED/stop-load" ]; do `+script+"; done")
+			return err
+		})
+	}
+	repeatScript(c.control, replacePods)
+	for _, node := range c.nodes {
+		repeatScript(node, callPlugin)
+	}
+	return func() {
+		require.NoError(c.t, os.WriteFile(c.sharedDirectory+"/stop-load", nil, 0o600))
+		require.NoError(c.t, group.Wait())
+		c.runKubectl("delete", "deployment/churn")
+	}
+}
+
+// requireHaltedRollout upgrades one node at a time, with a value that the daemon refuses.
+func (c *cluster) requireHaltedRollout(runningVersion, expectedMessage, value string) {
+	listReadyPods := func() string {
+		return c.control.runCommand("sh", "-c", `kubectl --namespace kube-system get pods --no-headers | awk '$2 == "1/1" && $3 == "Running" {print $1}'`)
+	}
+	readyPods := listReadyPods()
+	c.installChart(newVersion, "maxSurge=1", value)
+	waitUntil(c.t, func() error {
+		for _, node := range c.nodes {
+			if log := node.readRingletLog(); strings.Contains(log, "the rollout halts") && strings.Contains(log, expectedMessage) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no pod has logged %q and that the rollout halts", expectedMessage)
+	})
+	time.Sleep(haltObservationTime)
+	require.Equal(c.t, readyPods, listReadyPods())
+	require.Len(c.t, strings.Fields(c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")), len(c.nodes)+1)
+	for _, node := range c.nodes {
+		node.waitForOutput(`"version":"`+runningVersion, "ringlet", "status", "--json")
+		require.Contains(c.t, node.runCommand("ringlet", "--version"), runningVersion)
+	}
+}
+
+func (c *cluster) checkUpgrade() {
+	key := c.readClusterKey()
+	c.installChart(newVersion)
+	c.waitForReadyNodes()
+	for _, node := range c.nodes {
+		require.Equal(c.t, newVersion, getStatus(node).Version)
+		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
+	}
+	require.Equal(c.t, key, c.readClusterKey())
+}
+
+func (c *cluster) checkOldPods() {
+	c.requirePodsReachEachOther()
+	c.runKubectl("delete", "deployment/web")
+	c.requireConsistentAddresses(0)
+}
