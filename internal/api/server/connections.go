@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -37,8 +38,14 @@ type connection struct {
 	raw syscall.RawConn
 	// idleOrder is greater for a connection that became idle later.
 	idleOrder atomic.Int64
-	// hasLargeReply is used only by the goroutine that serves the connection.
+
+	// Only the goroutine that serves the connection uses the following fields.
 	hasLargeReply bool
+	// arrival is when the last input arrived, on the table's clock. queueTime is the
+	// time from then until the handler began.
+	arrival, queueTime time.Duration
+	// hasEarlyInput means that the next Read returns input that preceded the accept.
+	hasEarlyInput bool
 }
 
 // connectionTable bounds the number of connections and the memory of their replies,
@@ -46,6 +53,7 @@ type connection struct {
 type connectionTable struct {
 	maxCount      int
 	lastIdleOrder atomic.Int64
+	clock         *arrivalClock
 
 	mutex sync.Mutex
 	open  map[*connection]struct{}
@@ -54,7 +62,7 @@ type connectionTable struct {
 }
 
 func newConnectionTable(maxCount int) *connectionTable {
-	return &connectionTable{maxCount: maxCount, open: make(map[*connection]struct{}), unread: make(map[*connection]int)}
+	return &connectionTable{maxCount: maxCount, clock: newArrivalClock(), open: make(map[*connection]struct{}), unread: make(map[*connection]int)}
 }
 
 // addConnection returns nil if the table is full of busy connections.
@@ -64,10 +72,7 @@ func (t *connectionTable) addConnection(accepted net.Conn) *connection {
 	if len(t.open) >= t.maxCount && !t.evictOldestLocked() {
 		return nil
 	}
-	added := &connection{Conn: accepted, input: accepted, table: t}
-	if socket, hasDescriptor := accepted.(syscall.Conn); hasDescriptor {
-		added.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
-	}
+	added := &connection{Conn: accepted, input: accepted, table: t, raw: getRawSocket(accepted)}
 	added.idleOrder.Store(t.lastIdleOrder.Add(1))
 	t.open[added] = struct{}{}
 	return added
@@ -153,7 +158,12 @@ func (c *connection) releaseLargeReply() {
 // Read follows the write of the previous reply.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.releaseLargeReply()
-	return c.input.Read(buffer)
+	count, err := c.input.Read(buffer)
+	if count > 0 && !c.hasEarlyInput {
+		c.arrival = c.table.clock.estimateArrival()
+	}
+	c.hasEarlyInput = false
+	return count, err
 }
 
 func (c *connection) Close() error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
 )
@@ -19,6 +20,8 @@ const (
 	// maxSocketPathBytes is the size of sockaddr_un.sun_path, less its terminator.
 	maxSocketPathBytes = 107
 	acceptRetryDelay   = 10 * time.Millisecond
+	// maxBacklogTime limits the assumed wait in a backlog that never empties, but may be short.
+	maxBacklogTime = 500 * time.Millisecond
 )
 
 // ListenUnix creates a socket that only its owner can use. It replaces a socket
@@ -50,11 +53,20 @@ func ListenUnix(path string) (net.Listener, error) {
 type limitedListener struct {
 	net.Listener
 	server *Server
+	raw    syscall.RawConn
+	// backlogArrival is the earliest arrival of a connection in the listener's backlog.
+	backlogArrival time.Duration
 }
 
-func (l limitedListener) Accept() (net.Conn, error) {
+func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
+		hasBacklog := pollSocket(l.raw)&unix.POLLIN != 0
 		accepted, err := l.Listener.Accept()
+		if arrival := l.server.connections.clock.estimateArrival(); !hasBacklog {
+			l.backlogArrival = arrival
+		} else {
+			l.backlogArrival = max(l.backlogArrival, arrival-maxBacklogTime)
+		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return nil, err
@@ -69,6 +81,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 				l.refuseConnection(accepted)
 				continue
 			}
+			added.arrival, added.hasEarlyInput = l.backlogArrival, pollSocket(added.raw)&unix.POLLIN != 0
 			if l.server.acceptsEmptyHost {
 				added.input = &emptyHostReader{connection: accepted}
 			}
@@ -78,7 +91,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 }
 
 // refuseConnection does not block, because the reply fits in an empty socket buffer.
-func (l limitedListener) refuseConnection(connection net.Conn) {
+func (l *limitedListener) refuseConnection(connection net.Conn) {
 	var response fasthttp.Response
 	response.SetConnectionClose()
 	writeError(&response, api.NewError(api.NotReady, "the daemon has reached its limit of %d running requests; retry shortly",

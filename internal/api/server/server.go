@@ -91,7 +91,9 @@ func (s *Server) AllowLongQueries(paths ...string) {
 // waits up to shutdownTimeout for running requests.
 func (s *Server) Start(listener net.Listener) (stop func()) {
 	result := make(chan error, 1)
-	go func() { result <- s.http.Serve(limitedListener{listener, s}) }()
+	go func() {
+		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, raw: getRawSocket(listener)})
+	}()
 	return func() {
 		deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
@@ -131,7 +133,10 @@ func (s *Server) runHandler(request *fasthttp.RequestCtx, path []byte, handler H
 		return net.ErrClosed
 	}
 	defer func() { current.endRequest(detachLargeBody(&request.Response)) }()
-	if request.IsGet() && !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
+	if !request.IsGet() {
+		current.queueTime = s.connections.clock.beginRequest() - current.arrival
+		defer s.connections.clock.endRequest()
+	} else if !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
 		ctx, cancel := context.WithTimeout(context.Background(), queryQueueTimeout)
 		defer cancel()
 		if s.queries.Acquire(ctx, 1) != nil {

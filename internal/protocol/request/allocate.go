@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
@@ -40,8 +39,8 @@ type allocationCall struct {
 	Allocation
 	path *Path
 	// number orders the call among all requests.
-	number                uint64
-	arrival, deadline     time.Duration
+	number uint64
+	callDeadlines
 	hasWaited, hasScanned bool
 	// revokePermission, if not nil, ends an allocator.PermitClaim.
 	revokePermission func()
@@ -50,8 +49,8 @@ type allocationCall struct {
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
-	arrival := p.driver.Now()
-	call := &allocationCall{Allocation: request, path: p, arrival: arrival, deadline: arrival + Timeout, hasWaited: p.node.IsVerifying(), done: done}
+	call := &allocationCall{Allocation: request, path: p, hasWaited: p.node.IsVerifying(), done: done}
+	call.setDeadlines()
 	call.number = p.rollback.beginRequest(request.ID)
 	if request.IsClaim && request.IsConfigured {
 		call.revokePermission = p.node.Allocator.PermitClaim(request.ID, request.Offset)
@@ -133,7 +132,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	if err == nil && c.IsClaim && !c.IsConfigured {
 		allocation = c.path.node.Allocator.PinAddress(allocation)
 	}
-	c.path.syncResult(allocation.Sequence, err, c.deadline, func(err error) {
+	c.path.syncResult(allocation.Sequence, err, c.syncDeadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {
 			err = ErrDisconnected
 		}
@@ -142,6 +141,9 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 }
 
 func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) {
+	if err != nil && c.retryAfterPause(allocation) {
+		return
+	}
 	if c.revokePermission != nil {
 		c.revokePermission()
 	}
@@ -151,7 +153,7 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 		c.done(Result{allocation, c.hasWaited}, nil)
 	case rollbackSequence != 0:
 		// The allocation may become durable, so a crash would leak it unless its rollback does too.
-		c.path.driver.Sync(rollbackSequence, c.deadline, func(error) { c.done(Result{HasWaited: c.hasWaited}, err) })
+		c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) { c.done(Result{HasWaited: c.hasWaited}, err) })
 	default:
 		c.done(Result{HasWaited: c.hasWaited}, err)
 	}

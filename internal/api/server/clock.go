@@ -1,0 +1,108 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// probeInterval is also the error of an arrival time on an idle machine.
+	probeInterval = 50 * time.Millisecond
+	// minPauseDuration exceeds the time for which a starved process gets no CPU at all.
+	minPauseDuration = time.Second
+)
+
+// arrivalClock estimates when requests arrive, which a Unix stream socket does not record.
+//
+// While requests arrive or run, a probe goroutine repeatedly sleeps and then queues behind
+// all runnable goroutines. Once it runs, the requests that had arrived when it was due have
+// been read. So a request that is read now arrived after the last probe was due.
+//
+// The clock stands still while the process is paused, which shows as a time in
+// which neither the probe nor any request has run.
+type arrivalClock struct {
+	// getSystemTime is monotonic, and includes pauses.
+	getSystemTime func() time.Duration
+	// startProbe makes another goroutine call completeProbe after probeInterval.
+	startProbe func()
+
+	mutex        sync.Mutex
+	runningCount int
+	isProbing    bool
+	pausedTime   time.Duration
+	// These are times of this clock.
+	lastReadingTime, lastRequestTime, probeDueTime, earliestArrival time.Duration
+}
+
+func newArrivalClock() *arrivalClock {
+	origin := time.Now()
+	c := &arrivalClock{getSystemTime: func() time.Duration { return time.Since(origin) }}
+	c.startProbe = func() {
+		time.AfterFunc(probeInterval, func() {
+			runtime.Gosched()
+			c.completeProbe()
+		})
+	}
+	return c
+}
+
+func (c *arrivalClock) readTimeLocked() time.Duration {
+	now := c.getSystemTime() - c.pausedTime
+	if gap := now - c.lastReadingTime; c.isProbing && gap >= minPauseDuration {
+		c.pausedTime += gap
+	} else {
+		c.lastReadingTime = now
+	}
+	return c.lastReadingTime
+}
+
+// readTime returns the clock's time, and the total duration of the pauses that it omits.
+func (c *arrivalClock) readTime() (now, pausedTime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now = c.readTimeLocked()
+	return now, c.pausedTime
+}
+
+// estimateArrival returns the earliest time at which the input that was just read can have arrived.
+func (c *arrivalClock) estimateArrival() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordRequestLocked()
+	return c.earliestArrival
+}
+
+func (c *arrivalClock) recordRequestLocked() {
+	if c.lastRequestTime = c.readTimeLocked(); !c.isProbing {
+		c.isProbing, c.earliestArrival, c.probeDueTime = true, c.lastRequestTime, c.lastRequestTime+probeInterval
+		c.startProbe()
+	}
+}
+
+// beginRequest returns the time, and makes the clock notice pauses until endRequest.
+func (c *arrivalClock) beginRequest() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCount++
+	c.recordRequestLocked()
+	return c.lastRequestTime
+}
+
+func (c *arrivalClock) endRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCount--
+}
+
+// completeProbe starts the next probe, unless the server is idle and the machine is not starved.
+func (c *arrivalClock) completeProbe() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.readTimeLocked()
+	isLate, hasRecentRequest := now-c.probeDueTime > probeInterval/2, now-c.lastRequestTime < probeInterval/2
+	c.earliestArrival, c.probeDueTime = min(c.probeDueTime, now), now+probeInterval
+	if c.isProbing = c.runningCount > 0 || isLate || hasRecentRequest; c.isProbing {
+		c.startProbe()
+	}
+}

@@ -1,0 +1,56 @@
+package request
+
+import (
+	"time"
+
+	"ringlet/internal/core/allocator"
+)
+
+// minSyncTimeout keeps a request that has queued for long from failing although it has an address.
+const minSyncTimeout = Timeout / 2
+
+// TimedCaller is a Caller whose request may have waited before it reached the Path.
+type TimedCaller interface {
+	Caller
+	// MeasureDelays returns the latency that the caller would see if it were answered now,
+	// without the times when the host was paused, and a running total of those times.
+	MeasureDelays() (latency, totalPausedTime time.Duration)
+}
+
+func measureDelays(caller Caller) (latency, totalPausedTime time.Duration) {
+	if timed, isTimed := caller.(TimedCaller); isTimed {
+		return timed.MeasureDelays()
+	}
+	return 0, 0
+}
+
+// callDeadlines holds the loop times of an allocationCall.
+type callDeadlines struct {
+	// deadline ends the waits for verification, a scan or space.
+	arrival, deadline, syncDeadline time.Duration
+	// totalPausedTime is the caller's when the deadlines were set.
+	totalPausedTime time.Duration
+}
+
+func (c *allocationCall) setDeadlines() {
+	latency, totalPausedTime := measureDelays(c.Caller)
+	now := c.path.driver.Now()
+	c.arrival, c.totalPausedTime = now-latency, totalPausedTime
+	c.deadline = c.arrival + Timeout
+	c.syncDeadline = max(c.deadline, now+minSyncTimeout)
+}
+
+// retryAfterPause reports whether the host was paused during an attempt that has failed, and if
+// so repeats it for the time that it had left. The attempt obtained allocation, which may be zero.
+func (c *allocationCall) retryAfterPause(allocation allocator.Allocation) bool {
+	if _, totalPausedTime := measureDelays(c.Caller); totalPausedTime == c.totalPausedTime {
+		return false
+	}
+	// The attempt counts as a failed request, so that the rollback knows its allocation.
+	c.path.rollback.beginRequest(c.ID)
+	c.path.rollback.endRequest(c.ID, allocation, false)
+	c.setDeadlines()
+	c.hasScanned = false
+	c.path.awaitVerification(c.deadline, c.checkNamespace)
+	return true
+}
