@@ -25,6 +25,9 @@ func (o *Ownership) handleChange(change replica.Change) {
 		o.reconcileAll()
 		return
 	}
+	if change.Epoch != nil && change.Epoch.Domain == o.self.Domain {
+		o.scheduleRewrite()
+	}
 	var affected ring.Records
 	for _, record := range change.Changed {
 		if record.Owner == o.self || o.adopted.CountInSpan(record.Span) > 0 {
@@ -33,6 +36,9 @@ func (o *Ownership) handleChange(change replica.Change) {
 		}
 	}
 	if len(affected) > 0 && o.reconcileRanges(affected) {
+		if o.mayWrite() && slices.ContainsFunc(affected, o.hasForeignOrRetiredAuthor) {
+			o.scheduleRewrite()
+		}
 		o.notifyObservers()
 	}
 }
@@ -62,6 +68,7 @@ func (o *Ownership) reconcileAll() {
 	}
 	o.reconcileRanges(owned)
 	o.poolNetworkAddress()
+	o.scheduleRewrite()
 	o.notifyObservers()
 }
 

@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -32,6 +33,7 @@ var (
 // scriptedMembership is an ownership.Membership whose answers the test sets.
 type scriptedMembership struct {
 	self          hostid.ID
+	closedIDs     []hostid.ID
 	eligibleEpoch uint32
 	isSuspended   bool
 	staleReason   string
@@ -94,7 +96,7 @@ func startFixture(t *testing.T, member scriptedMembership, entries []logEntry) *
 	f.log = env.NewLog(f)
 	loop := clock.NewLoop(&f.scheduler, 1, func() {})
 	f.state, f.local = replica.New(addresses, f.log), allocator.New(addresses, time.Minute, loop, f)
-	f.Ownership = ownership.New(&env.Environment{Loop: loop, Log: f.log, Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}, f.state, f.member, f.local)
+	f.Ownership = ownership.New(&env.Environment{Loop: loop, Random: rand.New(rand.NewPCG(1, 1)), Log: f.log, Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}, f.state, f.member, f.local)
 	restorers := map[env.EntryKind]func(env.EntryKind, []byte) error{
 		env.AllocatorEntries: f.local.Restore, env.ReplicaEntries: f.state.Restore, env.OwnershipEntries: f.Restore,
 	}
@@ -177,4 +179,4 @@ func (f *fixture) requireAdopted(expected ...block.Offset) {
 	require.Equal(f.t, expected, actual)
 }
 
-func (m *scriptedMembership) ListClosedIdentities() []hostid.ID { return nil }
+func (m *scriptedMembership) ListClosedIdentities() []hostid.ID { return m.closedIDs }

@@ -53,6 +53,7 @@ type Ownership struct {
 	quarantines   []quarantine
 	remoteHolders map[block.Offset]remoteHolder
 	observers     []func()
+	rewriteTask   *env.Task
 }
 
 // New returns a component that is idle until Start.
@@ -65,6 +66,7 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		remoteHolders: make(map[block.Offset]remoteHolder),
 	}
 	state.SubscribeAt(replica.StageOwnership, o.handleChange)
+	o.rewriteTask = env.NewTask(environment, o.rewriteRanges)
 	state.SetBlockGuard(o.vacateSpan)
 	member.Subscribe(o.handleIdentityChange)
 	return o

@@ -103,13 +103,16 @@ func (o *Ownership) Coalesce() (isComplete bool) {
 		for _, planned := range writes {
 			if planned.rangeCount > 1 {
 				o.environment.Counters.Increment("ownership.coalesces_written")
-				register := ring.Register{Version: planned.highest.Next(), Owner: o.self, Author: o.self}
-				records = append(records, ring.Record{Span: planned.span, Register: register})
+				records = append(records, o.buildOwnRecord(planned))
 			}
 		}
 	}
 	o.writeRecords(records)
 	return isComplete
+}
+
+func (o *Ownership) buildOwnRecord(planned plannedWrite) ring.Record {
+	return ring.Record{Span: planned.span, Register: ring.Register{Version: planned.highest.Next(), Owner: o.self, Author: o.self}}
 }
 
 // plannedWrite is a run of adjacent owned ranges that one record may replace.

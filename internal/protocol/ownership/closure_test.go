@@ -1,0 +1,68 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/ownership"
+)
+
+func (f *fixture) closeAllDomainsExcept(open hostid.Domain) {
+	closures := &epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{open}, Candidate: open}}}
+	require.NoError(f.t, f.state.StoreClosures(closures, gossipLink))
+}
+
+func TestLockedRangeIsKeptButNeitherAdoptedNorRewritten(t *testing.T) {
+	original := newFixture(t)
+	imported, late := newRecord(20, 30, 1, 1, selfID, remoteID), newRecord(40, 50, 1, 1, selfID, remoteID)
+	original.receiveGossip(newTakeover(10, 20, 1, selfID), imported)
+	original.closeAllDomainsExcept(selfID.Domain)
+	original.receiveGossip(late)
+	for _, f := range []*fixture{original.restartFromLog(), original.restartFromSnapshot(), original} {
+		f.Coalesce()
+		require.Empty(t, *f.transferSpan(20, 30, ownership.Recipient{ID: peerID}))
+		require.False(t, f.CanTransferTo(ownership.Recipient{ID: remoteID}))
+		f.requireAdopted(10, 30)
+		require.Equal(t, []ring.Record{newTakeover(10, 20, 1, selfID), imported, late}, f.listRanges())
+		require.True(t, f.CollectLocked().Equals(&block.NewSet(imported.Span).Bitmap))
+
+		f.receiveGossip(newTakeover(20, 50, epoch.GenerationGap, selfID))
+		f.requireAdopted(10, 50)
+		require.True(t, f.CollectLocked().IsEmpty())
+	}
+}
+
+func TestSurvivorKeepsOnlyWhatItsClosedIdentityStillOwns(t *testing.T) {
+	original := newFixture(t)
+	original.receiveGossip(newTakeover(10, 30, 1, selfID))
+	original.member.self, original.member.closedIDs = hostid.ID{}, []hostid.ID{selfID}
+	original.closeAllDomainsExcept(remoteID.Domain)
+	for _, f := range []*fixture{original.restartFromLog(), original.restartFromSnapshot(), original} {
+		f.requireAdopted(10, 30)
+		nextID := hostid.ID{Domain: remoteID.Domain, Epoch: 5, Node: selfID.Node}
+		f.member.setSelf(nextID)
+		f.requireAdopted(10, 30)
+		f.receiveGossip(newTakeover(10, 20, epoch.GenerationGap, nextID), newTakeover(25, 30, epoch.GenerationGap, remoteID))
+		f.requireAdopted(10, 25)
+	}
+}
+
+func TestRangeOfAForeignOrRetiredAuthorIsRewritten(t *testing.T) {
+	f := newFixture(t)
+	takeover, grant := newTakeover(10, 15, 1, selfID), newRecord(30, 35, 1, 1, selfID, peerID)
+	f.receiveGossip(takeover, newRecord(20, 25, 1, 1, selfID, remoteID), grant)
+	require.True(t, f.scheduler.RunNext(time.Hour))
+	rewritten := newRecord(20, 25, 1, 2, selfID, selfID)
+	require.Equal(t, []ring.Record{takeover, rewritten, grant}, f.listRanges())
+
+	f.storeEpoch(7, 5, newMember(selfID, epoch.Active))
+	require.True(t, f.scheduler.RunNext(time.Hour))
+	require.Equal(t, []ring.Record{takeover, rewritten, newRecord(30, 35, 1, 2, selfID, selfID)}, f.listRanges())
+	require.False(t, f.scheduler.RunNext(time.Hour))
+}

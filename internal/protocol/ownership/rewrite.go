@@ -1,0 +1,46 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/ring"
+)
+
+// rewriteDelay lets a burst end first, and most of its ranges move on or be coalesced, which needs no rewrite.
+const rewriteDelay = 45 * time.Second
+
+// hasForeignOrRetiredAuthor reports whether the closure of another domain would lock
+// a range of this host, or defer its takeover.
+func (o *Ownership) hasForeignOrRetiredAuthor(record ring.Record) bool {
+	author := record.Author
+	return author.Domain != o.self.Domain || (!author.IsPool() && o.state.Epoch(o.self.Domain).IsRetired(author))
+}
+
+// planRewrites returns a record by this host for each adopted range for which hasForeignOrRetiredAuthor.
+func (o *Ownership) planRewrites() (records ring.Records) {
+	if !o.mayWrite() {
+		return nil
+	}
+	for span := range o.adopted.Spans() {
+		for _, planned := range o.planWrites(span) {
+			if slices.ContainsFunc(slices.Collect(o.state.Ring().Ranges(planned.span)), o.hasForeignOrRetiredAuthor) {
+				records = append(records, o.buildOwnRecord(planned))
+			}
+		}
+	}
+	return records
+}
+
+// scheduleRewrite follows each import and each epoch of the host's domain.
+func (o *Ownership) scheduleRewrite() {
+	if !o.rewriteTask.IsScheduled() && len(o.planRewrites()) > 0 {
+		o.rewriteTask.Reschedule(o.environment.AddJitter(rewriteDelay))
+	}
+}
+
+func (o *Ownership) rewriteRanges() {
+	records := o.planRewrites()
+	o.environment.Counters["ownership.ranges_rewritten"] += uint64(len(records))
+	o.writeRecords(records)
+}
