@@ -69,7 +69,9 @@ func (s *staleDetector) detectLostRanges(change replica.Change) bool {
 		return false
 	}
 	for _, record := range change.Changed {
-		if record.Owner == self || record.Author == self || s.countAdopted(record.Span) == 0 {
+		closed := s.identity.findClosedIdentity(record.Owner.Domain)
+		isOwner := record.Owner == self || (closed != nil && record.Owner == closed.ID)
+		if isOwner || record.Author == self || s.countAdopted(record.Span) == 0 {
 			continue
 		}
 		reason := fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, s.replica.Plan().FormatSpan(record.Span))
