@@ -63,6 +63,12 @@ func runAttachSuite(f *fixture) error {
 			return err
 		}
 		runningCount = count
+		// One untimed burst faults in the memory that the kernel and the daemon need.
+		for _, run := range []func(*sandbox) error{shipped.attach, shipped.detach} {
+			if _, err := runAtRate(sandboxes, burstCount, run); err != nil {
+				return err
+			}
+		}
 		for _, rate := range f.startRates {
 			fmt.Printf("## %d running, %d/s\n", runningCount, rate)
 			if err := measureAttachers(variants, sandboxes, rate); err != nil {

@@ -57,7 +57,7 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 		if !slices.Contains(configured, address) {
 			return fmt.Errorf("it lacks the address %s", address)
 		}
-		if index, _ := lookUpRoute(p.host, address); index != containerEnd.peerIndex {
+		if lookUpRoute(p.host, address).FindUint32(unix.RTA_OIF) != containerEnd.peerIndex {
 			return fmt.Errorf("the host does not route %s to it", address)
 		}
 		if hostEnd.index == containerEnd.peerIndex {

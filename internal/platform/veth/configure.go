@@ -3,6 +3,7 @@ package veth
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -136,11 +137,9 @@ func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 	}
 	requests := make([]rtnetlink.Request, 0, 10)
 	if hasIPv6 {
-		// The gateway's address is the source of ICMPv6 errors on a host without a global address.
-		requests = append(requests, newNoLinkLocalRequest(index), newLinkUpRequest(index), newAddressRequest(index, GetGateway(netip.IPv6Unspecified())))
-	} else {
-		requests = append(requests, newLinkUpRequest(index))
+		requests = append(requests, newNoLinkLocalRequest(index))
 	}
+	requests = append(requests, newLinkUpRequest(index))
 	for _, address := range addresses {
 		// The kernel destroys a namespace asynchronously, so the address's previous route may remain.
 		route := newRouteHeader(ToHostPrefix(address), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index)
@@ -148,6 +147,18 @@ func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 			newRequest("add the route", unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, route))
 	}
 	return p.host.Send(requests...)
+}
+
+// EnsureHostSource lets a host without a global IPv6 address connect to the container's address.
+// It adds fallback to the loopback interface, as a deprecated address so that any other is preferred.
+func (p *Pair) EnsureHostSource(address, fallback netip.Addr) error {
+	if lookUpRoute(p.host, address).FindAddress(unix.RTA_PREFSRC).IsGlobalUnicast() {
+		return nil
+	}
+	const loopbackIndex, infiniteLifetime = 1, math.MaxUint32
+	request := newAddressRequest(loopbackIndex, fallback)
+	request.Flags, request.Payload = unix.NLM_F_CREATE|unix.NLM_F_REPLACE, rtnetlink.Attributes(request.Payload).Add(unix.IFA_CACHEINFO, newPayload([4]byte{}, infiniteLifetime, 0, 0))
+	return p.host.Send(request)
 }
 
 // writeHostSettings enables forwarding, and keeps the container from advertising itself as the host's router.

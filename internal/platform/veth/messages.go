@@ -141,13 +141,11 @@ func newNeighborRequest(index uint32, address netip.Addr, mac MAC) rtnetlink.Req
 		rtnetlink.Attributes(header).Add(unix.NDA_DST, address.AsSlice()).Add(unix.NDA_LLADDR, mac[:]))
 }
 
-// lookUpRoute returns the interface through which the kernel would send to
-// destination, or 0, and the route's own MTU, or 0. It sends no packet.
-func lookUpRoute(socket rtnetlink.Socket, destination netip.Addr) (index, mtu uint32) {
+// lookUpRoute returns the attributes of the kernel's route to destination, or nil. It sends no packet.
+func lookUpRoute(socket rtnetlink.Socket, destination netip.Addr) (route rtnetlink.Attributes) {
 	// An unreachable destination is an error.
 	_ = socket.Send(rtnetlink.Request{Kind: unix.RTM_GETROUTE, Payload: newRouteHeader(ToHostPrefix(destination), 0, 0), Visit: func(reply []byte) {
-		attributes := rtnetlink.Attributes(reply[unix.SizeofRtMsg:])
-		index, mtu = attributes.FindUint32(unix.RTA_OIF), attributes.Find(unix.RTA_METRICS).FindUint32(unix.RTAX_MTU)
+		route = bytes.Clone(reply[unix.SizeofRtMsg:])
 	}})
-	return index, mtu
+	return route
 }

@@ -103,9 +103,9 @@ func (p *Pair) Create(mtu uint32) (err error) {
 func (p *Pair) findUplinkMTU() uint32 {
 	// These addresses are reserved for documentation, so they match only a default route.
 	for _, destination := range []netip.Addr{netip.AddrFrom4([4]byte{203, 0, 113, 254}), netip.AddrFrom16([16]byte{0x3f, 0xff, 15: 1})} {
-		if index, routeMTU := lookUpRoute(p.host, destination); index != 0 {
-			if uplink, err := getLink(p.host, index, ""); err == nil {
-				return min(cmp.Or(routeMTU, uplink.mtu), MaxMTU)
+		if route := lookUpRoute(p.host, destination); route != nil {
+			if uplink, err := getLink(p.host, route.FindUint32(unix.RTA_OIF), ""); err == nil {
+				return min(cmp.Or(route.Find(unix.RTA_METRICS).FindUint32(unix.RTAX_MTU), uplink.mtu), MaxMTU)
 			}
 		}
 	}

@@ -109,6 +109,13 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 	if err := pair.Configure(addresses, routes); err != nil {
 		return err
 	}
+	for _, assigned := range assignments {
+		if gateway, _ := netip.ParseAddr(string(assigned.gateway.GetStringBytes())); gateway.Is6() {
+			if err := pair.EnsureHostSource(assigned.Addr(), gateway); err != nil {
+				return err
+			}
+		}
+	}
 	d.describePair(result, pair, assignments, routes)
 	if err := d.delegatePortMappings("ADD", result); err != nil {
 		return errors.Join(err, d.delegatePortMappings("DEL", nil))
