@@ -13,6 +13,11 @@ var adviceByCause = map[api.Cause]string{
 	api.CauseOverlap:              "For init, change --cidr or --exclude of every daemon. For a new block, run `ringlet block add CIDR --exclude CIDR`.",
 	api.CauseRouteOverlap:         "If no other machine uses these addresses, repeat the command with --allow-routed.",
 	api.CausePlanUnconfirmed:      "`ringlet check` names the hosts that do not answer, and the next step.",
+	api.CausePlanUndecided:        "The first row of `ringlet ranges` names that owner.",
+	api.CauseInvalidPlanChange:    "`ringlet block list` and `ringlet reservations` show the current plan.",
+	api.CauseRecoveryUnfinished:   "Run `ringlet recover --inventory-command PROGRAM` until it succeeds.",
+	api.CauseUnknownHost:          "`ringlet members` lists the names and identities.",
+	api.CauseLastHost:             "To end the cluster, stop the daemon and run `ringlet reset`.",
 	api.CauseImportIncomplete: "Run `ringlet import PATH` there, or `ringlet import --empty` on a host without containers. " +
 		"`ringlet import --finish --force` skips this check, and lets their containers' addresses be handed out again.",
 	api.CauseRecoveryVersion: "Upgrade every remaining host, then run `ringlet cluster-version raise --force`.",

@@ -60,7 +60,7 @@ func (p *Plan) addBlock(added Block) (hasChanged bool, err error) {
 		case entry.Block.Equal(added):
 			return false, nil
 		case entry.Block.Prefix == added.Prefix:
-			return false, fmt.Errorf("the cluster already has [%.200s], whose gateway and exclusions cannot change; use `ringlet reserve CIDR`", entry.Block)
+			return false, fmt.Errorf("the cluster already has [%.200s], whose gateway and exclusions cannot change; use a reservation", entry.Block)
 		case entry.Block.Prefix.Overlaps(added.Prefix):
 			return false, fmt.Errorf("cidr %s overlaps the cluster's block %s", added.Prefix, entry.Block.Prefix)
 		}
@@ -110,7 +110,7 @@ func (p *Plan) findReservation(prefix netip.Prefix) (index int, isFound bool, er
 		return existing.Prefix.Addr().Compare(prefix.Addr())
 	})
 	if isFound && p.Reservations[index].Prefix != prefix {
-		return 0, false, fmt.Errorf("cidr %s overlaps the reservation %s; see `ringlet reservations`", prefix, p.Reservations[index].Prefix)
+		return 0, false, fmt.Errorf("cidr %s overlaps the reservation %s", prefix, p.Reservations[index].Prefix)
 	}
 	return index, isFound, nil
 }

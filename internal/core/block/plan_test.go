@@ -73,7 +73,7 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 	encoded := codec.Encode(plan)
 	for expected, change := range map[string]Change{
 		"overlaps the cluster's block 10.9.0.0/24":  {AddedBlock: buildBlock(t, "10.8.0.0/15")},
-		"cannot change; use `ringlet reserve CIDR`": {AddedBlock: buildBlock(t, "10.2.0.0/23", netip.MustParsePrefix("10.2.0.8/29"))},
+		"cannot change; use a reservation": {AddedBlock: buildBlock(t, "10.2.0.0/23", netip.MustParsePrefix("10.2.0.8/29"))},
 		"the limit is 33554432":                     {AddedBlock: buildBlock(t, "12.0.0.0/8")},
 		"incomplete or not sorted":                  {AddedBlock: &Block{Prefix: netip.MustParsePrefix("10.7.0.0/24"), Gateway: netip.MustParseAddr("10.7.0.1")}},
 		"already has the IPv6 prefix":               {IPv6Prefix: netip.MustParsePrefix("fd00:2::/64")},

@@ -150,7 +150,7 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 	case len(confirmation.UnconfirmedSites) > 0:
 		missing = "it may not last, because no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
 	case state.Plan().Domain != 0 && c.findDecidingEpoch() == nil:
-		return c.refuseCommand(api.CauseNoQuorum, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
+		return c.refuseCommand(api.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
 			"repeat the command once that site is recovered")
 	default:
 		return nil

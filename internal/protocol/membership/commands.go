@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -75,7 +76,7 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 		}
 		switch {
 		case len(matches) == 0:
-			return nil, fmt.Errorf("no member has the name or identity %q; a host whose space was reclaimed is no longer a member, see `ringlet members`", target)
+			return nil, api.NewRefusal(api.OperationFailed, api.CauseUnknownHost, "no member has the name or identity %q; a host whose space was reclaimed is no longer a member", target)
 		case len(matches) > 1:
 			return nil, fmt.Errorf("the name %q is ambiguous; use one of the identities of %s", target, FormatMembers(matches))
 		case !isResolved[matches[0].ID]:

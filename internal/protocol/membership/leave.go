@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/paxos"
 )
@@ -14,8 +15,8 @@ import (
 const leaveTimeout = 15 * time.Second
 
 // ErrLastHost is the error of Leave when no other host could hold the cluster's state.
-var ErrLastHost = errors.New("this is the last active host of the cluster, so no host can take over its space and its vote; " +
-	"to end the cluster, stop the daemon and run `ringlet reset`")
+var ErrLastHost = api.NewRefusal(api.OperationFailed, api.CauseLastHost,
+	"this is the last active host of the cluster, so no host can take over its space and its vote")
 
 // leaver runs `ringlet leave`.
 type leaver struct {
@@ -105,7 +106,7 @@ func (l *leaver) awaitReplacement(done func(error)) {
 	l.waitList.waitUntil(leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
 		switch voting := l.listVotingEpochs(); {
 		case !l.isRunning() || l.identity.getAdmittedID().IsZero():
-			l.refuseLeave(errors.New("its identity ended during the leave; run `ringlet leave` again"), done)
+			l.refuseLeave(errors.New("its identity ended during the leave; repeat the command"), done)
 		case l.canLeave():
 			l.countEvent("left")
 			l.identity.setPhase(phaseLeft)
@@ -133,7 +134,7 @@ func (l *leaver) publishLeave(done func(error)) {
 			return
 		}
 		l.countEvent("leave_unconfirmed")
-		done(fmt.Errorf("the host has left, but its site has not recorded that within %s; keep the daemon running and run `ringlet leave` again: %s",
+		done(fmt.Errorf("the host has left, but its site has not recorded that within %s; keep the daemon running and repeat the command: %s",
 			leaveTimeout, l.reporter.explainMissingQuorum(l.replica.Epoch(l.identity.ID.Domain))))
 	})
 }

@@ -4,7 +4,7 @@
 package planning
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +28,8 @@ const (
 )
 
 // ErrDecidingDomainClosed means that the plan cannot change until the takeover domain has republished it.
-var ErrDecidingDomainClosed = errors.New("the domain that decided the address plan is closed, and the recovery has not finished")
+var ErrDecidingDomainClosed = api.NewRefusal(api.OperationFailed, api.CauseRecoveryUnfinished,
+	"the domain that decided the address plan is closed, and the recovery has not finished")
 
 // proposal applies only to the plan of BaseRevision, so that a delayed message
 // cannot undo a later change.
@@ -99,8 +100,8 @@ func (p *Planner) continueRequest(waiting *request) {
 	case p.state.IsClosed(plan.Domain):
 		err = ErrDecidingDomainClosed
 	case deciding != nil && deciding.AwaitsAbsentHosts():
-		err = fmt.Errorf("site %q decides the address plan, and waits for %d hosts that were absent from its recovery, since one may hold a newer plan; "+
-			"start or reclaim the hosts that `ringlet status` names, then repeat the command", deciding.Site, len(deciding.Absence.Nodes))
+		err = api.NewRefusal(api.OperationFailed, api.CauseRecoveryUnfinished,
+			"site %q decides the address plan, but %d hosts were absent from its recovery, and one may hold a newer plan; recover the site again", deciding.Site, len(deciding.Absence.Nodes))
 	case p.environment.Now() >= waiting.deadline:
 		err = p.explainTimeout()
 	}
@@ -143,7 +144,7 @@ func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 		err = p.checkEndpoints(next)
 	}
 	if err != nil {
-		return nil, api.NewRefusal(api.InvalidRequest, api.ConvertError(err).Cause, "the address plan is unchanged: %v", err)
+		return nil, api.NewRefusal(api.InvalidRequest, cmp.Or(api.ConvertError(err).Cause, api.CauseInvalidPlanChange), "the address plan is unchanged: %v", err)
 	}
 	return next, nil
 }
@@ -167,8 +168,8 @@ func (p *Planner) explainTimeout() error {
 		return api.NewRefusal(api.OperationFailed, api.CauseNoQuorum, "site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
 			"or it has no quorum; %s", deciding.Site, ChangeTimeout, consequence)
 	}
-	return fmt.Errorf("no site decides the address plan yet: the owner of %s selects one once it has learned of cluster version 2; "+
-		"see `ringlet lookup %[1]s`", p.state.Block().Prefix.Addr())
+	return api.NewRefusal(api.OperationFailed, api.CausePlanUndecided, "no site decides the address plan yet: the owner of %s selects one "+
+		"once it has learned of the raised cluster version; retry once that host is reachable", p.state.Block().Prefix.Addr())
 }
 
 func (p *Planner) handleProposal(_ hostid.Node, message *proposal) error {
