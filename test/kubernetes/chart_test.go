@@ -3,12 +3,13 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
 )
 
 const (
@@ -21,7 +22,7 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 	c := startCluster(t)
 	c.runSteps([]step{
 		{"install", c.checkInstallation},
-		{"static address and names", c.checkStaticAddress},
+		{"traffic and static address", c.checkStaticAddress},
 		{"split", c.checkSplit},
 		{"API server outage", c.checkAPIServerOutage},
 		{"key rotation", c.checkKeyRotation},
@@ -31,6 +32,8 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 		{"reinstallation", c.checkReinstallation},
 		{"one cluster per site", c.checkSecondRelease},
 		{"growth and IPv6", c.checkGrowth},
+		{"static address of another namespace", c.checkStaticAddressPolicy},
+		{"lost release", c.checkCollection},
 		{"migration", c.checkMigration},
 	})
 }
@@ -74,8 +77,7 @@ func (c *cluster) getRecordedClusterID() string {
 
 func (c *cluster) checkStaticAddress() {
 	c.runKubectl("apply", "--filename", "testdata/static.yaml")
-	c.control.waitForOutput("static", "kubectl", "exec", "deployment/web", "--", "timeout", "2", "wget", "-q", "-O", "-", "http://"+staticAddress)
-	c.control.waitForOutput("static", "busybox", "wget", "-q", "-O", "-", "http://"+getNodeAddress("a-1")+":8080")
+	c.requireServiceAndEgressTraffic()
 	require.Contains(c.t, c.nodes["c-1"].runCommand("ringlet", "lookup", staticAddress), "default/static")
 	require.Contains(c.t, c.nodes["a-1"].runCommand("ringlet", "allocations"), "default/static")
 	c.runKubectl("delete", "--filename", "testdata/static.yaml")
@@ -186,6 +188,9 @@ func (c *cluster) requireNodeStaysLeft(node *machine) {
 	require.ErrorContains(c.t, err, "cannot reach the daemon")
 	require.Empty(c.t, node.runCommand("ls", "/etc/cni/net.d"))
 	node.runCommand("ringlet", "leave", "--wait", "1s")
+	c.control.waitForOutput("NotReady", "kubectl", "get", "node", node.name)
+	// The node has no pod, so this needs its routes to the others.
+	c.control.waitForOutput("web-", formatFetch(getNodeAddress(node.name), nodePort, "/")...)
 }
 
 func (c *cluster) checkCrash() {
@@ -234,7 +239,7 @@ func (c *cluster) checkReinstallation() {
 	c.runKubectl("--namespace", "kube-system", "wait", "pods", "--all", "--for", "delete", "--timeout", waitTimeout.String())
 	c.runKubectl("--namespace", "kube-system", "delete", "configmap", "ringlet-cluster")
 	c.addNodes("b-5")
-	c.installChart(newVersion)
+	c.installChart(newVersion, "settings.gc-interval=2s", "settings.gc-min-age=10s")
 	c.waitForReadyNodes()
 	require.Equal(c.t, clusterID, c.getRecordedClusterID())
 	require.Equal(c.t, clusterID, getStatus(c.nodes["b-5"]).ClusterID)
@@ -265,32 +270,34 @@ func (c *cluster) checkSecondRelease() {
 	c.requireConsistentAddresses(0)
 }
 
-// The pods are in different blocks and on different nodes, and see each other's own address.
-func (c *cluster) checkGrowth() {
-	c.nodes["a-3"].runCommand("ringlet", "block", "add", "10.64.0.0/24")
-	c.nodes["a-3"].runCommand("ringlet", "block", "enable-ipv6", "fd00:32::/64")
-	for _, node := range c.nodes {
-		node.waitForOutput("fd00:32::/64", "ringlet", "block", "list")
-		node.waitForOutput("10.64.0.0/24", "nft", "list", "table", "ip", "ringlet")
-	}
-	pods := []struct{ name, node, requested string }{{"first", "a-3", "fd00:32::9"}, {"second", "b-3", "10.64.0.9"}}
-	for _, pod := range pods {
-		c.runKubectl("run", pod.name, "--image", "localhost/busybox:test", "--annotations", "ringlet/address="+pod.requested,
-			"--overrides", fmt.Sprintf(`{"spec": {"nodeName": %q}}`, pod.node), "--command", "--", "httpd", "-f", "-v")
-	}
-	c.runKubectl("wait", "pods/first", "pods/second", "--for", "condition=Ready", "--timeout", waitTimeout.String())
-	listAddresses := func(name string) []string {
-		return strings.Fields(c.runKubectl("get", "pod", name, "--output", "jsonpath={.status.podIPs[*].ip}"))
-	}
-	for index, client := range pods {
-		server := pods[1-index].name
-		sources, destinations := listAddresses(client.name), listAddresses(server)
-		require.Len(c.t, sources, 2)
-		for family, destination := range destinations {
-			c.control.waitForOutput("404", "kubectl", "exec", client.name, "--", "sh", "-c", "timeout 2 wget -q http://"+net.JoinHostPort(destination, "80")+"/absent 2>&1; true")
-			c.control.waitForOutput(sources[family]+"]:", "kubectl", "logs", server)
+// The address is free, as it is between two pods of its own namespace.
+func (c *cluster) checkStaticAddressPolicy() {
+	c.runStaticPod("second", "other", "a-3", staticAddress)
+	c.control.waitForOutput(`the namespace "second" may not request the static address `+staticAddress, "kubectl", "--namespace", "second", "describe", "pod", "other")
+	c.runKubectl("--namespace", "second", "delete", "pod", "other")
+}
+
+// Without the runtime's list of pods, collection would take an hour.
+func (c *cluster) checkCollection() {
+	node := c.nodes["b-3"]
+	id := getOnlyAllocationID(node)
+	node.waitForOutput("", "grep", "-rqF", id+`":"/run/containerd/containerd.sock"`, "/var/lib/ringlet")
+	node.runCommand("sh", "-c", "mv /opt/cni/bin/ringlet-veth /opt/cni && cp /bin/true /opt/cni/bin/ringlet-veth")
+	c.runKubectl("delete", "pod", "second")
+	waitUntil(c.t, func() error {
+		if status := getStatus(node); status.AllocationCount != 0 || status.Counters["gc.released"] == 0 {
+			return fmt.Errorf("%s has not been collected", id)
 		}
-	}
+		return nil
+	})
+	node.runCommand("mv", "/opt/cni/ringlet-veth", "/opt/cni/bin")
+}
+
+func getOnlyAllocationID(node *machine) string {
+	list, err := queryRinglet[api.AllocationList](node, "allocations")
+	require.NoError(node.t, err)
+	require.Len(node.t, list.Allocations, 1)
+	return list.Allocations[0].ID
 }
 
 // A cluster of one node, on another block, imports the records of host-local.

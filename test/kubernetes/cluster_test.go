@@ -32,7 +32,7 @@ const (
 	siteCount         = 3
 )
 
-var podAddressPattern = regexp.MustCompile(`inet (10\.32\.[0-9.]+)/22 `)
+var podAddressPattern = regexp.MustCompile(`inet (10\.32\.[0-9.]+)/`)
 
 type cluster struct {
 	t               *testing.T
@@ -142,7 +142,7 @@ func (c *cluster) runInRingletPod(nodeName string, arguments ...string) string {
 func (c *cluster) installChart(version string, values ...string) {
 	defaults := []string{"cidr=" + blockCIDR, "maxSurge=50%", "nodeSelector.release=first"}
 	if version == newVersion {
-		defaults = append(defaults, "minReadySeconds=0", "settings.gc-interval=2s", "settings.gc-min-age=20s")
+		defaults = append(defaults, "minReadySeconds=0", "staticAddresses.default={"+staticAddress+",10.64.0.0/28,fd00:32::9}")
 	}
 	c.control.runCommand("helm", "upgrade", "--install", "ringlet", c.sharedDirectory+"/ringlet-"+version+".tgz",
 		"--namespace", "kube-system", "--set", strings.Join(append(defaults, values...), ","))
@@ -177,22 +177,6 @@ func getStatus(node *machine) api.Status {
 	status, err := queryRinglet[api.Status](node, "status")
 	require.NoError(node.t, err)
 	return status
-}
-
-// requirePodsReachEachOther fetches the name of every web pod from a pod on each node that has one.
-func (c *cluster) requirePodsReachEachOther() {
-	c.t.Helper()
-	var urls, names []string
-	clients := map[string]string{}
-	for line := range strings.Lines(c.runKubectl("get", "pods", "--selector", "app=web", "--output",
-		`go-template={{range .items}}{{if not .metadata.deletionTimestamp}}{{.metadata.name}} {{.status.podIP}} {{.spec.nodeName}}{{"\n"}}{{end}}{{end}}`)) {
-		fields := strings.Fields(line)
-		names, urls, clients[fields[2]] = append(names, fields[0]), append(urls, "http://"+fields[1]), fields[0]
-	}
-	require.GreaterOrEqual(c.t, len(clients), siteCount)
-	for _, pod := range clients {
-		c.control.waitForOutput(strings.Join(names, "\n"), append([]string{"kubectl", "exec", pod, "--", "timeout", "10", "wget", "-q", "-O", "-"}, urls...)...)
-	}
 }
 
 // requireConsistentAddresses fails at once on a duplicate in the kernels, and

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -25,8 +26,10 @@ func TestChartUpgradesTheReleasedChart(t *testing.T) {
 			c.addNodes("a-1", "b-1", "c-1")
 			c.installChart(oldVersion)
 			c.waitForReadyNodes()
-			c.runKubectl("apply", "--filename", "testdata/web.yaml", "--filename", "testdata/churn.yaml")
+			c.runKubectl("apply", "--filename", "testdata/web.yaml", "--filename", "testdata/churn.yaml", "--filename", "testdata/static.yaml")
 			c.waitForRollout("deployment/web")
+			c.requireServiceAndEgressTraffic()
+			require.Contains(t, c.nodes["a-1"].runCommand("iptables-save"), staticAddress)
 			stopLoad = c.startLoad()
 		}},
 		{"upgrade that resets cidr", func() { c.requireHaltedRollout(oldVersion, "10.32.0.0/12", "cidr=10.32.0.0/12") }},
@@ -39,11 +42,12 @@ func TestChartUpgradesTheReleasedChart(t *testing.T) {
 			c.requireNoFailedStart()
 		}},
 		{"pods of the released chart", c.checkOldPods},
+		{"uninstall, and install with another cidr", c.checkUninstallation},
 	})
 }
 
-// startLoad replaces the pods of churn.yaml continuously. Pod starts are too sparse to meet
-// each restart of a daemon, so every node also calls the plugin without a pause.
+// startLoad replaces the pods of churn.yaml continuously, and sends traffic from a pod.
+// Pod starts are too sparse to meet each restart of a daemon, so every node also calls the plugin without a pause.
 func (c *cluster) startLoad() (stop func()) {
 	const callPlugin = `export CNI_CONTAINERID=load CNI_IFNAME=eth0 CNI_NETNS=/dev/null
 		for command in ADD DEL; do
@@ -59,6 +63,8 @@ func (c *cluster) startLoad() (stop func()) {
 		})
 	}
 	repeatScript(c.control, replacePods)
+	repeatScript(c.control, fmt.Sprintf("kubectl exec static -- timeout 20 wget -q -O /dev/null http://%s; sleep 0.5", strings.Join([]string{
+		outsideIPv4Address, c.listFields("service/web", ".spec.clusterIP")[0], getNodeAddress("b-1") + ":" + nodePort}, " http://")))
 	for _, node := range c.nodes {
 		repeatScript(node, callPlugin)
 	}
@@ -100,12 +106,42 @@ func (c *cluster) checkUpgrade() {
 	for _, node := range c.nodes {
 		require.Equal(c.t, newVersion, getStatus(node).Version)
 		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
+		require.Contains(c.t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), "ringlet-veth")
 	}
 	require.Equal(c.t, key, c.readClusterKey())
 }
 
+// The first web pods, and the static one, were attached by ptp.
 func (c *cluster) checkOldPods() {
+	c.runKubectl("scale", "deployment/web", "--replicas=18")
+	c.waitForRollout("deployment/web")
+	c.requireConsistentAddresses(19)
 	c.requirePodsReachEachOther()
-	c.runKubectl("delete", "deployment/web")
+	c.requireServiceAndEgressTraffic()
+	c.runKubectl("delete", "--filename", "testdata/web.yaml", "--filename", "testdata/static.yaml")
 	c.requireConsistentAddresses(0)
+	for _, node := range c.nodes {
+		// Only the node's own link remains, and no rule names a pod or the network.
+		node.waitForOutput("", "sh", "-c", `! { ip -oneline link show type veth | grep -v eth0@; iptables-save | grep -E '10\.32\.|pods|CNI-(DN-)?[0-9a-f]{8}'; } | grep .`)
+	}
+}
+
+// checkUninstallation runs the commands of the manual.
+func (c *cluster) checkUninstallation() {
+	manual, err := os.ReadFile("../../docs/kubernetes.md")
+	require.NoError(c.t, err)
+	scripts := regexp.MustCompile("(?s)## Uninstall.*?```sh(.*?)```.*?```sh(.*?)```").FindStringSubmatch(string(manual))
+	key := c.readClusterKey()
+	c.control.runCommand("sh", "-ec", scripts[1])
+	for _, node := range c.nodes {
+		node.runCommand("sh", "-ec", scripts[2])
+		require.NotRegexp(c.t, `ringlet|10\.32\.`, node.runCommand("sh", "-c",
+			"ls /var/lib /run /etc/cni/net.d /opt/cni/bin /usr/local/bin; nft list tables; ip route show table all; busybox ps -o comm"))
+	}
+	c.installChart(newVersion, "cidr=10.80.0.0/22", "cni.mtu=1400")
+	c.waitForReadyNodes()
+	c.runKubectl("apply", "--filename", "testdata/churn.yaml")
+	c.waitForRollout("deployment/churn")
+	require.Regexp(c.t, `(?s)mtu 1400.*inet 10\.80\.`, c.runKubectl("exec", "deployment/churn", "--", "ip", "address", "show", "eth0"))
+	require.NotEqual(c.t, key, c.readClusterKey())
 }

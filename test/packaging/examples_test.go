@@ -39,6 +39,21 @@ func TestAlertRulesFire(t *testing.T) {
 	runCommand(t, "", "promtool", "test", "rules", getSourcePath(t, "packaging/prometheus/alerts_test.yml"))
 }
 
+// A tool that renders the chart at every sync must neither see nor replace the key.
+func TestChartRendersNoKey(t *testing.T) {
+	prerequisite.RequirePrograms(t, "helm")
+	var outputs [2][]byte
+	for index := range outputs {
+		var err error
+		outputs[index], err = exec.Command("helm", "template", getSourcePath(t, "packaging/kubernetes/chart"), "--set", "image.repository=ringlet").Output()
+		require.NoError(t, err)
+	}
+	require.Equal(t, string(outputs[0]), string(outputs[1]))
+	require.Contains(t, string(outputs[0]), "kind: Secret")
+	require.NotContains(t, string(outputs[0]), "cluster.key")
+	require.NotContains(t, string(outputs[0]), "helm.sh/hook")
+}
+
 func TestChartRendersItsMonitoring(t *testing.T) {
 	prerequisite.RequirePrograms(t, "helm", "promtool")
 	render := []string{"helm", "template", getSourcePath(t, "packaging/kubernetes/chart"), "--set", "image.repository=ringlet"}

@@ -73,8 +73,10 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
 	case name == "servicecidrs":
 		fmt.Fprint(writer, `{"items": [{"spec": {"cidrs": ["10.96.0.0/12"]}}]}`)
+	case name == "endpointslices" && request.FormValue("continue") == "":
+		fmt.Fprint(writer, `{"metadata": {"continue": "second"}, "items": [{"endpoints": [{"addresses": ["::1"], "conditions": {"ready": true}}]}]}`)
 	case name == "endpointslices":
-		fmt.Fprint(writer, `{"items": [{"endpoints": [{"addresses": ["::1"], "conditions": {"ready": true}}`)
+		fmt.Fprint(writer, `{"items": [{"endpoints": [{}`)
 		for index, state := range slices.Backward(f.podStates) {
 			if state != "Pending" {
 				fmt.Fprintf(writer, `, {"addresses": [%q], "conditions": {"ready": %t}}`, f.getNodeAddress(index+1), state == "Ready")

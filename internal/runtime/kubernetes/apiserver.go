@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -85,18 +86,19 @@ func (s *apiServer) getNode(ctx context.Context) (result node, err error) {
 	return result, err
 }
 
-// sampleEndpoints returns the Ringlet pods in the first EndpointSlices of their Service, each of
-// which has up to 100. A list of the pods themselves would read every pod of the namespace from etcd.
-func (s *apiServer) sampleEndpoints(ctx context.Context) (endpoints []endpoint, err error) {
+// listEndpoints returns the Ringlet pods in one EndpointSlice of their Service, which has up to 100, and
+// the token of the next slice, or "". A list of the pods themselves would read every pod of the namespace from etcd.
+func (s *apiServer) listEndpoints(ctx context.Context, token string) (endpoints []endpoint, nextToken string, err error) {
 	var list struct {
-		Items []struct{ Endpoints []endpoint }
+		Metadata struct{ Continue string }
+		Items    []struct{ Endpoints []endpoint }
 	}
-	path := s.formatNamespacedPath("/apis/discovery.k8s.io/v1", "endpointslices?labelSelector=kubernetes.io%2Fservice-name%3Dringlet-peers&limit=4")
-	err = s.sendRequest(ctx, http.MethodGet, path, nil, &list)
+	query := url.Values{"labelSelector": {"kubernetes.io/service-name=ringlet-peers"}, "limit": {"1"}, "continue": {token}}
+	err = s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/discovery.k8s.io/v1", "endpointslices?"+query.Encode()), nil, &list)
 	for _, slice := range list.Items {
 		endpoints = append(endpoints, slice.Endpoints...)
 	}
-	return endpoints, err
+	return endpoints, list.Metadata.Continue, err
 }
 
 // countNodes returns the number of nodes that should run a Ringlet pod, or 0 while that is unknown.

@@ -30,7 +30,7 @@ type options struct {
 	site, siteLabel, machineIDSource    string
 	clusterID                           string
 	extraSeeds                          []string
-	needsImport                         bool
+	needsImport, allowsRouted           bool
 	runtimeDirectory, dataDirectory     string
 	keyFile, readyFile                  string
 	pluginDirectory, commandDirectory   string
@@ -67,6 +67,7 @@ func NewCommand() *cobra.Command {
 	flags.StringVar(&values.machineIDSource, "machine-id-source", "machineID", "the Node's field for the fence hook: machineID, systemUUID or providerID")
 	flags.StringVar(&values.clusterID, "cluster-id", "", "join this cluster, and never found one")
 	flags.StringSliceVar(&values.extraSeeds, "extra-seeds", nil, "seeds outside this Kubernetes cluster, as `HOST:PORT,...`")
+	flags.BoolVar(&values.allowsRouted, "allow-routed", false, "found the cluster as ringlet init --allow-routed does")
 	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")

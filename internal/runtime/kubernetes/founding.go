@@ -13,10 +13,8 @@ import (
 
 const (
 	// initTimeout exceeds the daemon's own limit on init.
-	initTimeout = 40 * time.Second
-	// maxCandidateCount limits the peers among which the founder is selected.
-	maxCandidateCount = 32
-	clusterIDField    = "clusterID"
+	initTimeout    = 40 * time.Second
+	clusterIDField = "clusterID"
 )
 
 // findCluster takes the next step for a daemon that is not in the recorded
@@ -61,7 +59,7 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady }) {
 		return false, fmt.Errorf("a pod is ready, so a cluster exists; waiting for its ID in the ConfigMap %s, which a restart of that pod records", a.options.recordName)
 	}
-	candidates := found.peers[:min(len(found.peers), maxCandidateCount)]
+	candidates := found.peers[:min(len(found.peers), sampleSize)]
 	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
 		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers to found the cluster")
 	}
@@ -70,7 +68,7 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 		return false, err
 	}
 	// Waiting for most nodes lets those that hold the state of an unrecorded cluster record it.
-	reachable, requiredCount := a.filterReachable(ctx, candidates), min(max(nodeCount, len(candidates)), maxCandidateCount)/2+1
+	reachable, requiredCount := a.filterReachable(ctx, candidates), min(max(nodeCount, len(candidates)), sampleSize)/2+1
 	if len(reachable) < requiredCount {
 		return false, fmt.Errorf("founding the cluster needs %d daemons, but this node reaches %d on TCP port %s; check the pods and the firewall, and delete the Nodes of dead machines",
 			requiredCount, len(reachable), a.options.peerPort)
@@ -85,7 +83,10 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 func (a *agent) foundCluster(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, IsStandalone: true})
+	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true})
+	if err != nil && api.ConvertError(err).Cause == api.CauseRouteOverlap {
+		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted if that route is meant for the pods", err)
+	}
 	if a.logWarning(err); result.IsNew {
 		a.discoveryInterval = 0
 		a.logger.Info("founded the cluster", "cluster", result.ClusterID, "member_count", result.MemberCount)

@@ -10,7 +10,7 @@ import (
 )
 
 // pluginNames lists the CNI plugins in the image.
-var pluginNames = []string{"ringlet-ipam"}
+var pluginNames = []string{"ringlet-ipam", "ringlet-veth"}
 
 // installExecutables copies the plugins and the command from the image to the node.
 func (o *options) installExecutables() error {

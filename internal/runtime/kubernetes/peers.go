@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// sampleSize is the number of peers that suffices for selecting seeds and a founder.
+	sampleSize   = 32
 	maxSeedCount = 8
 	// dialAttemptCount bridges the restart of a peer's daemon.
 	dialAttemptCount = 3
@@ -24,14 +26,22 @@ type peer struct {
 
 // listPeers returns a sample of the peers, sorted by address. All agents get the same sample.
 func (a *agent) listPeers(ctx context.Context) ([]peer, error) {
-	endpoints, err := a.server.sampleEndpoints(ctx)
 	// During an upgrade a node has two pods, and with dual stack two addresses.
 	isReady := map[netip.Addr]bool{}
-	for _, pod := range endpoints {
-		for _, address := range pod.Addresses {
-			if address.Is4() == a.options.hostIP.Is4() {
-				isReady[address] = isReady[address] || pod.Conditions.Ready
+	for token := ""; len(isReady) < sampleSize; {
+		endpoints, nextToken, err := a.server.listEndpoints(ctx, token)
+		if err != nil {
+			return nil, err
+		}
+		for _, pod := range endpoints {
+			for _, address := range pod.Addresses {
+				if address.Is4() == a.options.hostIP.Is4() {
+					isReady[address] = isReady[address] || pod.Conditions.Ready
+				}
 			}
+		}
+		if token = nextToken; token == "" {
+			break
 		}
 	}
 	var peers []peer
@@ -39,7 +49,7 @@ func (a *agent) listPeers(ctx context.Context) ([]peer, error) {
 		peers = append(peers, peer{address, isReady[address]})
 	}
 	slices.SortFunc(peers, func(left, right peer) int { return left.address.Compare(right.address) })
-	return peers, err
+	return peers, nil
 }
 
 // seedOrder differs between agents, which spreads them over the seeds.

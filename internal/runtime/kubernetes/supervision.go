@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/platform/masquerade"
 )
 
 const (
@@ -31,8 +27,6 @@ type supervision struct {
 	startTime, answerTime, checkTime time.Time
 	// isInstalled means that the node has this pod's executables and settings.
 	isInstalled bool
-	// exemptBlockCount is the number of blocks that exemptBlocks has installed.
-	exemptBlockCount int
 }
 
 // runDaemon runs one process of the daemon, until it exits or must stop.
@@ -106,7 +100,6 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	isMember := status.ClusterID != "" && status.ClusterID == a.settings.ClusterID
 	isReady := err == nil && isMember && isServing(status)
 	if isReady {
-		a.logWarning(a.exemptBlocks(status, state))
 		err = a.options.writeNetworkConfig()
 		state.checkTime = time.Now().Add(checkInterval)
 	}
@@ -116,18 +109,4 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	}
 	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
 	return a.findCluster(ctx, status)
-}
-
-// exemptBlocks keeps the network configuration's ipMasq from applying between pods of different blocks.
-func (a *agent) exemptBlocks(status api.Status, state *supervision) error {
-	blocks := slices.DeleteFunc(status.ListCIDRs(), func(cidr netip.Prefix) bool { return !cidr.Addr().Is4() })
-	// The chart passes the configuration without white space.
-	if len(blocks) <= max(1, state.exemptBlockCount) || !strings.Contains(a.options.networkConfig, `"ipMasq":true`) {
-		return nil
-	}
-	err := masquerade.ExemptBlocks(blocks)
-	if err == nil {
-		state.exemptBlockCount = len(blocks)
-	}
-	return err
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	validNetworkConfig = `{"cniVersion": "1.0.0", "name": "pods", "plugins": [{"type": "main", "ipam": {"type": "ringlet-ipam", "runtimeDir": "RUNTIME_DIRECTORY"}}]}`
+	validNetworkConfig = `{"cniVersion": "1.0.0", "name": "pods", "plugins": [{"type": "ringlet-veth", "runtimeDir": "RUNTIME_DIRECTORY"}, {"type": "bandwidth"}]}`
 	// inDryRun is a shell condition.
 	inDryRun = `[ "$RINGLET_LOG_LEVEL" = error ]`
 )
@@ -49,7 +49,7 @@ type testPod struct {
 
 func buildExecutables(t *testing.T) string {
 	directory := t.TempDir()
-	output, err := exec.Command("go", "build", "-trimpath", "-o", directory, "ringlet/cmd/ringlet", "ringlet/cmd/ringlet-ipam").CombinedOutput()
+	output, err := exec.Command("go", "build", "-trimpath", "-o", directory, "ringlet/cmd/ringlet", "ringlet/cmd/ringlet-veth").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return directory
 }
@@ -62,7 +62,7 @@ func newTestNode(t *testing.T, fake *fakeAPIServer, number int, executableDirect
 	for _, name := range []string{"run", "data", "plugins"} {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o700))
 	}
-	require.NoError(t, os.WriteFile(directory+"/plugins/main", nil, 0o700))
+	require.NoError(t, os.WriteFile(directory+"/plugins/bandwidth", nil, 0o700))
 	return &testNode{t, fake, fake.getNodeAddress(number), directory, executableDirectory}
 }
 
@@ -124,7 +124,7 @@ func (p *testPod) waitForLog(t *testing.T, expected string) {
 
 // readInstalledFiles returns what a pod leaves on its node.
 func (n *testNode) readInstalledFiles() []string {
-	return []string{readFile(n.directory + "/10-ringlet.conflist"), readFile(n.directory + "/plugins/ringlet-ipam"), readFile(n.directory + "/data/kubernetes.json")}
+	return []string{readFile(n.directory + "/10-ringlet.conflist"), readFile(n.directory + "/plugins/ringlet-veth"), readFile(n.directory + "/data/kubernetes.json")}
 }
 
 func (n *testNode) waitForAllocation() {
@@ -156,7 +156,8 @@ func TestAFailedUpgradeLeavesThePreviousPodServing(t *testing.T) {
 		"daemon hangs":              {podSpec{ringletScript: "exec sleep 600", configure: func(o *options) { o.dryRunTimeout = time.Second }}, "killed", false},
 		"plugin crashes":            {podSpec{pluginScript: "exit 9"}, "exit status 9", false},
 		"unknown plugin field":      {podSpec{configure: editNetworkConfig(`"runtimeDir"`, `"subnet": "", "runtimeDir"`)}, "unsupported field", false},
-		"missing plugin":            {podSpec{configure: editNetworkConfig("main", "absent")}, "cni.pluginDirectory", false},
+		"invalid MTU":               {podSpec{configure: editNetworkConfig(`"runtimeDir"`, `"mtu": 15, "runtimeDir"`)}, "mtu", false},
+		"missing plugin":            {podSpec{configure: editNetworkConfig("bandwidth", "absent")}, "cni.pluginDirectory", false},
 		"other cidr":                {podSpec{ringletScript: inDryRun + " || RINGLET_CIDR=10.32.0.0/12"}, "10.32.0.0/12", true},
 		"other site":                {podSpec{configure: func(o *options) { o.site = "elsewhere" }}, "elsewhere", true},
 		"other cluster":             {podSpec{configure: func(o *options) { o.clusterID = "0123456789abcdef" }}, "0123456789abcdef", true},

@@ -9,6 +9,12 @@ image:
 cidr: 10.32.0.0/12
 gateway: ""
 exclude: []
+# Accepts a cidr to which the nodes already have a route, such as a summary route for the pods.
+allowRouted: false
+
+# The addresses or CIDRs that the pods of each namespace may request with the
+# annotation ringlet/address, such as {shop: [10.32.6.0/28]}.
+staticAddresses: {}
 
 # A node's site is the value of its label siteLabel when it joins, or "default".
 # site, if set, applies to every node.
@@ -17,6 +23,8 @@ site: ""
 
 # "all" routes between the nodes of one layer-2 network. Use "own" with a routing daemon.
 installRoutes: all
+# Gives connections that leave the pods' addresses the node's source address.
+masquerade: true
 
 # To join a Ringlet cluster that exists elsewhere, set its ID and some of its hosts, as HOST:PORT.
 clusterID: ""
@@ -31,7 +39,7 @@ keySecret:
   create: true
 
 # The Node's field that identifies its machine to the fence hook: machineID, systemUUID
-# or providerID. No later machine may ever have the same value.
+# or providerID.
 machineIDSource: machineID
 
 cni:
@@ -39,18 +47,16 @@ cni:
   configDirectory: /etc/cni/net.d
   # An empty name writes no network configuration.
   configFile: 10-ringlet.conflist
-  # ptp and portmap must be in pluginDirectory.
+  # The pods' MTU. 0 selects that of the node's uplink.
+  mtu: 0
+  # The chart adds mtu and staticAddresses to Ringlet's plugins. ringlet-veth calls portmap, which
+  # must be in pluginDirectory, only for a pod with a hostPort. Each further plugin delays every start.
   config:
     cniVersion: 1.0.0
     name: pods
     plugins:
-      - type: ptp
-        # Masquerades only the traffic that leaves the cluster's blocks.
-        ipMasq: true
-        capabilities: {ips: true, io.kubernetes.cri.pod-annotations: true}
-        ipam: {type: ringlet-ipam, routes: [{dst: 0.0.0.0/0}, {dst: "::/0"}]}
-      - type: portmap
-        capabilities: {portMappings: true}
+      - type: ringlet-veth
+        capabilities: {ips: true, portMappings: true, io.kubernetes.cri.pod-annotations: true}
 
 # Where the node gets the ringlet command. Use /opt/bin if /usr is read-only, or "" for none.
 commandDirectory: /usr/local/bin

@@ -3,6 +3,8 @@
 set -eu
 ip link add switch up address 02:00:00:00:00:01 type bridge
 ip address add 192.0.2.1/24 dev switch
+ip address add 2001:db8::1/64 dev switch nodad
+testdata/serve-http >/var/log/httpd.log 2>&1 &
 
 cd "$SHARED"
 token=$(cat /proc/sys/kernel/random/uuid)
@@ -15,7 +17,7 @@ kubectl config use-context test
 
 etcd --data-dir /var/lib/etcd >/var/log/etcd.log 2>&1 &
 kube-apiserver --etcd-servers http://127.0.0.1:2379 --advertise-address 192.0.2.1 --cert-dir /run/certificates \
-	--token-auth-file tokens.csv --authorization-mode RBAC --allow-privileged --service-cluster-ip-range 10.96.0.0/24 \
+	--token-auth-file tokens.csv --authorization-mode RBAC --allow-privileged --service-cluster-ip-range 10.96.0.0/24,fd00:96::/112 \
 	--service-account-issuer https://kubernetes.default.svc --service-account-key-file accounts.key \
 	--service-account-signing-key-file accounts.key --kubelet-preferred-address-types InternalIP >/var/log/apiserver.log 2>&1 &
 echo $! >/run/apiserver.pid

@@ -3,8 +3,11 @@
 # Starts a Kubernetes node without a pod network. It sets no resource limits, since its cgroup has no controllers.
 set -eu
 ip address add "$1/24" dev eth0
+ipv6_address=2001:db8::${1##*.}
+ip address add "$ipv6_address/64" dev eth0 nodad
 ip link set eth0 up
 ip route add default via 192.0.2.1
+ip route add default via 2001:db8::1
 cp "$3/loopback" "$3/ptp" "$3/portmap" /opt/cni/bin
 
 cat >/etc/containerd/config.toml <<END
@@ -37,6 +40,6 @@ resolvConf: ""
 # How soon a pod sees a change of a Secret or ConfigMap. The default is a minute.
 syncFrequency: 3s
 END
-kubelet --config /etc/kubelet.yaml --kubeconfig "$KUBECONFIG" --node-ip "$1" --node-labels "$2" >/var/log/kubelet.log 2>&1 &
+kubelet --config /etc/kubelet.yaml --kubeconfig "$KUBECONFIG" --node-ip "$1,$ipv6_address" --node-labels "$2" >/var/log/kubelet.log 2>&1 &
 kube-proxy --kubeconfig "$KUBECONFIG" --proxy-mode nftables --oom-score-adj 0 --conntrack-max-per-core 0 \
 	--conntrack-tcp-timeout-established 0 --conntrack-tcp-timeout-close-wait 0 >/var/log/kube-proxy.log 2>&1 &

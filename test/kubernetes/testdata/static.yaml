@@ -9,5 +9,5 @@ spec:
   containers:
     - name: web
       image: localhost/busybox:test
-      command: [sh, -c, "hostname >/tmp/index.html; exec httpd -f -h /tmp"]
+      command: [serve-http]
       ports: [{containerPort: 80, hostPort: 8080}]

@@ -15,4 +15,12 @@ spec:
       containers:
         - name: web
           image: localhost/busybox:test
-          command: [sh, -c, "hostname >/tmp/index.html; exec httpd -f -h /tmp"]
+          command: [serve-http]
+---
+apiVersion: v1
+kind: Service
+metadata: {name: web}
+spec:
+  type: NodePort
+  selector: {app: web}
+  ports: [{port: 80, nodePort: 30080}]

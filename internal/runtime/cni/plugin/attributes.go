@@ -2,7 +2,6 @@ package plugin
 
 import (
 	"strconv"
-	"strings"
 
 	"github.com/valyala/fastjson"
 
@@ -47,15 +46,7 @@ func (c *invocation) describeContainer(reference netns.Reference) *fastjson.Valu
 // findContainerName returns the NAMESPACE/NAME in CNI_ARGS, or "". Podman and Nomad
 // use these keys too.
 func findContainerName(arguments string) string {
-	var namespace, name string
-	for pair := range strings.SplitSeq(arguments, ";") {
-		switch key, value, _ := strings.Cut(pair, "="); key {
-		case "K8S_POD_NAMESPACE":
-			namespace = value
-		case "K8S_POD_NAME":
-			name = value
-		}
-	}
+	namespace, name := findArgument(arguments, "K8S_POD_NAMESPACE"), findArgument(arguments, "K8S_POD_NAME")
 	if namespace == "" || name == "" {
 		return name
 	}

@@ -5,16 +5,28 @@ import (
 	"strings"
 )
 
-// addressAnnotation is the annotation by which a pod requests a static address.
-const addressAnnotation = "ringlet/address"
+const (
+	// addressAnnotation is the annotation by which a pod requests a static address.
+	addressAnnotation     = "ringlet/address"
+	annotationsCapability = "io.kubernetes.cri.pod-annotations"
+)
 
 // staticAddresses holds the requested address of each of families, or the zero address.
 type staticAddresses [len(families)]netip.Addr
 
-// getStaticAddresses returns the addresses that the runtime requests.
+// getStaticAddresses returns the requested addresses, if the container may have them.
+func (c *invocation) getStaticAddresses() (staticAddresses, error) {
+	requested, err := c.findStaticAddresses()
+	if err == nil {
+		err = c.checkStaticPolicy(requested)
+	}
+	return requested, err
+}
+
+// findStaticAddresses returns the addresses that the runtime requests.
 // The first of runtimeConfig.ips, args.cni.ips, IP in CNI_ARGS and
 // addressAnnotation applies, so the runtime overrides the pod.
-func (c *invocation) getStaticAddresses() (staticAddresses, error) {
+func (c *invocation) findStaticAddresses() (staticAddresses, error) {
 	environmentValues, err := parseArguments(c.getenv("CNI_ARGS"))
 	if err != nil {
 		return staticAddresses{}, err
@@ -31,7 +43,7 @@ func (c *invocation) getStaticAddresses() (staticAddresses, error) {
 	if len(environmentValues) > 0 {
 		return parseStaticAddresses(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
 	}
-	annotation, err := getString(c.config, "runtimeConfig", "io.kubernetes.cri.pod-annotations", addressAnnotation)
+	annotation, err := getString(c.config, "runtimeConfig", annotationsCapability, addressAnnotation)
 	if err != nil || annotation == "" {
 		return staticAddresses{}, err
 	}
@@ -82,4 +94,14 @@ func parseArguments(arguments string) (addresses []string, err error) {
 		return nil, newError(codeInvalidEnvironment, "CNI_ARGS contains the unknown keys %q without IgnoreUnknown=1", unknownKeys)
 	}
 	return addresses, nil
+}
+
+// findArgument returns the last value of key in CNI_ARGS, or "".
+func findArgument(arguments, key string) (found string) {
+	for pair := range strings.SplitSeq(arguments, ";") {
+		if value, hasKey := strings.CutPrefix(pair, key+"="); hasKey {
+			found = value
+		}
+	}
+	return found
 }

@@ -1,3 +1,15 @@
+{{- /* With --reuse-values, a value that the previous chart lacked is missing, so each new one has its default here too. */ -}}
+{{- $networkConfig := deepCopy .Values.cni.config }}
+{{- range $plugin := $networkConfig.plugins | default (list $networkConfig) }}
+  {{- range $settings := compact (list $plugin $plugin.ipam) }}
+    {{- if and (has $settings.type (list "ringlet-veth" "ringlet-ipam")) (not (hasKey $settings "staticAddresses")) }}
+      {{- $_ := set $settings "staticAddresses" ($.Values.staticAddresses | default dict) }}
+    {{- end }}
+  {{- end }}
+  {{- if and $.Values.cni.mtu (has $plugin.type (list "ringlet-veth" "ptp")) }}
+    {{- $_ := set $plugin "mtu" $.Values.cni.mtu }}
+  {{- end }}
+{{- end }}
 {{- /* The names are fixed, because a node runs one daemon and so one release. */ -}}
 apiVersion: apps/v1
 kind: DaemonSet
@@ -40,6 +52,7 @@ spec:
             - --machine-id-source={{ .Values.machineIDSource }}
             - --cluster-id={{ .Values.clusterID }}
             - --import={{ .Values.import }}
+            - --allow-routed={{ .Values.allowRouted | default false }}
             - --generate-key={{ .Values.keySecret.create }}
             - {{ print "--key-secret=" .Values.keySecret.name | quote }}
             - {{ print "--site=" .Values.site | quote }}
@@ -51,14 +64,14 @@ spec:
             {{- end }}
             {{- if .Values.cni.configFile }}
             - {{ print "--network-config-file=/host/networks/" .Values.cni.configFile | quote }}
-            - {{ print "--network-config=" (toJson .Values.cni.config) | quote }}
+            - {{ print "--network-config=" (toJson $networkConfig) | quote }}
             {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
             - {name: API_SERVER_URL, value: {{ quote .Values.apiServer }}}
-            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "log-format" "json" "fence-hook" "/bin/kubernetes-fence-hook.sh" }}
+            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "masquerade" (dig "masquerade" true .Values.AsMap) "log-format" "json" "fence-hook" "/bin/kubernetes-fence-hook.sh" }}
             {{- range $name, $value := mergeOverwrite $settings .Values.settings }}
             - {name: RINGLET_{{ $name | replace "-" "_" | upper }}, value: {{ join "," $value | quote }}}
             {{- end }}
