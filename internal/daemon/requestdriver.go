@@ -20,7 +20,7 @@ func (d requestDriver) Now() time.Duration { return d.instance.loop.Now() }
 func (d requestDriver) CheckStorage() error { return convertStorageError(d.instance.store.Err()) }
 
 func (d requestDriver) Sync(sequence uint64, deadline time.Duration, done func(error)) {
-	done(d.instance.syncRequest(sequence, time.Now().Add(deadline-d.Now())))
+	done(d.instance.syncRequest(sequence, d.instance.loop.ToSystemTime(deadline)))
 }
 
 func (d requestDriver) Await(deadline time.Duration, start func(finish func()), done func(error)) {

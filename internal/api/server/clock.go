@@ -3,6 +3,7 @@ package server
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,12 +26,12 @@ type arrivalClock struct {
 	// getSystemTime is monotonic, and includes pauses.
 	getSystemTime func() time.Duration
 	// startProbe makes another goroutine call completeProbe after probeInterval.
-	startProbe func()
+	startProbe   func()
+	runningCount atomic.Int32
 
-	mutex        sync.Mutex
-	runningCount int
-	isProbing    bool
-	pausedTime   time.Duration
+	mutex      sync.Mutex
+	isProbing  bool
+	pausedTime time.Duration
 	// These are times of this clock.
 	lastReadingTime, lastRequestTime, probeDueTime, earliestArrival time.Duration
 }
@@ -84,16 +85,12 @@ func (c *arrivalClock) recordRequestLocked() {
 func (c *arrivalClock) beginRequest() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.runningCount++
+	c.runningCount.Add(1)
 	c.recordRequestLocked()
 	return c.lastRequestTime
 }
 
-func (c *arrivalClock) endRequest() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.runningCount--
-}
+func (c *arrivalClock) endRequest() { c.runningCount.Add(-1) }
 
 // completeProbe starts the next probe, unless the server is idle and the machine is not starved.
 func (c *arrivalClock) completeProbe() {
@@ -102,7 +99,7 @@ func (c *arrivalClock) completeProbe() {
 	now := c.readTimeLocked()
 	isLate, hasRecentRequest := now-c.probeDueTime > probeInterval/2, now-c.lastRequestTime < probeInterval/2
 	c.earliestArrival, c.probeDueTime = min(c.probeDueTime, now), now+probeInterval
-	if c.isProbing = c.runningCount > 0 || isLate || hasRecentRequest; c.isProbing {
+	if c.isProbing = c.runningCount.Load() > 0 || isLate || hasRecentRequest; c.isProbing {
 		c.startProbe()
 	}
 }

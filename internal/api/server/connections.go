@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -34,13 +33,13 @@ type connection struct {
 	// input reads from Conn.
 	input io.Reader
 	table *connectionTable
-	// raw is nil if the connection has no descriptor.
-	raw syscall.RawConn
 	// idleOrder is greater for a connection that became idle later.
 	idleOrder atomic.Int64
 
 	// Only the goroutine that serves the connection uses the following fields.
-	hasLargeReply bool
+	hasLargeReply               bool
+	readDeadline, writeDeadline lazyDeadline
+	poller                      *socketPoller
 	// arrival is when the last input arrived, on the table's clock. queueTime is the
 	// time from then until the handler began.
 	arrival, queueTime time.Duration
@@ -72,7 +71,8 @@ func (t *connectionTable) addConnection(accepted net.Conn) *connection {
 	if len(t.open) >= t.maxCount && !t.evictOldestLocked() {
 		return nil
 	}
-	added := &connection{Conn: accepted, input: accepted, table: t, raw: getRawSocket(accepted)}
+	added := &connection{Conn: accepted, input: accepted, table: t, poller: newSocketPoller(accepted)}
+	added.readDeadline.setOnSocket, added.writeDeadline.setOnSocket = accepted.SetReadDeadline, accepted.SetWriteDeadline
 	added.idleOrder.Store(t.lastIdleOrder.Add(1))
 	t.open[added] = struct{}{}
 	return added
@@ -159,11 +159,31 @@ func (c *connection) releaseLargeReply() {
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.releaseLargeReply()
 	count, err := c.input.Read(buffer)
+	if c.readDeadline.extendAfterTimeout(err) {
+		count, err = c.input.Read(buffer)
+	}
 	if count > 0 && !c.hasEarlyInput {
 		c.arrival = c.table.clock.estimateArrival()
 	}
 	c.hasEarlyInput = false
 	return count, err
+}
+
+func (c *connection) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	if c.writeDeadline.extendAfterTimeout(err) {
+		restCount, err := c.Conn.Write(buffer[count:])
+		return count + restCount, err
+	}
+	return count, err
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	return c.readDeadline.setDeadline(deadline)
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	return c.writeDeadline.setDeadline(deadline)
 }
 
 func (c *connection) Close() error {

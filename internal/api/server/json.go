@@ -18,6 +18,9 @@ const jsonContentType = "application/json"
 // unchanged. It refuses unknown fields, since a misspelled "address" would
 // otherwise allocate an arbitrary one.
 func ReadJSON(request *fasthttp.RequestCtx, target any) error {
+	if request.Request.Header.ContentLength() == 0 {
+		return nil
+	}
 	body := bytes.TrimSpace(bytes.TrimPrefix(request.PostBody(), []byte("\ufeff")))
 	if len(body) == 0 {
 		return nil

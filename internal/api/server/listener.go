@@ -53,14 +53,14 @@ func ListenUnix(path string) (net.Listener, error) {
 type limitedListener struct {
 	net.Listener
 	server *Server
-	raw    syscall.RawConn
+	poller *socketPoller
 	// backlogArrival is the earliest arrival of a connection in the listener's backlog.
 	backlogArrival time.Duration
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
-		hasBacklog := pollSocket(l.raw)&unix.POLLIN != 0
+		hasBacklog := l.poller.pollEvents()&unix.POLLIN != 0
 		accepted, err := l.Listener.Accept()
 		if arrival := l.server.connections.clock.estimateArrival(); !hasBacklog {
 			l.backlogArrival = arrival
@@ -81,7 +81,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 				l.refuseConnection(accepted)
 				continue
 			}
-			added.arrival, added.hasEarlyInput = l.backlogArrival, pollSocket(added.raw)&unix.POLLIN != 0
+			added.arrival, added.hasEarlyInput = l.backlogArrival, added.poller.pollEvents()&unix.POLLIN != 0
 			if l.server.acceptsEmptyHost {
 				added.input = &emptyHostReader{connection: accepted}
 			}

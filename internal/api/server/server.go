@@ -92,7 +92,7 @@ func (s *Server) AllowLongQueries(paths ...string) {
 func (s *Server) Start(listener net.Listener) (stop func()) {
 	result := make(chan error, 1)
 	go func() {
-		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, raw: getRawSocket(listener)})
+		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
 	}()
 	return func() {
 		deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)

@@ -42,6 +42,9 @@ func (l *Loop) Stopped() <-chan struct{} { return l.stopped }
 // Now implements env.Loop.
 func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
 
+// ToSystemTime converts a result of Now, without reading a clock.
+func (l *Loop) ToSystemTime(loopTime time.Duration) time.Time { return l.origin.Add(loopTime) }
+
 // Post implements env.Loop.
 func (l *Loop) Post(callback func()) {
 	if l.isStopping.Load() {

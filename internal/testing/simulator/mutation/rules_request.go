@@ -37,5 +37,5 @@ var requestMutations = []Mutation{
 	removeTestedRule("daemon-never-syncs", Test{"internal/daemon", "TestRequestsOnAHungDisk"},
 		Edit{"daemon/requestdriver.go", "syncRequest(sequence,", "syncRequest(0*sequence,"}),
 	removeTestedRule("server-misses-disconnection", Test{"test/containers", "TestAbandonedRequests"},
-		Edit{"api/server/caller.go", "if socket == nil {", "if true {"}),
+		Edit{"api/server/poller.go", "if p.socket == nil {", "if true {"}),
 }
