@@ -21,7 +21,6 @@ type AllocationService interface {
 
 // AddAllocationRoutes registers the routes under api.AllocationsPath.
 func (s *Server) AddAllocationRoutes(service AllocationService) {
-	s.allocations = service
 	for method, handle := range map[string]func(*fasthttp.RequestCtx, AllocationService, string) error{
 		fasthttp.MethodPut:    putAllocation,
 		fasthttp.MethodGet:    getAllocation,

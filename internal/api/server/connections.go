@@ -178,6 +178,14 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	return count, err
 }
 
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	return c.readDeadline.setDeadline(deadline)
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	return c.writeDeadline.setDeadline(deadline)
+}
+
 func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	delete(c.table.open, c)

@@ -36,9 +36,8 @@ type Handler func(request *fasthttp.RequestCtx) error
 
 // Server routes requests. All routes must be added before Start.
 type Server struct {
-	http        fasthttp.Server
-	logger      *slog.Logger
-	allocations AllocationService
+	http   fasthttp.Server
+	logger *slog.Logger
 	// routes is indexed by path, then by method.
 	routes           map[string]map[string]Handler
 	connections      *connectionTable
@@ -91,9 +90,6 @@ func (s *Server) AllowLongQueries(paths ...string) {
 // Start serves the connections of listener. The returned function closes it, and
 // waits up to shutdownTimeout for running requests.
 func (s *Server) Start(listener net.Listener) (stop func()) {
-	if s.allocations != nil {
-		return s.startStandardServer(listener)
-	}
 	result := make(chan error, 1)
 	go func() {
 		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
