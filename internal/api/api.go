@@ -39,6 +39,7 @@ const (
 	UsagePath          = "/v1/usage"
 	ClearConflictsPath = "/v1/conflicts/clear"
 	ImportStatePath    = "/v1/import/state"
+	ImportScanPath     = "/v1/import/scan"
 	ImportFinishPath   = "/v1/import/finish"
 	ClusterVersionPath = "/v1/cluster-version"
 	PlanPath           = "/v1/plan"

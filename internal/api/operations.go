@@ -1,5 +1,7 @@
 package api
 
+import "net/netip"
+
 // InitRequest is the body of InitPath.
 type InitRequest struct {
 	// IsStandalone permits founding without seeds.
@@ -63,6 +65,18 @@ type KeyList struct {
 // ImportState is the body of ImportStatePath.
 type ImportState struct {
 	// IsComplete declares that this host has claimed all its existing allocations.
+	IsComplete bool `json:"complete"`
+	// IsForced accepts more sandboxes than allocations that they could hold.
+	IsForced bool `json:"force,omitempty"`
+}
+
+// ImportScan is the reply of ImportScanPath.
+type ImportScan struct {
+	// Addresses holds every address on an interface of the host or its containers.
+	Addresses []netip.Addr `json:"addresses"`
+	// Sandboxes holds the path of each connected network namespace that shows no address and has no allocation.
+	Sandboxes []string `json:"sandboxes,omitempty"`
+	// IsComplete means that the daemon may inspect every network namespace.
 	IsComplete bool `json:"complete"`
 }
 

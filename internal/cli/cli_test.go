@@ -173,7 +173,6 @@ func TestInvalidInvocationsNameTheCause(t *testing.T) {
 		"status": "start `ringlet daemon`", "allocate": "usage: ringlet allocate ID", "allocate a --address 10.32": "not an IP address",
 		"lookup web-1": "not an IP address", "status --verbose": "ringlet status --help", "key rotate": "unknown command",
 		"recover list-machines": "usage: ringlet recover --inventory-command PROGRAM", "init": "cannot reach the daemon",
-		"import": "--empty", "import --force": "only to --finish", "reset --data-dir " + directory + "/missing": "--data-dir",
 		daemon: "missing.key", daemon + "--cidr=": "--cidr is required", daemon + "--cidr 10.32.0.1/12": "host bits",
 		daemon + "--join a-001": "HOST:PORT", daemon + "--advertise 0.0.0.0:1": "--advertise", daemon + "--exclude 10.99.0.1": "not inside",
 		daemon + "--fence-hook " + directory: "--fence-hook", daemon + "--log-level all": "--log-level", daemon + "--site=": "--site is empty",

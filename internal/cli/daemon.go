@@ -52,7 +52,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 			}
 			output := &serialWriter{output: command.ErrOrStderr()}
 			logWriter := newLogWriter(output)
-			defer logWriter.Close()
+			defer closeLogWriter(logWriter)
 			logger, err := values.newLogger(logWriter)
 			if err != nil {
 				return err

@@ -22,7 +22,8 @@ func (app *application) newGCCommand() *cobra.Command {
 	var values gcFlags
 	command := &cobra.Command{
 		Use: "gc", Short: "Release the addresses of containers that no longer exist", Args: cobra.NoArgs,
-		Example: "  ringlet gc --runtime cri --network pods --dry-run\n" +
+		Example: "  ringlet gc --dry-run\n" +
+			"  ringlet gc --runtime cri --network pods\n" +
 			"  ringlet gc --runtime docker\n" +
 			"  ringlet gc --list live.txt --network pods",
 		RunE: func(command *cobra.Command, _ []string) error { return app.runGC(command.Context(), &values) },
@@ -40,6 +41,10 @@ func (app *application) newGCCommand() *cobra.Command {
 func (app *application) runGC(ctx context.Context, values *gcFlags) error {
 	if values.MinAge < 0 {
 		return fmt.Errorf("--min-age %s is negative", values.MinAge)
+	}
+	if values.Runtime+values.listPath+values.SocketPath == "" && len(values.Networks) == 0 {
+		_, err := postAndPrint(ctx, app, gc.CollectionPath, gc.Options{MinAge: values.MinAge, DryRun: values.isDryRun}, printGCReport)
+		return err
 	}
 	source, err := values.openSource()
 	if err != nil {
@@ -59,7 +64,7 @@ func (app *application) runGC(ctx context.Context, values *gcFlags) error {
 func (f *gcFlags) openSource() (source gc.Source, err error) {
 	networks := splitList(f.Networks)
 	if (f.Runtime == "") == (f.listPath == "") {
-		return nil, errors.New("gc requires either --runtime or --list; see `ringlet gc --help`")
+		return nil, errors.New("these flags require either --runtime or --list; see `ringlet gc --help`")
 	}
 	if f.Runtime != "" {
 		if source, err = gc.NewRuntimeSource(f.Runtime, f.SocketPath, networks); err != nil {
@@ -84,4 +89,7 @@ func printGCReport(text *printer, report gc.Report) {
 	}
 	text.printLinef("%s %s. Kept %s live, %s unlisted but in use, %s too recent (see --min-age) and %s of other networks or origins.", action,
 		formatQuantity(len(report.Released), "address"), formatCount(report.LiveCount), formatCount(report.InUseCount), formatCount(report.RecentCount), formatCount(report.OtherCount))
+	if report.SuspectedCount > 0 {
+		text.printLinef("Kept %s that nothing shows to be in use or gone. To judge them by a runtime or a list, see `ringlet gc --help`.", formatCount(report.SuspectedCount))
+	}
 }

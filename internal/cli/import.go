@@ -41,8 +41,6 @@ func (app *application) newImportCommand() *cobra.Command {
 				return errors.New("--finish takes no PATH; import on every host first, then run `ringlet import --finish` once")
 			case values.isFinish:
 				return app.finishImport(command.Context(), values.finish)
-			case values.finish.IsForced:
-				return errors.New("--force applies only to --finish")
 			}
 			return app.importPaths(command, paths, values)
 		},
@@ -54,7 +52,7 @@ func (app *application) newImportCommand() *cobra.Command {
 	flags.BoolVar(&values.isDryRun, "dry-run", false, "print the allocations in each PATH, without contacting the daemon")
 	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
 	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
-	flags.BoolVar(&values.finish.IsForced, "force", false, "with --finish, do not check that every host has imported")
+	flags.BoolVar(&values.finish.IsForced, "force", false, "accept sandboxes whose addresses the input lacks; with --finish, do not check that every host has imported")
 	command.MarkFlagsMutuallyExclusive("finish", "dry-run")
 	command.MarkFlagsMutuallyExclusive("finish", "empty")
 	return command
@@ -81,25 +79,33 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 	if err := values.list.ApplyDefaults(); err != nil {
 		return err
 	}
+	var err error
+	if !values.isDryRun && len(paths) > 0 {
+		// An older daemon lacks the path.
+		values.list.Kernel, err = client.Post[api.ImportScan](command.Context(), app.newClient(), api.ImportScanPath, nil)
+		if err != nil && api.ConvertError(err).Code != api.NotFound {
+			return err
+		}
+		input.Sandboxes = values.list.Kernel.Sandboxes
+	}
 	for _, path := range paths {
 		if err := readImportPath(input, path, command.InOrStdin(), values); err != nil {
 			return err
 		}
 	}
-	if len(input.Entries)+len(input.Failures) == 0 && !values.isEmpty {
+	if len(input.Entries)+len(input.Failures)+input.EndedCount == 0 && !values.isEmpty {
 		err := errors.New("no allocations found; pass host-local's directory or a list, or --empty if this host has no containers")
 		if count := len(input.Skipped); count > 0 {
 			err = fmt.Errorf("%s: %s; %w", input.Skipped[count-1].Location, input.Skipped[count-1].Message, err)
 		}
 		return err
 	}
-	var err error
 	if !values.isDryRun {
 		if err := app.beginImport(command.Context(), input); err != nil {
 			return err
 		}
 		input.ClaimEntries(command.Context(), app.newClient().Import)
-		err = app.setImportState(command.Context(), len(input.Failures) == 0)
+		err = app.setImportState(command.Context(), api.ImportState{IsComplete: len(input.Failures) == 0, IsForced: values.finish.IsForced})
 	}
 	if len(input.Failures) > 0 {
 		err = fmt.Errorf("this host's import is incomplete, with %s; correct the input or stop the conflicting containers, then repeat it",
@@ -134,7 +140,7 @@ func (app *application) beginImport(ctx context.Context, input *importer.Input) 
 	if status.HostID == "" {
 		return api.NewError(api.NotReady, "%s (for a migration, use `ringlet init --import`)", status.Explanation)
 	}
-	if err := app.setImportState(ctx, false); err != nil {
+	if err := app.setImportState(ctx, api.ImportState{}); err != nil {
 		return err
 	}
 	interfaceAddresses, err := net.InterfaceAddrs()
@@ -147,8 +153,8 @@ func (app *application) beginImport(ctx context.Context, input *importer.Input) 
 	return nil
 }
 
-func (app *application) setImportState(ctx context.Context, isComplete bool) error {
-	_, err := client.Post[api.Empty](ctx, app.newClient(), api.ImportStatePath, api.ImportState{IsComplete: isComplete})
+func (app *application) setImportState(ctx context.Context, state api.ImportState) error {
+	_, err := client.Post[api.Empty](ctx, app.newClient(), api.ImportStatePath, state)
 	return err
 }
 
@@ -164,6 +170,9 @@ func printImportResult(text *printer, input *importer.Input, isDryRun bool) {
 	}
 	for _, problem := range input.Skipped {
 		text.printLinef("%s: skipped: %s", problem.Location, problem.Message)
+	}
+	for _, path := range input.Sandboxes {
+		text.printLinef("The sandbox %q shows no address. Check that the input lists its address.", path)
 	}
 	for _, problem := range input.Failures {
 		text.printLinef("%s: FAILED: %s", problem.Location, problem.Message)

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 
+	"ringlet/internal/daemon"
+
 	"github.com/rs/zerolog/diode"
 )
 
@@ -54,4 +56,14 @@ func newLogWriter(output io.Writer) io.WriteCloser {
 	return diode.NewWriter(struct{ io.Writer }{output}, maxQueuedLogLines, 0, func(droppedCount int) {
 		_, _ = fmt.Fprintf(output, "ringlet: dropped %d log lines because the log destination is too slow\n", droppedCount)
 	})
+}
+
+// closeLogWriter abandons the queued lines if the output stays blocked.
+func closeLogWriter(writer io.Closer) {
+	isClosed := make(chan struct{})
+	go func() {
+		_ = writer.Close()
+		close(isClosed)
+	}()
+	daemon.AwaitLogOutput(isClosed)
 }

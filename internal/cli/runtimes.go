@@ -15,8 +15,6 @@ func addRuntimesFlags(flags *pflag.FlagSet, config *daemon.RuntimesConfig) {
 	flags.StringVar(&config.Scan, "scan", "all", "network `namespaces` to scan before an address is reused: all; or, for several daemons on one machine, peers or off")
 	flags.BoolVar(&config.Docker.IsEnabled, "docker", false, "serve Docker's remote IPAM driver")
 	flags.StringVar(&config.Docker.SocketPath, "docker-plugin-socket", "/run/docker/plugins/ringlet.sock", "`path` of the Docker driver's socket")
-	flags.String("docker-netns-dir", "", "")
-	_ = flags.MarkDeprecated("docker-netns-dir", "the daemon finds every network namespace")
 	flags.StringVar(&config.GC.Runtime, "gc-runtime", "auto", gcRuntimeUsage+"auto, none, cri, docker or podman")
 	addGCFlags(flags, "gc-", &config.GC)
 	flags.DurationVar(&config.GC.Interval, "gc-interval", gc.DefaultInterval, "time between garbage collections")

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -98,16 +99,30 @@ func (i *instance) recordCollection(released []gc.Candidate, err error) {
 	}
 }
 
+func (i *instance) collectGarbage(options gc.Options) (gc.Report, error) {
+	return i.runtimes.collector.Load().CollectNow(i.lifetime, operatorStore{i.runtimes.gcStore, i}, options)
+}
+
 func (i *instance) listGCCandidates(api.Empty) (gc.Batch, error) {
 	return i.runtimes.gcStore.ListCandidates(i.lifetime)
 }
 
 func (i *instance) releaseGCCandidates(batch gc.Batch) (gc.Batch, error) {
+	return operatorStore{i.runtimes.gcStore, i}.ReleaseUnchanged(i.lifetime, batch)
+}
+
+// operatorStore is the gc.Store of `ringlet gc`, whose --min-age may be too short for a container's start.
+type operatorStore struct {
+	gc.Store
+	instance *instance
+}
+
+func (s operatorStore) ReleaseUnchanged(ctx context.Context, batch gc.Batch) (gc.Batch, error) {
 	for _, candidate := range batch.Candidates {
 		// A CNI candidate's namespace is gone, so its container is not starting.
-		if allocation, _ := i.node.Allocator.LookupID(candidate.ID); allocation.Kind == allocator.KindDocker {
-			i.protectStartingContainer(candidate.ID)
+		if allocation, _ := s.instance.node.Allocator.LookupID(candidate.ID); allocation.Kind == allocator.KindDocker {
+			s.instance.protectStartingContainer(candidate.ID)
 		}
 	}
-	return i.runtimes.gcStore.ReleaseUnchanged(i.lifetime, batch)
+	return s.Store.ReleaseUnchanged(ctx, batch)
 }

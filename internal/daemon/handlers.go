@@ -38,6 +38,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.UsagePath:          newOperationHandler(d, (*instance).measureUsage),
 		api.ClearConflictsPath: newOperationHandler(d, (*instance).clearConflicts),
 		api.ImportStatePath:    newOperationHandler(d, (*instance).setImportState),
+		api.ImportScanPath:     newOperationHandler(d, (*instance).scanForImport),
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
 		api.ClusterVersionPath: newOperationHandler(d, (*instance).serveClusterVersion),
 		api.PlanChangePath:     newOperationHandler(d, (*instance).changePlan),

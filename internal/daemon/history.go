@@ -15,6 +15,8 @@ const (
 	historyDelay = 100 * time.Millisecond
 	// historyBatchSize bounds how long a copy of events holds the allocator's mutex, and the lines of one write.
 	historyBatchSize = 64
+	// logDrainTimeout is how long a shutdown waits for a log destination that nobody may be reading.
+	logDrainTimeout = 2 * time.Second
 )
 
 // startHistory logs one line for each allocation and release, whatever caused it.
@@ -33,7 +35,13 @@ func (i *instance) startHistory() {
 		}
 	})
 	held := i.node.Allocator.RecordEvents(func() { timer.Reset(historyDelay) })
+	isWritten := make(chan struct{})
 	i.goroutines.Go(func() {
+		<-i.loop.Stopped()
+		AwaitLogOutput(isWritten)
+	})
+	go func() {
+		defer close(isWritten)
 		defer timer.Stop()
 		for batch := range slices.Chunk(held, historyBatchSize) {
 			for _, allocation := range batch {
@@ -52,7 +60,15 @@ func (i *instance) startHistory() {
 				return
 			}
 		}
-	})
+	}()
+}
+
+// AwaitLogOutput returns once isWritten is closed, or after logDrainTimeout.
+func AwaitLogOutput(isWritten <-chan struct{}) {
+	select {
+	case <-isWritten:
+	case <-time.After(logDrainTimeout):
+	}
 }
 
 // logEvents logs the events up to endTime, and returns the number of later ones.

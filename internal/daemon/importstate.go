@@ -25,7 +25,7 @@ func (i *instance) setImportState(state api.ImportState) (api.Empty, error) {
 	if !state.IsComplete {
 		return api.Empty{}, convertStorageError(os.RemoveAll(i.getImportMarkerPath()))
 	}
-	if err := i.claimConfigured(); err != nil {
+	if err := i.claimConfigured(state.IsForced); err != nil {
 		return api.Empty{}, fmt.Errorf("this host's import is incomplete: %w", err)
 	}
 	err := os.WriteFile(i.getImportMarkerPath(), nil, 0o600)

@@ -69,6 +69,7 @@ func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
+	server.AddRoute(fasthttp.MethodPost, gc.CollectionPath, newOperationHandler(d, (*instance).collectGarbage))
 	server.AllowLargeBodies(gc.ReleasesPath)
 }
 
@@ -102,7 +103,7 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 	isContainer := allocation.Namespace.IsKnown() || allocation.Kind == allocator.KindDocker
 	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
 		if holder, isHeld := i.node.Allocator.LookupOffset(allocation.Offset); isHeld && holder.ID != allocation.ID {
-			collector.ReleaseIfGone(i.lifetime, allocation.Offset)
+			collector.ReleaseIfGone(i.lifetime, allocation.Offset, allocation.Kind)
 		}
 	}
 	allocation.IsConfigured = allocation.IsConfigured || !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly

@@ -101,6 +101,14 @@ func isHeldByContainer(allocationID, name string) bool {
 }
 
 func (h dockerHost) ListNetworkIDs() ([]string, error) {
+	return queryDocker(h, gc.ListDockerNetworkIDs)
+}
+
+func (h dockerHost) ListSubnets() ([][]netip.Prefix, error) {
+	return queryDocker(h, gc.ListDockerSubnets)
+}
+
+func queryDocker[Result any](h dockerHost, query func(ctx context.Context, socketPath string) (Result, error)) (Result, error) {
 	ctx, cancel := context.WithTimeout(h.instance.lifetime, dockerListTimeout)
 	defer cancel()
 	// RUN/docker/plugins/NAME.sock belongs to the engine at RUN/docker.sock.
@@ -109,7 +117,7 @@ func (h dockerHost) ListNetworkIDs() ([]string, error) {
 	if strings.EqualFold(config.GC.Runtime, "docker") {
 		socketPath = cmp.Or(config.GC.SocketPath, gc.DefaultDockerSocket)
 	}
-	return gc.ListDockerNetworkIDs(ctx, socketPath)
+	return query(ctx, socketPath)
 }
 
 // listenForDocker refuses a socket that is in use, since the lock on the runtime directory does not cover it.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -84,25 +83,4 @@ func (i *instance) describeFinding(finding gate.Finding) api.Mismatch {
 		message += fmt.Sprintf("; this host cannot claim it: %v", finding.ClaimErr)
 	}
 	return api.Mismatch{Address: i.node.Allocator.Plan().ToAddress(finding.Offset), Message: message}
-}
-
-// claimConfigured returns once this host owns every address that its containers have.
-// It also records the namespaces of the imported allocations.
-func (i *instance) claimConfigured() error {
-	if _, err := i.runtimes.gcStore.ListCandidates(i.lifetime); err != nil {
-		return err
-	}
-	_, err := awaitLoop(i, operationTimeout, func(done func(api.Empty, error)) {
-		i.node.Gate.AwaitClaims(func() {
-			failures := []error{i.node.Gate.LatestScan().Err}
-			for _, finding := range i.node.Gate.ListFindings() {
-				if finding.ClaimErr != nil && len(failures) <= api.MaxMismatchCount {
-					mismatch := i.describeFinding(finding)
-					failures = append(failures, fmt.Errorf("%s is %s", mismatch.Address, mismatch.Message))
-				}
-			}
-			done(api.Empty{}, errors.Join(failures...))
-		})
-	})
-	return err
 }

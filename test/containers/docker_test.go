@@ -77,3 +77,42 @@ func (h *host) requestDockerAddress(cidr, address string) (id, assigned string) 
 	require.FailNow(h.t, "the driver made no allocation", response.Status)
 	return "", ""
 }
+
+// Docker does not release the IPv4 address of a start whose IPv6 request has failed.
+func TestDockerStaticAddressIsFreeAfterARefusedIPv6Address(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		startDockerHost(t, fleetBlock).runRinglet("block", "enable-ipv6", ipv6Prefix)
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--ipv6", "--subnet", ipv6Prefix, "pods")
+		formatRun := func(ipv4, ipv6 string) []string {
+			return []string{"docker", "run", "--detach", "--network", "pods", "--ip", ipv4, "--ip6", ipv6, imageName}
+		}
+		runCommand(t, formatRun("10.32.0.5", "fd00:32::5")...)
+		require.Error(t, newCommand(formatRun("10.32.0.6", "fd00:32::5")...).Run())
+		runCommand(t, formatRun("10.32.0.6", "fd00:32::6")...)
+	})
+}
+
+func TestDockerNetworkUsesItsSecondSubnet(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, "10.32.0.0/30")
+		host.runRinglet("block", "add", "10.33.0.0/30")
+		runCommand(t, "ip", "link", "add", "lan", "up", "type", "veth")
+		runCommand(t, strings.Fields("docker network create --driver macvlan --opt parent=lan --ipam-driver ringlet --subnet 10.32.0.0/30 --subnet 10.33.0.0/30 lan")...)
+		var ids, routes []string
+		for index := range 2 {
+			ids = append(ids, runCommand(t, "docker", "run", "--detach", "--network", "lan", imageName))
+			routes = append(routes, strings.Fields(runCommand(t, "docker", "exec", ids[index], "ip", "route"))[2])
+		}
+		require.ElementsMatch(t, []string{"10.32.0.1", "10.33.0.1"}, routes)
+		runCommand(t, "docker", "rm", "--force", ids[0], ids[1])
+		host.waitForAllocationCount(0)
+	})
+}
+
+func startDockerHost(t *testing.T, cidr string) *host {
+	host := startStandardHost(t, cidr, "--docker")
+	startContainerd(t)
+	startDockerd(t)
+	runCommand(t, "docker", "load", "--input", imageArchive)
+	return host
+}

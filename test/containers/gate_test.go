@@ -147,6 +147,8 @@ func TestPodmanWithoutItsSocketLeaksNothing(t *testing.T) {
 		host.runRinglet("allocate", "router")
 		require.Error(t, newCommand(run...).Run())
 		crashPodmanContainer(t, predecessor)
+		require.Contains(t, host.runRinglet("gc", "--dry-run", "--min-age", "0s"), "Would release 1 address.")
+		require.Contains(t, host.runRinglet("gc"), "Released 0 addresses.")
 		require.Len(t, host.listAllocations(), 2)
 
 		// Collection would take an hour, and the static address returns at once.
@@ -185,15 +187,10 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 			require.Len(t, host.listAllocations(), 2)
 		}
 		loseRelease(runCommand(t, run...))
-		var successor []byte
-		waitUntil(t, "the successor starts", func() bool {
-			output, err := newCommand(run...).Output()
-			successor = output
-			return err == nil
-		})
+		successor := runCommand(t, run...)
 
 		// With Docker stopped, the container's address returns and the auxiliary one stays.
-		loseRelease(strings.TrimSpace(string(successor)))
+		loseRelease(successor)
 		dockerd.stop(os.Interrupt)
 		host.arguments = append(host.arguments, fastCollection...)
 		host.restart()

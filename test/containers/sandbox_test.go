@@ -59,3 +59,18 @@ func TestPrivateNetworksAndReservedAddressesAreNoFindings(t *testing.T) {
 		host.runRinglet("check")
 	})
 }
+
+func TestImportNamesASandboxAndSkipsAnEndedPod(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startHost(t, nil, "--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
+		host.runRinglet("init", "--import")
+		runCommand(t, "sh", "-ec", "ip netns add sandbox; ip link add port up type veth peer name eth0 netns sandbox; ip -n sandbox link set eth0 up")
+		require.Contains(t, host.failRinglet("import", "--empty"), "/run/netns/sandbox")
+		host.failRinglet("import", "--finish")
+		host.runRinglet("import", "--empty", "--force")
+
+		writeFile(t, "/run/pods", "NAME,STATUS,IP,NODE\njob,Error,10.32.0.8,a\nweb,Running,10.32.0.9,a\n")
+		require.Contains(t, host.runRinglet("import", "--node", "a", "/run/pods"), "/run/netns/sandbox")
+		require.Equal(t, map[string]string{"web": "10.32.0.9"}, host.listAllocations())
+	})
+}

@@ -144,12 +144,10 @@ func (g *Gate) AwaitTeardown(offset block.Offset, isUsable func() bool, done fun
 	awaitGate()
 }
 
-// AwaitClaims calls done after a new scan, once the claims that follow from it have ended.
+// AwaitClaims calls done once the claims that follow from the latest scan have ended.
 func (g *Gate) AwaitClaims(done func()) {
-	g.local.AwaitScan(func() {
-		g.claimWaiters = append(g.claimWaiters, done)
-		g.notifyClaimWaiters()
-	})
+	g.claimWaiters = append(g.claimWaiters, done)
+	g.notifyClaimWaiters()
 }
 
 func (g *Gate) requestScan(isUrgent bool) {

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +44,8 @@ type Host interface {
 	ReserveAddress(address netip.Addr) error
 	// ListNetworkIDs returns Docker's networks.
 	ListNetworkIDs() ([]string, error)
+	// ListSubnets returns the subnets of each of them.
+	ListSubnets() ([][]netip.Prefix, error)
 }
 
 // Driver serves blocks of the plan, and its IPv6 prefix, as pools.
@@ -50,6 +54,7 @@ type Driver struct {
 	releases  releaseState
 	creations creationState
 	pairs     pairState
+	subnets   subnetState
 
 	mutex            sync.Mutex
 	unnamedPoolCount int
@@ -99,6 +104,7 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 // releasePool frees no address: every network shares the pool.
 func (d *Driver) releasePool(call methodCall) (response, error) {
 	d.creations.endCreation(call.PoolID)
+	d.subnets.poolsByID.Delete(call.PoolID)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unnamedPoolCount = max(d.unnamedPoolCount-1, 0)
@@ -118,42 +124,45 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 		err = d.host.ReserveAddress(address)
 	default:
 		d.creations.endCreation(call.PoolID)
-		address, err = d.allocateAddress(selected, address, call.caller)
+		selected, address, err = d.allocateAddress(selected, address, call)
 	}
 	return response{"Address": netip.PrefixFrom(address, selected.Bits())}, err
 }
 
-// allocateAddress assigns requested, or any address of selected if it is the zero address. Docker
+// allocateAddress assigns requested, or any address of the network if it is the zero address. Docker
 // does not say which requests are for one endpoint, so each family gets its own allocation, except as in pairState.
-func (d *Driver) allocateAddress(selected pool, requested netip.Addr, caller request.Caller) (netip.Addr, error) {
-	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: caller}
+func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call methodCall) (pool, netip.Addr, error) {
+	pools := []pool{selected}
+	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: call.caller}
 	allocation.Kind = allocator.KindDocker
 	if plan := d.host.Plan(); allocation.IsClaim {
 		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
-			return requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())
+			return selected, requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())
 		}
 		if requested.Is6() && d.pairs.consumeIPv4Claim(allocation.Offset, d.host) {
-			return requested, nil
+			return selected, requested, nil
 		}
 		d.releases.awaitDeferred(allocation.Offset)
 	} else {
-		allocation.Allowed = selected.offsets
+		pools = d.subnets.listPools(call.PoolID, selected, d.host)
+		allocation.Allowed = mergeOffsets(pools)
 	}
 	result, err := d.host.Allocate(allocation)
 	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {
 		err = fmt.Errorf("%w; this network can use only %s of the cluster's %s: "+
-			"create one whose --subnet is another block, or contains them all", err, selected, d.host.Plan().FormatPrefixes())
+			"create one whose --subnet is another block, or contains them all", err, strings.Trim(fmt.Sprint(pools), "[]"), d.host.Plan().FormatPrefixes())
 	}
 	if err != nil {
-		return requested, err
+		return selected, requested, err
 	}
 	address := selected.convertOffset(d.host.Plan(), result.Offset)
-	if !selected.Contains(address) {
-		return address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
+	index := slices.IndexFunc(pools, func(candidate pool) bool { return candidate.Contains(address) })
+	if index < 0 {
+		return selected, address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
 	}
 	if requested.Is4() {
 		d.pairs.recordIPv4Claim(result.Offset, allocation.ID)
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
-	return address, nil
+	return pools[index], address, nil
 }

@@ -41,6 +41,8 @@ type mockHost struct {
 
 func (h *mockHost) ListNetworkIDs() ([]string, error) { return h.networkIDs, h.listErr }
 
+func (h *mockHost) ListSubnets() ([][]netip.Prefix, error) { return nil, h.listErr }
+
 func (h *mockHost) ReserveAddress(address netip.Addr) error {
 	return h.changePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, 32)}})
 }

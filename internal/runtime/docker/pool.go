@@ -70,7 +70,8 @@ func parseAddress(plan *block.Plan, call methodCall) (pool, netip.Addr, error) {
 		return selected, netip.Addr{}, nil
 	}
 	address, err := netip.ParseAddr(call.Address)
-	if err != nil || !selected.Contains(address) {
+	// The release of an address of a network's second subnet names the first one's pool.
+	if _, isInPlan := plan.ToOffset(address); err != nil || (!selected.Contains(address) && !isInPlan) {
 		return selected, netip.Addr{}, fmt.Errorf("%q is not an address in %s", call.Address, selected)
 	}
 	return selected, address, nil

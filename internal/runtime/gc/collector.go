@@ -6,11 +6,11 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
 )
 
@@ -21,10 +21,6 @@ const (
 	// absenceFactor times MinAge is how long a container must be gone if no runtime
 	// says so. One that returns sooner, as after a reboot, keeps its address.
 	absenceFactor = 12
-	// minReplacedAge protects a container whose namespace no scan can find during its setup.
-	minReplacedAge = 3 * time.Second
-	// replacementTimeout limits a question to Docker while a request waits.
-	replacementTimeout = 500 * time.Millisecond
 )
 
 // CollectorConfig configures a Collector.
@@ -48,7 +44,8 @@ type Collector struct {
 	sources      map[runtimeSocket]Source
 	suspectCount atomic.Int64
 
-	// Only CollectIfDue uses the other fields.
+	// mutex guards the other fields.
+	mutex        sync.Mutex
 	observations *observations
 	// aliveAt holds the last time at which each allocation was in use or listed.
 	aliveAt   map[string]time.Duration
@@ -71,6 +68,8 @@ func (c *Collector) CountSuspectedLeaks() int { return int(c.suspectCount.Load()
 // CollectIfDue collects once per Interval, and returns the leaks that it has released.
 // Other calls only record the namespace and the runtime of new allocations.
 func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	now := c.store.host.Now()
 	selector := request.SelectAll
 	if now < c.nextRunAt {
@@ -80,24 +79,69 @@ func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err
 	if err != nil {
 		return nil, err
 	}
-	allocations = slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !isCollectable(allocation) })
+	allocations = selectCollectable(allocations)
 	if now < c.nextRunAt {
 		return nil, c.observeNew(ctx, allocations, now)
 	}
 	c.observations.retain(allocations)
 	c.nextRunAt = now + c.config.Interval
-	candidates, err := c.store.inspectAllocations(allocations, now)
-	if err != nil {
+	report, err := c.findLeaks(ctx, allocations, now, leakPolicy{c.config.MinAge, absenceFactor * c.config.MinAge})
+	if c.config.IsDryRun {
 		return nil, err
 	}
-	verdicts, err := c.askRuntimes(ctx, candidates)
-	leaks, suspectCount := c.selectLeaks(candidates, verdicts, now)
-	if len(leaks) > 0 && !c.config.IsDryRun {
-		batch, releaseErr := c.store.ReleaseUnchanged(ctx, Batch{Instance: c.store.instance, Candidates: leaks})
-		released, err = batch.Candidates, errors.Join(err, releaseErr)
+	report, releaseErr := c.releaseLeaks(ctx, c.store, report)
+	return report.Released, errors.Join(err, releaseErr)
+}
+
+// CollectNow is `ringlet gc` without a source. It does not wait for a container to return.
+// It releases through target, which must wrap the collector's store.
+func (c *Collector) CollectNow(ctx context.Context, target Store, options Options) (Report, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.store.host.Now()
+	allocations, err := c.store.host.Lookup(request.SelectAll)
+	if err != nil {
+		return Report{}, err
 	}
-	c.suspectCount.Store(int64(suspectCount - len(released)))
-	return released, err
+	collectable := selectCollectable(allocations)
+	report, err := c.findLeaks(ctx, collectable, now, leakPolicy{minAge: options.MinAge})
+	if err != nil {
+		return Report{}, err
+	}
+	report.DryRun, report.OtherCount = options.DryRun, len(allocations)-len(collectable)
+	return c.releaseLeaks(ctx, target, report)
+}
+
+func selectCollectable(allocations []allocator.Allocation) []allocator.Allocation {
+	return slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !isCollectable(allocation) })
+}
+
+// findLeaks continues after the failure of a runtime, and then returns both a report and an error.
+func (c *Collector) findLeaks(ctx context.Context, allocations []allocator.Allocation, now time.Duration, policy leakPolicy) (Report, error) {
+	candidates, err := c.store.inspectAllocations(allocations, now)
+	if err != nil {
+		return Report{}, err
+	}
+	verdicts, err := c.askRuntimes(ctx, candidates)
+	report, aliveAt := Report{Released: []Candidate{}}, make(map[string]time.Duration, len(candidates))
+	for _, candidate := range candidates {
+		aliveAt[candidate.ID] = max(c.aliveAt[candidate.ID], now-candidate.Age)
+		if candidate.IsInUse || verdicts[candidate.ID] == listed {
+			aliveAt[candidate.ID] = now
+		}
+		policy.judgeCandidate(&report, candidate, verdicts[candidate.ID], now-aliveAt[candidate.ID])
+	}
+	c.aliveAt = aliveAt
+	c.suspectCount.Store(int64(report.SuspectedCount + len(report.Released)))
+	return report, err
+}
+
+func (c *Collector) releaseLeaks(ctx context.Context, target Store, report Report) (Report, error) {
+	report, err := releaseLeaks(ctx, target, c.store.instance, report)
+	if !report.DryRun {
+		c.suspectCount.Add(-int64(len(report.Released)))
+	}
+	return report, err
 }
 
 func selectRequestedSince(since time.Duration) request.Selector {
@@ -122,17 +166,6 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 	_, err := c.askRuntimes(ctx, unobserved)
 	return errors.Join(scanErr, err)
 }
-
-// verdict is what the runtimes say about an allocation. Zero means nothing.
-type verdict int
-
-const (
-	// omittedByDocker means that Docker omits a docker/ allocation that it has never listed.
-	omittedByDocker verdict = iota + 1
-	// omittedByOwner means that the runtime that the container belongs to omits it.
-	omittedByOwner
-	listed
-)
 
 // askRuntimes connects only to the runtimes that could list a candidate.
 func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (verdicts map[string]verdict, err error) {
@@ -170,56 +203,4 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 		}
 	}
 	return verdicts, errors.Join(err, c.observations.save())
-}
-
-func (c *Collector) selectLeaks(candidates []Candidate, verdicts map[string]verdict, now time.Duration) (leaks []Candidate, suspectCount int) {
-	aliveAt := make(map[string]time.Duration, len(candidates))
-	for _, candidate := range candidates {
-		verdict := verdicts[candidate.ID]
-		aliveAt[candidate.ID] = max(c.aliveAt[candidate.ID], now-candidate.Age)
-		if candidate.IsInUse || verdict == listed {
-			aliveAt[candidate.ID] = now
-		} else if candidate.Age >= c.config.MinAge {
-			suspectCount++
-			isLongAbsent := now-aliveAt[candidate.ID] >= absenceFactor*c.config.MinAge
-			if verdict == omittedByOwner || isLongAbsent && (candidate.isGone || verdict == omittedByDocker) {
-				leaks = append(leaks, candidate)
-			}
-		}
-	}
-	c.aliveAt = aliveAt
-	return leaks, suspectCount
-}
-
-// ReleaseIfGone releases the holder of offset, whose address a new container asks for,
-// if the holder's container is gone. It is safe for concurrent use.
-func (c *Collector) ReleaseIfGone(ctx context.Context, offset block.Offset) (isReleased bool) {
-	now := c.store.host.Now()
-	holders, err := c.store.host.Lookup(request.SelectOffset(offset))
-	if err != nil || c.config.IsDryRun || len(holders) == 0 || !isCollectable(holders[0]) {
-		return false
-	}
-	hasRebooted := holders[0].Boot != c.store.boot
-	candidates, err := c.store.inspectAllocations(holders, now)
-	if err != nil || candidates[0].IsInUse || candidates[0].Age < minReplacedAge && !hasRebooted {
-		return false
-	}
-	// Docker lists no endpoint that is still starting.
-	if holder := candidates[0]; !holder.isGone && (holder.Age < c.config.MinAge && !hasRebooted || !c.isOmittedByDocker(ctx, holder)) {
-		return false
-	}
-	released, err := c.store.ReleaseUnchanged(ctx, Batch{Instance: c.store.instance, Candidates: candidates})
-	return err == nil && len(released.Candidates) > 0
-}
-
-func (c *Collector) isOmittedByDocker(ctx context.Context, candidate Candidate) bool {
-	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
-	defer cancel()
-	for _, source := range c.sources {
-		if candidate.Kind == allocator.KindDocker && source.Covers(candidate) {
-			live, err := source.ReadLiveSet(ctx)
-			return err == nil && !live.Contains(candidate)
-		}
-	}
-	return false
 }

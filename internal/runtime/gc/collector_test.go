@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,22 +228,22 @@ func TestUnobservedDockerAllocationNeedsDockerAndAnHour(t *testing.T) {
 func TestStaticAddressIsTakenOnlyFromAContainerThatIsGone(t *testing.T) {
 	f := newCollectorFixture(t, formatID("a"), "docker/router", "vm")
 	f.setAttributes(formatID("a"), allocator.Attributes{Namespace: sandbox})
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset), "the holder may be starting")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI), "the holder may be starting")
 	f.host.AdvanceClock(minReplacedAge)
 	for _, f.host.NextScan = range []gate.Scan{{Namespaces: []allocator.Namespace{sandbox}}, {Err: os.ErrClosed}, {Restriction: "no capability"}} {
-		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset))
+		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
 	}
 	f.host.NextScan = gate.Scan{}
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset))
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
 
 	f.serveDocker(`{"Containers":{}}`)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1), "Docker lists no endpoint that is starting")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI), "Docker lists no endpoint that is starting")
 	f.rebootHost()
 	f.serveDocker(`{"IPAM":{"Config":[{"AuxiliaryAddresses":{"router":"10.32.0.3"}}]},"Containers":{}}`)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI))
 	f.serveDocker(`{"Containers":{}}`)
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset+1))
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+2))
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+2, allocator.KindCNI))
 }
 
 func TestCorruptedObservationsAreIgnored(t *testing.T) {
@@ -251,4 +252,27 @@ func TestCorruptedObservationsAreIgnored(t *testing.T) {
 	f.restartDaemon()
 	f.serveSandboxes()
 	require.Equal(t, 1, f.countHeldAfter(time.Hour))
+}
+
+func TestDockerClaimReplacesAnUnlistedHolderOfItsOnlyNetwork(t *testing.T) {
+	const network = `{"IPAM":{"Config":[{"Subnet":"10.32.0.0/24"}]},"Containers":{}}`
+	f := newCollectorFixture(t, "docker/a")
+	f.serveDocker(strings.Replace(network, "{}", `{"ep-1":{"IPv4Address":"10.32.0.2/24"}}`, 1))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder's endpoint exists")
+	f.replaceSocket("docker.sock", `[{"Id":"first"},{"Id":"second"}]`, network, network)
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder may be starting on the other network")
+	f.serveDocker(network)
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI), "the claimant does not hold the network's lock")
+	f.serveDocker(network)
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker))
+}
+
+func TestImmediateCollectionNeedsTheSameEvidence(t *testing.T) {
+	f := newCollectorFixture(t, formatID("gone"), formatID("unknown"), "vm")
+	f.setAttributes(formatID("gone"), allocator.Attributes{Namespace: sandbox})
+	f.host.AdvanceClock(DefaultMinAge)
+	report, err := f.CollectNow(t.Context(), f.store, defaultOptions)
+	require.NoError(t, err)
+	require.Equal(t, Report{Released: report.Released[:1], SuspectedCount: 1, OtherCount: 1}, report)
+	require.Equal(t, []string{formatID("unknown"), "vm"}, f.host.ListIDs())
 }

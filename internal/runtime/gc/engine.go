@@ -21,33 +21,55 @@ type dockerNetwork struct {
 	ID, Scope string
 	IPAM      struct {
 		Driver string
-		Config []struct{ AuxiliaryAddresses map[string]string }
+		Config []struct {
+			Subnet             netip.Prefix
+			AuxiliaryAddresses map[string]string
+		}
 	}
 	// Containers also has the endpoints that belong to no container.
 	Containers map[string]struct{ IPv4Address, IPv6Address, Name string }
 }
 
-// listDockerAddresses returns the endpoint and auxiliary addresses of every network
+// inspectDockerNetworks also returns the endpoint and auxiliary addresses of every network
 // that does not use Docker's own allocator, each with its container's name, if any.
-func listDockerAddresses(ctx context.Context, socket runtimeSocket) (map[netip.Addr]string, error) {
+func inspectDockerNetworks(ctx context.Context, socket runtimeSocket) ([]dockerNetwork, map[netip.Addr]string, error) {
 	ids, err := listObjectIDs(ctx, socket, "/networks")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(ids) == 0 {
-		return nil, errors.New("/networks is empty, but Docker always has predefined networks")
+		return nil, nil, errors.New("/networks is empty, but Docker always has predefined networks")
 	}
-	names := make(map[netip.Addr]string)
-	for _, id := range ids {
-		var network dockerNetwork
-		if err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &network); err != nil {
-			return nil, err
+	networks, names := make([]dockerNetwork, len(ids)), make(map[netip.Addr]string)
+	for index, id := range ids {
+		if err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &networks[index]); err != nil {
+			return nil, nil, err
 		}
-		if err := network.addAddresses(names); err != nil {
-			return nil, fmt.Errorf("network %q: %w", id, err)
+		if err := networks[index].addAddresses(names); err != nil {
+			return nil, nil, fmt.Errorf("network %q: %w", id, err)
 		}
 	}
-	return names, nil
+	return networks, names, nil
+}
+
+// listSubnets returns nothing for a network that uses Docker's own allocator.
+func (n dockerNetwork) listSubnets() (subnets []netip.Prefix) {
+	for _, config := range n.IPAM.Config {
+		if n.IPAM.Driver != "default" {
+			subnets = append(subnets, config.Subnet)
+		}
+	}
+	return subnets
+}
+
+// ListDockerSubnets returns the subnets of each network that does not use Docker's own allocator.
+func ListDockerSubnets(ctx context.Context, socketPath string) (subnets [][]netip.Prefix, err error) {
+	var networks []dockerNetwork
+	err = getJSON(ctx, runtimeSocket(socketPath), "/networks", &networks)
+	for _, network := range networks {
+		subnets = append(subnets, network.listSubnets())
+	}
+	return subnets, err
 }
 
 // ListDockerNetworkIDs returns every network. It fails if one with another allocator than

@@ -65,6 +65,8 @@ type LiveSet struct {
 	Names map[netip.Addr]string
 	// Age is how long ago the set was taken, if that was before ReadLiveSet was called.
 	Age time.Duration
+	// countNetworks, for Docker, counts the networks that can have the address of a candidate.
+	countNetworks func(candidate Candidate) int
 	// RequiresMatch rejects the set as the wrong list unless it contains a candidate.
 	RequiresMatch bool
 }
@@ -72,8 +74,8 @@ type LiveSet struct {
 // Options are the settings of one run.
 type Options struct {
 	// MinAge protects the allocations requested less than this long before the live set was taken.
-	MinAge time.Duration
-	DryRun bool
+	MinAge time.Duration `json:"min_age_ns"`
+	DryRun bool          `json:"dry_run"`
 }
 
 // Report is the result of one run.
@@ -86,6 +88,8 @@ type Report struct {
 	InUseCount int `json:"in_use_count"`
 	// RecentCount counts the unlisted allocations that were too recent to release.
 	RecentCount int `json:"recent_count"`
+	// SuspectedCount counts the others that nothing shows to be either in use or gone.
+	SuspectedCount int `json:"suspected_count,omitempty"`
 	// OtherCount counts the allocations that the source does not cover.
 	OtherCount int `json:"other_count"`
 }
@@ -103,28 +107,30 @@ func CollectGarbage(ctx context.Context, store Store, source Source, options Opt
 		return Report{}, fmt.Errorf("nothing was released: %w", err)
 	}
 	report := Report{DryRun: options.DryRun, Released: []Candidate{}}
+	policy := leakPolicy{minAge: options.MinAge + live.Age}
 	for _, candidate := range batch.Candidates {
 		switch {
 		case !source.Covers(candidate):
 			report.OtherCount++
 		case live.Contains(candidate):
-			report.LiveCount++
-		case candidate.IsInUse:
-			report.InUseCount++
-		case candidate.Age < options.MinAge+live.Age:
-			report.RecentCount++
+			policy.judgeCandidate(&report, candidate, listed, 0)
 		default:
-			report.Released = append(report.Released, candidate)
+			policy.judgeCandidate(&report, candidate, omittedByOwner, 0)
 		}
 	}
 	if len(report.Released) > 0 && live.RequiresMatch && report.LiveCount == 0 {
 		return Report{}, fmt.Errorf("nothing was released: the list names none of the %d allocations, such as %q; if all their containers are gone, pass --allow-all",
 			len(report.Released)+report.RecentCount, report.Released[0].ID)
 	}
-	if len(report.Released) == 0 || options.DryRun {
+	return releaseLeaks(ctx, store, batch.Instance, report)
+}
+
+// releaseLeaks releases report.Released unless report.DryRun, and returns what has happened.
+func releaseLeaks(ctx context.Context, store Store, instance string, report Report) (Report, error) {
+	if len(report.Released) == 0 || report.DryRun {
 		return report, nil
 	}
-	released, err := store.ReleaseUnchanged(ctx, Batch{Instance: batch.Instance, Candidates: report.Released})
+	released, err := store.ReleaseUnchanged(ctx, Batch{Instance: instance, Candidates: report.Released})
 	if err != nil {
 		return Report{}, err
 	}

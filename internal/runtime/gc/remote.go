@@ -11,6 +11,8 @@ import (
 const (
 	CandidatesPath = "/v1/gc/candidates"
 	ReleasesPath   = "/v1/gc/releases"
+	// CollectionPath runs Collector.CollectNow.
+	CollectionPath = "/v1/gc/collection"
 )
 
 // maxCandidatesPerRequest keeps a request with the longest IDs within the API's body limit.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,11 +113,24 @@ type dockerSource struct {
 func (dockerSource) Covers(candidate Candidate) bool { return candidate.Kind == allocator.KindDocker }
 
 func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
-	names, err := listDockerAddresses(ctx, s.socket)
+	networks, names, err := inspectDockerNetworks(ctx, s.socket)
 	if err != nil {
 		return LiveSet{}, fmt.Errorf("list the endpoints at %s: %w", s.socket, err)
 	}
-	return LiveSet{Names: names, Contains: func(candidate Candidate) bool {
+	countNetworks := func(candidate Candidate) (count int) {
+		for _, network := range networks {
+			if slices.ContainsFunc(network.listSubnets(), func(subnet netip.Prefix) bool {
+				return subnet.Contains(candidate.Address) || subnet.Contains(candidate.IPv6Address)
+			}) {
+				count++
+				if network.Scope == "swarm" {
+					return math.MaxInt // Its addresses are also those of other hosts' endpoints.
+				}
+			}
+		}
+		return count
+	}
+	return LiveSet{Names: names, countNetworks: countNetworks, Contains: func(candidate Candidate) bool {
 		_, isListed := names[candidate.Address]
 		_, isIPv6Listed := names[candidate.IPv6Address]
 		return isListed || isIPv6Listed

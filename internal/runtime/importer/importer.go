@@ -41,6 +41,10 @@ type Input struct {
 	Skipped []Problem `json:"skipped,omitempty"`
 	// Failures lists input that may describe a live allocation but is not imported.
 	Failures []Problem `json:"failures,omitempty"`
+	// Sandboxes is that of api.ImportScan.
+	Sandboxes []string `json:"sandboxes,omitempty"`
+	// EndedCount counts the skipped pods of this host that have ended.
+	EndedCount int `json:"-"`
 
 	byID      map[string]Entry
 	byAddress map[netip.Addr]Entry

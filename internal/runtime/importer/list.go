@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"ringlet/internal/api"
 )
 
 // AnonymousIDPrefix starts the ID of an address that is listed alone.
@@ -34,6 +36,7 @@ var (
 	// addressFragment matches a mistyped address, so that its line is never taken for a header.
 	addressFragment = regexp.MustCompile(`\d\W+\d+\W+\d+\W+\d|\d\.\d`)
 	// endedStatuses mark a pod that is still listed with the address that it has released.
+	// They count only if the kernel cannot be asked. Error, for one, is also a live pod's status.
 	endedStatuses = []string{"Completed", "Succeeded", "Failed", "Evicted"}
 )
 
@@ -42,6 +45,8 @@ type ListOptions struct {
 	NodeName string
 	// HostAddresses identify the pods that use the host's own network.
 	HostAddresses []netip.Addr
+	// Kernel decides which of this host's pods are live, if it is complete.
+	Kernel api.ImportScan
 }
 
 // ApplyDefaults takes the addresses, and the name unless it is set, from the running host.
@@ -67,6 +72,13 @@ type listReader struct {
 	// otherNode is the node of the latest row that is not this host's.
 	otherNode  string
 	hasOwnNode bool
+	// stoppedRows are added last, so that a running pod gets an address that both list.
+	stoppedRows []locatedRow
+}
+
+type locatedRow struct {
+	row
+	location string
 }
 
 // ReadList reads lines that each hold an address and an optional ID, or a table
@@ -90,6 +102,7 @@ func (input *Input) ReadList(name string, source io.Reader, options ListOptions)
 			return fmt.Errorf("%s %w; nothing was imported", name, err)
 		}
 	}
+	reader.addStoppedRows()
 	switch {
 	case errors.Is(lines.Err(), bufio.ErrTooLong):
 		return fmt.Errorf("%s:%d is longer than the limit of %d bytes; expected one allocation on each line", name, lineNumber, maxLineBytes)
@@ -112,7 +125,7 @@ func splitLines(data []byte, isAtEnd bool) (advance int, line []byte, err error)
 
 func (r *listReader) checkLimits() error {
 	switch input := r.input; {
-	case len(input.Entries) > maxEntryCount:
+	case len(input.Entries)+len(r.stoppedRows) > maxEntryCount:
 		return fmt.Errorf("exceeds the limit of %d allocations of one host", maxEntryCount)
 	case len(input.Failures) > maxProblemCount:
 		return fmt.Errorf("has over %d invalid lines, starting with %s: %s", maxProblemCount, input.Failures[0].Location, input.Failures[0].Message)
@@ -141,12 +154,42 @@ func (r *listReader) readLine(location, line string) {
 		if parsed.id != "" {
 			r.input.addSkipped(location, fmt.Sprintf("%.100q has no address", parsed.id))
 		}
-	case parsed.node != "" && slices.Contains(endedStatuses, parsed.status):
-		r.input.addSkipped(location, fmt.Sprintf("%.100q has ended (%s)", parsed.id, parsed.status))
+	case parsed.node != "" && r.explainEnd(parsed) != "":
+		r.input.EndedCount++
+		r.input.addSkipped(location, fmt.Sprintf("%.100q has ended (%s)", parsed.id, r.explainEnd(parsed)))
 	case parsed.node != "" && slices.Contains(r.HostAddresses, parsed.addresses[0]):
 		r.input.addSkipped(location, fmt.Sprintf("%.100q uses the host's own address", parsed.id))
+	case parsed.node != "" && !parsed.isRunning():
+		r.stoppedRows = append(r.stoppedRows, locatedRow{parsed, location})
 	default:
 		r.addEntries(location, parsed)
+	}
+}
+
+func (r row) isRunning() bool { return r.status == "" || strings.EqualFold(r.status, "Running") }
+
+// explainEnd returns why a pod of this host counts as ended, or else "".
+func (r *listReader) explainEnd(pod row) string {
+	isConfigured := func(address netip.Addr) bool { return slices.Contains(r.Kernel.Addresses, address) }
+	switch mayBeSandbox := len(r.Kernel.Sandboxes) > 0 && pod.isRunning(); {
+	case mayBeSandbox || slices.ContainsFunc(pod.addresses, isConfigured):
+		return ""
+	case r.Kernel.IsComplete:
+		return "no interface of this host has " + pod.addresses[0].String()
+	case slices.ContainsFunc(endedStatuses, func(status string) bool { return strings.EqualFold(status, pod.status) }):
+		return pod.status
+	default:
+		return ""
+	}
+}
+
+func (r *listReader) addStoppedRows() {
+	for _, pod := range r.stoppedRows {
+		if holder, isTaken := r.input.byAddress[pod.addresses[0]]; isTaken && holder.ID != pod.id {
+			r.input.addSkipped(pod.location, fmt.Sprintf("%.100q is not running (%.100s), and %.100q has its address", pod.id, pod.status, holder.ID))
+		} else {
+			r.addEntries(pod.location, pod.row)
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"ringlet/internal/api"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -94,5 +96,25 @@ func TestJunkIsRefusedEarly(t *testing.T) {
 		source := strings.NewReader(text)
 		require.ErrorContains(t, input.ReadList("list", source, localHost), expected)
 		require.Greater(t, source.Len(), len(text)/2)
+	}
+}
+
+func TestKernelDecidesWhichPodsAreLive(t *testing.T) {
+	const table = `NAME        STATUS      IP          NODE
+replaced    Error       10.32.0.2   a-1
+web         Running     10.32.0.2   a-1
+killed      OOMKilled   10.32.0.3   a-1
+restarting  Completed   10.32.0.4   a-1
+unseen      Running     10.32.0.5   a-1
+`
+	options := localHost
+	options.Kernel = api.ImportScan{Addresses: []netip.Addr{netip.MustParseAddr("10.32.0.2"), netip.MustParseAddr("10.32.0.4")}, IsComplete: true}
+	expected := map[string]string{"10.32.0.2": "web", "10.32.0.4": "restarting"}
+	for _, options.Kernel.Sandboxes = range [][]string{nil, {"/run/netns/sandbox"}} {
+		var input Input
+		require.NoError(t, input.ReadList("list", strings.NewReader(table), options))
+		require.Empty(t, input.Failures)
+		require.Equal(t, expected, mapAddressesToIDs(&input))
+		expected["10.32.0.5"] = "unseen"
 	}
 }
