@@ -27,12 +27,14 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
-	isGated := func(address addressHolder) bool {
-		_, found := o.host.Allocator.LookupGated(address.Offset)
-		return found
+	var gated block.Set
+	for _, address := range request.Addresses {
+		if _, isGated := o.host.Allocator.LookupGated(address.Offset); isGated {
+			gated.Add(address.Offset)
+		}
 	}
-	if slices.ContainsFunc(request.Addresses, isGated) {
-		o.host.Allocator.AwaitScan(func() { o.answerClaims(from, request) })
+	if !gated.IsEmpty() {
+		o.host.Allocator.AwaitGate(&gated, func() { o.answerClaims(from, request) })
 	} else {
 		o.answerClaims(from, request)
 	}
