@@ -31,6 +31,7 @@ hidden byte acknowledgements;
 
 inline write_record(at, record) {
   RAISE(SELF.ring[at], record);
+  WHEN(record != 0 && IS_ENFORCED(report_written)) ADD(SELF.unanswered_addresses, at) END_WHEN;
   publish_record(at, record)
 }
 
@@ -53,6 +54,7 @@ inline reconcile_ring() {
       if
       :: MAY_ADOPT(SELF.ring[address]) ->
          ADD(holders[address], self);
+         WHEN(IS_ENFORCED(report_adopted)) ADD(SELF.unanswered_addresses, address) END_WHEN;
          if
          :: GRANTOR(SELF.ring[address]) != NO_GRANTOR -> report_event(grant_adopted)
          :: IS_TAKEOVER(SELF.ring[address]) -> report_event(takeover_adopted)
@@ -69,6 +71,8 @@ inline reconcile_ring() {
 inline stop_host(host) {
   hosts[host].phase = STOPPED;
   hosts[host].epoch = 0;
+  hosts[host].answered_addresses = 0;
+  hosts[host].unanswered_addresses = 0;
   hosts[host].is_export_pending = false;
   for (address : 0 .. LAST_ADDRESS) {
     hosts[host].ring[address] = 0;
@@ -78,6 +82,7 @@ inline stop_host(host) {
 }
 
 inline store_epoch(number) {
+  WHEN(CONTAINS(epochs[number].active_members, self) || !IS_ENFORCED(report_until_active)) SELF.answered_addresses = 0 END_WHEN;
   SELF.epoch = number;
   WHEN(CONTAINS(epochs[number].active_members, self)) SELF.eligible_epoch = number END_WHEN;
   WHEN(SELF.is_export_pending) ADD(SELF.export_epochs, number) END_WHEN;
@@ -123,7 +128,6 @@ inline write_span() {
       if
       :: recipient >= FOREIGN ->
          SELF.exported[address] = RECORD(written, EXPORT_TARGET, NO_GRANTOR, 0);
-         SELF.superseded[address] = SELF.ring[address];
          SELF.is_export_pending = true;
          ADD(SELF.export_epochs, SELF.epoch)
       :: else ->
@@ -165,13 +169,22 @@ inline complete_export() {
   END_WHEN
 }
 
+inline record_answer() {
+  SELF.answered_addresses = SELF.answered_addresses | SELF.unanswered_addresses;
+  SELF.unanswered_addresses = 0
+}
+
 inline answer_as_member() {
   WHEN(SELF.epoch < newest && IS_ENFORCED(member_stores_epoch)) store_epoch(newest) END_WHEN;
   WHEN(IS_RUNNING)
     ADD(answered_members, self);
     /* The answer of a host without a row counts as its reported first admission. */
     WHEN(!CONTAINS(epochs[newest].members, self)) RAISE(reported_admissions[self], SELF.identity_epoch) END_WHEN;
-    WHEN(IS_ENFORCED(report_ring)) merge_ring(checkpoint, SELF.ring) END_WHEN
+    record_answer();
+    for (address : 0 .. LAST_ADDRESS) {
+      WHEN(CONTAINS(SELF.answered_addresses, address)) RAISE(checkpoint[address], SELF.ring[address]) END_WHEN
+    }
+    skip
   END_WHEN
 }
 
@@ -190,6 +203,9 @@ proctype member(byte self) {
   :: d_step { SELF.is_export_pending -> complete_export() }
   :: d_step { SELF.is_export_pending && !IS_ENFORCED(never_cancel_export) -> SELF.is_export_pending = false }
   :: d_step { IS_RUNNING && IS_POLLING && !CONTAINS(answered_members, self) -> answer_as_member() }
+  :: d_step { /* An answer is lost, or goes to a ballot that is not decided. With three members that doubles the search. */
+       MEMBER_COUNT < 3 && IS_RUNNING && IS_POLLING && SELF.epoch == newest && !CONTAINS(answered_members, self) -> record_answer()
+     }
   :: atomic { /* Gossip delivers any newer epoch, so epochs may be skipped. */
        IS_RUNNING && SELF.epoch < newest ->
        select(choice : SELF.epoch + 1 .. newest);

@@ -40,7 +40,6 @@ mtype = {
   never_cancel_export,
   never_readopt_export,
   single_epoch_majority,   /* Acknowledgements do not count across epochs. */
-  carry_superseded,        /* An export carries the records that it supersedes. */
   refuse_older_epoch,      /* A voter stores only writes under its newest epoch. */
   refuse_fenced_sender     /* A voter stores no write of a fenced or retired host. */
 };
@@ -49,7 +48,9 @@ mtype = {
 mtype = {
   member_stores_epoch,         /* A member stores the polled epoch before it answers. */
   voter_stores_epoch,          /* So does a voter. */
-  report_ring,                 /* A member's answer includes its ring. */
+  report_adopted,              /* A member's answer has the records of the addresses that it has adopted, */
+  report_written,              /* and of those that it has written, */
+  report_until_active,         /* until an epoch shows that the answer was decided. */
   report_previous_writes,      /* A poll under e returns the writes under e-1. */
   omit_older_writes,           /* It returns none from before e-1. */
   poll_current_voters,         /* It reaches a majority of the voters of e. */

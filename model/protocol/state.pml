@@ -32,9 +32,10 @@
 typedef Host {
   short ring[ADDRESS_COUNT];
   short exported[ADDRESS_COUNT];   /* The records of its export. It makes at most one. */
-  short superseded[ADDRESS_COUNT]; /* The records that the export supersedes. */
   byte export_epochs;              /* The epochs under which it has sent the export. */
   byte admission_epochs;           /* The epochs under which it has requested admission. */
+  unsigned answered_addresses : 2;   /* Adopted or written before an answer that is not known to be decided. */
+  unsigned unanswered_addresses : 2; /* Adopted or written since the last answer. */
   unsigned phase : 2;
   unsigned epoch : 3;              /* The newest that it has stored. */
   unsigned identity_epoch : 3;

@@ -50,7 +50,6 @@ proctype voter(byte self) {
        :: d_step {
             MAY_STORE(hosts[sender].export_epochs) ->
             store_epoch_as_voter(self, number);
-            WHEN(IS_ENFORCED(carry_superseded)) merge_ring(VOTER.ring, hosts[sender].superseded) END_WHEN;
             RAISE(VOTER.export_epoch[sender], number)
           };
           break

@@ -27,9 +27,9 @@ const (
 	KindHeartbeat            Kind = 0x2f
 	KindSplitReport          Kind = 0x30
 	KindRelease              Kind = 0x3d
-	KindMemberAnswer         Kind = 0x3d
-	KindSplitPoll            Kind = 0x3e
-	KindSplitAnswer          Kind = 0x3f
+	KindMemberAnswer         Kind = 0x3a
+	KindSplitPoll            Kind = 0x3b
+	KindSplitAnswer          Kind = 0x3c
 )
 
 // Package bootstrap.

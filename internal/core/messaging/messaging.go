@@ -5,8 +5,9 @@
 // reordered. It is also causal for every kind whose IsCausal is true: when the
 // handler runs, the local replica (genesis, ring, epochs and flags) includes
 // everything that the sender's replica held when it sent the message. This is
-// how a poll carries its epoch, an answer its ring, a Paxos value its
-// checkpoint, and an export the records that it supersedes.
+// how a voter's answer carries its ring, and a Paxos value its checkpoint. For a
+// kind whose NeedsOnlyEpochs is true, the guarantee covers the genesis, the cluster
+// version, the address plan and the epochs, so the message never waits for a ring.
 package messaging
 
 import (

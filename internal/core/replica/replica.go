@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"ringlet/internal/core/block"
@@ -24,8 +25,13 @@ import (
 // MaxDomainCount limits the number of domains in a cluster.
 const MaxDomainCount = 1024
 
-// Local is the source of a change that did not arrive over a link.
-const Local env.LinkID = 0
+// The sources of a change that gossip did not deliver.
+const (
+	// Local is this host.
+	Local env.LinkID = 0
+	// Message is a peer that has put a part of its ring into a message.
+	Message env.LinkID = math.MaxUint64
+)
 
 var (
 	// ErrNoGenesis means that an update arrived before the genesis.

@@ -27,7 +27,7 @@ func (r *Ring) Lookup(offset block.Offset) Register {
 // clipped to span and to the ring. It skips addresses that no record has
 // covered. The ring must not change during the iteration.
 func (r *Ring) Ranges(span block.Span) iter.Seq[Record] {
-	return r.filterRanges(span.Intersect(r.Span()), func(owner uint32) bool { return owner != 0 })
+	return r.filterRanges(span.Intersect(r.Span()), func(packed packedRegister) bool { return packed.owner != 0 })
 }
 
 // ListOwnedRanges returns the maximal ranges that owner owns, in ascending order.
@@ -37,10 +37,19 @@ func (r *Ring) ListOwnedRanges(owner hostid.ID) Records {
 		return nil
 	}
 	ownerIndex := r.hosts.indexes[owner]
-	return slices.Collect(r.filterRanges(r.Span(), func(owner uint32) bool { return owner == ownerIndex }))
+	return slices.Collect(r.filterRanges(r.Span(), func(packed packedRegister) bool { return packed.owner == ownerIndex }))
 }
 
-func (r *Ring) filterRanges(span block.Span, includesOwner func(owner uint32) bool) iter.Seq[Record] {
+// ListNodeRanges returns the maximal ranges whose owner or author is an identity of
+// node, in ascending order. It scans the whole ring.
+func (r *Ring) ListNodeRanges(node hostid.Node) Records {
+	slots := r.hosts.slots
+	return slices.Collect(r.filterRanges(r.Span(), func(packed packedRegister) bool {
+		return slots[packed.owner].id.Node == node || slots[packed.author].id.Node == node
+	}))
+}
+
+func (r *Ring) filterRanges(span block.Span, isIncluded func(packedRegister) bool) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		if span.IsEmpty() {
 			return
@@ -48,7 +57,7 @@ func (r *Ring) filterRanges(span block.Span, includesOwner func(owner uint32) bo
 		firstBucket, firstIndex := r.findEntry(span.First)
 		pending := entry{span.First, firstBucket.entries[firstIndex].packedRegister}
 		yieldPending := func(end block.Offset) bool {
-			return !includesOwner(pending.owner) ||
+			return !isIncluded(pending.packedRegister) ||
 				yield(Record{block.NewSpan(pending.first, end), r.hosts.unpack(pending.packedRegister)})
 		}
 		for _, current := range r.buckets[span.First/BucketSize : (span.End-1)/BucketSize+1] {

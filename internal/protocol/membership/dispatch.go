@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 )
 
 func (m *Membership) registerHandlers() {
@@ -14,9 +15,8 @@ func (m *Membership) registerHandlers() {
 		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.responder.handlePoll(from, message) })
 	})
-	registerHandler(m, messaging.KindAnswer, func(from hostid.Node, message *answer) error {
-		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAnswer(from, message) })
-	})
+	registerHandler(m, messaging.KindAnswer, m.handleAnswer)
+	registerHandler(m, messaging.KindMemberAnswer, m.handleAnswer)
 	registerHandler(m, messaging.KindProposal, func(from hostid.Node, message *proposal) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.voter.handleProposal(from, message) })
 	})
@@ -48,6 +48,17 @@ func (m *Membership) dispatchToDomain(message header, handle func(*domain) error
 		return handle(d)
 	}
 	return nil
+}
+
+// handleAnswer merges the records of an answer into the checkpoint before the round counts it.
+func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
+	return m.dispatchToDomain(message.Header, func(d *domain) error {
+		// The records may prove this host's state stale.
+		if err := m.replica.MergeRecords(message.Records, replica.Message); err != nil || !m.isRunning() {
+			return err
+		}
+		return d.coordinator.handleAnswer(from, message)
+	})
 }
 
 func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest) error {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/epoch"
@@ -38,6 +39,13 @@ type healthTracker struct {
 func (h *healthTracker) isSuspected(node hostid.Node) bool {
 	state := h.suspects[node]
 	return state != nil && h.environment.Now() < state.expiry
+}
+
+// listSuspects returns the suspected hosts that are active in newest, sorted.
+func (h *healthTracker) listSuspects(newest *epoch.Epoch) []hostid.Node {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.suspects)), func(node hostid.Node) bool {
+		return !h.isSuspected(node) || findActiveMember(newest, node) == nil
+	})
 }
 
 func (h *healthTracker) pruneSuspects() {

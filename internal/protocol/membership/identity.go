@@ -45,8 +45,9 @@ type identityRecord struct {
 // identityKeeper holds the host's identity, and logs what the host has done under it.
 type identityKeeper struct {
 	*process
-	staleness *staleDetector
-	exports   *exporter
+	staleness  *staleDetector
+	exports    *exporter
+	unreported *unreportedAddresses
 
 	identityRecord
 	// isSynchronized means that, since the process started, the replica has
@@ -217,6 +218,7 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 	}
 	if k.AnsweredEpoch < polled.Number {
 		k.AnsweredEpoch = polled.Number
+		k.unreported.recordFirstAnswer(k.ID, polled.Number)
 		k.saveIdentity()
 	}
 	return result

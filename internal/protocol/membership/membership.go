@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 // Membership is one host's part in the membership protocol.
@@ -28,6 +29,7 @@ type Membership struct {
 	admission  *admitter
 	exports    *exporter
 	writer     *writeSender
+	unreported *unreportedAddresses
 	leaver     *leaver
 	health     *healthTracker
 	resumer    *resumer
@@ -42,6 +44,8 @@ type Membership struct {
 	storage    *storageWatch
 	machineIDs *machineIDIndex
 	releases   *releaser
+
+	splitQueries *query.Client[splitPoll]
 }
 
 // Start begins to join, as self.
@@ -50,6 +54,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	if !m.isRunning() {
 		return
 	}
+	m.unreported.startTracking(m.identity.Phase != phaseNone)
 	// A crash may have kept an update of the replica and lost the reaction to it.
 	m.exports.completeExports()
 	m.handleClosures()
@@ -77,6 +82,7 @@ func (m *Membership) handleChange(change replica.Change) {
 	if !m.isRunning() || m.staleness.detectStaleRecords(change) || m.staleness.detectLostRanges(change) {
 		return
 	}
+	m.unreported.recordChange(change)
 	if len(change.Changed) > 0 {
 		m.exports.completeExports()
 		m.releases.recordChanges(change.Changed)

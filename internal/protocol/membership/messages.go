@@ -156,6 +156,10 @@ type answer struct {
 	Vote *paxos.Acceptor `cbor:"5,keyasint,omitempty"`
 	// Abandoned is the host's evidence against its own earlier identities.
 	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
+	// Records replaces the sender's ring in a message of messaging.KindMemberAnswer.
+	Records ring.Records `cbor:"12,keyasint,omitzero"`
+	// Suspects lists the active members that the sender has failed to dial.
+	Suspects []hostid.Node `cbor:"13,keyasint,omitempty"`
 }
 
 func (a *answer) validate(from hostid.Node, blockSize uint32) error {
@@ -164,7 +168,7 @@ func (a *answer) validate(from hostid.Node, blockSize uint32) error {
 			return fmt.Errorf("abandoned %s is not an identity of that node", id)
 		}
 	}
-	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize))
+	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize), a.Records.Validate(blockSize))
 }
 
 // proposal is the accept request of Paxos. Value is an encoded epoch.Delta.

@@ -16,6 +16,7 @@ const (
 	entryVote
 	_ // bootstrap.EntryInitVote
 	entryRecoveryPromise
+	entryUnreported
 )
 
 // Restore replays one log entry, before Start.
@@ -27,6 +28,8 @@ func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
 		return m.restoreWrite(kind, payload)
 	case entryExportEnd:
 		return restoreEntry(payload, m.exports.removeExport)
+	case entryUnreported:
+		return restoreEntry(payload, m.unreported.restoreEntry)
 	case entryVote:
 		return restoreEntry(payload, func(value vote) { m.domains.getDomain(value.Header.Domain).voter.vote = value })
 	case entryRecoveryPromise:
@@ -66,6 +69,7 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 func (m *Membership) EmitSnapshot(emit env.Emit) {
 	emit(entryIdentity, codec.Encode(m.identity.identityRecord))
 	emit(entryRecoveryPromise, codec.Encode(m.freezer.promise))
+	m.unreported.emitSet(emit)
 	for _, export := range m.exports.pending {
 		emit(entryExport, codec.Encode(storedWrite{Write: export.write}))
 	}

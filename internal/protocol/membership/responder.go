@@ -8,16 +8,19 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/ring"
 )
 
 // responder holds the poll that a host other than a voter answers after a
 // random delay. Of competing polls it keeps the one with the highest ballot.
 type responder struct {
 	domainScope
-	domains   *domainTable
-	identity  *identityKeeper
-	voter     *voter
-	scheduler *scheduler
+	domains    *domainTable
+	identity   *identityKeeper
+	voter      *voter
+	health     *healthTracker
+	scheduler  *scheduler
+	unreported *unreportedAddresses
 
 	task        *env.Task
 	coordinator hostid.Node
@@ -38,12 +41,29 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	r.voter.pruneWrites()
 	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
+	reply.Suspects = r.health.listSuspects(newest)
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}
 	r.storePolledEpoch()
 	r.countEvent("poll_answered")
-	r.network.Send(coordinator, messaging.KindAnswer, reply)
+	if records, isSufficient := r.listUnreportedRecords(reply.Host.ID); isSufficient {
+		reply.Records = records
+		r.countEvent("poll_answered_without_ring")
+		r.network.Send(coordinator, messaging.KindMemberAnswer, reply)
+	} else {
+		r.network.Send(coordinator, messaging.KindAnswer, reply)
+	}
+}
+
+// listUnreportedRecords returns the records for an answer as id, or false if the
+// answer must bring the whole ring. That of a recent voter holds the checkpoint,
+// and any host may hold the only copy of a closed domain's record.
+func (r *responder) listUnreportedRecords(id hostid.ID) (records ring.Records, isSufficient bool) {
+	if id.Domain != r.id || r.getNewestEpoch().IsRecentVoter(r.self.Node) || r.replica.HasUnreleasedClosure() {
+		return nil, false
+	}
+	return r.unreported.listRecords()
 }
 
 // listReportedExports returns the host's own pending exports while a closure is not released.

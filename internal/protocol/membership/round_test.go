@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,4 +35,20 @@ func TestMassJoinFinishesWhenMessagesAreSlow(t *testing.T) {
 	cluster.RunFor(time.Millisecond)
 	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
 	require.Less(t, noticeCount+cluster.CountFloods("writeRequest"), len(joiners))
+}
+
+func TestOnlyVotersAnswerWithTheirRings(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+5)
+	counts := map[messaging.Kind]int{}
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "answer" {
+			counts[message.Kind]++
+			require.Equal(t, getEpoch(message.To).IsRecentVoter(message.From.Node.Peer().Node), message.Kind == messaging.KindAnswer)
+		}
+		message.Deliver()
+	}
+	cluster.AddHost("a")
+	cluster.RunFor(5 * time.Second)
+	require.Positive(t, counts[messaging.KindAnswer])
+	require.Positive(t, counts[messaging.KindMemberAnswer])
 }

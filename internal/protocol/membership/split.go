@@ -6,6 +6,9 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 const (
@@ -15,11 +18,17 @@ const (
 	splitRetention    = 3 * splitPollInterval
 )
 
+// splitPoll asks a remote voter whether it is reachable, and is also its answer.
+type splitPoll struct {
+	ID uint64 `cbor:"1,keyasint"`
+}
+
 // splitDetector says whether a whole remote domain is unreachable. Only a few hosts
 // dial other sites, so they tell the rest. It affects nothing but reports.
 type splitDetector struct {
 	domainScope
 	poller  *poller
+	queries *query.Client[splitPoll]
 	storage *storageWatch
 
 	task                 *env.Task
@@ -35,12 +44,42 @@ func (s *splitDetector) pollVoters() {
 		s.publishSplit(false)
 		return
 	}
-	s.poller.startPoll(&LivenessPoll{Targets: listNodes(polled.Voters), Timeout: 2 * livenessTimeout,
-		IsSufficient: func(map[hostid.Node]bool) bool { return true },
-		Done:         func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },
-	})
+	s.askVoters(listNodes(polled.Voters))
 	// The other hosts learn of the poll at once, so that they start none.
 	s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{s.id, s.isUnreachable()})
+}
+
+// askVoters publishes whether any of voters answers. An older daemon knows only the
+// liveness poll, which makes every host that relays it pull the ring.
+func (s *splitDetector) askVoters(voters []hostid.Node) {
+	const timeout = 2 * livenessTimeout
+	isSufficient := func(paxos.NodeSet) bool { return true }
+	if s.replica.Version() < replica.Version3 {
+		s.poller.startPoll(&LivenessPoll{
+			Targets: voters, Timeout: timeout, IsSufficient: isSufficient,
+			Done: func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },
+		})
+		return
+	}
+	s.queries.Start(query.Query[splitPoll]{
+		Targets: voters, Timeout: timeout, IsSufficient: isSufficient,
+		BuildRequest: func(id uint64, _ time.Duration) any { return splitPoll{id} },
+		HandleAnswer: func(hostid.Node, *splitPoll) (bool, error) { return true, nil },
+		Done:         func(result query.Result) { s.publishSplit(len(result.Answered) == 0) },
+	})
+}
+
+// newSplitQueries registers the handlers of split polls, and returns their client.
+func newSplitQueries(m *Membership) *query.Client[splitPoll] {
+	queries := query.NewClient[splitPoll](m.environment, m.network, messaging.KindSplitPoll)
+	registerHandler(m, messaging.KindSplitPoll, func(from hostid.Node, message *splitPoll) error {
+		m.network.Send(from, messaging.KindSplitAnswer, message)
+		return nil
+	})
+	registerHandler(m, messaging.KindSplitAnswer, func(from hostid.Node, message *splitPoll) error {
+		return queries.HandleAnswer(message.ID, from, message)
+	})
+	return queries
 }
 
 func (s *splitDetector) publishSplit(isUnreachable bool) {

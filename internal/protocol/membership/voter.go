@@ -67,7 +67,7 @@ func (v *voter) storeWrite(stored storedWrite) bool {
 }
 
 // pruneWrites drops the writes that no answer needs to report: those that are
-// too old, and those that the replica, which accompanies every answer, includes.
+// too old, and those that the replica, which accompanies a voter's answer, includes.
 func (v *voter) pruneWrites() {
 	newest := v.getNewestEpoch()
 	v.unprunedCount = 0
@@ -132,7 +132,7 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) error {
 			reply.Tokens = append(reply.Tokens, write.Token)
 		}
 	}
-	// The barrier also covers the records that the exports supersede.
+	// The barrier also covers the epoch, and any record that made pruneWrites drop a write.
 	v.environment.Log.RaiseBarrier()
 	v.network.Send(from, messaging.KindWriteAcknowledgement, reply)
 	return nil

@@ -35,7 +35,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	p := &m.process
 	p.isRunning = m.isRunning
-	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports}
+	m.unreported = &unreportedAddresses{process: p}
+	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports, unreported: m.unreported}
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}
 	*m.admission = admitter{process: p, identity: m.identity, writer: m.writer, domains: m.domains}
 	*m.exports = exporter{process: p, writer: m.writer, identity: m.identity, domains: m.domains, waitList: m.waitList}
@@ -64,6 +65,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.admission.retry = m.resumer.newRetry(admissionRetryDelay, m.admission.requestAdmission)
 	m.exports.retry = m.resumer.newRetry(exportRetryDelay, m.exports.resendExports)
 	m.registerHandlers()
+	m.splitQueries = newSplitQueries(m)
 	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, Unreachable: m.health.handleUnreachable})
 	state.SubscribeAt(replica.StageMembership, m.handleChange)
 	return m
@@ -81,12 +83,12 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	}
 	scope := domainScope{&m.process, id}
 	*d.voter = voter{domainScope: scope, scheduler: d.scheduler}
-	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler}
+	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
 	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter}
 	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health}
 	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains, storage: m.storage, machineIDs: m.machineIDs}
-	*d.split = splitDetector{domainScope: scope, poller: m.poller, storage: m.storage}
+	*d.split = splitDetector{domainScope: scope, poller: m.poller, queries: m.splitQueries, storage: m.storage}
 	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases

@@ -44,6 +44,9 @@ func (r *causalityRun) captureSnapshot(sender *host) int {
 func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	r.deliveryCount++
 	expected := r.snapshots[delivered.value]
+	if version := expected.flags.Version(); delivered.kind.NeedsOnlyEpochs(version) {
+		expected.flags, expected.records = version.Flags(), nil
+	}
 	if expected.cluster != 0 && receiver.getCluster() == 0 || expected.flags&^receiver.state.Flags() != 0 || !receiver.hasEpochs(expected.epochs) {
 		r.t.Fatalf("%s handled message %d without the sender's genesis, flags or epochs", receiver.peer.Name, delivered.value)
 	}
@@ -77,13 +80,14 @@ func (r *causalityRun) updateReplica(author *host) {
 
 func (r *causalityRun) sendMessage(sender *host) {
 	value, scope := r.captureSnapshot(sender), messaging.Site+messaging.Scope(r.random.IntN(2))
+	kind := []messaging.Kind{causalKind, causalKind, epochKind}[r.random.IntN(3)]
 	switch r.random.IntN(4) {
 	case 0:
-		sender.Broadcast(scope, causalKind, value)
+		sender.Broadcast(scope, kind, value)
 	case 1:
-		sender.Multicast(scope, []hostid.Node{r.pickHost().peer.Node, r.pickHost().peer.Node}, causalKind, value)
+		sender.Multicast(scope, []hostid.Node{r.pickHost().peer.Node, r.pickHost().peer.Node}, kind, value)
 	default:
-		sender.Send(r.pickHost().peer.Node, causalKind, value)
+		sender.Send(r.pickHost().peer.Node, kind, value)
 	}
 }
 
@@ -120,7 +124,11 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 	for _, first := range r.hosts[0].state.Epochs() {
 		r.newestEpochs[first.Domain] = first
 	}
-	for range 500 {
+	raiseIndex := r.random.IntN(300)
+	for index := range 500 {
+		if first := r.hosts[0]; index >= raiseIndex && !first.loop.IsPaused() {
+			require.NoError(t, first.state.RaiseVersion(replica.Version3))
+		}
 		switch actor, choice := r.pickHost(), r.random.IntN(100); {
 		case actor.loop.IsPaused():
 		case choice < 10:
@@ -159,7 +167,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
 		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
-		"lazy_pulls", "links_grafted", "pushes_without_table",
+		"lazy_pulls", "links_grafted", "pushes_without_table", "messages_held_for_epochs",
 	} {
 		assert.NotZero(t, totals["overlay."+name], "no schedule reached the path %s", name)
 	}

@@ -27,6 +27,7 @@ import (
 
 const (
 	causalKind    = messaging.KindProposal
+	epochKind     = messaging.KindPoll
 	nonCausalKind = messaging.KindSpaceRequest
 
 	siteDelay      = 250 * time.Microsecond
@@ -142,7 +143,7 @@ func (f *fleet) startHosts(hosts ...*host) {
 		}
 		require.NoError(f.t, h.disk.Open(disk.Process{Loop: h.loop, Snapshot: writeSnapshot}, state.Restore))
 		h.Subscribe(messaging.Observer{Unreachable: func(node hostid.Node) { h.unreachable[node]++ }})
-		for _, kind := range []messaging.Kind{causalKind, nonCausalKind} {
+		for _, kind := range []messaging.Kind{causalKind, epochKind, nonCausalKind} {
 			messaging.Register(h, kind, func(from hostid.Node, value *int) error {
 				h.deliveries = append(h.deliveries, delivery{from, kind, *value})
 				if f.handleMessage != nil {

@@ -63,6 +63,7 @@ type link struct {
 	treeState
 	pushState
 	pullState
+	fetchState
 }
 
 // linkEvents is how the linkTable calls the components above it.
@@ -272,6 +273,7 @@ func (t *linkTable) expireLinks() {
 	for _, l := range t.listAll() {
 		switch {
 		case !l.isEstablished && hasExpired(l.openedAt+handshakeTimeout),
+			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+answerTimeout),
 			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
 			t.countEvent("overlay.links_timed_out")
 			t.closeLink(l, errTimeout)

@@ -2,7 +2,7 @@
 // and routes messages. It is deterministic and runs on the event loop.
 //
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
-//	gossip    pusher, pushTree, puller, epochExchange, packages compact and ringdiff
+//	gossip    pusher, pushTree, puller, epochFetcher, epochExchange, packages compact and ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
 //	topology  topology, seedLinks, seedWatch
 //
@@ -18,6 +18,8 @@
 //  2. The receiver neither handles nor relays the message until it has pulled
 //     all that the preceding summaries describe and applied the preceding pushes.
 //     If it cannot apply an update, it closes the link and drops the message.
+//
+// A message that needs only epochs names them instead, and each hop fetches those that it lacks.
 package overlay
 
 import (
@@ -46,9 +48,10 @@ type Overlay struct {
 	clusters     *clusterGuard
 	incarnations *incarnationGuard
 
-	tree   *pushTree
-	pushes *pusher
-	pulls  *puller
+	tree    *pushTree
+	pushes  *pusher
+	pulls   *puller
+	fetcher *epochFetcher
 
 	router      *router
 	standing    *standingLinks
@@ -92,10 +95,12 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 func (o *Overlay) assembleGossip() {
 	epochs := &epochExchange{localHost: o.localHost}
 	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: longAgo}
-	o.pulls = &puller{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues, observers: o.observers}
+	o.fetcher = &epochFetcher{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues}
+	o.pulls = &puller{localHost: o.localHost, links: o.links, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
 	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs, pulls: o.pulls}
 	o.tree.handleLazinessChange = o.pushes.handleLazinessChange
 	o.tree.task, o.tree.timeoutTask = env.NewTask(o.environment, o.tree.updateTree), env.NewTask(o.environment, o.tree.checkAcknowledgement)
+	o.fetcher.task = env.NewTask(o.environment, o.fetcher.fetchEpochs)
 	o.pulls.task = env.NewTask(o.environment, o.pulls.startPulls)
 	o.pushes.task = env.NewTask(o.environment, o.pushes.flushDueLinks)
 }
@@ -110,13 +115,14 @@ func (o *Overlay) assembleMessages() {
 		findSeedEndpoint: func(node hostid.Node) string { return o.seeds.probedEndpoints[node] },
 	}
 	o.router = &router{
-		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
+		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, fetcher: o.fetcher, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
 		handlers: make(map[messaging.Kind]messaging.Handler),
 		sequence: o.environment.Random.Uint64(),
 		floods:   floodFilter{expiringCache[floodSource, []uint32]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity}},
 		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: relayRouteLifetime, capacity: cacheCapacity},
 		warnedAt: longAgo,
 	}
+	o.fetcher.routeMessage = o.router.routeMessage
 	o.pulls.routeMessage, o.pulls.isDuplicate = o.router.routeMessage, o.router.isDuplicate
 }
 
@@ -150,6 +156,10 @@ func (o *Overlay) handleChange(change replica.Change) {
 	}
 	o.pulls.recordDigest(o.state.Ring().Digest())
 	o.pushes.queueChange(change)
+	if change.Genesis != nil || change.Epoch != nil {
+		o.fetcher.scheduleFetch()
+		o.pulls.schedulePulls()
+	}
 	if change.Genesis != nil {
 		o.links.refuseForeignLinks()
 		o.tree.scheduleUpdate()
@@ -205,6 +215,7 @@ func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
 func (o *Overlay) handleLinkRemoved(l *link, wasNeighbor bool, cause error) {
 	o.queues.takeMessages(&l.unsent)
 	o.pulls.cancelPull(l)
+	o.fetcher.cancelFetch(l)
 	if wasNeighbor {
 		o.tree.scheduleUpdate()
 		o.incarnations.resumeHeldLinks(l.peer.Node)

@@ -3,8 +3,6 @@ package overlay
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,8 +22,6 @@ const (
 const (
 	// lazyFloodDelay applies if a flood waits for the pull, and has not arrived over another link.
 	lazyFloodDelay = 25 * time.Millisecond
-	// lazyEpochDelay applies if the summary names a newer epoch.
-	lazyEpochDelay = 100 * time.Millisecond
 	// lazyQuietDelay counts from the last change or summary. It exceeds the time to the peer's next summary.
 	lazyQuietDelay = 2 * lazySummaryInterval
 	// maxLazyDelay counts from the first of a series of summaries that all had an unknown digest.
@@ -37,7 +33,7 @@ const (
 type puller struct {
 	*localHost
 	links     *linkTable
-	epochs    *epochExchange
+	fetcher   *epochFetcher
 	queues    *messageQueues
 	observers *observerList
 	// routeMessage receives the held messages whose pull is complete.
@@ -61,11 +57,10 @@ type puller struct {
 type pull struct {
 	hasGenesis bool
 	flags      replica.Flags
-	epochs     epochNumbers
 	digest     uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
 	isDigestUnknown bool
-	// session is nil until the genesis and the epochs are complete.
+	// session is nil until the first query.
 	session *ringdiff.Session
 	// held are the causal messages that depend on this state.
 	held messageQueue
@@ -73,8 +68,8 @@ type pull struct {
 	// isLazy means that only lazy summaries, from createdAt to describedAt, have asked for the pull.
 	isLazy                 bool
 	createdAt, describedAt time.Duration
-	// heldAt is when the first of held arrived, and epochsMissedAt, unless 0, when the host first lacked one of epochs.
-	heldAt, epochsMissedAt time.Duration
+	// heldAt is when the first of held arrived.
+	heldAt time.Duration
 }
 
 // pullState is what the local replica may lack of one peer's. If both pulls are
@@ -93,18 +88,10 @@ func (p *puller) recordDigest(digest uint64) {
 	p.digests[p.digestIndex], p.changedAt = digest, p.environment.Now()
 }
 
-func (p *pull) requireEpochs(numbers epochNumbers) error {
-	maps.Copy(p.epochs, numbers)
-	if len(p.epochs) > replica.MaxDomainCount {
-		return fmt.Errorf("%d domains exceed the limit of %d", len(p.epochs), replica.MaxDomainCount)
-	}
-	return nil
-}
-
 // requestPull returns the link's nextPull, which it creates if necessary.
 func (p *puller) requestPull(l *link) *pull {
 	if l.nextPull == nil {
-		l.nextPull = &pull{epochs: epochNumbers{}, createdAt: p.environment.Now()}
+		l.nextPull = &pull{createdAt: p.environment.Now()}
 		p.waiting = append(p.waiting, l)
 	}
 	l.nextPull.isLazy = false
@@ -140,12 +127,7 @@ func (p *puller) computeLazyDeadline(l *link) time.Duration {
 			deadline = min(deadline, next.heldAt+lazyFloodDelay)
 		}
 	}
-	if !p.needsEpochs(l, next) {
-		next.epochsMissedAt = 0
-		return deadline
-	}
-	next.epochsMissedAt = cmp.Or(next.epochsMissedAt, p.environment.Now())
-	return min(deadline, next.epochsMissedAt+lazyEpochDelay)
+	return deadline
 }
 
 // cancelPull drops the pulls of a closed link, with the messages that they hold.
@@ -172,11 +154,17 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	next := p.requestPull(l)
 	next.isLazy, next.describedAt = isLazy, p.environment.Now()
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
-	return next.requireEpochs(body.Epochs)
+	if body.IsLazy {
+		return p.fetcher.requireEpochs(l, body.Epochs, lazyEpochDelay)
+	}
+	return p.fetcher.requireEpochs(l, body.Epochs, 0)
 }
 
-func (p *puller) needsEpochs(l *link, target *pull) bool {
-	return l.peerCluster != 0 && p.state.Genesis() == nil || !p.hasEpochs(target.epochs)
+// schedulePulls runs when a waiting pull may be able to start.
+func (p *puller) schedulePulls() {
+	if len(p.waiting) > 0 {
+		p.task.ScheduleWithin(0)
+	}
 }
 
 func (p *puller) needsRecords(target *pull) bool {
@@ -188,13 +176,13 @@ func (p *puller) needsRecords(target *pull) bool {
 }
 
 // startPulls completes the waiting pulls that need no query, and starts the
-// oldest other one unless a pull is making progress.
+// oldest other one unless a pull is making progress. A pull follows its peer's epochs.
 func (p *puller) startPulls() {
 	for _, l := range p.waiting {
-		if l.isClosed || l.activePull != nil {
+		if l.isClosed || l.activePull != nil || p.fetcher.lacksEpochs(l) {
 			continue
 		}
-		needsQuery := p.needsEpochs(l, l.nextPull) || p.needsRecords(l.nextPull)
+		needsQuery := p.needsRecords(l.nextPull)
 		if needsQuery && l.nextPull.isLazy {
 			if delay := p.computeLazyDeadline(l) - p.environment.Now(); delay > 0 {
 				p.task.ScheduleWithin(delay)
@@ -221,18 +209,15 @@ func (p *puller) startPulls() {
 
 // advancePull sends the next query of the link's activePull, or completes it.
 func (p *puller) advancePull(l *link) error {
-	switch active := l.activePull; {
-	case p.needsEpochs(l, active):
-		p.sendQuery(l, query{NeedsEpochs: true, Epochs: p.listEpochNumbers()})
-	case p.needsRecords(active):
-		if active.session == nil {
-			p.countEvent("overlay.ring_comparisons")
-			active.session = ringdiff.NewSession(p.state.Ring())
-		}
-		p.sendQuery(l, query{Ring: active.session.BuildQuery()})
-	default:
+	active := l.activePull
+	if !p.needsRecords(active) {
 		return p.completePull(l)
 	}
+	if active.session == nil {
+		p.countEvent("overlay.ring_comparisons")
+		active.session = ringdiff.NewSession(p.state.Ring())
+	}
+	p.sendQuery(l, query{Ring: active.session.BuildQuery()})
 	return nil
 }
 
@@ -250,9 +235,7 @@ func (p *puller) completePull(l *link) error {
 		}
 	}
 	l.activePull = nil
-	if len(p.waiting) > 0 {
-		p.task.ScheduleWithin(0)
-	}
+	p.schedulePulls()
 	p.observers.reportCompletedPull(l, completed)
 	for _, held := range p.queues.takeMessages(&completed.held) {
 		if !l.isClosed {
@@ -268,7 +251,7 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 	}
 	var reply answer
 	if body.NeedsEpochs {
-		reply.Genesis, reply.Epochs = p.state.Genesis(), p.epochs.listEpochUpdates(body.Epochs)
+		reply = p.fetcher.answerQuery(body)
 	} else if reply.Ring, err = ringdiff.AnswerQuery(p.state.Ring(), body.Ring); err != nil {
 		return err
 	}
@@ -277,40 +260,20 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 }
 
 func (p *puller) handleAnswer(l *link, body *answer) error {
-	var err error
-	switch active := l.activePull; {
-	case active == nil:
-		err = errors.New("an answer arrived without a query")
-	case active.session == nil:
-		err = p.applyEpochAnswer(l, body)
-	default:
-		if err = p.state.MergeRecords(body.Ring.Records, l.id); err == nil {
-			err = active.session.AddUnresolved(body.Ring.Unresolved)
-		}
+	active := l.activePull
+	switch {
+	case l.hasEpochQuery && (body.Genesis != nil || active == nil):
+		return p.fetcher.handleAnswer(l, body)
+	case body.Genesis != nil || active == nil:
+		return errors.New("an answer arrived without a query")
+	}
+	err := p.state.MergeRecords(body.Ring.Records, l.id)
+	if err == nil {
+		err = active.session.AddUnresolved(body.Ring.Unresolved)
 	}
 	// An observer of the replica may have sent a message that evicted the link.
 	if err != nil || l.isClosed {
 		return err
 	}
 	return p.advancePull(l)
-}
-
-// applyEpochAnswer stores the genesis and the epochs in one event, so that a
-// founder does not mistake itself for a joiner in between.
-func (p *puller) applyEpochAnswer(l *link, body *answer) error {
-	if err := p.state.StoreGenesis(body.Genesis, l.id); err != nil {
-		return err
-	}
-	if err := l.storePreamble(p.state); err != nil {
-		return err
-	}
-	if len(body.Epochs) == 0 && !l.isClosed && p.needsEpochs(l, l.activePull) {
-		return errors.New("the answer lacks the epochs that the peer announced")
-	}
-	for _, update := range body.Epochs {
-		if err := p.epochs.applyEpochUpdate(l, update); err != nil {
-			return err
-		}
-	}
-	return nil
 }

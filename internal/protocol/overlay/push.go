@@ -32,6 +32,8 @@ const (
 	// one. Changes above these sizes are therefore announced by a summary.
 	maxPushRecordCount = 8192
 	maxPushDeltaBytes  = 8 << 10
+	// maxTreeDeltaBytes applies inside the tree. It covers the takeovers of a mass failure.
+	maxTreeDeltaBytes = 128 << 10
 	// maxReplayCount limits the changes that precede a causal message on a direct or
 	// standing link. More cost as much as the ring comparison after a summary.
 	maxReplayCount = 1024
@@ -103,17 +105,19 @@ func (p *pusher) queueChange(change replica.Change) {
 		delta = p.epochs.recordChange(change)
 	}
 	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil && change.Closures == nil &&
-		(change.Epoch == nil || delta != nil && len(delta.Body) <= maxPushDeltaBytes)
+		(change.Epoch == nil || (delta != nil && len(delta.Body) <= maxTreeDeltaBytes))
+	hasLargeDelta := delta != nil && len(delta.Body) > maxPushDeltaBytes
 	source := p.links.byID[change.Source]
 	isWave := source != nil && source == p.tree.parent
 	p.replayLinks = slices.DeleteFunc(p.replayLinks, func(l *link) bool {
-		l.hasSummary = isPushable && !l.isClosed && p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
+		l.hasSummary = isPushable && !hasLargeDelta && !l.isClosed && p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
 		return !l.hasSummary
 	})
 	isNeeded, isIndexed := len(p.replayLinks) > 0, false
 	for _, l := range p.links.gossip {
 		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed)
-		if l.isPushing() && (!isPushable || !isTreeLink && pendingCount > maxPushRecordCount) {
+		isTooLarge := !isTreeLink && (hasLargeDelta || pendingCount > maxPushRecordCount)
+		if l.isPushing() && (!isPushable || isTooLarge) {
 			p.countEvent("overlay.changes_summarized")
 			l.hasSummary = false
 		}
@@ -238,7 +242,8 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	for _, update := range body.Epochs {
 		if err := p.epochs.applyEpochUpdate(l, update); errors.Is(err, replica.ErrMissingBase) {
 			p.countEvent("overlay.deltas_without_base")
-			if err := p.pulls.requestPull(l).requireEpochs(epochNumbers{update.Domain: update.Number}); err != nil {
+			p.pulls.requestPull(l)
+			if err := p.pulls.fetcher.requireEpochs(l, epochNumbers{update.Domain: update.Number}, 0); err != nil {
 				return err
 			}
 		} else if err != nil {

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -33,6 +34,7 @@ type router struct {
 	links       *linkTable
 	pushes      *pusher
 	pulls       *puller
+	fetcher     *epochFetcher
 	direct      *directLinks
 	queues      *messageQueues
 	floodBudget *floodBudget
@@ -71,6 +73,9 @@ func (r *router) sendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 func (r *router) originateMessage(m *message, body any) {
 	r.sequence++
 	m.Origin, m.Sequence, m.Payload = r.self.Node, r.sequence, codec.Encode(body)
+	if m.Kind.NeedsOnlyEpochs(r.state.Version()) {
+		m.Epochs = r.listEpochNumbers()
+	}
 	if err := m.validate(); err != nil {
 		r.countEvent("overlay.messages_invalid")
 		r.environment.Logger.Error("message not sent", "kind", m.Kind, "reason", err)
@@ -88,11 +93,16 @@ func (m *message) validate() error {
 		return errors.New("the message has no origin")
 	case m.Scope > messaging.Fleet, m.Scope == 0 && len(m.Targets) != 1, len(m.Targets) > maxTargetCount:
 		return fmt.Errorf("a message of scope %d cannot have %d targets", m.Scope, len(m.Targets))
+	case len(m.Epochs) > 0 && !m.Kind.NeedsOnlyEpochs(replica.MaxVersion):
+		return fmt.Errorf("a message of kind %#x cannot name epochs", m.Kind)
 	case len(m.Payload) > messaging.MaxPayloadBytes:
 		return fmt.Errorf("a payload of %d bytes exceeds the limit of %d", len(m.Payload), messaging.MaxPayloadBytes)
 	}
 	return nil
 }
+
+// needsRing reports whether m may be handled only after its sender's whole replica.
+func (m *message) needsRing() bool { return m.Kind.IsCausal() && len(m.Epochs) == 0 }
 
 func (m *message) isAddressedTo(node hostid.Node) bool {
 	return len(m.Targets) == 0 || slices.Contains(m.Targets, node)
@@ -102,13 +112,15 @@ func (r *router) handleMessage(l *link, m *message) error {
 	if err := m.validate(); err != nil {
 		return err
 	}
-	if m.Kind.IsCausal() && !l.hasPeerSummary {
+	if m.needsRing() && !l.hasPeerSummary {
 		return fmt.Errorf("a causal message of kind %#x precedes the link's first summary", m.Kind)
 	}
 	l.usedAt = r.environment.Now()
 	switch {
 	case r.isDuplicate(m):
-	case m.Kind.IsCausal() && r.pulls.holdMessage(l, m):
+	case m.needsRing() && r.pulls.holdMessage(l, m):
+	case !r.hasEpochs(m.Epochs):
+		return r.fetcher.holdMessage(l, m)
 	case l.peerCluster != 0 && r.state.Genesis() == nil:
 		// The host may yet join another cluster than the sender's.
 		r.countEvent("overlay.messages_before_genesis")
@@ -156,27 +168,27 @@ func (r *router) forwardMessage(source *link, m *message) {
 	frame := encodeFrame(frameMessage, m)
 	for _, l := range r.links.gossip {
 		if l != source && l.peer.Node != m.Origin && (m.Scope == messaging.Fleet || l.peer.Site == r.self.Site) {
-			r.sendMessageFrame(l, m.Kind, frame)
+			r.sendMessageFrame(l, m, frame)
 		}
 	}
 }
 
 func (r *router) forwardUnicast(source *link, m *message) {
-	switch l := r.selectNextHop(source, m.Targets[0], m.Kind); {
+	switch l := r.selectNextHop(source, m.Targets[0], m.needsRing()); {
 	case l == nil:
 		r.countEvent("overlay.messages_without_route")
 	case l.isUp:
-		r.sendMessageFrame(l, m.Kind, encodeFrame(frameMessage, m))
+		r.sendMessageFrame(l, m, encodeFrame(frameMessage, m))
 	default:
 		r.queues.queueMessage(&l.unsent, m)
 	}
 }
 
 // selectNextHop returns the cheapest link toward target, which may be a new dial, or nil.
-func (r *router) selectNextHop(source *link, target hostid.Node, kind messaging.Kind) *link {
+func (r *router) selectNextHop(source *link, target hostid.Node, needsRing bool) *link {
 	adjacent := cmp.Or(r.links.findLastingLink(target), findLink(r.links.direct, target))
-	// A causal message costs a ring comparison on a link that carries no pushes.
-	if adjacent != nil && adjacent.isUp && (!kind.IsCausal() || adjacent.purpose != purposeStanding && !adjacent.isLazy) {
+	// A message that needs the ring costs a pull on a link that carries no pushes.
+	if adjacent != nil && adjacent.isUp && (!needsRing || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
 		return adjacent
 	}
 	if known, found := r.routes.get(target); found && (source != nil || r.environment.Now()-known.learnedAt < routeLifetime) {
@@ -192,8 +204,8 @@ func (r *router) selectNextHop(source *link, target hostid.Node, kind messaging.
 }
 
 // sendMessageFrame is the only place where a message enters a link.
-func (r *router) sendMessageFrame(l *link, kind messaging.Kind, frame []byte) {
-	if kind.IsCausal() || l.announcedCluster != r.getCluster() {
+func (r *router) sendMessageFrame(l *link, m *message, frame []byte) {
+	if m.needsRing() || l.announcedCluster != r.getCluster() {
 		r.pushes.flushLink(l)
 	}
 	l.usedAt = r.environment.Now()
@@ -219,7 +231,7 @@ func (r *router) deliverMessage(m *message) {
 // the acceptor reads nothing more if it is another host or of another cluster.
 func (r *router) sendUnsent(l *link) {
 	for _, m := range r.queues.takeMessages(&l.unsent) {
-		r.sendMessageFrame(l, m.Kind, encodeFrame(frameMessage, m))
+		r.sendMessageFrame(l, m, encodeFrame(frameMessage, m))
 	}
 	if l.isUnsynced {
 		r.links.releaseLink(l)

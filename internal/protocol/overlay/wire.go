@@ -111,7 +111,7 @@ type push struct {
 	Records *compact.Batch `cbor:"3,keyasint,omitempty"`
 }
 
-// query is one step of a pull. A link has at most one unanswered query per direction.
+// query asks for epochs, or is one step of a pull. A link has at most one unanswered query of each sort per direction.
 type query struct {
 	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs.
 	NeedsEpochs bool                   `cbor:"1,keyasint,omitempty"`
@@ -119,7 +119,7 @@ type query struct {
 	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
 }
 
-// answer is the reply to a query.
+// answer is the reply to a query. It has a Genesis exactly if the query had NeedsEpochs.
 type answer struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
 	Epochs  []epochUpdate    `cbor:"2,keyasint,omitempty"`
@@ -138,4 +138,6 @@ type message struct {
 	Targets  []hostid.Node `cbor:"5,keyasint,omitempty"`
 	HopCount uint8         `cbor:"6,keyasint,omitempty"`
 	Payload  []byte        `cbor:"7,keyasint"`
+	// Epochs holds the origin's epochs if the message needs only those, and is otherwise empty.
+	Epochs epochNumbers `cbor:"8,keyasint,omitempty"`
 }

@@ -1,0 +1,66 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+)
+
+func (h *mockHost) writeGrant(t *testing.T, span block.Span) {
+	register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: localID, Owner: peerID, AuthorEpoch: 1}
+	require.NoError(t, h.replica.WriteRecords(ring.Records{{Span: span, Register: register}}))
+}
+
+func (h *mockHost) decideWithOwnAnswer(t *testing.T) {
+	poll := &epoch.PollResult{Checkpoint: h.replica.Ring(), Responders: map[hostid.ID]epoch.Responder{localID: {}, peerID: {}}}
+	require.NoError(t, h.replica.StoreEpoch(h.replica.Epoch(1).ComputeNext(poll), 1))
+}
+
+func TestOnlyTheFirstAnswerUnderAnEpochCountsAsDecided(t *testing.T) {
+	h := newMockHost(t)
+	early, late := block.NewSpan(10, 12), block.NewSpan(20, 22)
+	h.writeGrant(t, early)
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.writeGrant(t, late)
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.decideWithOwnAnswer(t)
+	remaining := block.NewSet(h.unreported.listSpans()...)
+	require.Zero(t, remaining.CountInSpan(early))
+	require.Equal(t, late.Count(), remaining.CountInSpan(late))
+}
+
+func TestUpgradedHostAnswersWithItsRingUntilARoundHasDecidedThat(t *testing.T) {
+	h := newMockHost(t)
+	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	_, isSufficient := h.unreported.listRecords()
+	require.False(t, isSufficient)
+	h.decideWithOwnAnswer(t)
+	_, isSufficient = h.unreported.listRecords()
+	require.True(t, isSufficient)
+
+	// The restarted host's ring lacks this grant, so only the logged set can supply its span.
+	granted := block.NewSpan(100, 102)
+	h.writeGrant(t, granted)
+	h.environment.Log.RaiseBarrier()
+	for _, restarted := range restartBothWays(t, h) {
+		require.True(t, restarted.unreported.isComplete)
+		require.Contains(t, restarted.unreported.listSpans(), granted)
+	}
+}
+
+func TestUnreportedAddressesAreNotLoggedBelowVersion3(t *testing.T) {
+	h := newMockHost(t)
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.decideWithOwnAnswer(t)
+	h.writeGrant(t, block.NewSpan(10, 12))
+	for _, entry := range h.entries {
+		require.NotEqual(t, entryUnreported, entry.kind)
+	}
+}
