@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func (i *instance) setImportState(state api.ImportState) (api.Empty, error) {
 	if !state.IsComplete {
 		return api.Empty{}, convertStorageError(os.RemoveAll(i.getImportMarkerPath()))
 	}
-	if err := i.claimConfigured(state.IsForced); err != nil {
+	if err := errors.Join(i.claimConfigured(state.IsForced), i.publishClaims()); err != nil {
 		return api.Empty{}, fmt.Errorf("this host's import is incomplete: %w", err)
 	}
 	err := os.WriteFile(i.getImportMarkerPath(), nil, 0o600)

@@ -62,7 +62,7 @@ func (i *instance) watchRoutes() {
 		for _, closedID := range i.node.Membership.ListClosedIdentities() {
 			ownedCount += i.node.Replica.Ring().CountOwned(closedID)
 		}
-		isAffected := ownedCount != previousCount || change.Plan != nil
+		isAffected := ownedCount != previousCount || change.Plan != nil || change.Flags != 0
 		for _, record := range change.Changed {
 			isAffected = isAffected || record.Owner == self
 		}

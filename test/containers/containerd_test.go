@@ -15,7 +15,7 @@ import (
 
 var containerdPrograms = []string{"containerd", "ctr", "runc"}
 
-func startContainerd(t *testing.T) process {
+func startContainerd(t testing.TB) process {
 	createImage(t)
 	writeFile(t, "/etc/containerd/config.toml", `version = 2
 		[plugins."io.containerd.grpc.v1.cri"]
@@ -29,7 +29,7 @@ func startContainerd(t *testing.T) process {
 	return restartContainerd(t)
 }
 
-func restartContainerd(t *testing.T) process {
+func restartContainerd(t testing.TB) process {
 	containerd := startProcess(t, "containerd")
 	waitForSuccess(t, "ctr", "version")
 	return containerd
@@ -99,14 +99,14 @@ func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
 }
 
 // startCRI starts containerd with the sandbox image.
-func startCRI(t *testing.T) process {
+func startCRI(t testing.TB) process {
 	containerd := startContainerd(t)
 	importSandboxImage(t)
 	return containerd
 }
 
 // wipeContainerd restarts containerd without its store. Its sandboxes keep running.
-func wipeContainerd(t *testing.T, containerd process) process {
+func wipeContainerd(t testing.TB, containerd process) process {
 	containerd.stop(os.Kill)
 	runCommand(t, "mv", "/var/lib/containerd", "/var/lib/containerd-"+rand.Text())
 	containerd = restartContainerd(t)
@@ -114,7 +114,7 @@ func wipeContainerd(t *testing.T, containerd process) process {
 	return containerd
 }
 
-func importSandboxImage(t *testing.T) {
+func importSandboxImage(t testing.TB) {
 	runCommand(t, "ctr", "--namespace", "k8s.io", "images", "import", "--snapshotter", "native", imageArchive)
 	waitUntil(t, "CRI lists the image", func() bool {
 		images, _ := callCRI(t, "ImageService/ListImages", "")
@@ -122,7 +122,7 @@ func importSandboxImage(t *testing.T) {
 	})
 }
 
-func removeSandbox(t *testing.T, id string) {
+func removeSandbox(t testing.TB, id string) {
 	for _, method := range []string{"StopPodSandbox", "RemovePodSandbox"} {
 		_, errorMessage := callCRI(t, "RuntimeService/"+method, encodeField(1, id))
 		require.Empty(t, errorMessage)
@@ -130,13 +130,13 @@ func removeSandbox(t *testing.T, id string) {
 }
 
 // runSandbox starts a pod sandbox and returns its ID.
-func runSandbox(t *testing.T, name string) string {
+func runSandbox(t testing.TB, name string) string {
 	id, errorMessage := tryRunSandbox(t, name)
 	require.Empty(t, errorMessage)
 	return id
 }
 
-func tryRunSandbox(t *testing.T, name string) (id, errorMessage string) {
+func tryRunSandbox(t testing.TB, name string) (id, errorMessage string) {
 	metadata := encodeField(1, name) + encodeField(2, "uid") + encodeField(3, "default")
 	linuxConfig := encodeField(1, "/")
 	response, errorMessage := callCRI(t, "RuntimeService/RunPodSandbox", encodeField(1, encodeField(1, metadata)+encodeField(8, linuxConfig)))
@@ -151,7 +151,7 @@ func encodeField(number protowire.Number, value string) string {
 }
 
 // callCRI makes one unary gRPC call, as the kubelet would.
-func callCRI(t *testing.T, method, request string) (message []byte, errorMessage string) {
+func callCRI(t testing.TB, method, request string) (message []byte, errorMessage string) {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
 	header := string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))))

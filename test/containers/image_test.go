@@ -21,7 +21,7 @@ const (
 )
 
 // createImage creates rootFilesystem and imageArchive from a static busybox.
-func createImage(t *testing.T) {
+func createImage(t testing.TB) {
 	busybox, err := exec.LookPath("busybox")
 	require.NoError(t, err)
 	runCommand(t, "install", "-D", busybox, rootFilesystem+"/bin/busybox")

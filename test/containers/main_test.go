@@ -58,19 +58,25 @@ func createBinaryDirectory() (err error) {
 // runIsolated runs body in a copy of the test process that has its own
 // namespaces, a copy-on-write /etc, empty state directories, and the CNI plugins
 // in /opt/cni/bin. All its processes end with it.
-func runIsolated(t *testing.T, programs []string, body func()) {
+func runIsolated(t testing.TB, programs []string, body func()) {
 	if os.Getenv(binaryDirectoryVariable) != "" {
 		require.Equal(t, 1, os.Getppid(), "%s is set outside a private PID namespace", binaryDirectoryVariable)
 		prepareNamespaces(t)
 		body()
 		return
 	}
-	t.Parallel()
+	selection := []string{"-test.run=^$", "-test.bench=^" + t.Name() + "$", "-test.benchtime=1x"}
+	test, isTest := t.(*testing.T)
+	if isTest {
+		test.Parallel()
+		selection = []string{"-test.run=^" + t.Name() + "$"}
+	}
 	prerequisite.RequireRoot(t)
 	prerequisite.RequirePrograms(t, append(programs, "busybox", "iptables")...)
 	// The shell is PID 1 and reaps orphaned processes.
 	command := exec.Command("unshare", "--mount", "--net", "--ipc", "--uts", "--pid", "--mount-proc", "--kill-child",
-		"sh", "-c", `"$@"; exit $?`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+		"sh", "-c", `"$@"; exit $?`, "sh", os.Args[0], "-test.timeout=5m")
+	command.Args = append(command.Args, selection...)
 	command.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	command.Env = []string{
 		"PATH=" + systemPath, "HOME=/run/home",
@@ -78,9 +84,12 @@ func runIsolated(t *testing.T, programs []string, body func()) {
 	}
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	if !isTest {
+		fmt.Printf("%s", output)
+	}
 }
 
-func findPluginDirectory(t *testing.T) string {
+func findPluginDirectory(t testing.TB) string {
 	for _, directory := range []string{os.Getenv(pluginDirectoryVariable), "/opt/cni/bin", "/usr/lib/cni"} {
 		if _, err := os.Stat(filepath.Join(directory, "bridge")); err == nil {
 			return directory
@@ -90,7 +99,7 @@ func findPluginDirectory(t *testing.T) string {
 	return ""
 }
 
-func prepareNamespaces(t *testing.T) {
+func prepareNamespaces(t testing.TB) {
 	mountEmpty := func(directory string) { require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755")) }
 	mountEmpty("/run")
 	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/etc-upper", "/run/etc-work")

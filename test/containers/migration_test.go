@@ -12,7 +12,7 @@ import (
 
 func TestMigrationFromHostLocalWithBridge(t *testing.T) {
 	runIsolated(t, nil, func() {
-		commands := slices.Concat(readManualCommands(t, "In step 3"), readManualCommands(t, "In step 5"))
+		commands := slices.Concat(readManualCommands(t, "migration.md", "In step 3"), readManualCommands(t, "migration.md", "In step 5"))
 		checkMigration(t, "bridge", strings.ReplaceAll(strings.Join(commands, "\n"), "sysctl", "busybox sysctl"))
 	})
 }

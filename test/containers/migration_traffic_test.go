@@ -13,9 +13,9 @@ import (
 	"ringlet/internal/platform/netns/netnstest"
 )
 
-// readManualCommands returns the lines of the code block that follows marker in docs/migration.md.
-func readManualCommands(t *testing.T, marker string) []string {
-	manual, err := os.ReadFile("../../docs/migration.md")
+// readManualCommands returns the lines of the code block that follows marker in a page of docs/.
+func readManualCommands(t *testing.T, page, marker string) []string {
+	manual, err := os.ReadFile("../../docs/" + page)
 	require.NoError(t, err)
 	_, rest, hasMarker := strings.Cut(string(manual), marker)
 	require.True(t, hasMarker, marker)
@@ -71,7 +71,7 @@ func TestMigrationOfBridgesKeepsTraffic(t *testing.T) {
 		}
 		runManualCommands := func(marker string) {
 			for _, local := range hosts {
-				for _, command := range readManualCommands(t, marker) {
+				for _, command := range readManualCommands(t, "migration.md", marker) {
 					t.Log(local.address, command)
 					local.namespace.Run("sh", "-c", strings.NewReplacer("10.32.7.", fmt.Sprintf("10.32.%d.", local.number), "sysctl", "busybox sysctl").Replace(command))
 					requireTraffic()
@@ -115,7 +115,7 @@ func TestMigrationOfADockerHostKeepsItsContainers(t *testing.T) {
 		host.runRinglet("init", "--import")
 		require.Error(t, newCommand("docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "second").Run(), "the subnets overlap")
 
-		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "## A Docker host"), "\n"))
+		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "migration.md", "## A Docker host"), "\n"))
 		host.runRinglet("import", "--empty")
 		host.runRinglet("import", "--finish")
 		require.Equal(t, []string{"10.32.7.5"}, slices.Collect(maps.Values(host.listAllocations())))

@@ -234,3 +234,54 @@ func TestBridgeLearnsThatAStaticAddressHasMoved(t *testing.T) {
 		waitForSuccess(t, client.Command("busybox", "ping", "-c", "1", "-W", "1", address).Args...)
 	})
 }
+
+func TestImportRoutesOnlyClaimedAddresses(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createSwitch(t)
+		var hosts []*routedHost
+		for _, number := range []int{1, 2} {
+			added := startRoutedHost(t, number, "--cidr", fleetBlock, "--join", routedSeeds, "--install-routes", "all")
+			added.namespace.Run("ip", "route", "add", fmt.Sprintf("10.32.%d.0/24", 3-number), "via", fmt.Sprint("192.0.2.1", 3-number), "proto", "static")
+			hosts = append(hosts, added)
+		}
+		var containers []netnstest.Namespace
+		addOldContainers := func() {
+			for index, local := range hosts {
+				containers = append(containers, local.addNamespace(fmt.Sprint("old", len(containers)), pluginCall{mainPlugin: "ptp", ipamField: fmt.Sprintf(
+					`"ipam": {"type": "host-local", "dataDir": "/run/host-local%d", "subnet": "10.32.%[1]d.0/24", "routes": [{"dst": "0.0.0.0/0"}]}`, index+1)}))
+			}
+		}
+		requireTraffic := func(count int) {
+			for index, container := range containers[:count] {
+				container.Run(formatPing(fmt.Sprintf("10.32.%d.%d", 2-index%2, 2+index/2))...)
+			}
+		}
+		addOldContainers()
+		hosts[0].runRinglet("init", "--import")
+		// One founder's share holds both subnets, so one host claims from itself and the other from its peer.
+		for index, local := range hosts {
+			waitUntil(t, "the host has joined", func() bool { return local.getState() == "importing" })
+			local.namespace.Run(local.formatCommand("import", fmt.Sprintf("/run/host-local%d/pods", index+1))...)
+			require.Equal(t, fmt.Sprintf("10.32.%d.1/32\n10.32.%[1]d.2/32", index+1), local.runRinglet("routes"))
+		}
+		waitForRoutes := func() {
+			waitUntil(t, "the routes match the ring", func() bool { return hosts[0].hasExpectedRoutes(hosts[1]) && hosts[1].hasExpectedRoutes(hosts[0]) })
+		}
+		waitForRoutes()
+		addOldContainers()
+		requireTraffic(len(containers))
+
+		t.Log("the imported containers need no old route")
+		for _, local := range hosts {
+			local.namespace.Run("ip", "route", "flush", "proto", "static")
+		}
+		requireTraffic(len(hosts))
+
+		hosts[0].runRinglet("import", "--finish")
+		for index, local := range hosts {
+			local.waitUntilServing()
+			hosts[1-index].waitForRoute(local.findOwnedAddress(), local.address)
+		}
+		waitForRoutes()
+	})
+}

@@ -172,9 +172,7 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 
 		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
 		waitForSuccess(t, "docker", "load", "--input", imageArchive)
-		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock,
-			"--opt", "com.docker.network.bridge.enable_ip_masquerade=false", "pods")
-		runCommand(t, "iptables", "--insert", "DOCKER-USER", "--source", fleetBlock, "--destination", fleetBlock, "--jump", "ACCEPT")
+		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "routing.md", "## Docker"), "\n"))
 		id := runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", imageName)
 		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
 

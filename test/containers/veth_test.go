@@ -27,7 +27,7 @@ const (
 )
 
 // createUplink gives the test's namespace a default route to a router, which it returns.
-func createUplink(t *testing.T) netnstest.Namespace {
+func createUplink(t testing.TB) netnstest.Namespace {
 	router := netnstest.Create(t, "/run", "router")
 	router.Run("sh", "-ec", "ip link add lan up type veth peer name uplink netns 1; ip address add "+routerAddress+"/24 dev lan")
 	runCommand(t, "sh", "-ec", "ip link set uplink up mtu 1400; ip address add "+uplinkAddress+"/24 dev uplink; ip route add default via "+routerAddress)
@@ -84,7 +84,7 @@ func getSourceAddress(client netnstest.Namespace, endpoint string) string {
 	return strings.TrimPrefix(strings.Trim(client.Run(formatSourceRequest(endpoint)...), "[]\n"), "::ffff:")
 }
 
-func requireNoAttachment(t *testing.T, local *host) {
+func requireNoAttachment(t testing.TB, local *host) {
 	t.Helper()
 	require.NotRegexp(t, `(?m)^veth`, runCommand(t, "ip", "-brief", "link"))
 	require.Empty(t, local.listAllocations())

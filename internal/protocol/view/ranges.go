@@ -42,7 +42,9 @@ func ListLocalRoutes(host *node.Node) []api.HostRoutes {
 	var spans []block.Span
 	for _, owner := range append(host.Membership.ListClosedIdentities(), self) {
 		for _, record := range host.Replica.Ring().ListOwnedRanges(owner) {
-			spans = append(spans, record.Span)
+			if isRouted(host.Replica, record) {
+				spans = append(spans, record.Span)
+			}
 		}
 	}
 	routes := describeRoutes(host.Replica, self, spans, collectUnrouted(host.Replica.Plan()))
@@ -59,7 +61,9 @@ func listRoutesIn(host *node.Node, offsets *block.Set) []api.HostRoutes {
 	spansByOwner := map[hostid.ID][]block.Span{}
 	for span := range offsets.Spans() {
 		for record := range host.Replica.Ring().Ranges(span) {
-			spansByOwner[record.Owner] = appendJoined(spansByOwner[record.Owner], record.Span)
+			if isRouted(host.Replica, record) {
+				spansByOwner[record.Owner] = appendJoined(spansByOwner[record.Owner], record.Span)
+			}
 		}
 	}
 	routes, unrouted := make([]api.HostRoutes, 0, len(spansByOwner)), collectUnrouted(host.Replica.Plan())
@@ -82,6 +86,12 @@ func resolveSurvivor(host *node.Node, owner hostid.ID) hostid.ID {
 		return survivor.ID
 	}
 	return owner
+}
+
+// isRouted is false during an import for the addresses that no host has claimed,
+// because the old allocator may still assign them on any host.
+func isRouted(state *replica.Replica, record ring.Record) bool {
+	return record.Kind() != ring.Takeover || !state.IsImporting()
 }
 
 func appendJoined(spans []block.Span, next block.Span) []block.Span {
