@@ -3,7 +3,6 @@ package routetable
 import (
 	"net/netip"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,16 +24,6 @@ func (t *Table) FindConnectedDevice(prefix netip.Prefix) (deviceIndex int) {
 		}
 	}
 	return found.deviceIndex
-}
-
-// isDeviceRoute selects the routes to a network without a gateway. It excludes
-// this package's routes, and the routes that each container's veth brings.
-func isDeviceRoute(route *netlink.Route) bool {
-	if route.Protocol == Protocol || route.Table != unix.RT_TABLE_MAIN || route.Type != unix.RTN_UNICAST || route.Dst == nil {
-		return false
-	}
-	prefixLength, addressLength := route.Dst.Mask.Size()
-	return route.Gw == nil && route.Via == nil && route.LinkIndex != 0 && prefixLength > 0 && prefixLength < addressLength && !route.Dst.IP.IsLinkLocalUnicast()
 }
 
 // Path says how the kernel reaches an address. It is zero for one that is behind a router, or unreachable.

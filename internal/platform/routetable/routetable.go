@@ -4,15 +4,15 @@ package routetable
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"sort"
 
 	"github.com/vishvananda/netlink"
-	"go4.org/netipx"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
 )
 
 // Routing daemons select the routes by these values. See docs/routing.md.
@@ -65,40 +65,16 @@ func compareKeys(left, right Route) int {
 	return cmp.Or(cmp.Compare(left.getMetric(), right.getMetric()), cmp.Compare(left.getTable(), right.getTable()))
 }
 
-func (r Route) convertToNetlink() *netlink.Route {
-	route := &netlink.Route{Dst: netipx.PrefixIPNet(r.Prefix), Table: r.getTable(), Protocol: Protocol, Priority: r.getMetric(), LinkIndex: r.DeviceIndex}
-	switch {
-	case r.Gateway.IsValid() && r.Gateway.Is4() == r.Prefix.Addr().Is4():
-		route.Gw = r.Gateway.AsSlice()
-	case r.Gateway.IsValid():
-		route.Via = &netlink.Via{AddrFamily: netlink.FAMILY_V6, Addr: r.Gateway.AsSlice()}
-	case r.DeviceIndex != 0:
-		route.Scope = netlink.SCOPE_LINK
-	default:
-		route.Type = unix.RTN_BLACKHOLE
-	}
-	return route
-}
-
-func convertFromNetlink(route *netlink.Route) Route {
-	result := Route{DeviceIndex: route.LinkIndex, IsExported: route.Table == ExportTable}
-	if route.Dst != nil {
-		result.Prefix, _ = netipx.FromStdIPNet(route.Dst)
-	}
-	result.Gateway, _ = netipx.FromStdIP(route.Gw)
-	if via, hasVia := route.Via.(*netlink.Via); hasVia {
-		result.Gateway, _ = netipx.FromStdIP(via.Addr)
-	}
-	// The kernel attaches an IPv6 blackhole to the loopback interface.
-	if route.Type == unix.RTN_BLACKHOLE {
-		result.DeviceIndex = 0
-	}
-	return result
+func containsKey(sorted []Route, route Route) bool {
+	_, isFound := slices.BinarySearchFunc(sorted, route, compareKeys)
+	return isFound
 }
 
 // Table is the routing state of the caller's network namespace. It is not safe for concurrent use.
 type Table struct {
 	handle *netlink.Handle
+	// socket carries the routes, in batches, which handle lacks. See journal/route-reconciler.md.
+	socket rtnetlink.Socket
 	// installed is sorted by compareKeys.
 	installed []Route
 	networks  []network
@@ -107,11 +83,22 @@ type Table struct {
 // Open returns a table that knows no route until Reload.
 func Open() (*Table, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	return &Table{handle: handle}, err
+	if err != nil {
+		return nil, err
+	}
+	socket, err := rtnetlink.Open(make([]byte, rtnetlink.DatagramBytes))
+	if err != nil {
+		handle.Close()
+		return nil, err
+	}
+	return &Table{handle: handle, socket: socket}, nil
 }
 
 // Close leaves the routes in the kernel.
-func (t *Table) Close() { t.handle.Close() }
+func (t *Table) Close() {
+	t.handle.Close()
+	t.socket.Close()
+}
 
 // CountRoutes returns the number of routes that are installed in the main table.
 func (t *Table) CountRoutes() (count int) {
@@ -129,31 +116,30 @@ func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
 	return slices.DeleteFunc(slices.Clone(t.installed[first:end]), func(route Route) bool { return !route.Gateway.IsValid() })
 }
 
-// RestoreRoutes adds the installed routes to each of prefixes again, and stops at the first failure.
+// RestoreRoutes adds the installed routes to each of prefixes again, and returns the first failure.
 func (t *Table) RestoreRoutes(prefixes []netip.Prefix) error {
+	var routes []Route
 	for _, prefix := range prefixes {
 		for index, end := findInside(t.installed, prefix); index < end && t.installed[index].Prefix == prefix; index++ {
-			if err := t.handle.RouteReplace(t.installed[index].convertToNetlink()); err != nil {
-				return err
-			}
+			routes = append(routes, t.installed[index])
 		}
 	}
-	return nil
+	_, err := t.sendRoutes(unix.RTM_NEWROUTE, routes, nil)
+	return err
 }
 
 // Reload reads the installed routes and the connected networks from the kernel.
 func (t *Table) Reload() error {
 	installed := t.installed[:0]
 	var networks []network
-	err := t.handle.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
-		switch converted := convertFromNetlink(&route); {
-		case route.Protocol == Protocol && route.Priority == converted.getMetric() && route.Table == converted.getTable():
-			installed = append(installed, converted)
-		case isDeviceRoute(&route):
-			networks = append(networks, network{converted.Prefix, route.LinkIndex, route.Protocol != unix.RTPROT_KERNEL})
+	err := t.socket.Send(rtnetlink.Request{Kind: unix.RTM_GETROUTE, Flags: unix.NLM_F_DUMP, Payload: make([]byte, unix.SizeofRtMsg), Visit: func(payload []byte) {
+		switch route := parseRoute(payload); {
+		case route.protocol == Protocol && route.Prefix.IsValid() && route.metric == route.getMetric() && route.table == route.getTable():
+			installed = append(installed, route.Route)
+		case route.isDeviceRoute():
+			networks = append(networks, network{route.Prefix, route.DeviceIndex, route.protocol != unix.RTPROT_KERNEL})
 		}
-		return true
-	})
+	}})
 	if err != nil {
 		t.installed = nil
 		return fmt.Errorf("list the kernel's routes: %w", err)
@@ -193,26 +179,13 @@ func (t *Table) replaceRoutes(previous, desired []Route) (installed []Route, fir
 	if slices.Equal(previous, desired) {
 		return previous, nil
 	}
-	hasFailed := func(action string, route Route, err error) bool {
-		if err != nil && firstErr == nil {
-			firstErr = fmt.Errorf("%s the route to %s: %w", action, route.Prefix, err)
-		}
-		return err != nil
-	}
-	for _, route := range desired {
+	notAdded, addErr := t.sendRoutes(unix.RTM_NEWROUTE, desired, func(route Route) bool {
 		index, isFound := slices.BinarySearchFunc(previous, route, compareKeys)
-		if isFound && previous[index] == route || !hasFailed("add", route, t.handle.RouteReplace(route.convertToNetlink())) {
-			installed = append(installed, route)
-		}
-	}
-	addedCount := len(installed)
-	for _, route := range previous {
-		if _, isReplaced := slices.BinarySearchFunc(installed[:addedCount], route, compareKeys); !isReplaced {
-			if err := t.handle.RouteDel(route.convertToNetlink()); !errors.Is(err, unix.ESRCH) && hasFailed("delete", route, err) {
-				installed = append(installed, route)
-			}
-		}
-	}
+		return isFound && previous[index] == route
+	})
+	installed = slices.DeleteFunc(slices.Clone(desired), func(route Route) bool { return containsKey(notAdded, route) })
+	notDeleted, deleteErr := t.sendRoutes(unix.RTM_DELROUTE, previous, func(route Route) bool { return containsKey(installed, route) })
+	installed, firstErr = append(installed, notDeleted...), cmp.Or(addErr, deleteErr)
 	slices.SortFunc(installed, compareKeys)
 	t.announceMovedAddresses(previous, installed)
 	return installed, firstErr

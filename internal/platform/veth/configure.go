@@ -79,10 +79,6 @@ func (p *Pair) Configure(addresses []netip.Addr, routes []Route) error {
 func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) error {
 	index := p.hostEnd.peerIndex
 	requests := make([]rtnetlink.Request, 0, 10)
-	if p.hostEnd.supportsIPv6 {
-		requests = append(requests, newNoLinkLocalRequest(index))
-	}
-	requests = append(requests, newLinkUpRequest(index))
 	for _, address := range addresses {
 		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
 	}
@@ -136,10 +132,6 @@ func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 		return err
 	}
 	requests := make([]rtnetlink.Request, 0, 10)
-	if hasIPv6 {
-		requests = append(requests, newNoLinkLocalRequest(index))
-	}
-	requests = append(requests, newLinkUpRequest(index))
 	for _, address := range addresses {
 		// The kernel destroys a namespace asynchronously, so the address's previous route may remain.
 		route := newRouteHeader(ToHostPrefix(address), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index)

@@ -77,7 +77,7 @@ func (p *Pair) IsHostNamespace() bool {
 // IsCreated reports whether this Pair has created the interfaces, and not deleted them since.
 func (p *Pair) IsCreated() bool { return p.hostEnd.index != 0 }
 
-// Create adds both interfaces, which stay down until Configure. An mtu of 0 selects
+// Create adds both interfaces, up and without an address. An mtu of 0 selects
 // that of the host's default route. The error is EEXIST if either name is taken.
 func (p *Pair) Create(mtu uint32) (err error) {
 	if mtu == 0 {
@@ -92,12 +92,27 @@ func (p *Pair) Create(mtu uint32) (err error) {
 	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
 	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC).Add(unix.IFLA_LINKINFO, information)})
 	if err == nil {
-		p.hostEnd, err = getLink(p.host, 0, p.HostName)
+		if err = p.activateEnds(); err != nil {
+			_, _ = p.Delete() // The first error is the cause.
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("create the interface %s in %q and its peer %s: %w", p.ContainerName, p.Namespace.Path, p.HostName, err)
 	}
 	return nil
+}
+
+func (p *Pair) activateEnds() (err error) {
+	if p.hostEnd, err = getLink(p.host, 0, p.HostName); err != nil {
+		return err
+	}
+	activateEnd := func(socket rtnetlink.Socket, index uint32) error {
+		if p.hostEnd.supportsIPv6 {
+			return socket.Send(newNoLinkLocalRequest(index), newLinkUpRequest(index))
+		}
+		return socket.Send(newLinkUpRequest(index))
+	}
+	return cmp.Or(activateEnd(p.Namespace.Socket, p.hostEnd.peerIndex), activateEnd(p.host, p.hostEnd.index))
 }
 
 func (p *Pair) findUplinkMTU() uint32 {

@@ -34,10 +34,14 @@ func (c *invocation) deleteAttachment() error {
 	if err := c.checkSpoolCapacity(id); err != nil {
 		return err
 	}
-	if err := c.driver.detachContainer(id); err != nil {
+	isDeleted, err := c.driver.detachContainer(id)
+	if err != nil {
 		return err
 	}
-	daemonErr := c.removeUnobservableAddress(&entry)
+	var daemonErr error
+	if !isDeleted {
+		daemonErr = c.removeUnobservableAddress(&entry)
+	}
 	if err := c.spoolRelease(entry); err != nil {
 		return c.releaseWithoutSpool(id, err)
 	}

@@ -38,7 +38,7 @@ func (d ipamDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	})
 }
 
-func (ipamDriver) detachContainer(string) error { return nil }
+func (ipamDriver) detachContainer(string) (bool, error) { return false, nil }
 
 func (ipamDriver) deleteStaleInterface(string) error { return nil }
 

@@ -25,8 +25,9 @@ var supportedVersions = []string{"0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "1
 type interfaceDriver interface {
 	// attachContainer completes an ADD through runAllocation, and describes it in result.
 	attachContainer(request *addRequest, result *fastjson.Value) error
-	// detachContainer precedes the release of id by DEL, and deleteStaleInterface that by GC.
-	detachContainer(id string) error
+	// detachContainer precedes the release of id by DEL, and reports whether it has deleted the interface that it made.
+	detachContainer(id string) (isDeleted bool, err error)
+	// deleteStaleInterface precedes the release of id by GC.
 	deleteStaleInterface(id string) error
 	// checkInterface compares the kernel's state with previousResult, which may be nil.
 	checkInterface(id string, previousResult *fastjson.Value) error

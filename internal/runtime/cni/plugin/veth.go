@@ -32,28 +32,28 @@ func (d vethDriver) openContainerPair(id string) (*veth.Pair, error) {
 	return pair, err
 }
 
-func (d vethDriver) detachContainer(id string) error {
+func (d vethDriver) detachContainer(id string) (bool, error) {
 	// A failed ADD has removed its mappings, and the same failure must not block its DEL.
 	if err := d.delegatePortMappings("DEL", nil); err != nil && !d.isReleased(id) {
-		return err
+		return false, err
 	}
 	pair, err := d.openPair(id)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer pair.Close()
 	if pair.Namespace != nil && pair.IsHostNamespace() {
-		return nil
+		return false, nil
 	}
 	if hasExisted, err := pair.Detach(); hasExisted || err != nil || d.isReleased(id) {
-		return err
+		return hasExisted, err
 	}
 	// A runtime deletes with the current configuration, so another plugin may have attached the container.
 	attachment, _ := cni.ParseAllocationID(id)
 	if err := ipmasq.RemoveRules(attachment, d.deadline); err != nil {
-		return newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", id, err)
+		return false, newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", id, err)
 	}
-	return pair.DeleteForeignInterface()
+	return false, pair.DeleteForeignInterface()
 }
 
 // isReleased reports whether id is known to hold no address.
