@@ -28,10 +28,7 @@ var errInventoryTooLarge = fmt.Errorf("the output exceeds %d bytes", maxInventor
 func readInventory(ctx context.Context, program string, diagnostics io.Writer) ([]string, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, inventoryTimeout, fmt.Errorf("timeout after %s", inventoryTimeout))
 	defer cancel()
-	command := exec.CommandContext(ctx, program)
-	if _, err := exec.LookPath(program); err != nil {
-		command = exec.CommandContext(ctx, "/bin/sh", "-ec", program)
-	}
+	command := buildInventoryCommand(ctx, program)
 	var output inventoryBuffer
 	command.Stdout, command.Stderr = &output, diagnostics
 	// A timeout kills the whole process group, so that a pipeline leaves no children.
@@ -47,6 +44,17 @@ func readInventory(ctx context.Context, program string, diagnostics io.Writer) (
 		return nil, err
 	}
 	return parseInventory(output.data)
+}
+
+// buildInventoryCommand prefers bash for a shell command, because sh ignores a failure inside a pipeline.
+func buildInventoryCommand(ctx context.Context, program string) *exec.Cmd {
+	if _, err := exec.LookPath(program); err == nil {
+		return exec.CommandContext(ctx, program)
+	}
+	if _, err := exec.LookPath("bash"); err == nil {
+		return exec.CommandContext(ctx, "bash", "-o", "pipefail", "-ec", program)
+	}
+	return exec.CommandContext(ctx, "/bin/sh", "-ec", program)
 }
 
 // parseInventory omits blank lines, and lines that start with "#".

@@ -16,8 +16,8 @@ func TestRecoverChangesNothingWithoutACompleteInventory(t *testing.T) {
 	for program, expected := range map[string]string{
 		"echo a-1; exit 3":       "exit status 3",
 		"false; echo a-1":        "exit status 1",
-		"false | cat":            "lists no machine",
-		"/nonexistent/inventory": "not found",
+		"echo":                   "lists no machine",
+		"/nonexistent/inventory": "exit status 127",
 		`printf 'a\0-\0001\0'`:   "not UTF-8",
 		"yes a-1":                "exceeds",
 	} {

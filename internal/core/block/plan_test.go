@@ -72,18 +72,18 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 	require.NoError(t, err)
 	encoded := codec.Encode(plan)
 	for expected, change := range map[string]Change{
-		"overlaps the cluster's block 10.9.0.0/24":  {AddedBlock: buildBlock(t, "10.8.0.0/15")},
-		"cannot change; use a reservation": {AddedBlock: buildBlock(t, "10.2.0.0/23", netip.MustParsePrefix("10.2.0.8/29"))},
-		"the limit is 33554432":                     {AddedBlock: buildBlock(t, "12.0.0.0/8")},
-		"incomplete or not sorted":                  {AddedBlock: &Block{Prefix: netip.MustParsePrefix("10.7.0.0/24"), Gateway: netip.MustParseAddr("10.7.0.1")}},
-		"already has the IPv6 prefix":               {IPv6Prefix: netip.MustParsePrefix("fd00:2::/64")},
-		"the length must be from 32 to 96":          {IPv6Prefix: netip.MustParsePrefix("fd00:2::/112")},
-		"not a global or unique local":              {IPv6Prefix: netip.MustParsePrefix("fe80::/64")},
-		"overlaps the reservation 10.9.0.16/28":     reserve("10.9.0.0/25", false),
-		"not inside one of":                         reserve("10.2.0.0/22", false),
-		"has host bits set":                         reserve("10.2.0.1/24", false),
-		"overlaps the reservation 10.2.1.0/25":      {Unreserved: netip.MustParsePrefix("10.2.1.4/32")},
-		"is empty":                                  {},
+		"overlaps the cluster's block 10.9.0.0/24": {AddedBlock: buildBlock(t, "10.8.0.0/15")},
+		"cannot change; use a reservation":         {AddedBlock: buildBlock(t, "10.2.0.0/23", netip.MustParsePrefix("10.2.0.8/29"))},
+		"the limit is 33554432":                    {AddedBlock: buildBlock(t, "12.0.0.0/8")},
+		"incomplete or not sorted":                 {AddedBlock: &Block{Prefix: netip.MustParsePrefix("10.7.0.0/24"), Gateway: netip.MustParseAddr("10.7.0.1")}},
+		"already has the IPv6 prefix":              {IPv6Prefix: netip.MustParsePrefix("fd00:2::/64")},
+		"the length must be from 32 to 96":         {IPv6Prefix: netip.MustParsePrefix("fd00:2::/112")},
+		"not a global or unique local":             {IPv6Prefix: netip.MustParsePrefix("fe80::/64")},
+		"overlaps the reservation 10.9.0.16/28":    reserve("10.9.0.0/25", false),
+		"not inside one of":                        reserve("10.2.0.0/22", false),
+		"has host bits set":                        reserve("10.2.0.1/24", false),
+		"overlaps the reservation 10.2.1.0/25":     {Unreserved: netip.MustParsePrefix("10.2.1.4/32")},
+		"is empty":                                 {},
 	} {
 		next, err := plan.Apply(change)
 		require.ErrorContains(t, err, expected)

@@ -40,6 +40,9 @@ func (w *storageWatch) hasFailedStorage(node hostid.Node) bool {
 	return w.environment.Now() < w.expiries[node]
 }
 
+// HasFailedStorage reports whether node has announced a failed disk within the last seconds.
+func (m *Membership) HasFailedStorage(node hostid.Node) bool { return m.storage.hasFailedStorage(node) }
+
 func (w *storageWatch) announceFailure() {
 	if !w.hasFailed {
 		return
@@ -62,7 +65,7 @@ func (w *storageWatch) handleStorageFailure(from hostid.Node, message *storageFa
 		w.relayTask.ScheduleWithin(max(0, w.earliestRelay-now) + w.drawDelay(announcementInterval/8))
 	}
 	for _, node := range nodes {
-		if w.replica.HasMember(node) {
+		if w.replica.HasPeer(node) {
 			w.expiries[node] = now + storageFailureRetention
 		}
 	}

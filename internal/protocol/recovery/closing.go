@@ -39,6 +39,18 @@ func (s *step) resolveSilentLines() {
 	}
 }
 
+// listUnlistedStorageFailures returns the running members that the inventory lacks, and that cannot answer because their disks have failed.
+func (s *step) listUnlistedStorageFailures() (unlisted []api.RecoverWait) {
+	for _, newest := range s.replica.ListPeerEpochs() {
+		for _, member := range newest.Members {
+			if !s.existing[member.ID.Node] && member.State != epoch.Fenced && s.member.HasFailedStorage(member.ID.Node) {
+				unlisted = append(unlisted, api.RecoverWait{Reason: api.WaitUnlistedHost, Host: describeMember(newest, member)})
+			}
+		}
+	}
+	return unlisted
+}
+
 // hasQuorum reports whether nodes can run a round after polled, or after an epoch that was decided during the poll.
 func (s *step) hasQuorum(polled *epoch.Epoch, nodes paxos.NodeSet) bool {
 	return polled.IsPollQuorum(nodes) || s.replica.Epoch(polled.Domain).IsPollQuorum(nodes)

@@ -22,6 +22,7 @@ import (
 type Membership interface {
 	HasLeft() bool
 	StaleReason() string
+	HasFailedStorage(node hostid.Node) bool
 	ListFrozenDomains() []hostid.Domain
 	ReleaseTakeoverDomain()
 }

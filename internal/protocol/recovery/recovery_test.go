@@ -410,6 +410,29 @@ func TestOmittedMachineRaisesTheConflictAlarmAndStopsUsingItsSpace(t *testing.T)
 	require.NotEmpty(t, a[0].Node.Ownership.ListConflicts())
 }
 
+// The takeover domain keeps its quorum through borrowed voters, which are survivors without a domain to join.
+func TestRecoveryFinishesAfterTheLastMemberOfAnOpenDomainIsDestroyed(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7, 1)
+	lastMember, lastID := sites[1][0], sites[1][0].ID()
+	voters := lastMember.Node.Replica.Epoch(lastID.Domain).Voters
+	simulator.DestroyHosts(slices.DeleteFunc(sites[0], func(member *host) bool { return voters.Contains(member.ID().Node) })...)
+	operator := cluster.FilterHosts((*host).IsRunning)[0]
+	call := operator.Recover()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return operator.Counters["recovery.closures_added"] > 0 }))
+	lastMember.Destroy()
+	requireWait(t, call, api.WaitUnsettledMember, lastMember.String())
+	require.NoError(t, operator.Reclaim(true, lastID).Wait().Err)
+	requireAllSpace(t, cluster, operator)
+}
+
+func TestInventoryMustListAHostWhoseDiskHasFailed(t *testing.T) {
+	cluster, a, survivors, _ := createLostQuorum(t, 1)
+	survivors[0].BreakDisk()
+	survivors[0].AllocateNext()
+	cluster.RunFor(10 * time.Second)
+	requireWait(t, recoverWithOnly(a[0], append(a, survivors[1])...), api.WaitUnlistedHost, survivors[0].String())
+}
+
 // BenchmarkLostSite measures, in simulated time, the recovery of a site of 600 hosts that has lost all its voters and half of its hosts.
 func BenchmarkLostSite(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/paxos"
@@ -40,6 +42,7 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 	var unlisted []api.RecoverWait
 	s.machines, unlisted = pairInventory(request.Inventory, poll.answers)
 	s.resolveSilentLines()
+	unlisted = append(unlisted, s.listUnlistedStorageFailures()...)
 	switch lost := s.listLostDomains(); {
 	case len(unlisted) > 0:
 		s.result.Awaited = unlisted
@@ -65,8 +68,20 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 // hasNewClosure reports whether the replica has a closure that the poll did not bring to the hosts.
 func (s *step) hasNewClosure() bool { return s.replica.Closures().Count() != s.poll.closures.Count() }
 
+// lacksTakeoverDomain reports whether the closures have no open candidate, or no host
+// belongs to an open domain or can join one. Only a member founds the survivors' domain.
 func (s *step) lacksTakeoverDomain() bool {
-	return s.poll.closures != nil && s.getTakeoverEpoch() == nil
+	if s.poll.closures == nil {
+		return false
+	}
+	hasRunningHost := make(map[string]bool)
+	for _, answer := range s.poll.answers {
+		hasRunningHost[answer.Site] = hasRunningHost[answer.Site] || !answer.HasLeft
+	}
+	canHaveMember := func(newest *epoch.Epoch) bool {
+		return hasRunningHost[newest.Site] || s.countExistingMembers(newest) > 0
+	}
+	return s.getTakeoverEpoch() == nil || !slices.ContainsFunc(s.replica.Epochs(), canHaveMember)
 }
 
 func (s *step) getTakeoverEpoch() *epoch.Epoch {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,12 +59,12 @@ func (r *run) loseSiteUnderChurn() {
 	if r.focus = nil; member.ID().IsZero() {
 		return
 	}
-	domain := member.ID().Domain
+	initial := member.Node.Replica.Epoch(member.ID().Domain)
 	if r.Random.IntN(2) == 0 {
 		r.IsolateSite(member.Config.Site)
 	}
 	r.applyChurn(r.Random.IntN(4))
-	r.destroyVoters(member.Node.Replica.Epoch(domain))
+	r.destroyVoters(cmp.Or(member.Node.Replica.Epoch(initial.Domain), initial))
 	if r.Random.IntN(3) == 0 {
 		for _, host := range r.FilterHosts(func(host *simulator.Host) bool { return host.Config.Site == member.Config.Site }) {
 			r.destroyHost(host)
