@@ -1,5 +1,7 @@
 # Recovering while hosts are down
 
+Commit `a2e4a45` replaced this protocol with [closure](closure.md).
+
 ## Problem
 
 `recover` needed an answer from every host that was not declared destroyed. In a fleet of 1,800 one host is always in repair, so a lost site could never be recovered. The rule existed because any host's disk may hold the only copy of a destroyed host's export.

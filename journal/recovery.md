@@ -1,5 +1,7 @@
 # Committing a recovery
 
+Commit `a2e4a45` replaced this protocol with [closure](closure.md).
+
 ## Problem
 
 The model that fixed the rules of `recover` treated its commit as one atomic step. A real commit can be concurrent with another, lose its coordinator, or race with frames that dead hosts left in flight. docs/internals/membership.md has the resulting protocol.

@@ -167,3 +167,35 @@ func TestFalseRecoveryWithForkedPlansRaisesTheConflictAlarm(t *testing.T) {
 	f.startServing(omitted)
 	assert.NotContains(t, f.mustRun(omitted, "block", "list"), "10.48.0.0/24")
 }
+
+// An upgraded host makes no promise, so the released `recover` fails and leaves the lost site frozen on the other hosts.
+func TestRecoverClosesASiteThatTheReleasedDaemonsHaveFrozen(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 3, 3)
+	operator, survivor, inventory := f.FindHost("a1"), f.FindHost("b1"), newMachineInventory(t, f.Hosts())
+	f.startContainers(survivor, 5)
+	f.upgradeHost(f.FindHost("a3"))
+	for _, name := range []string{"b2", "b3"} {
+		require.NoError(t, f.FindHost(name).Kill())
+	}
+	var command sync.WaitGroup
+	commandContext, interruptCommand := context.WithCancel(t.Context())
+	command.Go(func() {
+		_, err := operator.RunCommand(commandContext, "recover", "--no-unknown-daemons", "--destroyed", "b2,b3")
+		assert.Error(t, err)
+	})
+	f.waitForStatusText(survivor, "until its recovery finishes")
+	interruptCommand()
+	command.Wait()
+
+	// All voters of site b run again, so only the stored freeze makes it lost.
+	for _, host := range f.Hosts() {
+		f.upgradeHost(host)
+	}
+	f.waitForStatusText(survivor, "a recovery of an earlier release did not finish")
+	f.waitForOutput(operator, "cluster-version raise --force", inventory.buildRecoverCommand()...)
+	f.mustRun(operator, "cluster-version", "raise", "--force")
+	assert.Contains(t, f.mustRun(operator, inventory.buildRecoverCommand()...), "Site b had lost its quorum")
+	f.requireWholeBlockUsable(operator)
+	f.requireAllocationsKept(survivor)
+}

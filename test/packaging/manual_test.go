@@ -127,3 +127,10 @@ func TestReferenceMatchesTheExecutable(t *testing.T) {
 		assert.ElementsMatch(t, exported, listMatches(t, "`((?:ringlet|process)_\\w+)", table))
 	})
 }
+
+// A member list can lack a machine that exists, and lists those in repair.
+func TestRunbookDerivesNoEvidenceFromAMemberList(t *testing.T) {
+	runbook := readManualPage(t, "runbook.md")
+	require.Contains(t, runbook, "ringlet recover --inventory-command")
+	require.NotRegexp(t, `(ringlet members|kubectl get nodes?)( +-[-\w=]+( +\w+)?)* *[|>)]`, runbook)
+}
