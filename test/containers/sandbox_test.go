@@ -74,3 +74,26 @@ func TestImportNamesASandboxAndSkipsAnEndedPod(t *testing.T) {
 		require.Equal(t, map[string]string{"web": "10.32.0.9"}, host.listAllocations())
 	})
 }
+
+func TestRestrictedDaemonStillFindsAReleasedAddress(t *testing.T) {
+	for name, wrapper := range map[string]string{
+		"mounts": "unshare --mount", "admin": "setpriv --bounding-set=-net_admin", "broadcast": "setpriv --bounding-set=-net_broadcast",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runIsolated(t, []string{"setpriv"}, func() {
+				host := startSingleHost(t, smallBlock)
+				host.arguments = append(strings.Fields(wrapper), host.arguments...)
+				host.restart()
+				for _, address := range []string{"10.32.0.4", "10.32.0.5"} {
+					host.runRinglet("allocate", "web", "--address", address)
+					namespace := netnstest.Create(t, "/run", address)
+					namespace.AddInterface(address)
+					host.runRinglet("release", "web")
+					require.Contains(t, host.failRinglet("allocate", "next-"+address, "--address", address), "on an interface")
+					namespace.DeleteInterface()
+					host.runRinglet("allocate", "next-"+address, "--address", address)
+				}
+			})
+		})
+	}
+}

@@ -16,12 +16,12 @@ import (
 	flag "github.com/spf13/pflag"
 )
 
-const allSuites = "socket,etcd,plugin,cni,attach,burst,late,interfaces,operations,ring,scan,idle"
+const allSuites = "socket,etcd,plugin,cni,attach,burst,late,interfaces,operations,ring,scan,gate,idle"
 
 var suites = map[string]func(*fixture) error{
 	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite, "late": runLateSuite,
 	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite, "idle": runIdleSuite, "scan": runScanSuite,
-	"attach": runAttachSuite,
+	"attach": runAttachSuite, "gate": runGateSuite,
 }
 
 type options struct {
@@ -31,6 +31,7 @@ type options struct {
 	hostLocalPath, etcdPath string
 	siteRoundTrip, duration time.Duration
 	isDiskBusy              bool
+	namespaceCount          int
 	// The rest configures the attach suite.
 	attacherNames             []string
 	runningCounts, startRates []int
@@ -52,6 +53,7 @@ func main() {
 	flag.DurationVar(&settings.siteRoundTrip, "site-round-trip", 20*time.Millisecond, "round-trip `time` between delayed etcd members")
 	flag.DurationVar(&settings.duration, "duration", time.Second, "measured `time` per row and run")
 	flag.BoolVar(&settings.isDiskBusy, "busy-disk", false, "write and sync files on the same disk throughout, like an image extraction")
+	flag.IntVar(&settings.namespaceCount, "namespaces", scanNamespaceCount, "`number` of containers in the gate suite")
 	flag.StringSliceVar(&settings.attacherNames, "attachers", defaultAttachers, "`names` of the attach suite's rows; also ptp-ipmasq, and ipam@BUILD and shipped@BUILD for further builds")
 	flag.IntSliceVar(&settings.runningCounts, "running", []int{0, usualHeldCount}, "ascending `numbers` of running containers in the attach suite")
 	flag.IntSliceVar(&settings.startRates, "rates", []int{0, 50, 500}, "`starts` per second in the attach suite; 0 is one at a time")

@@ -58,18 +58,30 @@ type scanHost struct {
 }
 
 func startScanHost(f *fixture, flags ...string) (*scanHost, error) {
-	ringletPath, keyPath := filepath.Join(f.buildDirectories[0], "ringlet"), filepath.Join(f.diskRoot, "key")
-	err := errors.Join(unix.Mount("tmpfs", "/run", "tmpfs", 0, ""), exec.Command("ip", "link", "set", "lo", "up").Run(), exec.Command(ringletPath, "keygen", keyPath).Run())
+	err := errors.Join(unix.Mount("tmpfs", "/run", "tmpfs", 0, ""), exec.Command("ip", "link", "set", "lo", "up").Run())
 	if err != nil {
 		return nil, err
 	}
 	host := &scanHost{fixture: f, client: client.New(api.DefaultRuntimeDirectory)}
-	host.processID, err = f.startProcess(ringletPath, append([]string{"daemon", "--config", os.DevNull, "--cidr", addressBlock.String(), "--listen", "127.0.0.1:0",
-		"--key-file", keyPath, "--data-dir", filepath.Join(f.diskRoot, "data")}, flags...)...)
-	if err != nil {
-		return nil, err
+	host.processID, err = f.startStandalone(f.buildDirectories[0], api.DefaultRuntimeDirectory, flags)
+	return host, err
+}
+
+// startStandalone founds a cluster of one daemon, whose settings are the defaults except for daemonFlags.
+func (f *fixture) startStandalone(buildDirectory, runtimeDirectory string, daemonFlags []string, initFlags ...string) (processID int, err error) {
+	ringletPath, keyPath := filepath.Join(buildDirectory, "ringlet"), filepath.Join(f.diskRoot, "key")
+	if err := exec.Command(ringletPath, "keygen", keyPath).Run(); err != nil {
+		return 0, err
 	}
-	return host, f.waitUntil("init", func() bool { return exec.Command(ringletPath, "init", "--config", os.DevNull).Run() == nil })
+	common := []string{"--config", os.DevNull, "--runtime-dir", runtimeDirectory}
+	processID, err = f.startProcess(ringletPath, slices.Concat([]string{"daemon", "--cidr", addressBlock.String(), "--listen", "127.0.0.1:0",
+		"--key-file", keyPath, "--data-dir", filepath.Join(f.diskRoot, "data")}, common, daemonFlags)...)
+	if err != nil {
+		return 0, err
+	}
+	return processID, f.waitUntil("init", func() bool {
+		return exec.Command(ringletPath, slices.Concat([]string{"init"}, common, initFlags)...).Run() == nil
+	})
 }
 
 func (h *scanHost) createSandboxes() error {

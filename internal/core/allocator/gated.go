@@ -39,9 +39,9 @@ type gatedSet struct {
 	isUnscanned bool
 }
 
-// urgentScanDivisor makes a scan urgent once it would add over a quarter to the free
+// urgentScanDivisor makes a scan urgent once it would add over half to the free
 // addresses. See journal/namespace-index.md.
-const urgentScanDivisor = 4
+const urgentScanDivisor = 2
 
 type gatedKey struct {
 	number uint64

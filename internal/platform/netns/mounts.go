@@ -19,7 +19,10 @@ type mountTable struct {
 	// The file is outside Go's poller, which would consume its events.
 	descriptor int
 	// root precedes each mount point.
-	root string
+	root        string
+	namespaceID uint64
+	// visitedIDs holds the mounts that need no further visit, in ascending order.
+	visitedIDs []uint64
 	// isVisited means that every namespace was visited after the latest change that poll has reported.
 	isVisited bool
 	content   []byte
@@ -39,7 +42,11 @@ func openMountTables() (tables []*mountTable, _ error) {
 			closeMountTables(tables)
 			return nil, &fs.PathError{Op: "open", Path: process + "/mountinfo", Err: err}
 		}
-		tables = append(tables, &mountTable{descriptor: descriptor, root: root})
+		table := &mountTable{descriptor: descriptor, root: root}
+		if root != "" {
+			table.namespaceID = readMountNamespaceID(process + "/ns/mnt")
+		}
+		tables = append(tables, table)
 	}
 	return tables, nil
 }
@@ -56,9 +63,14 @@ func (t *mountTable) pollChange() {
 	t.isVisited = t.isVisited && eventCount == 0 && err == nil
 }
 
-// visitNamespaces visits each mounted network namespace, unless isVisited.
+// visitNamespaces visits at least the mounted network namespaces that no earlier call has visited.
 func (t *mountTable) visitNamespaces(visit visitFunc) error {
 	if t.isVisited {
+		return nil
+	}
+	ids := t.listMountIDs()
+	if t.visitNewMounts(ids, visit) {
+		t.isVisited, t.visitedIDs = true, ids
 		return nil
 	}
 	if err := t.readContent(); err != nil {
@@ -71,12 +83,14 @@ func (t *mountTable) visitNamespaces(visit visitFunc) error {
 		// The fourth field is the mount's root, and the fifth its mount point.
 		fields := strings.SplitN(string(line), " ", 6)
 		if inode, isNetwork := parseLink(fields[3]); isNetwork {
-			if err := visit(t.root+unescapeMountPoint(fields[4]), inode); err != nil && !errors.Is(err, ErrNotVisible) {
+			if err := visit(t.root+unescapeMountPoint(fields[4]), inode); errors.Is(err, ErrNotVisible) {
+				ids = t.visitedIDs // Another mount may cover this one for now.
+			} else if err != nil {
 				return err
 			}
 		}
 	}
-	t.isVisited = true
+	t.isVisited, t.visitedIDs = true, ids
 	return nil
 }
 

@@ -283,3 +283,28 @@ func TestScanTellsPrivateNetworksFromTheHosts(t *testing.T) {
 		}, actual)
 	})
 }
+
+func TestSearchVisitsOnlyNewMounts(t *testing.T) {
+	runIsolated(t, func() {
+		tables, err := openMountTables()
+		require.NoError(t, err)
+		listVisited := func() (paths []string) {
+			tables[0].pollChange()
+			require.NoError(t, tables[0].visitNamespaces(func(path string, _ uint64) error {
+				paths = append(paths, path)
+				return nil
+			}))
+			return paths
+		}
+		var expected []string
+		for _, name := range []string{"first", `second with \ and spaces`} {
+			// Before Linux 6.8, a change means a visit of all mounts.
+			if tables[0].listMountIDs() != nil {
+				expected = nil
+			}
+			expected = append(expected, netnstest.Create(t, "/run", name).Path)
+			require.Equal(t, expected, listVisited())
+			require.Empty(t, listVisited())
+		}
+	})
+}

@@ -22,7 +22,7 @@ const (
 	// maxLinkCount limits the descriptors of processTable. They also take at most one in
 	// descriptorShareDivisor of RLIMIT_NOFILE, because requests need the others.
 	maxLinkCount           = 3072
-	descriptorShareDivisor = 16
+	descriptorShareDivisor = 8
 	// The search yields its processor once per yieldInterval, because the kernel often wakes a
 	// request's thread there. After maxYieldingTime the host is busy, and the search must end.
 	yieldInterval   = 400 * time.Microsecond

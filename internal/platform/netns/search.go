@@ -80,7 +80,9 @@ func (s *Scanner) prepareSearch() (err error) {
 	defer s.mutex.Unlock()
 	err = s.index.applyEvents()
 	for _, table := range s.search.tables {
-		table.isVisited = table.isVisited && s.search.lossCount == s.index.lossCount
+		if s.search.lossCount != s.index.lossCount {
+			table.isVisited, table.visitedIDs = false, nil
+		}
 	}
 	s.search.lossCount = s.index.lossCount
 	return err
