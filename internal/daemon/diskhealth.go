@@ -52,6 +52,9 @@ var errOverloaded = api.NewError(api.NotReady, "the daemon was paused or short o
 func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {
 	start, initialWriteTime := time.Now(), i.store.GetWriteTime()
 	err := i.store.SyncBefore(sequence, deadline)
+	if err == nil && time.Since(start) <= lateThreshold {
+		return nil
+	}
 	diskTime := i.store.GetWriteTime() - initialWriteTime
 	if diskTime > lateThreshold {
 		i.metrics.slowSyncs.Inc()

@@ -65,9 +65,10 @@ type Store struct {
 	// pending holds the entries that no flush has taken yet.
 	pending     []byte
 	spareBuffer []byte
-	// The channels are closed at the end of their operation, and are nil without waiters.
-	nextFlushDone, runningFlushDone, markerSyncDone chan struct{}
-	runningFlushSequence                            uint64
+	// These announce the end of their operation, and are nil without waiters.
+	nextFlushDone, runningFlushDone *flushSignal
+	markerSyncDone                  chan struct{}
+	runningFlushSequence            uint64
 	// failure is the error that only a snapshot clears.
 	failure                error
 	isClosed               bool

@@ -26,7 +26,7 @@ func (s *Store) SyncBefore(sequence uint64, deadline time.Time) error {
 				err = s.explainTimeout(wait)
 			}
 		case flushDone != nil:
-			err = s.waitForDisk(flushDone, deadline)
+			err = s.waitForFlush(flushDone, deadline)
 		}
 		if err != nil && sequence > s.durableSequence.Load() {
 			return err
@@ -43,7 +43,7 @@ func (s *Store) flushAndRelease() {
 // subscribeToFlush acquires the writer if the store is idle, or else returns a channel
 // that is closed at the end of the flush that covers sequence. It does neither if
 // sequence is durable or cannot become durable.
-func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, hasWriter bool, err error) {
+func (s *Store) subscribeToFlush(sequence uint64) (flushDone *flushSignal, hasWriter bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -60,7 +60,7 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone <-chan struct{}, ha
 	case s.tryAcquireWriter():
 		return nil, true, nil
 	}
-	s.nextFlushDone = make(chan struct{})
+	s.nextFlushDone = newFlushSignal()
 	signal(s.flushRequests)
 	return s.nextFlushDone, false, nil
 }
@@ -178,7 +178,7 @@ func (s *Store) flushPending() error {
 	s.runningFlushDone = nil
 	s.mutex.Unlock()
 	if flushDone != nil {
-		close(flushDone)
+		flushDone.wakeWaiters()
 	}
 	return err
 }
