@@ -27,9 +27,11 @@ type SupplyReport struct {
 	RequestsPerGrant float64    `json:"requests_per_grant"`
 	DialsPerGrant    float64    `json:"dials_per_grant"`
 	// EarlyReuseCount starts got an address that was released less than 30 s earlier.
-	EarlyReuseCount int          `json:"early_reuse_count"`
-	EarlyReuseShare float64      `json:"early_reuse_share"`
-	CIDRsPerHost    Distribution `json:"cidrs_per_host"`
+	EarlyReuseCount int     `json:"early_reuse_count"`
+	EarlyReuseShare float64 `json:"early_reuse_share"`
+	// SoonReuseCount is the part of EarlyReuseCount that was released less than 10 s earlier.
+	SoonReuseCount int          `json:"soon_reuse_count"`
+	CIDRsPerHost   Distribution `json:"cidrs_per_host"`
 }
 
 // FillBand covers the starts from MinFill up to the next band.
@@ -50,6 +52,9 @@ func (r *run) measureSupply(holdings []holding, counters map[string]int64) Suppl
 		if previous := holdings[max(0, index-1)]; index > 0 && previous.address == held.address &&
 			held.From >= history.FromTraceTime(r.header.MeasureFrom) && held.From-previous.Until < reuseDelay {
 			report.EarlyReuseCount++
+			if held.From-previous.Until < reuseDelay/3 {
+				report.SoonReuseCount++
+			}
 		}
 	}
 	slices.Sort(beginTimes)

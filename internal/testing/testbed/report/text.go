@@ -95,7 +95,7 @@ func (b *textBuilder) addSupply(supply checker.SupplyReport) {
 			band.StartCount, 100*band.StarvedShare, band.FailedCount)
 	}
 	b.addRow("grants", "%d, each for %.2f requests and %.2f dials", supply.GrantCount, supply.RequestsPerGrant, supply.DialsPerGrant)
-	b.addRow("reused within the delay", "%d addresses, %.2f%% of the starts", supply.EarlyReuseCount, 100*supply.EarlyReuseShare)
+	b.addRow("reused within the delay", "%d addresses, %.2f%% of the starts; %d within 10 s", supply.EarlyReuseCount, 100*supply.EarlyReuseShare, supply.SoonReuseCount)
 	b.addDistribution("CIDRs per host, at the end", supply.CIDRsPerHost)
 }
 

@@ -33,6 +33,8 @@ type population struct {
 	steady, fragments []container
 	targetCount       int
 	startCount        int
+	// releasesAnyAge replaces the heavy-tailed lifetimes with exponential ones.
+	releasesAnyAge bool
 }
 
 func (g *Generator) emitRequest(op trace.Op, subject container, address netip.Addr) {
@@ -118,7 +120,7 @@ func (g *Generator) scheduleSteadyLoad(start time.Duration) {
 func (g *Generator) releaseSteadyContainer() {
 	lastIndex := len(g.steady) - 1
 	index := lastIndex
-	if g.parameters.StartHostShare > 0 {
+	if g.parameters.StartHostShare > 0 || g.releasesAnyAge {
 		randomIndex := g.random.IntN(len(g.steady))
 		g.steady[randomIndex], g.steady[lastIndex] = g.steady[lastIndex], g.steady[randomIndex]
 	} else {
@@ -136,12 +138,16 @@ func (g *Generator) drawAgeRank() int {
 	return lowest + g.random.IntN(min(lowest, len(g.steady)-lowest+1))
 }
 
-// scheduleFragmentReleases uses the first third of the measured phase.
+// scheduleFragmentReleases uses the first third of the measured phase, or without other load its first 10 s.
 func (g *Generator) scheduleFragmentReleases() {
 	if !g.parameters.ShouldReleaseFragments {
 		return
 	}
-	g.scheduleSeries(g.measureFrom, g.parameters.Duration/3, g.parameters.scaleCount(g.parameters.FragmentCount), func(int) {
+	duration := g.parameters.Duration / 3
+	if g.parameters.StartsPerMinute == 0 {
+		duration = min(duration, 10*time.Second)
+	}
+	g.scheduleSeries(g.measureFrom, duration, g.parameters.scaleCount(g.parameters.FragmentCount), func(int) {
 		if len(g.fragments) > 0 {
 			g.releaseContainer(g.fragments[0])
 			g.fragments = g.fragments[1:]

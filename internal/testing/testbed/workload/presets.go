@@ -101,6 +101,16 @@ func ListPresets() []Preset {
 	addPreset("defragment", "the containers that fragmented the ring end", withFragments, func(p *Parameters) {
 		p.ShouldReleaseFragments, p.Duration = true, 3*time.Minute
 	})
+	addPreset("defragment-idle", "defragment without other load, for 5 minutes", withFragments, withoutLoad, func(p *Parameters) {
+		p.ShouldReleaseFragments, p.Duration, p.RestTime = true, 5*time.Minute, time.Second
+	})
+	withScript := func(script func(*Generator)) func(*Parameters) {
+		return func(p *Parameters) { p.script = script }
+	}
+	addPreset("split-surge", "extra containers start and end during a split, at up to half full", withScript((*Generator).scheduleSplitSurgeScript))
+	addPreset("waves", "eight bursts on different hosts, of which a few containers stay, at up to 40% full", withScript(newWavesScript(0.25)))
+	addPreset("waves-75", "waves at up to 75% full", withScript(newWavesScript(0.61)))
+	addPreset("leak", "a few hosts leak 39% of the block and release most of it, before two waves", withScript((*Generator).scheduleLeakScript))
 	addPreset("churn", "an hour's departures and joins in 2 minutes, through two splits", func(p *Parameters) {
 		p.Duration, p.DeparturesPerHour = 2*time.Minute, 1500
 		p.Splits, p.SplitDuration = []string{SplitSites, SplitIsolate}, 45*time.Second
