@@ -1,6 +1,8 @@
 package main
 
 import (
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -22,4 +24,18 @@ func TestFullBlockHasNoNeedlessRefusal(t *testing.T) {
 
 func TestUnknownPresetIsRefused(t *testing.T) {
 	require.ErrorContains(t, runCommand([]string{"-preset", "month"}, &strings.Builder{}), `unknown preset "month"`)
+}
+
+func TestScatteredFreeAddressesAddFewRoutes(t *testing.T) {
+	for preset, maxMeanCIDRs := range map[string]float64{"split-surge": 6, "waves": 13, "leak": 25} {
+		t.Run(preset, func(t *testing.T) {
+			t.Parallel()
+			var output strings.Builder
+			require.NoError(t, runCommand([]string{"-preset", preset, "-hosts", "28"}, &output))
+			require.Contains(t, output.String(), " refused=0 ")
+			meanCIDRs, err := strconv.ParseFloat(regexp.MustCompile(`per host: \S+ cidrs=(\S+)`).FindStringSubmatch(output.String())[1], 64)
+			require.NoError(t, err)
+			require.Less(t, meanCIDRs, maxMeanCIDRs)
+		})
+	}
 }

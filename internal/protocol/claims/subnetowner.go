@@ -25,12 +25,11 @@ func (o *owner) inspectSubnet(query subnetQuery) (free, gated *block.Set, err er
 			return nil, nil, fmt.Errorf("claims: subnet %w", err)
 		}
 	}
-	space, subnet := o.host.Allocator.CopySpace(), block.NewSet(query.Spans...)
+	space, subnet := o.sender.CopyTransferable(), block.NewSet(query.Spans...)
 	free = space.Ready
 	if free.Or(&space.Delayed.Bitmap); query.AcceptsPinned {
 		free.Or(&space.Pinned.Bitmap)
 	}
-	free.AndNot(&o.sender.CollectQueued().Bitmap)
 	free.And(&subnet.Bitmap)
 	space.Gated.And(&subnet.Bitmap)
 	return free, space.Gated, nil
@@ -73,8 +72,6 @@ func (o *owner) grantFrom(free *block.Set, request *subnetRequest) {
 		sendReply(transfer.Grant{}, true)
 		return
 	}
-	excluded := block.NewSet(o.host.State.Ring().Span())
-	excluded.AndNot(&free.Bitmap)
 	maxCount := max(minCount, min(subnetBatchSize, free.Count()/2))
-	o.sender.Give(refill.SelectOffsets(o.host, excluded, request.Recipient.ID, maxCount, minCount), request.Recipient, sendReply)
+	o.sender.Give(refill.SelectOffsets(o.host, free, maxCount, minCount), request.Recipient, sendReply)
 }

@@ -55,31 +55,32 @@ func (b *balancer) rebalanceSpace() {
 	if b.isActive {
 		ratio = rebalanceStopRatio
 	}
-	target := sites.computeTargetMean(own)
+	target, hostCount := sites.computeTargetMean(own), b.election.hostCounts[b.election.domain]
 	// A matchmaker that knows few of its site's hosts cannot judge the site.
-	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= b.election.hostCount && b.sender.CanTrade()
+	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= hostCount && b.sender.CanTrade()
 	if !b.isActive || !b.election.isElected {
 		return
 	}
+	minClass := selectMinClass(own.computeMeanFree())
 	countSurplus := func(site inventory) int {
-		return min(site.SpareCount, int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
+		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
 	}
 	selected := b.sources.sites.drawSource(countSurplus)
 	if selected == nil {
 		return
 	}
-	share := min(int((target-own.computeMeanFree())*float64(b.election.hostCount)), countSurplus(selected.inventory)) / len(b.election.matchmakers)
-	if share >= minRebalanceCount/2 {
-		b.sendOrder(selected, max(share/rebalanceDivisor, min(share, minRebalanceCount)))
+	share := min(int((target-own.computeMeanFree())*float64(hostCount)), countSurplus(selected.inventory)) / len(b.election.matchmakers)
+	if share >= max(minRebalanceCount, 1<<minClass)/2 {
+		b.sendOrder(selected, max(share/rebalanceDivisor, min(share, minRebalanceCount), 1<<minClass), minClass)
 	}
 }
 
-func (b *balancer) sendOrder(selected *source, count int) {
+func (b *balancer) sendOrder(selected *source, count, minClass int) {
 	b.host.Counters.Increment("refill.rebalancing_orders_sent")
 	b.busyUntil = b.host.Now() + callLifetime/2
 	self, _ := b.host.Owner.DescribeSelf()
 	pendingCount := count
-	b.forward(selected, order{Recipient: self, Count: count}, func(answer result) error {
+	b.forward(selected, order{Recipient: self, Count: count, MinClass: minClass}, func(answer result) error {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}

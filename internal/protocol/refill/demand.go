@@ -13,13 +13,12 @@ const (
 	maxReserve = 64
 	// maxActiveReserve is the least low watermark of a host with recent starts, also in a nearly full block.
 	maxActiveReserve = 2
-	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
+	// maxBurstWatermark is how far burstLeadTime and stallLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
 	// While space is plentiful, the low watermark covers stallLeadTime of sustained
 	// demand, for a first grant from a slow disk.
-	stallLeadTime     = 4 * time.Second
-	maxStallWatermark = 3 * maxReserve
+	stallLeadTime = 4 * time.Second
 	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
 	urgentLeadTime = 50 * time.Millisecond
 	// slowGrantLeadCount is the number of consecutive slow grants that the low watermark covers.
@@ -60,6 +59,8 @@ type shortage struct {
 	// extraCount and extraUrgentCount are what an order adds to these counts, so
 	// that the next start does not cause another.
 	extraCount, extraUrgentCount int
+	// extraRequiredCount is the part of extraCount that may come in CIDRs below minClass.
+	extraRequiredCount, minClass int
 	waiterCount                  int
 	longestWait                  time.Duration
 }
@@ -102,9 +103,9 @@ func (d *demand) computeLowWatermark() int {
 	reserve := min(max(mean/6, 1), mean/2, maxReserve)
 	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, mean*4/3)
 	activeReserve := min(rates.sustained*sustainedWindow.Seconds(), maxActiveReserve, 4*mean)
-	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxStallWatermark, mean/2)
+	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxBurstWatermark, mean/2)
 	roundTripReserve := rates.burst * max(urgentLeadTime/2, 2*d.budget.latency).Seconds()
-	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), 2*mean)
+	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	return int(max(reserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
 }
 
@@ -113,19 +114,6 @@ func (d *demand) computeLowWatermark() int {
 func (d *demand) CountRetained() int {
 	d.sampleRate()
 	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
-}
-
-// CountExportable returns the host's share of what its site can give to others
-// without starting to order from them.
-func (d *demand) CountExportable() int {
-	own := d.sites.find(d.host.Member.Self().Domain)
-	return max(0, int(own.computeMeanFree()-rebalanceStopRatio*d.sites.computeTargetMean(own)))
-}
-
-// IsScarce reports whether the own site is over 90% full, or its state is unknown.
-func (d *demand) IsScarce() bool {
-	own := d.sites.find(d.host.Member.Self().Domain)
-	return 9*own.FreeCount <= own.HeldCount
 }
 
 // computeExtraCount returns how far above the low watermark an order aims. Few
@@ -148,6 +136,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 	return shortage{
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: waiterCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
+		extraRequiredCount: lowWatermark / 2, minClass: selectMinClass(d.estimateMeanFree()),
 		urgentCount: waiterCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
 	}
 }

@@ -24,10 +24,12 @@ func (d *donor) buildInventory() inventory {
 	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
 	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
 	if d.sender.CanGive() {
-		freeCount := counts.Free - d.sender.CollectQueued().Count()
-		current.AvailableCount = max(0, freeCount-d.demand.rates.predictCount(urgentLeadTime))
-		current.SpareCount = max(0, freeCount-counts.Pinned-retainedCount)
-		current.ReadyCount, current.MaxSpareCount = min(current.SpareCount, counts.Ready), current.SpareCount
+		space, freeCount := d.sender.CopyTransferable(), counts.Free-d.sender.CollectQueued().Count()
+		spareCount := freeCount - counts.Pinned - retainedCount
+		current.Ready = countByClass(space.Ready, space.Owned).limitTo(spareCount)
+		space.Ready.Or(&space.Delayed.Bitmap)
+		current.Spare = countByClass(space.Ready, space.Owned).limitTo(spareCount)
+		current.AvailableCount = max(0, min(space.Ready.Count()+space.Pinned.Count(), freeCount-d.demand.rates.predictCount(urgentLeadTime)))
 	}
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
 		d.availableSince = distantFuture
@@ -41,13 +43,13 @@ func (d *donor) buildOffer(domain hostid.Domain) offer {
 	if !d.host.IsOwnDomain(domain) && !d.sender.CanExport() {
 		current = current.stripOffer()
 	}
-	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.SpareCount), AvailableCount: uint32(current.AvailableCount)}
+	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.Spare[0]), AvailableCount: uint32(current.AvailableCount)}
 }
 
 // fillOrder settles all of received, with as many addresses as the host can give.
 func (d *donor) fillOrder(received order, reply func(result)) {
 	current := d.buildInventory()
-	count := min(received.Count, current.SpareCount)
+	count := min(received.Count, current.Spare[0])
 	if received.UrgentCount > 0 {
 		count = min(received.Count, current.AvailableCount)
 	}
@@ -56,8 +58,9 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		reply(result{SettledCount: received.Count})
 		return
 	}
-	offsets := SelectOffsets(d.host, d.sender.CollectQueued(), received.Recipient.ID, count, min(count, received.UrgentCount))
-	if offsets.Count() > current.SpareCount {
+	part, _ := received.split(count)
+	offsets := selectOffsets(d.sender.CopyTransferable(), d.host.Allocator.ListDelays(), part)
+	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()
 	}

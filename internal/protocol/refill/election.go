@@ -19,8 +19,8 @@ const maxCounterpartCount = 16
 type election struct {
 	epochs []*epoch.Epoch
 	domain hostid.Domain
-	// hostCount is the number of active hosts of domain.
-	hostCount int
+	// hostCounts holds the number of active hosts of each domain.
+	hostCounts map[hostid.Domain]int
 	// matchmakers are those of domain, in the order in which this host tries them.
 	matchmakers []hostid.Node
 	isElected   bool
@@ -30,8 +30,11 @@ type election struct {
 
 func holdElection(host *transfer.Host, self hostid.Node) election {
 	e := election{epochs: slices.Clone(host.State.Epochs()), domain: host.Member.Self().Domain}
-	nodes := host.ListActiveNodes(e.domain)
-	e.hostCount, e.matchmakers = len(nodes), rankNodes(selectMatchmakers(nodes), self)
+	e.hostCounts = make(map[hostid.Domain]int, len(e.epochs))
+	for _, newest := range e.epochs {
+		e.hostCounts[newest.Domain] = len(host.ListActiveNodes(newest.Domain))
+	}
+	e.matchmakers = rankNodes(selectMatchmakers(host.ListActiveNodes(e.domain)), self)
 	if e.isElected = slices.Contains(e.matchmakers, self); !e.isElected {
 		return e
 	}

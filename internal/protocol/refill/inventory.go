@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,22 +13,49 @@ import (
 // site. It reserves nothing. A host reports to two matchmakers, so sums count it
 // twice, and only their means are exact.
 type inventory struct {
-	_                               struct{} `cbor:",toarray"`
 	Domain                          hostid.Domain
 	HostCount, HeldCount, FreeCount int
-	// AvailableCount is what urgent demand can take. SpareCount excludes the reserves,
-	// and ReadyCount also the addresses in their reuse delay.
+	// AvailableCount is what urgent demand can take. It excludes pinned addresses.
+	AvailableCount int
+	sizeClasses
+}
+
+// sizeClasses counts the addresses that any demand can take.
+type sizeClasses struct {
+	_ struct{} `cbor:",toarray"`
+	// Spare excludes the reserves, and Ready also the addresses in their reuse delay.
+	Spare, Ready classCounts
+}
+
+// inventoryCounts is the encoding of an inventory. The array cannot grow, so the
+// sizeClasses have a key of their own in each message, which older daemons omit.
+type inventoryCounts struct {
+	_                                      struct{} `cbor:",toarray"`
+	Domain                                 hostid.Domain
+	HostCount, HeldCount, FreeCount        int
 	AvailableCount, SpareCount, ReadyCount int
-	// MaxSpareCount is the highest SpareCount of one host.
-	MaxSpareCount int
+	// LargestSpareCount repeats SpareCount. Only daemons of replica.Version2 read it.
+	LargestSpareCount int
 }
 
 // maxInventoryCount keeps sums of the counts in messages from overflowing.
 const maxInventoryCount = 1 << 40
 
-func (i inventory) isValid() bool {
-	counts := []int{i.HostCount, i.HeldCount, i.FreeCount, i.AvailableCount, i.SpareCount, i.ReadyCount, i.MaxSpareCount}
-	return slices.Min(counts) >= 0 && slices.Max(counts) <= maxInventoryCount
+func (i inventory) encodeCounts() inventoryCounts {
+	return inventoryCounts{
+		Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount,
+		AvailableCount: i.AvailableCount, SpareCount: i.Spare[0], ReadyCount: i.Ready[0], LargestSpareCount: i.Spare[0],
+	}
+}
+
+// decodeInventory takes the space of a sender that has omitted classes to be contiguous.
+func decodeInventory(counts inventoryCounts, classes sizeClasses) (inventory, error) {
+	if classes == (sizeClasses{}) {
+		classes.Spare, classes.Ready = assumeContiguous(counts.SpareCount), assumeContiguous(counts.ReadyCount)
+	}
+	decoded := inventory{counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, classes}
+	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
+		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
 func (i inventory) add(other inventory) inventory {
@@ -35,16 +63,19 @@ func (i inventory) add(other inventory) inventory {
 	i.HeldCount += other.HeldCount
 	i.FreeCount += other.FreeCount
 	i.AvailableCount += other.AvailableCount
-	i.SpareCount += other.SpareCount
-	i.ReadyCount += other.ReadyCount
-	i.MaxSpareCount = max(i.MaxSpareCount, other.MaxSpareCount)
+	for class := range i.Spare {
+		i.Spare[class] += other.Spare[class]
+		i.Ready[class] += other.Ready[class]
+	}
 	return i
 }
 
 // subtractAvailable subtracts count from what can be given. The statistics stay.
 func (i inventory) subtractAvailable(count int) inventory {
-	i.AvailableCount, i.SpareCount, i.ReadyCount = max(0, i.AvailableCount-count), max(0, i.SpareCount-count), max(0, i.ReadyCount-count)
-	i.MaxSpareCount = min(i.MaxSpareCount, i.SpareCount)
+	i.AvailableCount = max(0, i.AvailableCount-count)
+	for class := range i.Spare {
+		i.Spare[class], i.Ready[class] = max(0, i.Spare[class]-count), max(0, i.Ready[class]-count)
+	}
 	return i
 }
 
@@ -59,13 +90,27 @@ func (i inventory) isCloseTo(other inventory) bool {
 	isClose := func(first, second int) bool {
 		return (first == 0) == (second == 0) && max(first, second)-min(first, second) <= max(1, max(first, second)/4)
 	}
+	// A preferred class matters only in proportion to all spare addresses.
+	isClassClose := func(first, second int) bool {
+		return max(first, second)-min(first, second) <= max(1, i.Spare[0]/4, other.Spare[0]/4)
+	}
 	return i.Domain == other.Domain && isClose(i.HostCount, other.HostCount) && isClose(i.FreeCount, other.FreeCount) &&
-		isClose(i.AvailableCount, other.AvailableCount) && isClose(i.SpareCount, other.SpareCount) &&
-		isClose(i.ReadyCount, other.ReadyCount) && isClose(i.MaxSpareCount, other.MaxSpareCount)
+		isClose(i.AvailableCount, other.AvailableCount) && isClose(i.Spare[0], other.Spare[0]) &&
+		slices.EqualFunc(i.Spare[:], other.Spare[:], isClassClose) && slices.EqualFunc(i.Ready[:], other.Ready[:], isClassClose)
 }
 
 // siteTotals holds one inventory for each domain that a matchmaker reaches.
 type siteTotals []inventory
+
+// encodedSiteTotals is the message that has a matchmaker's siteTotals.
+type encodedSiteTotals []inventoryCounts
+
+func (o siteTotals) encodeCounts() (encoded encodedSiteTotals) {
+	for _, site := range o {
+		encoded = append(encoded, site.encodeCounts())
+	}
+	return encoded
+}
 
 func (o siteTotals) find(domain hostid.Domain) inventory {
 	if index := slices.IndexFunc(o, func(site inventory) bool { return site.Domain == domain }); index >= 0 {

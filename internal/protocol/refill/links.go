@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
@@ -14,6 +15,8 @@ const (
 	// linkCount is the number of matchmakers that a host reports to.
 	linkCount      = 2
 	reportInterval = 100 * time.Millisecond
+	// maxRepeatCount limits the repetitions of a first report, whose delay doubles each time.
+	maxRepeatCount = 6
 )
 
 type linkState uint8
@@ -36,6 +39,11 @@ type matchmakerLinks struct {
 	// selected are the matchmakers that the host reports to, in order of preference.
 	selected []hostid.Node
 	reporter *publisher
+	// unconfirmed are the selected matchmakers that have sent no totals since the host's
+	// first report. One that had not yet joined the cluster has dropped it.
+	unconfirmed []hostid.Node
+	repeatTask  *env.Task
+	repeatCount int
 }
 
 func newMatchmakerLinks(host *transfer.Host, self hostid.Node, buildInventory func() inventory) *matchmakerLinks {
@@ -45,6 +53,7 @@ func newMatchmakerLinks(host *transfer.Host, self hostid.Node, buildInventory fu
 			l.sendReport(node, current[0])
 		}
 	})
+	l.repeatTask = env.NewTask(host, l.repeatFirstReports)
 	return l
 }
 
@@ -56,8 +65,33 @@ func canMatchWith(host *transfer.Host, self, node hostid.Node) bool {
 
 func (l *matchmakerLinks) sendReport(node hostid.Node, current inventory) {
 	if canMatchWith(l.host, l.self, node) {
-		l.host.Network.Send(node, messaging.KindInventoryReport, report{Scope: scopeHost, Inventory: current})
+		l.host.Network.Send(node, messaging.KindInventoryReport, newReport(scopeHost, current))
 	}
+}
+
+func (l *matchmakerLinks) sendFirstReport(node hostid.Node) {
+	l.sendReport(node, l.reporter.buildForOne()[0])
+	if !slices.Contains(l.unconfirmed, node) {
+		l.unconfirmed = append(l.unconfirmed, node)
+	}
+	l.repeatCount = 0
+	l.repeatTask.Reschedule(siteTotalsInterval)
+}
+
+func (l *matchmakerLinks) repeatFirstReports() {
+	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(node hostid.Node) bool { return !slices.Contains(l.selected, node) })
+	for _, node := range l.unconfirmed {
+		l.sendReport(node, l.reporter.buildForOne()[0])
+	}
+	if l.repeatCount++; len(l.unconfirmed) > 0 && l.repeatCount < maxRepeatCount {
+		l.repeatTask.Reschedule(siteTotalsInterval << l.repeatCount)
+	}
+}
+
+// handleTotals follows each message of totals from node.
+func (l *matchmakerLinks) handleTotals(node hostid.Node) {
+	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(other hostid.Node) bool { return other == node })
+	l.setState(node, linkHealthy)
 }
 
 // updateElection reports whether the member tables or the host's domain have changed.
@@ -71,21 +105,20 @@ func (l *matchmakerLinks) updateElection() bool {
 	return true
 }
 
-// selectLinks follows the election's order until linkCount matchmakers have not
-// failed and one is healthy. It keeps the first linkCount in any state, so that
+// selectLinks follows the election's order until linkCount matchmakers are
+// healthy. It keeps the first linkCount in any state, so that
 // the host returns to them, and as many of the last.
 func (l *matchmakerLinks) selectLinks() {
 	previous := l.selected
 	l.selected = nil
-	usableCount, hasHealthy := 0, false
+	healthyCount := 0
 	for index, node := range l.election.matchmakers {
-		if usableCount >= linkCount && hasHealthy {
+		if healthyCount >= linkCount {
 			break
 		}
-		if l.states[node] != linkFailed {
-			usableCount++
-			hasHealthy = hasHealthy || l.states[node] == linkHealthy
-		} else if index >= linkCount {
+		if l.states[node] == linkHealthy {
+			healthyCount++
+		} else if l.states[node] == linkFailed && index >= linkCount {
 			continue
 		}
 		l.selected = append(l.selected, node)
@@ -100,7 +133,7 @@ func (l *matchmakerLinks) selectLinks() {
 	}
 	for _, node := range l.selected {
 		if !slices.Contains(previous, node) {
-			l.sendReport(node, l.reporter.buildForOne()[0])
+			l.sendFirstReport(node)
 		}
 	}
 	l.keepLinks()
@@ -134,7 +167,7 @@ func (l *matchmakerLinks) handleLinkChange(node hostid.Node) bool {
 		return false
 	}
 	l.setState(node, linkHealthy)
-	l.sendReport(node, l.reporter.buildForOne()[0])
+	l.sendFirstReport(node)
 	return true
 }
 
@@ -146,10 +179,16 @@ func (l *matchmakerLinks) handleUnreachable(node hostid.Node) {
 
 // forgetFailures tries all matchmakers again if too few are usable, as after a cut.
 func (l *matchmakerLinks) forgetFailures() {
-	if _, isHealthy := l.selectMatchmaker(); !isHealthy {
+	if !l.hasHealthyLink() {
 		maps.DeleteFunc(l.states, func(node hostid.Node, _ linkState) bool { return !slices.Contains(l.selected, node) })
 		l.selectLinks()
 	}
+}
+
+func (l *matchmakerLinks) hasHealthyLink() bool {
+	return slices.ContainsFunc(l.selected, func(node hostid.Node) bool {
+		return l.states[node] == linkHealthy && canMatchWith(l.host, l.self, node)
+	})
 }
 
 // selectMatchmaker returns the first healthy matchmaker with a link, or else a

@@ -11,8 +11,6 @@ import (
 const (
 	// maxPartCount limits the sources of one order.
 	maxPartCount = 8
-	// minReadyMean is the ready addresses per host from which they are looked for first.
-	minReadyMean = 4
 	// orderQueueTimeout is how long an urgent order without a source waits for one.
 	orderQueueTimeout = 400 * time.Millisecond
 )
@@ -94,16 +92,20 @@ func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order,
 		if rest.Count == 0 || rest.UrgentCount == 0 && 2*rest.Count <= received.Count && received.MaxPartSize == 0 {
 			break
 		}
-		selected, count := m.sources.selectSource(rest)
+		selected, count, class := m.sources.selectSource(rest)
 		if selected == nil {
 			break
 		}
 		if received.MaxPartSize > 0 && selected.scope != scopeSite {
-			count = min(count, received.MaxPartSize)
+			count = min(count, max(received.MaxPartSize, 1<<class))
 		}
 		var part order
 		part, rest = rest.split(count)
-		if selected.scope == scopeSite {
+		switch selected.scope {
+		case scopeHost:
+			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
+			part.MinClass, part.RequiredCount = class, part.UrgentCount
+		case scopeSite:
 			exportCount += part.Count
 		}
 		m.forwardOrder(selected, part, func(answer result) error {
@@ -124,7 +126,11 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 	}
 	selected.inventory, selected.orderedAt = selected.subtractAvailable(debitCount), min(selected.orderedAt, sentAt)
 	sent.Scope = selected.scope
-	m.calls.sendOrder(selected.node, sent, func(answer result) (err error) {
+	m.calls.sendOrder(selected.node, sent, func(answer result) error {
+		current, err := decodeInventory(answer.Counts, answer.Classes)
+		if err != nil {
+			return err
+		}
 		if !isAnswered {
 			isAnswered, table.latency = true, averageLatency(table.latency, m.host.Now()-sentAt)
 		}
@@ -136,7 +142,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 			})
 		}
 		if table.find(selected.node) != nil {
-			m.storeInventory(sent.Scope, selected.node, answer.Inventory)
+			m.storeInventory(sent.Scope, selected.node, current)
 		}
 		return err
 	})

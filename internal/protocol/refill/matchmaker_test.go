@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
@@ -16,7 +17,7 @@ import (
 func startWithMatchmakers(t *testing.T, cidr string, siteSizes ...int) (cluster *simulator.Cluster, matchmakers, others []*simulator.Host) {
 	cluster = refilltest.NewCluster(t, cidr, siteSizes...)
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.Type == "siteTotals" && message.From.Config.Site == "a" && !slices.Contains(matchmakers, message.From) {
+		if message.Kind == messaging.KindSpaceTotals && message.From.Config.Site == "a" && !slices.Contains(matchmakers, message.From) {
 			matchmakers = append(matchmakers, message.From)
 		}
 		message.Deliver()

@@ -1,8 +1,6 @@
 package refill
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -27,8 +25,13 @@ const (
 
 // report tells a matchmaker the sender's inventory. One without hosts withdraws it.
 type report struct {
-	Scope     scope     `cbor:"1,keyasint,omitempty"`
-	Inventory inventory `cbor:"2,keyasint"`
+	Scope   scope           `cbor:"1,keyasint,omitempty"`
+	Counts  inventoryCounts `cbor:"2,keyasint"`
+	Classes sizeClasses     `cbor:"3,keyasint,omitzero"`
+}
+
+func newReport(described scope, current inventory) report {
+	return report{described, current.encodeCounts(), current.sizeClasses}
 }
 
 // order asks a matchmaker, or with scopeHost a donor, for free addresses.
@@ -41,13 +44,21 @@ type order struct {
 	Scope       scope `cbor:"5,keyasint,omitempty"`
 	// MaxPartSize, if positive, spreads the order over several donors, because some are paused.
 	MaxPartSize int `cbor:"6,keyasint,omitempty"`
+	// RequiredCount is the part of Count that justifies CIDRs of any size. It includes UrgentCount.
+	RequiredCount int `cbor:"7,keyasint,omitempty"`
+	// MinClass is the smallest size class that may fill the rest of Count.
+	MinClass int `cbor:"8,keyasint,omitempty"`
+	// IsLocal keeps the order inside the site, because pending exports already cover it.
+	IsLocal bool `cbor:"9,keyasint,omitempty"`
 }
 
-// split returns the first count addresses of the order, the urgent ones first, and the rest.
+// split returns the first count addresses of the order, the urgent and required ones first, and the rest.
 func (o order) split(count int) (part, rest order) {
 	part, rest = o, o
 	part.Count, part.UrgentCount = min(count, o.Count), min(count, o.UrgentCount)
 	rest.Count, rest.UrgentCount = o.Count-part.Count, o.UrgentCount-part.UrgentCount
+	part.RequiredCount = min(count, o.RequiredCount)
+	rest.RequiredCount = o.RequiredCount - part.RequiredCount
 	return part, rest
 }
 
@@ -64,8 +75,9 @@ type result struct {
 	IsExhausted bool           `cbor:"4,keyasint,omitempty"`
 	Donor       hostid.Node    `cbor:"5,keyasint,omitempty"`
 	Grant       transfer.Grant `cbor:"6,keyasint,omitzero"`
-	// Inventory is the sender's, for the scope of the order.
-	Inventory inventory `cbor:"7,keyasint,omitzero"`
+	// Counts and Classes are the sender's inventory, for the scope of the order.
+	Counts  inventoryCounts `cbor:"7,keyasint,omitzero"`
+	Classes sizeClasses     `cbor:"9,keyasint,omitzero"`
 }
 
 // spaceRequest asks a donor directly.
@@ -120,24 +132,28 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 		if received.Scope >= scopeFleet {
 			return fmt.Errorf("refill: a report has scope %d", received.Scope)
 		}
-		err := checkInventories(received.Inventory)
+		current, err := decodeInventory(received.Counts, received.Classes)
 		if err == nil {
-			r.matchmaker.storeInventory(received.Scope, from, received.Inventory)
+			r.matchmaker.storeInventory(received.Scope, from, current)
 		}
 		return err
 	})
-	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *siteTotals) error {
-		err := checkInventories(*received...)
-		if err == nil {
-			r.demand.sites = *received
-			r.links.setState(from, linkHealthy)
-			r.retryRequests()
+	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *encodedSiteTotals) error {
+		sites := make(siteTotals, len(*received))
+		for index, counts := range *received {
+			var err error
+			if sites[index], err = decodeInventory(counts, sizeClasses{}); err != nil {
+				return err
+			}
 		}
-		return err
+		r.demand.sites = sites
+		r.links.handleTotals(from)
+		r.retryRequests()
+		return nil
 	})
 	registerHandler(router, messaging.KindOrder, r.handleOrder)
 	registerHandler(router, messaging.KindOrderResult, func(from hostid.Node, received *result) error {
-		if err := cmp.Or(checkInventories(received.Inventory), checkCounts(received.SettledCount, received.ExportCount)); err != nil {
+		if err := checkCounts(received.SettledCount, received.ExportCount); err != nil {
 			return err
 		}
 		return calls.handleResult(from, *received)
@@ -145,25 +161,22 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 }
 
 func (r *Refill) handleOrder(from hostid.Node, received *order) error {
-	if err := checkCounts(received.Count, received.UrgentCount, received.Count-received.UrgentCount, received.MaxPartSize); err != nil {
+	if err := checkCounts(received.Count, received.UrgentCount, received.Count-received.UrgentCount, received.MaxPartSize, received.RequiredCount); err != nil {
 		return err
+	}
+	if received.Scope > scopeFleet || received.MinClass < 0 || received.MinClass > maxClass {
+		return fmt.Errorf("refill: an order has scope %d and size class %d", received.Scope, received.MinClass)
 	}
 	reply := func(answer result) {
 		answer.ID = received.ID
 		r.host.Network.Send(from, messaging.KindOrderResult, answer)
-	}
-	if received.Scope > scopeFleet {
-		return fmt.Errorf("refill: an order has scope %d", received.Scope)
 	}
 	if received.Scope != scopeHost {
 		r.matchmaker.handleOrder(*received, reply)
 		return nil
 	}
 	r.waiters.serve()
-	r.donor.fillOrder(*received, func(answer result) {
-		answer.Inventory = r.links.reporter.buildForOne()[0]
-		reply(answer)
-	})
+	r.donor.fillOrder(*received, r.links.reporter.attachInventory(reply))
 	return nil
 }
 
@@ -181,13 +194,6 @@ func registerHandler[Body any](router messageRouter, kind messaging.Kind, handle
 		}
 		return handle(from, body)
 	})
-}
-
-func checkInventories(inventories ...inventory) error {
-	if slices.ContainsFunc(inventories, func(current inventory) bool { return !current.isValid() }) {
-		return errors.New("refill: an inventory has a negative or excessive count")
-	}
-	return nil
 }
 
 func checkCounts(counts ...int) error {

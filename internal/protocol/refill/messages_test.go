@@ -44,6 +44,8 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 		{11, body{2: []any{[]any{1, []any{[]int{0, 300}}}}}},
 		{12, body{1: 3}},
 		{12, body{2: negative}},
+		{12, body{3: [][]int{{1, -1, 0, 0, 0, 0, 0}, {0, 0, 0, 0, 0, 0, 0}}}},
+		{14, body{2: self, 3: 1, 8: 7}},
 		{13, []any{negative}},
 		{14, body{2: self, 3: 1, 4: 2}},
 		{14, body{2: self, 3: 1, 5: 4}},

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/refill/handover"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
@@ -127,4 +128,52 @@ func TestLeaveKeepsTheRemainingReuseDelay(t *testing.T) {
 	require.Equal(t, 20, countDelayed())
 	cluster.RunFor(8 * time.Second)
 	require.Zero(t, countDelayed())
+}
+
+// scatterClaims makes random hosts claim every tenth address of owners, and release them.
+func scatterClaims(cluster *simulator.Cluster, claimants, owners []*simulator.Host) {
+	for _, owner := range owners {
+		for index, offset := range owner.Node.Allocator.CopySpace().Ready.ToArray() {
+			if index%10 == 5 {
+				claimants[cluster.Random.IntN(len(claimants))].Import(offset)
+			}
+		}
+	}
+	cluster.RunFor(2 * time.Second)
+	for _, host := range claimants {
+		host.ReleaseAll()
+	}
+}
+
+func TestReturnsNeedNoDial(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/19", 30)
+	scatterClaims(cluster, cluster.Hosts, cluster.Hosts)
+	cluster.RunFor(node.DefaultReuseDelay - time.Second)
+	dialCount := cluster.Network.Sent.Dials
+	refilltest.RequireQuiescence(t, cluster)
+	require.Greater(t, cluster.SumCounters()["refill.fragments_returned"], uint64(700))
+	require.Less(t, int(cluster.Network.Sent.Dials-dialCount), len(cluster.Hosts))
+}
+
+func TestNoFragmentIsReturnedAcrossACut(t *testing.T) {
+	for name, siteSizes := range map[string][]int{"between sites": {3, 7}, "through a site": {10}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := refilltest.StartCluster(t, "10.32.0.0/20", siteSizes...)
+			scatterClaims(cluster, cluster.Hosts[:3], cluster.Hosts[3:])
+			cluster.Isolate(cluster.Hosts[:3]...)
+			sumFree := func() (freeCount int) {
+				for _, host := range cluster.Hosts[:3] {
+					freeCount += refilltest.CountFree(host)
+				}
+				return freeCount
+			}
+			cluster.RunFor(refilltest.SettleTime)
+			expected := sumFree()
+			cluster.RunFor(3 * time.Minute)
+			require.Equal(t, expected, sumFree())
+			cluster.Heal()
+			cluster.RunFor(3 * time.Minute)
+			require.LessOrEqual(t, cluster.Hosts[0].Node.Replica.Ring().CountRanges(), 10*len(cluster.Hosts))
+		})
+	}
 }

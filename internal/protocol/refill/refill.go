@@ -5,7 +5,8 @@
 // Every host reports its inventory (inventory.go) to two of its site's
 // matchmakers (links.go). When it runs low (demand.go), it sends one of them an
 // order (requester.go). The matchmaker splits the order among donors and other
-// matchmakers (matchmaker.go, sources.go), and trades with other sites
+// matchmakers (matchmaker.go, sources.go), large CIDRs first (classes.go, tiers.go),
+// and trades with other sites
 // (exporter.go, balancer.go). A donor chooses the addresses (donor.go, spans.go).
 // If matchmaking fails, the host finds donors itself (search.go).
 //
@@ -73,9 +74,8 @@ func (r *Refill) Start(self hostid.Node) {
 	r.search = newSearch(host, self, calls, r.Timeouts, r.donor, r.scheduleUpdate)
 	r.requester = newRequester(host, r.sender, calls, budget, r.links, r.search, r.update)
 	r.matchmaker = newMatchmaker(host, self, r.sender, calls, r.donor)
-	consents := handover.NewConsents(host, r.sender)
-	r.Drainer = handover.NewDrainer(host, r.sender, consents, r.scheduleUpdate)
-	r.defragmenter = handover.NewDefragmenter(host, r.sender, consents, r.demand, r.scaledHostCount)
+	r.Drainer = handover.NewDrainer(host, r.sender, r.scheduleUpdate)
+	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)
 
 	r.registerHandlers(self, calls)
 	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, LinkChanged: r.handleLinkChange, Unreachable: r.handleUnreachable})

@@ -115,8 +115,10 @@ func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 2)
 	requester, releaser := cluster.Hosts[0], cluster.Hosts[1]
 	cluster.RequireFullAllocation(requester)
-	for _, id := range requester.ListContainers()[:400] {
-		requester.Release(id)
+	// The older and the newer addresses are in equally large CIDRs, so only their age can decide.
+	for offset := block.Offset(256); offset < 656; offset++ {
+		allocation, _ := requester.Node.Allocator.LookupOffset(offset)
+		requester.Release(allocation.ID)
 	}
 	cluster.RunFor(refilltest.SettleTime)
 	newer := requester.Node.Allocator.CopySpace().Held
@@ -228,9 +230,9 @@ func TestSuspendedHostGetsSpaceBeforeItsReadmission(t *testing.T) {
 	})
 	cluster.Heal()
 	cluster.RunFor(refilltest.SettleTime)
+	require.NoError(t, host.Claim(refilltest.FindLowestFree(peer)).Wait().Err)
 	startCount := refilltest.CountFree(host) + 300
 	require.Equal(t, startCount, host.AllocateMany(startCount))
-	require.NoError(t, host.Claim(refilltest.FindLowestFree(peer)).Wait().Err)
 	require.False(t, host.Node.Membership.IsEligible())
 	require.Zero(t, host.Counters["refill.requests_timed_out"])
 }

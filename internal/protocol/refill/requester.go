@@ -35,6 +35,8 @@ type pendingOrder struct {
 	// exportCount is the part of pendingCount that needs a quorum write.
 	pendingCount, exportCount      int
 	isUrgent, isAnswered, hasGrant bool
+	// isLastResort means that the matchmaker was already silent.
+	isLastResort bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
 	isQueued bool
 }
@@ -57,6 +59,10 @@ type requester struct {
 	isMatchmakingFailing bool
 	// hasSilentDonors means that the last order to end was matched, and then timed out.
 	hasSilentDonors bool
+	// filledOrderSentAt is the highest sentAt of the orders with a grant.
+	filledOrderSentAt time.Duration
+	// timedOutAt is when an order last timed out.
+	timedOutAt time.Duration
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
 	// orders to a matchmaker.
 	retryAt, urgentRetryAt time.Duration
@@ -67,7 +73,7 @@ type requester struct {
 
 func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget,
 	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
-	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress}
+	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress, timedOutAt: distantPast}
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -91,7 +97,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		nextAt = r.sendOrderIfDue(need)
 	}
 	if need.waiterCount > 0 {
-		nextAt = min(nextAt, r.search.searchFleet(need.longestWait))
+		nextAt = min(nextAt, r.search.searchFleet(need.longestWait, r.host.Now()-r.timedOutAt < 2*RequestTimeout))
 	}
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
@@ -104,13 +110,20 @@ func (r *requester) computeExpiry(pending *pendingOrder) time.Duration {
 }
 
 // sizeOrder returns the order for what the pending orders do not cover. Its Count may be 0.
-func (r *requester) sizeOrder(need shortage) order {
-	missingCount, urgentCount, localOrderCount := need.missingCount, need.urgentCount, 0
+// hasAlternative means that the host need not rely on a silent matchmaker.
+func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
+	missingCount, urgentCount, localOrderCount, urgentExportCount := need.missingCount, need.urgentCount, 0, 0
 	for _, pending := range r.orders {
+		if pending.isLastResort && !pending.isAnswered && hasAlternative {
+			continue
+		}
 		missingCount -= pending.pendingCount
-		// Demand that has become urgent does not wait for an export while the site has reserves.
+		// Urgent demand does not wait for an export while the site has reserves.
 		if urgentCount -= pending.pendingCount; !pending.isUrgent {
 			urgentCount += pending.exportCount
+		} else if r.host.IsEligible() {
+			urgentCount += pending.exportCount
+			urgentExportCount += pending.exportCount
 		}
 		if pending.pendingCount > pending.exportCount {
 			localOrderCount++
@@ -122,26 +135,33 @@ func (r *requester) sizeOrder(need shortage) order {
 	}
 	if urgentCount > 0 {
 		sized.UrgentCount = urgentCount + need.extraUrgentCount
+		sized.IsLocal = urgentCount <= urgentExportCount
 	}
-	if sized.Count = sized.UrgentCount; missingCount > 0 {
+	sized.Count, sized.RequiredCount, sized.MinClass = sized.UrgentCount, sized.UrgentCount, need.minClass
+	if missingCount > 0 {
 		// The orders that have timed out may still be filled, so each retry asks for less.
 		sized.Count = max(sized.Count, missingCount+need.extraCount>>min(r.failureCount, maxHalvingCount))
+		sized.RequiredCount = max(sized.RequiredCount, min(sized.Count, missingCount+need.extraRequiredCount))
+	}
+	if sized.Count > 0 {
+		// A smaller order would be divided among several donors of small CIDRs.
+		sized.Count = max(sized.Count, 1<<sized.MinClass)
 	}
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
 	return sized
 }
 
 func (r *requester) sendOrderIfDue(need shortage) time.Duration {
-	sized, now := r.sizeOrder(need), r.host.Now()
+	matchmaker, isHealthy := r.links.selectMatchmaker()
+	sized, now := r.sizeOrder(need, isHealthy || r.search.hasOffer(need.urgentCount > 0)), r.host.Now()
 	isUrgent := sized.UrgentCount > 0
 	if sized.Count == 0 || !isUrgent && r.needsEvent {
 		return distantFuture
 	} else if !isUrgent && now < r.retryAt {
 		return r.retryAt
 	}
-	matchmaker, isHealthy := r.links.selectMatchmaker()
 	if !isHealthy || r.isMatchmakingFailing {
-		if selected, found := r.search.takeOffer(isUrgent); found {
+		if selected, found := r.search.takeOffer(sized); found {
 			pending := r.addOrder(0, sized)
 			if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
 				pending.exportCount = sized.Count
@@ -158,6 +178,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 	}
 	if matchmaker != 0 {
 		pending := r.addOrder(matchmaker, sized)
+		pending.isLastResort = !isHealthy
 		if sized.Scope = scopeFleet; r.hasSilentDonors {
 			sized.MaxPartSize = (sized.Count + spreadCount - 1) / spreadCount
 		}
@@ -186,6 +207,7 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 			continue
 		}
 		r.host.Counters.Increment("refill.requests_timed_out")
+		r.timedOutAt = r.host.Now()
 		if pending.exportCount == pending.pendingCount {
 			pending.exportCount = 0
 		} else {
@@ -212,7 +234,9 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
 		r.isMatchmakingFailing = r.isMatchmakingFailing && pending.matchmaker == 0
-		if !pending.isQueued {
+		// If a later order has been filled first, this one has only met a paused host.
+		isOvertaken := !wasPending && pending.sentAt < r.filledOrderSentAt
+		if r.filledOrderSentAt = max(r.filledOrderSentAt, pending.sentAt); !pending.isQueued && !isOvertaken {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// maxDialedProbeCount limits a round of probes that need a dial each.
 	maxDialedProbeCount = 8
+	// maxProbedSiteSize is the number of hosts that such rounds reach before a request's deadline.
+	maxProbedSiteSize = 8 * maxDialedProbeCount
 	// offerLifetime is how long an offer is used.
 	offerLifetime = 2 * time.Second
 	maxOfferCount = 128
@@ -60,16 +62,24 @@ func (s *search) storeOffer(received offer) {
 	}
 }
 
+func (s *search) hasOffer(isUrgent bool) bool {
+	return slices.ContainsFunc(s.offers, func(stored storedOffer) bool {
+		return s.host.Now() < stored.expiresAt && (isUrgent || stored.SpareCount > 0)
+	})
+}
+
 // takeOffer removes an offer, drawn in proportion to what it could give.
-func (s *search) takeOffer(isUrgent bool) (selected offer, found bool) {
+func (s *search) takeOffer(requested order) (selected offer, found bool) {
 	totalWeight, now := 0, s.host.Now()
 	for _, stored := range s.offers {
 		weight := int(stored.SpareCount)
-		if isUrgent {
+		if requested.UrgentCount > 0 {
 			weight = weight*ownDomainWeight + int(stored.AvailableCount)
 		}
 		if s.host.IsOwnDomain(stored.Domain) {
 			weight *= ownDomainWeight
+		} else if requested.IsLocal {
+			continue
 		}
 		if weight > 0 && now < stored.expiresAt {
 			if totalWeight += weight; s.host.Random.IntN(totalWeight) < weight {
@@ -123,11 +133,13 @@ func (s *search) sendProbe(node hostid.Node) {
 
 // searchFleet runs while a request has waited for longestWait. It returns the loop
 // time at which it must run again.
-func (s *search) searchFleet(longestWait time.Duration) time.Duration {
+func (s *search) searchFleet(longestWait time.Duration, hasRecentTimeout bool) time.Duration {
 	now := s.host.Now()
 	// Just after a cut, the overlay has not yet found the hosts on this side of it.
 	silence := min(longestWait, now-s.timeouts.contactAt-orderQueueTimeout)
-	if s.timeouts.contactAt < now-longestWait {
+	// A timeout suggests such a cut even if some peers answer, and a small site can be probed in time.
+	mayHaveHiddenDonor := hasRecentTimeout && longestWait >= floodInterval && s.countSiteMembers() <= maxProbedSiteSize
+	if s.timeouts.contactAt < now-longestWait || mayHaveHiddenDonor {
 		silence = longestWait
 	}
 	if silence >= probeInterval && now-s.membersProbedAt >= probeInterval {
@@ -135,6 +147,10 @@ func (s *search) searchFleet(longestWait time.Duration) time.Duration {
 		s.probeMembers(min(1<<min(silence/probeInterval-1, 8), maxDialedProbeCount))
 	}
 	return min(now+probeInterval, s.flood.sendIfDue(longestWait))
+}
+
+func (s *search) countSiteMembers() int {
+	return len(s.host.State.Epoch(s.host.Member.Self().Domain).Members)
 }
 
 func (s *search) probeMembers(count int) {

@@ -39,77 +39,68 @@ func (t *sourceTables) buildSiteTotals() siteTotals {
 	return slices.CompactFunc(sites, func(first, second inventory) bool { return first.Domain == second.Domain })
 }
 
-// selectSource returns the preferred source for requested, or nil, and what to order
-// from it. It prefers ready addresses, then large grants, and takes reserves only
-// for urgent demand. At each step the own hosts come before the other groups.
-func (t *sourceTables) selectSource(requested order) (*source, int) {
-	site := t.hosts.sum()
+// selectSource returns the preferred source for requested, or nil, and the count and
+// size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
+func (t *sourceTables) selectSource(requested order) (selected *source, count, class int) {
+	own, others := t.hosts.sum(), inventory{}
 	if requested.Scope > scopeGroup {
-		site = site.add(t.groups.sum())
+		others = t.groups.sum()
 	}
-	selectInSite := func(countUsable func(inventory) int) (*source, int) {
-		selected := t.hosts.selectBest(requested.Recipient.ID.Node, func(current inventory) int {
-			if count := countUsable(current); count > 0 {
-				return 8*(min(count, requested.Count)+min(current.ReadyCount, requested.Count)) + count
-			}
-			return 0
-		})
-		if selected == nil && requested.Scope > scopeGroup {
-			selected = t.groups.drawSource(countUsable)
+	for _, current := range spareTiers {
+		limit := current.computeLimit(requested)
+		includesGroups := current.isCommonIn(others)
+		if limit == 0 || (current.countIn(own) == 0 && !includesGroups) {
+			continue
 		}
-		if selected == nil {
-			return nil, 0
-		}
-		return selected, countUsable(selected.inventory)
-	}
-	if meanReady := site.ReadyCount / max(site.HostCount, 1); requested.UrgentCount == 0 && meanReady >= minReadyMean {
-		if selected, count := selectInSite(func(current inventory) int { return zeroBelow(current.ReadyCount, min(meanReady, requested.Count)) }); selected != nil {
-			return selected, count
-		}
-	}
-	largeCount := min(requested.Count, site.MaxSpareCount) / 4
-	for _, minCount := range []int{largeCount, 0} {
-		selected, count := selectInSite(func(current inventory) int {
-			if current.MaxSpareCount < minCount {
-				return 0
-			}
-			return current.SpareCount
-		})
-		if selected != nil {
-			return selected, max(count, min(selected.AvailableCount, requested.UrgentCount))
+		if selected = t.selectInSite(requested, includesGroups, current.countIn); selected != nil {
+			urgentCount := min(selected.AvailableCount, requested.UrgentCount)
+			return selected, max(min(current.countIn(selected.inventory), limit), urgentCount), current.class
 		}
 	}
 	if requested.UrgentCount > 0 {
-		if selected, count := selectInSite(func(current inventory) int { return current.AvailableCount }); selected != nil {
-			return selected, count
+		countAvailable := func(current inventory) int { return current.AvailableCount }
+		if selected = t.selectInSite(requested, others.AvailableCount > 0, countAvailable); selected != nil {
+			return selected, selected.AvailableCount, requested.MinClass
 		}
 	}
-	return t.selectSite(requested, site)
+	selected, count = t.selectSite(requested)
+	return selected, count, requested.MinClass
+}
+
+// selectInSite prefers the own hosts to the other groups.
+func (t *sourceTables) selectInSite(requested order, includesGroups bool, countUsable func(inventory) int) *source {
+	selected := t.hosts.selectBest(requested.Recipient.ID.Node, func(current inventory) int {
+		if count := countUsable(current); count > 0 {
+			return 8*(min(count, requested.Count)+min(current.Ready[0], requested.Count)) + count
+		}
+		return 0
+	})
+	if selected == nil && includesGroups {
+		return t.groups.drawSource(countUsable)
+	}
+	return selected
 }
 
 // selectSite draws another site. Demand that is not urgent takes only spare
-// addresses, from a site that has more free ones per host than own.
-func (t *sourceTables) selectSite(requested order, own inventory) (*source, int) {
+// addresses, from a site that has more free ones per host than the own.
+func (t *sourceTables) selectSite(requested order) (*source, int) {
+	class, ownMeanFree := 0, t.sumSite().computeMeanFree()
+	if requested.RequiredCount == 0 {
+		class = requested.MinClass
+	}
 	countUsable := func(current inventory) int {
 		if requested.UrgentCount > 0 {
-			return max(current.SpareCount, min(current.AvailableCount, requested.UrgentCount*linkCount))
+			return max(current.Spare[0], min(current.AvailableCount, requested.UrgentCount*linkCount))
 		}
-		if current.computeMeanFree() > own.computeMeanFree() {
-			return current.SpareCount
+		if current.computeMeanFree() > ownMeanFree {
+			return current.Spare[class]
 		}
 		return 0
 	}
-	if requested.Scope == scopeFleet {
+	if requested.Scope == scopeFleet && !requested.IsLocal && requested.Count >= 1<<class {
 		if selected := t.sites.drawSource(countUsable); selected != nil {
 			return selected, countUsable(selected.inventory)
 		}
 	}
 	return nil, 0
-}
-
-func zeroBelow(count, minCount int) int {
-	if count < minCount {
-		return 0
-	}
-	return count
 }

@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -19,36 +18,42 @@ const (
 	minAgeClassSeconds = 4
 )
 
-// SelectOffsets chooses at least minCount and at most maxCount free addresses for
-// recipient, as few CIDRs, oldest first. It leaves out excluded, and takes pinned
-// addresses only to reach minCount.
-func SelectOffsets(host *transfer.Host, excluded *block.Set, recipient hostid.ID, maxCount, minCount int) *block.Set {
+// SelectOffsets chooses at least minCount and at most maxCount addresses of allowed.
+func SelectOffsets(host *transfer.Host, allowed *block.Set, maxCount, minCount int) *block.Set {
 	space := host.Allocator.CopySpace()
-	candidates := collectOldest(space.Ready, host.Allocator.ListDelays(), excluded, max(minCount, (maxCount+1)/2))
-	space.Pinned.AndNot(&excluded.Bitmap)
-	pinned := space.Pinned.ToArray()
-	candidates.AddMany(pinned[len(pinned)-min(len(pinned), max(0, minCount-candidates.Count())):])
-	isNextToRecipient := func(span block.Span) bool { return slices.Contains(host.ListAdjacentOwners(span), recipient) }
-	return selectParts(listFreeCIDRs(candidates, space.Owned, isNextToRecipient), maxCount, minCount)
+	for _, free := range []*block.Set{space.Ready, space.Delayed, space.Pinned} {
+		free.And(&allowed.Bitmap)
+	}
+	return selectOffsets(space, host.Allocator.ListDelays(), order{Count: maxCount, UrgentCount: minCount})
 }
 
-// collectOldest returns ready and the oldest of delays that make up minCount, without
-// excluded. It adds whole age classes, each twice as wide as the last, because the
-// strictly oldest addresses are scattered.
-func collectOldest(ready *block.Set, delays []allocator.Delay, excluded *block.Set, minCount int) *block.Set {
-	ready.AndNot(&excluded.Bitmap)
+// selectOffsets chooses free addresses of space for requested, as few CIDRs, oldest
+// first. It takes pinned addresses only to reach its UrgentCount.
+func selectOffsets(space allocator.Space, delays []allocator.Delay, requested order) *block.Set {
+	candidates := collectOldest(space, delays, max(requested.UrgentCount, (requested.Count+1)/2), requested.MinClass)
+	pinned := space.Pinned.ToArray()
+	candidates.AddMany(pinned[len(pinned)-min(len(pinned), max(0, requested.UrgentCount-candidates.Count())):])
+	return selectParts(listFreeCIDRs(candidates, space.Owned), requested)
+}
+
+// collectOldest returns the ready addresses of space, and as many of its oldest delayed
+// ones as make up minCount in class. It adds whole age classes, each twice as wide as
+// the last, because the strictly oldest addresses are scattered.
+func collectOldest(space allocator.Space, delays []allocator.Delay, minCount, class int) *block.Set {
+	oldest := space.Ready.Copy()
 	classEnd := uint32(0)
 	for _, delay := range delays {
 		if delay.RemainingSeconds > classEnd {
-			if ready.Count() >= minCount {
+			if countByClass(oldest, space.Owned)[class] >= minCount {
 				break
 			}
 			classEnd = delay.RemainingSeconds + max(minAgeClassSeconds, delay.RemainingSeconds-delays[0].RemainingSeconds)
 		}
-		ready.Or(&block.NewSet(delay.Spans...).Bitmap)
-		ready.AndNot(&excluded.Bitmap)
+		delayed := block.NewSet(delay.Spans...)
+		delayed.And(&space.Delayed.Bitmap)
+		oldest.Or(&delayed.Bitmap)
 	}
-	return ready
+	return oldest
 }
 
 // freeCIDR is a maximal aligned span of free addresses.
@@ -56,17 +61,16 @@ type freeCIDR struct {
 	block.Span
 	// enclosingCount is the size of the donor's CIDR that contains it. Giving away a
 	// part adds one CIDR to the routing table for each halving of that size.
-	enclosingCount    int
-	isNextToRecipient bool
+	enclosingCount int
 }
 
-func listFreeCIDRs(free, owned *block.Set, isNextToRecipient func(block.Span) bool) (cidrs []freeCIDR) {
+func listFreeCIDRs(free, owned *block.Set) (cidrs []freeCIDR) {
 	enclosing := owned.ListAligned()
 	for _, span := range free.ListAligned() {
 		for enclosing[0].End <= span.First {
 			enclosing = enclosing[1:]
 		}
-		cidrs = append(cidrs, freeCIDR{span, enclosing[0].Count(), isNextToRecipient(span)})
+		cidrs = append(cidrs, freeCIDR{span, enclosing[0].Count()})
 	}
 	return cidrs
 }
@@ -81,14 +85,13 @@ func (f freeCIDR) cutPart(count int) block.Span {
 func (f freeCIDR) computeScore(count int) float64 {
 	size := f.cutPart(count).Count()
 	cost := float64(bits.Len(uint(f.enclosingCount / size)))
-	if f.isNextToRecipient {
-		cost -= 0.5
-	}
 	return float64(size) / (cost + 1)
 }
 
-// selectParts takes the best parts of cidrs until it has minCount and over half of maxCount.
-func selectParts(cidrs []freeCIDR, maxCount, minCount int) *block.Set {
+// selectParts takes the best parts of cidrs until it has the UrgentCount and two thirds
+// of the Count of requested. Parts below its MinClass only make up its RequiredCount.
+func selectParts(cidrs []freeCIDR, requested order) *block.Set {
+	maxCount, minCount := requested.Count, requested.UrgentCount
 	slices.SortFunc(cidrs, func(first, second freeCIDR) int {
 		return cmp.Or(cmp.Compare(second.computeScore(maxCount), first.computeScore(maxCount)), cmp.Compare(second.First, first.First))
 	})
@@ -101,6 +104,9 @@ func selectParts(cidrs []freeCIDR, maxCount, minCount int) *block.Set {
 				return &selected
 			}
 			part := candidate.cutPart(maxCount - selectedCount)
+			if candidate.classifyPart(part.Count()) < requested.MinClass && selectedCount >= requested.RequiredCount {
+				break
+			}
 			selected.AddSpan(part)
 			candidate.End, selectedCount, partCount = part.First, selectedCount+part.Count(), partCount+1
 		}

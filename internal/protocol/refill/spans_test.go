@@ -11,7 +11,7 @@ import (
 )
 
 func selectFrom(free, owned *block.Set, maxCount, minCount int) *block.Set {
-	return selectParts(listFreeCIDRs(free, owned, func(block.Span) bool { return false }), maxCount, minCount)
+	return selectParts(listFreeCIDRs(free, owned), order{Count: maxCount, UrgentCount: minCount})
 }
 
 func TestSelectedAddressesAreFreeAndWithinTheBounds(t *testing.T) {

@@ -38,8 +38,9 @@ func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTab
 		return []inventory{sources.sumSite()}
 	}, func(current []inventory) { e.sendTotals(scopeSite, current[0], e.listRecipients(scopeSite)...) })
 	e.fleet = newPublisher(host, siteTotalsInterval, func() []inventory { return sources.buildSiteTotals() }, func(current []inventory) {
+		encoded := siteTotals(current).encodeCounts()
 		for _, known := range sources.hosts.sources {
-			host.Network.Send(known.node, messaging.KindSpaceTotals, siteTotals(current))
+			host.Network.Send(known.node, messaging.KindSpaceTotals, encoded)
 		}
 	})
 	return e
@@ -48,7 +49,8 @@ func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTab
 // attachInventory returns reply with the publisher's current inventory in each result.
 func (p *publisher) attachInventory(reply func(result)) func(result) {
 	return func(answer result) {
-		answer.Inventory = p.buildForOne()[0]
+		current := p.buildForOne()[0]
+		answer.Counts, answer.Classes = current.encodeCounts(), current.sizeClasses
 		reply(answer)
 	}
 }
@@ -72,7 +74,7 @@ func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
 func (e *totalsExchange) sendTotals(described scope, current inventory, nodes ...hostid.Node) {
 	for _, node := range nodes {
 		if node != e.self && canMatchWith(e.host, e.self, node) {
-			e.host.Network.Send(node, messaging.KindInventoryReport, report{Scope: described, Inventory: current})
+			e.host.Network.Send(node, messaging.KindInventoryReport, newReport(described, current))
 		}
 	}
 }
@@ -85,7 +87,7 @@ func (e *totalsExchange) sendInitialSum(described scope, node hostid.Node) {
 	case scopeSite:
 		e.sendTotals(scopeSite, e.site.buildForOne()[0], node)
 	default:
-		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildSiteTotals())
+		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildSiteTotals().encodeCounts())
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	// fleetReturnRate limits the fragments that all hosts together return per
 	// second, because each is gossiped to every host.
 	fleetReturnRate = 250
-	// maxBatchSize limits the fragments of one round, each of which may need a dial.
+	// maxBatchSize limits the fragments of one round.
 	maxBatchSize = 32
 	// A host that owns at most maxTidyCIDRCount CIDRs returns only whole ranges.
 	maxTidyCIDRCount = 4
@@ -31,15 +31,19 @@ type Policy interface {
 	CountExportable() int
 	// IsScarce reports whether free addresses are about to move on demand anyway.
 	IsScarce() bool
+	// IsReachable reports whether nearly all active hosts of domain are known to be in reach.
+	IsReachable(domain hostid.Domain) bool
 }
 
 // Defragmenter merges the host's adjacent ranges, and returns unused fragments to
 // the owners next to them. No return adds a range or a CIDR, and each removes one
 // or the other, so an idle fleet comes to rest.
+//
+// A return is only a record, which gossip delivers, so it needs no dial. It skips a
+// domain that is partly out of reach, where it could strand the addresses.
 type Defragmenter struct {
 	host            *transfer.Host
 	sender          *transfer.Sender
-	consents        *Consents
 	policy          Policy
 	timer           *roundTimer
 	scaledHostCount int
@@ -58,8 +62,8 @@ type fragment struct {
 
 // NewDefragmenter returns a Defragmenter that is idle until Schedule. It shares
 // fleetReturnRate with the other members, or with scaledHostCount hosts if that is more.
-func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, consents *Consents, policy Policy, scaledHostCount int) *Defragmenter {
-	d := &Defragmenter{host: host, sender: sender, consents: consents, policy: policy, scaledHostCount: scaledHostCount}
+func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy, scaledHostCount int) *Defragmenter {
+	d := &Defragmenter{host: host, sender: sender, policy: policy, scaledHostCount: scaledHostCount}
 	d.timer = newRoundTimer(host.Environment, d.runRound)
 	host.State.Subscribe(func(change replica.Change) {
 		// A neighbor's change can complete the other half of one of the host's CIDRs.
@@ -97,27 +101,17 @@ func (d *Defragmenter) runRound(isQuiet bool) {
 		d.Schedule()
 		return
 	}
-	var nodes []hostid.Node
-	for _, selected := range fragments[:min(len(fragments), int(d.credit))] {
-		nodes = append(nodes, selected.recipient.Node)
-	}
-	d.consents.collect(nodes, d.returnFragments)
+	d.returnFragments(fragments[:min(len(fragments), int(d.credit))])
 }
 
-// returnFragments selects again, because the host has allocated since its proposals.
-// A return changes the ring, which schedules the next round.
-func (d *Defragmenter) returnFragments(recipients []ownership.Recipient) {
-	planned, plannedCount := shares{}, 0
-	for _, selected := range d.selectFragments() {
-		hasConsented := slices.ContainsFunc(recipients, func(recipient ownership.Recipient) bool { return recipient.ID == selected.recipient })
-		if hasConsented && plannedCount < int(d.credit) {
-			planned[selected.recipient] = append(planned[selected.recipient], selected.span)
-			plannedCount++
-		}
+// returnFragments makes all transfers in one event, so that they share one fsync and
+// one quorum write. A return changes the ring, which schedules the next round.
+func (d *Defragmenter) returnFragments(fragments []fragment) {
+	for _, selected := range fragments {
+		d.sender.Give(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {})
 	}
-	returnedCount := planned.deliver(d.sender, recipients)
-	d.host.Counters["refill.fragments_returned"] += uint64(returnedCount)
-	d.credit -= float64(returnedCount)
+	d.host.Counters["refill.fragments_returned"] += uint64(len(fragments))
+	d.credit -= float64(len(fragments))
 }
 
 // selectFragments returns the fragments that the host can spare, whole ranges first.
@@ -129,17 +123,22 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 		return nil
 	}
 	space := d.host.Allocator.CopySpace()
+	immovable := d.host.Owner.CollectLocked()
+	for _, offsets := range []*block.Set{space.Held, space.Delayed, space.Pinned, space.Static, d.sender.CollectQueued()} {
+		immovable.Or(&offsets.Bitmap)
+	}
 	freeCount := space.Ready.Count() + space.Delayed.Count()
 	spareCount, exportableCount := min(freeCount/2, freeCount-3*d.policy.CountRetained()/2), d.policy.CountExportable()
 	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
 		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })
 		for _, span := range spans {
-			if span.Count() > spareCount || space.Held.CountInSpan(span)+space.Delayed.CountInSpan(span)+space.Pinned.CountInSpan(span)+space.Static.CountInSpan(span) > 0 {
+			if span.Count() > spareCount || immovable.CountInSpan(span) > 0 {
 				continue
 			}
 			recipient, found := findRecipient(span)
 			isExport := !d.host.IsOwnDomain(recipient.Domain)
-			if !found || isExport && (span.Count() > exportableCount || !d.sender.CanExport()) {
+			canExport := span.Count() <= exportableCount && d.sender.CanExport()
+			if !found || !d.policy.IsReachable(recipient.Domain) || (isExport && !canExport) {
 				continue
 			}
 			fragments, spareCount = append(fragments, fragment{span, recipient}), spareCount-span.Count()

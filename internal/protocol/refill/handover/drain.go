@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
@@ -25,7 +26,7 @@ var ErrNoRecipient = errors.New("no reachable peer takes the host's addresses")
 type Drainer struct {
 	host     *transfer.Host
 	sender   *transfer.Sender
-	consents *Consents
+	consents *consentPoll
 	// handleCancel runs when the host takes space again.
 	handleCancel func()
 
@@ -34,8 +35,8 @@ type Drainer struct {
 }
 
 // NewDrainer returns a Drainer that is idle until Drain.
-func NewDrainer(host *transfer.Host, sender *transfer.Sender, consents *Consents, handleCancel func()) *Drainer {
-	d := &Drainer{host: host, sender: sender, consents: consents, handleCancel: handleCancel}
+func NewDrainer(host *transfer.Host, sender *transfer.Sender, handleCancel func()) *Drainer {
+	d := &Drainer{host: host, sender: sender, consents: newConsentPoll(host, sender), handleCancel: handleCancel}
 	host.Owner.Subscribe(d.resumeDrain)
 	return d
 }
@@ -80,7 +81,7 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 		d.consents.collect(nil, d.continueDrain)
 		return
 	}
-	// Locked addresses cannot move. They return by takeover after the host has left.
+	// Locked addresses stay with the identity, until the takeover that follows their closure.
 	ownedCount := d.host.Allocator.Counts().Owned - d.host.Owner.CollectLocked().Count()
 	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
 		d.roundCount++
@@ -133,7 +134,7 @@ func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
 	if sameDomain := slices.DeleteFunc(slices.Clone(recipients), isRemote); len(sameDomain) > 0 {
 		recipients = sameDomain
 	}
-	planned := shares{}
+	planned := make(map[hostid.ID][]block.Span)
 	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
 		owners := d.host.ListAdjacentOwners(span)
 		index := slices.IndexFunc(recipients, func(recipient ownership.Recipient) bool { return slices.Contains(owners, recipient.ID) })
@@ -142,5 +143,9 @@ func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
 		}
 		planned[recipients[index].ID] = append(planned[recipients[index].ID], span)
 	}
-	planned.deliver(d.sender, recipients)
+	for _, recipient := range recipients {
+		if spans := planned[recipient.ID]; len(spans) > 0 {
+			d.sender.Deliver(block.NewSet(spans...), recipient)
+		}
+	}
 }

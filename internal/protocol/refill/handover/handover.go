@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -24,9 +23,9 @@ type handoverConsent struct {
 	Recipient ownership.Recipient `cbor:"1,keyasint"`
 }
 
-// Consents asks hosts whether they take space. A consent shows that the recipient
+// consentPoll asks hosts whether they take space. A consent shows that the recipient
 // is reachable and not leaving, so the space stays usable.
-type Consents struct {
+type consentPoll struct {
 	host   *transfer.Host
 	sender *transfer.Sender
 	task   *env.Task
@@ -36,9 +35,9 @@ type Consents struct {
 	done         func([]ownership.Recipient)
 }
 
-// NewConsents registers the handlers for proposals and consents.
-func NewConsents(host *transfer.Host, sender *transfer.Sender) *Consents {
-	c := &Consents{host: host, sender: sender}
+// newConsentPoll registers the handlers for proposals and consents.
+func newConsentPoll(host *transfer.Host, sender *transfer.Sender) *consentPoll {
+	c := &consentPoll{host: host, sender: sender}
 	c.task = env.NewTask(host, func() {
 		recipients := c.recipients
 		c.awaitedNodes, c.recipients = nil, nil
@@ -50,7 +49,7 @@ func NewConsents(host *transfer.Host, sender *transfer.Sender) *Consents {
 }
 
 // collect calls done with those of nodes that consent. It replaces any collection in progress.
-func (c *Consents) collect(nodes []hostid.Node, done func([]ownership.Recipient)) {
+func (c *consentPoll) collect(nodes []hostid.Node, done func([]ownership.Recipient)) {
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool { return node == c.host.Member.Self().Node })
 	c.awaitedNodes, c.recipients, c.done = nodes, nil, done
@@ -60,7 +59,7 @@ func (c *Consents) collect(nodes []hostid.Node, done func([]ownership.Recipient)
 	}
 }
 
-func (c *Consents) handleProposal(from hostid.Node, _ *handoverProposal) error {
+func (c *consentPoll) handleProposal(from hostid.Node, _ *handoverProposal) error {
 	if self, isEligible := c.host.Owner.DescribeSelf(); isEligible && !c.sender.IsDraining {
 		c.host.Network.Send(from, messaging.KindHandoverConsent, handoverConsent{self})
 	} else {
@@ -69,7 +68,7 @@ func (c *Consents) handleProposal(from hostid.Node, _ *handoverProposal) error {
 	return nil
 }
 
-func (c *Consents) handleConsent(from hostid.Node, consent *handoverConsent) error {
+func (c *consentPoll) handleConsent(from hostid.Node, consent *handoverConsent) error {
 	if err := transfer.CheckSender(from, consent.Recipient.ID.Node); err != nil {
 		return err
 	}
@@ -84,19 +83,4 @@ func (c *Consents) handleConsent(from hostid.Node, consent *handoverConsent) err
 		c.task.Reschedule(0)
 	}
 	return nil
-}
-
-// shares holds the spans to give to each host.
-type shares map[hostid.ID][]block.Span
-
-// deliver makes all transfers in one event, so that they share one fsync and one
-// quorum write. It returns the number of spans that recipients had in s.
-func (s shares) deliver(sender *transfer.Sender, recipients []ownership.Recipient) (spanCount int) {
-	for _, recipient := range recipients {
-		if spans := s[recipient.ID]; len(spans) > 0 && sender.CanGiveTo(recipient) {
-			sender.Deliver(block.NewSet(spans...), recipient)
-			spanCount += len(spans)
-		}
-	}
-	return spanCount
 }

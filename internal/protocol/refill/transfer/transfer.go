@@ -97,6 +97,18 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 // CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
+// CopyTransferable returns the allocator's space. Its Ready, Delayed and Pinned lack
+// the addresses that wait for an export, or that a closure has locked.
+func (s *Sender) CopyTransferable() allocator.Space {
+	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
+	if withheld.Or(&s.host.Owner.CollectLocked().Bitmap); !withheld.IsEmpty() {
+		for _, free := range []*block.Set{space.Ready, space.Delayed, space.Pinned} {
+			free.AndNot(&withheld.Bitmap)
+		}
+	}
+	return space
+}
+
 // Give transfers those of offsets that are still free. It calls done once for a
 // grant, before it returns, and once for each quorum write of an export. Only the
 // last grant can be empty.

@@ -12,8 +12,8 @@ var planMutations = []Mutation{
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {", "a.pinned.CheckedAdd(existing.Offset) && false {"}),
 	removeTestedRule("pinned-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
-		Edit{"protocol/refill/handover/defragment.go", "+space.Pinned.CountInSpan(span)", ""}),
+		Edit{"protocol/refill/handover/defragment.go", " space.Pinned,", ""}),
 	removeTestedRule("static-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
-		Edit{"protocol/refill/handover/defragment.go", "+space.Static.CountInSpan(span)", ""}),
+		Edit{"protocol/refill/handover/defragment.go", " space.Static,", ""}),
 	removeTestedRule("snapshot-without-plan", planningTests, Edit{"core/replica/persistence.go", "if r.plan.Revision > 0 {", "if false {"}),
 }

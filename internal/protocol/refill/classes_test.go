@@ -1,0 +1,46 @@
+package refill
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+)
+
+func TestWholeRouteCountsAsALargerCIDR(t *testing.T) {
+	free := block.NewSet(block.NewSpan(3, 8), block.NewSpan(64, 128), block.NewSpan(512, 514))
+	owned := block.NewSet(block.NewSpan(0, 256), block.NewSpan(512, 514))
+	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, owned))
+	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, owned).limitTo(41))
+}
+
+func TestSmallCIDRsFillOnlyTheRequiredCount(t *testing.T) {
+	owned := block.NewSet(block.NewSpan(0, 1024))
+	free := owned.Copy()
+	for offset := block.Offset(64); offset < 1024; offset += 8 {
+		free.Remove(offset)
+	}
+	for requiredCount, expected := range map[int]int{0: 64, 60: 64, 70: 72} {
+		selected := selectParts(listFreeCIDRs(free, owned), order{Count: 300, RequiredCount: requiredCount, MinClass: maxClass})
+		require.Equal(t, expected, selected.Count())
+	}
+}
+
+func TestReportsAreCompatibleWithVersion2(t *testing.T) {
+	type version2Report struct {
+		Counts []int `cbor:"2,keyasint"`
+	}
+	sent := inventory{Domain: 7, HostCount: 1, HeldCount: 10, FreeCount: 120, AvailableCount: 110}
+	sent.Spare, sent.Ready = classCounts{100, 2}, classCounts{40}
+	var older version2Report
+	require.NoError(t, codec.Decode(codec.Encode(newReport(scopeHost, sent)), &older))
+	require.Equal(t, []int{7, 1, 10, 120, 110, 100, 40, 100}, older.Counts)
+
+	var received report
+	require.NoError(t, codec.Decode(codec.Encode(older), &received))
+	decoded, err := decodeInventory(received.Counts, received.Classes)
+	require.NoError(t, err)
+	require.Equal(t, classCounts{100, 100, 100, 96, 96, 96, 64}, decoded.Spare)
+}
