@@ -16,8 +16,11 @@ type flushSignal struct {
 	cancel     context.CancelFunc
 }
 
-func newFlushSignal() *flushSignal {
+func (s *Store) newFlushSignal() *flushSignal {
 	ctx, cancel := context.WithTimeout(context.Background(), slowFlushTime)
+	if s.checkStall() != nil {
+		cancel()
+	}
 	return &flushSignal{done: make(chan struct{}), doneOrSlow: ctx.Done(), cancel: cancel}
 }
 

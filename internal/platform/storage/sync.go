@@ -60,7 +60,7 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone *flushSignal, hasWr
 	case s.tryAcquireWriter():
 		return nil, true, nil
 	}
-	s.nextFlushDone = newFlushSignal()
+	s.nextFlushDone = s.newFlushSignal()
 	signal(s.flushRequests)
 	return s.nextFlushDone, false, nil
 }
