@@ -110,6 +110,7 @@ func TestVethConnectsContainersInEachVersion(t *testing.T) {
 					require.Zero(t, host.runPluginCommand(command, attached), command)
 				}
 			}
+			require.Equal(t, "1\n1", runCommand(t, "sh", "-c", "cat /proc/sys/net/ipv6/conf/veth*/disable_ipv6"), "the host ignores router advertisements")
 			for _, call := range []pluginCall{dynamic, static, static} {
 				host.deleteContainer(call)
 			}

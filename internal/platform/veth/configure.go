@@ -128,7 +128,7 @@ func newRuleHeader(family, sourceLength uint8, table uint32) rtnetlink.Attribute
 
 func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 	index, hasIPv6 := p.hostEnd.index, slices.ContainsFunc(addresses, netip.Addr.Is6)
-	if err := p.writeHostSettings(hasIPv6); err != nil {
+	if err := p.enableForwarding(hasIPv6); err != nil {
 		return err
 	}
 	requests := make([]rtnetlink.Request, 0, 10)
@@ -141,35 +141,49 @@ func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 	return p.host.Send(requests...)
 }
 
-// EnsureHostSource lets a host without a global IPv6 address connect to the container's address.
+// EnsureHostSource lets a host without a global IPv6 address connect to containers.
 // It adds fallback to the loopback interface, as a deprecated address so that any other is preferred.
-func (p *Pair) EnsureHostSource(address, fallback netip.Addr) error {
-	if lookUpRoute(p.host, address).FindAddress(unix.RTA_PREFSRC).IsGlobalUnicast() {
-		return nil
-	}
+func (p *Pair) EnsureHostSource(fallback netip.Addr) error {
 	const loopbackIndex, infiniteLifetime = 1, math.MaxUint32
 	request := newAddressRequest(loopbackIndex, fallback)
+	// A query, unlike a change, does not take the kernel's global lock.
+	if p.host.Send(rtnetlink.Request{Kind: unix.RTM_GETADDR, Payload: request.Payload}) == nil {
+		return nil
+	}
 	request.Flags, request.Payload = unix.NLM_F_CREATE|unix.NLM_F_REPLACE, rtnetlink.Attributes(request.Payload).Add(unix.IFA_CACHEINFO, newPayload([4]byte{}, infiniteLifetime, 0, 0))
 	return p.host.Send(request)
 }
 
-// writeHostSettings enables forwarding, and keeps the container from advertising itself as the host's router.
-func (p *Pair) writeHostSettings(hasIPv6 bool) (err error) {
+// prepareHostIPv6 keeps the container from advertising itself as the host's router. If
+// IPv6 is not used, that also spares the kernel a walk of its IPv6 routes.
+func (p *Pair) prepareHostIPv6(isUsed bool) error {
+	switch {
+	case !p.hostEnd.supportsIPv6 || p.hostEnd.isIPv6Disabled:
+		return nil
+	case !isUsed:
+		return p.writeIPv6Setting("disable_ipv6", "1")
+	case p.hostEnd.acceptsRouterAdvertisements:
+		if err := p.writeIPv6Setting("accept_ra", "0"); err != nil {
+			return err
+		}
+	}
+	return p.host.Send(newNoLinkLocalRequest(p.hostEnd.index))
+}
+
+func (p *Pair) writeIPv6Setting(name, value string) error {
+	return sysctl.WriteValue("ipv6/conf/"+p.HostName+"/"+name, value)
+}
+
+// enableForwarding also corrects the prediction of activateEnds.
+func (p *Pair) enableForwarding(hasIPv6 bool) (err error) {
 	if !p.hostEnd.forwardsIPv4 {
 		err = errors.Join(sysctl.EnableIPv4Forwarding(), sysctl.WriteValue("ipv4/conf/"+p.HostName+"/forwarding", "1"))
 	}
-	directory := "ipv6/conf/" + p.HostName
-	if !hasIPv6 {
-		if p.hostEnd.supportsIPv6 && !p.hostEnd.isIPv6Disabled {
-			err = errors.Join(err, sysctl.WriteValue(directory+"/disable_ipv6", "1"))
-		}
+	if hasIPv6 == p.hostEnd.forwardsIPv6 {
 		return err
 	}
-	if !p.hostEnd.forwardsIPv6 {
-		err = errors.Join(err, sysctl.EnableIPv6Forwarding())
+	if err = errors.Join(err, p.prepareHostIPv6(hasIPv6)); !hasIPv6 {
+		return err
 	}
-	if p.hostEnd.acceptsRouterAdvertisements {
-		err = errors.Join(err, sysctl.WriteValue(directory+"/accept_ra", "0"))
-	}
-	return err
+	return errors.Join(err, p.writeIPv6Setting("disable_ipv6", "0"), sysctl.EnableIPv6Forwarding())
 }

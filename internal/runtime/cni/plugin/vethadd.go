@@ -111,7 +111,7 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 	}
 	for _, assigned := range assignments {
 		if gateway, _ := netip.ParseAddr(string(assigned.gateway.GetStringBytes())); gateway.Is6() {
-			if err := pair.EnsureHostSource(assigned.Addr(), gateway); err != nil {
+			if err := pair.EnsureHostSource(gateway); err != nil {
 				return err
 			}
 		}
