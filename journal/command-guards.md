@@ -16,10 +16,20 @@ The same pattern was in three more places. `reserve` asked only the sites that o
 
 The two queries run in sequence. Running them together would save the spread of one query (calculated: 0.9 s among 1,800 hosts), but the inspection could then end before the survey has found a host that no member table lists.
 
+One simulated run of 1,800 hosts in three sites, with scans that take no time, gave these virtual durations. No live host was listed as unchecked.
+
+| Command | Every host answers | Two hosts are dead |
+|---|---|---|
+| `check` | 1.9 s | 4.9 s |
+| `block add` | 2.3 s | 5.3 s |
+| `reclaim --destroyed`, until the host is retired | | 8.8 s |
+
 Two details were found by reading the old responder:
 
 - It reports a failed scan only in the first pass of `check`. While the survey shows such a daemon, the inspection therefore also asks for that pass's bitmaps.
 - Requests that waited for a scan shared one limit of 64 with all others. A hung scan filled it, after which the host dropped surveys too, and looked dead. They now have separate limits, and a repeated request takes no second slot. A daemon of cc51cfe still goes silent after about five refused commands, and is then listed as not checked.
+
+A first test made scans fail by leaving the daemon no descriptors. In 3 of 8 runs a daemon then did not answer at all. A host whose storage has failed sends no frame, so it is silent, and listed as not checked. The test now injects an error into the scan's system call.
 
 A guard on a cut-off host saw only silence, and the change was then retried for 15 s. A heal in that time let it through with no host checked. The survey must now include a majority of the deciding site's voters.
 

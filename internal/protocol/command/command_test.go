@@ -207,4 +207,12 @@ func TestCheckTellsALostQuorumFromMissingAnswers(t *testing.T) {
 	result = operator.CheckFleet().Wait().Result
 	require.True(t, result.HasFindings)
 	require.Equal(t, []string{"b"}, result.SitesWithoutQuorum)
+
+	// Nothing advises a recovery once it has succeeded.
+	require.NoError(t, operator.Recover().Wait().Err)
+	require.True(t, operator.CheckFleet().Wait().Result.HasPassed)
+	for _, host := range sites[0] {
+		require.Empty(t, host.Node.Membership.ListMissingQuorums())
+		require.Empty(t, host.Node.Membership.ListNotices())
+	}
 }
