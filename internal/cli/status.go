@@ -155,6 +155,6 @@ func listNextSteps(overview *api.Overview) []string {
 	addStepIf(isMissing("storage"), "repair the disk of each host whose storage failed")
 	addStepIf(isMissing("quorum") || len(listQuorumErrors(overview.Sites)) > 0, "reconnect the site's voters; if most of them are gone for good, run `ringlet recover --inventory-command PROGRAM`")
 	addStepIf(!total.IsFreeUnknown && total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
-		fmt.Sprintf("less than %d%% of the block is free: add space with `ringlet block add CIDR`, reclaim stranded space, or free leaked addresses (see `ringlet gc --help`)", lowSpacePercent))
+		fmt.Sprintf("less than %d%% of the block is free: add space with `ringlet block add CIDR`, reclaim stranded space, or free leaked addresses with `ringlet gc`", lowSpacePercent))
 	return steps
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 )
 
 // newReleasedFixture has released count offsets from 10, in descending order.
@@ -99,4 +100,34 @@ func TestNamespaceOfAReleasedAddressSurvivesARestartButNoReboot(t *testing.T) {
 			require.NoError(t, restored.CheckInvariants())
 		}
 	}
+}
+
+// requireGated checks that offset, the fixture's only address, becomes free only with a complete scan.
+func (f *fixture) requireGated(t *testing.T, offset int) {
+	f.FinishScan(f.BeginScan(), block.NewSet(), false)
+	_, err := f.Allocate("next")
+	require.ErrorIs(t, err, ErrNoSpace)
+	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	require.Equal(t, offset, f.allocateOffset(t, "next"))
+}
+
+func TestSnapshotKeepsAReleasedAddressGated(t *testing.T) {
+	saved, restored := newFixture(t, block.NewSpan(10, 11)), newFixture(t)
+	saved.EnableGate(func(bool) {})
+	saved.allocateOffset(t, "web")
+	saved.Release("web")
+	restored.EnableGate(func(bool) {})
+	saved.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { require.NoError(t, restored.Restore(kind, payload)) })
+	restored.requireGated(t, 10)
+}
+
+func TestUnreservedAddressIsGated(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 11))
+	f.EnableGate(func(bool) {})
+	unreserved := f.Plan()
+	reserved, err := unreserved.Apply(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(unreserved.ToAddress(10), 32)}})
+	require.NoError(t, err)
+	f.SetPlan(reserved)
+	f.SetPlan(unreserved)
+	f.requireGated(t, 10)
 }
