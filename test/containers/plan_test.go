@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/platform/sysctl"
 	"ringlet/internal/testing/prerequisite"
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
@@ -183,6 +184,9 @@ func TestDualStackUnderTheStandardPlugins(t *testing.T) {
 
 func TestPluginReturnsBothFamilies(t *testing.T) {
 	t.Parallel()
+	if !sysctl.IsIPv6Enabled() {
+		prerequisite.ReportMissing(t, "this test requires a machine with IPv6 enabled")
+	}
 	host := startSingleHost(t, fleetBlock)
 	host.runRinglet("block", "enable-ipv6", ipv6Prefix)
 	for _, requested := range []string{"10.32.0.9", "fd00:32::9", "fd00:32::9/64,10.32.0.9"} {

@@ -93,7 +93,7 @@ func (c *invocation) exchangeMessages(socketPath, request string, deadline time.
 		overlap(func(deadline time.Time) error { return waitUntilReadable(descriptor, deadline) })
 	}
 	reply, err := readReply(descriptor, deadline)
-	c.isReplyMissing = err != nil
+	c.isReplyMissing = c.isReplyMissing || err != nil
 	return reply, err
 }
 

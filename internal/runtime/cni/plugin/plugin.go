@@ -48,7 +48,7 @@ type invocation struct {
 	retriesConnection bool
 	// overlap, unless nil, runs once, after the next request is sent.
 	overlap overlappedWork
-	// isReplyMissing means that the daemon has not answered the last request that was sent.
+	// isReplyMissing means that a request was sent and not answered, so that its effect is unknown.
 	isReplyMissing bool
 	// arena builds the JSON output.
 	arena fastjson.Arena
