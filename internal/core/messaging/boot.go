@@ -9,4 +9,9 @@ type Boot struct {
 	UnixMilliseconds int64 `cbor:"1,keyasint,omitempty"`
 	// IsUnverified means that the process has not yet allocated since that boot.
 	IsUnverified bool `cbor:"2,keyasint,omitempty"`
+	// IsProvisional means that it allocates, although no peer has confirmed its state since that boot.
+	IsProvisional bool `cbor:"3,keyasint,omitempty"`
 }
+
+// IsConfirmed reports whether the process's state is known to be no old copy.
+func (b Boot) IsConfirmed() bool { return !b.IsUnverified && !b.IsProvisional }

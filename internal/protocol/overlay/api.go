@@ -95,7 +95,13 @@ func (o *Overlay) CheckFounding() error { return o.clusters.CheckFounding() }
 func (o *Overlay) ExplainForeignCluster() string { return o.clusters.ExplainForeignCluster() }
 
 // SetBoot sets the host's precedence over other processes with its Node.
-func (o *Overlay) SetBoot(boot messaging.Boot) { o.boot = boot }
+func (o *Overlay) SetBoot(boot messaging.Boot) {
+	o.boot = boot
+	o.maintenance.scheduleRun()
+}
+
+// IsNeighborConfirmed reports, on a host that is not confirmed, whether node was confirmed when its link opened.
+func (o *Overlay) IsNeighborConfirmed(node hostid.Node) bool { return !o.unconfirmedPeers[node] }
 
 // OnSuperseded sets the function to call when another process has precedence. It must precede Start.
 func (o *Overlay) OnSuperseded(handle func(by messaging.Peer)) {

@@ -179,6 +179,7 @@ func (h *handshaker) establishLink(l *link, remote *hello) {
 	l.peer, l.peerCluster = remote.Peer, remote.Cluster
 	switch {
 	case l.purpose.isGossip():
+		h.recordPeerBoot(remote)
 		h.addGossipLink(l)
 	case l.purpose == purposeStanding:
 		h.links.standing = slices.Concat([]*link{l}, h.links.standing)

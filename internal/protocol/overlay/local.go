@@ -17,6 +17,8 @@ type localHost struct {
 	// self is zero until Start.
 	self messaging.Peer
 	boot messaging.Boot
+	// unconfirmedPeers holds, while boot is not confirmed, the neighbors that were not confirmed at their last hello.
+	unconfirmedPeers map[hostid.Node]bool
 	// expectedCluster is the only cluster that the host may join, or 0.
 	expectedCluster replica.ClusterID
 }
@@ -27,6 +29,22 @@ func (h *localHost) getCluster() replica.ClusterID {
 		return genesis.Cluster
 	}
 	return 0
+}
+
+func (h *localHost) recordPeerBoot(remote *hello) {
+	if h.boot.IsConfirmed() || remote.Boot.IsConfirmed() {
+		delete(h.unconfirmedPeers, remote.Peer.Node)
+		return
+	}
+	if h.unconfirmedPeers == nil {
+		h.unconfirmedPeers = make(map[hostid.Node]bool)
+	}
+	h.unconfirmedPeers[remote.Peer.Node] = true
+}
+
+// needsEverySite reports whether the host and a neighbor may both have booted from old disks.
+func (h *localHost) needsEverySite() bool {
+	return !h.boot.IsConfirmed() && len(h.unconfirmedPeers) > 0
 }
 
 func (h *localHost) countEvent(name string) { h.environment.Counters.Increment(name) }

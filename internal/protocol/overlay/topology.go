@@ -168,7 +168,8 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	isIsolated := hasLostAllLinks || !hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
-		if isIsolated || walks.member != nil && remote.start-walks.local[index].start <= results[index].distance {
+		isGateway := walks.member != nil && remote.start-walks.local[index].start <= results[index].distance
+		if isGateway || isIsolated || t.needsEverySite() {
 			t.followSites(current, remote, hasLostAllLinks)
 		}
 	}

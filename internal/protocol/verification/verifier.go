@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -20,7 +19,7 @@ const (
 	MaxDowntime = 10 * time.Minute
 	// PeerTimeout is how long a rebooted host waits for its peers before it answers requests.
 	PeerTimeout = 5 * time.Second
-	// witnessCount members confirm a state at once. Fewer do after WitnessTimeout:
+	// witnessCount confirmed members confirm a state at once. Fewer do after WitnessTimeout:
 	// the first may have been down or cut off itself.
 	witnessCount = 2
 	// WitnessTimeout also replaces PeerTimeout on a host that knows of no other host.
@@ -72,6 +71,7 @@ type Overlay interface {
 	Subscribe(observer messaging.Observer)
 	Neighbors() []messaging.Peer
 	SetBoot(boot messaging.Boot)
+	IsNeighborConfirmed(node hostid.Node) bool
 	OnSuperseded(handle func(by messaging.Peer))
 	ProbeRival(endpoint string, done func(isUndecided bool))
 }
@@ -88,9 +88,8 @@ type Verifier struct {
 
 	progress  Progress
 	startedAt time.Duration
-	// witnesses holds the neighbors whose replicas the local one includes.
-	witnesses   []hostid.Node
-	witnessedAt time.Duration
+	// witnesses is in the order of the comparisons.
+	witnesses []witness
 	// previousEndpoint is the host's endpoint before the boot, while a rival may run there.
 	previousEndpoint string
 	isProbing        bool
@@ -190,16 +189,6 @@ func (v *Verifier) handleRival(rival messaging.Peer) {
 	}
 }
 
-// recordWitness counts only gossip links, because only those are checked for a rival.
-func (v *Verifier) recordWitness(peer messaging.Peer) {
-	isNeighbor := slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == peer.Node })
-	if v.progress.Phase != Confirmed && isNeighbor && !slices.Contains(v.witnesses, peer.Node) {
-		v.witnesses, v.witnessedAt = append(v.witnesses, peer.Node), v.environment.Now()
-		v.probePreviousEndpoint()
-		v.updatePhase()
-	}
-}
-
 func (v *Verifier) updatePhase() {
 	switch {
 	case v.progress.Phase == Confirmed:
@@ -211,39 +200,6 @@ func (v *Verifier) updatePhase() {
 	default:
 		v.setPhase(Blocked)
 	}
-}
-
-// isWitnessed reports whether enough members have shown their replicas. A host
-// that is still joining may not have the whole ring yet.
-func (v *Verifier) isWitnessed() bool {
-	memberCount, otherCount := 0, v.countOtherMembers()
-	for _, node := range v.witnesses {
-		if v.state.HasPeer(node) {
-			memberCount++
-		}
-	}
-	switch {
-	case memberCount > 0:
-		return memberCount >= min(witnessCount, otherCount) || v.hasElapsed(v.witnessedAt+WitnessTimeout)
-	case otherCount > 0 || v.state.Genesis() == nil:
-		return false
-	// The disk may predate the second member, which then dials this host.
-	case v.hasSeeds:
-		return v.hasElapsed(v.startedAt + PeerTimeout)
-	default:
-		return v.hasElapsed(v.startedAt + WitnessTimeout)
-	}
-}
-
-func (v *Verifier) countOtherMembers() (count int) {
-	for _, newest := range v.state.ListPeerEpochs() {
-		for _, member := range newest.Members {
-			if member.ID.Node != v.self.Node && member.State != epoch.Fenced {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // hasElapsed schedules updatePhase for a deadline that is still ahead.

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/disk"
 )
 
 func startCluster(t *testing.T, hostCount int) (*simulator.Cluster, []*simulator.Host) {
@@ -76,6 +77,43 @@ func TestRebootedHostsConfirmEachOther(t *testing.T) {
 	for _, host := range hosts {
 		require.NoError(t, host.Node.CheckConfirmed())
 	}
+}
+
+// The simulator reports the duplicate if a restored host serves the space that it has given away since its image.
+func TestHostsRestoredTogetherDoNotConfirmEachOther(t *testing.T) {
+	for seed := range uint64(8) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, InterSiteDelay: 100 * time.Millisecond}, 3, 3)
+		var images []disk.Image
+		for _, host := range sites[1] {
+			images = append(images, host.Disk.CopyImage())
+		}
+		cluster.RequireFullAllocation(sites[0][0])
+		cluster.RunFor(10 * time.Second)
+		cluster.IsolateSite("b")
+		for index, host := range sites[1] {
+			host.RestoreOldDisk(images[index])
+		}
+		cluster.RunFor(time.Duration(seed) * 300 * time.Millisecond)
+		cluster.Heal()
+		cluster.RunFor(2 * verification.PeerTimeout)
+		for _, host := range sites[1] {
+			require.NotNil(t, host.Successor, "%s must find its disk stale", host)
+		}
+	}
+}
+
+func TestFleetRecoversFromPowerLoss(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 12, 12, 3)
+	requireConfirmedAfter := func(duration time.Duration, hosts []*simulator.Host) {
+		rebootAfterLongDowntime(hosts...)
+		cluster.RunFor(duration)
+		for _, host := range hosts {
+			require.NoError(t, host.Node.CheckConfirmed(), host)
+		}
+	}
+	requireConfirmedAfter(2*verification.WitnessTimeout, cluster.Hosts)
+	cluster.IsolateSite("a")
+	requireConfirmedAfter(verification.PeerTimeout+verification.WitnessTimeout, sites[0])
 }
 
 func TestOnlyHostNeedsNoConfirmation(t *testing.T) {

@@ -62,6 +62,7 @@ func (s *script) waitForTakeover(observer *host, id hostid.ID) {
 
 // declareDestroyed records evidence through operator, and requires that it is accepted.
 func (s *script) declareDestroyed(operator *host, ids ...hostid.ID) {
+	s.waitUntil("the operator's host is confirmed", func() bool { return operator.Node.CheckConfirmed() == nil })
 	call := operator.Reclaim(true, ids...).Wait()
 	s.NoError(call.Err)
 	for _, report := range call.Result {

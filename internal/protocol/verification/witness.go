@@ -1,0 +1,86 @@
+package verification
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+)
+
+// witness is a neighbor whose replica the local one includes.
+type witness struct {
+	node hostid.Node
+	site string
+	// isConfirmed is false for a host that has rebooted too, and may have an equally old disk.
+	isConfirmed bool
+	comparedAt  time.Duration
+}
+
+// recordWitness counts only gossip links, because only those are checked for a clone.
+func (v *Verifier) recordWitness(peer messaging.Peer) {
+	isNeighbor := slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == peer.Node })
+	isKnown := slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node })
+	if v.progress.Phase != Confirmed && isNeighbor && !isKnown {
+		v.witnesses = append(v.witnesses, witness{peer.Node, peer.Site, v.overlay.IsNeighborConfirmed(peer.Node), v.environment.Now()})
+		v.probePreviousEndpoint()
+		v.updatePhase()
+	}
+}
+
+// isWitnessed reports whether enough members have shown their replicas. A host
+// that is still joining may not have the whole ring yet.
+func (v *Verifier) isWitnessed() bool {
+	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool { return !v.state.HasPeer(known.node) })
+	switch otherSites := v.collectOtherMemberSites(); {
+	case len(members) > 0:
+		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
+	case len(otherSites) > 0 || v.state.Genesis() == nil:
+		return false
+	// The disk may predate the second member, which then dials this host.
+	case v.hasSeeds:
+		return v.hasElapsed(v.startedAt + PeerTimeout)
+	default:
+		return v.hasElapsed(v.startedAt + WitnessTimeout)
+	}
+}
+
+// collectOtherMemberSites returns the site of every other node that has an unfenced row.
+func (v *Verifier) collectOtherMemberSites() map[hostid.Node]string {
+	sites := make(map[hostid.Node]string)
+	for _, newest := range v.state.ListPeerEpochs() {
+		for _, member := range newest.Members {
+			if member.ID.Node != v.self.Node && member.State != epoch.Fenced {
+				sites[member.ID.Node] = newest.Site
+			}
+		}
+	}
+	return sites
+}
+
+// hasEveryNode reports whether no member is left to ask. Only a confirmed witness knows every member.
+func hasEveryNode(witnesses []witness, sites map[hostid.Node]string) bool {
+	for node := range sites {
+		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.node == node }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(witnesses, func(known witness) bool { return known.isConfirmed })
+}
+
+func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
+	confirmed := slices.DeleteFunc(slices.Clone(witnesses), func(known witness) bool { return !known.isConfirmed })
+	return len(confirmed) >= witnessCount || (len(confirmed) > 0 && v.hasElapsed(confirmed[0].comparedAt+WitnessTimeout))
+}
+
+// hasEverySite lets hosts that have rebooted together confirm each other. WitnessTimeout gives the
+// site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
+func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
+	for _, site := range sites {
+		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.site == site }) {
+			return v.hasElapsed(witnesses[0].comparedAt + PeerTimeout)
+		}
+	}
+	return v.hasElapsed(witnesses[0].comparedAt + WitnessTimeout)
+}
