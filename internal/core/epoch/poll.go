@@ -52,6 +52,8 @@ type PollResult struct {
 	Responders map[hostid.ID]Responder
 	// Evidence holds the hosts against which the coordinator held evidence before it polled.
 	Evidence map[hostid.ID]bool
+	// MaxVoterCount, if not zero, replaces the constant of that name.
+	MaxVoterCount int
 	// Admissions and Exports are the reported quorum writes.
 	Admissions []Admission
 	Exports    ring.Records

@@ -14,6 +14,8 @@ const (
 	// MinVoterCount is the size to which hosts of other domains pad the set.
 	MinVoterCount = 3
 	MaxVoterCount = 21
+	// maxRotationCount limits the responding voters that one round replaces.
+	maxRotationCount = 3
 )
 
 // Voters lists the voters of one epoch. Votes are stored in the data directory,
@@ -63,6 +65,18 @@ func (v Voters) Pad(candidates []hostid.ID) Voters {
 	return v
 }
 
+// rotateToLowest replaces a few voters with spare members that have lower node IDs. Node IDs
+// are random, so the voters become a random sample of the site, whatever the order of joining.
+func (v Voters) rotateToLowest(spare []hostid.ID) Voters {
+	slices.SortFunc(spare, hostid.ID.Compare)
+	for _, candidate := range spare[:min(len(spare), maxRotationCount)] {
+		if highest := slices.MaxFunc(v, hostid.ID.Compare); candidate.Node < highest.Node && !v.Contains(candidate.Node) {
+			v = append(slices.DeleteFunc(v, func(voter hostid.ID) bool { return voter == highest }), candidate)
+		}
+	}
+	return v
+}
+
 func (v Voters) validate() error {
 	if len(v) > MaxVoterCount {
 		return fmt.Errorf("%d voters exceed the limit of %d", len(v), MaxVoterCount)
@@ -101,10 +115,10 @@ func (e *Epoch) replaceVoters(voters Voters) {
 }
 
 // selectVoters returns the voters for e, whose Members are final and whose
-// Voters are still those of its predecessor. It changes them only as needed.
+// Voters are still those of its predecessor.
 func (e *Epoch) selectVoters(poll *PollResult) Voters {
 	var voters Voters
-	var borrowable, silent, responding []hostid.ID
+	var borrowable, silent, responding, spare []hostid.ID
 	candidates := slices.Concat(e.Voters, poll.listResponders())
 	for _, id := range candidates {
 		responder, hasAnswered := poll.Responders[id]
@@ -116,10 +130,14 @@ func (e *Epoch) selectVoters(poll *PollResult) Voters {
 			responding = append(responding, id)
 		case id.Domain != e.Domain:
 			borrowable = append(borrowable, id)
-		case len(voters) < MaxVoterCount && e.HasState(id, Active):
+		case !e.HasState(id, Active):
+		case len(voters) < cmp.Or(poll.MaxVoterCount, MaxVoterCount):
 			voters = append(voters, id)
+		default:
+			spare = append(spare, id)
 		}
 	}
+	voters = voters.rotateToLowest(spare)
 	retained := slices.DeleteFunc(slices.Clone(borrowable), func(id hostid.ID) bool { return !slices.Contains(e.Voters, id) })
 	voters = voters.Pad(retained).Pad(borrowable)
 	switch {
