@@ -35,6 +35,9 @@ func (d *Daemon) GetAllocation(id string) (api.Allocation, error) {
 	case len(allocations) == 0:
 		return api.Allocation{}, api.NewError(api.NotFound, "%q holds no address on this host", id)
 	}
+	if err := i.node.Allocator.CheckOwned(allocations[0]); err != nil {
+		return api.Allocation{}, convertRequestError(err)
+	}
 	return i.describeAllocation(allocations[0]), nil
 }
 

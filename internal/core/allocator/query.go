@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,6 +46,17 @@ func (a *Allocator) ListRequestedSince(since time.Duration) (allocations []Alloc
 	}
 	sortByOffset(allocations)
 	return allocations, sequence
+}
+
+// CheckOwned returns an error if the address of allocation has been revoked and not adopted again.
+func (a *Allocator) CheckOwned(allocation Allocation) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.owned.Contains(allocation.Offset) {
+		return nil
+	}
+	return fmt.Errorf("%w: %q had %s, which this host no longer owns; release the ID, and start the container again",
+		ErrAddressInUse, allocation.ID, a.Plan().ToAddress(allocation.Offset))
 }
 
 // ListUnowned returns, sorted by offset, the allocations whose address has been

@@ -125,6 +125,9 @@ func (c *allocationCall) awaitSpace(localErr error) {
 }
 
 func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err error) {
+	if err == nil && !allocation.IsNew {
+		err = c.path.node.Allocator.CheckOwned(allocation)
+	}
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
