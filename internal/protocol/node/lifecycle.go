@@ -163,11 +163,12 @@ func (n *Node) Leave(done func(error)) {
 		}
 		done(err)
 	}
-	n.Refill.Drain(func(err error) {
+	leaveIfDrained := func(err error) {
 		if err != nil {
 			finishLeave(err)
 			return
 		}
 		n.Membership.Leave(finishLeave)
-	})
+	}
+	n.Membership.AwaitEligibility(func() { n.Refill.Drain(leaveIfDrained) })
 }

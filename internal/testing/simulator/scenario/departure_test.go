@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator"
 )
@@ -95,5 +97,68 @@ func TestCompletedLeaveCanBeRepeated(t *testing.T) {
 		s.Equal(node.Leaving, a[3].Node.State())
 		s.NoError(a[3].Leave().Wait().Err)
 		s.requireRecovery()
+	})
+}
+
+// Hosts join rack by rack, and the first rack loses power.
+func TestLossOfTheFirstJoinersKeepsTheQuorum(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, simulator.Options{CIDR: "10.32.0.0/20", IsLarge: true})
+	s.AddHosts("a", 3)
+	s.Bootstrap()
+	for range 57 {
+		s.AddHost("a")
+		s.RunFor(time.Second)
+	}
+	s.RequireConvergence(promisedTimeout)
+	for _, racked := range s.Hosts[:11] {
+		racked.CutPower()
+	}
+	s.SetSeeds(s.Hosts[59])
+	s.waitUntil("a new host serves", s.AddHost("a").IsServing)
+}
+
+// A host is told to leave just after a split, during which it was suspended.
+func TestLeaveJustAfterAHealWaitsForTheReadmission(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a := s.AddHosts("a", 6)
+		s.Bootstrap()
+		s.Isolate(a[5])
+		s.waitForState(a[0], a[5].ID(), epoch.Suspended)
+		s.RunFor(settleTime)
+		s.Heal()
+		s.waitUntil("the host knows of its suspension", func() bool { return !a[5].Node.Membership.IsEligible() })
+		s.InterceptMessage = func(message *simulator.Message) {
+			if message.Type == "writeRequest" {
+				s.AfterFunc(time.Second, message.Deliver)
+			} else {
+				message.Deliver()
+			}
+		}
+		s.NoError(a[5].Leave().Wait().Err)
+		s.requireRecovery()
+	})
+}
+
+// A host is reclaimed, its space is reissued, and a snapshot of its disk boots with every peer in reach.
+func TestRetiredIdentityReturnsNoLostAddress(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a := s.AddHosts("a", 5)
+		s.Bootstrap()
+		restored := a[4]
+		s.NoError(restored.Allocate("web-1").Wait().Err)
+		image := restored.Disk.CopyImage()
+		s.declareDestroyed(a[0], simulator.DestroyHosts(restored)...)
+		s.requireRecovery()
+		restored.ExcludeFromLedger()
+		restored.RestoreDisk(image)
+		for range 2 {
+			s.ErrorIs(restored.Allocate("web-1").Wait().Err, allocator.ErrAddressInUse)
+			s.RunFor(settleTime)
+		}
+		s.NoError(restored.Release("web-1").Wait().Err)
+		a[0].ReleaseAll()
+		s.RunFor(settleTime)
+		s.NoError(restored.Allocate("web-1").Wait().Err)
 	})
 }
