@@ -6,7 +6,7 @@ import (
 )
 
 // GetLeftMarkerPath names an empty file that exists from the end of a leave until
-// the daemon starts again. It tells a supervisor not to restart the daemon.
+// `ringlet reset`. The daemon does not start while it exists.
 func GetLeftMarkerPath(dataDirectory string) string { return filepath.Join(dataDirectory, "left") }
 
 // HasLeft reports whether the file at GetLeftMarkerPath exists.

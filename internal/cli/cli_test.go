@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/cli"
+	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 )
 
@@ -65,7 +67,8 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	}
 	failure := decodeOutput[api.Error](t, runOnHost(t, hosts[0], 1, "allocate", "web/2", "--address", address, "--json"))
 	require.Equal(t, api.AddressInUse, failure.Code)
-	require.Contains(t, runOnHost(t, hosts[0], 1, "reclaim", "a-2", "--destroyed"), "no evidence was recorded")
+	require.Contains(t, runOnHost(t, hosts[0], 1, "reclaim", hosts[1].GetOverview().HostID, "--destroyed"), "no evidence was recorded")
+	require.Contains(t, runOnHost(t, hosts[0], 1, "reclaim", "a-2", "--destroyed"), "ringlet reclaim "+hosts[1].GetOverview().HostID+" --destroyed  # active")
 	require.Contains(t, runOnHost(t, hosts[0], 1, "recover"), "--inventory-command is required")
 	require.Contains(t, runOnHost(t, hosts[0], 1, "reset", "--data-dir", hosts[0].Config.Storage.DataDirectory), "in use by another ringlet process")
 	require.Contains(t, runOnHost(t, hosts[1], 1, "leave"), "still has allocations")
@@ -74,6 +77,9 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	runOnHost(t, hosts[1], 0, "release", "web/1")
 	runOnHost(t, hosts[1], 0, "leave")
 	hosts[1].WaitForExit()
+	_, err := daemon.Start(hosts[1].Config, slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, daemon.ErrHasLeft)
+	runOnHost(t, hosts[1], 0, "reset", "--data-dir", hosts[1].Config.Storage.DataDirectory)
 	require.NotEqual(t, oldIdentity, hosts[1].Start().WaitUntilServing().HostID)
 }
 

@@ -185,11 +185,16 @@ func runDaemon(ctx context.Context, config daemon.Config, logger *slog.Logger) e
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	running, err := daemon.Start(config, logger)
-	if err != nil {
+	if err != nil && !errors.Is(err, daemon.ErrHasLeft) {
 		return err
 	}
 	if _, err := systemd.SdNotify(true, systemd.SdNotifyReady); err != nil {
 		logger.Warn("cannot notify systemd", "error", err)
+	}
+	if running == nil {
+		// An exit with 0 after the notification keeps systemd from restarting the unit.
+		logger.Warn(daemon.ErrHasLeft.Error())
+		return nil
 	}
 	result := make(chan error)
 	go func() { result <- running.Wait(ctx) }()

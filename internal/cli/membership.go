@@ -31,7 +31,8 @@ func (app *application) newReclaimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "reclaim HOST...", Short: "Report what the return of a dead host's space needs, or record that it is destroyed",
 		Long: "Report what the return of each HOST's space needs. HOST is an identity or an\nunambiguous name.\n\n" +
-			"--destroyed asserts that the identity will never run again and that its containers\n" +
+			"--destroyed takes identities only, because a replacement may have the same name.\n" +
+			"It asserts that the identity will never run again and that its containers\n" +
 			"are gone. An unreachable host may still be running: a false assertion can give one\naddress to two containers.",
 		Args: requireArguments(cobra.MinimumNArgs(1)), ValidArgsFunction: app.completeHostNames,
 		RunE: func(command *cobra.Command, hosts []string) error {

@@ -38,7 +38,7 @@ func (app *application) newResetCommand() *cobra.Command {
 		Use: "reset", Short: "Set the saved state aside, so that the host joins under a new identity",
 		Long: "Set the saved state aside, so that the host joins under a new identity. Run it on a\n" +
 			"machine restored from a snapshot, before the daemon starts. Nothing is deleted.",
-	}, storage.Reset, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
+	}, daemon.ResetState, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
 }
 
 // addOfflineAction makes command apply action to the directories of a stopped daemon.

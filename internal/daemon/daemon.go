@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,9 @@ import (
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
 )
+
+// ErrHasLeft is the error of Start from the end of a leave until ResetState.
+var ErrHasLeft = errors.New("the host has left the cluster, so the daemon does not start; to join as a new host, run `ringlet reset` first")
 
 // Daemon owns the sockets, which outlive a change of identity, and the current instance.
 type Daemon struct {
@@ -44,6 +46,9 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
+	if api.HasLeft(config.Storage.DataDirectory) {
+		return nil, ErrHasLeft
+	}
 	if config.Storage.Machine == (storage.MachineIdentity{}) {
 		if config.Storage.Machine, err = storage.ReadMachineIdentity(config.Storage.DataDirectory); err != nil {
 			return nil, err
@@ -59,7 +64,6 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err := d.replaceInstance(); err != nil {
 		return nil, err
 	}
-	_ = os.Remove(api.GetLeftMarkerPath(config.Storage.DataDirectory)) // It is normally absent.
 	if err := d.startServers(); err != nil {
 		return nil, errors.Join(err, d.shutDown(""))
 	}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/bits"
 	"net/netip"
+	"os"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
@@ -17,6 +19,14 @@ import (
 func AdoptState(options storage.Options) error {
 	options.CheckAbandon = requireNoAllocations
 	return storage.AdoptState(options)
+}
+
+// ResetState is storage.Reset. It also lets a host that has left join again.
+func ResetState(options storage.Options) error {
+	if err := storage.Reset(options); err != nil {
+		return err
+	}
+	return os.RemoveAll(api.GetLeftMarkerPath(options.DataDirectory))
 }
 
 func requireNoAllocations(replay func(visit func(kind uint8, payload []byte) error) error) error {

@@ -61,7 +61,7 @@ func TestSharedMachineIDFencesNoHost(t *testing.T) {
 	require.Regexp(t, `a6 .*: suspended`, status)
 	require.Contains(t, status, `the machine ID "listed-image" is shared`)
 
-	f.mustRun(observer, "reclaim", destroyed.Name, "--destroyed")
+	f.mustRun(observer, "reclaim", destroyed.Identities()[0], "--destroyed")
 	f.startServing(stopped)
 	f.requireWholeBlockUsable(observer)
 	f.requireAllocationsKept(stopped)
@@ -96,7 +96,7 @@ func (f *fixture) requireRefusedReclaim(failed, remote *cluster.Host, repairDisk
 	f.startServing(f.addHost("a5"))
 	f.waitForStatusText(peer, `a4 .*: suspended`)
 	for _, operator := range []*cluster.Host{peer, remote} {
-		_, err := operator.RunCommand(f.newContext(), "reclaim", failed.Name, "--destroyed")
+		_, err := operator.RunCommand(f.newContext(), "reclaim", failed.Identities()[0], "--destroyed")
 		require.ErrorContains(t, err, "alive")
 		f.waitForStatusText(operator, "storage failed")
 		require.NotContains(t, f.mustRun(operator, "status"), "--destroyed")

@@ -23,7 +23,7 @@ func TestConcurrentReclaimsDuringSplit(t *testing.T) {
 	var group sync.WaitGroup
 	for _, host := range f.listRunningHosts() {
 		group.Go(func() {
-			_, err := host.RunCommand(f.newContext(), "reclaim", dead.Name, "--destroyed")
+			_, err := host.RunCommand(f.newContext(), "reclaim", dead.Identities()[0], "--destroyed")
 			assert.Equal(t, host.Site == dead.Site, err == nil, "reclaim on %s: %v", host.Name, err)
 		})
 	}
@@ -49,7 +49,7 @@ func TestLiveHostIsNotReclaimed(t *testing.T) {
 	f.isolateHosts("a")
 	f.startContainers(live, 20)
 	for name, expectedReason := range map[string]string{"a1": "answer", "b1": `site "a"`} {
-		_, err := f.FindHost(name).RunCommand(f.newContext(), "reclaim", live.Name, "--destroyed")
+		_, err := f.FindHost(name).RunCommand(f.newContext(), "reclaim", live.Identities()[0], "--destroyed")
 		require.ErrorContains(t, err, expectedReason)
 	}
 	f.exhaustSpace(f.FindHost("b1"))
@@ -70,7 +70,7 @@ func TestUnreportedGrantSurvivesReclaim(t *testing.T) {
 	f.isolateHosts(donor.Name, recipient.Name)
 	f.startContainers(recipient, f.getStatus(recipient).FreeCount+10)
 	f.destroyHost(donor)
-	_, err := observer.RunCommand(f.newContext(), "reclaim", donor.Name, "--destroyed")
+	_, err := observer.RunCommand(f.newContext(), "reclaim", donor.Identities()[0], "--destroyed")
 	require.NoError(t, err)
 	f.waitUntil(func(t *assert.CollectT) {
 		output, _ := observer.RunCommand(f.newContext(), "reclaim", donor.Name)

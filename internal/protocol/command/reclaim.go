@@ -51,11 +51,15 @@ func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, e
 		done(nil, err)
 		return
 	}
+	if err := r.node.Membership.CheckIdentities(hosts); err != nil {
+		done(nil, api.NewError(api.InvalidRequest, "%v", err))
+		return
+	}
 	declared := make(map[string]bool, len(hosts))
 	for _, host := range hosts {
 		declared[strings.ToLower(strings.TrimSpace(host))] = true
 	}
-	isDeclared := func(host api.Host) bool { return declared[host.ID] || declared[strings.ToLower(host.Name)] }
+	isDeclared := func(host api.Host) bool { return declared[host.ID] }
 	state := r.node.Replica
 	isAffected := func(address netip.Addr) bool {
 		offset, isInside := state.Plan().ToOffset(address)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
@@ -30,6 +31,8 @@ type commandChecker struct {
 
 	// recentlyRetired lets a repeated operator command still resolve a name.
 	recentlyRetired []*epoch.Member
+	// inactiveSince holds when this process saw each member stop being active.
+	inactiveSince map[hostid.ID]time.Duration
 }
 
 func (c *commandChecker) recordRetired(change replica.Change) {

@@ -92,6 +92,7 @@ func (m *Membership) handleChange(change replica.Change) {
 	}
 	if change.Epoch != nil {
 		m.commands.recordRetired(change)
+		m.commands.recordInactive(change)
 		m.handleEpoch(change.Epoch.Domain, change.Delta != nil && change.Delta.ChangesNothing())
 	}
 	m.domains.scheduleTakeovers(change.Changed)

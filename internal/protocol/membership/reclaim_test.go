@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
 )
@@ -86,6 +88,24 @@ func TestReclaimResolvesNames(t *testing.T) {
 	_, err = runReclaim("a-5")
 	require.ErrorContains(t, err, "ambiguous")
 	require.ErrorContains(t, err, wiped.String())
+}
+
+func TestRepeatedReclaimByNameSparesTheReplacement(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, predecessor := sites[0][0], sites[0][4]
+	require.NoError(t, operator.Reclaim(true, simulator.DestroyHosts(predecessor)...).Wait().Err)
+	replacement := predecessor.Reinstall()
+	cluster.RunFor(10 * time.Second)
+	id := replacement.ID()
+	replacement.Crash()
+	cluster.RunFor(time.Minute + 30*time.Second)
+	var err error
+	operator.RunOnLoop("reclaim by name", func() {
+		operator.Commands.ReclaimHosts(api.ReclaimRequest{Hosts: []string{" A-4\r"}, IsDestroyed: true}, func(_ command.ReclaimResult, cause error) { err = cause })
+	})
+	cluster.RunFor(time.Minute)
+	require.ErrorContains(t, err, "ringlet reclaim "+id.String()+` --destroyed  # suspended in site "a", last heard from about 1m2`)
+	require.True(t, getEpoch(operator).HasState(id, epoch.Suspended))
 }
 
 func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {

@@ -1,0 +1,71 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+)
+
+// CheckIdentities returns an error unless every target is an identity. A replacement often
+// has its predecessor's name, so evidence against a name could end a host that runs.
+func (m *Membership) CheckIdentities(targets []string) error {
+	var problems []error
+	for _, target := range targets {
+		if _, err := hostid.Parse(target); err != nil && len(problems) < maxListedCount {
+			problems = append(problems, m.commands.explainName(target))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// explainName returns an error that lists the identities with name.
+func (c *commandChecker) explainName(name string) error {
+	var lines []string
+	for _, newest := range c.replica.Epochs() {
+		for _, member := range newest.Members {
+			if normalizeName(member.Name) == normalizeName(name) {
+				lines = append(lines, fmt.Sprintf("  ringlet reclaim %s --destroyed  # %s in site %q, %s", member.ID, member.State, newest.Site, c.describeLastAnswer(member)))
+			}
+		}
+	}
+	if len(lines) == 0 {
+		return fmt.Errorf("%q is no identity, and no member has that name; a host whose space was reclaimed is no longer a member", name)
+	}
+	return fmt.Errorf("nothing has changed: %q is a name, which a replacement may have too. Declare the identity of the machine that is gone:\n%s",
+		name, strings.Join(lines, "\n"))
+}
+
+func (c *commandChecker) describeLastAnswer(member *epoch.Member) string {
+	switch since, isKnown := c.inactiveSince[member.ID]; {
+	case member.State == epoch.Active:
+		return "heard from in the latest poll"
+	case isKnown:
+		return fmt.Sprintf("last heard from about %s ago", (c.environment.Now() - since).Round(time.Second))
+	default:
+		return "last heard from before this daemon started"
+	}
+}
+
+// recordInactive notes the time at which an epoch first shows a member as inactive.
+func (c *commandChecker) recordInactive(change replica.Change) {
+	if change.Previous == nil {
+		return
+	}
+	if c.inactiveSince == nil {
+		c.inactiveSince = make(map[hostid.ID]time.Duration)
+	}
+	maps.DeleteFunc(c.inactiveSince, func(id hostid.ID, _ time.Duration) bool {
+		return id.Domain == change.Epoch.Domain && (change.Epoch.IsRetired(id) || change.Epoch.HasState(id, epoch.Active))
+	})
+	for _, member := range change.Epoch.Members {
+		if member.State != epoch.Active && change.Previous.HasState(member.ID, epoch.Active) {
+			c.inactiveSince[member.ID] = c.environment.Now()
+		}
+	}
+}
