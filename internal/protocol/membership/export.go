@@ -15,8 +15,11 @@ import (
 // maxWritesPerRequest limits the export batches in one message.
 const maxWritesPerRequest = 256
 
-// firstAttemptTimeout is how long an export waits for its quorum before it is flooded.
+// firstAttemptTimeout is how long an export waits for its quorum before it goes through another voter.
 const firstAttemptTimeout = 150 * time.Millisecond
+
+// floodTimeoutFactor times that timeout is when an export is flooded.
+const floodTimeoutFactor = 3
 
 // latencyRetention is how long a slow export lengthens firstAttemptTimeout.
 const latencyRetention = 5 * time.Second
@@ -39,6 +42,8 @@ type exporter struct {
 	unsent []quorumWrite
 	// latency is how long the export that completed at completedAt took.
 	latency, completedAt time.Duration
+	// slowRelay is the last voter through which a first attempt timed out.
+	slowRelay hostid.Node
 }
 
 type pendingExport struct {
@@ -46,6 +51,9 @@ type pendingExport struct {
 	done func()
 	// queuedAt is the time of the first attempt under the newest epoch.
 	queuedAt time.Duration
+	// relay is the voter of that attempt.
+	relay          hostid.Node
+	isRelayedAgain bool
 }
 
 func (e *exporter) startExport(records ring.Records, done func()) {
@@ -57,7 +65,7 @@ func (e *exporter) startExport(records ring.Records, done func()) {
 }
 
 func (e *exporter) queueExport(export *pendingExport) {
-	export.queuedAt = e.environment.Now()
+	export.queuedAt, export.relay, export.isRelayedAgain = e.environment.Now(), e.selectRelay(), false
 	if e.unsent = append(e.unsent, export.write); len(e.unsent) == 1 {
 		e.environment.Post(e.sendNewExports)
 	}
@@ -89,11 +97,19 @@ func (e *exporter) sendNewExports() {
 	if !e.isRunning() || len(e.pending) == 0 {
 		return
 	}
-	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
-		e.writer.sendWrites(e.replica.Epoch(e.identity.ID.Domain), batch)
-	}
+	e.relayWrites(writes)
 	if !e.retry.IsScheduled() {
 		e.retry.restartWithin(firstAttemptTimeout)
+	}
+}
+
+func (e *exporter) selectRelay() hostid.Node {
+	return e.writer.selectRelay(e.replica.Epoch(e.identity.ID.Domain), e.slowRelay)
+}
+
+func (e *exporter) relayWrites(writes []quorumWrite) {
+	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
+		e.writer.sendThrough(e.selectRelay(), e.replica.Epoch(e.identity.ID.Domain), batch)
 	}
 }
 
@@ -115,13 +131,33 @@ func (e *exporter) computeExportTimeout() time.Duration {
 	return max(timeout, 2*e.latency)
 }
 
-// resendExports floods the writes whose first attempt has timed out.
-func (e *exporter) resendExports() {
+// listOverdue returns the writes whose first attempt was at least timeout ago.
+func (e *exporter) listOverdue(timeout time.Duration) (overdue []*pendingExport) {
+	return slices.DeleteFunc(slices.Clone(e.pending), func(export *pendingExport) bool { return e.environment.Now() < export.queuedAt+timeout })
+}
+
+// relayExportsAgain sends each write whose first attempt has timed out through another voter, once.
+// Later exports use that voter too, because the first may be paused.
+func (e *exporter) relayExportsAgain() {
 	var writes []quorumWrite
-	for _, export := range e.pending {
-		if export.queuedAt+e.computeExportTimeout() <= e.environment.Now() {
-			writes = append(writes, export.write)
+	for _, export := range e.listOverdue(e.computeExportTimeout()) {
+		if !export.isRelayedAgain {
+			export.isRelayedAgain, writes = true, append(writes, export.write)
+			e.slowRelay = export.relay
 		}
+	}
+	if len(writes) > 0 {
+		e.countEvent("export_relayed_again")
+		e.relayWrites(writes)
+	}
+}
+
+// resendExports floods the writes that two relays have failed to complete.
+func (e *exporter) resendExports() {
+	e.relayExportsAgain()
+	var writes []quorumWrite
+	for _, export := range e.listOverdue(floodTimeoutFactor * e.computeExportTimeout()) {
+		writes = append(writes, export.write)
 	}
 	if len(writes) == 0 {
 		e.retry.restartWithin(firstAttemptTimeout / 2)

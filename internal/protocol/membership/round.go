@@ -34,6 +34,8 @@ type round struct {
 	result      epoch.PollResult
 	// answered holds the hosts that have answered, and awaited those that probably will.
 	answered, awaited paxos.NodeSet
+	// suspected holds the hosts that a responder has failed to dial, or against which there is evidence.
+	suspected paxos.NodeSet
 	// proposal is nil during the poll.
 	proposal           *proposal
 	timeout, heartbeat *env.Task
@@ -63,7 +65,7 @@ func (c *coordinator) startRound() {
 	c.scheduler.recordBallot(ballot)
 	r := &round{
 		coordinator: c, polled: polled, proposer: paxos.NewProposer(ballot, polled.Voters.IsMajority),
-		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, startedAt: c.environment.Now(),
+		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, suspected: paxos.NodeSet{}, startedAt: c.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
@@ -72,7 +74,7 @@ func (c *coordinator) startRound() {
 	for _, member := range polled.Members {
 		held, hasEvidence := c.scheduler.evidence[member.ID]
 		if hasEvidence {
-			r.result.Evidence[member.ID] = true
+			r.result.Evidence[member.ID], r.suspected[member.ID.Node] = true, true
 		}
 		if (hasEvidence || member.State == epoch.Active) && !held.isFromHost {
 			r.awaitNode(member.ID.Node)
@@ -107,14 +109,28 @@ func (r *round) awaitNode(node hostid.Node) {
 }
 
 // computeTimeout grows with the latency of the answers. Suspending the slow hosts
-// of an overloaded site would add their re-admissions to its load.
+// of an overloaded site would add their re-admissions to its load. Suspected hosts
+// get only a fixed time, in which a live one refutes the evidence against it.
 func (r *round) computeTimeout() time.Duration {
-	timeout := max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency-computeJitterWindow(r.polled))
-	timeout = min(timeout, replyTimeout<<maxSlowdownExponent)
+	timeout, jitter := replyTimeout, time.Duration(0)
+	if !r.awaitsOnlySuspects() {
+		jitter = computeJitterWindow(r.polled)
+		timeout = min(max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency-jitter), replyTimeout<<maxSlowdownExponent)
+	}
 	if r.isRepeated {
 		timeout *= 2
 	}
-	return timeout + computeJitterWindow(r.polled)
+	return timeout + jitter
+}
+
+// awaitsOnlySuspects reports whether the poll has its quorum and the answer of every unsuspected host.
+func (r *round) awaitsOnlySuspects() bool {
+	for node := range r.awaited {
+		if !r.suspected[node] {
+			return false
+		}
+	}
+	return r.proposal == nil && r.hasQuorum()
 }
 
 // finishPoll runs when a quorum and every awaited host have answered.
@@ -131,6 +147,9 @@ func (r *round) recordAnswer(from hostid.Node, message *answer) {
 	r.coordinator.scheduler.holdEvidence(from, message.Abandoned)
 	r.answered[from] = true
 	delete(r.awaited, from)
+	for _, node := range message.Suspects {
+		r.suspected[node] = true
+	}
 	addToPollResult(&r.result, message.Host, message.Writes)
 	for _, stored := range message.Writes {
 		if stored.Write.Admission != nil {
@@ -293,9 +312,12 @@ func (c *coordinator) handleAnswer(from hostid.Node, message *answer) error {
 		r.handleRejection(message.Vote.Promised)
 		return nil
 	}
+	hadFixedTimeout := r.awaitsOnlySuspects()
 	r.recordAnswer(from, message)
 	r.latency = c.environment.Now() - r.startedAt
-	r.timeout.Reschedule(r.computeTimeout())
+	if !hadFixedTimeout || !r.awaitsOnlySuspects() {
+		r.timeout.Reschedule(r.computeTimeout())
+	}
 	switch {
 	case r.proposer.IsPrepared() && r.proposer.HasValue():
 		c.countEvent("accepted_value_proposed")

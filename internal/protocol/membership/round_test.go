@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -51,4 +53,46 @@ func TestOnlyVotersAnswerWithTheirRings(t *testing.T) {
 	cluster.RunFor(5 * time.Second)
 	require.Positive(t, counts[messaging.KindAnswer])
 	require.Positive(t, counts[messaging.KindMemberAnswer])
+}
+
+// Every answer takes up to 2 s, which lengthens the poll's timeouts for live hosts.
+func TestPollEndsSoonAfterTheLastUnsuspectedAnswer(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+10)
+	var answeredAt, proposedAt time.Duration
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "proposal" && proposedAt == 0 {
+			proposedAt = cluster.Now()
+		}
+		if message.Type != "answer" || proposedAt != 0 {
+			message.Deliver()
+			return
+		}
+		delay := time.Duration(cluster.Random.Int64N(int64(2 * time.Second)))
+		answeredAt = max(answeredAt, cluster.Now()+delay)
+		cluster.AfterFunc(delay, message.Deliver)
+	}
+	listNonVoters(cluster, sites[0])[0].Destroy()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return proposedAt != 0 }))
+	require.InDelta(t, 1.2, (proposedAt - answeredAt).Seconds(), 0.1)
+}
+
+func TestExportPassesAPausedRelayWithoutAFlood(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+1, 3)
+	donor := listNonVoters(cluster, sites[0])[0]
+	var relay *simulator.Host
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "writeRequest" && relay == nil {
+			relay = message.To
+			relay.Pause()
+		}
+		message.Deliver()
+	}
+	recipient, _ := sites[1][0].Node.Ownership.DescribeSelf()
+	first, isDone := donor.Node.Allocator.CopySpace().Ready.Minimum(), false
+	donor.RunOnLoop("export", func() {
+		donor.Node.Ownership.Transfer([]block.Span{block.NewSpan(first, first+1)}, recipient, func(ring.Records) { isDone = true })
+	})
+	require.True(t, cluster.RunUntil(300*time.Millisecond, func() bool { return isDone }))
+	require.NotNil(t, relay)
+	require.Zero(t, cluster.CountFloods("writeRequest"))
 }

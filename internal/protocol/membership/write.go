@@ -50,9 +50,18 @@ func (w *writeSender) broadcastWrites(newest *epoch.Epoch, attempts *retry, writ
 // sendWrites reaches the voters through one of them. That needs no flood, and
 // spreads the senders' connections over the voters.
 func (w *writeSender) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
-	relay := w.self.Node
-	if candidates := slices.DeleteFunc(listNodes(newest.Voters), w.health.isSuspected); len(candidates) > 0 && !newest.Voters.Contains(relay) {
-		relay = candidates[uint64(relay)%uint64(len(candidates))]
+	w.sendThrough(w.selectRelay(newest, 0), newest, writes)
+}
+
+// selectRelay returns an unsuspected voter other than excluded, or else this host.
+func (w *writeSender) selectRelay(newest *epoch.Epoch, excluded hostid.Node) hostid.Node {
+	candidates := slices.DeleteFunc(listNodes(newest.Voters), func(node hostid.Node) bool { return node == excluded || w.health.isSuspected(node) })
+	if len(candidates) == 0 || slices.Contains(candidates, w.self.Node) {
+		return w.self.Node
 	}
+	return candidates[uint64(w.self.Node)%uint64(len(candidates))]
+}
+
+func (w *writeSender) sendThrough(relay hostid.Node, newest *epoch.Epoch, writes []quorumWrite) {
 	w.network.Send(relay, messaging.KindWriteRequest, writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, NeedsRelay: true})
 }

@@ -20,6 +20,7 @@ func (d *transferDriver) hideGrants(hostCount int) (chain []*host, operator *hos
 	chain = slices.DeleteFunc(slices.Clone(d.a), func(member *host) bool { return first.IsRecentVoter(member.ID().Node) })
 	slices.SortFunc(chain, func(a, b *host) int { return cmp.Compare(b.ID().Node, a.ID().Node) })
 	chain, span = chain[:hostCount], selectSpan(chain[0], 0)
+	span.First++ // A recipient would coalesce an adjacent span, and push that record.
 	d.separateGroups(chain)
 	for index, recipient := range chain[1:] {
 		d.True(d.transferSpan(chain[index], recipient, span))

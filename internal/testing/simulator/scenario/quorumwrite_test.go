@@ -54,7 +54,8 @@ func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
 		earlyVoter, donor, recipient, span := d.a[1], d.a[2], d.b[3], selectSpan(d.a[2], 0)
 		d.shouldDrop = func(message *simulator.Message) bool {
-			return message.Type == "writeRequest" && message.From == donor && (message.To != earlyVoter || getEpochNumber(donor) > 1)
+			isExport := message.From == donor || getEpochNumber(message.From) == 1 // earlyVoter may relay it.
+			return message.Type == "writeRequest" && isExport && (message.To != earlyVoter || getEpochNumber(donor) > 1)
 		}
 		d.True(d.transferSpan(donor, recipient, span))
 		d.RunFor(time.Second)
