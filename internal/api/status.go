@@ -36,16 +36,25 @@ type Status struct {
 // Overview is the reply of OverviewPath: the fleet as the local host knows it.
 type Overview struct {
 	Status
-	Sites            []Site        `json:"sites"`
-	UnreachableHosts []HostReport  `json:"unreachable_hosts"`
-	PeerProblems     []PeerProblem `json:"peer_problems"`
-	Conflicts        []Conflict    `json:"conflicts"`
-	Routes           RouteStatus   `json:"routes"`
-	Kernel           KernelReport  `json:"kernel"`
+	Sites            []Site          `json:"sites"`
+	UnreachableHosts []HostReport    `json:"unreachable_hosts"`
+	PeerProblems     []PeerProblem   `json:"peer_problems"`
+	Conflicts        []Conflict      `json:"conflicts"`
+	Routes           RouteStatus     `json:"routes"`
+	Kernel           KernelReport    `json:"kernel"`
+	FenceHook        FenceHookStatus `json:"fence_hook"`
 	// PendingExportCount counts the addresses that this host has given to other sites, and that wait for its site's voters.
 	PendingExportCount int `json:"pending_export_count"`
 	// Notices describe past events that may need the operator's attention.
 	Notices []string `json:"notices"`
+}
+
+// FenceHookStatus is the state of --fence-hook.
+type FenceHookStatus struct {
+	// Error is that of this host's last run, if it was recent.
+	Error string `json:"error,omitempty"`
+	// VoidCount counts the members that the hook has reported as destroyed while they ran.
+	VoidCount int `json:"void_count"`
 }
 
 // RouteStatus is the state of --install-routes and --masquerade.
@@ -115,6 +124,8 @@ type Member struct {
 	OwnedCount int    `json:"owned_count"`
 	IsVoter    bool   `json:"voter,omitempty"`
 	MachineID  string `json:"machine_id,omitempty"`
+	// FenceHook is "verified" if the fence hook may report the host as destroyed, and otherwise "unverified" or "void".
+	FenceHook string `json:"fence_hook,omitempty"`
 	// IsUnreachable means that the host, or the quorum of its site, does not answer. Only a quorum changes State.
 	IsUnreachable bool `json:"unreachable,omitempty"`
 }

@@ -82,16 +82,20 @@ func TestFenceHookReturnsTheSpaceOfADestroyedHost(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	hook := fencehook.Hook{Path: filepath.Join(directory, "hook"), Timeout: fencehook.DefaultTimeout}
-	require.NoError(t, os.WriteFile(hook.Path, []byte("#!/bin/sh\ncat >>\"$0.input\"\ncat \"$0.output\"\n"), 0o700))
+	script := `#!/bin/sh
+existing=$(tee -a "$0.input" | sed 's/.*"active_hosts"//' | grep -o '"id":"[^"]*' | sed 's/.*"//; s/$/ exists/')
+cat "$0.output" || echo "$existing"
+`
+	require.NoError(t, os.WriteFile(hook.Path, []byte(script), 0o700))
 	var hosts []*daemontest.Host
 	for index := range 3 {
 		host := daemontest.NewHost(t, fmt.Sprint("a-", index), testCIDR, hosts...)
 		host.Config.FenceHook, host.Config.MachineID = hook, fmt.Sprint("machine-", index)
 		hosts = append(hosts, host.Start())
 	}
-	hosts[0].InitCluster().WaitUntil("three voters", func(overview api.Overview) bool {
+	hosts[0].InitCluster().WaitUntil("three verified voters", func(overview api.Overview) bool {
 		list, err := client.Get[api.MemberList](t.Context(), hosts[0].Client, api.MembersPath)
-		return err == nil && len(list.Members) == 3 && !slices.ContainsFunc(list.Members, func(member api.Member) bool { return !member.IsVoter })
+		return err == nil && len(list.Members) == 3 && !slices.ContainsFunc(list.Members, func(member api.Member) bool { return !member.IsVoter || member.FenceHook != "verified" })
 	})
 	identity := hosts[2].WaitUntilServing().HostID
 	address := hosts[2].MustAllocate("destroyed")

@@ -48,8 +48,9 @@ type instance struct {
 	abandoned   *abandonedList
 	routeWatch  routeWatch
 	runtimes    runtimes
-	// fenceHookErr is the result of the last run. Only the event loop uses it.
-	fenceHookErr error
+	// fenceHookErr is the result of the last run, at fenceHookRunAt. Only the event loop uses them.
+	fenceHookErr   error
+	fenceHookRunAt time.Duration
 
 	routeInstaller routes.Reconciler
 

@@ -5,9 +5,6 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/hostid"
-	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/view"
 )
@@ -71,24 +68,4 @@ func (i *instance) handleLeaveResult(err error) {
 	default:
 		i.loop.AfterFunc(leaveRetryDelay, i.resumeLeave)
 	}
-}
-
-// runFenceHook implements membership.FenceHook.
-func (i *instance) runFenceHook(members []*epoch.Member, done func(destroyed []hostid.ID)) {
-	hosts := make([]fencehook.Host, len(members))
-	for index, member := range members {
-		site := view.DescribeHost(i.node.Replica, member.ID).Site
-		hosts[index] = fencehook.Host{ID: member.ID.String(), Name: member.Name, Site: site, MachineID: member.MachineID, Endpoint: member.Endpoint}
-	}
-	i.environment.Counters.Increment("daemon.fence_hook_runs")
-	i.goroutines.Go(func() {
-		destroyed, err := i.config.FenceHook.FindDestroyed(i.lifetime, hosts)
-		i.loop.Post(func() {
-			if i.fenceHookErr = err; err != nil {
-				i.environment.Counters.Increment("daemon.fence_hook_failures")
-				i.logger.Warn("the fence hook failed, which is no evidence", "path", i.config.FenceHook.Path, "error", err)
-			}
-			done(destroyed)
-		})
-	})
 }

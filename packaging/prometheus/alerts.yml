@@ -24,6 +24,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot install its routes, so containers may be unreachable. `ringlet status` says why."
+      - alert: RingletFenceHookFailing
+        expr: ringlet_fence_hook_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fence hook of {{ $labels.instance }} fails or ignores active_hosts, so dead hosts' space may not return. `ringlet status` says why."
+      - alert: RingletFenceHookReportVoid
+        expr: max(ringlet_fence_hook_void_members) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The fence hook has reported running hosts as destroyed. `ringlet status` names them."
       - alert: RingletDown
         expr: up{job="ringlet"} == 0
         for: 5m

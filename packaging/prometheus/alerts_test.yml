@@ -8,6 +8,8 @@ tests:
       - {series: 'ringlet_conflicts', values: '0+0x130'}
       - {series: 'ringlet_storage_failed', values: '0+0x130'}
       - {series: 'ringlet_routes_failed', values: '0+0x130'}
+      - {series: 'ringlet_fence_hook_failed', values: '0+0x130'}
+      - {series: 'ringlet_fence_hook_void_members', values: '0+0x130'}
       - {series: 'ringlet_configured_duplicate_addresses', values: '0+0x130'}
       - {series: 'ringlet_configured_unallocated_addresses', values: '0+0x130'}
       - {series: 'ringlet_scan_incomplete', values: '0+0x130'}
@@ -40,6 +42,8 @@ tests:
       - {series: 'ringlet_conflicts', values: '1+0x130'}
       - {series: 'ringlet_storage_failed', values: '1+0x130'}
       - {series: 'ringlet_routes_failed', values: '1+0x130'}
+      - {series: 'ringlet_fence_hook_failed', values: '1+0x130'}
+      - {series: 'ringlet_fence_hook_void_members', values: '1+0x130'}
       - {series: 'ringlet_configured_duplicate_addresses', values: '1+0x130'}
       - {series: 'ringlet_configured_unallocated_addresses', values: '1+0x130'}
       - {series: 'ringlet_scan_incomplete', values: '1+0x130'}
@@ -69,6 +73,8 @@ tests:
           - {labels: '{alertname="RingletStorageFailed"}', value: 1}
           - {labels: '{alertname="RingletOutOfSpace"}', value: 1}
           - {labels: '{alertname="RingletRoutesFailing"}', value: 1}
+          - {labels: '{alertname="RingletFenceHookFailing"}', value: 1}
+          - {labels: '{alertname="RingletFenceHookReportVoid"}', value: 1}
           - {labels: '{alertname="RingletDown"}', value: 1}
           - {labels: '{alertname="RingletDuplicateAddress"}', value: 1}
           - {labels: '{alertname="RingletUnallocatedAddress"}', value: 1}

@@ -1,17 +1,20 @@
 package cluster_test
 
 import (
+	"encoding/json"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/api"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -37,24 +40,68 @@ func (f *fixture) requireCheckExitCode(host *cluster.Host, expected int) string 
 	return output
 }
 
+// foundWithShippedHook restarts every daemon with `ringlet fence-hook` and founds the
+// cluster. It returns a function that replaces the list of destroyed machines.
+func (f *fixture) foundWithShippedHook() (reportMachines func(list string)) {
+	hook := filepath.Join(f.t.TempDir(), "hook")
+	require.NoError(f.t, os.Symlink(filepath.Join(os.Getenv(binaryDirectoryVariable), "ringlet"), hook+".ringlet"))
+	require.NoError(f.t, os.WriteFile(hook, []byte("#!/bin/sh\nexec \"$0.ringlet\" fence-hook \"$0.list\"\n"), 0o700))
+	reportMachines = func(list string) { require.NoError(f.t, os.WriteFile(hook+".list", []byte(list), 0o600)) }
+	reportMachines("")
+	for _, host := range f.Hosts() {
+		host.Flags["fence-hook"] = hook
+		require.NoError(f.t, host.Start(f.newContext()))
+	}
+	f.foundCluster()
+	return reportMachines
+}
+
+func (f *fixture) waitForHookStatus(host *cluster.Host, expected string) {
+	f.waitUntil(func(t *assert.CollectT) {
+		var list api.MemberList
+		output, _ := host.RunCommand(f.t.Context(), "members", "--json")
+		require.NoError(t, json.Unmarshal([]byte(output), &list))
+		require.True(t, slices.ContainsFunc(list.Members, func(member api.Member) bool { return member.Name == host.Name && member.FenceHook == expected }), output)
+	})
+}
+
+// A machine is reported as destroyed and reclaimed. It is reinstalled with the same machine ID, and later cut off.
+func TestReinstalledMachineIsNotReclaimed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 5)
+	observer, wiped := f.FindHost("a1"), f.FindHost("a5")
+	wiped.Flags["machine-id"] = "reused"
+	reportMachines := f.foundWithShippedHook()
+	f.waitForHookStatus(wiped, "verified")
+	f.destroyHost(wiped)
+	reportMachines("reused\n")
+	f.waitForReclaim(observer, wiped)
+
+	reinstalled := f.addHost("a6")
+	reinstalled.Flags["machine-id"], reinstalled.Flags["fence-hook"] = "reused", wiped.Flags["fence-hook"]
+	f.startContainers(f.startServing(reinstalled), 10)
+	f.waitForStatusText(observer, `reports about them are void: "a6"`)
+	f.isolateHosts(reinstalled.Name)
+	f.waitForStatusText(observer, `a6 .*: suspended(?s:.*)the fence hook is not asked`)
+	f.exhaustSpace(observer)
+	require.NoError(t, f.Heal())
+	f.requireWholeBlockUsable(observer)
+	require.Len(t, reinstalled.Identities(), 1)
+}
+
 // Two hosts share a machine ID. One is destroyed and listed in the inventory, and the daemon of the other is stopped.
 func TestSharedMachineIDFencesNoHost(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 7)
 	observer, destroyed, stopped, control := f.FindHost("a1"), f.FindHost("a5"), f.FindHost("a6"), f.FindHost("a7")
-	hook := filepath.Join(t.TempDir(), "hook")
-	script := "#!/bin/sh\ntr '{' '\\n' | grep '\"machine_id\":\"listed-' | cut -d '\"' -f 4\n"
-	require.NoError(t, os.WriteFile(hook, []byte(script), 0o700))
 	destroyed.Flags["machine-id"], stopped.Flags["machine-id"], control.Flags["machine-id"] = "listed-image", "listed-image", "listed-unique"
-	for _, host := range f.Hosts() {
-		host.Flags["fence-hook"] = hook
-		require.NoError(t, host.Start(f.newContext()))
-	}
-	f.foundCluster()
+	reportMachines := f.foundWithShippedHook()
+	f.waitForHookStatus(control, "verified")
 	f.startContainers(stopped, 10)
 	require.NoError(t, stopped.Kill())
 	f.destroyHost(destroyed)
 	f.destroyHost(control)
+	reportMachines("listed-image\nlisted-unique\n")
 	// The hook has answered for all three once it has fenced the host whose ID is unique.
 	f.waitForStatusText(observer, `a7 .*: fenced|^a1(?s:.*)Cluster +\w+, [45] hosts`)
 	status := f.mustRun(observer, "status")

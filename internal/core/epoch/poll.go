@@ -52,6 +52,8 @@ type PollResult struct {
 	Responders map[hostid.ID]Responder
 	// Evidence holds the hosts against which the coordinator held evidence before it polled.
 	Evidence map[hostid.ID]bool
+	// HookAnswers holds the answers of the fence hook that the coordinator held before it polled.
+	HookAnswers map[HookAnswer]bool
 	// MaxVoterCount, if not zero, replaces the constant of that name.
 	MaxVoterCount int
 	// Admissions and Exports are the reported quorum writes.

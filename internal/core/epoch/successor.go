@@ -16,6 +16,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.recordClosures(e, poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
+	next.recordHookAnswers(e, poll)
 	return next
 }
 

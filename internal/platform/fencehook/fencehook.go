@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -42,11 +43,30 @@ type Hook struct {
 	Timeout time.Duration
 }
 
-// FindDestroyed runs the hook and returns the identities of hosts that it printed.
-func (h Hook) FindDestroyed(ctx context.Context, hosts []Host) ([]hostid.ID, error) {
-	input, err := json.Marshal(Input{hosts})
+// Input is what a hook reads.
+type Input struct {
+	// Hosts are unreachable.
+	Hosts []Host `json:"hosts"`
+	// ActiveHosts are running. They have their own key, because a hook may power off the machines in Hosts.
+	ActiveHosts []Host `json:"active_hosts"`
+}
+
+// ExistsWord follows the ID of an active host whose machine is not destroyed.
+const ExistsWord = "exists"
+
+// Output is what a hook has printed about the hosts of its Input.
+type Output struct {
+	Destroyed, Existing []hostid.ID
+	// Unanswered holds the active hosts that are in neither list.
+	Unanswered []Host
+}
+
+// Run runs the hook once.
+func (h Hook) Run(ctx context.Context, hosts Input) (Output, error) {
+	// An empty list is [], because `jq '.hosts[]'` fails on null.
+	input, err := json.Marshal(Input{append([]Host{}, hosts.Hosts...), append([]Host{}, hosts.ActiveHosts...)})
 	if err != nil {
-		return nil, err
+		return Output{}, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, h.Timeout, fmt.Errorf("timeout after %s", h.Timeout))
 	defer cancel()
@@ -59,37 +79,48 @@ func (h Hook) FindDestroyed(ctx context.Context, hosts []Host) ([]hostid.ID, err
 	command.WaitDelay = pipeCloseTimeout
 	switch err := command.Run(); {
 	case ctx.Err() != nil:
-		return nil, context.Cause(ctx)
+		return Output{}, context.Cause(ctx)
 	case err != nil:
-		return nil, fmt.Errorf("%w; standard error: %q", err, diagnostics.data)
+		return Output{}, fmt.Errorf("%w; standard error: %q", err, diagnostics.data)
 	case output.isTruncated:
-		return nil, fmt.Errorf("the output exceeds %d bytes", MaxOutputBytes)
+		return Output{}, fmt.Errorf("the output exceeds %d bytes", MaxOutputBytes)
 	}
 	return parseOutput(string(output.data), hosts)
 }
 
 // parseOutput ignores identities that are not in hosts, so that a hook may print
 // a fixed list.
-func parseOutput(output string, hosts []Host) ([]hostid.ID, error) {
-	isQueried := make(map[string]bool, len(hosts))
-	for _, host := range hosts {
-		isQueried[host.ID] = true
-	}
-	var destroyed []hostid.ID
-	for index, line := range strings.Split(strings.TrimPrefix(output, "\ufeff"), "\n") {
-		if strings.TrimSpace(line) == "" {
+func parseOutput(text string, hosts Input) (output Output, err error) {
+	destroyed, existing := make(map[string]hostid.ID), make(map[string]hostid.ID)
+	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
 			continue
 		}
-		id, err := hostid.Parse(line)
-		if err != nil {
-			return nil, fmt.Errorf("output line %d is %.100q; expected the \"id\" of one host", index+1, line)
-		}
-		if isQueried[id.String()] {
-			delete(isQueried, id.String())
-			destroyed = append(destroyed, id)
+		switch id, err := hostid.Parse(fields[0]); {
+		case err == nil && len(fields) == 1:
+			destroyed[id.String()] = id
+		case err == nil && len(fields) == 2 && strings.EqualFold(fields[1], ExistsWord):
+			existing[id.String()] = id
+		default:
+			return Output{}, fmt.Errorf("output line %d is %.100q; expected the \"id\" of one host, alone or followed by %q", index+1, line, ExistsWord)
 		}
 	}
-	return destroyed, nil
+	for index, host := range slices.Concat(hosts.Hosts, hosts.ActiveHosts) {
+		destroyedID, isDestroyed := destroyed[host.ID]
+		existingID, exists := existing[host.ID]
+		switch isActive := index >= len(hosts.Hosts); {
+		case isDestroyed && exists:
+			return Output{}, fmt.Errorf("the output has %s both as destroyed and as existing", host.ID)
+		case isDestroyed:
+			output.Destroyed = append(output.Destroyed, destroyedID)
+		case isActive && exists:
+			output.Existing = append(output.Existing, existingID)
+		case isActive:
+			output.Unanswered = append(output.Unanswered, host)
+		}
+	}
+	return output, nil
 }
 
 // limitedBuffer keeps the first limit bytes and discards the rest.

@@ -4,16 +4,12 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // maxListBytes allows some 400,000 machine IDs.
 const maxListBytes = 16 << 20
-
-// Input is what a hook reads.
-type Input struct {
-	Hosts []Host `json:"hosts"`
-}
 
 // unsafeCharacters cannot be in the key of a Kubernetes ConfigMap.
 var unsafeCharacters = regexp.MustCompile(`[^a-z0-9._-]`)
@@ -22,9 +18,9 @@ func normalizeMachineID(id string) string {
 	return unsafeCharacters.ReplaceAllString(strings.ToLower(strings.TrimSpace(id)), "_")
 }
 
-// SelectListed returns the hosts whose machine IDs are listed at path: the lines
-// of a file, or the names of a directory's entries.
-func SelectListed(hosts []Host, path string) ([]Host, error) {
+// AnswerFromList returns the output lines of a hook whose destroyed machine IDs are
+// listed at path: the lines of a file, or the names of a directory's entries.
+func AnswerFromList(input Input, path string) (lines []string, err error) {
 	ids, err := readList(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the list of destroyed machines: %w", err)
@@ -33,13 +29,14 @@ func SelectListed(hosts []Host, path string) ([]Host, error) {
 	for _, id := range ids {
 		isListed[normalizeMachineID(id)] = true
 	}
-	var listed []Host
-	for _, host := range hosts {
+	for index, host := range slices.Concat(input.Hosts, input.ActiveHosts) {
 		if id := normalizeMachineID(host.MachineID); id != "" && isListed[id] {
-			listed = append(listed, host)
+			lines = append(lines, host.ID)
+		} else if index >= len(input.Hosts) {
+			lines = append(lines, host.ID+" "+ExistsWord)
 		}
 	}
-	return listed, nil
+	return lines, nil
 }
 
 func readList(path string) ([]string, error) {

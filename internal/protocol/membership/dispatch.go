@@ -74,6 +74,9 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	}
 	if slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
 		m.admission.recordPeerRequest(from, newest.Site)
+		if d.hook.isPrimary {
+			defer d.hook.scheduleFenceHook()
+		}
 	}
 	return d.voter.storeWrites(from, request)
 }

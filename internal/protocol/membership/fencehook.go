@@ -7,23 +7,37 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 )
 
 const (
 	// primaryCallerCount is the number of a domain's voters that call the hook at once.
 	primaryCallerCount = 2
-	// A primary caller backs off from initialHookDelay to maxHookDelay.
+	// A primary caller's calls are at least minHookDelay apart. It repeats a
+	// query with a back-off from initialHookDelay to maxHookDelay.
+	minHookDelay     = 250 * time.Millisecond
 	initialHookDelay = time.Second
 	maxHookDelay     = 8 * time.Second
 	// hookDelayPerMember sets the interval of every other member, so that together
 	// they call at a constant rate. They matter if only some hosts have a working hook.
 	hookDelayPerMember = 5 * time.Second
+	// A primary caller asks about all active members at an interval of
+	// sweepInterval × (1 + members / sweepMemberCount).
+	sweepInterval    = 5 * time.Second
+	sweepMemberCount = 100
 )
 
-// FenceHook asks the inventory which of hosts are destroyed. It must call done
-// exactly once, on the event loop, with no identities after a failure.
-type FenceHook = func(hosts []*epoch.Member, done func(destroyed []hostid.ID))
+// HookQuery lists the hosts that one call of the fence hook asks about.
+type HookQuery struct{ Unreachable, Active []*epoch.Member }
 
+// HookResult is the answer to a HookQuery. Existing holds only active hosts.
+type HookResult struct{ Destroyed, Existing []hostid.ID }
+
+// FenceHook asks the inventory about the machines of some hosts. It must call done
+// exactly once, on the event loop, with the zero result after a failure.
+type FenceHook = func(query HookQuery, done func(HookResult))
+
+// hookCaller asks the fence hook about the members of one domain.
 type hookCaller struct {
 	domainScope
 	identity   *identityKeeper
@@ -34,54 +48,139 @@ type hookCaller struct {
 	fenceHook *FenceHook
 	task      *env.Task
 	isCalling bool
-	// suspended holds the rows that the hook is asked about, for the callCount-th time.
-	suspended []*epoch.Member
+	calledAt  time.Duration
+	// asked holds the undecided hosts of the last callCount calls.
+	asked     HookQuery
 	callCount int
+	// sweepAt is when a call next includes the verified members. It was drawn while isPrimary had its current value.
+	sweepAt   time.Duration
+	isPrimary bool
 }
 
-// scheduleFenceHook restarts the back-off if a new epoch has changed the suspended members.
+// buildQuery selects the suspended members whose destruction the hook may report, and the running
+// hosts that it has not verified yet. A sweep adds the verified ones, to find a mistaken report.
+func (h *hookCaller) buildQuery(isSweep bool) (query HookQuery) {
+	newest, d := h.getNewestEpoch(), h.domains.getDomain(h.id)
+	record, hosts := newest.DecodeHookRecord(), slices.Clip(newest.Members)
+	// A host serves from its admission, and may be destroyed before a round has added its row.
+	for _, held := range d.voter.writes {
+		if joiner := held.Write.Admission; joiner != nil && newest.FindMember(joiner.ID) == nil {
+			hosts = append(hosts, joiner)
+		}
+	}
+	for _, host := range hosts {
+		switch status := record.GetStatus(host.ID); {
+		case status == epoch.HookVoid || !h.machineIDs.isIdentifiable(host):
+		case host.State == epoch.Suspended && status == epoch.HookVerified:
+			query.Unreachable = append(query.Unreachable, host)
+		case host.State != epoch.Active:
+		case isSweep, status == epoch.HookUnverified && !d.scheduler.holdsVerification(host):
+			query.Active = append(query.Active, host)
+		}
+	}
+	return query
+}
+
+// hasNewHost reports whether hosts has an identity that known lacks.
+func hasNewHost(hosts, known []*epoch.Member) bool {
+	isKnown := make(map[hostid.ID]bool, len(known))
+	for _, host := range known {
+		isKnown[host.ID] = true
+	}
+	return slices.ContainsFunc(hosts, func(host *epoch.Member) bool { return !isKnown[host.ID] })
+}
+
+// scheduleFenceHook runs after the result of buildQuery may have changed.
 func (h *hookCaller) scheduleFenceHook() {
-	var suspended []*epoch.Member
-	if newest := h.getNewestEpoch(); *h.fenceHook != nil && (h.isVoter() || newest.HasState(h.identity.getAdmittedID(), epoch.Active)) {
-		suspended = slices.DeleteFunc(listMembersInState(newest, epoch.Suspended), func(member *epoch.Member) bool { return !h.machineIDs.isIdentifiable(member) })
-	}
-	if !slices.Equal(suspended, h.suspended) {
-		h.suspended, h.callCount = suspended, 0
-	}
-	h.scheduleHookCall()
-}
-
-func (h *hookCaller) scheduleHookCall() {
-	if len(h.suspended) == 0 || h.isCalling {
+	newest, now := h.getNewestEpoch(), h.environment.Now()
+	if isCaller := h.isVoter() || newest.HasState(h.identity.getAdmittedID(), epoch.Active); !isCaller || *h.fenceHook == nil || h.isCalling {
 		h.task.Cancel()
 		return
 	}
-	newest := h.getNewestEpoch()
-	switch rank := newest.Voters.Index(h.self.Node); {
-	case rank < 0 || rank >= primaryCallerCount:
-		if !h.task.IsScheduled() {
-			h.task.Reschedule(initialHookDelay + h.drawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
-		}
-	case h.callCount == 0:
-		h.task.ScheduleWithin(initialHookDelay * time.Duration(rank))
-	default:
+	rank := newest.Voters.Index(h.self.Node)
+	if isPrimary := rank >= 0 && rank < primaryCallerCount; isPrimary != h.isPrimary || h.sweepAt == 0 {
+		h.isPrimary = isPrimary
+		h.drawSweepTime()
+	}
+	h.task.ScheduleWithin(max(0, h.sweepAt-now))
+	query := h.buildQuery(false)
+	if hasNewHost(query.Unreachable, h.asked.Unreachable) || hasNewHost(query.Active, h.asked.Active) {
+		h.callCount = 0
+	}
+	wasEmpty := len(h.asked.Unreachable)+len(h.asked.Active) == 0
+	switch h.asked = query; {
+	case len(query.Unreachable)+len(query.Active) == 0:
+	case h.isPrimary && h.callCount == 0:
+		h.task.ScheduleWithin(max(0, h.calledAt+minHookDelay-now))
+	case h.isPrimary:
 		h.task.ScheduleWithin(h.environment.AddJitter(computeBackoff(initialHookDelay, h.callCount-1, maxHookDelay)))
+	case wasEmpty:
+		// One draw for each epoch would raise the rate.
+		h.task.ScheduleWithin(initialHookDelay + h.drawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 	}
 }
 
+// drawSweepTime makes all other members together sweep as often as one primary caller.
+func (h *hookCaller) drawSweepTime() {
+	memberCount := len(h.getNewestEpoch().Members)
+	interval := sweepInterval + sweepInterval*time.Duration(memberCount)/sweepMemberCount
+	if !h.isPrimary {
+		interval += h.drawDelay(2 * interval * time.Duration(memberCount))
+	}
+	h.sweepAt = h.environment.Now() + h.environment.AddJitter(interval)
+}
+
 func (h *hookCaller) runFenceHook() {
-	asked := h.suspended
+	h.calledAt = h.environment.Now()
+	isSweep := h.calledAt >= h.sweepAt
+	if isSweep {
+		h.drawSweepTime()
+	}
+	if !h.isPrimary {
+		h.asked = HookQuery{}
+	}
+	query := h.buildQuery(isSweep)
+	if len(query.Unreachable)+len(query.Active) == 0 {
+		h.scheduleFenceHook()
+		return
+	}
 	h.isCalling = true
 	h.callCount++
 	h.countEvent("fence_hook_called")
-	(*h.fenceHook)(slices.Clone(asked), func(destroyed []hostid.ID) {
+	(*h.fenceHook)(query, func(result HookResult) {
 		h.isCalling = false
-		for _, member := range asked {
-			if slices.Contains(destroyed, member.ID) && h.machineIDs.isIdentifiable(member) && !h.storage.hasFailedStorage(member.ID.Node) {
-				h.countEvent("fence_hook_evidence")
-				h.domains.declareDestroyed(member.ID)
-			}
-		}
-		h.scheduleHookCall()
+		h.publishResult(query, result)
+		h.scheduleFenceHook()
 	})
+}
+
+func (h *hookCaller) publishResult(query HookQuery, result HookResult) {
+	newest := h.getNewestEpoch()
+	record, isDestroyed := newest.DecodeHookRecord(), make(map[hostid.ID]bool)
+	for _, id := range result.Existing {
+		isDestroyed[id] = false
+	}
+	for _, id := range result.Destroyed {
+		isDestroyed[id] = true
+	}
+	for _, member := range query.Unreachable {
+		isEvidence := isDestroyed[member.ID] && record.GetStatus(member.ID) == epoch.HookVerified && h.machineIDs.isIdentifiable(member)
+		if isEvidence && !h.storage.hasFailedStorage(member.ID.Node) {
+			h.countEvent("fence_hook_evidence")
+			h.domains.declareDestroyed(member.ID)
+		}
+	}
+	var answers []epoch.HookAnswer
+	for _, host := range slices.Concat(query.Unreachable, query.Active) {
+		if isGone, hasAnswer := isDestroyed[host.ID]; isGone || (hasAnswer && record.GetStatus(host.ID) == epoch.HookUnverified) {
+			answers = append(answers, epoch.HookAnswer{ID: host.ID, MachineID: host.MachineID, IsDestroyed: isGone})
+		}
+	}
+	switch {
+	case len(answers) == 0:
+	case h.isPrimary:
+		h.domains.getDomain(h.id).scheduler.holdHookAnswers(answers)
+	default:
+		h.broadcastToVoters(newest, 0, messaging.KindNotice, notice{Header: createHeader(newest), HookAnswers: answers})
+	}
 }

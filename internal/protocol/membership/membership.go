@@ -153,5 +153,5 @@ func (m *Membership) handleEveryEpoch() {
 }
 
 // SetFenceHook sets the fence hook, before Start. The host calls it, one call at
-// a time, for the suspended members of its own domain.
+// a time, for the members of its own domain.
 func (m *Membership) SetFenceHook(hook FenceHook) { m.fenceHook = hook }

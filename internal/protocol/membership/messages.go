@@ -191,6 +191,8 @@ type notice struct {
 	NeedsRound bool        `cbor:"2,keyasint,omitempty"`
 	Evidence   []hostid.ID `cbor:"3,keyasint,omitempty"`
 	IsStalled  bool        `cbor:"4,keyasint,omitempty"`
+	// HookAnswers is sent once. The sender calls the hook again if no epoch records them.
+	HookAnswers []epoch.HookAnswer `cbor:"5,keyasint,omitempty"`
 }
 
 // splitReport says whether any voter of a remote domain answers.

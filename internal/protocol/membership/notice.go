@@ -72,7 +72,7 @@ func (n *notifier) buildNotice() *notice {
 	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {
 		return nil
 	}
-	return &notice{createHeader(newest), needsRound, evidence, n.retry.isStalled()}
+	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, IsStalled: n.retry.isStalled()}
 }
 
 func (n *notifier) sendNotice() {
@@ -106,6 +106,7 @@ func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
 	if !n.isVoter() {
 		return nil
 	}
+	n.scheduler.holdHookAnswers(message.HookAnswers)
 	heldCount := len(n.scheduler.evidence)
 	n.scheduler.holdEvidence(from, message.Evidence)
 	if len(n.scheduler.evidence) > heldCount {

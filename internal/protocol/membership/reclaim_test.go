@@ -9,7 +9,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
@@ -106,18 +105,6 @@ func TestRepeatedReclaimByNameSparesTheReplacement(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.ErrorContains(t, err, "ringlet reclaim "+id.String()+` --destroyed  # suspended in site "a", last heard from about 1m2`)
 	require.True(t, getEpoch(operator).HasState(id, epoch.Suspended))
-}
-
-func TestFenceHookOnOneOrdinaryMemberSuffices(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 6)
-	voters := listVoters(cluster, sites[0][0])
-	dead := simulator.DestroyHosts(voters[5])[0]
-	voters[4].Node.Membership.SetFenceHook(func(hosts []*epoch.Member, done func([]hostid.ID)) {
-		require.Len(t, hosts, 1)
-		done([]hostid.ID{dead, voters[0].ID()})
-	})
-	cluster.RequireWithin(45*time.Second, cluster.ExplainStrandedSpace)
-	require.Equal(t, 1, countEvents(cluster, "fence_hook_evidence"), "a host that the hook was not asked about is ignored")
 }
 
 func TestEveryHostReportsUnreachableSite(t *testing.T) {

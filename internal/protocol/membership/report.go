@@ -85,10 +85,11 @@ func (r *reporter) estimateQuorum(newest *epoch.Epoch) bool {
 
 // createReport describes member, which is a row of newest unless it is retired.
 func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, blockers []*epoch.Member, hasQuorum bool) HostReport {
+	ignoredHook := r.explainIgnoredHook(newest, member)
 	report := HostReport{
 		ID: member.ID, Name: member.Name, Site: newest.Site, Endpoint: member.Endpoint,
 		State: member.State.String(), OwnedCount: r.replica.Ring().CountOwned(member.ID), Blockers: blockers,
-		IsUnidentifiable: !r.machineIDs.isIdentifiable(member),
+		IsUnidentifiable: ignoredHook != "",
 	}
 	isRetired := newest.IsRetired(member.ID) || r.replica.IsClosed(newest.Domain)
 	if isRetired {
@@ -109,8 +110,8 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		report.Missing = NeedsEvidence
 		report.Explanation = fmt.Sprintf("the host is unreachable, but there is no evidence that it is gone; "+
 			"if its machine and containers are gone for good, run `ringlet reclaim %s --destroyed`", member.ID)
-		if r.machineIDs.getShared()[member.MachineID] {
-			report.Explanation += fmt.Sprintf("; the fence hook is not asked, because another host has or had its machine ID %q", member.MachineID)
+		if ignoredHook != "" {
+			report.Explanation += "; the fence hook is not asked, because " + ignoredHook
 		}
 	case len(blockers) > 0:
 		report.Missing = NeedsBlockers
@@ -180,6 +181,10 @@ func (r *reporter) listMissingQuorums() map[string]string {
 
 func (r *reporter) listNotices() []string {
 	notices := r.machineIDs.explainShared()
+	if void := r.listVoidMembers(); len(void) > 0 {
+		notices = append(notices, fmt.Sprintf("the fence hook has reported running hosts as destroyed, so its reports about them are void: %s; "+
+			"correct the inventory, and give each a new --machine-id", FormatMembers(void)))
+	}
 	for _, newest := range r.replica.Epochs() {
 		if newest.AwaitsAbsentHosts() {
 			notices = append(notices, explainAbsence(newest))

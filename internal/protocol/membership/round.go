@@ -70,7 +70,7 @@ func (c *coordinator) startRound() {
 	}
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
-	c.round = r
+	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
 	for _, member := range polled.Members {
 		held, hasEvidence := c.scheduler.evidence[member.ID]
 		if hasEvidence {

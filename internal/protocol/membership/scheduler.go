@@ -54,7 +54,9 @@ type scheduler struct {
 
 	task     *env.Task
 	evidence map[hostid.ID]heldEvidence
-	slowdown slowdown
+	// hookAnswers maps each unrecorded answer of the fence hook to its expiry.
+	hookAnswers map[epoch.HookAnswer]time.Duration
+	slowdown    slowdown
 	// releasedCount is the closure count of the last release that this process has received.
 	releasedCount uint32
 	epochState
@@ -100,6 +102,8 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonUndecided
 	case s.voter.holdsUnrecordedAdmission():
 		return reasonAdmission
+	case s.pruneHookAnswers():
+		return reasonHookAnswer
 	case s.machineIDs.needsRecording(newest):
 		return reasonMachineID
 	case s.needsClosureRound():

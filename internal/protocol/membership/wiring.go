@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -92,6 +93,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases
+	d.scheduler.hookAnswers = make(map[epoch.HookAnswer]time.Duration)
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
 	d.notices.descriptionTask = m.newTask(d.notices.requestDescription)

@@ -25,7 +25,7 @@ func describeMember(state *replica.Replica, id hostid.ID) api.Member {
 		result.Site, result.IsVoter = newest.Site, newest.Voters.Contains(id.Node)
 		if member := newest.FindMember(id); member != nil {
 			result.Name, result.Endpoint, result.State = member.Name, member.Endpoint, member.State.String()
-			result.MachineID = member.MachineID
+			result.MachineID, result.FenceHook = member.MachineID, newest.DecodeHookRecord().GetStatus(id).String()
 		}
 	}
 	return result

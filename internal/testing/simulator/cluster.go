@@ -69,6 +69,8 @@ type Cluster struct {
 	Hosts []*Host
 	// Seeds is the --join list of the hosts that start from now on.
 	Seeds []string
+	// ReportedMachineIDs holds the machine IDs that the fence hook reports as destroyed, whichever host has them.
+	ReportedMachineIDs map[string]bool
 	// InterceptMessage, if not nil, receives each message at its destination, and
 	// may call Message.Deliver at once, later, repeatedly or never.
 	InterceptMessage func(*Message)
@@ -106,6 +108,7 @@ func New(options Options) *Cluster {
 		donations: make(map[block.Offset]donation),
 		history:   newHistory(addresses.Size()),
 	}
+	c.ReportedMachineIDs = make(map[string]bool)
 	c.Network = network.New(&c.Scheduler, c.Random, options.SiteDelay, options.InterSiteDelay)
 	return c
 }

@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/api"
@@ -86,14 +87,23 @@ func (c *Cluster) HasEvidence(id hostid.ID) bool {
 	return isReplaced || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
 }
 
-func (h *Host) runFenceHook(members []*epoch.Member, done func([]hostid.ID)) {
-	var destroyedIDs []hostid.ID
-	for _, member := range members {
-		if h.cluster.HasEvidence(member.ID) {
-			destroyedIDs = append(destroyedIDs, member.ID)
+func (h *Host) runFenceHook(query membership.HookQuery, done func(membership.HookResult)) {
+	result := AnswerHookQuery(query, func(member *epoch.Member) bool {
+		return h.cluster.HasEvidence(member.ID) || h.cluster.ReportedMachineIDs[member.MachineID]
+	})
+	h.loop.PostAfter(fenceHookLatency, func() { done(result) })
+}
+
+// AnswerHookQuery returns the result of a fence hook that answers for every host.
+func AnswerHookQuery(query membership.HookQuery, isDestroyed func(*epoch.Member) bool) (result membership.HookResult) {
+	for _, member := range slices.Concat(query.Unreachable, query.Active) {
+		if isDestroyed(member) {
+			result.Destroyed = append(result.Destroyed, member.ID)
+		} else if member.State == epoch.Active {
+			result.Existing = append(result.Existing, member.ID)
 		}
 	}
-	h.loop.PostAfter(fenceHookLatency, func() { done(destroyedIDs) })
+	return result
 }
 
 func formatIDs(ids []hostid.ID) []string {

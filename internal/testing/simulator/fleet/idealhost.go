@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -108,14 +109,9 @@ func (h *idealHost) applyUpdates() {
 	}
 }
 
-func (h *idealHost) runFenceHook(members []*epoch.Member, done func([]hostid.ID)) {
-	var destroyedIDs []hostid.ID
-	for _, member := range members {
-		if h.site.hasEvidence[member.ID.Node] {
-			destroyedIDs = append(destroyedIDs, member.ID)
-		}
-	}
-	h.loop.Post(func() { done(destroyedIDs) })
+func (h *idealHost) runFenceHook(query membership.HookQuery, done func(membership.HookResult)) {
+	result := simulator.AnswerHookQuery(query, func(member *epoch.Member) bool { return h.site.hasEvidence[member.ID.Node] })
+	h.loop.Post(func() { done(result) })
 }
 
 func (h *idealHost) listAdoptedSpans() []block.Span {

@@ -2,6 +2,8 @@ package mutation
 
 func init() { Mutations = append(Mutations, membershipMutations...) }
 
+var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation|Void)"}
+
 // membershipMutations remove the rules for failed disks, shared machine IDs and empty sites.
 var membershipMutations = []Mutation{
 	removeRule("failed-disk-is-silence",
@@ -11,6 +13,10 @@ var membershipMutations = []Mutation{
 		returnEarly("protocol/membership/machineids.go", "isIdentifiable(member *epoch.Member) bool", `member.Name != ""`)),
 	removeRule("shared-machine-id-is-forgotten",
 		Edit{"core/epoch/machineid.go", "isShared[machineID] = true", "_ = machineID"}),
+	removeTestedRule("unverified-report-is-evidence", fenceHookTests,
+		Edit{"core/epoch/hookrecord.go", "		return HookUnverified\n", "		return HookVerified\n"}),
+	removeTestedRule("refuted-report-stays-evidence", fenceHookTests,
+		Edit{"core/epoch/hookrecord.go", "			status = HookVoid\n", ""}),
 	removeLivenessRule("join-defunct-domain",
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
@@ -45,25 +43,16 @@ func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
 // The inventory lists a machine ID as destroyed that a stopped host of another site
 // has too. It still lists it after the destroyed host has been reclaimed.
 func TestSharedMachineIDIsNoEvidence(t *testing.T) {
-	runScript(t, simulator.Options{}, func(s *script) {
-		a, b := s.AddHosts("a", 4), s.AddHosts("b", 4)
-		destroyed, stopped := a[3], b[3]
-		stopped.Config.MachineID = destroyed.Config.MachineID
+	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
+		a, stopped := s.AddHosts("a", 3), s.AddHosts("b", 4)[3]
 		s.Bootstrap()
 		s.RunFor(settleTime)
+		destroyed := s.AddHost("a")
+		destroyed.Config.MachineID = stopped.Config.MachineID
+		s.RunFor(settleTime)
 		s.Contains(a[0].Node.Membership.ListNotices()[0], stopped.String())
-		for _, caller := range s.Hosts {
-			caller.Node.Membership.SetFenceHook(func(members []*epoch.Member, done func([]hostid.ID)) {
-				var ids []hostid.ID
-				for _, member := range members {
-					if member.MachineID == destroyed.Config.MachineID {
-						ids = append(ids, member.ID)
-					}
-				}
-				done(ids)
-			})
-		}
 		stopped.Crash()
+		s.ReportedMachineIDs[destroyed.Config.MachineID] = true
 		s.declareDestroyed(a[0], simulator.DestroyHosts(destroyed)...)
 		s.AddHost("b") // Each epoch of the site makes its hosts select anew whom to ask about.
 		s.RunFor(2 * time.Minute)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/testing/testbed/topology"
 )
 
@@ -92,15 +93,11 @@ func (i *Inventory) saveState() error {
 	return renameio.WriteFile(filepath.Join(i.directory, inventoryFile), encoded, 0o600, renameio.WithTempDir(i.directory))
 }
 
-// RunHook reads a daemon's list of unreachable hosts from input, and prints to
-// output the ID of each that the inventory in directory shows as destroyed.
+// RunHook reads a daemon's query from input, and prints to output the ID of each unreachable
+// host that the inventory in directory shows as destroyed. Like a real inventory, it lags
+// behind the cluster: a host exists for as long as it is active.
 func RunHook(directory string, input io.Reader, output io.Writer) error {
-	var query struct {
-		Hosts []struct {
-			ID   string `json:"id"`
-			Name string `json:"name"`
-		} `json:"hosts"`
-	}
+	var query fencehook.Input
 	if err := json.NewDecoder(input).Decode(&query); err != nil {
 		return fmt.Errorf("decode the list of hosts: %w", err)
 	}
@@ -115,6 +112,11 @@ func RunHook(directory string, input io.Reader, output io.Writer) error {
 	isMachineDestroyed, err := readDestroyedMachines(filepath.Join(directory, destroyedMachinesFile))
 	if err != nil {
 		return err
+	}
+	for _, host := range query.ActiveHosts {
+		if _, err := fmt.Fprintln(output, host.ID, fencehook.ExistsWord); err != nil {
+			return err
+		}
 	}
 	for _, host := range query.Hosts {
 		machine, isKnown := state.MachineByName[host.Name]

@@ -1,0 +1,88 @@
+package membership
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"ringlet/internal/core/epoch"
+)
+
+const reasonHookAnswer roundReason = "hook_answer"
+
+// holdHookAnswers keeps answers for the polls that this voter starts from now on.
+func (s *scheduler) holdHookAnswers(answers []epoch.HookAnswer) {
+	for _, answer := range answers {
+		s.hookAnswers[answer] = s.environment.Now() + evidenceRetention
+	}
+	if len(answers) > 0 {
+		s.scheduleRound()
+	}
+}
+
+// holdsVerification reports whether the next round of this voter verifies host.
+func (s *scheduler) holdsVerification(host *epoch.Member) bool {
+	_, found := s.hookAnswers[epoch.HookAnswer{ID: host.ID, MachineID: host.MachineID}]
+	return found && s.isVoter()
+}
+
+// pruneHookAnswers drops the answers that can change no status, and reports whether a round
+// can record one of the others. "The machine exists" never expires, because its host may be gone by now.
+func (s *scheduler) pruneHookAnswers() (needsRound bool) {
+	if len(s.hookAnswers) == 0 {
+		return false
+	}
+	newest := s.getNewestEpoch()
+	record := newest.DecodeHookRecord()
+	maps.DeleteFunc(s.hookAnswers, func(answer epoch.HookAnswer, expiry time.Duration) bool {
+		member, status := newest.FindMember(answer.ID), record.GetStatus(answer.ID)
+		switch {
+		case newest.IsFencedOrRetired(answer.ID), answer.IsDestroyed && expiry <= s.environment.Now():
+			return true
+		case member == nil:
+			return false
+		case member.MachineID != answer.MachineID, status == epoch.HookVoid, status == epoch.HookVerified && !answer.IsDestroyed:
+			return true
+		}
+		needsRound = needsRound || !answer.IsDestroyed || member.State == epoch.Active
+		return false
+	})
+	return needsRound
+}
+
+func (s *scheduler) copyHookAnswers() map[epoch.HookAnswer]bool {
+	s.pruneHookAnswers()
+	answers := make(map[epoch.HookAnswer]bool, len(s.hookAnswers))
+	for answer := range s.hookAnswers {
+		answers[answer] = true
+	}
+	return answers
+}
+
+// ListVoidMembers returns the members that the fence hook has reported as destroyed while they ran.
+func (m *Membership) ListVoidMembers() []*epoch.Member { return m.reporter.listVoidMembers() }
+
+func (r *reporter) listVoidMembers() (members []*epoch.Member) {
+	for _, newest := range r.replica.Epochs() {
+		for _, id := range newest.DecodeHookRecord().Void {
+			if isUnfencedMember(newest, id) {
+				members = append(members, newest.FindMember(id))
+			}
+		}
+	}
+	return members
+}
+
+// explainIgnoredHook says why the fence hook is not asked whether member is destroyed, or returns "".
+func (r *reporter) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
+	switch status := newest.DecodeHookRecord().GetStatus(member.ID); {
+	case r.machineIDs.getShared()[member.MachineID]:
+		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
+	case status == epoch.HookVoid:
+		return "it has reported this host as destroyed while the host ran"
+	case status == epoch.HookUnverified && *r.domains.getDomain(newest.Domain).hook.fenceHook != nil:
+		return "it never said that this host exists while the host ran"
+	default:
+		return ""
+	}
+}
