@@ -64,8 +64,12 @@ const (
 
 // Package claims.
 const (
-	KindClaimRequest  Kind = 0x46
-	KindClaimReply    Kind = 0x47
+	KindClaimRequest Kind = 0x46
+	KindClaimReply   Kind = 0x47
+)
+
+// Package refill, only below cluster version 3.
+const (
 	KindSubnetSearch  Kind = 0x50
 	KindSubnetOffer   Kind = 0x51
 	KindSubnetRequest Kind = 0x52

@@ -1,4 +1,4 @@
-// Package claims takes specific addresses, or any of a subnet, from the hosts that own them.
+// Package claims takes specific addresses from the hosts that own them.
 // Like package refill it is all policy: package ownership checks every transfer.
 package claims
 
@@ -44,7 +44,6 @@ type Claims struct {
 	host      *transfer.Host
 	timeouts  Timeouts
 	claimBack *claimBack
-	subnets   *subnetClaims
 
 	queue []*claim
 	task  *env.Task
@@ -65,12 +64,10 @@ type claimBatches map[hostid.Node][]addressHolder
 
 // New registers the handlers of both sides of a claim.
 func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
-	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host), subnets: newSubnetClaims(host, sender, timeouts)}
+	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host)}
 	c.task = env.NewTask(host, c.processClaims)
 	local := &owner{host, sender}
 	messaging.Register(host.Network, messaging.KindClaimRequest, local.handleClaimRequest)
-	messaging.Register(host.Network, messaging.KindSubnetSearch, local.handleSubnetWant)
-	messaging.Register(host.Network, messaging.KindSubnetRequest, local.handleSubnetRequest)
 	messaging.Register(host.Network, messaging.KindClaimReply, c.handleClaimReply)
 	return c
 }
@@ -89,18 +86,13 @@ func (c *Claims) Start() {
 				c.timeouts.RecordContact()
 			}
 		}
-		c.subnets.serveWaiters()
 		c.claimBack.schedule()
 	})
 	c.claimBack.schedule()
 }
 
-// Enqueue serves request, which is a claim or has Allowed, as soon as an owner has granted an address.
+// Enqueue serves request, which is a claim, as soon as an owner has granted an address.
 func (c *Claims) Enqueue(request refill.Request) {
-	if !request.IsClaim {
-		c.subnets.enqueue(request)
-		return
-	}
 	if len(c.queue) >= refill.MaxWaiterCount {
 		c.host.Counters.Increment("claims.queue_overflows")
 		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d claims already wait for their owners; retry later", allocator.ErrNotOwned, refill.MaxWaiterCount))

@@ -84,3 +84,15 @@ func TestClaimTakesAPinnedAddress(t *testing.T) {
 	_, _, peer, offset := startWithReleasedClaim(t)
 	require.NoError(t, peer.Claim(offset).Wait().Err)
 }
+
+func TestBurstLeavesAPinnedAddressWhileAnotherSiteHasSpace(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 3, 3)
+	bursting, host := cluster.Hosts[0], cluster.Hosts[1]
+	offset := refilltest.FindLowestFree(cluster.Hosts[4])
+	require.NoError(t, host.Claim(offset).Wait().Err)
+	host.ReleaseAll()
+	cluster.RunFor(3 * time.Second)
+	require.Equal(t, 550, bursting.AllocateMany(550))
+	cluster.Isolate(host)
+	require.NoError(t, host.Claim(offset).Wait().Err)
+}

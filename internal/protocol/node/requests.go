@@ -28,7 +28,7 @@ func NeedsEnqueue(err error) bool {
 func (n *Node) Enqueue(request refill.Request) {
 	state := n.State()
 	switch {
-	case request.IsClaim && (state == Serving || state == Importing), request.Allowed != nil && state == Serving:
+	case request.IsClaim && (state == Serving || state == Importing):
 		n.Claims.Enqueue(request)
 	case state == Serving:
 		n.Refill.Enqueue(request)

@@ -84,6 +84,6 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}
-		return b.sender.Receive(answer.Donor, answer.Grant)
+		return b.sender.Receive(answer.Grant)
 	})
 }

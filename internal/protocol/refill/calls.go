@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"time"
 
 	"ringlet/internal/core/hostid"
@@ -30,7 +31,7 @@ func newCallTable(host *transfer.Host) *callTable {
 	return &callTable{host: host, firstID: host.Random.Uint32()}
 }
 
-// register returns the ID of a new request to node.
+// register returns the ID of a new request to node, or with node 0 to any host.
 func (t *callTable) register(node hostid.Node, handle func(result) error) uint32 {
 	now := t.host.Now()
 	for len(t.calls) > 0 && t.calls[0].expiresAt <= now {
@@ -46,7 +47,7 @@ func (t *callTable) sendOrder(node hostid.Node, sent order, handle func(result) 
 }
 
 func (t *callTable) handleResult(from hostid.Node, received result) error {
-	if index := received.ID - t.firstID; index < uint32(len(t.calls)) && t.calls[index].node == from {
+	if index := received.ID - t.firstID; index < uint32(len(t.calls)) && cmp.Or(t.calls[index].node, from) == from {
 		return t.calls[index].handle(received)
 	}
 	return nil

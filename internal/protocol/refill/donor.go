@@ -3,9 +3,9 @@ package refill
 import (
 	"time"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -16,39 +16,73 @@ type donor struct {
 	sender             *transfer.Sender
 	demand             *demand
 	handleReserveTaken func()
+	// handleTransferEnd runs also if a stalled export is dropped, which changes no free count.
+	handleTransferEnd func()
 	// availableSince is since when every inventory has had available addresses, or distantFuture.
 	availableSince time.Duration
 }
 
+// buildInventory returns the inventory for the matchmakers.
 func (d *donor) buildInventory() inventory {
-	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
-	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
-	if d.sender.CanGive() {
-		space, freeCount := d.sender.CopyTransferable(), counts.Free-d.sender.CollectQueued().Count()
-		spareCount := freeCount - counts.Pinned - retainedCount
-		current.Ready = countByClass(space.Ready, space.Owned).limitTo(spareCount)
-		space.Ready.Or(&space.Delayed.Bitmap)
-		current.Spare = countByClass(space.Ready, space.Owned).limitTo(spareCount)
-		current.AvailableCount = max(0, min(space.Ready.Count()+space.Pinned.Count(), freeCount-d.demand.rates.predictCount(urgentLeadTime)))
-	}
+	current := d.countSpace(d.copySpace(addressFilter{}))
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
 		d.availableSince = distantFuture
 	}
 	return current
 }
 
-// buildOffer returns what the host could give to a host of domain.
-func (d *donor) buildOffer(domain hostid.Domain) offer {
-	current := d.buildInventory()
-	if !d.host.IsOwnDomain(domain) && !d.sender.CanExport() {
-		current = current.stripOffer()
+// copySpace returns the host's space, with only those free addresses that it can give under filter.
+func (d *donor) copySpace(filter addressFilter) allocator.Space {
+	space := d.sender.CopyTransferable()
+	if !filter.AcceptsPinned {
+		space.Pinned.Clear()
 	}
-	return offer{Domain: current.Domain, Node: d.host.Member.Self().Node, SpareCount: uint32(current.Spare[0]), AvailableCount: uint32(current.AvailableCount)}
+	if len(filter.Spans) > 0 {
+		allowed := block.NewSet(filter.Spans...)
+		for _, offsets := range []*block.Set{space.Ready, space.Delayed, space.Pinned, space.Gated} {
+			offsets.And(&allowed.Bitmap)
+		}
+	}
+	return space
 }
 
-// fillOrder settles all of received, with as many addresses as the host can give.
-func (d *donor) fillOrder(received order, reply func(result)) {
-	current := d.buildInventory()
+func (d *donor) countSpace(space allocator.Space) inventory {
+	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
+	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
+	if d.sender.CanGive() {
+		freeCount := counts.Free - d.sender.CollectQueued().Count()
+		spareCount, unpinned := freeCount-counts.Pinned-retainedCount, space.Ready.Copy()
+		unpinned.Or(&space.Delayed.Bitmap)
+		current.Ready = countByClass(space.Ready, space.Owned).limitTo(spareCount)
+		current.Spare = countByClass(unpinned, space.Owned).limitTo(spareCount)
+		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-d.demand.rates.predictCount(urgentLeadTime)))
+	}
+	return current
+}
+
+// buildOffer returns what the host could give to a host of domain, of spans if there are any.
+func (d *donor) buildOffer(domain hostid.Domain, spans []block.Span) offer {
+	self := d.host.Member.Self()
+	built := offer{Domain: self.Domain, Node: self.Node}
+	if !d.sender.CanGive() || (domain != self.Domain && !d.sender.CanExport()) {
+		return built
+	}
+	space := d.copySpace(addressFilter{Spans: spans, AcceptsPinned: true})
+	pinnedCount := space.Pinned.Count()
+	space.Pinned.Clear()
+	current := d.countSpace(space)
+	if len(spans) > 0 {
+		// The host may have other free addresses, and then hurries the gate only on request.
+		current.AvailableCount += space.Gated.Count()
+	}
+	built.SpareCount, built.AvailableCount, built.TotalCount = uint32(current.Spare[0]), uint32(current.AvailableCount), uint32(current.AvailableCount+pinnedCount)
+	return built
+}
+
+// fillOrder settles all of received, with as many addresses as the host can give under filter.
+func (d *donor) fillOrder(received order, filter addressFilter, reply func(result)) {
+	space := d.copySpace(filter)
+	current := d.countSpace(space)
 	count := min(received.Count, current.Spare[0])
 	if received.UrgentCount > 0 {
 		count = min(received.Count, current.AvailableCount)
@@ -59,7 +93,7 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		return
 	}
 	part, _ := received.split(count)
-	offsets := selectOffsets(d.sender.CopyTransferable(), d.host.Allocator.ListDelays(), part)
+	offsets := selectOffsets(space, d.host.Allocator.ListDelays(), part)
 	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()
@@ -81,32 +115,8 @@ func (d *donor) transferOffsets(offsets *block.Set, recipient ownership.Recipien
 		answer := result{Donor: d.host.Member.Self().Node, Grant: grant}
 		if isLast {
 			answer.SettledCount = settledCount
+			d.handleTransferEnd()
 		}
 		reply(answer)
 	})
-}
-
-// handleSpaceRequest gives at most half of the host's addresses, unless more is
-// urgent. No matchmaker keeps a direct requester from asking several donors.
-func (d *donor) handleSpaceRequest(from hostid.Node, request *spaceRequest) error {
-	if err := transfer.CheckSender(from, request.Recipient.ID.Node); err != nil {
-		return err
-	}
-	reply := func(answer result) {
-		remaining := d.buildOffer(request.Recipient.ID.Domain)
-		if remaining.Node == 0 || answer.ExportCount > 0 {
-			return
-		}
-		if request.Count > 0 && answer.Grant.IsEmpty() {
-			remaining = offer{Domain: remaining.Domain, Node: remaining.Node}
-		}
-		d.host.Network.Send(from, messaging.KindSpaceReply, spaceReply{ID: request.ID, Records: answer.Grant.Records, Delays: answer.Grant.Delays, Remaining: remaining})
-	}
-	if request.Count == 0 {
-		reply(result{})
-		return nil
-	}
-	count := min(int(request.Count), max((d.buildInventory().FreeCount+1)/2, int(request.UrgentCount)))
-	d.fillOrder(order{Recipient: request.Recipient, Count: count, UrgentCount: min(count, int(request.UrgentCount))}, reply)
-	return nil
 }

@@ -30,13 +30,13 @@ func (e *exporter) fillOrder(received order, reply func(result)) {
 func (e *exporter) fillFromOwnHost(requested order, count int, reply func(result)) order {
 	part, rest := requested.split(count)
 	if part.Count > 0 {
-		e.local.fillOrder(part, reply)
+		e.local.fillOrder(part, addressFilter{}, reply)
 	}
 	return rest
 }
 
 func (e *exporter) exportGrant(received order, answer result, reply func(result)) {
-	if answer.Grant.IsEmpty() || e.sender.Receive(answer.Donor, answer.Grant) != nil {
+	if answer.Grant.IsEmpty() || e.sender.Receive(answer.Grant) != nil {
 		reply(result{SettledCount: answer.SettledCount})
 		return
 	}

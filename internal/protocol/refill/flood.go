@@ -40,81 +40,82 @@ type searchFlood struct {
 }
 
 func newSearchFlood(host *transfer.Host, self hostid.Node, local *donor, storeOffer func(offer)) *searchFlood {
-	w := &searchFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast, waitedAt: distantPast}
-	w.publishTask = env.NewTask(host, w.publishOffers)
-	return w
+	f := &searchFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast, waitedAt: distantPast}
+	f.publishTask = env.NewTask(host, f.publishOffers)
+	return f
 }
 
 // sendIfDue runs while a request has waited for longestWait. It returns the loop time of the next query.
-func (w *searchFlood) sendIfDue(longestWait time.Duration) time.Duration {
-	now := w.host.Now()
-	w.waitedAt = now
-	if dueAt := max(w.nextAt, now-longestWait+floodInterval); now < dueAt {
+func (f *searchFlood) sendIfDue(longestWait time.Duration, broadcast func(samplingPeriod uint32)) time.Duration {
+	now := f.host.Now()
+	f.waitedAt = now
+	if dueAt := max(f.nextAt, now-longestWait+floodInterval); now < dueAt {
 		return dueAt
 	}
-	if delay := w.host.Network.DrawFloodDelay(); delay > 0 {
-		w.nextAt = now + delay
-		return w.nextAt
+	if delay := f.host.Network.DrawFloodDelay(); delay > 0 {
+		f.nextAt = now + delay
+		return f.nextAt
 	}
-	body := query{Domain: w.host.Member.Self().Domain}
-	if !w.isUnanswered && w.local.demand.estimateMeanFree() >= 1 {
-		body.SamplingPeriod = uint32(w.host.CountMembers() / maxOfferListLength)
+	samplingPeriod := uint32(0)
+	if !f.isUnanswered && f.local.demand.estimateMeanFree() >= 1 {
+		samplingPeriod = uint32(f.host.CountMembers() / maxOfferListLength)
 	}
-	w.host.Counters.Increment("refill.queries_flooded")
-	w.host.Network.Broadcast(messaging.Fleet, messaging.KindSearch, body)
-	w.sentAt, w.nextAt, w.isUnanswered = now, now+floodInterval, true
-	return w.nextAt
+	f.host.Counters.Increment("refill.queries_flooded")
+	broadcast(samplingPeriod)
+	f.sentAt, f.nextAt, f.isUnanswered = now, now+floodInterval, true
+	return f.nextAt
 }
 
-func (w *searchFlood) handleQuery(from hostid.Node, body *query) error {
-	if from == w.self {
+func (f *searchFlood) handleQuery(from hostid.Node, body *query) error {
+	if from == f.self {
 		return nil
 	}
-	now := w.host.Now()
+	now := f.host.Now()
 	// Of the hosts that have sent queries concurrently, the lowest node continues.
-	if now-w.sentAt > floodInterval || from < w.self {
-		w.nextAt = max(w.nextAt, now+w.host.AddJitter(floodSuppression))
+	if now-f.sentAt > floodInterval || from < f.self {
+		f.nextAt = max(f.nextAt, now+f.host.AddJitter(floodSuppression))
 	}
-	if body.SamplingPeriod > 1 && w.host.Random.Uint32N(body.SamplingPeriod) != 0 || now-w.offeredAt < probeInterval {
+	if !f.local.isSampled(body.SamplingPeriod) || now-f.offeredAt < probeInterval {
 		return nil
 	}
-	if own := w.local.buildOffer(body.Domain); own.AvailableCount > 0 && now-w.local.availableSince >= minOfferAge {
-		w.host.Counters.Increment("refill.offers_sent")
-		w.offeredAt = now
-		w.host.Network.Send(from, messaging.KindOffer, own)
+	own := f.local.buildOffer(body.Domain, nil)
+	if own.TotalCount > 0 && (f.local.buildInventory().AvailableCount == 0 || now-f.local.availableSince >= minOfferAge) {
+		f.host.Counters.Increment("refill.offers_sent")
+		f.offeredAt = now
+		f.host.Network.Send(from, messaging.KindOffer, own)
 	}
 	return nil
 }
 
-func (w *searchFlood) handleOffer(from hostid.Node, received *offer) error {
+func (f *searchFlood) handleOffer(from hostid.Node, received *offer) error {
 	if err := transfer.CheckSender(from, received.Node); err != nil {
 		return err
 	}
-	w.isUnanswered = false
-	w.storeOffer(*received)
-	if len(w.unpublished) < maxOfferListLength {
-		w.unpublished = append(w.unpublished, *received)
+	f.isUnanswered = f.isUnanswered && received.AvailableCount == 0
+	f.storeOffer(*received)
+	if len(f.unpublished) < maxOfferListLength {
+		f.unpublished = append(f.unpublished, *received)
 	}
-	w.publishTask.ScheduleWithin(probeInterval)
+	f.publishTask.ScheduleWithin(probeInterval)
 	return nil
 }
 
-func (w *searchFlood) publishOffers() {
-	if w.host.Network.DrawFloodDelay() == 0 {
-		w.host.Counters.Increment("refill.offer_lists_sent")
-		w.host.Network.Broadcast(messaging.Fleet, messaging.KindOfferList, offerList{w.unpublished})
+func (f *searchFlood) publishOffers() {
+	if f.host.Network.DrawFloodDelay() == 0 {
+		f.host.Counters.Increment("refill.offer_lists_sent")
+		f.host.Network.Broadcast(messaging.Fleet, messaging.KindOfferList, offerList{f.unpublished})
 	}
-	w.unpublished = nil
+	f.unpublished = nil
 }
 
-func (w *searchFlood) handleOfferList(from hostid.Node, list *offerList) error {
-	if err := transfer.CheckLength("offers", len(list.Offers), maxOfferListLength); err != nil || from == w.self {
+func (f *searchFlood) handleOfferList(from hostid.Node, list *offerList) error {
+	if err := transfer.CheckLength("offers", len(list.Offers), maxOfferListLength); err != nil || from == f.self {
 		return err
 	}
 	// Every waiting host gets the same list. One that tried all of it would lose
 	// race after race, and meanwhile send its matchmaker no order.
-	if len(list.Offers) > 0 && w.host.Now()-w.waitedAt <= 2*probeInterval {
-		w.storeOffer(list.Offers[w.host.Random.IntN(len(list.Offers))])
+	if len(list.Offers) > 0 && f.host.Now()-f.waitedAt <= 2*probeInterval {
+		f.storeOffer(list.Offers[f.host.Random.IntN(len(list.Offers))])
 	}
 	return nil
 }

@@ -1,10 +1,12 @@
 package refill
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
@@ -78,6 +80,8 @@ type result struct {
 	// Counts and Classes are the sender's inventory, for the scope of the order.
 	Counts  inventoryCounts `cbor:"7,keyasint,omitzero"`
 	Classes sizeClasses     `cbor:"9,keyasint,omitzero"`
+	// remaining is set only for a spaceReply.
+	remaining offer
 }
 
 // spaceRequest asks a donor directly.
@@ -88,6 +92,16 @@ type spaceRequest struct {
 	Count       uint32 `cbor:"3,keyasint,omitempty"`
 	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
 	// Earlier releases used keys 5 and 6.
+	Filter addressFilter `cbor:"7,keyasint,omitzero"`
+	// SamplingPeriod is that of a query, if the request is flooded.
+	SamplingPeriod uint32 `cbor:"8,keyasint,omitempty"`
+}
+
+// addressFilter selects the addresses that a direct request accepts.
+type addressFilter struct {
+	// Spans, if not empty, hold them.
+	Spans         []block.Span `cbor:"2,keyasint,omitempty"`
+	AcceptsPinned bool         `cbor:"3,keyasint,omitempty"`
 }
 
 // spaceReply answers a spaceRequest. Without Records it is a refusal.
@@ -104,9 +118,9 @@ type offer struct {
 	_      struct{} `cbor:",toarray"`
 	Domain hostid.Domain
 	Node   hostid.Node
-	// SpareCount excludes the host's reserve. AvailableCount is what urgent demand can take.
-	// Unused keeps the length of the array.
-	SpareCount, Unused, AvailableCount uint32
+	// SpareCount excludes the host's reserve. AvailableCount is what urgent demand can take,
+	// and TotalCount adds the pinned addresses.
+	SpareCount, TotalCount, AvailableCount uint32
 }
 
 // query is flooded by a host that matchmaking has not helped.
@@ -121,10 +135,11 @@ type offerList struct {
 	Offers []offer `cbor:"1,keyasint,omitempty"`
 }
 
-func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
+func (r *Refill) registerHandlers(self hostid.Node) {
 	router := messageRouter{r.host.Network, self, r.Timeouts}
 	registerHandler(router, messaging.KindSpaceRequest, r.donor.handleSpaceRequest)
-	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.search.handleSpaceReply)
+	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.handleSpaceReply)
+	r.registerSubnetHandlers()
 	registerHandler(router, messaging.KindSearch, r.search.flood.handleQuery)
 	registerHandler(router, messaging.KindOffer, r.search.flood.handleOffer)
 	registerHandler(router, messaging.KindOfferList, r.search.flood.handleOfferList)
@@ -156,7 +171,7 @@ func (r *Refill) registerHandlers(self hostid.Node, calls *callTable) {
 		if err := checkCounts(received.SettledCount, received.ExportCount); err != nil {
 			return err
 		}
-		return calls.handleResult(from, *received)
+		return r.calls.handleResult(from, *received)
 	})
 }
 
@@ -175,9 +190,21 @@ func (r *Refill) handleOrder(from hostid.Node, received *order) error {
 		r.matchmaker.handleOrder(*received, reply)
 		return nil
 	}
-	r.waiters.serve()
-	r.donor.fillOrder(*received, r.links.reporter.attachInventory(reply))
+	r.serveWaiters()
+	r.donor.fillOrder(*received, addressFilter{}, r.links.reporter.attachInventory(reply))
 	return nil
+}
+
+func (r *Refill) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
+	if err := cmp.Or(transfer.CheckSender(from, reply.Remaining.Node), reply.Records.Validate(r.host.State.Plan().Size())); err != nil {
+		return err
+	}
+	// An empty reply must not end the search for the other hosts on this side of a cut.
+	if len(reply.Records) > 0 || reply.Remaining.TotalCount > 0 {
+		r.Timeouts.RecordContact()
+	}
+	grant := transfer.Grant{Records: reply.Records, Delays: reply.Delays}
+	return r.calls.handleResult(from, result{ID: reply.ID, Donor: from, Grant: grant, remaining: reply.Remaining})
 }
 
 type messageRouter struct {

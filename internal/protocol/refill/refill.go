@@ -6,9 +6,9 @@
 // matchmakers (links.go). When it runs low (demand.go), it sends one of them an
 // order (requester.go). The matchmaker splits the order among donors and other
 // matchmakers (matchmaker.go, sources.go), large CIDRs first (classes.go, tiers.go),
-// and trades with other sites
-// (exporter.go, balancer.go). A donor chooses the addresses (donor.go, spans.go).
-// If matchmaking fails, the host finds donors itself (search.go).
+// and trades with other sites (exporter.go, balancer.go). A donor chooses the
+// addresses (donor.go, spans.go). If matchmaking fails, or a request needs one
+// subnet (subnets.go), the host finds donors itself (search.go, direct.go).
 //
 // Every timer follows from an event, so an idle host has none.
 package refill
@@ -44,6 +44,8 @@ type Refill struct {
 	sender          *transfer.Sender
 	updateTask      *env.Task
 	waiters         *waiterQueue
+	subnets         []subnetDemand
+	calls           *callTable
 	demand          *demand
 	links           *matchmakerLinks
 	requester       *requester
@@ -61,15 +63,17 @@ func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Ref
 	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, updateDueAt: distantFuture}
 	r.Timeouts = &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}
 	r.updateTask = env.NewTask(host, r.update)
-	r.waiters = &waiterQueue{host: host, timeouts: r.Timeouts, nextTimeoutAt: distantFuture}
+	r.waiters = newWaiterQueue(host, r.Timeouts, nil)
 	return r
 }
 
 // Start begins to refill, as the host self.
 func (r *Refill) Start(self hostid.Node) {
-	host, calls, budget := r.host, newCallTable(r.host), &retryBudget{}
+	r.calls = newCallTable(r.host)
+	host, calls, budget := r.host, r.calls, &retryBudget{}
 	r.demand = &demand{host: host, budget: budget, observedAt: host.Now()}
-	r.donor = &donor{host: host, sender: r.sender, demand: r.demand, handleReserveTaken: func() { r.requester.postponeReserve() }}
+	r.donor = &donor{host: host, sender: r.sender, demand: r.demand, handleTransferEnd: r.scheduleUpdate}
+	r.donor.handleReserveTaken = func() { r.requester.postponeReserve() }
 	r.links = newMatchmakerLinks(host, self, r.donor.buildInventory)
 	r.search = newSearch(host, self, calls, r.Timeouts, r.donor, r.scheduleUpdate)
 	r.requester = newRequester(host, r.sender, calls, budget, r.links, r.search, r.update)
@@ -77,17 +81,21 @@ func (r *Refill) Start(self hostid.Node) {
 	r.Drainer = handover.NewDrainer(host, r.sender, r.scheduleUpdate)
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)
 
-	r.registerHandlers(self, calls)
+	r.registerHandlers(self)
 	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, LinkChanged: r.handleLinkChange, Unreachable: r.handleUnreachable})
 	host.State.Subscribe(r.handleReplicaChange)
 	host.Member.Subscribe(r.scheduleUpdate)
-	host.Owner.Subscribe(r.scheduleUpdate)
+	host.Owner.Subscribe(func() {
+		// This runs before an allocation that accepts any address can take a subnet's.
+		r.serveSubnets()
+		r.scheduleUpdate()
+	})
 	r.scheduleUpdate()
 }
 
 // Enqueue serves request, which is no claim, as soon as a peer has provided space.
 func (r *Refill) Enqueue(request Request) {
-	r.waiters.add(request)
+	r.selectQueue(request.Allowed).add(request)
 	r.scheduleUpdate()
 }
 
@@ -115,8 +123,8 @@ func (r *Refill) update() {
 		r.Timeouts.delayedAt = r.host.Now()
 	}
 	r.updateMatchmakers()
-	r.waiters.serve()
-	nextAt := r.waiters.refuseOverdue()
+	r.serveWaiters()
+	nextAt := min(r.waiters.refuseOverdue(), r.updateSubnets(timerDelay))
 	need := r.demand.measureShortage(r.waiters.count(), r.waiters.measureLongestWait())
 	if r.sender.CanOrder() {
 		nextAt = min(nextAt, r.requester.requestSpace(need, timerDelay))
@@ -133,6 +141,11 @@ func (r *Refill) update() {
 		minFreeCount = max(minFreeCount, need.freeCount+need.missingCount)
 	}
 	r.host.Allocator.WatchFreeCount(minFreeCount, need.freeCount+step, r.update)
+}
+
+func (r *Refill) serveWaiters() {
+	r.serveSubnets()
+	r.waiters.serveOldest()
 }
 
 // updateMatchmakers follows the member tables and the state of the links.

@@ -87,6 +87,7 @@ func (r *requester) postponeReserve() {
 // time at which it must run again. timerDelay is how late this run is.
 func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
+	r.search.filter.AcceptsPinned = need.longestWait >= pinnedDelay
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
 		r.resumeOrders()
@@ -166,12 +167,12 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 			if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
 				pending.exportCount = sized.Count
 			}
-			r.search.sendRequest(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
+			r.search.sendOrder(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
 			return distantFuture
 		}
 	}
 	if !isHealthy {
-		r.search.probeNeighbors()
+		r.search.probeLikelyDonors()
 	}
 	if isUrgent && now < r.urgentRetryAt {
 		return r.urgentRetryAt
@@ -224,7 +225,7 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 }
 
 func (r *requester) handleResult(pending *pendingOrder, answer result) error {
-	if err := r.sender.Receive(answer.Donor, answer.Grant); err != nil {
+	if err := r.sender.Receive(answer.Grant); err != nil {
 		return err
 	}
 	pending.isAnswered = true

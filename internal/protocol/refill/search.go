@@ -1,10 +1,10 @@
 package refill
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
@@ -17,6 +17,9 @@ const (
 	maxDialedProbeCount = 8
 	// maxProbedSiteSize is the number of hosts that such rounds reach before a request's deadline.
 	maxProbedSiteSize = 8 * maxDialedProbeCount
+	// pinnedDelay is how long a request waits before it accepts a pinned address. By
+	// then a query has asked every host for another.
+	pinnedDelay = 2*floodInterval + probeInterval
 	// offerLifetime is how long an offer is used.
 	offerLifetime = 2 * time.Second
 	maxOfferCount = 128
@@ -25,8 +28,9 @@ const (
 )
 
 // search finds the donors that no matchmaker of the host knows: those on a small
-// side of a cut, and those whose matchmakers are paused. It asks the overlay
-// neighbors, then floods a query, and dials members if it hears from nobody.
+// side of a cut, those whose matchmakers are paused, and those with pinned addresses
+// or with addresses of one subnet. It asks a few likely donors, then floods a query,
+// and dials members if it hears from nobody.
 type search struct {
 	host     *transfer.Host
 	self     hostid.Node
@@ -36,9 +40,10 @@ type search struct {
 	// handleOffer runs after an offer has been stored.
 	handleOffer func()
 
+	filter addressFilter
 	// offers holds at most one offer per node, oldest first.
-	offers                             []storedOffer
-	neighborsProbedAt, membersProbedAt time.Duration
+	offers                          []storedOffer
+	donorsProbedAt, membersProbedAt time.Duration
 	// unprobed holds the members that the next rounds dial, in random order.
 	unprobed []hostid.Node
 }
@@ -49,14 +54,14 @@ type storedOffer struct {
 }
 
 func newSearch(host *transfer.Host, self hostid.Node, calls *callTable, timeouts *Timeouts, local *donor, handleOffer func()) *search {
-	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, neighborsProbedAt: distantPast, membersProbedAt: distantPast}
+	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, donorsProbedAt: distantPast, membersProbedAt: distantPast}
 	s.flood = newSearchFlood(host, self, local, s.storeOffer)
 	return s
 }
 
 func (s *search) storeOffer(received offer) {
 	s.offers = slices.DeleteFunc(s.offers, func(stored storedOffer) bool { return stored.Node == received.Node })
-	if received.AvailableCount > 0 && received.Node != s.self {
+	if received.TotalCount > 0 && received.Node != s.self {
 		s.offers = append(s.offers[max(0, len(s.offers)+1-maxOfferCount):], storedOffer{received, s.host.Now() + offerLifetime})
 		s.handleOffer()
 	}
@@ -64,21 +69,34 @@ func (s *search) storeOffer(received offer) {
 
 func (s *search) hasOffer(isUrgent bool) bool {
 	return slices.ContainsFunc(s.offers, func(stored storedOffer) bool {
-		return s.host.Now() < stored.expiresAt && (isUrgent || stored.SpareCount > 0)
+		return s.host.Now() < stored.expiresAt && stored.computeWeight(isUrgent) > 0
 	})
 }
 
-// takeOffer removes an offer, drawn in proportion to what it could give.
+func (o offer) computeWeight(isUrgent bool) int {
+	if isUrgent {
+		return int(o.SpareCount)*ownDomainWeight + int(o.AvailableCount)
+	}
+	return int(o.SpareCount)
+}
+
+// takeOffer removes an offer, drawn in proportion to what it could give. Pinned addresses come last.
 func (s *search) takeOffer(requested order) (selected offer, found bool) {
+	selected, found = s.drawOffer(requested.IsLocal, func(stored offer) int { return stored.computeWeight(requested.UrgentCount > 0) })
+	if !found && s.filter.AcceptsPinned && !requested.IsLocal {
+		selected, found = s.drawOffer(false, func(stored offer) int { return int(stored.TotalCount) })
+	}
+	s.storeOffer(offer{Node: selected.Node})
+	return selected, found
+}
+
+func (s *search) drawOffer(isLocal bool, computeWeight func(offer) int) (selected offer, found bool) {
 	totalWeight, now := 0, s.host.Now()
 	for _, stored := range s.offers {
-		weight := int(stored.SpareCount)
-		if requested.UrgentCount > 0 {
-			weight = weight*ownDomainWeight + int(stored.AvailableCount)
-		}
+		weight := computeWeight(stored.offer)
 		if s.host.IsOwnDomain(stored.Domain) {
 			weight *= ownDomainWeight
-		} else if requested.IsLocal {
+		} else if isLocal {
 			continue
 		}
 		if weight > 0 && now < stored.expiresAt {
@@ -87,48 +105,55 @@ func (s *search) takeOffer(requested order) (selected offer, found bool) {
 			}
 		}
 	}
-	s.storeOffer(offer{Node: selected.Node})
 	return selected, found
 }
 
-// sendRequest asks node directly. Its first reply settles all of requested.
-func (s *search) sendRequest(node hostid.Node, requested order, handle func(result) error) {
+// sendOrder asks node directly. Its first reply settles all of requested.
+func (s *search) sendOrder(node hostid.Node, requested order, handle func(result) error) {
 	s.host.Counters.Increment("refill.direct_requests_sent")
-	id := s.calls.register(node, func(answer result) error {
+	s.sendRequest(node, spaceRequest{Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount)}, func(answer result) error {
 		answer.SettledCount = requested.Count
 		return handle(answer)
 	})
-	s.host.Network.Send(node, messaging.KindSpaceRequest, spaceRequest{
-		ID: id, Recipient: requested.Recipient, Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount),
-	})
 }
 
-func (s *search) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
-	if err := cmp.Or(transfer.CheckSender(from, reply.Remaining.Node), reply.Records.Validate(s.host.State.Plan().Size())); err != nil {
-		return err
-	}
-	// An empty reply must not end the search for the other hosts on this side of a cut.
-	if len(reply.Records) > 0 || reply.Remaining.AvailableCount > 0 {
-		s.timeouts.RecordContact()
-	}
-	s.storeOffer(reply.Remaining)
-	return s.calls.handleResult(from, result{ID: reply.ID, Donor: from, Grant: transfer.Grant{Records: reply.Records, Delays: reply.Delays}})
-}
-
-// probeNeighbors asks the overlay neighbors for their offers, which needs no dial.
-func (s *search) probeNeighbors() {
-	if now := s.host.Now(); now-s.neighborsProbedAt >= probeInterval {
-		s.neighborsProbedAt = now
-		for _, peer := range s.host.Network.Neighbors() {
-			s.sendProbe(peer.Node)
-		}
-	}
-}
-
-func (s *search) sendProbe(node hostid.Node) {
+// sendProbe asks node for its offer. With node 0 it asks one in samplingPeriod hosts.
+func (s *search) sendProbe(node hostid.Node, samplingPeriod uint32) {
 	s.host.Counters.Increment("refill.probes_sent")
-	self, _ := s.host.Owner.DescribeSelf()
-	s.host.Network.Send(node, messaging.KindSpaceRequest, spaceRequest{Recipient: self})
+	s.sendRequest(node, spaceRequest{SamplingPeriod: samplingPeriod}, func(result) error { return nil })
+}
+
+// sendRequest completes request, and floods it if node is 0.
+func (s *search) sendRequest(node hostid.Node, request spaceRequest, handle func(result) error) {
+	request.Recipient, _ = s.host.Owner.DescribeSelf()
+	request.Filter = s.filter
+	request.ID = s.calls.register(node, func(answer result) error {
+		s.storeOffer(answer.remaining)
+		return handle(answer)
+	})
+	if kind, body := encodeRequest(request, s.host.State.Version()); node == 0 {
+		s.host.Network.Broadcast(messaging.Fleet, kind, body)
+	} else {
+		s.host.Network.Send(node, kind, body)
+	}
+}
+
+// probeLikelyDonors asks the overlay neighbors, which needs no dial, or a few owners of the subnet.
+func (s *search) probeLikelyDonors() {
+	now := s.host.Now()
+	if now-s.donorsProbedAt < probeInterval {
+		return
+	}
+	s.donorsProbedAt = now
+	if len(s.filter.Spans) > 0 {
+		for _, node := range sampleOwners(s.host, block.NewSet(s.filter.Spans...)) {
+			s.sendProbe(node, 0)
+		}
+		return
+	}
+	for _, peer := range s.host.Network.Neighbors() {
+		s.sendProbe(peer.Node, 0)
+	}
 }
 
 // searchFleet runs while a request has waited for longestWait. It returns the loop
@@ -146,7 +171,16 @@ func (s *search) searchFleet(longestWait time.Duration, hasRecentTimeout bool) t
 		s.membersProbedAt = now
 		s.probeMembers(min(1<<min(silence/probeInterval-1, 8), maxDialedProbeCount))
 	}
-	return min(now+probeInterval, s.flood.sendIfDue(longestWait))
+	return min(now+probeInterval, s.flood.sendIfDue(longestWait, s.broadcastQuery))
+}
+
+func (s *search) broadcastQuery(samplingPeriod uint32) {
+	if len(s.filter.Spans) > 0 {
+		// Other hosts could not share its offers, so it must not suppress their queries.
+		s.sendProbe(0, samplingPeriod)
+	} else {
+		s.host.Network.Broadcast(messaging.Fleet, messaging.KindSearch, query{Domain: s.host.Member.Self().Domain, SamplingPeriod: samplingPeriod})
+	}
 }
 
 func (s *search) countSiteMembers() int {
@@ -160,7 +194,7 @@ func (s *search) probeMembers(count int) {
 	}
 	count = min(count, len(s.unprobed))
 	for _, node := range s.unprobed[:count] {
-		s.sendProbe(node)
+		s.sendProbe(node, 0)
 	}
 	s.unprobed = s.unprobed[count:]
 }

@@ -79,13 +79,19 @@ func (t *Timeouts) ExplainTimeout(queued Waiter, remoteCause string) string {
 	return remoteCause
 }
 
-// waiterQueue holds the allocations that wait for any address, oldest first.
+// waiterQueue holds the allocations that wait for any address of allowed, oldest first.
 type waiterQueue struct {
 	host     *transfer.Host
 	timeouts *Timeouts
-	waiters  []Waiter
+	// allowed is nil for all addresses.
+	allowed *block.Set
+	waiters []Waiter
 	// nextTimeoutAt is no later than any timeout in waiters.
 	nextTimeoutAt time.Duration
+}
+
+func newWaiterQueue(host *transfer.Host, timeouts *Timeouts, allowed *block.Set) *waiterQueue {
+	return &waiterQueue{host: host, timeouts: timeouts, allowed: allowed, nextTimeoutAt: distantFuture}
 }
 
 func (q *waiterQueue) count() int { return len(q.waiters) }
@@ -102,10 +108,18 @@ func (q *waiterQueue) add(request Request) {
 	q.nextTimeoutAt = min(q.nextTimeoutAt, q.timeouts.ComputeTimeout(queued))
 }
 
-func (q *waiterQueue) serve() {
+func (q *waiterQueue) allocateAddress(id string) (allocator.Allocation, error) {
+	if q.allowed != nil {
+		return q.host.Allocator.AllocateIn(id, q.allowed)
+	}
+	return q.host.Allocator.Allocate(id)
+}
+
+// serveOldest serves waiters until the host has no free address for them.
+func (q *waiterQueue) serveOldest() {
 	for len(q.waiters) > 0 {
 		oldest := q.waiters[0]
-		allocation, err := q.host.Allocator.Allocate(oldest.ID)
+		allocation, err := q.allocateAddress(oldest.ID)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return
 		}
@@ -140,9 +154,13 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		q.nextTimeoutAt = min(q.nextTimeoutAt, timeoutAt)
 		return false
 	})
+	noSpace := allocator.ErrNoSpace
+	if q.allowed != nil {
+		noSpace = fmt.Errorf("%w in the subnet", noSpace)
+	}
 	for _, queued := range overdue {
 		q.host.Counters.Increment("refill.requests_refused")
-		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", allocator.ErrNoSpace, q.timeouts.ExplainTimeout(queued,
+		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued,
 			"no reachable host has granted one; release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts")))
 	}
 	return q.nextTimeoutAt

@@ -67,7 +67,7 @@ type Sender struct {
 func NewSender(host *Host) *Sender {
 	s := &Sender{host: host}
 	s.exports = newExportQueue(host, s.transferNow)
-	messaging.Register(host.Network, messaging.KindGrant, func(from hostid.Node, grant *Grant) error { return s.Receive(from, *grant) })
+	messaging.Register(host.Network, messaging.KindGrant, func(_ hostid.Node, grant *Grant) error { return s.Receive(*grant) })
 	return s
 }
 
@@ -134,13 +134,11 @@ func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
 	})
 }
 
-// Receive adopts a grant that donor has written.
-func (s *Sender) Receive(_ hostid.Node, grant Grant) error {
+// Receive adopts a grant that another host has written.
+func (s *Sender) Receive(grant Grant) error {
 	for _, delay := range grant.Delays {
-		for _, span := range delay.Spans {
-			if err := span.Validate(s.host.State.Plan().Size()); err != nil {
-				return fmt.Errorf("transfer: delayed %w", err)
-			}
+		if err := s.host.CheckSpans(delay.Spans); err != nil {
+			return err
 		}
 	}
 	if err := s.host.Owner.ReceiveRecords(grant.Records); err != nil {
@@ -174,6 +172,16 @@ func intersectDelays(delays []allocator.Delay, granted *block.Set) (result []all
 		}
 	}
 	return result
+}
+
+// CheckSpans returns an error if a message has a span outside the address plan.
+func (h *Host) CheckSpans(spans []block.Span) error {
+	for _, span := range spans {
+		if err := span.Validate(h.State.Plan().Size()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CheckSender returns an error if a message from one node names another as its sender.

@@ -1,0 +1,80 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+const (
+	// subnetBatchSize spares the next requests their round trip, and the routers their routes.
+	subnetBatchSize = 16
+	// ownerSampleCount is the number of a subnet's addresses whose owners one round probes.
+	ownerSampleCount = 4
+)
+
+// subnetDemand holds the requests that accept only the addresses of one subnet. Matchmakers
+// count all addresses together, so its requester relies on a search alone.
+type subnetDemand struct {
+	waiters   *waiterQueue
+	requester *requester
+}
+
+// selectQueue returns the queue for the requests that are limited to allowed, which may be nil.
+func (r *Refill) selectQueue(allowed *block.Set) *waiterQueue {
+	if allowed == nil {
+		return r.waiters
+	}
+	for _, subnet := range r.subnets {
+		if subnet.waiters.allowed.Equals(&allowed.Bitmap) {
+			return subnet.waiters
+		}
+	}
+	finder := newSearch(r.host, r.search.self, r.calls, r.Timeouts, r.donor, r.scheduleUpdate)
+	finder.filter.Spans = slices.Collect(allowed.Spans())
+	added := subnetDemand{
+		waiters:   newWaiterQueue(r.host, r.Timeouts, allowed),
+		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, &matchmakerLinks{}, finder, r.update),
+	}
+	r.subnets = append(r.subnets, added)
+	return added.waiters
+}
+
+func (r *Refill) serveSubnets() {
+	for _, subnet := range r.subnets {
+		subnet.waiters.serveOldest()
+	}
+}
+
+// updateSubnets returns the loop time at which it must run again.
+func (r *Refill) updateSubnets(timerDelay time.Duration) time.Duration {
+	nextAt := distantFuture
+	for _, subnet := range r.subnets {
+		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
+		if count := subnet.waiters.count(); count > 0 && r.sender.CanOrder() {
+			nextAt = min(nextAt, subnet.requester.requestSpace(shortage{
+				waiterCount: count, missingCount: count, urgentCount: count, extraCount: max(0, subnetBatchSize-count),
+				longestWait: subnet.waiters.measureLongestWait(),
+			}, timerDelay))
+		}
+	}
+	r.subnets = slices.DeleteFunc(r.subnets, func(subnet subnetDemand) bool { return subnet.waiters.count() == 0 })
+	return nextAt
+}
+
+// sampleOwners returns the active peers that own random members of offsets.
+func sampleOwners(host *transfer.Host, offsets *block.Set) (nodes []hostid.Node) {
+	for range ownerSampleCount {
+		offset, _ := offsets.Select(host.Random.Uint32N(uint32(offsets.Count())))
+		if !host.State.Ring().Span().Contains(offset) {
+			continue
+		}
+		if owner := host.State.Ring().Lookup(offset).Owner; host.IsActivePeer(owner) && !slices.Contains(nodes, owner.Node) {
+			nodes = append(nodes, owner.Node)
+		}
+	}
+	return nodes
+}
