@@ -240,6 +240,30 @@ func TestDestroyedMembersExcuseStrandedSpaceOnlyIfTheyVoteAndUntilRecovery(t *te
 	}
 }
 
+func TestOnlyTheSurvivorOfARecoveredSiteChangesItsIdentity(t *testing.T) {
+	for _, c := range []struct {
+		firstVoterIndex                    int
+		command, identity, owner, expected string
+	}{
+		{0, "recover", "new-x", "new-x", ""},
+		{0, "recover", "new-x", "id-x", "space_return/stranded"},
+		{0, "recover", "new-z", "new-z", "daemon_health/identity"},
+		{0, "status", "new-x", "new-x", "daemon_health/identity"},
+		{1, "recover", "new-x", "new-x", "daemon_health/identity"},
+	} {
+		b, others := newLargeSite(c.firstVoterIndex)
+		for _, name := range others[:11] {
+			b.addFault(trace.Destroy, name, 5)
+			delete(b.digests, name)
+		}
+		b.addRecord(trace.Command, "x", 20, history.Detail{Arguments: []string{c.command}})
+		b.addRecord(history.Serving, "x", 90, history.Detail{Status: localapi.Status{State: "serving", HostID: c.identity}})
+		b.addSample("x", 90, 0, 0)
+		b.finalRanges[0].Owner = c.owner
+		require.Equal(t, c.expected, listViolations(b.check(t)))
+	}
+}
+
 func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
 	for leftAt, expected := range map[float64]string{10: "", 60: "space_return/stranded"} {
 		b := newHistoryBuilder("x", "y", "z")

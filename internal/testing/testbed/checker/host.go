@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
+	"strings"
 
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
@@ -159,6 +160,18 @@ func (h *host) getIdentity() string {
 		return ""
 	}
 	return h.identities[len(h.identities)-1]
+}
+
+// listClosedIdentities returns the identities that the host replaced without changing
+// its node, as the survivor of a closed domain does. An identity ends with "-NODE".
+func (h *host) listClosedIdentities() (closed []string) {
+	for index := 1; index < len(h.identities); index++ {
+		previous := h.identities[index-1]
+		if strings.HasSuffix(h.identities[index], previous[max(0, strings.LastIndex(previous, "-")):]) {
+			closed = append(closed, previous)
+		}
+	}
+	return closed
 }
 
 // getEndTime returns the time after which nothing is known to run on the host.

@@ -79,6 +79,8 @@ func (r *run) checkReclaims(verdict *Verdict) {
 	for _, owned := range ranges {
 		owner := hostsByIdentity[owned.Owner]
 		switch {
+		case !isChecked[owned.Owner] && owner != nil && r.isSurvivor(owner) && slices.Contains(owner.listClosedIdentities(), owned.Owner):
+			verdict.addViolation("stranded: %s-%s finally belongs to the closed identity %s of %q", owned.First, owned.Last, owned.Owner, owner.Name)
 		case isChecked[owned.Owner] || (owner != nil && !owner.hasDeparted()):
 		case r.mayBlockReclaim(owner):
 			blockedCount++
@@ -128,6 +130,14 @@ func (r *run) mayBlockReclaim(departed *host) bool {
 // have been destroyed before it could replace them.
 func (r *run) mayHaveLostVoters(site string, at history.Microseconds) bool {
 	return r.mayLackVoters(site, Interval{at, at}, func(voter *host) bool { return voter.getDestructionTime() < at+voterReplacementTime })
+}
+
+// isSurvivor reports whether the site of h may have lost its voters, and was then recovered.
+func (r *run) isSurvivor(h *host) bool {
+	return r.wasRecoveredAfter(-never) && slices.ContainsFunc(r.hosts, func(member *host) bool {
+		at := member.getDestructionTime()
+		return member.Site == h.Site && r.wasRecoveredAfter(at) && r.mayHaveLostVoters(h.Site, at)
+	})
 }
 
 // wasRecoveredAfter reports whether a `ringlet recover` that began after at succeeded.
@@ -213,7 +223,11 @@ func (r *run) checkDaemonHealth() *Verdict {
 		if _, hasListing := h.findFinalListing(); h.isRemaining() && (h.starting.isOpen() || !hasListing) {
 			verdict.addViolation("unavailable: %q does not serve at the end of the run", h.Name)
 		}
-		if len(h.identities) > 1+len(h.stateLosses) {
+		maxIdentityCount := 1 + len(h.stateLosses)
+		if len(h.listClosedIdentities()) > 0 && r.isSurvivor(h) {
+			maxIdentityCount++
+		}
+		if len(h.identities) > maxIdentityCount {
 			verdict.addViolation("identity: %q served as %q, but lost its state only %d times", h.Name, h.identities, len(h.stateLosses))
 		}
 		for _, sent := range h.requests {

@@ -21,8 +21,8 @@ const (
 
 // setDensityVariables sets the variables that let many daemons share one machine.
 func (c *Cluster) setDensityVariables() {
-	// The daemons share the machine's namespaces, and their containers have none.
-	c.setDefaultVariable("RINGLET_SCAN", "off")
+	// The gate is on, but reads no namespace of the machine's other users.
+	c.setDefaultVariable("RINGLET_SCAN", "peers")
 	if len(c.hosts) > maxDaemonsPerCore*runtime.NumCPU() {
 		c.setDefaultVariable("GOMAXPROCS", "1")
 	}
