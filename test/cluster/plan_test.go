@@ -71,7 +71,7 @@ func TestInvalidPlanChangeIsRefused(t *testing.T) {
 		"the prefix length must be from":    {"block", "add", "12.0.0.0/7"},
 		"has host bits set":                 {"block", "add", "10.8.0.1/24"},
 		"is not an IPv4 prefix":             {"block", "add", "fd00::/64"},
-		"the address of host":               {"block", "add", netip.PrefixFrom(host.Advertise.Addr(), 24).Masked().String()},
+		"the loopback range":                {"block", "add", netip.PrefixFrom(host.Advertise.Addr(), 24).Masked().String()},
 		"not a global or unique local IPv6": {"block", "enable-ipv6", "10.8.0.0/24"},
 		"is not inside one of":              {"reserve", "10.8.0.0/24"},
 	} {

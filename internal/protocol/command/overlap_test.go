@@ -105,3 +105,12 @@ func TestEnableIPv6ChecksRoutesAndNamesHostsWithoutIt(t *testing.T) {
 	require.NoError(t, call.Err)
 	require.Equal(t, []api.Host{{ID: hosts[2].ID().String(), Name: hosts[2].String(), Site: "a"}}, call.Result.WithoutIPv6)
 }
+
+func TestAddedBlockDoesNotContainTheAddressOfASilentMember(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	silent := cluster.AddHost("a")
+	silent.Config.Endpoint = "10.9.0.9:6790"
+	cluster.RunFor(time.Minute)
+	silent.CutPower()
+	requireRefusal(t, sites[0][0].AddBlock("10.9.0.0/24").Wait().Err, api.CauseOverlap, "10.9.0.9, the address of host")
+}
