@@ -47,3 +47,7 @@ A closure locks every range that a closed host wrote, so owners rewrite their im
 Simulated, with `go test ./internal/protocol/recovery -run '^$' -bench LostSite -benchtime 3x`: of 1,800 hosts, one site of 600 loses all its voters and half of its other hosts. The command took 17.7, 17.4 and 17.7 s, and all space was adopted when it ended.
 
 In `TestLostSiteReturnsItsSpaceUnderConstantChurn`, the space returns with the first command after the return of the host that was in repair at the closure. Destructions and other repairs go on meanwhile.
+
+## What random schedules find
+
+Seven rules were removed in turn, and each mutant ran up to 2,500 schedules in which lost sites and mistaken closures were six to eight times as frequent as usual. Four mutants gave a duplicate: without the survivor's takeover, the wait for silent names, the generation gap, and the lock on transfers. Three did not: without the lock on adoption, settling, and the rule for late records. Each of those needs a destroyed host's last frame at one exact moment, so each has a scripted scenario in `scenario/recover_test.go`, in which its removal gives a duplicate.

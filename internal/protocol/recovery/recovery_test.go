@@ -394,6 +394,27 @@ func TestOldImageOfASurvivorIsDetected(t *testing.T) {
 	requireAllSpace(t, cluster, a[0])
 }
 
+// The image predates the closure, and boots at each stage of the recovery beside its running original.
+func TestCloneOfASurvivorGetsNoneOfItsAddresses(t *testing.T) {
+	for seed := range uint64(12) {
+		cluster, a, survivors, _ := createLostQuorum(t, seed)
+		original := survivors[0]
+		image := original.Disk.CopyImage()
+		original.AllocateMany(3)
+		a[0].Recover()
+		cluster.RunFor(time.Duration(seed) * time.Second)
+		clone := original.Clone(image)
+		for range 10 {
+			cluster.RunFor(time.Second)
+			clone.AllocateNext()
+			require.NoError(t, original.AllocateNext().Wait().Err)
+		}
+		require.NotNil(t, clone.Successor, "seed %d", seed)
+		clone.Destroy()
+		requireAllSpace(t, cluster, a[0])
+	}
+}
+
 // The inventory omits a machine that later returns.
 func TestOmittedMachineRaisesTheConflictAlarmAndStopsUsingItsSpace(t *testing.T) {
 	cluster, a, survivors, _ := createLostQuorum(t, 1)

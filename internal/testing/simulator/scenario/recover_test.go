@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -59,6 +62,69 @@ func TestExportOfAClosedIdentityIsNoProofOfAnOldDisk(t *testing.T) {
 		d.shouldDrop = nil
 		d.Equal([]string{"a"}, d.b[0].CloseUnreachableDomains().Wait().Result.ClosedSites)
 		d.RunFor(settleTime)
+		d.Heal()
+		d.NoError(d.b[0].Recover().Wait().Err)
+	})
+}
+
+// recoverWithIdentities runs recover in site b, with an inventory that lists each stopped host by its identity.
+func (d *transferDriver) recoverWithIdentities() error {
+	return d.b[0].RecoverWith(simulator.RecoverOptions{ListMachines: d.ListMachinesWithIdentities, Timeout: time.Minute}).Wait().Err
+}
+
+// deliverLateTransfer gives recipient the last frame of a destroyed author, which transfers span to it.
+func (d *transferDriver) deliverLateTransfer(author hostid.ID, recipient *host, span block.Span) {
+	register := ring.Register{Version: recipient.Node.Replica.Ring().Lookup(span.First).Version.Next(), Owner: recipient.ID(), Author: author}
+	if author.Domain == register.Owner.Domain {
+		register.AuthorEpoch = 1
+	}
+	recipient.RunOnLoop("late frame", func() { d.NoError(recipient.Node.Ownership.ReceiveRecords(ring.Records{{Span: span, Register: register}})) })
+}
+
+// Only a host in repair has the lost site's last export, and it has not answered since the closure.
+func TestReleaseAwaitsAMemberThatIsListedByItsIdentity(t *testing.T) {
+	runWithTransferDriver(t, 3, 5, func(d *transferDriver) {
+		// The rounds of this admission confirm every row.
+		d.AddHost("b")
+		d.RunFor(settleTime)
+		span := d.hideExport(d.b[4], d.b[4])
+		d.ErrorIs(d.recoverWithIdentities(), simulator.ErrRecoveryIncomplete)
+		d.b[4].Start()
+		d.NoError(d.recoverWithIdentities())
+		d.True(hasAdopted(d.b[4], span))
+	})
+}
+
+// The lost site's last export arrives after its recipient has acknowledged the closure. The recipient then loses power.
+func TestExportThatArrivesAfterTheClosureIsNotAdopted(t *testing.T) {
+	runWithTransferDriver(t, 3, 4, func(d *transferDriver) {
+		recipient, span := d.b[3], selectSpan(d.a[0], 0)
+		donorID := simulator.DestroyHosts(d.a...)[0]
+		d.b[0].CloseUnreachableDomains().Wait()
+		d.RunFor(settleTime)
+		d.Isolate(recipient)
+		d.deliverLateTransfer(donorID, recipient, span)
+		d.NoError(recipient.AllocateNext().Wait().Err)
+		recipient.CutPower()
+		d.NoError(d.recoverWithIdentities())
+		recipient.Start()
+	})
+}
+
+// A host of site c has imported a range from the lost site, granted it, and been retired, all unseen. Its
+// grant arrives during the takeover in site b, while site c is cut off.
+func TestRefusedGrantIsNotTakenOverBeforeTheRelease(t *testing.T) {
+	runWithTransferDriver(t, 3, 5, func(d *transferDriver) {
+		c, span := d.AddHosts("c", 4), selectSpan(d.a[0], 0)
+		d.RunFor(settleTime)
+		d.reclaimHost(c[0], c[3])
+		simulator.DestroyHosts(d.a...)
+		d.b[0].Recover()
+		d.waitUntil("the release is sent", func() bool { return d.b[0].Counters["membership.release_sent"] > 0 })
+		d.IsolateSite("c")
+		d.deliverLateTransfer(c[3].ID(), c[1], span)
+		d.RunFor(settleTime)
+		d.True(c[0].Node.Replica.Ring().Lookup(span.First).Owner.IsPool())
 		d.Heal()
 		d.NoError(d.b[0].Recover().Wait().Err)
 	})
