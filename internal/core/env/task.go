@@ -40,3 +40,6 @@ func (t *Task) Cancel() {
 
 // IsScheduled reports whether a run is pending.
 func (t *Task) IsScheduled() bool { return t.timer != nil }
+
+// MeasureLateness returns, inside the callback, how long after its deadline the task runs.
+func (t *Task) MeasureLateness() time.Duration { return t.loop.Now() - t.deadline }

@@ -27,6 +27,8 @@ const (
 	// IdleTimeout is when a link or a handshake fails if nothing arrives from
 	// the peer, as when its process is paused.
 	IdleTimeout = 7 * time.Second
+	// MinPauseDuration is the time between two heartbeats that shows that this process was paused.
+	MinPauseDuration = 2 * HeartbeatInterval
 )
 
 // Transport carries frames over mutually authenticated links. A link delivers a
@@ -54,11 +56,14 @@ type LinkHandler interface {
 	HandleLinkDown(link LinkID, cause error)
 }
 
-// DialHandler is a LinkHandler that also follows the progress of its dials.
+// DialHandler is a LinkHandler that also follows the progress of its dials, and the pauses of its process.
 type DialHandler interface {
 	LinkHandler
 	// HandleDialAccepted reports that the peer's machine has accepted a dial and
 	// the handshake has begun. A later delay or failure is then a sign of an
 	// overloaded or paused process, not of a cut.
 	HandleDialAccepted(link LinkID)
+	// HandleLocalPause reports that this process has sent no heartbeat for duration, at least
+	// MinPauseDuration, because it did not run. It precedes the link events after the pause.
+	HandleLocalPause(duration time.Duration)
 }

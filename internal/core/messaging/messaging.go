@@ -133,9 +133,9 @@ type Network interface {
 	// Neighbors returns the peers with an established gossip link, sorted by
 	// Node. The caller must not modify the result.
 	Neighbors() []Peer
-	// CloseLinks closes every link whose peer is not yet known or fails keep, and
-	// discards the frames in flight on it. Later links are unaffected.
-	CloseLinks(keep func(Peer) bool)
+	// IsResuming reports whether this process was paused within the last few seconds.
+	// A link that ends meanwhile says nothing about its peer.
+	IsResuming() bool
 	// ProbeSeeds contacts every configured seed and calls done exactly once.
 	ProbeSeeds(done func([]SeedResult))
 }

@@ -78,7 +78,7 @@ func (l *link) serveSocket(socket net.Conn, inbound bool, reportHandshake func(e
 	} else if err != nil {
 		return err
 	}
-	l.transport.config.Loop.Post(func() {
+	l.transport.postEvent(func() {
 		if l.acceptsEvents() {
 			l.transport.handler.HandleLinkUp(l.id, inbound)
 		}
@@ -126,7 +126,7 @@ func (l *link) readFrames(session *tls.Conn, counted *countedConn) error {
 		if _, err := io.ReadFull(reader, frame); err != nil {
 			return err
 		}
-		l.transport.config.Loop.Post(func() {
+		l.transport.postEvent(func() {
 			defer unhandled.Release(weight)
 			if l.acceptsEvents() {
 				l.transport.handler.HandleFrame(l.id, frame)

@@ -45,6 +45,7 @@ type Transport struct {
 	handler   env.DialHandler
 	getSite   func(env.LinkID) string
 	traffic   trafficCounter
+	pauses    pauseDetector
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -75,7 +76,7 @@ func (t *Transport) Address() net.Addr { return t.listener.Addr() }
 // Start begins to accept connections, and must precede Dial. getSite runs on the
 // event loop and returns the site of a link's peer, or "" while that is unknown.
 func (t *Transport) Start(handler env.DialHandler, getSite func(env.LinkID) string) {
-	t.handler, t.getSite = handler, getSite
+	t.handler, t.getSite, t.pauses.heartbeatAt = handler, getSite, time.Now()
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.sendHeartbeats)
 }
@@ -115,7 +116,7 @@ func (t *Transport) Dial(endpoint string) env.LinkID {
 		if err != nil {
 			return err
 		}
-		t.config.Loop.Post(func() {
+		t.postEvent(func() {
 			if outbound.acceptsEvents() {
 				t.handler.HandleDialAccepted(outbound.id)
 			}
@@ -164,7 +165,7 @@ func (t *Transport) startLink(serve func(*link) error) *link {
 			t.removeLink(started.id) // The handler never saw this link.
 			return
 		}
-		t.config.Loop.Post(func() {
+		t.postEvent(func() {
 			t.removeLink(started.id)
 			if started.acceptsEvents() {
 				t.handler.HandleLinkDown(started.id, context.Cause(started.lifetime))
@@ -203,6 +204,7 @@ func (t *Transport) sendHeartbeats() {
 			return
 		case <-ticker.C:
 		}
+		t.detectPause(true)
 		for _, current := range t.listLinks() {
 			if socket := current.socket.Load(); socket != nil {
 				socket.readDeadline.setIfNear()

@@ -25,6 +25,7 @@ type linkEvent struct {
 	isUp  bool
 	frame []byte
 	cause error
+	pause time.Duration
 }
 
 // testHost uses the test's goroutine as its event loop: posted callbacks run
@@ -41,6 +42,10 @@ type testHost struct {
 func (h *testHost) Post(callback func()) { h.callbacks <- callback }
 
 func (h *testHost) HandleDialAccepted(link env.LinkID) { h.lastAccepted = link }
+
+func (h *testHost) HandleLocalPause(duration time.Duration) {
+	h.events = append(h.events, linkEvent{pause: duration})
+}
 
 func (h *testHost) HandleLinkUp(link env.LinkID, _ bool) {
 	h.events = append(h.events, linkEvent{link: link, isUp: true})
@@ -249,4 +254,17 @@ func TestSilentPeerFailsTheLinkButIdlePeerDoesNot(t *testing.T) {
 	require.ErrorIs(t, event.cause, os.ErrDeadlineExceeded)
 	client.Send(idleLink, []byte("frame"), 0)
 	require.Equal(t, []byte("frame"), idle.receiveEvent().frame)
+}
+
+func TestPauseIsReportedOnceBeforeTheFramesAfterIt(t *testing.T) {
+	client, server := startHost(t, "127.0.0.2", skipSync, oldKey), startHost(t, "127.0.0.3", skipSync, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	server.pauses.mutex.Lock()
+	server.pauses.heartbeatAt = time.Now().Add(-time.Minute)
+	server.pauses.mutex.Unlock()
+	client.Send(outbound, []byte("first"), 0)
+	client.Send(outbound, []byte("second"), 0)
+	require.GreaterOrEqual(t, server.receiveEvent().pause, time.Minute)
+	require.Equal(t, "first", string(server.receiveEvent().frame))
+	require.Equal(t, "second", string(server.receiveEvent().frame))
 }

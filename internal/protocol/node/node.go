@@ -121,6 +121,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
+	n.Overlay.SetRequestCheck(n.Refill.HasWaitingRequests)
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	return n
 }

@@ -60,9 +60,6 @@ func (o *Overlay) FindLinkedPeer(node hostid.Node) (messaging.Peer, bool) {
 	return messaging.Peer{}, false
 }
 
-// CloseLinks implements messaging.Network.
-func (o *Overlay) CloseLinks(keep func(messaging.Peer) bool) { o.links.closeLinks(keep) }
-
 // ProbeSeeds implements messaging.Network.
 func (o *Overlay) ProbeSeeds(done func([]messaging.SeedResult)) { o.seeds.ProbeSeeds(done) }
 

@@ -112,7 +112,11 @@ func (r *causalityRun) injectFault(target *host) {
 	case 4:
 		target.machine.ExtraDelay = time.Duration(r.random.Int64N(int64(50 * time.Millisecond)))
 	case 5:
-		target.CloseLinks(func(messaging.Peer) bool { return r.random.IntN(2) == 0 })
+		for _, l := range target.links.listAll() {
+			if r.random.IntN(2) == 0 {
+				target.links.cancelLink(l)
+			}
+		}
 	default:
 		r.startHosts(r.addHost(string(rune('a' + r.random.IntN(3)))))
 	}

@@ -129,17 +129,16 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 	}
 }
 
-func TestCloseLinksDiscardsFramesInFlight(t *testing.T) {
+func TestCancelLinksDiscardsFramesInFlight(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 3)
-	receiver, dropped, kept := f.hosts[0], f.hosts[1], f.hosts[2]
+	receiver, dropped := f.hosts[0], f.hosts[1]
 	probeCount := 0
 	receiver.ProbeSeeds(func([]messaging.SeedResult) { probeCount++ })
 	dropped.Send(receiver.peer.Node, causalKind, 1)
-	kept.Send(receiver.peer.Node, causalKind, 2)
-	receiver.CloseLinks(func(peer messaging.Peer) bool { return peer != dropped.peer })
-	assert.Equal(t, []messaging.Peer{kept.peer}, receiver.Neighbors())
+	receiver.links.cancelLinks()
+	assert.Empty(t, receiver.Neighbors())
 	f.runFor(settleTime)
-	assert.Equal(t, []delivery{{kept.peer.Node, causalKind, 2}}, receiver.deliveries)
+	assert.Empty(t, receiver.deliveries)
 	assert.Len(t, receiver.Neighbors(), 2)
 	assert.Equal(t, 1, probeCount)
 	assert.Zero(t, f.counters["overlay.dials_failed"])

@@ -45,6 +45,8 @@ type link struct {
 	// The stages of a link, in order. Only a dial has the first.
 	isAccepted, isUp, isEstablished, isClosed bool
 	openedAt, establishedAt                   time.Duration
+	// wasPaused means that this process was paused while the link was open.
+	wasPaused bool
 	// receivedAt is when the last frame arrived.
 	receivedAt time.Duration
 	// usedAt is when a direct link last carried a message.
@@ -70,6 +72,7 @@ type link struct {
 type linkEvents interface {
 	// handleDialUp reports that a dial can carry its hello.
 	handleDialUp(l *link)
+	handleLocalPause()
 	handleFrame(l *link, kind frameType, body []byte) error
 	// handlePlanConflict reports that l is refused with a replica.ErrPlanConflict.
 	handlePlanConflict(l *link, cause error)
@@ -186,7 +189,7 @@ func (t *linkTable) countSlowHandshakes() int {
 // HandleLinkDown implements env.LinkHandler.
 func (t *linkTable) HandleLinkDown(id env.LinkID, cause error) {
 	if l := t.byID[id]; l != nil {
-		t.removeLink(l, fmt.Errorf("connection failed: %w", cause))
+		t.failLink(l, fmt.Errorf("connection failed: %w", cause))
 	}
 }
 
@@ -225,11 +228,10 @@ func (t *linkTable) handleCloseNotice(l *link, notice *closeNotice) error {
 	return nil
 }
 
-func (t *linkTable) closeLinks(keep func(messaging.Peer) bool) {
+// cancelLinks closes every link and dial, and discards the frames in flight.
+func (t *linkTable) cancelLinks() {
 	for _, l := range t.listAll() {
-		if !l.isEstablished || !keep(l.peer) {
-			t.cancelLink(l)
-		}
+		t.cancelLink(l)
 	}
 }
 
@@ -263,6 +265,11 @@ func (t *linkTable) closeLink(l *link, cause error) {
 
 // expireLinks ends the links whose peer does not answer, and idle direct links.
 func (t *linkTable) expireLinks() {
+	if t.expiry.MeasureLateness() >= env.HeartbeatInterval {
+		// This process has not run, so the answers or the report of its pause may still be queued.
+		t.expiry.ScheduleWithin(time.Second)
+		return
+	}
 	now := t.environment.Now()
 	hasExpired := func(deadline time.Duration) bool {
 		if now < deadline {
@@ -276,7 +283,7 @@ func (t *linkTable) expireLinks() {
 			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+answerTimeout),
 			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
 			t.countEvent("overlay.links_timed_out")
-			t.closeLink(l, errTimeout)
+			t.failLink(l, errTimeout)
 		case l.purpose == purposeDirect && hasExpired(l.usedAt+directIdleTimeout):
 			t.countEvent("overlay.direct_links_expired")
 			t.releaseLink(l)

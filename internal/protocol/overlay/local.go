@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
@@ -21,6 +22,8 @@ type localHost struct {
 	unconfirmedPeers map[hostid.Node]bool
 	// expectedCluster is the only cluster that the host may join, or 0.
 	expectedCluster replica.ClusterID
+	// resumeEnd is resumeDuration after the last pause of this process.
+	resumeEnd time.Duration
 }
 
 // getCluster returns the ID of the host's cluster, or 0.

@@ -61,6 +61,9 @@ type Overlay struct {
 	topology    *topology
 	seeds       *seedLinks
 	seedWatch   *seedWatch
+
+	resumeTask         *env.Task
+	hasWaitingRequests func() bool
 }
 
 // New returns an overlay that records the changes of state, and is idle until Start.
@@ -74,6 +77,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.links = &linkTable{localHost: o.localHost, transport: transport, problems: o.problems, events: o, byID: make(map[env.LinkID]*link)}
 	o.links.expiry = env.NewTask(environment, o.links.expireLinks)
 	o.DialHandler = o.links
+	o.resumeTask, o.hasWaitingRequests = env.NewTask(environment, o.continueResume), func() bool { return false }
 	o.assembleTopology(newSeedNames(transport, seeds))
 	o.assembleGossip()
 	o.assembleMessages()
@@ -151,7 +155,7 @@ func (o *Overlay) Start(self messaging.Peer) {
 func (o *Overlay) handleChange(change replica.Change) {
 	if change.HasDroppedRecords {
 		// The frames in flight and the earlier digests describe records of the dropped blocks.
-		o.links.closeLinks(func(messaging.Peer) bool { return false })
+		o.links.cancelLinks()
 		clear(o.pulls.digests[:])
 	}
 	o.pulls.recordDigest(o.state.Ring().Digest())

@@ -43,6 +43,8 @@ type puller struct {
 
 	// waiting holds the links that have a nextPull, oldest first.
 	waiting []*link
+	// isDeferred postpones the pulls for which no message waits.
+	isDeferred bool
 	// latest is the link that carried the most recent query.
 	latest *link
 	task   *env.Task
@@ -183,6 +185,9 @@ func (p *puller) startPulls() {
 			continue
 		}
 		needsQuery := p.needsRecords(l.nextPull)
+		if needsQuery && p.isDeferred && len(l.nextPull.held) == 0 {
+			continue
+		}
 		if needsQuery && l.nextPull.isLazy {
 			if delay := p.computeLazyDeadline(l) - p.environment.Now(); delay > 0 {
 				p.task.ScheduleWithin(delay)

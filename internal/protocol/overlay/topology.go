@@ -136,7 +136,7 @@ func (t *topology) maintainTopology() {
 	silentCount := t.followWalks(current)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == t.self.Endpoint
-	if !isDialable || len(current.required) == 0 {
+	if !isDialable || (len(current.required) == 0 && !t.isResuming()) {
 		t.seeds.maintainSeedLinks(current)
 	}
 	// During a split, a site may have replaced every member that this host knows.

@@ -89,8 +89,13 @@ func (t *pushTree) updateTree() {
 	t.updatedAt = t.environment.Now()
 	links := filterLinks(t.links.gossip, func(l *link) bool { return l.peer.Site == t.self.Site })
 	t.selectParent(links)
+	depth := t.depth
+	if t.isResuming() {
+		// No neighbor selects such a parent, so none waits while this host catches up.
+		depth = maxTreeDepth
+	}
 	for _, l := range links {
-		if notice := (treeNotice{Root: t.root, Depth: t.depth, IsChild: l == t.parent}); notice != l.sentNotice {
+		if notice := (treeNotice{Root: t.root, Depth: depth, IsChild: l == t.parent}); notice != l.sentNotice {
 			l.sentNotice = notice
 			t.links.sendFrame(l, encodeFrame(frameTreeNotice, notice))
 		}

@@ -163,7 +163,9 @@ func (l *matchmakerLinks) handleLinkChange(node hostid.Node) bool {
 		return false
 	}
 	if !canMatchWith(l.host, l.self, node) {
-		l.setState(node, linkFailed)
+		if !l.host.Network.IsResuming() {
+			l.setState(node, linkFailed)
+		}
 		return false
 	}
 	l.setState(node, linkHealthy)
@@ -208,3 +210,6 @@ func (l *matchmakerLinks) selectMatchmaker() (selected hostid.Node, isHealthy bo
 	}
 	return selected, false
 }
+
+// HasWaitingRequests reports whether any local request waits for space, and so for the links.
+func (r *Refill) HasWaitingRequests() bool { return r.waiters.count() > 0 }

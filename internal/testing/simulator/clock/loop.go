@@ -2,6 +2,7 @@ package clock
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -9,6 +10,9 @@ import (
 
 // Loop is the event loop and the clock of one process. It implements env.Loop.
 type Loop struct {
+	// HandleResume, if not nil, is the first event after a pause, and receives its duration.
+	HandleResume func(time.Duration)
+
 	scheduler  *Scheduler
 	startedAt  time.Duration
 	rate       float64
@@ -18,6 +22,7 @@ type Loop struct {
 	busyUntil time.Duration
 
 	isPaused, isStopped bool
+	pausedAt            time.Duration
 	// backlog holds the events that became due while the process was paused or busy.
 	backlog []*Event
 }
@@ -51,13 +56,20 @@ func (l *Loop) PostAfter(delay time.Duration, callback func()) *Event {
 }
 
 // Pause defers all events until Resume. The clock keeps running.
-func (l *Loop) Pause() { l.isPaused = true }
+func (l *Loop) Pause() {
+	if !l.isPaused {
+		l.isPaused, l.pausedAt = true, l.Now()
+	}
+}
 
 // IsPaused reports whether the loop is between Pause and Resume.
 func (l *Loop) IsPaused() bool { return l.isPaused }
 
 // Resume runs the deferred events in their original order, one per scheduler step.
 func (l *Loop) Resume() {
+	if duration := l.Now() - l.pausedAt; l.isPaused && !l.isStopped && l.HandleResume != nil {
+		l.backlog = slices.Insert(l.backlog, 0, &Event{callback: func() { l.HandleResume(duration) }, loop: l})
+	}
 	l.isPaused = false
 	l.scheduler.AfterFunc(0, l.drainBacklog)
 }

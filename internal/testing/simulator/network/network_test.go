@@ -25,6 +25,7 @@ type process struct {
 	isAccepted bool
 }
 
+func (p *process) HandleLocalPause(time.Duration)           {}
 func (p *process) HandleDialAccepted(env.LinkID)            { p.isAccepted = true }
 func (p *process) HandleLinkUp(link env.LinkID, _ bool)     { p.link = link }
 func (p *process) HandleFrame(_ env.LinkID, frame []byte)   { p.frames = append(p.frames, string(frame)) }

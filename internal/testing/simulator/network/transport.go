@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/testing/simulator/clock"
@@ -36,8 +37,15 @@ type Transport struct {
 // Listen returns the transport of a process that has started on machine. Frames
 // wait for their barriers on log.
 func (n *Network) Listen(machine *Machine, loop *clock.Loop, log *disk.Disk) *Transport {
-	machine.transport = &Transport{network: n, machine: machine, loop: loop, disk: log}
-	return machine.transport
+	t := &Transport{network: n, machine: machine, loop: loop, disk: log}
+	loop.HandleResume = func(duration time.Duration) {
+		// On average, the last heartbeat precedes a pause by half an interval.
+		if duration += env.HeartbeatInterval / 2; duration >= env.MinPauseDuration {
+			t.Handler.HandleLocalPause(duration)
+		}
+	}
+	machine.transport = t
+	return t
 }
 
 // Shutdown ends the process. Peers see a reset once the machine is powered and reachable.

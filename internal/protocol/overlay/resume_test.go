@@ -1,0 +1,45 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestResumedHostBlamesNoPeerAndDialsOnlyItsSuccessors(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 100)
+	paused := f.hosts[50]
+	paused.Send(f.findNonNeighbor(paused).peer.Node, nonCausalKind, 0)
+	f.pauseHosts(paused)
+	f.runFor(10 * time.Second)
+	dialCount := paused.machine.Sent.Dials
+	f.healFaults()
+	f.runFor(settleTime)
+	assert.Empty(t, paused.unreachable)
+	assert.LessOrEqual(t, int(paused.machine.Sent.Dials-dialCount), cycleCount)
+	assert.True(t, isConnected(f.hosts))
+}
+
+func TestResumedHostFetchesEpochsButNoRingWhileStartsWait(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 30)
+	paused, writer := f.findRoot(), f.findNonNeighbor(f.findRoot())
+	paused.SetRequestCheck(func() bool { return true })
+	f.pauseHosts(paused)
+	f.writeRecords(writer, 1000)
+	f.admitHosts(writer, writer)
+	f.runFor(10 * time.Second)
+	f.healFaults()
+	f.runFor(time.Second)
+	assert.Equal(t, writer.listEpochNumbers(), paused.listEpochNumbers())
+	assert.Zero(t, paused.state.Ring().Digest())
+
+	f.writeRecords(writer, 1)
+	f.runFor(time.Second)
+	for _, other := range f.hosts {
+		assert.Equal(t, other != paused, other.state.Ring().Digest() == writer.state.Ring().Digest())
+	}
+	f.runUntil(time.Second, "the deferral ends although starts still wait", f.isConverged)
+}
