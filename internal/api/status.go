@@ -43,7 +43,9 @@ type Overview struct {
 	Routes           RouteStatus     `json:"routes"`
 	Kernel           KernelReport    `json:"kernel"`
 	FenceHook        FenceHookStatus `json:"fence_hook"`
-	// PendingExportCount counts the addresses that this host has given to other sites, and that wait for its site's voters.
+	// OwnedCIDRCount is the number of routes that lead to this host.
+	OwnedCIDRCount int `json:"owned_cidr_count"`
+	// PendingExportCount counts the addresses that this host has given to other sites or to suspended hosts, and that wait for its site's voters.
 	PendingExportCount int `json:"pending_export_count"`
 	// Notices describe past events that may need the operator's attention.
 	Notices []string `json:"notices"`

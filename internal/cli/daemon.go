@@ -79,7 +79,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	addKeyFileFlag(flags, &config.KeyFile)
 	addDataDirectoryFlag(flags, &config.Storage.DataDirectory)
 	flags.BoolVar(&config.PollsDataDirectory, "poll-data-dir", false, "check --data-dir for deletion every 2s instead of with inotify; for many daemons on one machine")
-	flags.DurationVar(&config.ReuseDelay, "reuse-delay", node.DefaultReuseDelay, "how long a released address stays unused, unless a start would have to wait for another")
+	flags.DurationVar(&config.ReuseDelay, "reuse-delay", node.DefaultReuseDelay, "how long a host prefers its other free addresses to a released one; a host without others reuses it sooner")
 	flags.StringVar(&config.FenceHook.Path, "fence-hook", "", "executable `file` that reports which unreachable machines are gone for good")
 	flags.DurationVar(&config.FenceHook.Timeout, "fence-hook-timeout", fencehook.DefaultTimeout, "limit on one run of the fence hook")
 	flags.StringVar(&config.MachineID, "machine-id", "", "`ID` of this machine for peers' fence hooks (default: /etc/machine-id)")

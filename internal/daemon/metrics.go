@@ -18,6 +18,8 @@ var (
 		func(o *api.Overview) bool { return o.StorageError != "" })
 	_ = metrics.DefineGauge("owned_addresses", "Addresses that this host owns.",
 		func(o *api.Overview) int { return o.OwnedCount })
+	_ = metrics.DefineGauge("owned_cidrs", "CIDRs that this host owns. A router needs a route for each.",
+		func(o *api.Overview) int { return o.OwnedCIDRCount })
 	_ = metrics.DefineGauge("free_addresses", "Addresses that this host can allocate without a peer.",
 		func(o *api.Overview) int { return o.FreeCount })
 	_ = metrics.DefineGauge("allocated_addresses", "Addresses that are allocated on this host.",

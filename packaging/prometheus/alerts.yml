@@ -78,6 +78,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the space of site {{ $labels.ringlet_site }} is free."
+      # 80% of a table of 32,768 routes. Adapt it to your smallest router.
+      - alert: RingletManyRoutes
+        expr: sum(ringlet_owned_cidrs) > 26000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The hosts' addresses need {{ $value }} routes. Check that the routers can hold more, and add a block if over half of the addresses are in use."
       - alert: RingletStrandedSpace
         expr: quantile by (ringlet_site) (0.5, ringlet_site_stranded_addresses / ringlet_site_owned_addresses) > 0.05
         for: 1h

@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="ringlet"}', values: '1+0x130'}
+      - {series: 'ringlet_owned_cidrs', values: '14000+0x130'}
       - {series: 'ringlet_conflicts', values: '0+0x130'}
       - {series: 'ringlet_storage_failed', values: '0+0x130'}
       - {series: 'ringlet_routes_failed', values: '0+0x130'}
@@ -39,6 +40,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="ringlet"}', values: '0+0x130'}
+      - {series: 'ringlet_owned_cidrs{instance="a-1"}', values: '14000+0x130'}
+      - {series: 'ringlet_owned_cidrs{instance="b-1"}', values: '14000+0x130'}
       - {series: 'ringlet_conflicts', values: '1+0x130'}
       - {series: 'ringlet_storage_failed', values: '1+0x130'}
       - {series: 'ringlet_routes_failed', values: '1+0x130'}
@@ -88,6 +91,7 @@ tests:
           - {labels: '{alertname="RingletPeerRefused"}', value: 1}
           - {labels: '{alertname="RingletLateStarts"}', value: 1}
           - {labels: '{alertname="RingletSiteLowOnSpace"}', value: 1}
+          - {labels: '{alertname="RingletManyRoutes"}', value: 1}
           - {labels: '{alertname="RingletStrandedSpace"}', value: 1}
           - {labels: '{alertname="RingletGarbageCollectionFailing"}', value: 1}
           - {labels: '{alertname="RingletSiteUnreachable"}', value: 1}

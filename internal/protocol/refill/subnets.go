@@ -54,7 +54,7 @@ func (r *Refill) updateSubnets(timerDelay time.Duration) time.Duration {
 	nextAt := distantFuture
 	for _, subnet := range r.subnets {
 		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
-		if count := subnet.waiters.count(); count > 0 && r.sender.CanOrder() {
+		if count := subnet.waiters.count(); count > 0 && r.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
 			nextAt = min(nextAt, subnet.requester.requestSpace(shortage{
 				waiterCount: count, missingCount: count, urgentCount: count, extraCount: max(0, subnetBatchSize-count),
 				longestWait: subnet.waiters.measureLongestWait(),

@@ -37,6 +37,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	overview := api.Overview{
 		Status: status, Sites: summarizeSites(host, unreachable), UnreachableHosts: ConvertHostReports(unreachable),
 		PeerProblems: []api.PeerProblem{}, Conflicts: []api.Conflict{}, Notices: []string{},
+		OwnedCIDRCount: host.Allocator.CountOwnedCIDRs(),
 	}
 	if host.Replica.Genesis() != nil && host.Replica.Version() < replica.MaxVersion {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the cluster version is %d, and this daemon supports %d; once every host is upgraded, run `ringlet cluster-version raise`",
