@@ -78,7 +78,9 @@ func (d *transferDriver) deliverLateTransfer(author hostid.ID, recipient *host, 
 	if author.Domain == register.Owner.Domain {
 		register.AuthorEpoch = 1
 	}
-	recipient.RunOnLoop("late frame", func() { d.NoError(recipient.Node.Ownership.ReceiveRecords(ring.Records{{Span: span, Register: register}})) })
+	recipient.RunOnLoop("late frame", func() {
+		d.NoError(recipient.Node.Ownership.ReceiveRecords(ring.Records{{Span: span, Register: register}}))
+	})
 }
 
 // Only a host in repair has the lost site's last export, and it has not answered since the closure.
