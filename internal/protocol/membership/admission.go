@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"time"
+
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -15,6 +17,9 @@ type admitter struct {
 
 	retry   *retry
 	pending *pendingWrite
+	// A first admission under attempted counts as stalled from stallAt.
+	attempted header
+	stallAt   time.Duration
 	pacing
 }
 
@@ -34,6 +39,7 @@ func (a *admitter) requestAdmission() {
 	if !a.identity.needsAdmission() {
 		return
 	}
+	a.abandonStalledAdmission()
 	if newest := a.identity.findOwnDomain(); newest != nil && a.pending == nil {
 		a.writer.sendWrites(newest, []quorumWrite{a.prepareAdmission(newest)})
 		attempts.Reschedule(a.getAdmissionRetryDelay() + a.drawFloodDelay())
@@ -44,14 +50,11 @@ func (a *admitter) requestAdmission() {
 		attempts.Reschedule(delay)
 		return
 	}
-	if a.identity.Phase == phasePending && attempts.isStalled() && a.identity.findOwnDomain() != a.findSiteDomain(a.self.Site) {
-		a.identity.abandonIdentity()
-		a.pending = nil
-	}
 	if newest := a.identity.findOwnDomain(); newest != nil {
 		a.writer.broadcastWrites(newest, attempts, a.prepareAdmission(newest))
-	} else {
-		a.network.Broadcast(messaging.Fleet, messaging.KindDomainRequest, domainRequest{a.self.Site, attempts.isStalled()})
+	}
+	if a.identity.Phase != phaseAdmitted && a.hasOnlyStalledDomains(a.self.Site, a.identity.stalled) {
+		a.network.Broadcast(messaging.Fleet, messaging.KindDomainRequest, domainRequest{a.self.Site, attempts.isStalled(), a.identity.stalled})
 	}
 	a.countEvent("admission_flooded")
 	attempts.initialDelay = a.getAdmissionRetryDelay()
@@ -62,6 +65,7 @@ func (a *admitter) prepareAdmission(newest *epoch.Epoch) quorumWrite {
 	if !a.identity.hasIdentity() {
 		a.identity.createIdentity(newest)
 	}
+	a.startStallTimer(newest)
 	if a.identity.RequestedEpoch < newest.Number {
 		a.identity.RequestedEpoch = newest.Number
 		a.identity.saveIdentity()

@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
 
@@ -16,12 +18,14 @@ const (
 	foundingStagger = 400 * time.Millisecond
 )
 
-// domainFounder founds a domain for a site that has none.
+// domainFounder founds a domain for a site that has none with a quorum.
 type domainFounder struct {
 	*process
 	resumer   *resumer
 	admission *admitter
 	identity  *identityKeeper
+	poller    *poller
+	freezer   *freezer
 
 	foundings map[string]bool
 }
@@ -29,41 +33,67 @@ type domainFounder struct {
 func (f *domainFounder) handleDomainRequest(from hostid.Node, request *domainRequest) error {
 	f.resumer.recordStall(request.IsStalled)
 	f.admission.recordPeerRequest(from, request.Site)
-	if f.canFoundDomain(request.Site) && !f.foundings[request.Site] && len(f.foundings) < replica.MaxDomainCount {
+	if !f.canFoundDomain(request) || f.foundings[request.Site] || len(f.foundings) >= replica.MaxDomainCount {
+		return nil
+	}
+	// A poll is a flood, so only the first voters of each domain start one.
+	if delay, isFirstVoter := f.computeFoundingDelay(); isFirstVoter || len(f.listSiteDomains(request.Site)) == 0 {
 		f.foundings[request.Site] = true
-		f.newTask(func() { f.foundDomain(request.Site) }).Reschedule(f.computeFoundingDelay())
+		f.newTask(func() { f.pollStalledDomains(request) }).Reschedule(delay)
 	}
 	return nil
 }
 
-func (f *domainFounder) canFoundDomain(site string) bool {
+func (f *domainFounder) canFoundDomain(request *domainRequest) bool {
 	self := f.identity.getAdmittedID()
-	return !self.IsZero() && !epoch.IsKnownInactive(f.replica.Epochs(), self) &&
-		!f.identity.isLeaving && f.findSiteDomain(site) == nil && len(f.replica.Epochs()) < replica.MaxDomainCount
+	return !self.IsZero() && !epoch.IsKnownInactive(f.replica.Epochs(), self) && !f.identity.isLeaving &&
+		f.hasOnlyStalledDomains(request.Site, request.StalledEpochs) && len(f.replica.Epochs()) < replica.MaxDomainCount
 }
 
-// computeFoundingDelay orders the first voter of each domain before all other
+// computeFoundingDelay orders the first voters of each domain before all other
 // members, since either side of a split may be the one that is asked.
-func (f *domainFounder) computeFoundingDelay() time.Duration {
+func (f *domainFounder) computeFoundingDelay() (delay time.Duration, isFirstVoter bool) {
 	epochs := f.replica.Epochs()
 	for index, newest := range epochs {
-		if newest.Voters.Index(f.self.Node) == 0 {
-			return foundingStagger * time.Duration(index)
+		if rank := newest.Voters.Index(f.self.Node); newest.Domain == f.identity.ID.Domain && rank >= 0 && rank < epoch.MinVoterCount {
+			return foundingStagger * time.Duration(rank*len(epochs)+index), true
 		}
 	}
 	window := foundingStagger * time.Duration(min(f.replica.CountMembers(), 100))
-	return foundingStagger*time.Duration(len(epochs)+1) + f.drawDelay(window)
+	return foundingStagger*time.Duration(epoch.MinVoterCount*len(epochs)) + f.drawDelay(window), false
 }
 
-// foundDomain creates an empty domain for site. This host is its only voter until
+// pollStalledDomains founds a domain if the site has none, or if a quorum
+// of this host's own domain answers and no quorum of the site does.
+func (f *domainFounder) pollStalledDomains(request *domainRequest) {
+	stalled := f.listSiteDomains(request.Site)
+	if len(stalled) == 0 || !f.canFoundDomain(request) {
+		f.finishFounding(request, len(stalled) == 0)
+		return
+	}
+	own := f.identity.findOwnDomain()
+	hasSiteQuorum := func(answered paxos.NodeSet) bool {
+		return slices.ContainsFunc(stalled, func(polled *epoch.Epoch) bool { return f.freezer.hasReachedQuorum(polled, answered) })
+	}
+	f.countEvent("stalled_domain_polled")
+	f.poller.startPoll(&LivenessPoll{
+		Targets: append(ListRecentVoters(stalled...), ListRecentVoters(own)...), Timeout: 2 * livenessTimeout, IsSufficient: hasSiteQuorum,
+		Done: func(answers LivenessAnswers) {
+			answered := answers.CollectNodes()
+			f.finishFounding(request, !hasSiteQuorum(answered) && f.freezer.hasReachedQuorum(own, answered))
+		},
+	})
+}
+
+// finishFounding creates an empty domain if isNeeded. This host is its only voter until
 // the first round, because a host that has not been asked may be leaving.
-func (f *domainFounder) foundDomain(site string) {
-	delete(f.foundings, site)
-	if !f.canFoundDomain(site) {
+func (f *domainFounder) finishFounding(request *domainRequest, isNeeded bool) {
+	delete(f.foundings, request.Site)
+	if !isNeeded || !f.isRunning() || !f.canFoundDomain(request) {
 		return
 	}
 	voters := []hostid.ID{f.identity.getAdmittedID()}
-	if f.storeFirstEpoch(epoch.NewFirst(hostid.DrawDomain(f.environment.Random), site, nil, voters)) == nil {
+	if f.storeFirstEpoch(epoch.NewFirst(hostid.DrawDomain(f.environment.Random), request.Site, nil, voters)) == nil {
 		f.countEvent("domain_founded")
 	}
 }

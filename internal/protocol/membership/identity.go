@@ -53,6 +53,8 @@ type identityKeeper struct {
 	// isSynchronized means that, since the process started, the replica has
 	// included that of a peer in the cluster.
 	isSynchronized bool
+	// stalled holds, oldest first, the epochs under which a first admission of this process has timed out.
+	stalled []header
 	// mayJoin, if not nil, is the condition of the first admission.
 	mayJoin   func() bool
 	isLeaving bool
@@ -199,7 +201,7 @@ func (k *identityKeeper) findOwnDomain() *epoch.Epoch {
 	if k.hasIdentity() {
 		return k.replica.Epoch(k.ID.Domain)
 	}
-	return k.findSiteDomain(k.self.Site)
+	return k.selectDomain()
 }
 
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.

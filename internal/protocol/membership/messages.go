@@ -208,6 +208,8 @@ type resume struct{}
 type domainRequest struct {
 	Site      string `cbor:"1,keyasint"`
 	IsStalled bool   `cbor:"2,keyasint,omitempty"`
+	// StalledEpochs lists the epochs of the site under which the sender's admission has timed out.
+	StalledEpochs []header `cbor:"3,keyasint,omitempty"`
 }
 
 func (r *domainRequest) validate(hostid.Node, uint32) error { return validateSite(r.Site) }

@@ -92,7 +92,7 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 	switch message := n.buildNotice(); {
 	case message == nil:
 		n.retry.Cancel()
-	case !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !n.identity.isAbandoned(id) }):
+	case n.id == n.identity.ID.Domain && !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !n.identity.isAbandoned(id) }):
 		// One epoch can make hundreds of joiners abandon an identity. Their answers
 		// carry the evidence, so they flood it only if the rounds have stopped.
 		n.retry.Reschedule(abandonedNoticeDelay + n.drawDelay(abandonedNoticeDelay))

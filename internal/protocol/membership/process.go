@@ -113,16 +113,6 @@ func (d domainScope) isVoter() bool {
 	return d.getNewestEpoch().Voters.Contains(d.self.Node) && !d.replica.IsClosed(d.id)
 }
 
-// findSiteDomain returns the newest epoch of the lowest domain of site that a host can join, or nil.
-func (p *process) findSiteDomain(site string) *epoch.Epoch {
-	for _, newest := range p.replica.Epochs() {
-		if newest.Site == site && !newest.IsDefunct(p.replica.Epochs()) {
-			return newest
-		}
-	}
-	return nil
-}
-
 // storePolledEpoch makes the replica durable before an answer leaves, so that
 // the host never again grants or adopts under an earlier epoch.
 func (p *process) storePolledEpoch() { p.environment.Log.RaiseBarrier() }

@@ -45,7 +45,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.leaver = leaver{process: p, identity: m.identity, commands: m.commands, reporter: m.reporter, domains: m.domains, freezer: m.freezer, poller: m.poller, exports: m.exports, waitList: m.waitList}
 	*m.health = healthTracker{process: p, domains: m.domains, storage: m.storage}
 	*m.resumer = resumer{process: p, domains: m.domains}
-	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity}
+	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity, poller: m.poller, freezer: m.freezer}
 	*m.freezer = freezer{process: p}
 	*m.poller = poller{process: p, identity: m.identity, storage: m.storage}
 	*m.waitList = waitList{process: p}
