@@ -92,6 +92,10 @@ func getHostState(t *testing.T, host *daemontest.Host) hostState {
 	require.NoError(t, err)
 	ring, err := client.Get[api.Ring](t.Context(), host.Client, api.RingPath)
 	require.NoError(t, err)
+	for index := range members.Members {
+		// The releases that wrote the fixtures did not report these fields.
+		members.Members[index].FenceHook, members.Members[index].IsUnreachable = "", false
+	}
 	state := hostState{
 		Name: status.Name, Endpoint: status.Endpoint, HostID: status.HostID, ClusterID: status.ClusterID,
 		RingDigest: status.RingDigest, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount,
