@@ -1,5 +1,7 @@
 # One gate before an address is reused
 
+The scan described here has been replaced by [an index](namespace-index.md).
+
 ## Problem
 
 Five paths freed an address, each with its own guard or none, and none asked the kernel in full. A wiped containerd store, `gc --list` with a paused container, `release` of a running one, a repeated ADD and an incomplete import each gave one address to two containers while `check` passed. Stock Podman leaked forever. This replaces the holds of [release-while-configured.md](release-while-configured.md).

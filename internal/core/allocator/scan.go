@@ -106,6 +106,7 @@ func (a *Allocator) PassGated(ticket ScanTicket, offsets []block.Offset) {
 			passed.Add(offset)
 		}
 	}
+	a.gated.order = slices.DeleteFunc(a.gated.order, func(key gatedKey) bool { return passed.Contains(key.offset) })
 	a.checkWatch()
 	a.notifyGateWaiters(func(waiter gateWaiter) bool { return waiter.offsets.Intersects(&passed.Bitmap) })
 }
