@@ -56,6 +56,7 @@ type Range struct {
 
 // Member is one entry of GET /v1/members.
 type Member struct {
+	ID      string `json:"id"`
 	Name    string `json:"name"`
 	Site    string `json:"site"`
 	IsVoter bool   `json:"voter"`

@@ -188,6 +188,7 @@ func (d *Driver) applyClusterChange(event scheduledEvent) error {
 	case event.Op == trace.Join && d.cluster.FindHost(event.Host) == nil:
 		return d.cluster.AddHost(event.Host, event.Site)
 	case event.Op == trace.Destroy && !event.isLocal:
+		d.awaitRemoteReclaim(event.Host)
 		return d.cluster.MarkDestroyed(event.Host)
 	case event.Op == trace.Destroy || event.Op == trace.Leave:
 		return d.cluster.MarkDeparted(event.Host)

@@ -126,7 +126,7 @@ func (h *hostDriver) performFault(ctx context.Context, event scheduledEvent) err
 		return err
 	case trace.Destroy:
 		h.setState(departed)
-		defer h.driver.awaitReclaim(daemon)
+		defer h.driver.awaitReclaim(daemon.Host, daemon.Identities())
 		return daemon.Destroy()
 	}
 	return fmt.Errorf("op %q is not a host fault", event.Op)

@@ -4,21 +4,36 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/topology"
 )
 
 const reclaimPollInterval = 500 * time.Millisecond
 
-// awaitReclaim adds a destroyed host to those that watchReclaims looks for.
-func (d *Driver) awaitReclaim(destroyed *cluster.Host) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.unreclaimed = append(d.unreclaimed, destroyed)
+// destroyedHost is a host whose space has not yet been seen to return.
+type destroyedHost struct {
+	topology.Host
+	identities []string
 }
 
-func (d *Driver) listUnreclaimed() []*cluster.Host {
+// awaitReclaim adds a host to those that watchReclaims looks for.
+func (d *Driver) awaitReclaim(location topology.Host, identities []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.unreclaimed = append(d.unreclaimed, &destroyedHost{location, identities})
+}
+
+// awaitRemoteReclaim makes the first machine of a site time the reclaim of the site's
+// other hosts, since a machine whose hosts are all destroyed has none to ask.
+func (d *Driver) awaitRemoteReclaim(name string) {
+	if member, isKnown := d.siteMembers.Load(name); isKnown && d.isFirstMachineOfSite() {
+		known := member.(localapi.Member)
+		d.awaitReclaim(topology.Host{Name: name, Site: known.Site}, []string{known.ID})
+	}
+}
+
+func (d *Driver) listUnreclaimed() []*destroyedHost {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return slices.Clone(d.unreclaimed)
@@ -34,14 +49,14 @@ func (d *Driver) watchReclaims() {
 			if ringsBySite[destroyed.Site] == nil {
 				ringsBySite[destroyed.Site] = d.fetchRing(destroyed.Site)
 			}
-			ring, identities := ringsBySite[destroyed.Site], destroyed.Identities()
+			ring, identities := ringsBySite[destroyed.Site], destroyed.identities
 			isOwner := slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(identities, owned.Owner) })
 			if len(ring) == 0 || isOwner {
 				continue
 			}
 			d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: d.clock.now()})
 			d.mutex.Lock()
-			d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *cluster.Host) bool { return host == destroyed })
+			d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *destroyedHost) bool { return host == destroyed })
 			d.mutex.Unlock()
 		}
 		// Reading a large ring loads the daemon, so it gets 10% of the time at most.

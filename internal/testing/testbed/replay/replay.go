@@ -82,7 +82,9 @@ type Driver struct {
 	mutex       sync.RWMutex
 	hostsByName map[string]*hostDriver
 	hosts       []*hostDriver
-	unreclaimed []*cluster.Host
+	unreclaimed []*destroyedHost
+	// siteMembers holds the last localapi.Member of each name in the local sites.
+	siteMembers sync.Map
 }
 
 // NewDriver prepares a run of source. The caller must call Close.

@@ -73,13 +73,18 @@ func (d *Driver) waitForReclaims(deadline history.Microseconds) {
 // selectRangeBudget keeps shards small: only the first machine of each site
 // records a ring, and the others record hashes.
 func (d *Driver) selectRangeBudget() int {
-	config := d.config.Cluster
-	if !config.IsMultiMachine() {
+	if !d.config.Cluster.IsMultiMachine() {
 		return maxRecordedRangeCount
 	}
-	site := config.Machines[config.MachineIndex].Site
-	if slices.IndexFunc(config.Machines, func(machine topology.Machine) bool { return machine.Site == site }) == config.MachineIndex {
+	if d.isFirstMachineOfSite() {
 		return 1
 	}
 	return 0
+}
+
+// isFirstMachineOfSite requires a multi-machine run.
+func (d *Driver) isFirstMachineOfSite() bool {
+	config := d.config.Cluster
+	site := config.Machines[config.MachineIndex].Site
+	return slices.IndexFunc(config.Machines, func(machine topology.Machine) bool { return machine.Site == site }) == config.MachineIndex
 }

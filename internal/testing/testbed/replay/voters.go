@@ -18,7 +18,7 @@ func (d *Driver) watchVoters() {
 			}
 		}
 		for site, hosts := range hostsBySite {
-			if voters := hosts[pollIndex%len(hosts)].listVoters(); len(voters) > 0 && !slices.Equal(voters, votersBySite[site]) {
+			if voters := hosts[pollIndex%len(hosts)].readVoters(); len(voters) > 0 && !slices.Equal(voters, votersBySite[site]) {
 				votersBySite[site] = voters
 				d.writer.Append(history.Record{Op: history.Voters, At: d.clock.now(), Detail: &history.Detail{Site: site, Hosts: voters}})
 			}
@@ -27,12 +27,17 @@ func (d *Driver) watchVoters() {
 	}
 }
 
-// listVoters returns the names of the voters of the host's site, or nil if it does not answer.
-func (h *hostDriver) listVoters() (names []string) {
+// readVoters updates Driver.siteMembers, and returns the names of the voters of the
+// host's site, or nil if it does not answer.
+func (h *hostDriver) readVoters() (names []string) {
 	daemon := h.daemon.Load()
 	members, _ := daemon.ListMembers()
 	for _, member := range members {
-		if member.IsVoter && member.Site == daemon.Site {
+		if member.Site != daemon.Site {
+			continue
+		}
+		h.driver.siteMembers.Store(member.Name, member)
+		if member.IsVoter {
 			names = append(names, member.Name)
 		}
 	}
