@@ -1,7 +1,9 @@
 package containers
 
 import (
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -65,16 +67,13 @@ func TestDocker(t *testing.T) {
 func (h *host) requestDockerAddress(cidr, address string) (id, assigned string) {
 	h.t.Helper()
 	earlier := h.listAllocations()
-	body := strings.NewReader(`{"PoolID": "ringlet/` + cidr + `", "Address": "` + address + `"}`)
-	response, err := newSocketClient("/run/docker/plugins/ringlet.sock", nil).Post("http://localhost/IpamDriver.RequestAddress", "application/json", body)
-	require.NoError(h.t, err)
-	require.NoError(h.t, response.Body.Close())
+	h.callDockerDriver("RequestAddress", cidr, address)
 	for id, assigned = range h.listAllocations() {
 		if earlier[id] == "" {
 			return id, assigned
 		}
 	}
-	require.FailNow(h.t, "the driver made no allocation", response.Status)
+	require.FailNow(h.t, "the driver made no allocation")
 	return "", ""
 }
 
@@ -115,4 +114,28 @@ func startDockerHost(t *testing.T, cidr string) *host {
 	startDockerd(t)
 	runCommand(t, "docker", "load", "--input", imageArchive)
 	return host
+}
+
+// Without Docker's API, the claim must wait for the deferred release, for longer than a request's timeout.
+func TestDockerClaimOutlastsADeferredRelease(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.40.0.9"
+		host := startSingleHost(t, fleetBlock, "--docker")
+		// These make the scan after the release slower than the claim.
+		runCommand(t, "sh", "-c", "for _ in $(seq 500); do sleep 600 >/dev/null 2>&1 & done")
+		host.requestDockerAddress(fleetBlock, address)
+		host.callDockerDriver("ReleaseAddress", fleetBlock, address)
+		host.requestDockerAddress(fleetBlock, address)
+	})
+}
+
+func (h *host) callDockerDriver(method, cidr, address string) {
+	h.t.Helper()
+	body := strings.NewReader(`{"PoolID": "ringlet/` + cidr + `", "Address": "` + address + `"}`)
+	response, err := newSocketClient("/run/docker/plugins/ringlet.sock", nil).Post("http://localhost/IpamDriver."+method, "application/json", body)
+	require.NoError(h.t, err)
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	require.NoError(h.t, err)
+	require.Equal(h.t, http.StatusOK, response.StatusCode, "%s", reply)
 }

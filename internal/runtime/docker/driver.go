@@ -142,12 +142,11 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		if requested.Is6() && d.pairs.consumeIPv4Claim(allocation.Offset, d.host) {
 			return selected, requested, nil
 		}
-		d.releases.awaitDeferred(allocation.Offset)
 	} else {
 		pools = d.subnets.listPools(call.PoolID, selected, d.host)
 		allocation.Allowed = mergeOffsets(pools)
 	}
-	result, err := d.host.Allocate(allocation)
+	result, err := d.allocateAfterRelease(allocation)
 	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {
 		err = fmt.Errorf("%w; this network can use only %s of the cluster's %s: "+
 			"create one whose --subnet is another block, or contains them all", err, strings.Trim(fmt.Sprint(pools), "[]"), d.host.Plan().FormatPrefixes())

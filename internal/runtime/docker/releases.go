@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -61,14 +62,20 @@ func (s *releaseState) deferRelease(offset block.Offset, delay time.Duration, re
 	})
 }
 
-// awaitDeferred lets a container with a static address restart at once.
-func (s *releaseState) awaitDeferred(offset block.Offset) {
-	s.mutex.Lock()
-	finished := s.deferred[offset]
-	s.mutex.Unlock()
-	if finished != nil {
-		<-finished
+// allocateAfterRelease lets a container with a static address restart although its release is deferred.
+// The host normally proves at once that the previous holder is gone. Otherwise the claim waits.
+func (d *Driver) allocateAfterRelease(allocation request.Allocation) (request.Result, error) {
+	d.releases.mutex.Lock()
+	finished := d.releases.deferred[allocation.Offset]
+	d.releases.mutex.Unlock()
+	result, err := d.host.Allocate(allocation)
+	if !allocation.IsClaim || finished == nil || !errors.Is(err, allocator.ErrAddressInUse) {
+		return result, err
 	}
+	<-finished
+	// The wrapper is no request.TimedCaller, whose deadline the wait would have used up.
+	allocation.Caller = struct{ request.Caller }{allocation.Caller}
+	return d.host.Allocate(allocation)
 }
 
 // AwaitReleases returns once no release is deferred. The driver must serve no more calls.
