@@ -63,7 +63,7 @@ type Driver struct {
 // NewDriver returns a driver that expects a release for each Docker allocation of host.
 func NewDriver(host Host) *Driver {
 	driver := &Driver{host: host}
-	driver.releases.expectedIDs, driver.releases.deferred = map[block.Offset]string{}, map[block.Offset]chan struct{}{}
+	driver.releases.expectedIDs, driver.releases.deferred = map[block.Offset]string{}, map[block.Offset]deferredRelease{}
 	// Unlike Lookup, Commit does not wait for the verification after a reboot.
 	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
 		allocations, _ := local.ListAllocations()

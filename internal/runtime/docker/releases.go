@@ -22,8 +22,14 @@ type releaseState struct {
 	// expectedIDs holds, for each address, the oldest allocation for which Docker
 	// may still send a release.
 	expectedIDs map[block.Offset]string
-	// deferred holds a channel for each deferred release, which is closed at its end.
-	deferred map[block.Offset]chan struct{}
+	// deferred holds the newest deferred release of each address.
+	deferred map[block.Offset]deferredRelease
+}
+
+type deferredRelease struct {
+	id string
+	// finished is closed at the end of the release.
+	finished chan struct{}
 }
 
 // expectRelease records that Docker may send a release for id.
@@ -45,20 +51,22 @@ func (s *releaseState) consumeRelease(offset block.Offset, holderID string) (isA
 	return expectedID != holderID
 }
 
-// deferRelease calls release after delay, unless a release of offset is deferred already.
-func (s *releaseState) deferRelease(offset block.Offset, delay time.Duration, release func()) {
+// deferRelease calls release after delay, unless a release of id is deferred already.
+func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.Duration, release func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.deferred[offset] != nil {
+	if s.deferred[offset].id == id {
 		return
 	}
-	s.deferred[offset] = make(chan struct{})
+	pending := deferredRelease{id, make(chan struct{})}
+	s.deferred[offset] = pending
 	time.AfterFunc(delay, func() {
 		release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		close(s.deferred[offset])
-		delete(s.deferred, offset)
+		if close(pending.finished); s.deferred[offset] == pending {
+			delete(s.deferred, offset)
+		}
 	})
 }
 
@@ -66,7 +74,7 @@ func (s *releaseState) deferRelease(offset block.Offset, delay time.Duration, re
 // The host normally proves at once that the previous holder is gone. Otherwise the claim waits.
 func (d *Driver) allocateAfterRelease(allocation request.Allocation) (request.Result, error) {
 	d.releases.mutex.Lock()
-	finished := d.releases.deferred[allocation.Offset]
+	finished := d.releases.deferred[allocation.Offset].finished
 	d.releases.mutex.Unlock()
 	result, err := d.host.Allocate(allocation)
 	if !allocation.IsClaim || finished == nil || !errors.Is(err, allocator.ErrAddressInUse) {
@@ -83,8 +91,8 @@ func (d *Driver) AwaitReleases() {
 	d.releases.mutex.Lock()
 	deferred := maps.Clone(d.releases.deferred)
 	d.releases.mutex.Unlock()
-	for _, finished := range deferred {
-		<-finished
+	for _, release := range deferred {
+		<-release.finished
 	}
 }
 
@@ -109,7 +117,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	case holder.Namespace.IsKnown() || delay <= 0 && !isAmbiguous:
 		err = d.host.Release(holder.ID, nil)
 	case !isAmbiguous:
-		d.releases.deferRelease(offset, delay, func() { _ = d.host.Release(holder.ID, nil) })
+		d.releases.deferRelease(offset, holder.ID, delay, func() { _ = d.host.Release(holder.ID, nil) })
 	}
 	if err != nil || call.caller.IsDisconnected() {
 		d.releases.expectRelease(offset, holder.ID)
