@@ -22,6 +22,9 @@ func (m *Membership) IsEligible() bool { return m.identity.isEligible() }
 // SetJoinCondition postpones the first admission while mayJoin is false. It must precede Start.
 func (m *Membership) SetJoinCondition(mayJoin func() bool) { m.identity.mayJoin = mayJoin }
 
+// LimitVoters lowers the number of a domain's voters, unless count is zero. It must precede Start.
+func (m *Membership) LimitVoters(count int) { m.maxVoterCount = count }
+
 // RetryAdmission evaluates the condition of SetJoinCondition again.
 func (m *Membership) RetryAdmission() { m.admission.scheduleAdmission() }
 

@@ -18,6 +18,8 @@ type process struct {
 	network     messaging.Network
 	replica     *replica.Replica
 	self        messaging.Peer
+	// maxVoterCount replaces epoch.MaxVoterCount if it is not zero.
+	maxVoterCount int
 	// isRunning gates every message handler and every task.
 	isRunning       func() bool
 	getProposedPlan func(hostid.Domain) *block.Plan

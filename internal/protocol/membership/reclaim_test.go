@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
 )
@@ -98,10 +96,7 @@ func TestRepeatedReclaimByNameSparesTheReplacement(t *testing.T) {
 	id := replacement.ID()
 	replacement.Crash()
 	cluster.RunFor(time.Minute + 30*time.Second)
-	var err error
-	operator.RunOnLoop("reclaim by name", func() {
-		operator.Commands.ReclaimHosts(api.ReclaimRequest{Hosts: []string{" A-4\r"}, IsDestroyed: true}, func(_ command.ReclaimResult, cause error) { err = cause })
-	})
+	err := operator.ReclaimName(" A-4\r").Wait().Err
 	cluster.RunFor(time.Minute)
 	require.ErrorContains(t, err, "ringlet reclaim "+id.String()+` --destroyed  # suspended in site "a", last heard from about 1m2`)
 	require.True(t, getEpoch(operator).HasState(id, epoch.Suspended))

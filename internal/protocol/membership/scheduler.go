@@ -114,7 +114,7 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonTakeover
 	case s.needsPlanRound():
 		return reasonPlan
-	case s.canImproveVoters():
+	case s.canImproveVoters(), s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
 		return reasonVoters
 	default:
 		return ""
@@ -255,6 +255,7 @@ func (s *scheduler) holdEvidence(from hostid.Node, ids []hostid.ID) {
 // completeResult adds to the answers of a poll what the coordinator itself knows.
 func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
+	result.MaxVoterCount = s.maxVoterCount
 	s.addClosuresToPoll(result)
 	if s.replica.Version() >= replica.Version2 {
 		result.SharedMachineIDs = s.machineIDs.getShared()

@@ -57,6 +57,8 @@ type Config struct {
 	// ScaledHostCount makes a smaller cluster defragment as slowly as one of this many
 	// hosts, so that it can stand for that one in a simulation. The daemon leaves it 0.
 	ScaledHostCount int
+	// MaxVoterCount, if not zero, lets a small simulated site have members that do not vote.
+	MaxVoterCount int
 	// HandleStale is called once, on the loop, when a peer proves that the
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, set its state aside and start an empty one.
@@ -116,6 +118,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)
 	n.joinCheck.expiry = env.NewTask(environment, n.retryJoin)
 	n.Membership.SetJoinCondition(n.mayJoin)
+	n.Membership.LimitVoters(config.MaxVoterCount)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}

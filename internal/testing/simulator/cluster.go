@@ -42,6 +42,8 @@ type Options struct {
 	SyncLatency time.Duration
 	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.
 	FoundingVersion replica.Version
+	// MaxVoterCount limits the voters of a domain. The default is epoch.MaxVoterCount.
+	MaxVoterCount int
 	// HasFenceHook gives each host a hook that reports destroyed hosts, from
 	// EvidenceDelay after their destruction.
 	HasFenceHook  bool
@@ -124,7 +126,7 @@ func (c *Cluster) AddHost(site string) *Host {
 	}
 	return c.addHostOnMachine(c.Network.AddMachine(endpoint, site), node.Config{
 		Name: name, Site: site, Endpoint: endpoint, MachineID: "machine-" + name,
-		Block: c.Block, ReuseDelay: node.DefaultReuseDelay, FoundingVersion: c.Options.FoundingVersion,
+		Block: c.Block, ReuseDelay: node.DefaultReuseDelay, FoundingVersion: c.Options.FoundingVersion, MaxVoterCount: c.Options.MaxVoterCount,
 	})
 }
 

@@ -71,9 +71,17 @@ func (h *Host) Leave() *Call[struct{}] {
 
 // Reclaim runs `ringlet reclaim`, with --destroyed if isDestroyed.
 func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membership.HostReport] {
-	name := fmt.Sprintf("reclaim %s, destroyed %t", h.cluster.formatValue(targets), isDestroyed)
-	return startCall(h, name, func(call *Call[[]membership.HostReport]) {
-		h.Commands.ReclaimHosts(api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed}, func(result command.ReclaimResult, err error) {
+	return h.reclaimHosts(h.cluster.formatValue(targets), api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed})
+}
+
+// ReclaimName runs `ringlet reclaim NAME --destroyed`.
+func (h *Host) ReclaimName(name string) *Call[[]membership.HostReport] {
+	return h.reclaimHosts(name, api.ReclaimRequest{Hosts: []string{name}, IsDestroyed: true})
+}
+
+func (h *Host) reclaimHosts(description string, request api.ReclaimRequest) *Call[[]membership.HostReport] {
+	return startCall(h, fmt.Sprintf("reclaim %s, destroyed %t", description, request.IsDestroyed), func(call *Call[[]membership.HostReport]) {
+		h.Commands.ReclaimHosts(request, func(result command.ReclaimResult, err error) {
 			call.sendDurableReply(result.Reports, err)
 		})
 	})

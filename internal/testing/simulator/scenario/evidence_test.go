@@ -88,3 +88,26 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		s.NoError(s.FindHost(voters[2].Node).Leave().Wait().Err)
 	})
 }
+
+// A restored image has a pending export, which the peers hold joined to a later export that the image lacks.
+func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
+	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+		donor, id := d.a[3], d.a[3].ID()
+		recipient, _ := d.b[3].Node.Ownership.DescribeSelf()
+		d.b[3].Crash()
+		d.dropMessagesFrom(donor)
+		d.True(d.transferSpanTo(donor, recipient, selectSpan(donor, 0)))
+		d.waitUntil("the export is durable", func() bool { return donor.Disk.CountUnsynced() == 0 })
+		d.NotEmpty(donor.Node.Membership.PendingExports())
+		image := donor.Disk.CopyImage()
+		d.shouldDrop = nil
+		d.True(d.transferSpanTo(donor, recipient, selectSpan(donor, 0)))
+		d.RunFor(settleTime)
+		donor.RestoreDisk(image)
+		d.RunFor(settleTime)
+		d.NotNil(donor.Successor)
+		d.b[3].Start()
+		donor.Destroy()
+		d.declareDestroyed(d.a[0], id)
+	})
+}

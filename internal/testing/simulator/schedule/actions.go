@@ -22,7 +22,7 @@ var allActions = []action{
 	{burstAction, 6, (*run).allocateBurst},
 	{"schedule.release", 5, (*run).releaseContainers},
 	{"schedule.repeat_allocation", 1, (*run).repeatAllocation},
-	{"schedule.claim", 2, func(r *run) { r.drawHost().Claim(r.Random.Uint32N(r.Block.Size())) }},
+	{"schedule.claim", 2, (*run).claimAddress},
 
 	{"schedule.crash", 3, func(r *run) { r.interruptHost((*simulator.Host).Crash, (*simulator.Host).Start) }},
 	{"schedule.power_loss", 2, func(r *run) { r.interruptHost((*simulator.Host).CutPower, (*simulator.Host).Start) }},
@@ -56,6 +56,7 @@ var allActions = []action{
 
 	{"schedule.join", 2, (*run).joinHost},
 	{"schedule.leave", 1, (*run).leaveHost},
+	{"schedule.reinstall", 2, (*run).reinstallMachine},
 	{"schedule.evidence", 3, func(r *run) { r.declareEvidence(r.drawHost()) }},
 	{initAction, 1, func(r *run) { r.drawHost().Init() }},
 	{"schedule.recover", 3, (*run).recoverAmongFaults},
@@ -87,6 +88,8 @@ func (r *run) releaseContainers() {
 		}
 	}
 }
+
+func (r *run) claimAddress() { r.drawHost().Claim(r.Random.Uint32N(r.Block.Size())) }
 
 func (r *run) repeatAllocation() {
 	if host := r.drawHost(); host.CountContainers() > 0 {

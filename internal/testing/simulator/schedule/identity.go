@@ -12,7 +12,7 @@ import (
 	"ringlet/internal/testing/simulator/disk"
 )
 
-// identityFaults run on a healed, idle cluster. Each stays within what
+// identityFaults start from a healed, idle cluster. Each stays within what
 // docs/safety.md calls detectable, which depends on an up-to-date peer in reach.
 var identityFaults = []action{
 	{"schedule.restore_recent_image", 1, (*run).restoreRecentImage},
@@ -20,6 +20,10 @@ var identityFaults = []action{
 	{"schedule.clone", 1, (*run).cloneHost},
 	{"schedule.clone_cut_off", 1, (*run).cloneHostCutOff},
 	{"schedule.clone_of_paused_host", 1, (*run).clonePausedHost},
+	{"schedule.clone_under_load", 1, (*run).cloneUnderLoad},
+	{"schedule.restore_under_load", 1, (*run).restoreUnderLoad},
+	{"schedule.restore_together", 1, (*run).restoreTogether},
+	{"schedule.mistaken_report", 1, (*run).reportByMistake},
 	{"schedule.reinstall_seeds", 1, (*run).reinstallSeeds},
 }
 
@@ -40,7 +44,7 @@ func (r *run) injectIdentityFault() bool {
 
 // drawImage returns a host other than the survivor, and an image of its disk from the faults or from now.
 func (r *run) drawImage() (*simulator.Host, disk.Image) {
-	host := drawElement(r, r.FilterHosts(func(host *simulator.Host) bool { return host.IsRunning() && host != r.survivor }))
+	host := drawElement(r, r.listRestorableHosts())
 	if image, found := r.images[host]; found && r.Random.IntN(4) > 0 {
 		return host, image
 	}

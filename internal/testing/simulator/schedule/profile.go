@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
@@ -52,6 +53,11 @@ func drawProfile(seed uint64) profile {
 		messageFaultRate:   drawChoice(random, 0, 0, 0.02, 0.1, 0.3),
 		hasFaultyBootstrap: random.IntN(8) == 0,
 		hasSlowDisks:       random.IntN(3) == 0,
+	}
+	if random.IntN(2) == 0 {
+		// Most hosts of a real site do not vote. One large site gives a small cluster such hosts.
+		p.options.MaxVoterCount, p.hostCount = epoch.MinVoterCount, max(p.hostCount, epoch.MinVoterCount+2)
+		p.sites = p.sites[:min(len(p.sites), drawChoice(random, 1, 2, 2))]
 	}
 	for _, candidate := range allActions {
 		weight := candidate.weight * drawChoice(random, 0, 0, 1, 3)

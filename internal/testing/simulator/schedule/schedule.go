@@ -67,7 +67,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 func (r *run) createHosts() {
 	for index := range r.hostCount {
 		site := r.sites[0]
-		if index > 0 {
+		if index > r.options.MaxVoterCount {
 			site = r.drawSite()
 		}
 		r.configureHost(r.AddHost(site))

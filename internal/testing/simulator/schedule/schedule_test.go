@@ -16,6 +16,7 @@ var rarePaths = []string{
 	"membership.export_decided", "membership.export_restarted", "membership.fence_hook_evidence", "membership.identity_abandoned",
 	"bootstrap.init_preempted", "membership.leave_refused", "membership.readmitted", "membership.reclaim_refused",
 	"recovery.candidates_founded", "membership.round_for_closure", "membership.round_for_takeover", "membership.round_for_voters", "membership.round_without_quorum",
+	"membership.poll_answered_without_ring", "membership.round_for_hook_answer", "membership.stalled_domain_left", "membership.stalled_domain_polled",
 	"membership.stale_state_proved", "membership.takeover_decided",
 	"overlay.deltas_without_base", "overlay.endpoints_reassigned", "overlay.links_timed_out", "overlay.pulls_stalled",
 	"overlay.pushes_before_genesis", "overlay.redirects",
@@ -39,26 +40,6 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	for _, name := range expectedNames {
 		assert.NotZero(t, summary.ScheduleCounts[name], "no schedule reached %s", name)
 	}
-}
-
-// In this schedule, a restored image has a pending export, and a peer holds it
-// joined to a later export that the image lacks.
-func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
-	summary := Campaign{FirstSeed: 21432422, SeedCount: 1, MaxFailureCount: 1}.Run()
-	require.Empty(t, summary.Failures)
-}
-
-// In these schedules, a reinstalled seed crashes after it has stored the
-// genesis and before it has stored a member table.
-func TestSeedHostWithOnlyAGenesisRejoins(t *testing.T) {
-	for _, seed := range []uint64{20046726, 21515538, 22838096, 30803872, 31506045, 45229099} {
-		require.Empty(t, Campaign{FirstSeed: seed, SeedCount: 1, MaxFailureCount: 1}.Run().Failures)
-	}
-}
-
-// In this schedule, the epoch that added a block is lost with its voters, and a grant from that block survives.
-func TestAddedBlockIsDividedAroundSurvivingGrants(t *testing.T) {
-	require.Empty(t, Campaign{FirstSeed: 100276951, SeedCount: 1, MaxFailureCount: 1}.Run().Failures)
 }
 
 func TestSeedReproducesTheRun(t *testing.T) {

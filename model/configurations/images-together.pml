@@ -1,0 +1,2 @@
+/* Three hosts boot together from old images. */
+#include "../identity/witnesses.pml"
