@@ -31,6 +31,7 @@ var allActions = []action{
 	{"schedule.reboot_all", 1, (*run).rebootAll},
 	{"schedule.clock_rate", 1, (*run).changeClockRate},
 	{"schedule.destroy", 2, func(r *run) { r.destroyHost(r.drawHost()) }},
+	{"schedule.hide_grant", 2, (*run).hideGrant},
 	{"schedule.interrupt_transfer", 2, (*run).interruptTransfer},
 
 	{"schedule.isolate", 3, func(r *run) { r.ReplaceCuts(func() { r.Isolate(r.drawHost()) }) }},
