@@ -90,3 +90,24 @@ The first repair kept every call without a reply, and failed 0.3% of all seeds: 
 | 120 to 168 | 1,152 to 8,896 | 1,801 to 1,812 |
 
 Samples are a minute apart, over 8,391 departures. With `--complete --hosts 180` there were 180 to 190 member rows all week.
+
+## Non-voters, reused machines and loaded restores
+
+With at most 12 hosts nearly all voted, and no name or machine ID was ever reused. Sites of 25 hosts would have multiplied the cost of a schedule, so half of the seeds limit a domain to three voters instead. On a shared machine, one run each, a schedule took 42 ms of CPU before these actions and 45 ms after.
+
+Planted bugs, in the seeds from 1:
+
+| Removed rule | First seed with a duplicate |
+|---|---|
+| A refuted report is void. | 17 |
+| Only a confirmed witness confirms at once. | 19 |
+| A report counts only for a verified host. | 107 |
+| A non-voter's answer carries its unreported records. | 327 |
+| A name is no evidence. | 633 |
+| A non-voter raises the log's barrier before it answers. | None of 3,000. Its first answer under an epoch raises the barrier anyway, by logging that answer. |
+
+Having non-voters was not enough: the fourth bug survived 3,000 schedules, because gossip delivered the grant before the round needed it. It fell only to an action that keeps peers from pulling the recipient's ring.
+
+Restores under load found a real limit. An export that a voter stores but no ring shows yet proves nothing about the restored disk, so the host allocates the address and the next round gives it away. A downtime of 15 s did not hide it: in one schedule the host's absence cost its site the quorum, so no round ran. Detecting it would need the voters' stored writes at every boot. It is now a stated assumption, and the schedules stay within it.
+
+Tests that pinned a failing seed were replaced by scenarios. Each new action changes every schedule, so they had stopped testing their faults.

@@ -28,7 +28,7 @@ func (app *application) newLeaveCommand() *cobra.Command {
 				}
 			}
 			return app.printResult(api.Empty{}, func(text *printer) {
-				text.printLinef("This host has left the cluster. If its daemon starts again, it joins as a new host.")
+				text.printLinef("This host has left the cluster. Its daemon does not start again until you run `ringlet reset`.")
 			})
 		},
 	}

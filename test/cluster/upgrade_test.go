@@ -76,6 +76,27 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 	}
 }
 
+// Old daemons decide and relay epochs that hold the answers of the upgraded hosts' fence hooks.
+func TestDestroyedHostsAreReclaimedThroughoutAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 7)
+	hosts := f.Hosts()
+	reclaimHost := func(destroyed *cluster.Host) {
+		f.destroyHost(destroyed)
+		f.waitForReclaim(hosts[0], destroyed)
+	}
+	f.upgradeHost(hosts[0])
+	reclaimHost(hosts[6])
+	for _, host := range hosts[1:5] {
+		f.upgradeHost(host)
+	}
+	f.waitForHookStatus(hosts[4], "verified")
+	reclaimHost(hosts[4])
+	// No old daemon is left to report the last one.
+	reclaimHost(hosts[5])
+	f.requireWholeBlockUsable(hosts[0])
+}
+
 func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
 	t.Parallel()
 	f := startReleasedCluster(t, 4)

@@ -1,0 +1,13 @@
+# New hosts without an operator
+
+## Voters
+
+A site's first 21 hosts stayed its voters. When the first 11 of 60 lost power, as one rack would, nobody could join. Each round now replaces up to three voters with members that have lower node IDs. Rack labels would guarantee a spread, but need a setting that can be wrong. A new random draw in each round would change the voters for ever, since each change causes a further round. The lowest IDs are a random sample that is also stable: a joiner among 600 hosts becomes a voter with a probability of 3.5%.
+
+## A site without a quorum
+
+A joiner whose admission stalls asks for a second domain. Three details mattered:
+
+- Only the first three voters of each domain poll the stalled one. If every member did, as for a new site, a stalled joiner beside a healthy quorum would cause 1,800 floods.
+- The stall has its own timer. The retry counter restarts with each epoch of any domain of the site, so a busy second domain would keep a joiner in the dead one.
+- The first version left the abandoned identity as a blocker for up to 30 s after the old domain returned, in 3 of 8 seeds. Its evidence waited for an answer to a poll that the host no longer receives. It is now sent at once.
