@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// Log entries. entryRecords holds encoded ring.Records; the others hold CBOR.
+// Log entries. entryRecords holds encoded ring.Records, and entryVector a ring.Vector; the others hold CBOR.
 const (
 	entryGenesis = env.ReplicaEntries + iota
 	entryRecords
@@ -18,6 +18,8 @@ const (
 	entryFlags
 	entryPlan
 	entryClosures
+	entryVector
+	entryPublication
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -37,6 +39,10 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return r.restorePlan(payload)
 	case entryClosures:
 		return r.restoreClosures(payload)
+	case entryVector:
+		return r.restoreVector(payload)
+	case entryPublication:
+		return r.restorePublication(payload)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}
@@ -129,6 +135,7 @@ func (r *Replica) EmitSnapshot(emit env.Emit) {
 	for _, newest := range r.epochs {
 		emit(entryEpoch, codec.Encode(newest))
 	}
+	r.emitVector(emit)
 }
 
 // snapshotBatchSize is below ring.BatchSize, because peak memory during a

@@ -79,6 +79,7 @@ func (r *Replica) truncateRing(size uint32) {
 	kept := slices.Collect(r.ring.Ranges(block.NewSpan(0, size)))
 	r.ring = ring.New(size)
 	r.ring.Load(kept)
+	r.resetVector()
 }
 
 func (r *Replica) restorePlan(payload []byte) error {

@@ -63,6 +63,8 @@ type Change struct {
 	Delta           *epoch.Delta
 	Flags           Flags
 	ring.MergeResult
+	// Vector holds raised entries of the version vector. Such a change has nothing else.
+	Vector ring.Vector
 }
 
 // Replica is one host's copy of the replicated state.
@@ -78,6 +80,7 @@ type Replica struct {
 	openEpochs []*epoch.Epoch
 	vacateSpan func(block.Span) error
 
+	vectorState
 	dispatcher dispatcher
 }
 
@@ -233,7 +236,12 @@ func (r *Replica) commitEpoch(change Change) error {
 		r.log.RaiseBarrier()
 	}
 	change.MergeResult = r.applyEpoch(change.Epoch)
+	r.dropUnusedEntries(r.vector)
 	r.notifyObservers(change)
+	if change.Source == Local {
+		// This host has decided the epoch, so its checkpoint has all earlier takeovers of the domain.
+		r.AdvanceVector(ring.Vector{hostid.NewPoolID(change.Epoch.Domain): change.Epoch.Generation}, Local)
+	}
 	return nil
 }
 

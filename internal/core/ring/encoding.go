@@ -17,20 +17,22 @@ import (
 
 // Encoding of Records:
 //
-//	format       1 byte: formatPlain, or formatDeflate if the rest is compressed
+//	format       1 byte: formatPlain, or formatDeflate if the rest is compressed;
+//	             plus hasSequences if any record has a Sequence
 //	host count   uvarint
 //	hosts        domain (4 bytes), node (8 bytes), epoch (uvarint)
 //	record count uvarint
 //	columns      one uvarint per record in each of: zigzag gap from the previous
 //	             record's end, length, generation, counter, owner index, author
-//	             index, author epoch
+//	             index, author epoch and, with hasSequences, sequence
 //
 // Columns keep similar values together, which is what makes them compress.
 const (
 	formatPlain   = 1
 	formatDeflate = 2
+	hasSequences  = 4
 
-	columnCount          = 7
+	columnCount          = 8
 	hostFixedBytes       = 12
 	minCompressibleBytes = 16 << 10
 	maxDecodedBytes      = 16 << 20
@@ -66,19 +68,23 @@ func (records Records) Encode() []byte {
 		e.columns[column] = e.columns[column][:0]
 	}
 	var previousEnd uint32
+	flags := byte(0)
 	for _, record := range records {
 		gap := int32(record.First - previousEnd)
 		previousEnd = record.End
+		if record.Sequence != 0 {
+			flags = hasSequences
+		}
 		for column, value := range [columnCount]uint32{
 			uint32(gap<<1 ^ gap>>31), record.End - record.First,
 			record.Version.Generation, record.Version.Counter,
-			e.internID(record.Owner), e.internID(record.Author), record.AuthorEpoch,
+			e.internID(record.Owner), e.internID(record.Author), record.AuthorEpoch, record.Sequence,
 		} {
 			e.columns[column] = binary.AppendUvarint(e.columns[column], uint64(value))
 		}
 	}
 	e.hosts = binary.AppendUvarint(e.hosts, uint64(len(records)))
-	sections := append([][]byte{{formatPlain}, binary.AppendUvarint(nil, uint64(len(e.indexes))), e.hosts}, e.columns[:]...)
+	sections := append([][]byte{{formatPlain | flags}, binary.AppendUvarint(nil, uint64(len(e.indexes))), e.hosts}, e.columns[:countColumns(flags)]...)
 	byteCount := 0
 	for _, section := range sections {
 		byteCount += len(section)
@@ -86,7 +92,14 @@ func (records Records) Encode() []byte {
 	if byteCount < minCompressibleBytes {
 		return slices.Concat(sections...)
 	}
-	return e.compressSections(sections[1:], byteCount)
+	return e.compressSections(formatDeflate|flags, sections[1:], byteCount)
+}
+
+func countColumns(format byte) int {
+	if format&hasSequences == 0 {
+		return columnCount - 1
+	}
+	return columnCount
 }
 
 func (e *encoder) internID(id hostid.ID) uint32 {
@@ -94,16 +107,20 @@ func (e *encoder) internID(id hostid.ID) uint32 {
 	if !found {
 		index = uint32(len(e.indexes))
 		e.indexes[id] = index
-		e.hosts = binary.LittleEndian.AppendUint32(e.hosts, uint32(id.Domain))
-		e.hosts = binary.LittleEndian.AppendUint64(e.hosts, uint64(id.Node))
-		e.hosts = binary.AppendUvarint(e.hosts, uint64(id.Epoch))
+		e.hosts = appendID(e.hosts, id)
 	}
 	return index
 }
 
+func appendID(data []byte, id hostid.ID) []byte {
+	data = binary.LittleEndian.AppendUint32(data, uint32(id.Domain))
+	data = binary.LittleEndian.AppendUint64(data, uint64(id.Node))
+	return binary.AppendUvarint(data, uint64(id.Epoch))
+}
+
 // compressSections gives the host list and each column their own Huffman code.
-func (e *encoder) compressSections(sections [][]byte, byteCount int) []byte {
-	compressed := bytes.NewBuffer(append(make([]byte, 0, byteCount), formatDeflate))
+func (e *encoder) compressSections(format byte, sections [][]byte, byteCount int) []byte {
+	compressed := bytes.NewBuffer(append(make([]byte, 0, byteCount), format))
 	// The level is valid and a bytes.Buffer accepts every write, so no call fails.
 	if e.compressor == nil {
 		e.compressor, _ = flate.NewWriter(nil, flate.HuffmanOnly)
@@ -127,16 +144,10 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 	input := varintReader{data: body}
 	hosts := make([]hostid.ID, input.readCount(hostFixedBytes+1))
 	for index := range hosts {
-		if len(input.data) < hostFixedBytes {
-			return errMalformed
-		}
-		hosts[index].Domain = hostid.Domain(binary.LittleEndian.Uint32(input.data))
-		hosts[index].Node = hostid.Node(binary.LittleEndian.Uint64(input.data[4:]))
-		input.data = input.data[hostFixedBytes:]
-		hosts[index].Epoch = input.readUint32()
+		hosts[index] = input.readID()
 	}
-	decoded := make(Records, input.readCount(columnCount))
-	var columns [columnCount]varintReader
+	decoded := make(Records, input.readCount(countColumns(data[0])))
+	columns := make([]varintReader, countColumns(data[0]), columnCount)
 	for column := range columns {
 		columns[column] = input.readColumn(len(decoded))
 	}
@@ -158,7 +169,7 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 		record := &decoded[index]
 		record.First = previousEnd + (gap>>1 ^ -(gap & 1))
 		record.End = record.First + length
-		record.Register = Register{Version{row[2], row[3]}, hosts[owner], hosts[author], row[6]}
+		record.Register = Register{Version{row[2], row[3]}, hosts[owner], hosts[author], row[6], row[7]}
 		previousEnd = record.End
 	}
 	*records = decoded
@@ -169,7 +180,7 @@ func decompressBody(data []byte) ([]byte, error) {
 	if len(data) == 0 {
 		return nil, errMalformed
 	}
-	switch data[0] {
+	switch data[0] &^ hasSequences {
 	case formatPlain:
 		return data[1:], nil
 	case formatDeflate:
@@ -202,6 +213,17 @@ func (r *varintReader) readUint32() uint32 {
 	}
 	r.data = r.data[length:]
 	return uint32(value)
+}
+
+func (r *varintReader) readID() (id hostid.ID) {
+	if len(r.data) < hostFixedBytes {
+		r.failed = true
+		return id
+	}
+	id.Domain, id.Node = hostid.Domain(binary.LittleEndian.Uint32(r.data)), hostid.Node(binary.LittleEndian.Uint64(r.data[4:]))
+	r.data = r.data[hostFixedBytes:]
+	id.Epoch = r.readUint32()
+	return id
 }
 
 // readColumn consumes count uvarints, and returns a reader of them.

@@ -10,7 +10,7 @@ import (
 // minCompactionSize is the least table size that triggers a compaction.
 const minCompactionSize = 4096
 
-// hostTable interns identities, so that an entry takes 24 bytes. Index 0 is the
+// hostTable interns identities, so that an entry takes 28 bytes. Index 0 is the
 // zero identity.
 type hostTable struct {
 	slots          []hostSlot
@@ -19,14 +19,17 @@ type hostTable struct {
 }
 
 type hostSlot struct {
-	id         hostid.ID
-	hash       uint64
-	ownedCount uint32
+	id   hostid.ID
+	hash uint64
+	// ownedCount and authoredCount are numbers of addresses.
+	ownedCount, authoredCount uint32
+	// maxPosition is the highest Register.GetPosition that this author's registers have had.
+	maxPosition uint32
 }
 
-func newHostTable(unownedCount uint32) hostTable {
+func newHostTable() hostTable {
 	return hostTable{
-		slots:          []hostSlot{{ownedCount: unownedCount}},
+		slots:          []hostSlot{{}},
 		indexes:        map[hostid.ID]uint32{{}: 0},
 		compactionSize: minCompactionSize,
 	}
@@ -47,11 +50,11 @@ func (t *hostTable) internID(id hostid.ID) uint32 {
 }
 
 func (t *hostTable) pack(register Register) packedRegister {
-	return packedRegister{register.Version, t.internID(register.Owner), t.internID(register.Author), register.AuthorEpoch}
+	return packedRegister{register.Version, t.internID(register.Owner), t.internID(register.Author), register.AuthorEpoch, register.Sequence}
 }
 
 func (t *hostTable) unpack(packed packedRegister) Register {
-	return Register{packed.version, t.slots[packed.owner].id, t.slots[packed.author].id, packed.authorEpoch}
+	return Register{packed.version, t.slots[packed.owner].id, t.slots[packed.author].id, packed.authorEpoch, packed.sequence}
 }
 
 func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compactionSize }
@@ -60,7 +63,7 @@ func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compaction
 // table would grow with every host that ever joined.
 func (r *Ring) compactHosts() {
 	previous := r.hosts
-	r.hosts = newHostTable(0)
+	r.hosts = newHostTable()
 	for _, current := range r.buckets {
 		for index := range current.entries {
 			packed := &current.entries[index].packedRegister
@@ -68,8 +71,7 @@ func (r *Ring) compactHosts() {
 		}
 	}
 	for index := range r.hosts.slots {
-		slot := &r.hosts.slots[index]
-		slot.ownedCount = previous.slots[previous.indexes[slot.id]].ownedCount
+		r.hosts.slots[index] = previous.slots[previous.indexes[r.hosts.slots[index].id]]
 	}
 	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
 }

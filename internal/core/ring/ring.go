@@ -46,6 +46,7 @@ type packedRegister struct {
 	version       Version
 	owner, author uint32
 	authorEpoch   uint32
+	sequence      uint32
 }
 
 // Conflict reports two different registers with equal versions.
@@ -64,7 +65,7 @@ type MergeResult struct {
 
 // New returns a ring of size addresses without records.
 func New(size uint32) *Ring {
-	r := &Ring{hosts: newHostTable(0)}
+	r := &Ring{hosts: newHostTable()}
 	r.Grow(size)
 	return r
 }
@@ -85,6 +86,7 @@ func (r *Ring) Grow(size uint32) {
 		r.buckets = append(r.buckets, bucket{entries: entries[index : index+1 : index+1]})
 	}
 	r.hosts.slots[0].ownedCount += size - r.size
+	r.hosts.slots[0].authoredCount += size - r.size
 	r.size = size
 }
 
@@ -176,6 +178,9 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 	r.digest += hashDelta
 	r.hosts.slots[previous.owner].ownedCount -= uint32(span.Count())
 	r.hosts.slots[packed.owner].ownedCount += uint32(span.Count())
+	r.hosts.slots[previous.author].authoredCount -= uint32(span.Count())
+	author := &r.hosts.slots[packed.author]
+	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, register.GetPosition())
 	r.maxGeneration = max(r.maxGeneration, register.Version.Generation)
 
 	replacement := make([]entry, 0, 3)

@@ -59,6 +59,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	m.exports.completeExports()
 	m.handleClosures()
 	m.handleEveryEpoch()
+	m.exports.publishWrites()
 	if m.isOnlyMember() {
 		m.MarkSynchronized()
 	}
@@ -96,6 +97,7 @@ func (m *Membership) handleChange(change replica.Change) {
 		m.handleEpoch(change.Epoch.Domain, change.Delta != nil && change.Delta.ChangesNothing())
 	}
 	m.domains.scheduleTakeovers(change.Changed)
+	m.exports.publishWrites()
 }
 
 // handleEpoch reacts to the newest epoch of a domain. isUnchanged means that it

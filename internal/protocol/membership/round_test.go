@@ -96,3 +96,18 @@ func TestExportPassesAPausedRelayWithoutAFlood(t *testing.T) {
 	require.NotNil(t, relay)
 	require.Zero(t, cluster.CountFloods("writeRequest"))
 }
+
+func TestEveryMemberAnswersWithItsRingUntilAClosureIsReleased(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+5, 3)
+	answerCount := 0
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "answer" && message.From.Node.Replica.HasUnreleasedClosure() {
+			answerCount++
+			require.Equal(t, messaging.KindAnswer, message.Kind)
+		}
+		message.Deliver()
+	}
+	simulator.DestroyHosts(sites[1]...)
+	require.NoError(t, sites[0][0].Recover().Wait().Err)
+	require.GreaterOrEqual(t, answerCount, len(sites[0]))
+}

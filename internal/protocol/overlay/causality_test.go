@@ -70,7 +70,7 @@ func (r *causalityRun) updateReplica(author *host) {
 	case choice < 30:
 		domain := author.getID().Domain
 		next := buildEpoch(r.newestEpochs[domain], author)
-		next.Records = r.generateRecords(r.random.IntN(3))
+		next.Records = r.generateRecords(author, r.random.IntN(3))
 		r.newestEpochs[domain] = next
 		r.storeEpoch(author, next)
 	default:
@@ -123,7 +123,7 @@ func (r *causalityRun) injectFault(target *host) {
 }
 
 func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
-	r := &causalityRun{fleet: startCluster(t, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
+	r := &causalityRun{fleet: startClusterAt(t, replica.Version1, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
 	r.handleMessage = r.checkDelivery
 	for _, first := range r.hosts[0].state.Epochs() {
 		r.newestEpochs[first.Domain] = first
@@ -172,6 +172,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
 		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
 		"lazy_pulls", "links_grafted", "pushes_without_table", "messages_held_for_epochs",
+		"vector_pulls", "ring_comparisons", "audits",
 	} {
 		assert.NotZero(t, totals["overlay."+name], "no schedule reached the path %s", name)
 	}

@@ -47,6 +47,8 @@ type fleet struct {
 	block     block.Block
 	counters  env.Counters
 	hosts     []*host
+	// version is that of a cluster at its founding.
+	version replica.Version
 	// lastCounter makes the version of every generated record unique.
 	lastCounter uint32
 	// handleMessage, if not nil, runs for every delivered message.
@@ -77,7 +79,7 @@ type host struct {
 
 // newFleet returns stopped hosts in the sites "a", "b", ... The first three are the seeds.
 func newFleet(t testing.TB, randomSeed uint64, cidr string, siteSizes ...int) *fleet {
-	f := &fleet{t: t, random: rand.New(rand.NewPCG(randomSeed, 0)), block: parseBlock(t, cidr), counters: env.Counters{}}
+	f := &fleet{t: t, random: rand.New(rand.NewPCG(randomSeed, 0)), block: parseBlock(t, cidr), counters: env.Counters{}, version: replica.MaxVersion}
 	f.network = network.New(&f.scheduler, f.random, siteDelay, interSiteDelay)
 	for siteIndex, size := range siteSizes {
 		for range size {
@@ -92,7 +94,12 @@ func newFleet(t testing.TB, randomSeed uint64, cidr string, siteSizes ...int) *f
 
 // startCluster returns a settled fleet whose hosts are all members.
 func startCluster(t testing.TB, randomSeed uint64, cidr string, siteSizes ...int) *fleet {
+	return startClusterAt(t, replica.MaxVersion, randomSeed, cidr, siteSizes...)
+}
+
+func startClusterAt(t testing.TB, version replica.Version, randomSeed uint64, cidr string, siteSizes ...int) *fleet {
 	f := newFleet(t, randomSeed, cidr, siteSizes...)
+	f.version = version
 	f.startHosts(f.hosts...)
 	f.foundCluster(1, f.hosts, f.hosts...)
 	f.runFor(settleTime)
@@ -202,6 +209,7 @@ func (f *fleet) foundCluster(cluster replica.ClusterID, founders []*host, holder
 		first := buildEpoch(nil, bySite[site]...)
 		for _, holder := range holders {
 			require.NoError(f.t, holder.state.StoreGenesis(&replica.Genesis{Cluster: cluster, Block: holder.block}, replica.Local))
+			require.NoError(f.t, holder.state.RaiseVersion(f.version))
 			f.storeEpoch(holder, first)
 		}
 	}
@@ -219,8 +227,8 @@ func (f *fleet) admitHosts(author *host, added ...*host) {
 
 func (f *fleet) pickHost() *host { return f.hosts[f.random.IntN(len(f.hosts))] }
 
-// generateRecords returns grants of up to 16 addresses between random hosts.
-func (f *fleet) generateRecords(count int) (records ring.Records) {
+// generateRecords returns grants of up to 16 addresses from author to random hosts.
+func (f *fleet) generateRecords(author *host, count int) (records ring.Records) {
 	for range count {
 		first := f.random.Uint32N(f.block.Size() - 16)
 		f.lastCounter++
@@ -228,16 +236,22 @@ func (f *fleet) generateRecords(count int) (records ring.Records) {
 			Span: block.NewSpan(first, first+1+f.random.Uint32N(16)),
 			Register: ring.Register{
 				Version: ring.Version{Generation: 1, Counter: f.lastCounter},
-				Owner:   f.pickHost().getID(), Author: f.pickHost().getID(), AuthorEpoch: 1,
+				Owner:   f.pickHost().getID(), Author: author.getID(), AuthorEpoch: 1,
 			},
 		})
 	}
+	author.state.NumberRecords(records)
 	return records
 }
 
 func (f *fleet) writeRecords(author *host, count int) {
-	require.NoError(f.t, author.state.MergeRecords(f.generateRecords(count), replica.Local))
-	author.environment.Log.RaiseBarrier()
+	require.NoError(f.t, author.state.WriteRecords(f.generateRecords(author, count)))
+	author.state.PublishWrites(author.getID(), nil)
+}
+
+// countPulls returns the number of pulls so far that needed a query.
+func (f *fleet) countPulls() uint64 {
+	return f.counters["overlay.vector_pulls"] + f.counters["overlay.ring_comparisons"]
 }
 
 // partitionHosts cuts the groups off from each other and from all other hosts.

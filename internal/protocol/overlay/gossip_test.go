@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,12 +16,18 @@ const fleetCIDR = "10.32.0.0/12"
 
 func TestJoinerFetchesStateOnce(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, 1, fleetCIDR, 10)
+	for randomSeed := range uint64(16) {
+		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) { checkJoinerFetchesStateOnce(t, randomSeed) })
+	}
+}
+
+func checkJoinerFetchesStateOnce(t *testing.T, randomSeed uint64) {
+	f := startCluster(t, randomSeed, fleetCIDR, 10)
 	f.writeRecords(f.hosts[5], 20_000)
 	f.runFor(settleTime)
 	assert.True(t, f.isConverged())
 	assert.InEpsilon(t, 9*20_000, int(f.counters["overlay.records_pushed"]), 0.1, "a large change must reach each host once")
-	assert.Zero(t, f.counters["overlay.ring_comparisons"])
+	assert.Zero(t, f.countPulls())
 
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
@@ -50,12 +57,12 @@ func TestReconnectCostFollowsDifference(t *testing.T) {
 		f.runFor(detectionTime)
 		f.writeRecords(f.hosts[0], expected.recordCount)
 		f.runFor(time.Second)
-		comparisonCount := f.counters["overlay.ring_comparisons"]
+		comparisonCount := f.countPulls()
 		f.healNetwork()
 		traffic := f.measureTraffic(func() { f.runFor(settleTime) })
 		assert.True(t, f.isConverged())
 		assert.Less(t, int(traffic.Bytes), expected.maxBytes)
-		assert.EqualValues(t, min(1, expected.recordCount), f.counters["overlay.ring_comparisons"]-comparisonCount,
+		assert.EqualValues(t, min(1, expected.recordCount), f.countPulls()-comparisonCount,
 			"only the host that is behind may compare rings")
 	}
 }

@@ -18,9 +18,10 @@ type journal struct {
 	indexes map[ring.Record]int
 }
 
-// queuedChange is an epoch delta or, if delta is nil, a record.
+// queuedChange is an epoch delta, entries of the version vector, or else a record.
 type queuedChange struct {
 	delta  *epochUpdate
+	vector ring.Vector
 	record ring.Record
 	// holders are the links whose peer is known to have the change.
 	holders linkSet
@@ -44,6 +45,12 @@ func (j *journal) addChanges(delta *epochUpdate, records ring.Records, holders l
 	}
 }
 
+func (j *journal) addVector(vector ring.Vector, holders linkSet) {
+	if vector != nil {
+		j.changes = append(j.changes, queuedChange{vector: vector, holders: holders})
+	}
+}
+
 // markHeld adds holder to the indexed ones of records, and returns the others in the same array.
 func (j *journal) markHeld(records ring.Records, holder linkSet) ring.Records {
 	if len(j.indexes) == 0 {
@@ -59,18 +66,20 @@ func (j *journal) markHeld(records ring.Records, holder linkSet) ring.Records {
 }
 
 // listChanges returns the changes from firstIndex on that holder lacks.
-func (j *journal) listChanges(firstIndex int, holder linkSet) (deltas []epochUpdate, records ring.Records) {
+func (j *journal) listChanges(firstIndex int, holder linkSet) (deltas []epochUpdate, records ring.Records, vector ring.Vector) {
 	changes := j.changes[firstIndex-j.firstIndex:]
 	for index, change := range changes {
 		switch {
 		case change.holders&holder != 0:
 		case change.delta != nil:
 			deltas = append(deltas, *change.delta)
+		case change.vector != nil:
+			vector = vector.Join(change.vector)
 		default:
 			records = append(slices.Grow(records, len(changes)-index), change.record)
 		}
 	}
-	return deltas, records
+	return deltas, records, vector
 }
 
 // discardBefore drops the changes before index.

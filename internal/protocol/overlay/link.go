@@ -66,6 +66,7 @@ type link struct {
 	pushState
 	pullState
 	fetchState
+	auditState
 }
 
 // linkEvents is how the linkTable calls the components above it.

@@ -2,7 +2,7 @@
 // and routes messages. It is deterministic and runs on the event loop.
 //
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
-//	gossip    pusher, pushTree, puller, epochFetcher, epochExchange, packages compact and ringdiff
+//	gossip    pusher, pushTree, puller, auditor, epochFetcher, epochExchange, packages compact and ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
 //	topology  topology, seedLinks, seedWatch
 //
@@ -101,6 +101,7 @@ func (o *Overlay) assembleGossip() {
 	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: longAgo}
 	o.fetcher = &epochFetcher{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues}
 	o.pulls = &puller{localHost: o.localHost, links: o.links, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
+	o.pulls.audits = &auditor{localHost: o.localHost, links: o.links}
 	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs, pulls: o.pulls}
 	o.tree.handleLazinessChange = o.pushes.handleLazinessChange
 	o.tree.task, o.tree.timeoutTask = env.NewTask(o.environment, o.tree.updateTree), env.NewTask(o.environment, o.tree.checkAcknowledgement)
@@ -158,7 +159,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 		o.links.cancelLinks()
 		clear(o.pulls.digests[:])
 	}
-	o.pulls.recordDigest(o.state.Ring().Digest())
+	o.pulls.recordChange(change)
 	o.pushes.queueChange(change)
 	if change.Genesis != nil || change.Epoch != nil {
 		o.fetcher.scheduleFetch()

@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
@@ -34,6 +35,7 @@ type puller struct {
 	*localHost
 	links     *linkTable
 	fetcher   *epochFetcher
+	audits    *auditor
 	queues    *messageQueues
 	observers *observerList
 	// routeMessage receives the held messages whose pull is complete.
@@ -53,6 +55,8 @@ type puller struct {
 	digests     [digestHistorySize]uint64
 	digestIndex int
 	changedAt   time.Duration
+	// changedCount counts the records that have changed the ring.
+	changedCount int
 }
 
 // pull is a state of the peer's replica that the local replica has to include.
@@ -62,8 +66,14 @@ type pull struct {
 	digest     uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
 	isDigestUnknown bool
-	// session is nil until the first query.
-	session *ringdiff.Session
+	vectorSum       uint64
+	// pushedVector holds the entries of the pushes that have followed the summary.
+	pushedVector ring.Vector
+	// needsHashes means that a held message must not rely on the version vector.
+	needsHashes bool
+	// The sessions are nil until their first queries. That by vector precedes that by hash.
+	vectorSession *vectorSession
+	session       *ringdiff.Session
 	// held are the causal messages that depend on this state.
 	held messageQueue
 
@@ -85,9 +95,12 @@ type pullState struct {
 	queriedAt            time.Duration
 }
 
-func (p *puller) recordDigest(digest uint64) {
-	p.digestIndex = (p.digestIndex + 1) % digestHistorySize
-	p.digests[p.digestIndex], p.changedAt = digest, p.environment.Now()
+func (p *puller) recordChange(change replica.Change) {
+	if change.Vector == nil {
+		p.digestIndex = (p.digestIndex + 1) % digestHistorySize
+		p.digests[p.digestIndex], p.changedAt = p.state.Ring().Digest(), p.environment.Now()
+		p.changedCount += len(change.Changed)
+	}
 }
 
 // requestPull returns the link's nextPull, which it creates if necessary.
@@ -104,9 +117,15 @@ func (p *puller) requestPull(l *link) *pull {
 // holdMessage queues a causal message if l has an incomplete pull, and reports whether it has.
 func (p *puller) holdMessage(l *link, m *message) bool {
 	incomplete := cmp.Or(l.nextPull, l.activePull)
+	needsHashes := m.Kind.NeedsHashes() || p.state.HasUnreleasedClosure()
+	if needsHashes && l.isUnaudited && (incomplete == nil || incomplete.digest == 0) {
+		incomplete = p.requestPull(l)
+		incomplete.isDigestUnknown = true
+	}
 	if incomplete == nil {
 		return false
 	}
+	incomplete.needsHashes = incomplete.needsHashes || needsHashes
 	p.countEvent("overlay.messages_held")
 	if len(incomplete.held) == 0 {
 		incomplete.heldAt = p.environment.Now()
@@ -169,12 +188,37 @@ func (p *puller) schedulePulls() {
 	}
 }
 
-func (p *puller) needsRecords(target *pull) bool {
-	if target.session != nil && target.session.IsComplete() {
+// hasRing reports whether hashes show that the local ring includes that of target.
+func (p *puller) hasRing(target *pull) bool {
+	if target.session != nil {
+		return target.session.IsComplete()
+	}
+	isKnown := target.digest == 0 || target.digest == p.state.Ring().Digest() || slices.Contains(p.digests[:], target.digest)
+	return isKnown && !target.isDigestUnknown
+}
+
+// needsVectorQuery reports whether the next step of target is a query by vector. Once
+// started, a session runs to its end, because its peerVector may exceed the summary's.
+func (p *puller) needsVectorQuery(target *pull) bool {
+	if target.vectorSession != nil {
+		return !target.vectorSession.isComplete
+	}
+	if p.state.Version() < replica.Version3 || target.session != nil {
 		return false
 	}
-	return target.isDigestUnknown ||
-		target.digest != 0 && target.digest != p.state.Ring().Digest() && !slices.Contains(p.digests[:], target.digest)
+	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Vector().SumEntries())
+}
+
+// needsHashQuery applies if needsVectorQuery is false.
+func (p *puller) needsHashQuery(target *pull) bool {
+	switch byVector := target.vectorSession; {
+	case byVector != nil && byVector.omitsRecords:
+		return target.session == nil || !target.session.IsComplete()
+	case byVector != nil && !target.needsHashes:
+		return false
+	default:
+		return !p.hasRing(target)
+	}
 }
 
 // startPulls completes the waiting pulls that need no query, and starts the
@@ -184,7 +228,7 @@ func (p *puller) startPulls() {
 		if l.isClosed || l.activePull != nil || p.fetcher.lacksEpochs(l) {
 			continue
 		}
-		needsQuery := p.needsRecords(l.nextPull)
+		needsQuery := p.needsVectorQuery(l.nextPull) || p.needsHashQuery(l.nextPull)
 		if needsQuery && p.isDeferred && len(l.nextPull.held) == 0 {
 			continue
 		}
@@ -214,16 +258,32 @@ func (p *puller) startPulls() {
 
 // advancePull sends the next query of the link's activePull, or completes it.
 func (p *puller) advancePull(l *link) error {
-	active := l.activePull
-	if !p.needsRecords(active) {
+	switch active := l.activePull; {
+	case p.needsVectorQuery(active):
+		if active.vectorSession == nil {
+			p.countEvent("overlay.vector_pulls")
+			active.vectorSession = newVectorSession(p.fetcher.epochs, l)
+		}
+		p.sendQuery(l, active.vectorSession.buildQuery())
+	case p.needsHashQuery(active):
+		if active.session == nil {
+			p.countEvent("overlay.ring_comparisons")
+			active.session = ringdiff.NewSession(p.state.Ring())
+		}
+		p.sendQuery(l, query{Ring: active.session.BuildQuery()})
+	default:
 		return p.completePull(l)
 	}
-	if active.session == nil {
-		p.countEvent("overlay.ring_comparisons")
-		active.session = ringdiff.NewSession(p.state.Ring())
-	}
-	p.sendQuery(l, query{Ring: active.session.BuildQuery()})
 	return nil
+}
+
+// acceptVector applies the entries of a push, once the ring includes all that l has described.
+func (p *puller) acceptVector(l *link, vector ring.Vector) {
+	if incomplete := cmp.Or(l.nextPull, l.activePull); incomplete != nil {
+		incomplete.pushedVector = incomplete.pushedVector.Join(vector)
+	} else if !l.isClosed {
+		p.state.AdvanceVector(vector, l.id)
+	}
 }
 
 func (p *puller) sendQuery(l *link, body query) {
@@ -240,6 +300,13 @@ func (p *puller) completePull(l *link) error {
 		}
 	}
 	l.activePull = nil
+	if completed.vectorSession != nil {
+		p.state.AdvanceVector(completed.vectorSession.peerVector, l.id)
+	}
+	p.state.AdvanceVector(completed.pushedVector, l.id)
+	if completed.digest != 0 || completed.isDigestUnknown {
+		p.audits.recordPull(l, p.hasRing(completed))
+	}
 	p.schedulePulls()
 	p.observers.reportCompletedPull(l, completed)
 	for _, held := range p.queues.takeMessages(&completed.held) {
@@ -255,11 +322,20 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 		return errors.New("a query precedes the summary that names the cluster")
 	}
 	var reply answer
-	if body.NeedsEpochs {
+	switch {
+	case body.NeedsEpochs:
 		reply = p.fetcher.answerQuery(body)
-	} else if reply.Ring, err = ringdiff.AnswerQuery(p.state.Ring(), body.Ring); err != nil {
+	case body.Vector != nil:
+		reply, err = answerVectorQuery(p.fetcher.epochs, body)
+	case body.OmitsRecords:
+		reply.Ring, err = ringdiff.AnswerWithHashes(p.state.Ring(), body.Ring)
+	default:
+		reply.Ring, err = ringdiff.AnswerQuery(p.state.Ring(), body.Ring)
+	}
+	if err != nil {
 		return err
 	}
+	reply.IsAudit = body.IsAudit
 	p.links.sendFrame(l, encodeFrame(frameAnswer, reply))
 	return nil
 }
@@ -267,18 +343,33 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 func (p *puller) handleAnswer(l *link, body *answer) error {
 	active := l.activePull
 	switch {
+	case body.IsAudit:
 	case l.hasEpochQuery && (body.Genesis != nil || active == nil):
 		return p.fetcher.handleAnswer(l, body)
 	case body.Genesis != nil || active == nil:
 		return errors.New("an answer arrived without a query")
 	}
-	err := p.state.MergeRecords(body.Ring.Records, l.id)
-	if err == nil {
+	err := p.mergePulledRecords(l, body.Ring.Records)
+	switch {
+	case err != nil || l.isClosed: // An observer of the replica may have sent a message that evicted the link.
+		return err
+	case body.IsAudit:
+		return p.audits.handleAnswer(l, body)
+	case active.session != nil:
 		err = active.session.AddUnresolved(body.Ring.Unresolved)
+	default:
+		err = active.vectorSession.recordAnswer(body)
 	}
-	// An observer of the replica may have sent a message that evicted the link.
-	if err != nil || l.isClosed {
+	if err != nil {
 		return err
 	}
 	return p.advancePull(l)
+}
+
+func (p *puller) mergePulledRecords(l *link, records ring.Records) error {
+	previousCount := p.changedCount
+	err := p.state.MergeRecords(records, l.id)
+	p.environment.Counters["overlay.records_pulled"] += uint64(len(records))
+	p.environment.Counters["overlay.new_records_pulled"] += uint64(min(len(records), p.changedCount-previousCount))
+	return err
 }

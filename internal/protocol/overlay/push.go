@@ -8,7 +8,6 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/overlay/compact"
 )
 
@@ -108,6 +107,7 @@ func (p *pusher) queueChange(change replica.Change) {
 		(change.Epoch == nil || (delta != nil && len(delta.Body) <= maxTreeDeltaBytes))
 	hasLargeDelta := delta != nil && len(delta.Body) > maxPushDeltaBytes
 	source := p.links.byID[change.Source]
+	isLargePull := source != nil && change.Epoch == nil && len(change.Changed) > pushBatchSize
 	isWave := source != nil && source == p.tree.parent
 	p.replayLinks = slices.DeleteFunc(p.replayLinks, func(l *link) bool {
 		l.hasSummary = isPushable && !hasLargeDelta && !l.isClosed && p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
@@ -117,7 +117,9 @@ func (p *pusher) queueChange(change replica.Change) {
 	for _, l := range p.links.gossip {
 		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed)
 		isTooLarge := !isTreeLink && (hasLargeDelta || pendingCount > maxPushRecordCount)
-		if l.isPushing() && (!isPushable || isTooLarge) {
+		// A peer whose own summary is still to be pulled probably has what another pull has fetched.
+		isRedundant := isLargePull && l != source && l.nextPull != nil
+		if l.isPushing() && (!isPushable || isTooLarge || isRedundant) {
 			p.countEvent("overlay.changes_summarized")
 			l.hasSummary = false
 		}
@@ -139,6 +141,7 @@ func (p *pusher) queueChange(change replica.Change) {
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
 		p.journal.addChanges(delta, change.Changed, holders, isIndexed)
+		p.journal.addVector(change.Vector, holders)
 		// Without a gossip link, nothing else would discard the journal.
 		p.task.ScheduleWithin(lazySummaryInterval)
 	}
@@ -202,27 +205,30 @@ func (p *pusher) sendSummary(l *link) {
 	}
 	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.getEndIndex()
 	l.announcedCluster = p.getCluster()
+	var vectorSum uint64
+	if l.purpose.isGossip() && !l.isLazy {
+		vectorSum = p.state.Vector().SumEntries()
+	}
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
 		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,
+		VectorSum: vectorSum,
 	}))
 }
 
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
-	deltas, records := p.journal.listChanges(l.nextChangeIndex, l.bit)
+	deltas, records, vector := p.journal.listChanges(l.nextChangeIndex, l.bit)
 	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.getEndIndex()
-	hasChanges := len(deltas)+len(records) > 0
+	hasChanges := len(deltas)+len(records)+len(vector) > 0
 	if !hasChanges && !l.owesAcknowledgement {
 		return false
 	}
 	l.owesAcknowledgement = false
 	p.environment.Counters["overlay.records_pushed"] += uint64(len(records))
-	if len(records) == 0 {
-		p.links.sendFrame(l, encodeFrame(framePush, push{Epochs: deltas}))
+	for ; len(records) > pushBatchSize; records, deltas = records[pushBatchSize:], nil {
+		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(records[:pushBatchSize], nil, p.state.Epoch)}))
 	}
-	for batch := range slices.Chunk(records, pushBatchSize) {
-		p.links.sendFrame(l, encodeFrame(framePush, push{Epochs: deltas, Records: compact.Encode(batch, p.state.Epoch)}))
-		deltas = nil
-	}
+	// The vector covers all of the records, so it is in the last frame.
+	p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(records, vector, p.state.Epoch)}))
 	if hasChanges && l == p.tree.parent {
 		p.tree.expectAcknowledgement()
 	}
@@ -233,7 +239,7 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
 	}
-	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Records != nil) {
+	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Batch != nil) {
 		l.owesAcknowledgement = true
 		p.scheduleFlush(l, wavePushInterval)
 	}
@@ -250,7 +256,7 @@ func (p *pusher) handlePush(l *link, body *push) error {
 			return err
 		}
 	}
-	records, err := p.decodeRecords(body)
+	records, vector, err := body.Decode(p.epochs.findRecentEpoch)
 	switch {
 	case p.state.Genesis() == nil:
 		p.countEvent("overlay.pushes_before_genesis")
@@ -259,15 +265,11 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	case err != nil:
 		return err
 	default:
-		return p.state.MergeRecords(p.journal.markHeld(records, l.bit), l.id)
+		if err = p.state.MergeRecords(p.journal.markHeld(records, l.bit), l.id); err == nil {
+			p.pulls.acceptVector(l, vector)
+		}
+		return err
 	}
 	p.pulls.requestPull(l).isDigestUnknown = true
 	return nil
-}
-
-func (p *pusher) decodeRecords(body *push) (ring.Records, error) {
-	if body.Records == nil {
-		return nil, nil
-	}
-	return body.Records.Decode(p.epochs.findRecentEpoch)
 }

@@ -58,8 +58,10 @@ func (o *Overlay) handleLocalPause() {
 }
 
 // continueResume runs every resumeCheckInterval until the host is no longer resuming.
+// A late run means that the processors are busy with what else was paused.
 func (o *Overlay) continueResume() {
-	o.pulls.isDeferred = o.pulls.isDeferred && o.isResuming() && o.hasWaitingRequests()
+	isBusy := o.hasWaitingRequests() || o.resumeTask.MeasureLateness() >= resumeCheckInterval/50
+	o.pulls.isDeferred = o.pulls.isDeferred && o.isResuming() && isBusy
 	o.pulls.schedulePulls()
 	if o.isResuming() {
 		o.resumeTask.Reschedule(resumeCheckInterval)

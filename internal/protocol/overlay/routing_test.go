@@ -93,7 +93,7 @@ func TestDirectLinkNeedsNoSyncAndExpires(t *testing.T) {
 		f.runFor(time.Second)
 	})
 	assert.EqualValues(t, 1, traffic.Dials)
-	assert.EqualValues(t, 4, traffic.Frames, "expected two hellos and two messages")
+	assert.EqualValues(t, 5, traffic.Frames, "expected two hellos, a preamble and two messages")
 
 	f.runFor(directIdleTimeout + time.Second)
 	for _, current := range []*host{sender, receiver} {

@@ -25,7 +25,7 @@ func TestStandingLinksStayOpenAndCompareNoRings(t *testing.T) {
 		current.KeepLinks([]hostid.Node{hub.peer.Node})
 	}
 	f.runFor(3 * directIdleTimeout)
-	comparisonCount := f.counters["overlay.ring_comparisons"]
+	comparisonCount := f.countPulls()
 	traffic := f.measureTraffic(func() {
 		for _, current := range f.hosts[1:] {
 			require.True(t, isLinked(current, hub) && isLinked(hub, current))
@@ -36,7 +36,7 @@ func TestStandingLinksStayOpenAndCompareNoRings(t *testing.T) {
 	})
 	assert.Len(t, hub.deliveries, len(f.hosts)-1)
 	assert.Zero(t, traffic.Dials)
-	assert.Equal(t, comparisonCount, f.counters["overlay.ring_comparisons"])
+	assert.Equal(t, comparisonCount, f.countPulls())
 }
 
 func TestStandingLinkIsRedialedWithBackoff(t *testing.T) {
@@ -73,5 +73,5 @@ func TestUnsyncedMessagePassesHungDisk(t *testing.T) {
 	sender.SendUnsynced(receiver.peer.Node, nonCausalKind, 2)
 	f.runFor(time.Second)
 	assert.Equal(t, []delivery{{sender.peer.Node, nonCausalKind, 2}}, receiver.deliveries)
-	assert.Zero(t, receiver.state.Flags())
+	assert.Zero(t, receiver.state.Flags()&replica.ImportComplete)
 }

@@ -32,7 +32,7 @@ func TestEachRecordReachesEachHostAboutOnce(t *testing.T) {
 	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
 	assert.InDelta(t, 1, f.measureCopies(), 0.1)
 	f.runFor(settleTime)
-	assert.Zero(t, f.counters["overlay.ring_comparisons"])
+	assert.Zero(t, f.countPulls())
 }
 
 func TestTreeRepairsItselfAfterLosingRoots(t *testing.T) {
@@ -132,7 +132,7 @@ func TestFrequentCausalMessagesOnDirectLinkCompareRingsOnce(t *testing.T) {
 	}
 	f.runFor(settleTime)
 	assert.Len(t, receiver.deliveries, 20)
-	assert.LessOrEqual(t, f.counters["overlay.ring_comparisons"], uint64(1))
+	assert.LessOrEqual(t, f.countPulls(), uint64(1))
 }
 
 func TestTwoHostsConvergeWithinOneSecondOfHealing(t *testing.T) {

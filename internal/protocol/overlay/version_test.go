@@ -24,6 +24,7 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 	for randomSeed := range uint64(30) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
 			f := newFleet(t, randomSeed, smallCIDR, 12, 8)
+			f.version = replica.Version1
 			older := []*host{f.hosts[5], f.hosts[6], f.hosts[15]}
 			for _, current := range older {
 				current.peer.MaxVersion = replica.Version2
@@ -114,7 +115,7 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 			added := block.Entry{Base: plan.Size(), Block: parseBlock(t, fmt.Sprintf("10.%d.0.0/24", 100+revision))}
 			plan.Revision, plan.Domain, plan.Entries = revision+1, author.getID().Domain, append(slices.Clone(plan.Entries), added)
 			require.NoError(t, author.state.StorePlan(&plan, replica.Local))
-			records := f.generateRecords(1)
+			records := f.generateRecords(author, 1)
 			records[0].Span = added.Span()
 			require.NoError(t, author.state.WriteRecords(records))
 			author.Send(f.pickHost().peer.Node, causalKind, 0)

@@ -91,6 +91,8 @@ type summary struct {
 	Digest  uint64            `cbor:"4,keyasint,omitempty"`
 	// IsLazy means that no pushes follow, and that the tree is expected to deliver the same state.
 	IsLazy bool `cbor:"5,keyasint,omitempty"`
+	// VectorSum, if pushes follow, shows whether the receiver lacks entries of the version vector although it has the ring.
+	VectorSum uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // epochNumbers holds the number of each domain's newest epoch.
@@ -107,16 +109,24 @@ type epochUpdate struct {
 
 // push holds the sender's changes since its previous push or summary.
 type push struct {
-	Epochs  []epochUpdate  `cbor:"1,keyasint,omitempty"`
-	Records *compact.Batch `cbor:"3,keyasint,omitempty"`
+	Epochs []epochUpdate `cbor:"1,keyasint,omitempty"`
+	// The vector of Update covers all that the sender has described on the link.
+	compact.Update
 }
 
-// query asks for epochs, or is one step of a pull. A link has at most one unanswered query of each sort per direction.
+// query asks for epochs, or is one step of a pull or an audit.
+// A link has at most one unanswered query of each sort per direction.
 type query struct {
 	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs.
 	NeedsEpochs bool                   `cbor:"1,keyasint,omitempty"`
 	Epochs      epochNumbers           `cbor:"2,keyasint,omitempty"`
 	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
+	// Vector replaces Ring. It asks for the records from offset First on that it does not cover.
+	Vector *compact.Update `cbor:"4,keyasint,omitempty"`
+	First  block.Offset    `cbor:"5,keyasint,omitempty"`
+	// OmitsRecords asks only for the peer's vector or hashes.
+	OmitsRecords bool `cbor:"6,keyasint,omitempty"`
+	IsAudit      bool `cbor:"7,keyasint,omitempty"`
 }
 
 // answer is the reply to a query. It has a Genesis exactly if the query had NeedsEpochs.
@@ -124,6 +134,12 @@ type answer struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
 	Epochs  []epochUpdate    `cbor:"2,keyasint,omitempty"`
 	Ring    ringdiff.Answer  `cbor:"3,keyasint"`
+	// Vector holds the entries above those of the query, if its First was 0. Next is the First of the next query, or 0.
+	Vector compact.Update `cbor:"4,keyasint,omitzero"`
+	Next   block.Offset   `cbor:"5,keyasint,omitempty"`
+	// LacksTable means that the peer cannot decode the query's Vector.
+	LacksTable bool `cbor:"6,keyasint,omitempty"`
+	IsAudit    bool `cbor:"7,keyasint,omitempty"`
 }
 
 // message is a unicast or flooded message of a protocol above the overlay.

@@ -80,6 +80,7 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 		if recipient.ID.Domain == o.self.Domain {
 			o.environment.Counters.Increment("ownership.exports_to_suspended_hosts")
 		}
+		o.state.NumberRecords(records)
 		o.member.Export(records, func() { done(records) })
 	default:
 		o.environment.Counters.Increment("ownership.grants_written")
@@ -153,6 +154,7 @@ func (o *Ownership) writeRecords(records ring.Records) {
 	if len(records) == 0 {
 		return
 	}
+	o.state.NumberRecords(records)
 	if err := o.state.WriteRecords(records); err != nil {
 		panic(fmt.Sprintf("ownership: the replica rejected authored records: %v", err))
 	}

@@ -70,6 +70,11 @@ func (h *Host) observeChange(change replica.Change) {
 		}
 		return
 	}
+	if change.Previous != nil {
+		if err := checkSuccession(change.Previous, change.Epoch); err != nil {
+			c.ReportViolation(Agreement, "%s stored %s: %v", h, c.formatValue(change.Epoch), err)
+		}
+	}
 	observed := observation{epoch: change.Epoch, records: change.Changed}
 	if change.Source == replica.Local {
 		observed.sequence = h.Disk.LastSequence()

@@ -71,6 +71,7 @@ type Host struct {
 	requestCount int
 
 	adopted, held       *block.Set
+	checkedReplicaHash  uint64
 	checkedAppendCount  uint64
 	pendingObservations []observation
 	capturedState       *replicaState
@@ -185,6 +186,7 @@ func (h *Host) finishEvent() {
 		h.checkAllocator()
 	}
 	h.commitObservations()
+	h.checkReplica()
 	h.Disk.CompactIfLarge()
 	if h.cluster.AfterHostEvent != nil {
 		h.cluster.AfterHostEvent(h)

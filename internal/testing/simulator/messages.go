@@ -160,15 +160,20 @@ func (h *Host) findMissingState(expected *replicaState) string {
 		return ""
 	}
 	for _, sent := range expected.records {
-		coveredCount := 0
-		for actual := range local.Ring().Ranges(sent.Span) {
-			if actual.Version.Compare(sent.Version) >= 0 {
-				coveredCount += actual.Count()
-			}
-		}
-		if coveredCount < sent.Count() {
+		if !h.includesRecord(sent) {
 			return "record " + h.cluster.formatValue(sent)
 		}
 	}
 	return ""
+}
+
+// includesRecord reports whether the host's ring has expected, or later records for all its addresses.
+func (h *Host) includesRecord(expected ring.Record) bool {
+	coveredCount := 0
+	for actual := range h.Node.Replica.Ring().Ranges(expected.Span) {
+		if actual.Version.Compare(expected.Version) >= 0 {
+			coveredCount += actual.Count()
+		}
+	}
+	return coveredCount == expected.Count()
 }

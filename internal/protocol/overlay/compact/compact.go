@@ -11,11 +11,16 @@
 //	owner, author unless hasSameHosts: 1 + the index in the concatenated tables,
 //	              or 0 followed by domain, epoch and node
 //	author epoch  if hasExplicitEpoch
+//
+// From cluster version 3, a second list has one number for each record: twice its
+// sequence, plus 1 if that is also its author's entry in the version vector. The
+// other entries follow, each as an author and a position.
 package compact
 
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -43,6 +48,12 @@ var (
 	ErrUnknownTable = errors.New("compact: a member table of the batch is unknown")
 	errMalformed    = errors.New("compact: truncated or malformed record list")
 )
+
+// Update is an encoded list of records, and of entries of a version vector. The keys are those of a push.
+type Update struct {
+	Batch     *Batch `cbor:"3,keyasint,omitempty"`
+	Sequences []byte `cbor:"4,keyasint,omitempty"`
+}
 
 // Batch is an encoded list of records.
 type Batch struct {
@@ -85,8 +96,11 @@ func (h *hostList) findTable(domain hostid.Domain) (table *epoch.Epoch, firstRef
 	return nil, firstReference
 }
 
-// Encode encodes records against the epochs that findEpoch returns, which may be nil.
-func Encode(records ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch) *Batch {
+// Encode encodes records and vector against the epochs that findEpoch returns, which may be nil.
+func Encode(records ring.Records, vector ring.Vector, findEpoch func(hostid.Domain) *epoch.Epoch) Update {
+	if len(records)+len(vector) == 0 {
+		return Update{}
+	}
 	var hosts hostList
 	var previous ring.Record
 	rows := make([]byte, 0, 12*len(records))
@@ -118,11 +132,31 @@ func Encode(records ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch) *B
 		}
 		rows[headerIndex], previous = header, record
 	}
+	sequences := hosts.encodeSequences(records, vector, findEpoch)
 	batch := &Batch{Checksum: hosts.checksum, Rows: rows}
 	for _, table := range hosts.tables {
 		batch.Tables = append(batch.Tables, Table{Domain: table.Domain, Number: table.Number})
 	}
-	return batch
+	return Update{batch, sequences}
+}
+
+func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, findEpoch func(hostid.Domain) *epoch.Epoch) []byte {
+	if len(vector) == 0 && !slices.ContainsFunc(records, func(record ring.Record) bool { return record.Sequence != 0 }) {
+		return nil
+	}
+	data, remaining := make([]byte, 0, 2*len(records)), maps.Clone(vector)
+	for _, record := range records {
+		value := uint64(record.Sequence) << 1
+		if position, found := remaining[record.Author]; found && position == record.Sequence {
+			value++
+			delete(remaining, record.Author)
+		}
+		data = binary.AppendUvarint(data, value)
+	}
+	for _, author := range slices.SortedFunc(maps.Keys(remaining), hostid.ID.Compare) {
+		data = binary.AppendUvarint(h.appendID(data, author, findEpoch), uint64(remaining[author]))
+	}
+	return data
 }
 
 func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Domain) *epoch.Epoch) []byte {
@@ -146,13 +180,18 @@ func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Dom
 	return rows
 }
 
-// Decode returns the records, which the caller must validate. findEpoch returns nil for an epoch that it lacks.
-func (b *Batch) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, error) {
+// Decode returns the records, which the caller must validate, and the vector.
+// findEpoch returns nil for an epoch that it lacks.
+func (u Update) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
+	b := u.Batch
+	if b == nil {
+		return nil, nil, nil
+	}
 	input := decoder{data: b.Rows}
 	for _, name := range b.Tables {
 		table := findEpoch(name)
 		if table == nil {
-			return nil, ErrUnknownTable
+			return nil, nil, ErrUnknownTable
 		}
 		input.tables = append(input.tables, table)
 	}
@@ -160,15 +199,17 @@ func (b *Batch) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, error)
 	var record ring.Record
 	for len(input.data) > 0 && input.err == nil {
 		if len(records) == ring.BatchSize {
-			return nil, errMalformed
+			return nil, nil, errMalformed
 		}
 		input.readRecord(&record)
 		records = append(records, record)
 	}
+	input.data = u.Sequences
+	vector := input.readSequences(records)
 	if input.err == nil && input.checksum != b.Checksum {
-		return nil, ErrUnknownTable
+		return nil, nil, ErrUnknownTable
 	}
-	return records, input.err
+	return records, vector, input.err
 }
 
 // decoder consumes rows. After an error it sets err and returns zeros.
@@ -202,6 +243,25 @@ func (d *decoder) readRecord(record *ring.Record) {
 	} else if table, _ := d.findTable(record.Author.Domain); header&hasTableEpoch != 0 && table != nil {
 		record.AuthorEpoch = table.Number
 	}
+}
+
+// readSequences sets the Sequence of each of records, and returns the vector.
+func (d *decoder) readSequences(records ring.Records) ring.Vector {
+	if len(d.data) == 0 {
+		return nil
+	}
+	vector := make(ring.Vector, min(len(d.data)/4, ring.BatchSize))
+	for index := range records {
+		value := d.readNumber(2*math.MaxUint32 + 1)
+		if records[index].Sequence = uint32(value >> 1); value&1 != 0 {
+			vector[records[index].Author] = records[index].Sequence
+		}
+	}
+	for len(d.data) > 0 && d.err == nil {
+		author := d.readID()
+		vector[author] = d.readUint32()
+	}
+	return vector
 }
 
 func (d *decoder) readID() (id hostid.ID) {

@@ -28,12 +28,13 @@ func createTables() tableSet {
 	return tables
 }
 
-func (s tableSet) encode(records ring.Records) *Batch {
-	return Encode(records, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
+func (s tableSet) encode(records ring.Records) Update {
+	return Encode(records, nil, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
 }
 
-func (s tableSet) decode(batch *Batch) (ring.Records, error) {
-	return batch.Decode(func(name Table) *epoch.Epoch { return s[name.Domain] })
+func (s tableSet) decode(batch Update) (ring.Records, error) {
+	records, _, err := batch.Decode(func(name Table) *epoch.Epoch { return s[name.Domain] })
+	return records, err
 }
 
 // generateRecords draws hosts from domainCount domains of nodeCount nodes, which may exceed the tables.
@@ -63,7 +64,7 @@ func TestRecordsSurviveEncoding(t *testing.T) {
 
 func TestScatteredGrantTakesAboutTenBytes(t *testing.T) {
 	records := generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 5000)
-	require.Less(t, len(createTables().encode(records).Rows), 11*len(records))
+	require.Less(t, len(createTables().encode(records).Batch.Rows), 11*len(records))
 }
 
 func TestOtherTableYieldsNoRecords(t *testing.T) {
@@ -80,9 +81,25 @@ func TestOtherTableYieldsNoRecords(t *testing.T) {
 func TestTruncatedBatchIsRejected(t *testing.T) {
 	tables := createTables()
 	batch := tables.encode(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 7))
-	for len(batch.Rows) > 0 {
-		batch.Rows = batch.Rows[:len(batch.Rows)-1]
+	for len(batch.Batch.Rows) > 0 {
+		batch.Batch.Rows = batch.Batch.Rows[:len(batch.Batch.Rows)-1]
 		_, err := tables.decode(batch)
 		require.Error(t, err)
+	}
+}
+
+func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
+	random, tables := rand.New(rand.NewPCG(1, 1)), createTables()
+	records, vector := generateRecords(random, 300, memberCount+20, 7), ring.Vector{hostid.NewPoolID(1): 1<<32 - 1}
+	for index := range records {
+		records[index].Sequence = random.Uint32() >> random.IntN(33)
+		vector[records[index].Author] = records[index].Sequence >> random.IntN(2)
+	}
+	for _, expected := range []ring.Records{records, {}} {
+		update := Encode(expected, vector, func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
+		actual, actualVector, err := update.Decode(func(name Table) *epoch.Epoch { return tables[name.Domain] })
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		require.Equal(t, vector, actualVector)
 	}
 }

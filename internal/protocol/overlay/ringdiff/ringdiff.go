@@ -96,6 +96,16 @@ func (s *Session) AddUnresolved(fingerprints []Fingerprint) error {
 
 // AnswerQuery compares query with local. The answer has at most ring.BatchSize records.
 func AnswerQuery(local *ring.Ring, query []Fingerprint) (Answer, error) {
+	return answerQuery(local, query, ring.BatchSize)
+}
+
+// AnswerWithHashes is AnswerQuery without records: every differing span stays unresolved.
+// A requester that repeats its query thereby waits for the records in flight instead of fetching their spans.
+func AnswerWithHashes(local *ring.Ring, query []Fingerprint) (Answer, error) {
+	return answerQuery(local, query, 0)
+}
+
+func answerQuery(local *ring.Ring, query []Fingerprint, maxRecordCount int) (Answer, error) {
 	var answer Answer
 	if err := validateFingerprints(query, local, maxQueryHashCount); err != nil {
 		return answer, err
@@ -105,9 +115,9 @@ func AnswerQuery(local *ring.Ring, query []Fingerprint) (Answer, error) {
 			switch hash := local.Hash(part); {
 			case hash == 0 || hash == remoteHash:
 			case remoteHash == 0 || len(fingerprint.Hashes) == 1:
-				answer.addSpan(local, part, ring.BatchSize)
+				answer.addSpan(local, part, ring.BatchSize, maxRecordCount)
 			default:
-				answer.addSpan(local, part, leafSize)
+				answer.addSpan(local, part, leafSize, maxRecordCount)
 			}
 		}
 	}
@@ -116,11 +126,11 @@ func AnswerQuery(local *ring.Ring, query []Fingerprint) (Answer, error) {
 
 // addSpan adds the records of span, or splits it if it has more than maxCount.
 // A span that does not fit into the answer is left for a later query.
-func (a *Answer) addSpan(local *ring.Ring, span block.Span, maxCount int) {
+func (a *Answer) addSpan(local *ring.Ring, span block.Span, maxCount, maxRecordCount int) {
 	switch count := countRanges(local, span, maxCount); {
 	case count > maxCount:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, fanout))
-	case len(a.Records)+count > ring.BatchSize:
+	case len(a.Records)+count > maxRecordCount:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, 1))
 	default:
 		a.Records = slices.AppendSeq(slices.Grow(a.Records, count), local.Ranges(span))

@@ -1,0 +1,92 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/compact"
+)
+
+const (
+	// vectorPageSize limits the records in one answer, and so the memory and the time on the event loop.
+	vectorPageSize = 16384
+	// maxUnnumberedCount is the number of ranges that every pull by vector would fetch again, from
+	// which hashes cost less. They are by authors that ended before cluster version 3.
+	maxUnnumberedCount = 4096
+)
+
+// vectorSession fetches the records of one peer that the local version vector does not
+// cover, page by page. The peer keeps no state.
+type vectorSession struct {
+	*epochExchange
+	// omitsRecords leaves the records to a comparison of hashes.
+	omitsRecords bool
+	next         block.Offset
+	isComplete   bool
+	// peerVector holds the peer's entries at the first page, which apply after the last.
+	peerVector ring.Vector
+	// tables holds the member tables that the peer is expected to have.
+	tables map[hostid.Domain]*epoch.Epoch
+}
+
+func newVectorSession(epochs *epochExchange, l *link) *vectorSession {
+	s := &vectorSession{epochExchange: epochs, tables: make(map[hostid.Domain]*epoch.Epoch)}
+	s.omitsRecords = s.state.Ring().CountUnnumbered(s.state.Vector()) > maxUnnumberedCount
+	for domain, number := range l.peerEpochs {
+		s.tables[domain] = s.findRecentEpoch(compact.Table{Domain: domain, Number: number})
+	}
+	return s
+}
+
+func (s *vectorSession) buildQuery() query {
+	vector := s.state.Vector()
+	if !s.boot.IsConfirmed() {
+		// Another copy of this disk may have used the same sequences. Its records prove the state stale.
+		vector = maps.Clone(vector)
+		maps.DeleteFunc(vector, func(author hostid.ID, _ uint32) bool { return author.Node == s.self.Node })
+	}
+	encoded := compact.Encode(nil, vector, func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
+	return query{Vector: &encoded, First: s.next, OmitsRecords: s.omitsRecords}
+}
+
+// recordAnswer runs after the answer's records have been merged.
+func (s *vectorSession) recordAnswer(body *answer) (err error) {
+	switch {
+	case body.LacksTable && s.tables != nil:
+		s.countEvent("overlay.vectors_without_table")
+		s.tables = nil
+		return nil
+	case body.LacksTable || (body.Next != 0 && body.Next <= s.next):
+		return fmt.Errorf("the answer to a query from offset %d makes no progress", s.next)
+	case s.next == 0:
+		_, s.peerVector, err = body.Vector.Decode(func(name compact.Table) *epoch.Epoch { return s.tables[name.Domain] })
+	}
+	s.next, s.isComplete = body.Next, body.Next == 0
+	return err
+}
+
+// answerVectorQuery names hosts only by the member tables of the query.
+func answerVectorQuery(epochs *epochExchange, body *query) (reply answer, err error) {
+	tables := make(map[hostid.Domain]*epoch.Epoch)
+	_, vector, err := body.Vector.Decode(func(name compact.Table) *epoch.Epoch {
+		tables[name.Domain] = epochs.findRecentEpoch(name)
+		return tables[name.Domain]
+	})
+	if errors.Is(err, compact.ErrUnknownTable) {
+		return answer{LacksTable: true}, nil
+	} else if err != nil {
+		return reply, err
+	}
+	if body.First == 0 {
+		reply.Vector = compact.Encode(nil, epochs.state.Vector().SelectAbove(vector), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
+	}
+	if !body.OmitsRecords {
+		reply.Ring.Records, reply.Next = epochs.state.Ring().ListUncovered(vector, body.First, vectorPageSize)
+	}
+	return reply, nil
+}
