@@ -53,6 +53,46 @@ type route struct {
 	link      env.LinkID
 	sequence  uint64
 	learnedAt time.Duration
+	// other is the route to another process of the origin, or nil. Sequences
+	// do not order processes, so a unicast follows the routes to only one of them.
+	other *route
+}
+
+// findProcessRoute returns the route to the process that sent sequence, or nil. r may be nil.
+func (r *route) findProcessRoute(sequence uint64) *route {
+	for r != nil && min(r.sequence-sequence, sequence-r.sequence) > maxReorderDistance {
+		r = r.other
+	}
+	return r
+}
+
+// learnRoute records that source has delivered m.
+func (r *router) learnRoute(source *link, m *message) {
+	learned := route{link: source.id, sequence: m.Sequence, learnedAt: r.environment.Now()}
+	if latest, found := r.routes.get(m.Origin); found {
+		switch known := latest.findProcessRoute(m.Sequence); {
+		case known != nil && known.sequence-m.Sequence <= maxReorderDistance:
+			return
+		case known == &latest:
+			learned.other = latest.other
+		default:
+			learned.other = &route{link: latest.link, sequence: latest.sequence}
+		}
+	}
+	r.routes.put(m.Origin, learned)
+}
+
+// followRoute returns the link to the next hop on the reverse path to the target of m, or nil.
+func (r *router) followRoute(source *link, m *message) *link {
+	latest, found := r.routes.get(m.Targets[0])
+	if !found || (source == nil && r.environment.Now()-latest.learnedAt >= routeLifetime) {
+		return nil
+	}
+	m.RouteSequence = cmp.Or(m.RouteSequence, latest.sequence)
+	if known := latest.findProcessRoute(m.RouteSequence); known != nil {
+		return r.links.byID[known.link]
+	}
+	return nil
 }
 
 func (r *router) sendUnicast(to hostid.Node, kind messaging.Kind, body any) {
@@ -142,9 +182,7 @@ func (r *router) routeMessage(source *link, m *message) {
 	if m.Scope != 0 {
 		r.floods.addFlood(m)
 	}
-	if known, found := r.routes.get(m.Origin); !found || known.sequence-m.Sequence > maxReorderDistance {
-		r.routes.put(m.Origin, route{source.id, m.Sequence, r.environment.Now()})
-	}
+	r.learnRoute(source, m)
 	if m.HopCount < maxHopCount {
 		m.HopCount++
 		r.forwardMessage(source, m)
@@ -174,7 +212,7 @@ func (r *router) forwardMessage(source *link, m *message) {
 }
 
 func (r *router) forwardUnicast(source *link, m *message) {
-	switch l := r.selectNextHop(source, m.Targets[0], m.needsRing()); {
+	switch l := r.selectNextHop(source, m); {
 	case l == nil:
 		r.countEvent("overlay.messages_without_route")
 	case l.isUp:
@@ -184,17 +222,16 @@ func (r *router) forwardUnicast(source *link, m *message) {
 	}
 }
 
-// selectNextHop returns the cheapest link toward target, which may be a new dial, or nil.
-func (r *router) selectNextHop(source *link, target hostid.Node, needsRing bool) *link {
+// selectNextHop returns the cheapest link toward the target of m, which may be a new dial, or nil.
+func (r *router) selectNextHop(source *link, m *message) *link {
+	target := m.Targets[0]
 	adjacent := cmp.Or(r.links.findLastingLink(target), findLink(r.links.direct, target))
 	// A message that needs the ring costs a pull on a link that carries no pushes.
-	if adjacent != nil && adjacent.isUp && (!needsRing || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
+	if adjacent != nil && adjacent.isUp && (!m.needsRing() || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
 		return adjacent
 	}
-	if known, found := r.routes.get(target); found && (source != nil || r.environment.Now()-known.learnedAt < routeLifetime) {
-		if l := r.links.byID[known.link]; l != nil && l != source {
-			return l
-		}
+	if l := r.followRoute(source, m); l != nil && l != source {
+		return l
 	}
 	// A relay never dials: a broken path would turn each flood into a dial from every host.
 	if adjacent != nil || source != nil {

@@ -156,4 +156,6 @@ type message struct {
 	Payload  []byte        `cbor:"7,keyasint"`
 	// Epochs holds the origin's epochs if the message needs only those, and is otherwise empty.
 	Epochs epochNumbers `cbor:"8,keyasint,omitempty"`
+	// RouteSequence is a Sequence of the target's process whose reverse path a unicast follows.
+	RouteSequence uint64 `cbor:"9,keyasint,omitempty"`
 }
