@@ -33,7 +33,7 @@ var valueHints = map[string]string{"bool": "; write true or false", "duration": 
 // Other commands take only the paths, so no file can supply a confirmation.
 func applySettings(command, daemonCommand *cobra.Command) error {
 	isSetting := func(name string) bool {
-		return name == runtimeDirectoryFlag || name != "help" && daemonCommand.LocalFlags().Lookup(name) != nil
+		return name == runtimeDirectoryFlag || (name != "help" && daemonCommand.LocalFlags().Lookup(name) != nil)
 	}
 	path, fileValues, err := readConfigFile(command.Flag(configFlag), command == daemonCommand)
 	if err != nil {
@@ -48,7 +48,8 @@ func applySettings(command, daemonCommand *cobra.Command) error {
 	}
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		isPath := slices.Contains([]string{runtimeDirectoryFlag, dataDirectoryFlag, keyFileFlag}, flag.Name)
-		if !flag.Changed && (isPath || command == daemonCommand && isSetting(flag.Name)) {
+		isDaemonSetting := command == daemonCommand && isSetting(flag.Name)
+		if !flag.Changed && (isPath || isDaemonSetting) {
 			problems = append(problems, applySetting(flag, path, fileValues[flag.Name]))
 		}
 	})
@@ -93,7 +94,8 @@ func readConfigFile(flag *pflag.Flag, isDaemon bool) (path string, values map[st
 		path, isExplicit = text, true
 	}
 	contents, err := readLimitedFile(path)
-	if !isExplicit && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && !isDaemon) {
+	isUnprivilegedClient := errors.Is(err, fs.ErrPermission) && !isDaemon
+	if !isExplicit && (errors.Is(err, fs.ErrNotExist) || isUnprivilegedClient) {
 		return path, nil, nil
 	}
 	if err == nil {

@@ -26,8 +26,8 @@ const abandonedFileName = "abandoned-allocations.json"
 type abandonedAllocation struct {
 	Address netip.Addr  `json:"address"`
 	Node    hostid.Node `json:"node"`
-	// HasRival means that another process goes on allocating under Node.
-	HasRival bool `json:"rival,omitempty"`
+	// HasClone means that another process goes on allocating under Node.
+	HasClone bool `json:"rival,omitempty"`
 }
 
 // abandonedList holds abandoned allocations until their IDs are released. Its file
@@ -89,14 +89,14 @@ func (l *abandonedList) saveFile() error {
 
 // recordAbandonedAllocations saves the allocations of a stale instance for its successor.
 func (i *instance) recordAbandonedAllocations() error {
-	if i.hasRival && !isClosed(i.verified) {
+	if i.hasClone && !isClosed(i.verified) {
 		// The clone has answered no request, so all of its allocations are the original's.
 		return nil
 	}
 	allocations, _ := i.node.Allocator.ListAllocations()
 	added := make(map[string]abandonedAllocation, len(allocations))
 	for _, allocation := range allocations {
-		added[allocation.ID] = abandonedAllocation{i.node.Allocator.Plan().ToAddress(allocation.Offset), i.node.Peer().Node, i.hasRival}
+		added[allocation.ID] = abandonedAllocation{i.node.Allocator.Plan().ToAddress(allocation.Offset), i.node.Peer().Node, i.hasClone}
 	}
 	return i.abandoned.addAllocations(added)
 }
@@ -111,7 +111,8 @@ func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
 			continue
 		}
 		owner := i.node.Replica.Ring().Lookup(offset).Owner
-		if owner.IsZero() || owner.Node == allocations[id].Node && !allocations[id].HasRival {
+		hasStoppedOwner := owner.Node == allocations[id].Node && !allocations[id].HasClone
+		if owner.IsZero() || hasStoppedOwner {
 			protectedCount++
 			continue
 		}

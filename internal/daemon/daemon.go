@@ -157,7 +157,7 @@ func (d *Daemon) replaceInstance() error {
 	return err
 }
 
-// abandonInstance sets a stale state aside and starts an empty one.
+// abandonInstance archives a stale state and starts an empty one.
 func (d *Daemon) abandonInstance(stale *instance) error {
 	d.logger.Error("the saved state is an old copy or a clone; rejoining under a new identity", "reason", stale.staleReason)
 	if err := stale.recordAbandonedAllocations(); err != nil {
@@ -186,14 +186,14 @@ func (d *Daemon) startServers() error {
 	return nil
 }
 
-// shutDown stops the servers and the instance. A non-empty setAsideReason makes
+// shutDown stops the servers and the instance. A non-empty archiveReason makes
 // the next start join as a new host.
-func (d *Daemon) shutDown(setAsideReason string) error {
+func (d *Daemon) shutDown(archiveReason string) error {
 	for _, stopServer := range d.stopServers {
 		stopServer()
 	}
 	d.stopServers = nil
-	return d.current.Load().shutDown(setAsideReason)
+	return d.current.Load().shutDown(archiveReason)
 }
 
 func isClosed(signal <-chan struct{}) bool {

@@ -64,7 +64,7 @@ type instance struct {
 	// has left the cluster, and stale after staleReason is set.
 	verified, left, stale chan struct{}
 	staleReason           string
-	hasRival              bool
+	hasClone              bool
 	startLastAlive        sync.Once
 
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
@@ -158,7 +158,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		SaveProgress: i.saveProgress,
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
-			i.hasRival = i.node.Verifier.RivalReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
+			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
 			i.staleReason = reason
 			close(i.stale)
 		},
@@ -186,9 +186,9 @@ func (i *instance) startNode(progress verification.Progress) error {
 	return nil
 }
 
-// shutDown releases all resources, and sets the state aside if setAsideReason is
+// shutDown releases all resources, and archives the state if archiveReason is
 // not empty. Further calls do nothing.
-func (i *instance) shutDown(setAsideReason string) error {
+func (i *instance) shutDown(archiveReason string) error {
 	if i.lifetime.Err() != nil {
 		return nil
 	}
@@ -199,8 +199,8 @@ func (i *instance) shutDown(setAsideReason string) error {
 		i.transport.Shutdown()
 	}
 	i.goroutines.Wait()
-	if setAsideReason != "" {
-		return i.store.SetAside(setAsideReason)
+	if archiveReason != "" {
+		return i.store.ArchiveState(archiveReason)
 	}
 	return i.store.Close()
 }

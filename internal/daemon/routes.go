@@ -104,9 +104,9 @@ func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints m
 func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) routes.Ownership {
 	self, includesPeers, hasLeft := i.node.Membership.GetNewestOwnerID(), i.config.InstallRoutes == routes.All, isClosed(i.left)
 	defer func() { *changes = routeChanges{self: self} }()
-	ownership := routes.Ownership{HasLeft: hasLeft, SelfID: self.String(), LocalChange: i.routeWatch.local.subscribe()}
+	ownership := routes.Ownership{HasLeft: hasLeft, SelfID: self.String(), LocalChange: i.routeWatch.local.watchNextChange()}
 	if includesPeers {
-		ownership.FleetChange = i.routeWatch.fleet.subscribe()
+		ownership.FleetChange = i.routeWatch.fleet.watchNextChange()
 	}
 	if ownership.IsKnown = (!self.IsZero() || hasLeft) && i.node.Replica.Genesis() != nil; !ownership.IsKnown {
 		return ownership

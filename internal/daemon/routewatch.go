@@ -27,11 +27,11 @@ func (s *changeSignal) subscribeAfter(revision string) <-chan struct{} {
 	if revision != s.formatRevision() {
 		return nil
 	}
-	return s.subscribe()
+	return s.watchNextChange()
 }
 
-// subscribe returns a channel that the next change closes.
-func (s *changeSignal) subscribe() <-chan struct{} {
+// watchNextChange returns a channel that the next change closes.
+func (s *changeSignal) watchNextChange() <-chan struct{} {
 	if s.changed == nil {
 		s.changed = make(chan struct{})
 	}

@@ -106,6 +106,8 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 			collector.ReleaseIfGone(i.lifetime, allocation.Offset, allocation.Kind)
 		}
 	}
-	allocation.IsConfigured = allocation.IsConfigured || !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly
+	if isImport := !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly; isImport {
+		allocation.IsConfigured = true
+	}
 	return i.requests.Allocate(allocation)
 }

@@ -35,7 +35,7 @@ func (i *instance) buildOverview() api.Overview {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
 			"the data directory was restored from the runtime mirror at start (%s); nothing was lost", i.recovery.Reason))
 	}
-	if i.recovery.Outcome == storage.StateSetAside {
+	if i.recovery.Outcome == storage.StateArchived {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
 			"the saved state was moved to %s (%s), and this host has a new identity; reclaim the old one once its containers are gone, "+
 				"or, after a deliberate move, stop the daemon and run `ringlet adopt-state`", i.recovery.Path, i.recovery.Reason))

@@ -48,7 +48,7 @@ func TestStateWithoutAMirrorIsVerifiedAgain(t *testing.T) {
 }
 
 // The proof of staleness is only in memory, and the next start may reach no peer.
-func TestStaleStateIsSetAsideDuringShutdown(t *testing.T) {
+func TestStaleStateIsArchivedDuringShutdown(t *testing.T) {
 	t.Parallel()
 	host, _, _ := restoreStaleImage(t)
 	running, err := daemon.Start(host.Config, slog.New(slog.DiscardHandler))

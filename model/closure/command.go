@@ -11,21 +11,21 @@ func (m *model) listCommandSteps(s *state, index uint8, apply applyFunc) {
 	}
 	run := s.getCommand(current.closures)
 	awaited := current.rows
-	if m.lacks("await_retirement") {
+	if m.lacksRule("await_retirement") {
 		awaited &^= s.collectHosts(destroyed)
 	}
-	if m.lacks("await_answers") {
+	if m.lacksRule("await_answers") {
 		awaited &= s.collectHosts(destroyed)
 	}
-	if !run.hasStatement && current.acknowledged.includes(awaited) {
+	if !run.hasStatement && current.acknowledged.includesSet(awaited) {
 		apply("poll_settled_domain", none, index, func(n *state) {
 			polling := n.getCommand(current.closures)
 			polling.polled |= 1 << index
-			if !m.lacks("collect_checkpoints") {
+			if !m.lacksRule("collect_checkpoints") {
 				polling.ring = max(polling.ring, current.checkpoint)
 			}
 			for node := range uint8(len(m.hosts)) {
-				if current.confirmed.contains(node) || current.rows.contains(node) && m.lacks("confirmed_rows") {
+				if current.confirmed.hasIndex(node) || (current.rows.hasIndex(node) && m.lacksRule("confirmed_rows")) {
 					polling.rowDomains[node] = index + 1
 				} else if polling.rowDomains[node] == index+1 {
 					polling.rowDomains[node] = 0
@@ -41,16 +41,16 @@ func (m *model) listCommandSteps(s *state, index uint8, apply applyFunc) {
 			takeoverDomain := &n.domains[index]
 			takeoverDomain.isReleased, takeoverDomain.checkpoint = true, max(takeoverDomain.checkpoint, run.ring)
 			gap := generationGap * uint8(bits.OnesCount8(uint8(takeoverDomain.closures)))
-			if m.lacks("gap_per_closure") {
+			if m.lacksRule("gap_per_closure") {
 				gap = generationGap
 			}
-			if !m.lacks("generation_gap") {
-				takeoverDomain.generation = max(takeoverDomain.generation, takeoverDomain.checkpoint.generation()) + gap
+			if !m.lacksRule("generation_gap") {
+				takeoverDomain.generation = max(takeoverDomain.generation, takeoverDomain.checkpoint.getGeneration()) + gap
 			}
 		})
 	case isTakeoverDomain && run.forwardedRing == 0 && !s.isLocked(current.checkpoint, current.closures):
 		apply("forward_release", none, index, func(n *state) { n.getCommand(current.closures).forwardedRing = current.checkpoint })
-	case !isTakeoverDomain && !current.isReleased && (run.forwardedRing != 0 || m.lacks("release_order")):
+	case !isTakeoverDomain && !current.isReleased && (run.forwardedRing != 0 || m.lacksRule("release_order")):
 		apply("release_domain", none, index, func(n *state) {
 			n.domains[index].isReleased, n.domains[index].checkpoint = true, max(current.checkpoint, run.forwardedRing)
 		})
@@ -66,19 +66,19 @@ func (m *model) acceptsStatement(s *state, closures bitSet) bool {
 	}
 	for index := range s.closureCount {
 		for domain := range m.domainCount {
-			isRequired := closures.contains(index) && s.closures[index].initiallyOpen.contains(domain) && !s.isClosed(domain, closures)
-			if isRequired && !run.polled.contains(domain) && !m.lacks("every_domain_settles") {
+			isRequired := closures.hasIndex(index) && s.closures[index].initiallyOpen.hasIndex(domain) && !s.isClosed(domain, closures)
+			if isRequired && !run.polled.hasIndex(domain) && !m.lacksRule("every_domain_settles") {
 				return false
 			}
 		}
 	}
 	inventory := s.collectHosts(installed)
-	if m.lacks("inventory_last") {
+	if m.lacksRule("inventory_last") {
 		inventory &= s.earlyInventory
 	}
 	for node, options := range m.hosts {
-		isOmitted := m.lacks("fleet_inventory") && options.domain == noDomain
-		if inventory.contains(uint8(node)) && run.rowDomains[node] == 0 && !isOmitted {
+		isOmitted := m.lacksRule("fleet_inventory") && options.domain == noDomain
+		if inventory.hasIndex(uint8(node)) && run.rowDomains[node] == 0 && !isOmitted {
 			return false
 		}
 	}

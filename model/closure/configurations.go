@@ -35,7 +35,7 @@ type model struct {
 	removedRule    string
 }
 
-func (m *model) lacks(rule string) bool { return m.removedRule == rule }
+func (m *model) lacksRule(rule string) bool { return m.removedRule == rule }
 
 func (m *model) createInitialState() *state {
 	s := &state{}
@@ -49,7 +49,7 @@ func (m *model) createInitialState() *state {
 		if options.domain == noDomain {
 			continue
 		}
-		if !m.initialDomains.contains(options.domain) {
+		if !m.initialDomains.hasIndex(options.domain) {
 			m.initialDomains |= 1 << options.domain
 			s.foundDomain(options.domain, 0)
 		}
@@ -62,7 +62,7 @@ func (m *model) createInitialState() *state {
 
 var configurations = map[string]*model{
 	// B is lost after exports to C, whose two members may be in repair or destroyed.
-	"imports": {
+	"inbound": {
 		hosts: []hostOptions{{domain: domainA, runsCommands: true}, {domain: domainB, isDestructible: true},
 			{domain: domainC, isDestructible: true}, {domain: domainC, isDestructible: true}},
 		closureOptions: [][]closure{{{open: setA | setC, candidate: domainA}}},

@@ -6,7 +6,7 @@ package main
 func (m *model) storeClosures(s *state, node uint8, closures bitSet) {
 	current := &s.hosts[node]
 	current.closures |= closures
-	if current.domain != noDomain && s.isClosed(current.domain, current.closures) && !m.lacks("survivors_rejoin") {
+	if current.domain != noDomain && s.isClosed(current.domain, current.closures) && !m.lacksRule("survivors_rejoin") {
 		current.domain, current.isAdmitted = noDomain, false
 	}
 }
@@ -14,7 +14,7 @@ func (m *model) storeClosures(s *state, node uint8, closures bitSet) {
 func (s *state) foundDomain(index uint8, closures bitSet) {
 	s.domains[index] = domain{isFounded: true, closures: closures, checkpoint: s.messages[0].record}
 	for closureIndex := range s.closureCount {
-		if closures.contains(closureIndex) {
+		if closures.hasIndex(closureIndex) {
 			s.closures[closureIndex].open |= 1 << index
 		}
 	}
@@ -22,7 +22,7 @@ func (s *state) foundDomain(index uint8, closures bitSet) {
 
 func (s *state) completeExport(node uint8) {
 	export := s.hosts[node].pendingExport
-	own := &s.domains[export.author().domain]
+	own := &s.domains[export.getAuthor().domain]
 	s.publishRecord(export, own.closures)
 	own.checkpoint, s.hosts[node].pendingExport = max(own.checkpoint, export), 0
 }
@@ -36,15 +36,15 @@ func (m *model) createClosure(s *state, node uint8, option closure) {
 	}
 	open := option.open&founded | 1<<option.candidate
 	s.closures[s.closureCount] = closure{open: open, initiallyOpen: open, candidate: option.candidate}
-	if m.lacks("close_unknown_domains") {
+	if m.lacksRule("close_unknown_domains") {
 		s.closures[s.closureCount].open |= ^m.initialDomains
 	}
 	s.closureCount++
 	m.storeClosures(s, node, 1<<(s.closureCount-1))
-	if !founded.contains(option.candidate) {
+	if !founded.hasIndex(option.candidate) {
 		s.foundDomain(option.candidate, s.hosts[node].closures)
 	}
-	if m.lacks("inventory_last") {
+	if m.lacksRule("inventory_last") {
 		s.earlyInventory = s.collectHosts(installed)
 	}
 }
@@ -56,7 +56,7 @@ func (m *model) listMembershipSteps(s *state, node uint8, apply applyFunc) {
 			if peer.status == installed {
 				apply("install", node, none, func(n *state) {
 					n.hosts[node].status = installed
-					if !m.lacks("closures_first") {
+					if !m.lacksRule("closures_first") {
 						n.hosts[node].closures = peer.closures
 					}
 				})
@@ -82,8 +82,8 @@ func (m *model) listMembershipSteps(s *state, node uint8, apply applyFunc) {
 	if current.domain == noDomain {
 		for index := range m.domainCount {
 			target := &s.domains[index]
-			isJoinable := target.closures == current.closures && s.hasQuorum(index) && !(target.rows | target.retired).contains(node)
-			if options.joinable.contains(index) && (!target.isFounded || isJoinable) {
+			isJoinable := target.closures == current.closures && s.hasQuorum(index) && !(target.rows | target.retired).hasIndex(node)
+			if options.joinable.hasIndex(index) && (!target.isFounded || isJoinable) {
 				apply("join", node, index, func(n *state) {
 					if !target.isFounded {
 						n.foundDomain(index, current.closures)
@@ -108,7 +108,7 @@ func (m *model) listMembershipSteps(s *state, node uint8, apply applyFunc) {
 	if current.closures != 0 && s.domains[current.domain].closures == current.closures {
 		apply("answer", node, current.domain, func(n *state) {
 			own := &n.domains[current.domain]
-			if export := current.pendingExport; export != 0 && export.author().domain == current.domain && !m.lacks("report_pending_exports") {
+			if export := current.pendingExport; export != 0 && export.getAuthor().domain == current.domain && !m.lacksRule("report_pending_exports") {
 				n.completeExport(node)
 			}
 			own.checkpoint = max(own.checkpoint, m.getReportedRing(n, node))
@@ -122,9 +122,9 @@ func (m *model) listMembershipSteps(s *state, node uint8, apply applyFunc) {
 // getReportedRing returns the host's ring without its own export, whose completion it may have missed.
 func (m *model) getReportedRing(s *state, node uint8) record {
 	current := &s.hosts[node]
-	if author := current.ring.author(); author.node == node && author.domain != current.ring.owner().domain {
+	if author := current.ring.getAuthor(); author.node == node && author.domain != current.ring.getOwner().domain {
 		for _, published := range s.listMessages() {
-			if published.record.createSuccessor(current.ring.owner(), published.record.owner()) == current.ring {
+			if published.record.createSuccessor(current.ring.getOwner(), published.record.getOwner()) == current.ring {
 				return published.record
 			}
 		}

@@ -4,7 +4,7 @@ package main
 
 func (m *model) listOwnershipSteps(s *state, node uint8, apply applyFunc) {
 	current := &s.hosts[node]
-	if export := current.pendingExport; export != 0 && s.hasQuorum(export.author().domain) && !s.isRetired(export.author()) {
+	if export := current.pendingExport; export != 0 && s.hasQuorum(export.getAuthor().domain) && !s.isRetired(export.getAuthor()) {
 		apply("complete_export", node, none, func(n *state) { n.completeExport(node) })
 	}
 	if current.domain == noDomain {
@@ -21,17 +21,17 @@ func (m *model) listOwnershipSteps(s *state, node uint8, apply applyFunc) {
 		}
 	}
 	for index, received := range s.listMessages() {
-		if received.record.owner().node != node || received.record <= current.ring || !m.canDeliver(received, current.closures) {
+		if received.record.getOwner().node != node || received.record <= current.ring || !m.canDeliver(received, current.closures) {
 			continue
 		}
 		if current.hasAdopted {
 			apply("receive", node, none, func(n *state) { n.hosts[node].ring = received.record })
 			continue
 		}
-		if received.record.owner() != self || s.isLocked(received.record, current.closures) && !m.lacks("lock_adoption") {
+		if received.record.getOwner() != self || (s.isLocked(received.record, current.closures) && !m.lacksRule("lock_adoption")) {
 			continue
 		}
-		if !received.record.isGrant() || !s.isRetired(received.record.author()) {
+		if !received.record.isGrant() || !s.isRetired(received.record.getAuthor()) {
 			apply("adopt", node, none, func(n *state) {
 				n.hosts[node].ring, n.hosts[node].hasAdopted, n.hosts[node].isAdmitted = received.record, true, true
 				n.messages[index].isAdoptedGrant = received.record.isGrant()
@@ -41,7 +41,7 @@ func (m *model) listOwnershipSteps(s *state, node uint8, apply applyFunc) {
 			apply("pool", node, none, func(n *state) { writeRecord(n, received.record, identity{poolNode, self.domain}) })
 		}
 	}
-	if !current.hasAdopted || !canWrite || s.isLocked(current.ring, current.closures) && !m.lacks("lock_writes") {
+	if !current.hasAdopted || !canWrite || (s.isLocked(current.ring, current.closures) && !m.lacksRule("lock_writes")) {
 		return
 	}
 	m.visitIdentities(s, func(recipient identity) {
@@ -53,14 +53,14 @@ func (m *model) listOwnershipSteps(s *state, node uint8, apply applyFunc) {
 }
 
 func (m *model) canDeliver(received message, closures bitSet) bool {
-	return closures.includes(received.closures) || m.lacks("closures_first")
+	return closures.includesSet(received.closures) || m.lacksRule("closures_first")
 }
 
 // visitIdentities includes the rows of destroyed hosts and of closed domains.
 func (m *model) visitIdentities(s *state, visit func(identity)) {
 	for domain := range m.domainCount {
 		for node := range uint8(len(m.hosts)) {
-			if s.domains[domain].rows.contains(node) {
+			if s.domains[domain].rows.hasIndex(node) {
 				visit(identity{node, domain})
 			}
 		}

@@ -38,7 +38,7 @@ func (m *model) listSuccessors(s *state, emit emitFunc) {
 
 // clearDeadVariables zeroes the variables that no later step reads, so that equivalent states are equal.
 func (m *model) clearDeadVariables(s *state) {
-	if m.lacks("single_takeover_domain") || m.lacks("closure_ends_release") || m.lacks("closures_first") {
+	if m.lacksRule("single_takeover_domain") || m.lacksRule("closure_ends_release") || m.lacksRule("closures_first") {
 		return
 	}
 	var deciding bitSet
@@ -52,7 +52,7 @@ func (m *model) clearDeadVariables(s *state) {
 	for closures := bitSet(1); closures < 4 && closures < 1<<s.closureCount; closures++ {
 		run, takeoverDomain := s.getCommand(closures), m.findTakeoverDomain(s, closures)
 		switch {
-		case !deciding.contains(takeoverDomain) || !closures.includes(s.domains[takeoverDomain].closures):
+		case !deciding.hasIndex(takeoverDomain) || !closures.includesSet(s.domains[takeoverDomain].closures):
 			*run = command{forwardedRing: run.forwardedRing, hasStatement: run.forwardedRing != 0}
 		case s.domains[takeoverDomain].closures == closures && s.domains[takeoverDomain].isReleased:
 			run.ring, run.polled = 0, 0

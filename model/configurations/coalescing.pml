@@ -1,5 +1,5 @@
-/* Two adjacent addresses. One is imported with a generation above that of every epoch. */
-#define FEATURES (GRANTS | IMPORTS)
+/* Two adjacent addresses. One arrives from the other domain with a generation above that of every epoch. */
+#define FEATURES (GRANTS | INBOUND_EXPORTS)
 #define ADDRESS_COUNT 2
 #define INITIAL_OWNER(address) ((address) * FOREIGN)
 #define FOREIGN_GENERATION 8

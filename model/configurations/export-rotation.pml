@@ -1,5 +1,5 @@
 /* One member exports over four rounds, while the voter changes in every epoch. */
-#define FEATURES (EXPORTS | IMPORTS)
+#define FEATURES (EXPORTS | INBOUND_EXPORTS)
 #define MEMBER_COUNT 1
 #define FOREIGN_COUNT 2
 #define VOTER_COUNT 2

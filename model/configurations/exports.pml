@@ -1,5 +1,5 @@
 /* Grants and transfers between domains, while the voter changes in every epoch. */
-#define FEATURES (GRANTS | EXPORTS | IMPORTS)
+#define FEATURES (GRANTS | EXPORTS | INBOUND_EXPORTS)
 #define VOTER_COUNT 2
 #define VOTERS(number) BIT((number) % 2)
 #define FOREIGN_GENERATION 8

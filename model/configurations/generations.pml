@@ -1,5 +1,5 @@
-/* Two adjacent addresses. One is imported with a generation that the second epoch reaches. */
-#define FEATURES (EXPORTS | IMPORTS)
+/* Two adjacent addresses. One arrives from the other domain with a generation that the second epoch reaches. */
+#define FEATURES (EXPORTS | INBOUND_EXPORTS)
 #define MEMBER_COUNT 1
 #define ADDRESS_COUNT 2
 #define INITIAL_OWNER(address) ((address) * FOREIGN)

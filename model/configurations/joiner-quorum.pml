@@ -1,5 +1,5 @@
-/* Three voters admit the first member of an empty domain, which imports an address. */
-#define FEATURES (IMPORTS | JOINER)
+/* Three voters admit the first member of an empty domain, which receives an export. */
+#define FEATURES (INBOUND_EXPORTS | JOINER)
 #define MEMBER_COUNT 1
 #define VOTER_COUNT 3
 #define INITIAL_OWNER(address) FOREIGN

@@ -30,7 +30,7 @@ proctype foreign_host(byte self) {
        d_step { adopt_as_foreign_host() }
      }
   :: atomic {
-       IS_ENABLED(IMPORTS) && write_count < WRITE_LIMIT ->
+       IS_ENABLED(INBOUND_EXPORTS) && write_count < WRITE_LIMIT ->
        select(choice : 0 .. LAST_ADDRESS);
        select(recipient : 0 .. MEMBER_COUNT - 1);
        skip;

@@ -58,7 +58,7 @@ inline reconcile_ring() {
          if
          :: GRANTOR(SELF.ring[address]) != NO_GRANTOR -> report_event(grant_adopted)
          :: IS_TAKEOVER(SELF.ring[address]) -> report_event(takeover_adopted)
-         :: else -> report_event(import_adopted)
+         :: else -> report_event(export_adopted)
          fi
       :: else -> pool_grant()
       fi

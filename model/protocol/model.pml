@@ -31,12 +31,12 @@
 /*
  * These parameters have no default:
  *   ROUND_LIMIT  decided rounds in one run, at most 6
- *   WRITE_LIMIT  grants, exports, imports and coalescing writes in one run, at most 6
+ *   WRITE_LIMIT  grants, exports in both directions and coalescing writes in one run, at most 6
  *   FEATURES     the union of the enabled flags below
  */
 #define GRANTS 1
 #define EXPORTS 2
-#define IMPORTS 4 /* The other domain exports to this one. */
+#define INBOUND_EXPORTS 4 /* The other domain exports to this one. */
 #define READMISSION 8
 #define JOINER 16 /* The last member is not a founder. */
 #define LOCAL_EXPORTS 32 /* A member exports to another member, which need not be eligible. */

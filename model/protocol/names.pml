@@ -10,7 +10,7 @@ mtype = {
 /* Events whose reachability shows that a configuration exercises the protocol. */
 mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
-  export_completed, export_decided, import_adopted,
+  export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
   retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed
 };

@@ -20,7 +20,7 @@ import (
 // installImage gives a stopped host the data directory in source as a disk image
 // would: every local check passes, and the runtime directory is empty.
 func (f *fixture) installImage(host *cluster.Host, source string) {
-	require.NoError(f.t, host.Erase())
+	require.NoError(f.t, host.EraseState())
 	require.NoError(f.t, cluster.ReplaceDirectory(host.DataDirectory, source))
 	_, err := host.RunCommand(f.newContext(), "adopt-state", "--data-dir", host.DataDirectory)
 	require.NoError(f.t, err)
@@ -67,7 +67,7 @@ func TestReinstalledSeedRejoinsAndInitFoundsNothing(t *testing.T) {
 			member := f.FindHost("a2")
 			expected := f.getClusterID(member)
 			f.startContainers(member, 30)
-			require.NoError(t, seed.Erase())
+			require.NoError(t, seed.EraseState())
 			if isReclaimed {
 				f.waitUntil(func(t *assert.CollectT) {
 					_, err := member.RunCommand(f.t.Context(), "reclaim", seed.Identities()[0], "--destroyed")
@@ -87,7 +87,7 @@ func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
 	seed.Flags["cluster-id"] = f.getClusterID(seed)
-	require.NoError(t, seed.Erase())
+	require.NoError(t, seed.EraseState())
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
 	_, err := seed.RunCommand(f.newContext(), "init")
@@ -103,7 +103,7 @@ func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
 func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
-	require.NoError(t, seed.Erase())
+	require.NoError(t, seed.EraseState())
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
 	foreignID := f.getClusterID(seed)

@@ -18,7 +18,7 @@ func TestConcurrentReclaimsDuringSplit(t *testing.T) {
 	f := startCluster(t, 4, 3)
 	dead := f.FindHost("a4")
 	f.isolateHosts("a")
-	require.NoError(t, dead.Erase())
+	require.NoError(t, dead.EraseState())
 
 	var group sync.WaitGroup
 	for _, host := range f.listRunningHosts() {

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pause returns once every thread of the daemon has stopped.
-func (h *host) pause() {
+// pauseDaemon returns once every thread of the daemon has stopped.
+func (h *host) pauseDaemon() {
 	require.NoError(h.t, h.Signal(syscall.SIGSTOP))
 	require.NoError(h.t, unix.Waitid(unix.P_PID, h.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
 }
@@ -48,7 +48,7 @@ func TestAbandonedRequestsHaveNoEffect(t *testing.T) {
 		expected[id] = host.runRinglet("allocate", id)
 	}
 
-	host.pause()
+	host.pauseDaemon()
 	var waiting []net.Conn
 	for id := range expected {
 		abandonRequest(t, apiSocket, "DELETE", "/v1/allocations/"+id, "")
@@ -65,7 +65,7 @@ func TestAbandonedRequestsHaveNoEffect(t *testing.T) {
 		require.NoError(t, errors.Join(response.Body.Close(), connection.Close()))
 	}
 	// A graceful stop waits for the running requests.
-	host.stop(syscall.SIGTERM)
-	host.restart()
+	host.stopWithSignal(syscall.SIGTERM)
+	host.restartDaemon()
 	require.Equal(t, expected, host.listAllocations())
 }

@@ -77,7 +77,7 @@ func BenchmarkContainerdSandbox(b *testing.B) {
 				"ptp host-local": formatPTP(`"ipam": {"type": "host-local", "subnet": "10.1.0.0/16"}`),
 				"ptp ipMasq":     formatPTP(`"ipMasq": true, ` + host.formatIPAMField()),
 			} {
-				containerd.stop(os.Interrupt)
+				containerd.stopWithSignal(os.Interrupt)
 				writeFile(b, "/etc/cni/net.d/pods.conflist", config)
 				containerd = restartContainerd(b)
 				importSandboxImage(b)

@@ -58,15 +58,15 @@ func TestContainerdCRI(t *testing.T) {
 
 		host.addContainer(leakedContainer)
 		host.arguments = append(host.arguments, "--gc-runtime", "cri", "--gc-network", "pods", "--gc-interval", "1s", "--gc-min-age", "0s")
-		host.restart()
+		host.restartDaemon()
 		host.waitForAllocationCount(1)
 		require.Equal(t, expected, host.listAllocations())
 
 		// The sandbox is deleted while the daemon is down.
-		host.stop(os.Kill)
+		host.stopWithSignal(os.Kill)
 		removeSandbox(t, id)
 		host.arguments = append(host.arguments, "--gc-min-age", "1h")
-		host.restart()
+		host.restartDaemon()
 		require.Empty(t, host.listAllocations())
 	})
 }
@@ -77,7 +77,7 @@ func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
 		host := startSingleHost(t, fleetBlock)
 		host.runtimeDirectory = "/run/ringlet"
 		host.arguments = append(host.arguments, "--runtime-dir", host.runtimeDirectory, "--gc-interval", "1s", "--gc-min-age", "0s")
-		host.restart()
+		host.restartDaemon()
 		host.writeBridgeNetwork()
 		startCRI(t)
 		host.addContainer(pluginCall{containerID: strings.Repeat("e", 64)}) // A container of another runtime.
@@ -86,10 +86,10 @@ func TestDetectedRuntimeRecoversALostRelease(t *testing.T) {
 		id := runSandbox(t, "removed")
 		waitForSuccess(t, "grep", id, host.dataDirectory+"/gc-observations.json")
 
-		host.stop(os.Kill)
+		host.stopWithSignal(os.Kill)
 		removeSandbox(t, id)
 		require.NoError(t, os.RemoveAll(host.dataDirectory+"/releases"))
-		host.reboot()
+		host.rebootMachine()
 		waitUntil(t, "garbage collection has released one address", func() bool {
 			var status struct{ Counters map[string]int }
 			return host.getJSON("/v1/status", &status) == nil && status.Counters["gc.released"] == 1
@@ -107,7 +107,7 @@ func startCRI(t testing.TB) process {
 
 // wipeContainerd restarts containerd without its store. Its sandboxes keep running.
 func wipeContainerd(t testing.TB, containerd process) process {
-	containerd.stop(os.Kill)
+	containerd.stopWithSignal(os.Kill)
 	runCommand(t, "mv", "/var/lib/containerd", "/var/lib/containerd-"+rand.Text())
 	containerd = restartContainerd(t)
 	importSandboxImage(t)

@@ -19,7 +19,7 @@ func TestDockerNetworks(t *testing.T) {
 		const routerAddress = "10.32.0.4"
 		host := startSingleHost(t, smallBlock, "--docker")
 		startContainerd(t)
-		defer startDockerd(t).stop(os.Interrupt)
+		defer startDockerd(t).stopWithSignal(os.Interrupt)
 		runCommand(t, "docker", "load", "--input", imageArchive)
 		createNetwork := []string{"docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", smallBlock}
 		createWithRouter := slices.Concat(createNetwork, []string{"--aux-address", "router=" + routerAddress})
@@ -33,12 +33,12 @@ func TestDockerNetworks(t *testing.T) {
 		require.Contains(t, string(output), "reserved")
 
 		t.Log("a retry without a body gets its true cause")
-		host.stop(syscall.SIGTERM)
+		host.stopWithSignal(syscall.SIGTERM)
 		var runOutput strings.Builder
 		run := newCommand("docker", "run", "--rm", "--network", "pods", imageName, "sleep", "0")
 		run.Stderr = &runOutput
 		require.NoError(t, dropFirstDockerRequest(t, run))
-		host.restart()
+		host.restartDaemon()
 		if run.Wait() != nil { // Later versions of Docker repeat the body.
 			require.Contains(t, runOutput.String(), "run the docker command again")
 		}

@@ -45,8 +45,8 @@ func TestDocker(t *testing.T) {
 		host.waitForAllocationCount(len(expected))
 
 		// The allocations outlast a restart of both daemons.
-		dockerd.stop(os.Interrupt)
-		host.restart()
+		dockerd.stopWithSignal(os.Interrupt)
+		host.restartDaemon()
 		dockerd = startDockerd(t)
 		require.Equal(t, expected, host.listAllocations())
 		require.NotEqual(t, address, parseProbe(t, runCommand(t, "docker", "run", "--rm", "--network", "pods", imageName, "sh", "-c", probeScript)))
@@ -58,7 +58,7 @@ func TestDocker(t *testing.T) {
 		runCommand(t, "docker", "rm", "--force", id)
 		runCommand(t, "docker", "network", "rm", "pods")
 		host.waitForAllocationCount(0)
-		dockerd.stop(os.Interrupt)
+		dockerd.stopWithSignal(os.Interrupt)
 	})
 }
 

@@ -72,7 +72,7 @@ func TestSandboxThatNoRuntimeListsKeepsItsAddress(t *testing.T) {
 		host.addContainer(pluginCall{mainPlugin: "bridge", containerID: leakedContainer.containerID, namespacePath: namespace.Path})
 		host.awaitCollections()
 		namespace.Run("ip", "address", "flush", "dev", "eth0")
-		host.restart()
+		host.restartDaemon()
 		host.awaitCollections()
 		require.Len(t, host.listAllocations(), 1)
 		namespace.Unmount()
@@ -87,7 +87,7 @@ func TestRepeatedAddInAnotherNamespace(t *testing.T) {
 		first, second := netnstest.Create(t, "/run", "first"), netnstest.Create(t, "/run", "second")
 		call := pluginCall{mainPlugin: "bridge", command: "ADD", containerID: "0b7e5c1a-52c4-8f0e-3d1b-6f2a9c4e7d10", namespacePath: first.Path}
 		address := host.addContainer(call)
-		host.restart()
+		host.restartDaemon()
 		call.namespacePath = second.Path
 		require.Contains(t, host.callPlugin(call).Msg, "still on an interface")
 		host.deleteContainer(call)
@@ -114,7 +114,7 @@ func TestPausedPodmanContainerKeepsItsAddress(t *testing.T) {
 
 		host.runRinglet("release", "cni/pods/"+id+"/eth0")
 		require.Error(t, newCommand(run...).Run())
-		host.restart()
+		host.restartDaemon()
 		require.Error(t, newCommand(run...).Run())
 		waitUntil(t, "check names the address", func() bool {
 			output, _ := newCommand(host.formatCommand("check")...).Output()
@@ -159,7 +159,7 @@ func TestPodmanWithoutItsSocketLeaksNothing(t *testing.T) {
 		})
 		crashPodmanContainer(t, strings.TrimSpace(string(successor)))
 		host.arguments = append(host.arguments, "--gc-interval", "1s", "--gc-min-age", "700ms")
-		host.reboot()
+		host.rebootMachine()
 		waitUntil(t, "a metric counts the leak", func() bool { return strings.Contains(host.readSocket("/metrics"), "ringlet_suspected_leaks 1\n") })
 		host.waitForAllocationCount(1)
 		require.Contains(t, host.listAllocations(), "router")
@@ -178,12 +178,12 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		run := []string{"docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName}
 		loseRelease := func(id string) {
 			waitUntil(t, "the daemon has recorded the namespace", func() bool { return strings.Contains(host.readSocket("/v1/allocations"), "/run/docker/netns/") })
-			host.stop(os.Kill)
+			host.stopWithSignal(os.Kill)
 			// Another host takes the release, and ignores it.
 			other := startSingleHost(t, fleetBlock, "--docker")
 			runCommand(t, "docker", "rm", "--force", id)
-			other.stop(os.Kill)
-			host.restart()
+			other.stopWithSignal(os.Kill)
+			host.restartDaemon()
 			require.Len(t, host.listAllocations(), 2)
 		}
 		loseRelease(runCommand(t, run...))
@@ -191,9 +191,9 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 
 		// With Docker stopped, the container's address returns and the auxiliary one stays.
 		loseRelease(successor)
-		dockerd.stop(os.Interrupt)
+		dockerd.stopWithSignal(os.Interrupt)
 		host.arguments = append(host.arguments, fastCollection...)
-		host.restart()
+		host.restartDaemon()
 		host.waitForAllocationCount(1)
 		host.awaitCollections()
 		require.Contains(t, host.readSocket("/v1/allocations"), "10.40.0.1")
@@ -255,7 +255,7 @@ func TestDaemonWithoutPrivilegesSaysSoAndCollectsNothing(t *testing.T) {
 		host := startSingleHost(t, fleetBlock, fastCollection...)
 		require.NotContains(t, host.runRinglet("status"), "may not inspect")
 		host.arguments = append([]string{"setpriv", "--bounding-set=-all", "--inh-caps=-all"}, host.arguments...)
-		host.restart()
+		host.restartDaemon()
 		require.Contains(t, host.runRinglet("status"), "may not inspect all network namespaces: it lacks CAP_SYS_ADMIN")
 		namespace := netnstest.Create(t, "/run", "web")
 		host.addContainer(pluginCall{containerID: "web", namespacePath: namespace.Path})
@@ -281,7 +281,7 @@ func TestDockerCollectionIgnoresSwarmAndStartsNoDockerd(t *testing.T) {
 		require.Equal(t, []string{"10.40.0.10"}, host.collectGarbage("", "--runtime", "docker"))
 
 		// systemd keeps the socket of a stopped dockerd, and starts it for any connection.
-		dockerd.stop(os.Interrupt)
+		dockerd.stopWithSignal(os.Interrupt)
 		require.NoError(t, os.RemoveAll("/run/docker.sock"))
 		listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: "/run/docker.sock"})
 		require.NoError(t, err)

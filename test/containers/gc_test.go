@@ -35,12 +35,12 @@ func TestGCCommandRecoversTheLeaksOfReboots(t *testing.T) {
 	var leaked []string
 	for bootIndex := range 50 {
 		leaked = append(leaked, host.addContainer(pluginCall{containerID: fmt.Sprint("boot", bootIndex)}))
-		host.reboot()
+		host.rebootMachine()
 	}
 	expected := map[string]string{"cni/pods/web/eth0": host.addContainer(webContainer)}
 	require.ElementsMatch(t, leaked, host.collectGarbage("web\n", "--list", "-", "--network", "pods", "--dry-run"))
 	require.ElementsMatch(t, leaked, host.collectGarbage("web\n", "--list", "-", "--network", "pods"))
-	host.reboot()
+	host.rebootMachine()
 	require.Equal(t, expected, host.listAllocations())
 }
 

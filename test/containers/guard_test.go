@@ -24,7 +24,7 @@ func TestGuardRefusesWhileAReleasedDaemonCannotScan(t *testing.T) {
 			if name == "released" {
 				added.arguments[slices.Index(added.arguments, filepath.Join(binaryDirectory, "ringlet"))] = releasedPath
 			}
-			added.start()
+			added.startDaemon()
 			hosts = append(hosts, added)
 		}
 		operator, released := hosts[0], hosts[2]
@@ -40,7 +40,7 @@ func TestGuardRefusesWhileAReleasedDaemonCannotScan(t *testing.T) {
 			return strings.Contains(string(output), "input/output error")
 		})
 		require.Regexp(t, `(?s)no complete scan.*"released" \(.*input/output error`, operator.failRinglet("block", "add", addedBlock))
-		tracer.stop(os.Interrupt)
+		tracer.stopWithSignal(os.Interrupt)
 		require.Regexp(t, `not checked.*\n +released .*too old`, operator.runRinglet("block", "add", addedBlock))
 	})
 }

@@ -41,7 +41,7 @@ func startSingleHost(t testing.TB, cidr string, flags ...string) *host {
 // startHost starts a daemon as the argument of the command wrapper.
 func startHost(t testing.TB, wrapper []string, flags ...string) *host {
 	started := newHost(t, wrapper, flags...)
-	started.start()
+	started.startDaemon()
 	return started
 }
 
@@ -58,24 +58,24 @@ func newHost(t testing.TB, wrapper []string, flags ...string) *host {
 	return started
 }
 
-func (h *host) start() {
+func (h *host) startDaemon() {
 	h.process = startProcess(h.t, h.arguments...)
 	waitUntil(h.t, "the daemon answers", func() bool { return h.getState() != "" })
 }
 
 func getKeyPath() string { return filepath.Join(binaryDirectory, "cluster.key") }
 
-// restart kills the daemon, if it is running, and starts it again.
-func (h *host) restart() {
-	h.stop(os.Kill)
+// restartDaemon kills the daemon, if it is running, and starts it again.
+func (h *host) restartDaemon() {
+	h.stopWithSignal(os.Kill)
 	h.process = startProcess(h.t, h.arguments...)
 	h.waitUntilServing()
 }
 
-func (h *host) reboot() {
-	h.stop(os.Kill)
+func (h *host) rebootMachine() {
+	h.stopWithSignal(os.Kill)
 	require.NoError(h.t, os.RemoveAll(h.runtimeDirectory))
-	h.restart()
+	h.restartDaemon()
 }
 
 func (h *host) waitUntilServing() {

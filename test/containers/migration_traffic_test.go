@@ -107,7 +107,7 @@ func TestMigrationOfADockerHostKeepsItsContainers(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startHost(t, nil, "--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0", "--docker")
 		startContainerd(t)
-		defer startDockerd(t).stop(os.Interrupt)
+		defer startDockerd(t).stopWithSignal(os.Interrupt)
 		runCommand(t, "docker", "load", "--input", imageArchive)
 		runCommand(t, "docker", "network", "create", "--subnet", "10.32.7.0/24", "pods")
 		runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", "--ip", "10.32.7.5", imageName)

@@ -88,9 +88,9 @@ func TestLostIdentityIsNotReclaimedWhileItsContainersRun(t *testing.T) {
 			HostID string `json:"host_id"`
 		}
 		require.NoError(t, local.getJSON("/v1/status", &status))
-		local.stop(os.Kill)
+		local.stopWithSignal(os.Kill)
 		require.NoError(t, os.RemoveAll(local.dataDirectory))
-		local.reboot()
+		local.rebootMachine()
 
 		expected := address + ` on host "a-002"`
 		require.Contains(t, remote.failRinglet("reclaim", status.HostID, "--destroyed"), expected)
@@ -106,17 +106,17 @@ func TestRebootAtClusterVersion1LeaksNothing(t *testing.T) {
 		host := newHost(t, nil, slices.Concat(fastCollection, []string{"--cidr", "10.32.0.0/23", "--name", name, "--listen", "127.0.0.1:0"})...)
 		require.NoError(t, os.CopyFS(host.dataDirectory, os.DirFS("../compatibility/testdata/format-1/"+name)))
 		host.runRinglet("adopt-state", "--data-dir", host.dataDirectory)
-		host.start()
+		host.startDaemon()
 		host.runRinglet("confirm-state")
 		host.waitUntilServing()
 		require.Contains(t, host.runRinglet("cluster-version"), "The cluster version is 1.")
 		const id = "cni/pods/vanished/eth0"
 		host.runRinglet("allocate", id)
-		host.restart()
+		host.restartDaemon()
 		host.awaitCollections()
 		require.Contains(t, host.listAllocations(), id, "a sandbox can have an address that the kernel does not show")
 
-		host.reboot()
+		host.rebootMachine()
 		waitUntil(t, "the allocation is collected", func() bool { return host.listAllocations()[id] == "" })
 	})
 }
@@ -131,9 +131,9 @@ func TestDaemonRestoresItsDeletedRuntimeDirectory(t *testing.T) {
 		require.Equal(t, expected, host.listAllocations())
 
 		// The new mirror covers the loss of the data directory.
-		host.stop(os.Kill)
+		host.stopWithSignal(os.Kill)
 		require.NoError(t, os.RemoveAll(host.dataDirectory))
-		host.restart()
+		host.restartDaemon()
 		require.Equal(t, expected, host.listAllocations())
 	})
 }

@@ -24,7 +24,7 @@ func TestAddAndCheckSurviveARestartOfTheDaemon(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
 	address := host.addContainer(webContainer)
-	host.stop(os.Kill)
+	host.stopWithSignal(os.Kill)
 	require.Zero(t, host.callPlugin(pluginCall{command: "CHECK", containerID: "web", fields: `"prevResult": {"ips": [{"address": "` + address + `/12"}]},`}))
 
 	const minWaitDuration = 1500 * time.Millisecond
@@ -39,7 +39,7 @@ func TestAddAndCheckSurviveARestartOfTheDaemon(t *testing.T) {
 		_ = add.Wait() // The output holds the error.
 		addDurations <- time.Since(start)
 	}()
-	host.restart()
+	host.restartDaemon()
 	restartDuration, addDuration := time.Since(start), <-addDurations
 	var result pluginResult
 	require.NoError(t, json.Unmarshal([]byte(output.String()), &result))
@@ -122,13 +122,13 @@ func TestDeleteSucceedsOnAFailingDisk(t *testing.T) {
 			t.Log(fault.name)
 			waitUntil(t, "ADD succeeds", func() bool { return host.callPlugin(pluginCall{command: "ADD", containerID: "web"}).Code == 0 })
 			if fault.stopsDaemon {
-				host.stop(os.Kill)
+				host.stopWithSignal(os.Kill)
 			}
 			repair := fault.inject(t, fault.mountPoint)
 			host.deleteContainer(webContainer)
 			repair()
 			if fault.stopsDaemon {
-				host.restart()
+				host.restartDaemon()
 			}
 			waitUntil(t, "the release is applied", func() bool {
 				var list struct{ Allocations *[]any }

@@ -66,7 +66,7 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 		executableIndex := slices.Index(a.arguments, filepath.Join(binaryDirectory, "ringlet"))
 		for _, local := range hosts {
 			local.arguments[executableIndex] = releasedPath
-			local.start()
+			local.startDaemon()
 		}
 		a.writeNetwork(a.address, ptpNetwork)
 		b.writeNetwork(b.address, bridgeNetwork)
@@ -82,7 +82,7 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 			r.recordAction(trace.Restart, local.address, func(*history.Record) {
 				local.arguments[executableIndex] = filepath.Join(binaryDirectory, "ringlet")
 				local.arguments = append(local.arguments, "--scan", "peers", "--install-routes", "all")
-				local.restart()
+				local.restartDaemon()
 			})
 			r.recordStatus(history.Serving, local)
 		}
@@ -220,7 +220,7 @@ func TestDockerUsesTheAddressPlan(t *testing.T) {
 		peer.runRinglet("allocate", "docker/auxiliary", "--address", "10.32.0.5")
 		peer.runRinglet("allocate", "web", "--address", "10.32.0.6")
 		startContainerd(t)
-		defer startDockerd(t).stop(os.Interrupt)
+		defer startDockerd(t).stopWithSignal(os.Interrupt)
 		runCommand(t, "docker", "load", "--input", imageArchive)
 		createNetwork := func(arguments string) string {
 			output, _ := newCommand(strings.Fields("docker network create --ipam-driver ringlet " + arguments + " pods")...).CombinedOutput()

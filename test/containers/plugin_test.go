@@ -35,7 +35,7 @@ func TestRepeatedAddReturnsTheSameAddress(t *testing.T) {
 	host.fillBlock(2)
 	address := host.addContainer(webContainer)
 	require.Equal(t, address, host.addContainer(webContainer))
-	host.reboot()
+	host.rebootMachine()
 	require.Equal(t, address, host.addContainer(webContainer))
 	require.Equal(t, address, host.listAllocations()["cni/pods/web/eth0"])
 	require.NotEqual(t, address, host.addContainer(pluginCall{containerID: "web", network: "other"}))
@@ -46,9 +46,9 @@ func TestRepeatedAddReturnsTheSameAddress(t *testing.T) {
 func TestDeleteTakesEffectWhenTheDaemonReturns(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
-	for _, startDaemon := range []func(){host.restart, host.reboot} {
+	for _, startDaemon := range []func(){host.restartDaemon, host.rebootMachine} {
 		host.addContainer(webContainer)
-		host.stop(os.Kill)
+		host.stopWithSignal(os.Kill)
 		host.deleteContainer(webContainer)
 		require.Equal(t, 11, host.callPlugin(pluginCall{command: "ADD", containerID: "web"}).Code)
 		startDaemon()
@@ -80,7 +80,7 @@ func TestRequestsToAPausedDaemonKeepTheirOrder(t *testing.T) {
 
 	expected := map[string]string{"cni/pods/web/eth0": host.addContainer(webContainer)}
 	require.Equal(t, expected, host.listAllocations())
-	host.reboot()
+	host.rebootMachine()
 	require.Equal(t, expected, host.listAllocations())
 }
 
@@ -116,7 +116,7 @@ func TestConcurrentPluginsLeakNothing(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	host.restart()
+	host.restartDaemon()
 	require.Len(t, host.listAllocations(), containerCount)
 }
 
@@ -173,7 +173,7 @@ func TestStatusFailsOnlyIfAddWould(t *testing.T) {
 	require.Equal(t, 50, host.callPlugin(status).Code, "exhausted")
 	host.deleteContainer(pluginCall{containerID: "filler0"})
 	require.Zero(t, host.callPlugin(status))
-	host.stop(os.Kill)
+	host.stopWithSignal(os.Kill)
 	require.Equal(t, 50, host.callPlugin(status).Code, "daemon down")
 }
 

@@ -43,7 +43,7 @@ func startProcess(t testing.TB, arguments ...string) process {
 	require.NoError(t, command.Start())
 	started := process{Process: command.Process, wait: sync.OnceValue(command.Wait)}
 	t.Cleanup(func() {
-		started.stop(os.Kill)
+		started.stopWithSignal(os.Kill)
 		if output, err := os.ReadFile(logFile.Name()); err == nil && t.Failed() {
 			t.Logf("output of %q:\n%s", arguments, output[max(0, len(output)-1500):])
 		}
@@ -51,8 +51,8 @@ func startProcess(t testing.TB, arguments ...string) process {
 	return started
 }
 
-// stop sends signal and waits for the process to exit, if it has not already.
-func (p process) stop(signal os.Signal) {
+// stopWithSignal sends signal and waits for the process to exit, if it has not already.
+func (p process) stopWithSignal(signal os.Signal) {
 	_ = p.Signal(signal)
 	_ = p.wait()
 }

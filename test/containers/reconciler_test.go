@@ -99,11 +99,11 @@ func TestMasqueradeTranslatesOnlyWhatLeavesTheBlocks(t *testing.T) {
 		t.Log("a restart keeps the same rules, and one without the option removes them")
 		rules := runCommand(t, "nft", "--handle", "list", "ruleset")
 		host.arguments = append(host.arguments, "--install-routes", "own")
-		host.restart()
+		host.restartDaemon()
 		waitUntil(t, "the first update is complete", func() bool { return host.getOverview().Routes.InstalledCount > 0 })
 		require.Equal(t, rules, runCommand(t, "nft", "--handle", "list", "ruleset"))
 		host.arguments = append(host.arguments, "--masquerade=false")
-		host.restart()
+		host.restartDaemon()
 		waitUntil(t, "the tables are gone", func() bool { return runCommand(t, "nft", "list", "tables") == "" })
 	})
 }
@@ -175,7 +175,7 @@ func TestRoutesSurviveFailedLookups(t *testing.T) {
 		local.waitForRoute(address, peer.address)
 
 		writeFile(t, "/etc/hosts", "")
-		local.restart()
+		local.restartDaemon()
 		local.waitForNotice("peer.test:6790 has not resolved")
 		require.True(t, local.hasRoute(address, peer.address))
 

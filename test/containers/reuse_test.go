@@ -22,7 +22,7 @@ func startStandardHost(t *testing.T, cidr string, flags ...string) *host {
 	host := startSingleHost(t, cidr)
 	host.runtimeDirectory = "/run/ringlet"
 	host.arguments = slices.Concat(host.arguments, []string{"--runtime-dir", host.runtimeDirectory}, flags)
-	host.restart()
+	host.restartDaemon()
 	return host
 }
 
@@ -127,11 +127,11 @@ func (r *reuseRun) runStep(number int) {
 	case number%30 == 15:
 		r.wipeRuntime()
 	case choice < 1:
-		r.host.stop(os.Kill)
+		r.host.stopWithSignal(os.Kill)
 		if len(r.ids) > 0 {
 			r.removeSandbox()
 		}
-		r.host.restart()
+		r.host.restartDaemon()
 	case choice < 3 && len(r.ids) > 0:
 		// The DEL overtakes the teardown, and names no namespace.
 		r.host.deleteContainer(pluginCall{containerID: r.ids[r.random.IntN(len(r.ids))]})

@@ -47,7 +47,7 @@ func TestContainersOnTwoHostsReachEachOther(t *testing.T) {
 		// A split fails neither STATUS nor a container start.
 		runCommand(t, "ip", "link", "set", "switch", "down")
 		for _, local := range hosts {
-			local.restart()
+			local.restartDaemon()
 			require.Zero(t, local.callPlugin(pluginCall{command: "STATUS", version: "1.1.0"}))
 			local.removeContainer()
 			local.startContainer()
@@ -83,10 +83,10 @@ func TestInstalledRoutesFollowOwnership(t *testing.T) {
 		})
 
 		// The routes stay while the daemon is down. It then corrects them.
-		local.stop(os.Interrupt)
+		local.stopWithSignal(os.Interrupt)
 		require.NotEmpty(t, local.listInstalledRoutes())
 		local.namespace.Run("ip", "route", "add", "blackhole", "10.99.0.0/24", "proto", "82", "metric", "2048")
-		local.restart()
+		local.restartDaemon()
 		waitForRoutes()
 
 		// An interface that goes down loses its routes.
@@ -181,7 +181,7 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 		runCommand(t, "podman", "exec", remote.containerID, "ping", "-c", "1", address)
 		waitUntil(t, "another host names the container", func() bool { return strings.Contains(remote.runRinglet("lookup", address), " web\n") })
 		runCommand(t, "docker", "rm", "--force", id)
-		dockerd.stop(os.Interrupt)
+		dockerd.stopWithSignal(os.Interrupt)
 		remote.removeContainer()
 	})
 }
@@ -205,7 +205,7 @@ func startRoutedCluster(t *testing.T, flags ...string) []*routedHost {
 
 func startRoutedHost(t *testing.T, number int, flags ...string) *routedHost {
 	started := newRoutedHost(t, number, slices.Concat(flags, []string{"--scan", "peers"})...)
-	started.start()
+	started.startDaemon()
 	return started
 }
 

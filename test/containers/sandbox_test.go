@@ -19,7 +19,7 @@ func TestReleasedAddressOfASandboxStaysUnused(t *testing.T) {
 		sandbox.Run("ip", "address", "flush", "dev", "eth0")
 		host.deleteContainer(pluginCall{containerID: "sandbox"})
 		require.Contains(t, host.failRinglet("allocate", "next"), "no_space")
-		host.restart()
+		host.restartDaemon()
 		require.Contains(t, host.failRinglet("allocate", "next"), "no_space")
 		waitUntil(t, "check names the sandbox", func() bool {
 			output, _ := newCommand(host.formatCommand("check")...).Output()
@@ -83,7 +83,7 @@ func TestRestrictedDaemonStillFindsAReleasedAddress(t *testing.T) {
 			runIsolated(t, []string{"setpriv"}, func() {
 				host := startSingleHost(t, smallBlock)
 				host.arguments = append(strings.Fields(wrapper), host.arguments...)
-				host.restart()
+				host.restartDaemon()
 				for _, address := range []string{"10.32.0.4", "10.32.0.5"} {
 					host.runRinglet("allocate", "web", "--address", address)
 					namespace := netnstest.Create(t, "/run", address)

@@ -72,11 +72,11 @@ func TestConfiguredAddressIsNotReused(t *testing.T) {
 		for _, isDaemonDown := range []bool{false, true} {
 			namespace.AddInterface(address)
 			if isDaemonDown {
-				host.stop(os.Kill)
+				host.stopWithSignal(os.Kill)
 			}
 			host.deleteContainer(web)
 			host.deleteContainer(webContainer)
-			host.restart()
+			host.restartDaemon()
 			require.Contains(t, host.callPlugin(pluginCall{command: "ADD", containerID: "next"}).Msg, "no_space")
 			require.Equal(t, 100, host.callPlugin(pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}).Code)
 
@@ -92,7 +92,7 @@ func TestPluginRemovesAnAddressThatTheDaemonCannotObserve(t *testing.T) {
 	runIsolated(t, []string{"setpriv"}, func() {
 		host := startSingleHost(t, fleetBlock)
 		host.arguments = append([]string{"setpriv", "--bounding-set=-all", "--inh-caps=-all"}, host.arguments...)
-		host.restart()
+		host.restartDaemon()
 		namespace := netnstest.Create(t, "/run", "web")
 		web := pluginCall{containerID: "web", namespacePath: namespace.Path}
 		address := host.addContainer(web)

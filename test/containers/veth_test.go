@@ -268,7 +268,7 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 		t.Log("a repetition times out")
 		require.NoError(t, host.Signal(unix.SIGSTOP))
 		require.Equal(t, 11, host.runPluginCommand("ADD", call).Code)
-		host.restart()
+		host.restartDaemon()
 		require.Len(t, host.listAllocations(), 1)
 
 		t.Log("a repetition and its DEL name another namespace")
@@ -287,10 +287,10 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 		second.Run(formatPing(uplinkAddress)...)
 
 		t.Log("DEL has neither the namespace nor the daemon")
-		host.stop(os.Kill)
+		host.stopWithSignal(os.Kill)
 		moved.namespacePath = ""
 		host.deleteContainer(moved)
-		host.restart()
+		host.restartDaemon()
 		requireNoAttachment(t, host)
 	})
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"net/netip"
 	"net/url"
 
 	"github.com/valyala/fasthttp"
@@ -64,7 +65,8 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	if err := ReadJSON(request, &body); err != nil {
 		return err
 	}
-	if body.Address != nil && !body.Address.IsValid() || body.IPv6Address != nil && !body.IPv6Address.IsValid() {
+	isEmpty := func(address *netip.Addr) bool { return address != nil && !address.IsValid() }
+	if isEmpty(body.Address) || isEmpty(body.IPv6Address) {
 		return api.NewError(api.InvalidRequest, "\"address\" or \"ipv6_address\" is empty; omit it to request any address")
 	}
 	if err := body.Validate(); err != nil {

@@ -94,8 +94,11 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	existing := a.byID[allocation.ID]
+	if existing == nil || existing.Offset != allocation.Offset {
+		return allocation
+	}
 	// A later request may have recorded a newer namespace.
-	if existing == nil || existing.Offset != allocation.Offset || existing.Revision != allocation.Revision && existing.Namespace != allocation.Namespace {
+	if existing.Revision != allocation.Revision && existing.Namespace != allocation.Namespace {
 		return allocation
 	}
 	attributes.Name = cmp.Or(attributes.Name, existing.Name)

@@ -28,7 +28,7 @@ type delayedAddress struct {
 	readyAt time.Duration
 }
 
-func (f *freeList) count() int { return f.ready.Count() + len(f.numbers) + f.pinned.Count() }
+func (f *freeList) countAddresses() int { return f.ready.Count() + len(f.numbers) + f.pinned.Count() }
 
 // markDelayed makes offset a member of delayed, and returns its element for queue.
 func (f *freeList) markDelayed(offset block.Offset, readyAt time.Duration) delayedAddress {

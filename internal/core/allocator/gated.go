@@ -160,7 +160,7 @@ func (a *Allocator) addGated(released *Allocation) {
 
 func (a *Allocator) requestScanIfNeeded() {
 	if unscannedCount := a.gated.unscannedCount; unscannedCount > 0 {
-		a.postScanRequest(unscannedCount > a.free.count()/urgentScanDivisor)
+		a.postScanRequest(unscannedCount > a.free.countAddresses()/urgentScanDivisor)
 	}
 }
 
@@ -172,7 +172,8 @@ func (a *Allocator) requestScanForShortage() {
 }
 
 func (a *Allocator) postScanRequest(isUrgent bool) {
-	if gated := &a.gated; !gated.isRequested || isUrgent && !gated.isUrgent {
+	gated := &a.gated
+	if becomesUrgent := isUrgent && !gated.isUrgent; !gated.isRequested || becomesUrgent {
 		gated.isRequested, gated.isUrgent = true, isUrgent
 		a.loop.Post(func() { gated.requestScan(isUrgent) })
 	}

@@ -20,8 +20,8 @@ func (a *Allocator) CheckInvariants() error {
 		return fmt.Errorf("allocator: %d gated offsets have %d entries", a.gated.offsets.Count(), len(a.gated.entries))
 	case a.held.Intersects(&a.gated.offsets.Bitmap):
 		return fmt.Errorf("allocator: the offsets %s are both held and gated", roaring.And(&a.held.Bitmap, &a.gated.offsets.Bitmap))
-	case int(free.GetCardinality()) != a.free.count():
-		return fmt.Errorf("allocator: the free list counts %d addresses, but has %d distinct ones", a.free.count(), free.GetCardinality())
+	case int(free.GetCardinality()) != a.free.countAddresses():
+		return fmt.Errorf("allocator: the free list counts %d addresses, but has %d distinct ones", a.free.countAddresses(), free.GetCardinality())
 	case free.GetCardinality() != expectedFree.GetCardinality() || free.AndCardinality(expectedFree) != free.GetCardinality():
 		return fmt.Errorf("allocator: the free list differs from the owned, available and unused offsets at %.200s", roaring.Xor(free, expectedFree))
 	}

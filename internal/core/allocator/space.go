@@ -123,7 +123,7 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	return Counts{Owned: a.owned.Count(), Free: a.free.count(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
+	return Counts{Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
 }
 
 type watch struct {
@@ -144,7 +144,7 @@ func (a *Allocator) checkWatch() {
 	if a.watch.callback == nil {
 		return
 	}
-	if freeCount := a.free.count(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
+	if freeCount := a.free.countAddresses(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
 		a.loop.Post(a.watch.callback)
 		a.watch.callback = nil
 	}

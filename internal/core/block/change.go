@@ -50,7 +50,7 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 }
 
 func (p *Plan) addBlock(added Block) (hasChanged bool, err error) {
-	if err := added.validate(); err != nil {
+	if err := added.checkFields(); err != nil {
 		return false, err
 	}
 	spanCount := len(added.Reserved)
@@ -117,8 +117,9 @@ func (p *Plan) findReservation(prefix netip.Prefix) (index int, isFound bool, er
 
 func (p *Plan) addReservation(added Reservation) (hasChanged bool, err error) {
 	index, isFound, err := p.findReservation(added.Prefix)
+	isRepeated := isFound && p.Reservations[index] == added
 	switch {
-	case err != nil || isFound && p.Reservations[index] == added:
+	case err != nil || isRepeated:
 		return false, err
 	case isFound:
 		p.Reservations = slices.Clone(p.Reservations)
@@ -144,7 +145,7 @@ func (p *Plan) Validate() error {
 	if len(p.Entries) == 0 {
 		return errors.New("the address plan has no block")
 	}
-	rebuilt, err := NewPlan(p.Entries[0].Block), p.Entries[0].Block.validate()
+	rebuilt, err := NewPlan(p.Entries[0].Block), p.Entries[0].Block.checkFields()
 	for index := 1; index < len(p.Entries) && err == nil; index++ {
 		_, err = rebuilt.addBlock(p.Entries[index].Block)
 	}
@@ -158,7 +159,7 @@ func (p *Plan) Validate() error {
 			err = errors.New("the reservations are duplicated or not sorted")
 		}
 	}
-	if err == nil && !slices.EqualFunc(p.Entries, rebuilt.Entries, Entry.equal) {
+	if err == nil && !slices.EqualFunc(p.Entries, rebuilt.Entries, Entry.isEqual) {
 		err = errors.New("the blocks do not take consecutive offsets")
 	}
 	if err != nil {
@@ -167,18 +168,18 @@ func (p *Plan) Validate() error {
 	return nil
 }
 
-func (e Entry) equal(other Entry) bool { return e.Base == other.Base && e.Block.Equal(other.Block) }
+func (e Entry) isEqual(other Entry) bool { return e.Base == other.Base && e.Block.Equal(other.Block) }
 
 // Extends reports whether p gives every offset of earlier the same addresses.
 func (p *Plan) Extends(earlier *Plan) bool {
-	return len(p.Entries) >= len(earlier.Entries) && slices.EqualFunc(p.Entries[:len(earlier.Entries)], earlier.Entries, Entry.equal) &&
+	return len(p.Entries) >= len(earlier.Entries) && slices.EqualFunc(p.Entries[:len(earlier.Entries)], earlier.Entries, Entry.isEqual) &&
 		(!earlier.IPv6Prefix.IsValid() || p.IPv6Prefix == earlier.IPv6Prefix)
 }
 
 // CountCommonOffsets returns the number of offsets in the leading blocks that both plans have.
 func (p *Plan) CountCommonOffsets(other *Plan) (count uint32) {
 	for index := range min(len(p.Entries), len(other.Entries)) {
-		if !p.Entries[index].equal(other.Entries[index]) {
+		if !p.Entries[index].isEqual(other.Entries[index]) {
 			break
 		}
 		count = p.Entries[index].Span().End
@@ -186,8 +187,8 @@ func (p *Plan) CountCommonOffsets(other *Plan) (count uint32) {
 	return count
 }
 
-// validate returns an error unless New could have returned the decoded block b.
-func (b Block) validate() error {
+// checkFields returns an error unless New could have returned the decoded block b.
+func (b Block) checkFields() error {
 	plain, err := New(b.Prefix, b.Gateway, nil)
 	if err != nil {
 		return err

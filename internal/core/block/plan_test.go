@@ -15,7 +15,7 @@ func buildBlock(t *testing.T, cidr string, exclusions ...netip.Prefix) *Block {
 	return &parsed
 }
 
-func reserve(cidr string, isStatic bool) Change {
+func newReservation(cidr string, isStatic bool) Change {
 	return Change{Reserved: &Reservation{netip.MustParsePrefix(cidr), isStatic}}
 }
 
@@ -24,7 +24,7 @@ func buildGrownPlan(t *testing.T) *Plan {
 	plan := NewPlan(*buildBlock(t, "10.9.0.0/24"))
 	for _, change := range []Change{
 		{AddedBlock: buildBlock(t, "10.2.0.0/23")}, {IPv6Prefix: netip.MustParsePrefix("fd00:1::/64")},
-		reserve("10.9.0.16/28", false), reserve("10.2.1.0/25", true),
+		newReservation("10.9.0.16/28", false), newReservation("10.2.1.0/25", true),
 	} {
 		next, err := plan.Apply(change)
 		require.NoError(t, err)
@@ -79,9 +79,9 @@ func TestInvalidChangeNamesItsCauseAndChangesNothing(t *testing.T) {
 		"already has the IPv6 prefix":              {IPv6Prefix: netip.MustParsePrefix("fd00:2::/64")},
 		"the length must be from 32 to 96":         {IPv6Prefix: netip.MustParsePrefix("fd00:2::/112")},
 		"not a global or unique local":             {IPv6Prefix: netip.MustParsePrefix("fe80::/64")},
-		"overlaps the reservation 10.9.0.16/28":    reserve("10.9.0.0/25", false),
-		"not inside one of":                        reserve("10.2.0.0/22", false),
-		"has host bits set":                        reserve("10.2.0.1/24", false),
+		"overlaps the reservation 10.9.0.16/28":    newReservation("10.9.0.0/25", false),
+		"not inside one of":                        newReservation("10.2.0.0/22", false),
+		"has host bits set":                        newReservation("10.2.0.1/24", false),
 		"overlaps the reservation 10.2.1.0/25":     {Unreserved: netip.MustParsePrefix("10.2.1.4/32")},
 		"is empty":                                 {},
 	} {

@@ -13,8 +13,8 @@ import (
 const MaxElementCount = 1 << 17
 
 var (
-	encoder = must(cbor.CoreDetEncOptions().EncMode())
-	decoder = must(cbor.DecOptions{
+	encoder = mustBuild(cbor.CoreDetEncOptions().EncMode())
+	decoder = mustBuild(cbor.DecOptions{
 		MaxNestedLevels:  16,
 		MaxArrayElements: MaxElementCount,
 		MaxMapPairs:      MaxElementCount,
@@ -25,7 +25,7 @@ var (
 
 // Encode returns the deterministic encoding of value. It panics if the type of
 // value cannot be encoded, which is a programming error.
-func Encode(value any) []byte { return must(encoder.Marshal(value)) }
+func Encode(value any) []byte { return mustBuild(encoder.Marshal(value)) }
 
 // Decode parses data into the value that target points to. The result does not
 // alias data. Pointers in the result may be nil.
@@ -36,7 +36,7 @@ func Decode(data []byte, target any) error {
 	return nil
 }
 
-func must[T any](value T, err error) T {
+func mustBuild[T any](value T, err error) T {
 	if err != nil {
 		panic(fmt.Sprintf("codec: %v", err))
 	}

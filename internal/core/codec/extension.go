@@ -18,7 +18,7 @@ type Extensions map[int]cbor.RawMessage
 var strictDecoder = func() cbor.DecMode {
 	options := decoder.DecOptions()
 	options.ExtraReturnErrors = cbor.ExtraDecErrorUnknownField
-	return must(options.DecMode())
+	return mustBuild(options.DecMode())
 }()
 
 // DecodeExtensible is Decode for replicated structs, of which no field may be

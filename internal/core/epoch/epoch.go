@@ -145,7 +145,7 @@ func (e *Epoch) validateHeader(blockSize uint32) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(e.Voters.validate(), e.PreviousVoters.validate(), e.Records.Validate(blockSize)); err != nil {
+	if err := errors.Join(e.Voters.checkFields(), e.PreviousVoters.checkFields(), e.Records.Validate(blockSize)); err != nil {
 		return e.wrapError(err)
 	}
 	return nil

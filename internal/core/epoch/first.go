@@ -22,7 +22,7 @@ func NewFirst(domain hostid.Domain, site string, founders []*Member, borrowable 
 	for _, member := range first.Members[:min(len(founders), MaxVoterCount)] {
 		first.Voters = append(first.Voters, member.ID)
 	}
-	first.Voters = first.Voters.Pad(borrowable)
+	first.Voters = first.Voters.PadToMinimum(borrowable)
 	return first
 }
 

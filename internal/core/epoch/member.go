@@ -61,7 +61,7 @@ func (m *Member) Validate() error {
 		return fmt.Errorf("member %s: the domain and the node must be non-zero", m.ID)
 	case max(len(m.Name), len(m.Endpoint), len(m.MachineID)) > MaxFieldBytes:
 		return fmt.Errorf("member %s: the name, endpoint or machine ID exceeds %d bytes", m.ID, MaxFieldBytes)
-	case m.State > Fenced || m.LastAnswered > m.LastEligible || m.State == Active && m.LastEligible != 0:
+	case m.State > Fenced || m.LastAnswered > m.LastEligible || (m.State == Active && m.LastEligible != 0):
 		return fmt.Errorf("member %s: state %s with interval [%d, %d] is invalid", m.ID, m.State, m.LastAnswered, m.LastEligible)
 	}
 	return nil

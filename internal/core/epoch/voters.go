@@ -45,10 +45,10 @@ func (v Voters) countMatches(matches func(hostid.ID) bool) int {
 	return count
 }
 
-// Pad extends v to MinVoterCount with candidates. It takes the first candidate
+// PadToMinimum extends v to MinVoterCount with candidates. It takes the first candidate
 // of the domain with the fewest voters, so that the loss of one other site
 // costs as few votes as possible.
-func (v Voters) Pad(candidates []hostid.ID) Voters {
+func (v Voters) PadToMinimum(candidates []hostid.ID) Voters {
 	v, candidates = slices.Clone(v), slices.Clone(candidates)
 	countInDomain := func(candidate hostid.ID) int {
 		return v.countMatches(func(voter hostid.ID) bool { return voter.Domain == candidate.Domain })
@@ -77,7 +77,7 @@ func (v Voters) rotateToLowest(spare []hostid.ID) Voters {
 	return v
 }
 
-func (v Voters) validate() error {
+func (v Voters) checkFields() error {
 	if len(v) > MaxVoterCount {
 		return fmt.Errorf("%d voters exceed the limit of %d", len(v), MaxVoterCount)
 	}
@@ -139,11 +139,11 @@ func (e *Epoch) selectVoters(poll *PollResult) Voters {
 	}
 	voters = voters.rotateToLowest(spare)
 	retained := slices.DeleteFunc(slices.Clone(borrowable), func(id hostid.ID) bool { return !slices.Contains(e.Voters, id) })
-	voters = voters.Pad(retained).Pad(borrowable)
+	voters = voters.PadToMinimum(retained).PadToMinimum(borrowable)
 	switch {
 	case len(voters) == MinVoterCount-1:
 		// A silent third voter leaves the majority at two, and may return.
-		voters = voters.Pad(silent)
+		voters = voters.PadToMinimum(silent)
 	case len(voters) == 0 && len(responding) > 0:
 		// Every responder is leaving, and one has to stay.
 		voters = responding[:1]

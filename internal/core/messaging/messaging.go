@@ -124,7 +124,7 @@ type Network interface {
 	Broadcast(scope Scope, kind Kind, body any)
 	// DrawFloodDelay returns 0 while the fleet's floods are within their budget.
 	// Otherwise it returns a random time for which to postpone a flood that many
-	// hosts may want to send at once, before asking again.
+	// hosts may send at once, before asking again.
 	DrawFloodDelay() time.Duration
 	// SetHandler registers the handler for a kind. Unknown kinds are dropped.
 	SetHandler(kind Kind, handler Handler)

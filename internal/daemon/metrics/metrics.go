@@ -73,13 +73,13 @@ func DefineLabeledCounter[N number](name, help, label string, getValues func(*ap
 }
 
 func defineScalar[N number](kind, name, help string, getValue func(*api.Overview) N) *Definition {
-	return define(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
+	return addDefinition(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
 		fmt.Fprintln(writer, name, getValue(overview))
 	}})
 }
 
 func defineVector[N number](kind, name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
-	return define(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
+	return addDefinition(&Definition{name, kind, help, func(writer io.Writer, overview *api.Overview) {
 		values := getValues(overview)
 		for _, labelValue := range slices.Sorted(maps.Keys(values)) {
 			fmt.Fprintln(writer, formatSeries(name, label, labelValue), values[labelValue])
@@ -87,7 +87,7 @@ func defineVector[N number](kind, name, help, label string, getValues func(*api.
 	}})
 }
 
-func define(definition *Definition) *Definition {
+func addDefinition(definition *Definition) *Definition {
 	definitions = append(definitions, definition)
 	return definition
 }
@@ -106,12 +106,12 @@ type Registry struct {
 
 // NewCounter registers a counter. name must end in "_total".
 func (r *Registry) NewCounter(name, help string) *Counter {
-	return r.register("counter", name, help).NewCounter(prefix + name)
+	return r.registerFamily("counter", name, help).NewCounter(prefix + name)
 }
 
 // NewLabeledCounter registers a counter with one label, and returns its series by label value.
 func (r *Registry) NewLabeledCounter(name, help, label string) (getCounter func(labelValue string) *Counter) {
-	set := r.register("counter", name, help)
+	set := r.registerFamily("counter", name, help)
 	return func(labelValue string) *Counter {
 		return set.GetOrCreateCounter(formatSeries(prefix+name, label, labelValue))
 	}
@@ -119,10 +119,10 @@ func (r *Registry) NewLabeledCounter(name, help, label string) (getCounter func(
 
 // NewHistogram registers a histogram with the given upper bounds.
 func (r *Registry) NewHistogram(name, help string, buckets ...float64) *Histogram {
-	return r.register("histogram", name, help).NewPrometheusHistogramExt(prefix+name, buckets)
+	return r.registerFamily("histogram", name, help).NewPrometheusHistogramExt(prefix+name, buckets)
 }
 
-func (r *Registry) register(kind, name, help string) *metrics.Set {
+func (r *Registry) registerFamily(kind, name, help string) *metrics.Set {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	set := metrics.NewSet()

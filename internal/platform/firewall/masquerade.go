@@ -56,10 +56,10 @@ func (f family) buildChains(blocks []netip.Prefix) []*chain {
 	return []*chain{translate, egress, keepSource, internal}
 }
 
-// Masquerade makes connections from blocks to any other address take the host's source
+// SetMasquerade makes connections from blocks to any other address take the host's source
 // address. It atomically replaces the table "ringlet" of a family if that differs, and
 // deletes it if blocks has no prefix of the family.
-func (f Firewall) Masquerade(blocks []netip.Prefix) error {
+func (f Firewall) SetMasquerade(blocks []netip.Prefix) error {
 	for _, ipFamily := range families {
 		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
 		if len(selected) > 0 {

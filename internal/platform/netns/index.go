@@ -156,7 +156,7 @@ func (x *index) hasEnded(reference Reference) bool {
 
 // findEntry returns nil unless the index has identified the namespace.
 func (x *index) findEntry(reference Reference) *indexEntry {
-	if entry := x.byInode[reference.Inode]; entry != nil && entry.matches(reference) {
+	if entry := x.byInode[reference.Inode]; entry != nil && entry.mayEqual(reference) {
 		return entry
 	}
 	return nil
@@ -175,7 +175,7 @@ func (x *index) addNamespace(handle *Handle) error {
 	}
 	entry := &indexEntry{Reference: handle.Reference, id: id, hasExisted: true}
 	if previous := x.byID[id]; previous != nil {
-		isReplaced := previous.hasEnded || (previous.Inode != 0 && !previous.matches(handle.Reference))
+		isReplaced := previous.hasEnded || (previous.Inode != 0 && !previous.mayEqual(handle.Reference))
 		entry.isAmbiguous = previous.isAmbiguous || isReplaced
 		delete(x.byInode, previous.Inode)
 	}

@@ -83,15 +83,15 @@ func (r Reference) useSocket(buffer []byte, action func(routeSocket) error) erro
 // openHandle returns ErrNotVisible unless Path still refers to the namespace.
 func (r Reference) openHandle(buffer []byte) (*Handle, error) {
 	handle, err := OpenHandle(r.Path, buffer)
-	if err == nil && !r.matches(handle.Reference) {
+	if err == nil && !r.mayEqual(handle.Reference) {
 		handle.Close()
 		return nil, ErrNotVisible
 	}
 	return handle, err
 }
 
-// matches reports whether r and other can be the same namespace.
-func (r Reference) matches(other Reference) bool {
+// mayEqual reports whether r and other can be the same namespace.
+func (r Reference) mayEqual(other Reference) bool {
 	hasCookies := r.Cookie != 0 && other.Cookie != 0
 	return r.Inode == other.Inode && (!hasCookies || r.Cookie == other.Cookie)
 }

@@ -207,7 +207,7 @@ func (s *Scanner) readChanged(request Request, search *searchResult) (entries []
 
 // inspectRelease takes the entry, if any, that the search has read outside the index.
 func (s *Scanner) inspectRelease(release Release, entry *indexEntry) ReleaseState {
-	if entry == nil || !entry.matches(release.Namespace) {
+	if entry == nil || !entry.mayEqual(release.Namespace) {
 		entry = s.index.findEntry(release.Namespace)
 	}
 	switch {

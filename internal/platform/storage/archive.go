@@ -13,7 +13,7 @@ const (
 )
 
 // archive is a subdirectory of the data directory that holds a state that was
-// set aside. The store never deletes one.
+// archived. The store never deletes one.
 type archive struct {
 	number int
 	cause  Cause

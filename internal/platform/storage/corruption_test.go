@@ -12,7 +12,7 @@ import (
 )
 
 // Acknowledged bytes are bit-flipped or zeroed, at every offset. The mirror
-// restores them, or the state is set aside. It is never silently shortened.
+// restores them, or the state is archived. It is never silently shortened.
 func TestDamageAtEveryOffset(t *testing.T) {
 	t.Parallel()
 	workload := startMemoryWorkload(t)
@@ -40,7 +40,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 			withoutMirror := withMirror.CloneAfterKill(0)
 			require.NoError(t, withoutMirror.Remove(w.mirrorPath))
 			requireOutcome(withMirror, offset, RestoredFromMirror, workload.appended)
-			requireOutcome(withoutMirror, offset, StateSetAside, nil)
+			requireOutcome(withoutMirror, offset, StateArchived, nil)
 		}
 	}
 }
@@ -55,7 +55,7 @@ func TestChangedFileSize(t *testing.T) {
 		host.saveEntries(3)
 		host.rebootMachine()
 		require.NoError(t, os.Truncate(host.getStatePath(), size))
-		recovery := host.openStore(StateSetAside)
+		recovery := host.openStore(StateArchived)
 		require.Equal(t, CauseCorrupt, recovery.Cause)
 		require.FileExists(t, filepath.Join(recovery.Path, stateFileName))
 	}

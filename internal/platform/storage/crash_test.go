@@ -230,7 +230,7 @@ func runWithFailure(t *testing.T, failureIndex uint64, isPersistent bool) bool {
 			}
 		}
 		index := operationCount.Add(1)
-		if index == failureIndex || isPersistent && index > failureIndex && !isRepaired.Load() {
+		if index == failureIndex || (isPersistent && index > failureIndex && !isRepaired.Load()) {
 			return injectedError
 		}
 		return nil
@@ -341,7 +341,7 @@ func TestPowerLossDuringAdoptState(t *testing.T) {
 		return nil
 	})
 	host := &testHost{t: t, options: createMovedOptions(workload.fileSystem)}
-	host.openStore(StateSetAside)
+	host.openStore(StateArchived)
 	host.saveEntries(1)
 	killStore(host.store)
 	require.NoError(t, AdoptState(host.options))

@@ -38,7 +38,7 @@ func TestLostOrRolledBackDataDirectory(t *testing.T) {
 				host.openStore(Fresh)
 				return
 			}
-			recovery := host.openStore(StateSetAside)
+			recovery := host.openStore(StateArchived)
 			require.Equal(host.t, fault.cause, recovery.Cause, recovery.Reason)
 			require.FileExists(host.t, filepath.Join(recovery.Path, reasonFileName))
 		}
@@ -95,7 +95,7 @@ func TestLostOrRolledBackDataDirectory(t *testing.T) {
 
 // A data directory is cloned and both copies run. Only the original keeps
 // the state.
-func TestCloneIsSetAside(t *testing.T) {
+func TestCloneIsArchived(t *testing.T) {
 	for name, script := range map[string]string{
 		"copy":             "cp -a data data2",
 		"hard links":       "cp -al data data2",
@@ -107,7 +107,7 @@ func TestCloneIsSetAside(t *testing.T) {
 			clone := &testHost{t: t, options: original.options}
 			clone.options.DataDirectory += "2"
 			clone.options.RuntimeDirectory += "2"
-			require.Equal(t, CauseMoved, clone.openStore(StateSetAside).Cause)
+			require.Equal(t, CauseMoved, clone.openStore(StateArchived).Cause)
 			clone.saveEntries(1)
 
 			original.saveEntries(1)
@@ -119,13 +119,13 @@ func TestCloneIsSetAside(t *testing.T) {
 
 // A directory that was moved away keeps its inodes, while the mirror restores
 // the same state at the old path.
-func TestMovedDirectoryIsSetAside(t *testing.T) {
+func TestMovedDirectoryIsArchived(t *testing.T) {
 	host := startHost(t)
 	host.runScript("mv data data2")
 	host.saveEntries(1)
 	host.options.DataDirectory += "2"
 	host.options.RuntimeDirectory += "2"
-	require.Contains(t, host.openStore(StateSetAside).Reason, "another path")
+	require.Contains(t, host.openStore(StateArchived).Reason, "another path")
 }
 
 // A cloned disk image keeps every inode, so only the machine differs.
@@ -134,9 +134,9 @@ func TestMachineIdentity(t *testing.T) {
 		machine MachineIdentity
 		outcome Outcome
 	}{
-		"other DMI UUID":                {MachineIdentity{HardwareUUID: "uuid-2", MachineID: "machine-1", BootID: "boot-2"}, StateSetAside},
-		"other machine ID":              {MachineIdentity{HardwareUUID: "uuid-1", MachineID: "machine-2", BootID: "boot-2"}, StateSetAside},
-		"no DMI UUID, other machine ID": {MachineIdentity{HardwareUUID: "", MachineID: "machine-2", BootID: "boot-2"}, StateSetAside},
+		"other DMI UUID":                {MachineIdentity{HardwareUUID: "uuid-2", MachineID: "machine-1", BootID: "boot-2"}, StateArchived},
+		"other machine ID":              {MachineIdentity{HardwareUUID: "uuid-1", MachineID: "machine-2", BootID: "boot-2"}, StateArchived},
+		"no DMI UUID, other machine ID": {MachineIdentity{HardwareUUID: "", MachineID: "machine-2", BootID: "boot-2"}, StateArchived},
 		"no DMI UUID":                   {MachineIdentity{HardwareUUID: "", MachineID: "machine-1", BootID: "boot-1"}, Intact},
 		"no identifiers":                {MachineIdentity{HardwareUUID: "", MachineID: "", BootID: "boot-2"}, IntactWithoutMirror},
 	} {
@@ -228,8 +228,8 @@ func TestMirrorOfAnotherDataDirectoryIsIgnored(t *testing.T) {
 func TestMirrorOlderThanDataDirectoryIsIgnored(t *testing.T) {
 	for script, outcome := range map[string]Outcome{
 		"true":               IntactWithoutMirror,
-		": > data/state.log": StateSetAside,
-		"rm data/marker-*":   StateSetAside,
+		": > data/state.log": StateArchived,
+		"rm data/marker-*":   StateArchived,
 	} {
 		host := startHost(t)
 		killStore(host.store)
@@ -250,7 +250,7 @@ func TestRollbackOfBothDirectoriesIsDetected(t *testing.T) {
 	host.saveEntries(1)
 	killStore(host.store)
 	host.runScript("cp -a backup/. .")
-	require.Equal(t, CauseStale, host.openStore(StateSetAside).Cause)
+	require.Equal(t, CauseStale, host.openStore(StateArchived).Cause)
 }
 
 func TestRestoreFromMirrorKeepsForeignState(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStateOnDiskWithOtherDiskSerialIsSetAside(t *testing.T) {
+func TestStateOnDiskWithOtherDiskSerialIsArchived(t *testing.T) {
 	options := Options{DataDirectory: t.TempDir()}
 	boot := func(serial string) Outcome {
 		options.RuntimeDirectory, options.Machine = t.TempDir(), MachineIdentity{BootID: "boot", DiskSerial: serial}
@@ -21,7 +21,7 @@ func TestStateOnDiskWithOtherDiskSerialIsSetAside(t *testing.T) {
 	for _, serial := range []string{"device/wwid=1", "serial=vol-1", "", "serial=vol-1"} {
 		require.Equal(t, IntactWithoutMirror, boot(serial), serial)
 	}
-	require.Equal(t, StateSetAside, boot("serial=vol-2"))
+	require.Equal(t, StateArchived, boot("serial=vol-2"))
 	require.Equal(t, IntactWithoutMirror, boot("serial=vol-2"))
 
 	options.Machine.DiskSerial = "serial=vol-3"

@@ -47,7 +47,7 @@ func (h *testHost) openStore(outcome Outcome) Recovery {
 	h.t.Cleanup(func() { killStore(store) })
 	h.store = store
 	require.Equal(h.t, outcome, recovery.Outcome, recovery.Reason)
-	if outcome == Fresh || outcome == StateSetAside {
+	if outcome == Fresh || outcome == StateArchived {
 		h.expected = nil
 	}
 	require.Equal(h.t, h.expected, replayEntries(h.t, store))

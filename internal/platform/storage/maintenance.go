@@ -39,7 +39,7 @@ func (s *Store) scheduleMaintenanceLocked(isUrgent, isDueWhenIdle bool) {
 		s.isMaintenanceScheduled = true
 		go s.runMaintenance(urgentThresholds)
 	case isDueWhenIdle:
-		signal(s.idleRequests)
+		sendSignal(s.idleRequests)
 	}
 }
 

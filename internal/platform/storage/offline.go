@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/platform/storage/logformat"
 )
 
-// Reset sets the state aside and removes the mirror, so that the next Open
+// Reset archives the state and removes the mirror, so that the next Open
 // reports Fresh. It fails with ErrLocked while the daemon runs.
 func Reset(options Options) error {
 	return runOffline(options, func(w *writer) error {
@@ -19,7 +19,7 @@ func Reset(options Options) error {
 }
 
 // AdoptState declares that the state was moved here deliberately and that no
-// other copy of it will run. If Open has already set the state aside as moved,
+// other copy of it will run. If Open has already archived the state as moved,
 // AdoptState brings it back, subject to Options.CheckAbandon. It refuses a state
 // that is corrupt or provably stale, does nothing to a state that needs no
 // adoption, and fails with ErrLocked while the daemon runs.
@@ -66,7 +66,7 @@ func runOffline(options Options, operation func(*writer) error) error {
 	return nil
 }
 
-// findMovedArchive returns the archive of the last state that was set aside if
+// findMovedArchive returns the archive of the last state that was archived if
 // its cause was CauseMoved, and "" otherwise.
 func (w *writer) findMovedArchive() (string, error) {
 	archives, err := w.listArchives()

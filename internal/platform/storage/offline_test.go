@@ -26,11 +26,11 @@ func TestAdoptStateBeforeFirstStart(t *testing.T) {
 	host.openStore(IntactWithoutMirror)
 }
 
-func TestAdoptStateAfterSetAside(t *testing.T) {
+func TestAdoptStateAfterArchiving(t *testing.T) {
 	host := startHost(t)
 	movedEntries := host.expected
 	host.moveToOtherMachine()
-	host.openStore(StateSetAside)
+	host.openStore(StateArchived)
 	host.saveEntries(1)
 	killStore(host.store)
 
@@ -56,7 +56,7 @@ func TestRepeatedAdoptStateIgnoresOlderArchive(t *testing.T) {
 	host := startHost(t)
 	host.options.CheckAbandon = permitAbandon
 	host.moveToOtherMachine()
-	host.openStore(StateSetAside)
+	host.openStore(StateArchived)
 	host.saveEntries(1)
 	host.moveToOtherMachine()
 	require.NoError(t, AdoptState(host.options))
@@ -80,9 +80,9 @@ func TestAdoptStateRefusesUnusableState(t *testing.T) {
 	}
 }
 
-func TestSetAsideIsPermanent(t *testing.T) {
+func TestArchivingIsPermanent(t *testing.T) {
 	host := startHost(t)
-	require.NoError(t, host.store.SetAside("a peer holds a later record"))
+	require.NoError(t, host.store.ArchiveState("a peer holds a later record"))
 	require.ErrorIs(t, host.store.Sync(host.appendEntry()), ErrClosed)
 	reason, err := os.ReadFile(filepath.Join(host.options.DataDirectory, "set-aside-000001-stale", reasonFileName))
 	require.NoError(t, err)

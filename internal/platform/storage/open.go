@@ -23,24 +23,24 @@ const (
 	// RestoredFromMirror means that the data directory was wiped, corrupt or
 	// stale, and that the mirror supplied every acknowledged entry.
 	RestoredFromMirror Outcome = "restored_from_mirror"
-	// StateSetAside means that the state was unusable and no mirror could replace
+	// StateArchived means that the state was unusable and no mirror could replace
 	// it. The store is empty.
-	StateSetAside Outcome = "set_aside"
+	StateArchived Outcome = "set_aside"
 )
 
 // Recovery describes what Open found.
 type Recovery struct {
 	Outcome Outcome
 	// Cause and Reason say what was wrong with the data directory. They are set
-	// for RestoredFromMirror and StateSetAside.
+	// for RestoredFromMirror and StateArchived.
 	Cause  Cause
 	Reason string
 	// Path is the directory to which the old files were moved, if any were.
 	Path string
 }
 
-// Open locks the directories, validates the state, and repairs it or sets it
-// aside if necessary. Every entry that Replay then yields is durable. Open fails,
+// Open locks the directories, validates the state, and repairs or archives
+// it if necessary. Every entry that Replay then yields is durable. Open fails,
 // and loses nothing, with ErrLocked, ErrUnknownVersion or an I/O error.
 func Open(options Options) (*Store, Recovery, error) {
 	locked, err := lockDirectories(options)
@@ -117,7 +117,7 @@ func (w *writer) recoverState() (state logformat.Frame, recovery Recovery, err e
 	case data.cause == CauseMissing:
 		recovery = Recovery{Outcome: Fresh}
 	default:
-		recovery.Outcome = StateSetAside
+		recovery.Outcome = StateArchived
 		if recovery.Path, err = w.abandonState(data.cause, data.reason); err != nil {
 			return state, recovery, err
 		}

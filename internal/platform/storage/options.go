@@ -24,7 +24,7 @@ type Options struct {
 	Machine MachineIdentity
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
-	// CheckAbandon is used only by AdoptState, before a state that was set aside
+	// CheckAbandon is used only by AdoptState, before a state that was archived
 	// replaces the current one. It can replay the current state, and returns an
 	// error if that state is still needed. If CheckAbandon is nil, only a state
 	// without entries is replaced.

@@ -44,7 +44,7 @@ func (s *Store) SnapshotRequests() <-chan struct{} { return s.snapshotRequests }
 
 func (s *Store) requestSnapshotLocked() {
 	if s.needsSnapshotLocked() {
-		signal(s.snapshotRequests)
+		sendSignal(s.snapshotRequests)
 	}
 }
 

@@ -27,13 +27,13 @@ type operationTimer struct {
 	finishedTime time.Duration
 }
 
-func (t *operationTimer) start() {
+func (t *operationTimer) beginOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startTime = time.Now()
 }
 
-func (t *operationTimer) stop() {
+func (t *operationTimer) endOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.finishedTime += time.Since(t.startTime)
@@ -51,8 +51,8 @@ func (t *operationTimer) getDurations() (running, total time.Duration) {
 }
 
 func (s *Store) startTimer(timer *operationTimer) {
-	timer.start()
-	signal(s.healthChecks)
+	timer.beginOperation()
+	sendSignal(s.healthChecks)
 }
 
 // GetWriteTime returns the total time spent in writing and syncing the log. Its
@@ -135,8 +135,8 @@ func (s *Store) MonitorHealth(ctx context.Context, report func(error)) {
 	}
 }
 
-// signal sends to a channel of capacity 1, unless it is full.
-func signal(channel chan<- struct{}) {
+// sendSignal sends to a channel of capacity 1, unless it is full.
+func sendSignal(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -22,7 +22,7 @@ import (
 const MaxPayloadSize = 16 << 20
 
 var (
-	// ErrClosed is returned after Close or SetAside.
+	// ErrClosed is returned after Close or ArchiveState.
 	ErrClosed = errors.New("storage: the store is closed")
 	// ErrLocked reports that another process uses the data or runtime directory.
 	ErrLocked = errors.New("the directory is in use by another ringlet process; stop that process first")
@@ -154,7 +154,7 @@ func (s *Store) recordFailureLocked(cause error) {
 	if s.failure == nil {
 		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.dataDirectory, cause)
 		s.pending = nil
-		signal(s.healthChecks)
+		sendSignal(s.healthChecks)
 	}
 	s.requestSnapshotLocked()
 }
@@ -174,9 +174,9 @@ func (s *Store) Close() error {
 	return err
 }
 
-// SetAside closes the store and moves its state to a subdirectory of the data
+// ArchiveState closes the store and moves its state to a subdirectory of the data
 // directory, with reason. The next Open reports Fresh.
-func (s *Store) SetAside(reason string) error {
+func (s *Store) ArchiveState(reason string) error {
 	return s.shutDown(func() error {
 		_, err := s.writer.abandonState(CauseStale, reason)
 		return err

@@ -57,7 +57,7 @@ func TestSyncOfSpecialSequences(t *testing.T) {
 	require.NoError(t, store.Sync(3))
 	require.ErrorIs(t, store.Sync(store.Append(testKind, nil)), ErrClosed)
 	require.ErrorIs(t, store.BeginSnapshot().Commit(), ErrClosed)
-	require.ErrorIs(t, store.SetAside("reason"), ErrClosed)
+	require.ErrorIs(t, store.ArchiveState("reason"), ErrClosed)
 }
 
 func TestReplayStopsAtFirstErrorAndRunsOnce(t *testing.T) {

@@ -61,7 +61,7 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone *flushSignal, hasWr
 		return nil, true, nil
 	}
 	s.nextFlushDone = s.newFlushSignal()
-	signal(s.flushRequests)
+	sendSignal(s.flushRequests)
 	return s.nextFlushDone, false, nil
 }
 
@@ -116,7 +116,7 @@ func (s *Store) syncMarkerName() {
 	markerSequence := s.durableSequence.Load()
 	s.startTimer(&s.markerSyncTimer)
 	err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
-	s.markerSyncTimer.stop()
+	s.markerSyncTimer.endOperation()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -145,7 +145,7 @@ func (s *Store) tryAcquireWriter() bool {
 }
 
 func (s *Store) releaseWriter() {
-	s.writerTimer.stop()
+	s.writerTimer.endOperation()
 	<-s.writerToken
 }
 

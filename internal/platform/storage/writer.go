@@ -68,8 +68,8 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 func (w *writer) areFilesLinked() bool {
 	markerID, markerError := w.fileSystem.ReadFileID(w.marker.path)
 	logID, logError := w.fileSystem.ReadFileID(w.statePath)
-	return markerError == nil && logError == nil && markerID == w.marker.fileID &&
-		(logID == w.log.fileID || w.successor != nil && logID == w.successor.fileID)
+	isSuccessor := w.successor != nil && logID == w.successor.fileID
+	return markerError == nil && logError == nil && markerID == w.marker.fileID && (logID == w.log.fileID || isSuccessor)
 }
 
 // repairDataDirectory rewrites the data directory from the open mirror.

@@ -39,7 +39,8 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	byteCount := 0
 	for _, peer := range peers {
 		byteCount += founderFixedBytes + len(peer.Name) + len(peer.Endpoint) + len(peer.MachineID) + len(peer.Site)
-		if byteCount > maxFirstStateBytes || domains[peer.Site] == 0 && len(domains) == replica.MaxDomainCount {
+		exceedsDomainLimit := domains[peer.Site] == 0 && len(domains) == replica.MaxDomainCount
+		if byteCount > maxFirstStateBytes || exceedsDomainLimit {
 			break
 		}
 		for domains[peer.Site] == 0 {

@@ -150,7 +150,7 @@ func (f *Founder) findInitRun(ballot paxos.Ballot) *initRun {
 }
 
 func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error {
-	if err := message.validate(from); err != nil {
+	if err := message.checkFields(from); err != nil {
 		return err
 	}
 	run := f.findInitRun(message.Ballot)

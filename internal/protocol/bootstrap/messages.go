@@ -30,7 +30,7 @@ type initAnswer struct {
 	Overlaps overlap.Findings `cbor:"6,keyasint,omitempty"`
 }
 
-func (a *initAnswer) validate(from hostid.Node) error {
+func (a *initAnswer) checkFields(from hostid.Node) error {
 	if a.Peer.Node != from {
 		return fmt.Errorf("the init answer of node %s describes node %s", from, a.Peer.Node)
 	}

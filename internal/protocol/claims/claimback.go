@@ -32,7 +32,7 @@ func (b *claimBack) scheduleRetry() {
 	}
 }
 
-func (b *claimBack) schedule() {
+func (b *claimBack) scheduleClaim() {
 	if !b.task.IsScheduled() && len(b.host.Allocator.ListUnowned()) == 0 {
 		return
 	}
@@ -51,7 +51,7 @@ func (b *claimBack) sendClaims() {
 		node := b.host.State.Ring().Lookup(allocation.Offset).Owner.Node
 		batches[node] = append(batches[node], addressHolder{Offset: allocation.Offset, ContainerID: allocation.ID})
 	}
-	batches.send(b.host)
+	batches.sendRequests(b.host)
 	b.task.Reschedule(b.interval)
 	b.interval = min(2*b.interval, maxClaimBackInterval)
 }

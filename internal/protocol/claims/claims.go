@@ -77,7 +77,7 @@ func (c *Claims) Start() {
 	c.host.State.Subscribe(func(replica.Change) { c.claimBack.scheduleRetry() })
 	c.host.Member.Subscribe(func() {
 		c.postClaims()
-		c.claimBack.schedule()
+		c.claimBack.scheduleClaim()
 	})
 	c.host.Owner.Subscribe(func() {
 		// Claims complete synchronously, before an allocation can take their addresses.
@@ -86,9 +86,9 @@ func (c *Claims) Start() {
 				c.timeouts.RecordContact()
 			}
 		}
-		c.claimBack.schedule()
+		c.claimBack.scheduleClaim()
 	})
-	c.claimBack.schedule()
+	c.claimBack.scheduleClaim()
 }
 
 // Enqueue serves request, which is a claim, as soon as an owner has granted an address.
@@ -156,7 +156,7 @@ func (c *Claims) processClaims() {
 		nextAt = min(nextAt, timeoutAt)
 	}
 	c.askedOwnerCount += len(batches)
-	batches.send(c.host)
+	batches.sendRequests(c.host)
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)
 	}
@@ -165,9 +165,9 @@ func (c *Claims) processClaims() {
 	}
 }
 
-// send skips the addresses of pools and of this host's earlier
+// sendRequests skips the addresses of pools and of this host's earlier
 // identities, which a takeover must first give to a running host.
-func (batches claimBatches) send(host *transfer.Host) {
+func (batches claimBatches) sendRequests(host *transfer.Host) {
 	self, _ := host.Owner.DescribeSelf()
 	delete(batches, 0)
 	delete(batches, self.ID.Node)

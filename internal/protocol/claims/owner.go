@@ -59,7 +59,7 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 	}
 	if !free.IsEmpty() && o.sender.CanGiveTo(request.Recipient) {
 		o.host.Counters.Increment("claims.granted")
-		o.sender.Deliver(&free, request.Recipient)
+		o.sender.SendGrants(&free, request.Recipient)
 	}
 	if len(reply.Held)+len(reply.Moved) > 0 {
 		o.host.Network.Send(from, messaging.KindClaimReply, reply)

@@ -59,7 +59,8 @@ func (g *Gate) ListFindings() (findings []Finding) {
 func (g *Gate) selectConfigured(scan Scan) *block.Set {
 	var configured block.Set
 	for offset, namespaces := range scan.Configured {
-		if len(namespaces) > 1 || !namespaces[0].Matches(scan.Host) || g.isOwned(offset) && !g.host.IsImporting() {
+		isInContainer := len(namespaces) > 1 || !namespaces[0].Matches(scan.Host)
+		if isInContainer || (g.isOwned(offset) && !g.host.IsImporting()) {
 			configured.Add(offset)
 		}
 	}

@@ -67,7 +67,7 @@ func (m *Membership) Reclaim(targets []string, destroyed bool, done func([]HostR
 // CheckLeave returns the error with which Leave would fail at once, if any.
 func (m *Membership) CheckLeave() error { return m.leaver.checkLeave() }
 
-// AwaitEligibility calls done once a host that wants to leave may grant its space, or after a timeout.
+// AwaitEligibility calls done once a leaving host may grant its space, or after a timeout.
 func (m *Membership) AwaitEligibility(done func()) {
 	mayProceed := func() bool { return m.IsEligible() || m.Self().IsZero() }
 	m.waitList.waitUntil(leaveTimeout, mayProceed, func(bool) { done() })

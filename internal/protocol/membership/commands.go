@@ -36,7 +36,7 @@ type commandChecker struct {
 }
 
 func (c *commandChecker) recordRetired(change replica.Change) {
-	if change.Previous == nil || change.Delta != nil && len(change.Delta.Removed) == 0 {
+	if change.Previous == nil || (change.Delta != nil && len(change.Delta.Removed) == 0) {
 		return
 	}
 	candidates := change.Previous.Members

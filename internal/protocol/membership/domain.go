@@ -93,7 +93,7 @@ func (t *domainTable) scheduleSplitPoll(node hostid.Node, isConnected bool) {
 		if newest.Site == t.self.Site || findActiveMember(newest, node) == nil || !t.replica.HasMember(t.self.Node) {
 			continue
 		}
-		if d := t.getDomain(newest.Domain); isConnected && d.split.isUnreachable() || !isConnected && t.environment.Now() >= d.split.earliestPoll {
+		if d := t.getDomain(newest.Domain); (isConnected && d.split.isUnreachable()) || (!isConnected && t.environment.Now() >= d.split.earliestPoll) {
 			d.split.task.ScheduleWithin(t.drawDelay(splitPollJitter))
 		}
 	}

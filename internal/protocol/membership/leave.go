@@ -91,7 +91,8 @@ func (l *leaver) refuseLeave(cause error, done func(error)) {
 // listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may.
 func (l *leaver) listVotingEpochs() []*epoch.Epoch {
 	return slices.DeleteFunc(slices.Clone(l.replica.Epochs()), func(newest *epoch.Epoch) bool {
-		return !newest.IsRecentVoter(l.self.Node) && !l.identity.mayBeVoter(newest) || newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
+		mayVote := newest.IsRecentVoter(l.self.Node) || l.identity.mayBeVoter(newest)
+		return !mayVote || newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
 	})
 }
 

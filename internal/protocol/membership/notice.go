@@ -66,7 +66,7 @@ func (n *notifier) buildNotice() *notice {
 	needsRound := (n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest)
 	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence = append(evidence, own)
-		needsRound = needsRound || newest.FindMember(own) == nil && !newest.IsRetired(own)
+		needsRound = needsRound || (newest.FindMember(own) == nil && !newest.IsRetired(own))
 	}
 	evidence = slices.DeleteFunc(evidence, func(id hostid.ID) bool { return !isUnfencedMember(newest, id) })
 	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {

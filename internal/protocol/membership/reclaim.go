@@ -91,8 +91,10 @@ func (r *reclaimRun) isSettled() bool {
 	blockers := r.reclaimer.reporter.findAllBlockers()
 	for id, number := range r.declaredUnder {
 		newest := r.reclaimer.replica.Epoch(id.Domain)
+		isRefuted := newest.Number > number && slices.Contains(newest.Refuted, id)
 		// Epoch number+2 was built from a poll that followed the declaration.
-		if newest.Number > number && slices.Contains(newest.Refuted, id) || newest.Number >= number+2 && newest.HasState(id, epoch.Active) {
+		hasAnsweredSince := newest.Number >= number+2 && newest.HasState(id, epoch.Active)
+		if isRefuted || hasAnsweredSince {
 			r.isAlive[id] = true
 			delete(r.reclaimer.domains.getDomain(id.Domain).notices.declarations, id)
 		}

@@ -143,7 +143,10 @@ func (r *round) finishPoll() {
 }
 
 func (r *round) recordAnswer(from hostid.Node, message *answer) {
-	r.hasUnawaitedJoiner = r.hasUnawaitedJoiner || !r.awaited[from] && message.Host.ID.Domain == r.coordinator.id && !r.polled.HasState(message.Host.ID, epoch.Active)
+	isJoiner := message.Host.ID.Domain == r.coordinator.id && !r.polled.HasState(message.Host.ID, epoch.Active)
+	if isJoiner && !r.awaited[from] {
+		r.hasUnawaitedJoiner = true
+	}
 	r.coordinator.scheduler.holdEvidence(from, message.Abandoned)
 	r.answered[from] = true
 	delete(r.awaited, from)

@@ -17,7 +17,7 @@ import (
 // isLaterIdentity reports whether id belongs to this Node and follows its latest identity.
 func (s *staleDetector) isLaterIdentity(id hostid.ID) bool {
 	latest := s.identity.ID
-	return id.Node == s.self.Node && (latest.IsZero() || id.Domain == latest.Domain && id.Epoch > latest.Epoch)
+	return id.Node == s.self.Node && (latest.IsZero() || (id.Domain == latest.Domain && id.Epoch > latest.Epoch))
 }
 
 // detectStaleRecords marks the host stale, and returns true, if change holds a

@@ -73,7 +73,7 @@ func (v *voter) pruneWrites() {
 	v.unprunedCount = 0
 	v.writes = slices.DeleteFunc(v.writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
-		return !isReportable(held, newest) || isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports)
+		return !isReportable(held, newest) || (isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports))
 	})
 }
 

@@ -105,7 +105,7 @@ func (n *Node) ExplainState() string {
 		}
 		return explanation
 	case Verifying, Unconfirmed:
-		return n.Verifier.Explain()
+		return n.Verifier.ExplainPhase()
 	case Importing:
 		return "the cluster is importing existing allocations; run `ringlet import --finish` once every host has imported"
 	default:

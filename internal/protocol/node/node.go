@@ -61,7 +61,7 @@ type Config struct {
 	MaxVoterCount int
 	// HandleStale is called once, on the loop, when a peer proves that the
 	// restored state is an old copy. The allocator is already closed. The driver
-	// must stop this node, set its state aside and start an empty one.
+	// must stop this node, archive its state and start an empty one.
 	HandleStale func(reason string)
 	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
 	SaveProgress func(verification.Progress)

@@ -9,7 +9,7 @@ import (
 
 // StaleReason is not empty once the host must give its identity up.
 func (n *Node) StaleReason() string {
-	return cmp.Or(n.Verifier.RivalReason(), n.Membership.StaleReason())
+	return cmp.Or(n.Verifier.SupersededReason(), n.Membership.StaleReason())
 }
 
 // ConfirmState takes the operator's word that the disk is no old copy and no clone.
@@ -23,7 +23,7 @@ func (n *Node) ConfirmState() error {
 
 // CheckConfirmed refuses an operation that needs the host's peers before one has confirmed its state.
 func (n *Node) CheckConfirmed() error {
-	if explanation := n.Verifier.Explain(); explanation != "" {
+	if explanation := n.Verifier.ExplainPhase(); explanation != "" {
 		return errors.New(explanation)
 	}
 	return nil
@@ -37,7 +37,7 @@ func (n *Node) mayBeClone(progress verification.Progress) bool {
 
 // restrictUnconfirmed keeps a state that may be an old copy from voting and from writing records.
 func (n *Node) restrictUnconfirmed() {
-	isRestricted := n.Verifier.Progress().Phase != verification.Confirmed || n.Verifier.RivalReason() != ""
+	isRestricted := n.Verifier.Progress().Phase != verification.Confirmed || n.Verifier.SupersededReason() != ""
 	if !isRestricted && n.Membership.StaleReason() != "" {
 		return
 	}

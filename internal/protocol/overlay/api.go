@@ -105,7 +105,7 @@ func (o *Overlay) OnSuperseded(handle func(by messaging.Peer)) {
 	o.incarnations.handleSuperseded = handle
 }
 
-// ProbeRival looks for another process with the host's Node at endpoint.
-func (o *Overlay) ProbeRival(endpoint string, done func(isUndecided bool)) {
-	o.incarnations.ProbeRival(endpoint, done)
+// ProbeClone looks for another process with the host's Node at endpoint.
+func (o *Overlay) ProbeClone(endpoint string, done func(isUndecided bool)) {
+	o.incarnations.ProbeClone(endpoint, done)
 }

@@ -118,7 +118,7 @@ func (h *handshaker) completeDial(l *link, reply *hello) error {
 	}
 	var outcome error
 	switch {
-	case h.incarnations.detectRival(reply):
+	case h.incarnations.detectClone(reply):
 		outcome = errSuperseded
 	case l.peer.Node != 0 && l.peer.Node != reply.Peer.Node:
 		h.countEvent("overlay.endpoints_reassigned")

@@ -25,8 +25,8 @@ type challenge struct {
 	Challenger uint64 `cbor:"1,keyasint"`
 }
 
-// rival is a process that is proved to have run after the start of Challenger.
-type rival struct {
+// cloneProcess is a process that is proved to have run after the start of Challenger.
+type cloneProcess struct {
 	Challenger uint64         `cbor:"1,keyasint"`
 	Peer       messaging.Peer `cbor:"2,keyasint"`
 	Boot       messaging.Boot `cbor:"3,keyasint"`
@@ -47,10 +47,10 @@ type incarnationGuard struct {
 	held             []heldLink
 }
 
-// ProbeRival looks for another process with the host's Node at endpoint.
+// ProbeClone looks for another process with the host's Node at endpoint.
 // isUndecided means that a process accepted the connection there but did not
 // answer, or that this host canceled the dial.
-func (g *incarnationGuard) ProbeRival(endpoint string, done func(isUndecided bool)) {
+func (g *incarnationGuard) ProbeClone(endpoint string, done func(isUndecided bool)) {
 	var dial *link
 	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
 		isTimeout := err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
@@ -60,14 +60,14 @@ func (g *incarnationGuard) ProbeRival(endpoint string, done func(isUndecided boo
 
 // isSuperseded reports whether the process that describes itself by boot and
 // incarnation must give its identity up to other.
-func isSuperseded(boot messaging.Boot, incarnation uint64, other *rival) bool {
+func isSuperseded(boot messaging.Boot, incarnation uint64, other *cloneProcess) bool {
 	isLater := cmp.Or(cmp.Compare(boot.UnixMilliseconds, other.Boot.UnixMilliseconds), cmp.Compare(incarnation, other.Peer.Incarnation)) > 0
 	return boot.IsUnverified || !other.Boot.IsUnverified && isLater
 }
 
-// detectRival reports whether the reply to a dial shows another process with this Node.
-func (g *incarnationGuard) detectRival(reply *hello) bool {
-	other := cmp.Or(reply.Rival, &rival{Peer: reply.Peer, Boot: reply.Boot})
+// detectClone reports whether the reply to a dial shows another process with this Node.
+func (g *incarnationGuard) detectClone(reply *hello) bool {
+	other := cmp.Or(reply.Clone, &cloneProcess{Peer: reply.Peer, Boot: reply.Boot})
 	if other.Peer.Node != g.self.Node || other.Peer.Incarnation == g.self.Incarnation {
 		return false
 	}
@@ -91,11 +91,11 @@ func (g *incarnationGuard) holdSecondIncarnation(l *link, request *hello) bool {
 }
 
 func (g *incarnationGuard) handleChallenge(from hostid.Node, message *challenge) error {
-	g.router.sendUnicast(from, kindChallengeAnswer, rival{message.Challenger, g.self, g.boot})
+	g.router.sendUnicast(from, kindChallengeAnswer, cloneProcess{message.Challenger, g.self, g.boot})
 	return nil
 }
 
-func (g *incarnationGuard) handleChallengeAnswer(from hostid.Node, answer *rival) error {
+func (g *incarnationGuard) handleChallengeAnswer(from hostid.Node, answer *cloneProcess) error {
 	for _, held := range g.held {
 		challenger := held.request.Peer
 		switch {
@@ -104,11 +104,11 @@ func (g *incarnationGuard) handleChallengeAnswer(from hostid.Node, answer *rival
 			g.environment.Logger.Warn("two processes run under one identity; the later one must join as a new host",
 				"name", answer.Peer.Name, "earlier", answer.Peer.Endpoint, "later", challenger.Endpoint)
 			reply := g.buildHello()
-			reply.Rival, reply.IsFull = answer, true
+			reply.Clone, reply.IsFull = answer, true
 			g.links.sendFrame(held.link, encodeFrame(frameHello, reply))
 			g.links.closeLink(held.link, nil)
 		default:
-			// The other process learns of its rival when it dials again.
+			// The other process learns of its clone when it dials again.
 			if existing := g.links.findGossipLink(from); existing != nil {
 				g.links.releaseLink(existing)
 			}

@@ -71,8 +71,8 @@ type hello struct {
 	Redirect string `cbor:"10,keyasint,omitempty"`
 
 	Boot messaging.Boot `cbor:"11,keyasint,omitzero"`
-	// Rival, with IsFull, is a process that has precedence over the dialer.
-	Rival *rival `cbor:"12,keyasint,omitempty"`
+	// Clone, with IsFull, is a process that has precedence over the dialer.
+	Clone *cloneProcess `cbor:"12,keyasint,omitempty"`
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`

@@ -20,8 +20,8 @@ func (f *fixture) closeAllDomainsExcept(open hostid.Domain) {
 
 func TestLockedRangeIsKeptButNeitherAdoptedNorRewritten(t *testing.T) {
 	original := newFixture(t)
-	imported, late := newRecord(20, 30, 1, 1, selfID, remoteID), newRecord(40, 50, 1, 1, selfID, remoteID)
-	original.receiveGossip(newTakeover(10, 20, 1, selfID), imported)
+	received, late := newRecord(20, 30, 1, 1, selfID, remoteID), newRecord(40, 50, 1, 1, selfID, remoteID)
+	original.receiveGossip(newTakeover(10, 20, 1, selfID), received)
 	original.closeAllDomainsExcept(selfID.Domain)
 	original.receiveGossip(late)
 	for _, f := range []*fixture{original.restartFromLog(), original.restartFromSnapshot(), original} {
@@ -29,8 +29,8 @@ func TestLockedRangeIsKeptButNeitherAdoptedNorRewritten(t *testing.T) {
 		require.Empty(t, *f.transferSpan(20, 30, ownership.Recipient{ID: peerID}))
 		require.False(t, f.CanTransferTo(ownership.Recipient{ID: remoteID}))
 		f.requireAdopted(10, 30)
-		require.Equal(t, []ring.Record{newTakeover(10, 20, 1, selfID), imported, late}, f.listRanges())
-		require.True(t, f.CollectLocked().Equals(&block.NewSet(imported.Span).Bitmap))
+		require.Equal(t, []ring.Record{newTakeover(10, 20, 1, selfID), received, late}, f.listRanges())
+		require.True(t, f.CollectLocked().Equals(&block.NewSet(received.Span).Bitmap))
 
 		f.receiveGossip(newTakeover(20, 50, epoch.GenerationGap, selfID))
 		f.requireAdopted(10, 50)

@@ -32,7 +32,7 @@ func (o *Ownership) planRewrites() (records ring.Records) {
 	return records
 }
 
-// scheduleRewrite follows each import and each epoch of the host's domain.
+// scheduleRewrite follows each adoption of an export and each epoch of the host's domain.
 func (o *Ownership) scheduleRewrite() {
 	if !o.rewriteTask.IsScheduled() && len(o.planRewrites()) > 0 {
 		o.rewriteTask.Reschedule(o.environment.AddJitter(rewriteDelay))

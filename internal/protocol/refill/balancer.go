@@ -38,8 +38,8 @@ func newBalancer(host *transfer.Host, sender *transfer.Sender, sources *sourceTa
 	return b
 }
 
-// schedule must follow every change of a free count.
-func (b *balancer) schedule() {
+// scheduleRun must follow every change of a free count.
+func (b *balancer) scheduleRun() {
 	if b.election.isElected && len(b.sources.sites.sources) > 0 && !b.task.IsScheduled() {
 		b.task.Reschedule(b.host.AddJitter(rebalanceInterval))
 	}
@@ -47,11 +47,11 @@ func (b *balancer) schedule() {
 
 func (b *balancer) rebalanceSpace() {
 	if b.host.Now() < b.busyUntil {
-		b.schedule()
+		b.scheduleRun()
 		return
 	}
 	sites := b.sources.buildSiteTotals()
-	own, ratio := sites.find(b.election.domain), rebalanceStartRatio
+	own, ratio := sites.findInventory(b.election.domain), rebalanceStartRatio
 	if b.isActive {
 		ratio = rebalanceStopRatio
 	}
@@ -84,6 +84,6 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}
-		return b.sender.Receive(answer.Grant)
+		return b.sender.AdoptGrant(answer.Grant)
 	})
 }

@@ -31,8 +31,8 @@ func newCallTable(host *transfer.Host) *callTable {
 	return &callTable{host: host, firstID: host.Random.Uint32()}
 }
 
-// register returns the ID of a new request to node, or with node 0 to any host.
-func (t *callTable) register(node hostid.Node, handle func(result) error) uint32 {
+// registerCall returns the ID of a new request to node, or with node 0 to any host.
+func (t *callTable) registerCall(node hostid.Node, handle func(result) error) uint32 {
 	now := t.host.Now()
 	for len(t.calls) > 0 && t.calls[0].expiresAt <= now {
 		t.calls[0], t.calls, t.firstID = call{}, t.calls[1:], t.firstID+1
@@ -42,7 +42,7 @@ func (t *callTable) register(node hostid.Node, handle func(result) error) uint32
 }
 
 func (t *callTable) sendOrder(node hostid.Node, sent order, handle func(result) error) {
-	sent.ID = t.register(node, handle)
+	sent.ID = t.registerCall(node, handle)
 	t.host.Network.Send(node, messaging.KindOrder, sent)
 }
 

@@ -90,9 +90,9 @@ func (d *demand) estimateMeanFree() float64 {
 	if len(d.sites) == 0 {
 		return float64(d.host.State.Plan().Size()) / float64(d.host.CountMembers()) / 4
 	}
-	own := d.sites.find(d.host.Member.Self().Domain).computeMeanFree()
+	own := d.sites.findInventory(d.host.Member.Self().Domain).computeMeanFree()
 	// A site without space still needs reserves if the others have plenty.
-	return max(own, d.sites.sum().computeMeanFree()/2)
+	return max(own, d.sites.sumInventories().computeMeanFree()/2)
 }
 
 // computeLowWatermark returns the free count below which the host asks for space.

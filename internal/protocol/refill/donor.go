@@ -92,7 +92,7 @@ func (d *donor) fillOrder(received order, filter addressFilter, reply func(resul
 		reply(result{SettledCount: received.Count})
 		return
 	}
-	part, _ := received.split(count)
+	part, _ := received.splitAtCount(count)
 	offsets := selectOffsets(space, d.host.Allocator.ListDelays(), part)
 	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
@@ -111,7 +111,7 @@ func (d *donor) fillOrder(received order, filter addressFilter, reply func(resul
 
 // transferOffsets transfers offsets, and settles settledCount with its last result.
 func (d *donor) transferOffsets(offsets *block.Set, recipient ownership.Recipient, settledCount int, reply func(result)) {
-	d.sender.Give(offsets, recipient, func(grant transfer.Grant, isLast bool) {
+	d.sender.WriteGrants(offsets, recipient, func(grant transfer.Grant, isLast bool) {
 		answer := result{Donor: d.host.Member.Self().Node, Grant: grant}
 		if isLast {
 			answer.SettledCount = settledCount

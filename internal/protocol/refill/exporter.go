@@ -28,7 +28,7 @@ func (e *exporter) fillOrder(received order, reply func(result)) {
 
 // fillFromOwnHost gives up to count addresses, and returns the rest of requested.
 func (e *exporter) fillFromOwnHost(requested order, count int, reply func(result)) order {
-	part, rest := requested.split(count)
+	part, rest := requested.splitAtCount(count)
 	if part.Count > 0 {
 		e.local.fillOrder(part, addressFilter{}, reply)
 	}
@@ -36,7 +36,7 @@ func (e *exporter) fillFromOwnHost(requested order, count int, reply func(result
 }
 
 func (e *exporter) exportGrant(received order, answer result, reply func(result)) {
-	if answer.Grant.IsEmpty() || e.sender.Receive(answer.Grant) != nil {
+	if answer.Grant.IsEmpty() || e.sender.AdoptGrant(answer.Grant) != nil {
 		reply(result{SettledCount: answer.SettledCount})
 		return
 	}

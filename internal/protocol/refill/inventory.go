@@ -58,7 +58,7 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses) (inventory, er
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
-func (i inventory) add(other inventory) inventory {
+func (i inventory) addInventory(other inventory) inventory {
 	i.HostCount += other.HostCount
 	i.HeldCount += other.HeldCount
 	i.FreeCount += other.FreeCount
@@ -112,16 +112,16 @@ func (o siteTotals) encodeCounts() (encoded encodedSiteTotals) {
 	return encoded
 }
 
-func (o siteTotals) find(domain hostid.Domain) inventory {
+func (o siteTotals) findInventory(domain hostid.Domain) inventory {
 	if index := slices.IndexFunc(o, func(site inventory) bool { return site.Domain == domain }); index >= 0 {
 		return o[index]
 	}
 	return inventory{}
 }
 
-func (o siteTotals) sum() (total inventory) {
+func (o siteTotals) sumInventories() (total inventory) {
 	for _, site := range o {
-		total = total.add(site)
+		total = total.addInventory(site)
 	}
 	return total
 }
@@ -130,7 +130,7 @@ func (o siteTotals) sum() (total inventory) {
 // site's weight is its addresses in use plus a quarter of an even share for each
 // host, so hosts decide in an empty block and demand in a full one.
 func (o siteTotals) computeTargetMean(site inventory) float64 {
-	fleet := o.sum()
+	fleet := o.sumInventories()
 	computeWeight := func(part inventory) float64 {
 		return float64(part.HeldCount)/float64(max(part.HostCount, 1)) + float64(fleet.HeldCount+fleet.FreeCount)/float64(4*max(fleet.HostCount, 1))
 	}
@@ -155,12 +155,12 @@ type publisher struct {
 
 func newPublisher(loop env.Loop, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
 	p := &publisher{loop: loop, interval: interval, build: build, send: send, sentAt: distantPast}
-	p.task = env.NewTask(loop, p.publish)
+	p.task = env.NewTask(loop, p.publishInventories)
 	return p
 }
 
-// publish must follow every change of the inventories.
-func (p *publisher) publish() {
+// publishInventories must follow every change of the inventories.
+func (p *publisher) publishInventories() {
 	now := p.loop.Now()
 	if now < p.sentAt+p.interval {
 		p.task.ScheduleWithin(p.sentAt + p.interval - now)

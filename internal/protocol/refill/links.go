@@ -212,4 +212,4 @@ func (l *matchmakerLinks) selectMatchmaker() (selected hostid.Node, isHealthy bo
 }
 
 // HasWaitingRequests reports whether any local request waits for space, and so for the links.
-func (r *Refill) HasWaitingRequests() bool { return r.waiters.count() > 0 }
+func (r *Refill) HasWaitingRequests() bool { return r.waiters.countWaiters() > 0 }

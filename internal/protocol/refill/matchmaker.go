@@ -52,13 +52,13 @@ func (m *matchmaker) handleLinkChange(node hostid.Node) {
 }
 
 func (m *matchmaker) storeInventory(described scope, from hostid.Node, current inventory) {
-	if m.exchange.store(described, from, current) {
-		m.balancer.schedule()
+	if m.exchange.storeInventory(described, from, current) {
+		m.balancer.scheduleRun()
 	}
 	if current.AvailableCount > 0 {
 		m.matchQueuedOrders()
 	}
-	m.exchange.publish()
+	m.exchange.publishTotals()
 }
 
 func (m *matchmaker) handleOrder(received order, reply func(result)) {
@@ -70,7 +70,7 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 	default:
 		m.queueOrder(m.matchAndAnswer(received, reply), reply)
 	}
-	m.exchange.publish()
+	m.exchange.publishTotals()
 }
 
 // matchAndAnswer returns the part of received that has no source.
@@ -89,7 +89,8 @@ func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exportCount int) {
 	rest = received
 	for range maxPartCount {
-		if rest.Count == 0 || rest.UrgentCount == 0 && 2*rest.Count <= received.Count && received.MaxPartSize == 0 {
+		isMostlyMatched := rest.UrgentCount == 0 && 2*rest.Count <= received.Count
+		if rest.Count == 0 || (isMostlyMatched && received.MaxPartSize == 0) {
 			break
 		}
 		selected, count, class := m.sources.selectSource(rest)
@@ -100,7 +101,7 @@ func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order,
 			count = min(count, max(received.MaxPartSize, 1<<class))
 		}
 		var part order
-		part, rest = rest.split(count)
+		part, rest = rest.splitAtCount(count)
 		switch selected.scope {
 		case scopeHost:
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
@@ -141,7 +142,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 				Donor: answer.Donor, Grant: answer.Grant,
 			})
 		}
-		if table.find(selected.node) != nil {
+		if table.findSource(selected.node) != nil {
 			m.storeInventory(sent.Scope, selected.node, current)
 		}
 		return err

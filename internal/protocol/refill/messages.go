@@ -54,8 +54,8 @@ type order struct {
 	IsLocal bool `cbor:"9,keyasint,omitempty"`
 }
 
-// split returns the first count addresses of the order, the urgent and required ones first, and the rest.
-func (o order) split(count int) (part, rest order) {
+// splitAtCount returns the first count addresses of the order, the urgent and required ones first, and the rest.
+func (o order) splitAtCount(count int) (part, rest order) {
 	part, rest = o, o
 	part.Count, part.UrgentCount = min(count, o.Count), min(count, o.UrgentCount)
 	rest.Count, rest.UrgentCount = o.Count-part.Count, o.UrgentCount-part.UrgentCount

@@ -62,7 +62,7 @@ type Refill struct {
 func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Refill {
 	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, updateDueAt: distantFuture}
 	r.Timeouts = &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}
-	r.updateTask = env.NewTask(host, r.update)
+	r.updateTask = env.NewTask(host, r.reconcileSpace)
 	r.waiters = newWaiterQueue(host, r.Timeouts, nil)
 	return r
 }
@@ -76,7 +76,7 @@ func (r *Refill) Start(self hostid.Node) {
 	r.donor.handleReserveTaken = func() { r.requester.postponeReserve() }
 	r.links = newMatchmakerLinks(host, self, r.donor.buildInventory)
 	r.search = newSearch(host, self, calls, r.Timeouts, r.donor, r.scheduleUpdate)
-	r.requester = newRequester(host, r.sender, calls, budget, r.links, r.search, r.update)
+	r.requester = newRequester(host, r.sender, calls, budget, r.links, r.search, r.reconcileSpace)
 	r.matchmaker = newMatchmaker(host, self, r.sender, calls, r.donor)
 	r.Drainer = handover.NewDrainer(host, r.sender, r.scheduleUpdate)
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)
@@ -95,29 +95,29 @@ func (r *Refill) Start(self hostid.Node) {
 
 // Enqueue serves request, which is no claim, as soon as a peer has provided space.
 func (r *Refill) Enqueue(request Request) {
-	r.selectQueue(request.Allowed).add(request)
+	r.selectQueue(request.Allowed).addWaiter(request)
 	r.scheduleUpdate()
 }
 
 // EstimateFreeCount returns about how many free addresses the hosts of domain have.
 // It is 0 while the host's matchmakers do not reach domain.
 func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
-	return int(math.Round(r.demand.sites.find(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
+	return int(math.Round(r.demand.sites.findInventory(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
 }
 
 // MayLackReports reports whether EstimateFreeCount rests on the reports of fewer than
 // half of the hosts of domain, as during a split.
 func (r *Refill) MayLackReports(domain hostid.Domain) bool {
 	// The totals count each host linkCount times.
-	return r.demand.sites.find(domain).HostCount < len(r.host.ListActiveNodes(domain))
+	return r.demand.sites.findInventory(domain).HostCount < len(r.host.ListActiveNodes(domain))
 }
 
 // scheduleUpdate runs update after the events that are already queued, so that a
 // batch of requests causes one update.
 func (r *Refill) scheduleUpdate() { r.updateTask.ScheduleWithin(0) }
 
-// update reacts to the current free count and queue, and arranges its own next run.
-func (r *Refill) update() {
+// reconcileSpace reacts to the current free count and queue, and arranges its own next run.
+func (r *Refill) reconcileSpace() {
 	timerDelay := max(0, r.host.Now()-r.updateDueAt)
 	if timerDelay > maxTimerDelay {
 		r.Timeouts.delayedAt = r.host.Now()
@@ -125,12 +125,12 @@ func (r *Refill) update() {
 	r.updateMatchmakers()
 	r.serveWaiters()
 	nextAt := min(r.waiters.refuseOverdue(), r.updateSubnets(timerDelay))
-	need := r.demand.measureShortage(r.waiters.count(), r.waiters.measureLongestWait())
+	need := r.demand.measureShortage(r.waiters.countWaiters(), r.waiters.measureLongestWait())
 	if r.sender.CanOrder() {
 		nextAt = min(nextAt, r.requester.requestSpace(need, timerDelay))
 	}
-	r.links.reporter.publish()
-	r.defragmenter.Schedule()
+	r.links.reporter.publishInventories()
+	r.defragmenter.ScheduleRound()
 	now := r.host.Now()
 	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < distantFuture {
 		r.updateTask.ScheduleWithin(r.updateDueAt - now)
@@ -140,7 +140,7 @@ func (r *Refill) update() {
 	if need.missingCount <= 0 {
 		minFreeCount = max(minFreeCount, need.freeCount+need.missingCount)
 	}
-	r.host.Allocator.WatchFreeCount(minFreeCount, need.freeCount+step, r.update)
+	r.host.Allocator.WatchFreeCount(minFreeCount, need.freeCount+step, r.reconcileSpace)
 }
 
 func (r *Refill) serveWaiters() {

@@ -131,7 +131,8 @@ func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
 		}
 	}
 	var sized order
-	if len(r.orders) >= maxOrderCount || localOrderCount >= maxLocalOrderCount || urgentCount <= 0 && localOrderCount > 0 {
+	canAwaitPendingOrder := urgentCount <= 0 && localOrderCount > 0
+	if len(r.orders) >= maxOrderCount || localOrderCount >= maxLocalOrderCount || canAwaitPendingOrder {
 		return sized
 	}
 	if urgentCount > 0 {
@@ -156,7 +157,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 	matchmaker, isHealthy := r.links.selectMatchmaker()
 	sized, now := r.sizeOrder(need, isHealthy || r.search.hasOffer(need.urgentCount > 0)), r.host.Now()
 	isUrgent := sized.UrgentCount > 0
-	if sized.Count == 0 || !isUrgent && r.needsEvent {
+	if sized.Count == 0 || (!isUrgent && r.needsEvent) {
 		return distantFuture
 	} else if !isUrgent && now < r.retryAt {
 		return r.retryAt
@@ -225,12 +226,13 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 }
 
 func (r *requester) handleResult(pending *pendingOrder, answer result) error {
-	if err := r.sender.Receive(answer.Grant); err != nil {
+	if err := r.sender.AdoptGrant(answer.Grant); err != nil {
 		return err
 	}
 	pending.isAnswered = true
 	r.links.setState(pending.matchmaker, linkHealthy)
-	wasPending, isExport := pending.pendingCount > 0, answer.IsExport || pending.matchmaker == 0 && pending.exportCount > 0
+	continuesDirectExport := pending.matchmaker == 0 && pending.exportCount > 0
+	wasPending, isExport := pending.pendingCount > 0, answer.IsExport || continuesDirectExport
 	if !answer.Grant.IsEmpty() {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0

@@ -15,13 +15,13 @@ type returnPolicy struct {
 // CountExportable returns the host's share of what its site can give to others
 // without starting to order from them.
 func (p returnPolicy) CountExportable() int {
-	own := p.sites.find(p.host.Member.Self().Domain)
+	own := p.sites.findInventory(p.host.Member.Self().Domain)
 	return max(0, int(own.computeMeanFree()-rebalanceStopRatio*p.sites.computeTargetMean(own)))
 }
 
 // IsScarce reports whether the own site is over 90% full, or its state is unknown.
 func (p returnPolicy) IsScarce() bool {
-	own := p.sites.find(p.host.Member.Self().Domain)
+	own := p.sites.findInventory(p.host.Member.Self().Domain)
 	return 9*own.FreeCount <= own.HeldCount
 }
 
@@ -29,5 +29,5 @@ func (p returnPolicy) IsScarce() bool {
 func (p returnPolicy) IsReachable(domain hostid.Domain) bool {
 	hostCount := p.links.election.hostCounts[domain]
 	reportCount := hostCount * min(linkCount, hostCount)
-	return p.links.hasHealthyLink() && 100*p.sites.find(domain).HostCount >= minReportingPercent*reportCount
+	return p.links.hasHealthyLink() && 100*p.sites.findInventory(domain).HostCount >= minReportingPercent*reportCount
 }

@@ -127,7 +127,7 @@ func (s *search) sendProbe(node hostid.Node, samplingPeriod uint32) {
 func (s *search) sendRequest(node hostid.Node, request spaceRequest, handle func(result) error) {
 	request.Recipient, _ = s.host.Owner.DescribeSelf()
 	request.Filter = s.filter
-	request.ID = s.calls.register(node, func(answer result) error {
+	request.ID = s.calls.registerCall(node, func(answer result) error {
 		s.storeOffer(answer.remaining)
 		return handle(answer)
 	})

@@ -25,7 +25,9 @@ func (t *sourceTables) getTable(described scope) *sourceTable {
 	return [...]*sourceTable{&t.hosts, &t.groups, &t.sites}[described]
 }
 
-func (t *sourceTables) sumSite() inventory { return t.hosts.sum().add(t.groups.sum()) }
+func (t *sourceTables) sumSite() inventory {
+	return t.hosts.sumInventories().addInventory(t.groups.sumInventories())
+}
 
 // buildSiteTotals takes each other site's inventory from its counterpart that knows the most hosts.
 func (t *sourceTables) buildSiteTotals() siteTotals {
@@ -42,9 +44,9 @@ func (t *sourceTables) buildSiteTotals() siteTotals {
 // selectSource returns the preferred source for requested, or nil, and the count and
 // size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
 func (t *sourceTables) selectSource(requested order) (selected *source, count, class int) {
-	own, others := t.hosts.sum(), inventory{}
+	own, others := t.hosts.sumInventories(), inventory{}
 	if requested.Scope > scopeGroup {
-		others = t.groups.sum()
+		others = t.groups.sumInventories()
 	}
 	for _, current := range spareTiers {
 		limit := current.computeLimit(requested)

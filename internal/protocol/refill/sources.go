@@ -26,23 +26,23 @@ type sourceTable struct {
 	latency time.Duration
 }
 
-func (t *sourceTable) find(node hostid.Node) *source {
+func (t *sourceTable) findSource(node hostid.Node) *source {
 	if index := slices.IndexFunc(t.sources, func(known *source) bool { return known.node == node }); index >= 0 {
 		return t.sources[index]
 	}
 	return nil
 }
 
-// store replaces node's inventory, which ends its debits and its silence.
-func (t *sourceTable) store(node hostid.Node, current inventory) {
-	if known := t.find(node); known != nil {
+// storeInventory replaces node's inventory, which ends its debits and its silence.
+func (t *sourceTable) storeInventory(node hostid.Node, current inventory) {
+	if known := t.findSource(node); known != nil {
 		known.inventory, known.orderedAt = current, distantFuture
 	} else {
 		t.sources = append(t.sources, &source{current, node, t.scope, distantFuture})
 	}
 }
 
-func (t *sourceTable) remove(node hostid.Node) {
+func (t *sourceTable) removeSource(node hostid.Node) {
 	t.sources = slices.DeleteFunc(t.sources, func(known *source) bool { return known.node == node })
 }
 
@@ -54,10 +54,10 @@ func (t *sourceTable) getInventory(known *source, now time.Duration) inventory {
 	return known.inventory
 }
 
-func (t *sourceTable) sum() inventory {
+func (t *sourceTable) sumInventories() inventory {
 	total, now := inventory{Domain: t.host.Member.Self().Domain}, t.host.Now()
 	for _, known := range t.sources {
-		total = total.add(t.getInventory(known, now))
+		total = total.addInventory(t.getInventory(known, now))
 	}
 	return total
 }

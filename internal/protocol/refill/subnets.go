@@ -37,7 +37,7 @@ func (r *Refill) selectQueue(allowed *block.Set) *waiterQueue {
 	finder.filter.Spans = slices.Collect(allowed.Spans())
 	added := subnetDemand{
 		waiters:   newWaiterQueue(r.host, r.Timeouts, allowed),
-		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, &matchmakerLinks{}, finder, r.update),
+		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, &matchmakerLinks{}, finder, r.reconcileSpace),
 	}
 	r.subnets = append(r.subnets, added)
 	return added.waiters
@@ -54,14 +54,14 @@ func (r *Refill) updateSubnets(timerDelay time.Duration) time.Duration {
 	nextAt := distantFuture
 	for _, subnet := range r.subnets {
 		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
-		if count := subnet.waiters.count(); count > 0 && r.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
+		if count := subnet.waiters.countWaiters(); count > 0 && r.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
 			nextAt = min(nextAt, subnet.requester.requestSpace(shortage{
 				waiterCount: count, missingCount: count, urgentCount: count, extraCount: max(0, subnetBatchSize-count),
 				longestWait: subnet.waiters.measureLongestWait(),
 			}, timerDelay))
 		}
 	}
-	r.subnets = slices.DeleteFunc(r.subnets, func(subnet subnetDemand) bool { return subnet.waiters.count() == 0 })
+	r.subnets = slices.DeleteFunc(r.subnets, func(subnet subnetDemand) bool { return subnet.waiters.countWaiters() == 0 })
 	return nextAt
 }
 

@@ -29,7 +29,7 @@ type totalsExchange struct {
 
 func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
 	e := &totalsExchange{host: host, self: self, sources: sources}
-	e.group = newPublisher(host, groupInterval, func() []inventory { return []inventory{sources.hosts.sum()} },
+	e.group = newPublisher(host, groupInterval, func() []inventory { return []inventory{sources.hosts.sumInventories()} },
 		func(current []inventory) { e.sendTotals(scopeGroup, current[0], e.listRecipients(scopeGroup)...) })
 	e.site = newPublisher(host, siteInterval, func() []inventory {
 		if !canExport() {
@@ -111,14 +111,15 @@ func (e *totalsExchange) setElection(current election) {
 	}
 }
 
-// store reports whether node's free count has changed.
-func (e *totalsExchange) store(described scope, node hostid.Node, current inventory) bool {
+// storeInventory reports whether node's free count has changed.
+func (e *totalsExchange) storeInventory(described scope, node hostid.Node, current inventory) bool {
 	table := e.sources.getTable(described)
-	known := table.find(node)
+	known := table.findSource(node)
 	hasChanged := known == nil || known.FreeCount != current.FreeCount
-	if described == scopeHost && (current.HostCount == 0 || !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()) {
-		table.remove(node)
-	} else if table.store(node, current); known == nil {
+	isOfOtherDomain := !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()
+	if described == scopeHost && (current.HostCount == 0 || isOfOtherDomain) {
+		table.removeSource(node)
+	} else if table.storeInventory(node, current); known == nil {
 		e.sendInitialSum(described, node)
 	}
 	return hasChanged
@@ -127,17 +128,17 @@ func (e *totalsExchange) store(described scope, node hostid.Node, current invent
 func (e *totalsExchange) handleLinkChange(node hostid.Node) {
 	isLinked := canMatchWith(e.host, e.self, node)
 	for described := range scopeFleet {
-		if table := e.sources.getTable(described); !isLinked && table.find(node) != nil {
-			table.remove(node)
-			e.publish()
+		if table := e.sources.getTable(described); !isLinked && table.findSource(node) != nil {
+			table.removeSource(node)
+			e.publishTotals()
 		} else if isLinked && described != scopeHost && slices.Contains(e.listRecipients(described), node) {
 			e.sendInitialSum(described, node)
 		}
 	}
 }
 
-func (e *totalsExchange) publish() {
-	e.group.publish()
-	e.site.publish()
-	e.fleet.publish()
+func (e *totalsExchange) publishTotals() {
+	e.group.publishInventories()
+	e.site.publishInventories()
+	e.fleet.publishInventories()
 }

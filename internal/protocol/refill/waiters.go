@@ -94,9 +94,9 @@ func newWaiterQueue(host *transfer.Host, timeouts *Timeouts, allowed *block.Set)
 	return &waiterQueue{host: host, timeouts: timeouts, allowed: allowed, nextTimeoutAt: distantFuture}
 }
 
-func (q *waiterQueue) count() int { return len(q.waiters) }
+func (q *waiterQueue) countWaiters() int { return len(q.waiters) }
 
-func (q *waiterQueue) add(request Request) {
+func (q *waiterQueue) addWaiter(request Request) {
 	if len(q.waiters) >= MaxWaiterCount {
 		q.host.Counters.Increment("refill.queue_overflows")
 		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d requests already wait for space; retry later", allocator.ErrNoSpace, MaxWaiterCount))

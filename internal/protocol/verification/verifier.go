@@ -73,7 +73,7 @@ type Overlay interface {
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
 	OnSuperseded(handle func(by messaging.Peer))
-	ProbeRival(endpoint string, done func(isUndecided bool))
+	ProbeClone(endpoint string, done func(isUndecided bool))
 }
 
 // Verifier runs the verification of one process.
@@ -90,14 +90,14 @@ type Verifier struct {
 	startedAt time.Duration
 	// witnesses is in the order of the comparisons.
 	witnesses []witness
-	// previousEndpoint is the host's endpoint before the boot, while a rival may run there.
+	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
 	isProbing        bool
-	rivalReason      string
+	supersededReason string
 }
 
 // New returns a verifier that is idle until Start. It calls handleChange after
-// the result of Progress or RivalReason has changed.
+// the result of Progress or SupersededReason has changed.
 func New(environment *env.Environment, overlay Overlay, state *replica.Replica, handleChange func()) *Verifier {
 	v := &Verifier{environment: environment, overlay: overlay, state: state, handleChange: handleChange}
 	v.task = env.NewTask(environment, v.updatePhase)
@@ -110,7 +110,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	v.self, v.progress, v.startedAt = self, progress, v.environment.Now()
 	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
 	v.announceBoot()
-	v.overlay.OnSuperseded(v.handleRival)
+	v.overlay.OnSuperseded(v.handleSuperseded)
 	if progress.Phase == Confirmed {
 		return
 	}
@@ -139,14 +139,14 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 // Progress returns the current progress.
 func (v *Verifier) Progress() Progress { return v.progress }
 
-// RivalReason is not empty once another process has precedence for the host's identity.
-func (v *Verifier) RivalReason() string { return v.rivalReason }
+// SupersededReason is not empty once another process has precedence for the host's identity.
+func (v *Verifier) SupersededReason() string { return v.supersededReason }
 
 // Confirm ends the verification without a peer.
 func (v *Verifier) Confirm() { v.setPhase(Confirmed) }
 
-// Explain describes a phase other than Confirmed, and the next step.
-func (v *Verifier) Explain() string {
+// ExplainPhase describes a phase other than Confirmed, and the next step.
+func (v *Verifier) ExplainPhase() string {
 	const advice = "restore its connection to any member or, if you are certain that this disk is no old copy and no clone, run `ringlet confirm-state`"
 	switch {
 	case v.progress.Phase == Confirmed:
@@ -171,9 +171,9 @@ func (v *Verifier) probePreviousEndpoint() {
 	}
 	v.isProbing = true
 	hadWitness := len(v.witnesses) > 0
-	v.overlay.ProbeRival(v.previousEndpoint, func(isUndecided bool) {
+	v.overlay.ProbeClone(v.previousEndpoint, func(isUndecided bool) {
 		v.isProbing = false
-		if isUndecided || !hadWitness && len(v.witnesses) > 0 {
+		if isUndecided || (!hadWitness && len(v.witnesses) > 0) {
 			v.probePreviousEndpoint()
 		} else if hadWitness {
 			v.previousEndpoint = ""
@@ -182,9 +182,9 @@ func (v *Verifier) probePreviousEndpoint() {
 	})
 }
 
-func (v *Verifier) handleRival(rival messaging.Peer) {
-	if v.rivalReason == "" {
-		v.rivalReason = fmt.Sprintf("this host is a clone: host %q at %s runs under the same identity", rival.Name, rival.Endpoint)
+func (v *Verifier) handleSuperseded(clone messaging.Peer) {
+	if v.supersededReason == "" {
+		v.supersededReason = fmt.Sprintf("this host is a clone: host %q at %s runs under the same identity", clone.Name, clone.Endpoint)
 		v.handleChange()
 	}
 }
@@ -212,7 +212,7 @@ func (v *Verifier) hasElapsed(deadline time.Duration) bool {
 }
 
 func (v *Verifier) setPhase(next Phase) {
-	if v.progress.Phase != next && v.rivalReason == "" {
+	if v.progress.Phase != next && v.supersededReason == "" {
 		v.environment.Counters.Increment("verification." + string(next))
 		v.progress.Phase = next
 		v.announceBoot()

@@ -55,8 +55,8 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 			Addresses: host.Replica.Plan().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
 		})
 	}
-	if host.State() == node.Serving && host.Verifier.Explain() != "" {
-		overview.Notices = append(overview.Notices, host.Verifier.Explain())
+	if host.State() == node.Serving && host.Verifier.ExplainPhase() != "" {
+		overview.Notices = append(overview.Notices, host.Verifier.ExplainPhase())
 	}
 	if message := host.Overlay.ExplainForeignCluster(); message != "" {
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{Addresses: host.Replica.Plan().FormatPrefixes(), Message: message})

@@ -114,7 +114,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
 	case holder.Kind != allocator.KindDocker:
 		return response{}, nil
-	case holder.Namespace.IsKnown() || delay <= 0 && !isAmbiguous:
+	case holder.Namespace.IsKnown() || (delay <= 0 && !isAmbiguous):
 		err = d.host.Release(holder.ID, nil)
 	case !isAmbiguous:
 		d.releases.deferRelease(offset, holder.ID, delay, func() { _ = d.host.Release(holder.ID, nil) })

@@ -83,7 +83,7 @@ func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err
 	if now < c.nextRunAt {
 		return nil, c.observeNew(ctx, allocations, now)
 	}
-	c.observations.retain(allocations)
+	c.observations.retainAllocations(allocations)
 	c.nextRunAt = now + c.config.Interval
 	report, err := c.findLeaks(ctx, allocations, now, leakPolicy{c.config.MinAge, absenceFactor * c.config.MinAge})
 	if c.config.IsDryRun {
@@ -158,7 +158,8 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 			unlocated = append(unlocated, allocation)
 		}
 		isUnnamed := allocation.Name == "" && allocation.Kind == allocator.KindDocker
-		if isUnnamed || c.config.Named == nil && c.observations.socketByID[allocation.ID] == "" {
+		hasUnknownRuntime := c.config.Named == nil && c.observations.socketByID[allocation.ID] == ""
+		if isUnnamed || hasUnknownRuntime {
 			unobserved = append(unobserved, c.store.describeAllocation(allocation, now))
 		}
 	}
@@ -174,7 +175,8 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 		source := c.sources[socket]
 		isOwner := func(candidate Candidate) bool { return c.config.Named != nil || socketByID[candidate.ID] == socket }
 		covered := slices.DeleteFunc(slices.Clone(candidates), func(candidate Candidate) bool {
-			return !source.Covers(candidate) || socketByID[candidate.ID] != "" && !isOwner(candidate)
+			hasOtherOwner := socketByID[candidate.ID] != "" && !isOwner(candidate)
+			return !source.Covers(candidate) || hasOtherOwner
 		})
 		if len(covered) == 0 {
 			continue
@@ -202,5 +204,5 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 			}
 		}
 	}
-	return verdicts, errors.Join(err, c.observations.save())
+	return verdicts, errors.Join(err, c.observations.writeFile())
 }

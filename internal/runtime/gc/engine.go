@@ -90,7 +90,8 @@ func ListDockerNetworkIDs(ctx context.Context, socketPath string) (ids []string,
 
 func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {
 	// A Swarm network has null for its endpoints.
-	if n.IPAM.Driver == "default" || n.Scope == "swarm" && n.Containers == nil {
+	isEmptySwarmNetwork := n.Scope == "swarm" && n.Containers == nil
+	if n.IPAM.Driver == "default" || isEmptySwarmNetwork {
 		return nil
 	}
 	if n.Containers == nil {

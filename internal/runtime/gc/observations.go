@@ -38,8 +38,8 @@ func loadObservations(dataDirectory string, logger *slog.Logger) *observations {
 	return loaded
 }
 
-// retain replaces socketByID with a new map of only allocations.
-func (o *observations) retain(allocations []allocator.Allocation) {
+// retainAllocations replaces socketByID with a new map of only allocations.
+func (o *observations) retainAllocations(allocations []allocator.Allocation) {
 	retained := make(map[string]runtimeSocket)
 	for _, allocation := range allocations {
 		if socket := o.socketByID[allocation.ID]; socket != "" {
@@ -49,7 +49,7 @@ func (o *observations) retain(allocations []allocator.Allocation) {
 	o.socketByID = retained
 }
 
-func (o *observations) save() error {
+func (o *observations) writeFile() error {
 	if maps.Equal(o.socketByID, o.savedSocketByID) {
 		return nil
 	}

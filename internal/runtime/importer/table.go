@@ -83,7 +83,7 @@ func (h *header) cutAtColumns(line string) []string {
 			continue
 		}
 		cells[index] = strings.TrimSpace(string(rest[start:]))
-		if cells[index] != "" && (rest[start] == ' ' || start > 0 && rest[start-1] != ' ') {
+		if cells[index] != "" && (rest[start] == ' ' || (start > 0 && rest[start-1] != ' ')) {
 			return nil
 		}
 		rest = rest[:start]

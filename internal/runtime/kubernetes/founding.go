@@ -41,7 +41,7 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 		isFounder, err = a.selectFounder(ctx, &found)
 		a.logWarning(err)
 	}
-	if !found.equals(a.settings) {
+	if !found.isEqual(a.settings) {
 		a.settings = found.settings
 		a.logWarning(a.options.saveSettings(a.settings))
 		return errRestart

@@ -21,7 +21,7 @@ type settings struct {
 	ServiceCIDRs []string `json:"service_cidrs"`
 }
 
-func (s settings) equals(other settings) bool {
+func (s settings) isEqual(other settings) bool {
 	return s.Site == other.Site && s.MachineID == other.MachineID && s.ClusterID == other.ClusterID &&
 		slices.Equal(s.Seeds, other.Seeds) && slices.Equal(s.ServiceCIDRs, other.ServiceCIDRs)
 }

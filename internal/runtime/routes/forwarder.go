@@ -51,7 +51,7 @@ func (f *forwarder) updateFirewall() error {
 		if f.masquerades {
 			masqueraded = f.blocks
 		}
-		err = rules.Masquerade(masqueraded)
+		err = rules.SetMasquerade(masqueraded)
 	}
 	if err != nil && f.masquerades {
 		return fmt.Errorf("install the rules of --masquerade, which needs nftables with NAT: %w", err)

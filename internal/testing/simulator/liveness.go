@@ -114,7 +114,9 @@ func (c *Cluster) WaitForQuiescence(timeout time.Duration) bool {
 	for deadline := c.Now() + timeout; c.Now() <= deadline; {
 		before, probeCount := c.Network.Sent, c.countSeedProbes()
 		hasSent := func() bool {
-			return c.Network.Sent.Frames != before.Frames || !isAlone && c.Network.Sent.Dials > before.Dials && c.Network.Sent.Dials-before.Dials > c.countSeedProbes()-probeCount
+			dialCount := c.Network.Sent.Dials - before.Dials
+			hasDialedPeer := !isAlone && dialCount > 0 && dialCount > c.countSeedProbes()-probeCount
+			return c.Network.Sent.Frames != before.Frames || hasDialedPeer
 		}
 		if !c.RunUntil(silenceDuration, hasSent) {
 			return true

@@ -92,7 +92,7 @@ func (c *Cluster) HasEvidence(id hostid.ID) bool {
 	host := c.byNode[id.Node]
 	// A rollback to before the first start ends a node without destroying its host.
 	isReplaced := host.Node != nil && host.Node.Peer().Node != id.Node
-	return isReplaced || host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay
+	return isReplaced || (host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay)
 }
 
 func (h *Host) runFenceHook(query membership.HookQuery, done func(membership.HookResult)) {

@@ -74,8 +74,8 @@ func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy
 	return d
 }
 
-// Schedule must follow every change of the host's free addresses, and of the member tables.
-func (d *Defragmenter) Schedule() { d.timer.schedule() }
+// ScheduleRound must follow every change of the host's free addresses, and of the member tables.
+func (d *Defragmenter) ScheduleRound() { d.timer.scheduleRound() }
 
 // runRound returns fragments from an idle host only if the ring is quiet. Otherwise
 // the returns themselves could keep it from ever being so.
@@ -89,7 +89,7 @@ func (d *Defragmenter) runRound(isQuiet bool) {
 	returnRate := fleetReturnRate / float64(max(d.host.CountMembers(), d.scaledHostCount))
 	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, maxRoundWait).Seconds(), maxBatchSize)
 	if d.lastCounts, d.lastRoundAt = counts, now; isIdle && !isQuiet {
-		d.Schedule()
+		d.ScheduleRound()
 		return
 	}
 	fragments := d.selectFragments()
@@ -98,7 +98,7 @@ func (d *Defragmenter) runRound(isQuiet bool) {
 		return
 	}
 	if d.credit < 1 {
-		d.Schedule()
+		d.ScheduleRound()
 		return
 	}
 	d.returnFragments(fragments[:min(len(fragments), int(d.credit))])
@@ -108,7 +108,7 @@ func (d *Defragmenter) runRound(isQuiet bool) {
 // one quorum write. A return changes the ring, which schedules the next round.
 func (d *Defragmenter) returnFragments(fragments []fragment) {
 	for _, selected := range fragments {
-		d.sender.Give(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {})
+		d.sender.WriteGrants(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {})
 	}
 	d.host.Counters["refill.fragments_returned"] += uint64(len(fragments))
 	d.credit -= float64(len(fragments))

@@ -78,14 +78,14 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 	}
 	if !d.sender.CollectQueued().IsEmpty() {
 		// Without nodes, this waits for one timeout.
-		d.consents.collect(nil, d.continueDrain)
+		d.consents.collectConsent(nil, d.continueDrain)
 		return
 	}
 	// Locked addresses stay with the identity, until the takeover that follows their closure.
 	ownedCount := d.host.Allocator.Counts().Owned - d.host.Owner.CollectLocked().Count()
 	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
 		d.roundCount++
-		d.consents.collect(d.listCandidates(), d.continueDrain)
+		d.consents.collectConsent(d.listCandidates(), d.continueDrain)
 		return
 	}
 	done := d.done
@@ -145,7 +145,7 @@ func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
 	}
 	for _, recipient := range recipients {
 		if spans := planned[recipient.ID]; len(spans) > 0 {
-			d.sender.Deliver(block.NewSet(spans...), recipient)
+			d.sender.SendGrants(block.NewSet(spans...), recipient)
 		}
 	}
 }

@@ -48,8 +48,8 @@ func newConsentPoll(host *transfer.Host, sender *transfer.Sender) *consentPoll {
 	return c
 }
 
-// collect calls done with those of nodes that consent. It replaces any collection in progress.
-func (c *consentPoll) collect(nodes []hostid.Node, done func([]ownership.Recipient)) {
+// collectConsent calls done with those of nodes that consent. It replaces any collection in progress.
+func (c *consentPoll) collectConsent(nodes []hostid.Node, done func([]ownership.Recipient)) {
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool { return node == c.host.Member.Self().Node })
 	c.awaitedNodes, c.recipients, c.done = nodes, nil, done

@@ -28,23 +28,23 @@ type roundTimer struct {
 
 func newRoundTimer(environment *env.Environment, run func(isQuiet bool)) *roundTimer {
 	t := &roundTimer{environment: environment, run: run}
-	t.task = env.NewTask(environment, t.advance)
+	t.task = env.NewTask(environment, t.handleTimeout)
 	return t
 }
 
 func (t *roundTimer) recordRingChange() {
 	t.changedAt = t.environment.Now()
-	t.schedule()
+	t.scheduleRound()
 }
 
-func (t *roundTimer) schedule() {
+func (t *roundTimer) scheduleRound() {
 	if !t.task.IsScheduled() {
 		t.dueAt, t.isQuiet = t.environment.Now()+t.environment.AddJitter(maxRoundWait), false
 		t.task.Reschedule(quietTime)
 	}
 }
 
-func (t *roundTimer) advance() {
+func (t *roundTimer) handleTimeout() {
 	switch now := t.environment.Now(); {
 	case t.isQuiet || now >= t.dueAt:
 		t.run(t.isQuiet)

@@ -64,7 +64,7 @@ func (q *exportQueue) collectOffsets() *block.Set {
 	return &offsets
 }
 
-func (q *exportQueue) add(offsets *block.Set, recipient ownership.Recipient, done func(Grant, bool)) {
+func (q *exportQueue) enqueueExport(offsets *block.Set, recipient ownership.Recipient, done func(Grant, bool)) {
 	q.queued = append(q.queued, &queuedExport{offsets.Copy(), recipient, done})
 	q.task.ScheduleWithin(poolDelay)
 }

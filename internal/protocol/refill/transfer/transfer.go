@@ -67,7 +67,7 @@ type Sender struct {
 func NewSender(host *Host) *Sender {
 	s := &Sender{host: host}
 	s.exports = newExportQueue(host, s.transferNow)
-	messaging.Register(host.Network, messaging.KindGrant, func(_ hostid.Node, grant *Grant) error { return s.Receive(*grant) })
+	messaging.Register(host.Network, messaging.KindGrant, func(_ hostid.Node, grant *Grant) error { return s.AdoptGrant(*grant) })
 	return s
 }
 
@@ -109,23 +109,23 @@ func (s *Sender) CopyTransferable() allocator.Space {
 	return space
 }
 
-// Give transfers those of offsets that are still free. It calls done once for a
+// WriteGrants transfers those of offsets that are still free. It calls done once for a
 // grant, before it returns, and once for each quorum write of an export. Only the
 // last grant can be empty.
-func (s *Sender) Give(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
+func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
 	switch {
 	case !s.CanGiveTo(recipient):
 		done(Grant{}, true)
 	case !s.host.Owner.NeedsExport(recipient):
 		s.transferNow(offsets, recipient, func(grant Grant) { done(grant, true) })
 	default:
-		s.exports.add(offsets, recipient, done)
+		s.exports.enqueueExport(offsets, recipient, done)
 	}
 }
 
-// Deliver is Give with each grant sent to recipient in a message of its own.
-func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
-	s.Give(offsets, recipient, func(grant Grant, _ bool) {
+// SendGrants is Give with each grant sent to recipient in a message of its own.
+func (s *Sender) SendGrants(offsets *block.Set, recipient ownership.Recipient) {
+	s.WriteGrants(offsets, recipient, func(grant Grant, _ bool) {
 		if !grant.IsEmpty() {
 			// Gossip delivers any records beyond the limit.
 			grant.Records = grant.Records[:min(len(grant.Records), ring.BatchSize)]
@@ -134,8 +134,8 @@ func (s *Sender) Deliver(offsets *block.Set, recipient ownership.Recipient) {
 	})
 }
 
-// Receive adopts a grant that another host has written.
-func (s *Sender) Receive(grant Grant) error {
+// AdoptGrant adopts a grant that another host has written.
+func (s *Sender) AdoptGrant(grant Grant) error {
 	for _, delay := range grant.Delays {
 		if err := s.host.CheckSpans(delay.Spans); err != nil {
 			return err

@@ -46,7 +46,8 @@ func (c *invocation) selectRoutes(configured []route, assigned assignment) (rout
 		}
 	}
 	isDefaultGateway := findMember(c.config, "isDefaultGateway").GetBool()
-	if assigned.Addr().Is4() || !isDefaultGateway && !findMember(c.config, "isGateway").GetBool() {
+	isGateway := isDefaultGateway || findMember(c.config, "isGateway").GetBool()
+	if assigned.Addr().Is4() || !isGateway {
 		return routes
 	}
 	// A container on a host's own bridge takes its prefix to be on the link, and IPv6 has no

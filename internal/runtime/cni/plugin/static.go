@@ -63,7 +63,8 @@ func parseStaticAddresses(values []string, source string, errorCode int) (addres
 		if prefix.Addr().Is6() {
 			address = &addresses[1]
 		}
-		if err != nil || address.IsValid() && *address != prefix.Addr() {
+		isSecondOfFamily := address.IsValid() && *address != prefix.Addr()
+		if err != nil || isSecondOfFamily {
 			return staticAddresses{}, newError(errorCode, "%s is %.200q, expected at most one IPv4 address and one IPv6 address", source, strings.Join(values, ","))
 		}
 		*address = prefix.Addr()

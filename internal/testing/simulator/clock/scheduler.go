@@ -21,7 +21,7 @@ type heapItem struct {
 }
 
 func (i heapItem) isBefore(other heapItem) bool {
-	return i.due < other.due || i.due == other.due && i.sequence < other.sequence
+	return i.due < other.due || (i.due == other.due && i.sequence < other.sequence)
 }
 
 // Scheduler runs events in order of due time, then of creation. The zero value

@@ -200,13 +200,13 @@ func (d *Disk) writeSnapshot() {
 
 // CopyImage returns the durable entries, as a block-level snapshot would.
 func (d *Disk) CopyImage() Image {
-	image := d.image.clone()
+	image := d.image.copyImage()
 	image.dropSuffix(d.CountUnsynced())
 	return image
 }
 
 // RestoreImage replaces the contents of a disk that no process has open.
-func (d *Disk) RestoreImage(image Image) { d.image = image.clone() }
+func (d *Disk) RestoreImage(image Image) { d.image = image.copyImage() }
 
 // Image is a sequence of log entries. The zero value is an empty disk.
 type Image struct {
@@ -219,7 +219,7 @@ type entryHeader struct {
 	byteCount uint32
 }
 
-func (i *Image) clone() Image { return Image{slices.Clone(i.headers), slices.Clone(i.payloads)} }
+func (i *Image) copyImage() Image { return Image{slices.Clone(i.headers), slices.Clone(i.payloads)} }
 
 func (i *Image) appendEntry(kind env.EntryKind, payload []byte) {
 	i.headers = append(i.headers, entryHeader{kind, uint32(len(payload))})

@@ -57,7 +57,7 @@ func (m Mutation) Detect(ctx context.Context, options Options) (detection Detect
 		return m.findViolation(ctx, program, arguments...)
 	}
 	detection.Scripted, err = buildAndRun([]string{"test", "-c", "-vet=off"}, "./internal/testing/simulator/scenario", "-test.v", "-test.short", "-test.parallel=1")
-	if err != nil || detection.IsDetected() && !options.ComparesMethods {
+	if err != nil || (detection.IsDetected() && !options.ComparesMethods) {
 		return detection, err
 	}
 	count := strconv.Itoa(options.ScheduleCount)

@@ -52,7 +52,7 @@ var Mutations = []Mutation{
 	removeLivenessRule("no-round-for-ranges",
 		returnEarly("protocol/membership/scheduler.go", "hasReclaimableRange() bool", "false")),
 	removeLivenessRule("leave-when-replaced",
-		Edit{"protocol/membership/leave.go", "!newest.IsRecentVoter(l.self.Node)", "!newest.Voters.Contains(l.self.Node)"},
+		Edit{"protocol/membership/leave.go", "newest.IsRecentVoter(l.self.Node)", "newest.Voters.Contains(l.self.Node)"},
 		Edit{"protocol/membership/leave.go", "l.hasEnded(l.identity.ID) && l.canLeave()", "true"}),
 
 	removeRule("send-before-barrier",

@@ -149,7 +149,7 @@ func TestOvertakenProposalIsRejected(t *testing.T) {
 			if message.Type == "proposal" {
 				proposals = append(proposals, message)
 			}
-			return message.Type == "proposal" || message.Type == "poll" && len(proposals) > 0 && message.To == proposals[0].From
+			return message.Type == "proposal" || (message.Type == "poll" && len(proposals) > 0 && message.To == proposals[0].From)
 		}
 		d.AddHost("a")
 		d.waitUntil("a coordinator proposes", func() bool { return len(proposals) == len(d.a) })

@@ -61,7 +61,7 @@ func drawProfile(seed uint64) profile {
 	}
 	for _, candidate := range allActions {
 		weight := candidate.weight * drawChoice(random, 0, 0, 1, 3)
-		if candidate.name == burstAction || candidate.name == initAction && p.hasFaultyBootstrap {
+		if candidate.name == burstAction || (candidate.name == initAction && p.hasFaultyBootstrap) {
 			weight = max(weight, 8)
 		}
 		for range weight {

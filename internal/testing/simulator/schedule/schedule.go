@@ -91,7 +91,8 @@ func (r *run) injectFaults() {
 		r.InterceptMessage = r.disturbMessage
 	}
 	for range r.actionCount {
-		r.isFounded = r.isFounded || r.survivor.CountContainers() > 0 || r.survivor.IsServing() && r.survivor.Disk.CountUnsynced() == 0
+		isServingDurably := r.survivor.IsServing() && r.survivor.Disk.CountUnsynced() == 0
+		r.isFounded = r.isFounded || r.survivor.CountContainers() > 0 || isServingDurably
 		next := drawElement(r, r.actions)
 		r.survivor.Counters.Increment(next.name)
 		next.apply(r)

@@ -29,10 +29,10 @@ func listViolations(report *Report) string {
 func checkHistory(t *testing.T, build func(*historyBuilder)) *Report {
 	b := newHistoryBuilder("x", "y")
 	build(b)
-	return b.check(t)
+	return b.checkHistory(t)
 }
 
-func (b *historyBuilder) check(t *testing.T) *Report {
+func (b *historyBuilder) checkHistory(t *testing.T) *Report {
 	b.addFinalState()
 	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
 	require.NoError(t, err)
@@ -182,7 +182,7 @@ func TestSuspendedHostWithoutQuorumCountsAsUnadmitted(t *testing.T) {
 	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z", "w"}}})
 	b.addFault(trace.Heal, "", 20)
 	b.addArrival(5, 21)
-	report := b.check(t)
+	report := b.checkHistory(t)
 	require.Empty(t, listViolations(report))
 	require.Equal(t, 1, report.Refusals.Unadmitted)
 }
@@ -194,7 +194,7 @@ func TestUnreachableMinorityExcusesNoSuspendedHost(t *testing.T) {
 	b.addRecord(trace.Partition, "", 1, history.Detail{Groups: [][]string{{"x", "y"}, {"z"}}})
 	b.addFault(trace.Heal, "", 20)
 	b.addArrival(5, 21)
-	require.Equal(t, "refusal/needless", listViolations(b.check(t)))
+	require.Equal(t, "refusal/needless", listViolations(b.checkHistory(t)))
 }
 
 // newLargeSite returns a site of 40 hosts in which "x", "y" and the 19 hosts from h<firstVoterIndex> vote.
@@ -216,7 +216,7 @@ func TestSilentMembersExcuseARefusalOnlyIfTheyVote(t *testing.T) {
 			b.addFault(trace.Pause, name, 1)
 			b.addFault(trace.Resume, name, 20)
 		}
-		require.Equal(t, expected, listViolations(b.check(t)))
+		require.Equal(t, expected, listViolations(b.checkHistory(t)))
 	}
 }
 
@@ -236,7 +236,7 @@ func TestDestroyedMembersExcuseStrandedSpaceOnlyIfTheyVoteAndUntilRecovery(t *te
 		}
 		b.addSample("x", 90, 0, 0)
 		b.finalRanges[0].Owner = "id-h0"
-		require.Equal(t, c.expected, listViolations(b.check(t)))
+		require.Equal(t, c.expected, listViolations(b.checkHistory(t)))
 	}
 }
 
@@ -260,7 +260,7 @@ func TestOnlyTheSurvivorOfARecoveredSiteChangesItsIdentity(t *testing.T) {
 		b.addRecord(history.Serving, "x", 90, history.Detail{Status: localapi.Status{State: "serving", HostID: c.identity}})
 		b.addSample("x", 90, 0, 0)
 		b.finalRanges[0].Owner = c.owner
-		require.Equal(t, c.expected, listViolations(b.check(t)))
+		require.Equal(t, c.expected, listViolations(b.checkHistory(t)))
 	}
 }
 
@@ -272,7 +272,7 @@ func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
 		b.addServing("z", 4)
 		b.addFault(trace.Leave, "x", leftAt)
 		delete(b.digests, "x")
-		require.Equal(t, expected, listViolations(b.check(t)))
+		require.Equal(t, expected, listViolations(b.checkHistory(t)))
 	}
 }
 
@@ -290,7 +290,7 @@ func TestPartitionExtendsAStateLossOnlyIfItSplitsTheSite(t *testing.T) {
 		b.addFault(trace.Heal, "", 70)
 		b.addArrival(5, 71)
 		delete(b.digests, "x")
-		require.Equal(t, expected, listViolations(b.check(t)), isolated)
+		require.Equal(t, expected, listViolations(b.checkHistory(t)), isolated)
 	}
 }
 

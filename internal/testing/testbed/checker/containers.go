@@ -95,7 +95,7 @@ func (t *containerTracker) applyAllocation(state *containerState, r *request) {
 // A host that lost both its disk and its runtime directory cannot remember its
 // allocations; uniqueness still applies to them.
 func (t *containerTracker) confirmHolding(held holding, shown netip.Addr, at history.Microseconds, source string) {
-	if t.host.stateLosses.overlaps(Interval{held.From, at}) {
+	if t.host.stateLosses.overlapsInterval(Interval{held.From, at}) {
 		return
 	}
 	t.confirmationCount++
@@ -115,8 +115,8 @@ func (t *containerTracker) checkListing(listing history.Record) {
 		addresses[allocation.ID] = allocation.Address
 	}
 	for _, held := range t.holdings {
-		if held.From < listing.At && listing.Done() < held.Until {
-			t.confirmHolding(held, addresses[held.container], listing.Done(), "the listing")
+		if held.From < listing.At && listing.CompletedAt() < held.Until {
+			t.confirmHolding(held, addresses[held.container], listing.CompletedAt(), "the listing")
 		}
 	}
 }

@@ -75,9 +75,9 @@ func (h HealReport) getProvenDuration() history.Microseconds {
 func (r *run) checkHeal(verdict *Verdict, partition partitionPeriod, connected Interval) HealReport {
 	heal := partition.heal
 	report := HealReport{At: heal.At}
-	deadline := heal.Done() + history.ConvergenceDeadline
+	deadline := heal.CompletedAt() + history.ConvergenceDeadline
 	if agreedAt := r.findAgreement(func(*host) history.Microseconds { return connected.From }); agreedAt <= min(deadline, connected.Until) {
-		report.IsObserved, report.Duration = true, max(0, agreedAt-heal.Sent())
+		report.IsObserved, report.Duration = true, max(0, agreedAt-heal.SentAt())
 	}
 	isTimed := r.wereRecordsTimed(Interval{partition.From, deadline})
 	if isTimed {

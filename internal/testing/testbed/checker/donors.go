@@ -96,7 +96,7 @@ func (f *donorFinder) boundFreeCount(h *host, window Interval) int {
 			return 0
 		}
 		// No space moved, so only the host's own requests changed the count. The
-		// bound from the later sample also covers space set aside for an export.
+		// bound from the later sample also covers space reserved for an export.
 		bound = min(bound,
 			before.freeCount-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
 			after.freeCount-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))

@@ -87,11 +87,11 @@ func (h *host) applyFault(record history.Record) error {
 		h.down.openInterval(record.At)
 		h.failures = append(h.failures, record)
 	case trace.Resume:
-		h.down.closeInterval(record.Done())
+		h.down.closeInterval(record.CompletedAt())
 	case trace.Join, trace.Restart, trace.Reboot, trace.Upgrade:
 		h.applyStart(record)
 	case trace.WipeDisk, trace.RestoreDisk:
-		h.damagedAt = record.Done()
+		h.damagedAt = record.CompletedAt()
 		h.detectStateLoss(record)
 	case trace.Leave:
 		h.down.openInterval(record.At)
@@ -122,29 +122,29 @@ func (h *host) applyStart(record history.Record) {
 		h.failures = append(h.failures, record)
 		return
 	}
-	h.down.closeInterval(record.Done())
+	h.down.closeInterval(record.CompletedAt())
 }
 
 func (h *host) detectStateLoss(fault history.Record) {
 	if h.damagedAt != never && h.isRuntimeStateMissing {
-		h.stateLosses = append(h.stateLosses, Interval{fault.At, fault.Done()})
+		h.stateLosses = append(h.stateLosses, Interval{fault.At, fault.CompletedAt()})
 	}
 }
 
 func (h *host) applyServing(record history.Record) {
-	if !record.Status.IsServing() || record.At < h.lastStart.Done() {
+	if !record.Status.IsServing() || record.At < h.lastStart.CompletedAt() {
 		return
 	}
 	if h.getIdentity() != record.Status.HostID {
 		h.identities = append(h.identities, record.Status.HostID)
 	}
 	if h.starting.isOpen() {
-		h.starting.closeInterval(record.Done())
+		h.starting.closeInterval(record.CompletedAt())
 		op := h.lastStart.Op
-		h.startDurations[op] = append(h.startDurations[op], (record.Done() - h.lastStart.Sent()).Milliseconds())
+		h.startDurations[op] = append(h.startDurations[op], (record.CompletedAt() - h.lastStart.SentAt()).Milliseconds())
 	}
 	h.isRuntimeStateMissing = false
-	if h.damagedAt <= h.lastStart.Sent() {
+	if h.damagedAt <= h.lastStart.SentAt() {
 		h.damagedAt = never
 	}
 }
@@ -185,12 +185,12 @@ func (h *host) getDestructionTime() history.Microseconds {
 
 // wasDown reports whether the daemon was stopped at any time in period.
 func (h *host) wasDown(period Interval) bool {
-	return h.down.overlaps(period) || h.shard.outages.overlaps(period) || period.Until >= h.getEndTime()
+	return h.down.overlapsInterval(period) || h.shard.outages.overlapsInterval(period) || period.Until >= h.getEndTime()
 }
 
 // wasServing reports whether the daemon ran and served throughout period.
 func (h *host) wasServing(period Interval) bool {
-	return !h.wasDown(period) && !h.starting.overlaps(period)
+	return !h.wasDown(period) && !h.starting.overlapsInterval(period)
 }
 
 // hasHadFault reports whether the daemon was ever paused, killed or stopped, apart from its upgrade.

@@ -15,14 +15,16 @@ type Interval struct {
 	Until history.Microseconds `json:"until_us"`
 }
 
-func (i Interval) overlaps(other Interval) bool {
+func (i Interval) overlapsInterval(other Interval) bool {
 	return i.From <= other.Until && other.From <= i.Until
 }
 
 // intervalSet is a union of intervals, of which the last may be open-ended.
 type intervalSet []Interval
 
-func (s intervalSet) overlaps(other Interval) bool { return slices.ContainsFunc(s, other.overlaps) }
+func (s intervalSet) overlapsInterval(other Interval) bool {
+	return slices.ContainsFunc(s, other.overlapsInterval)
+}
 
 func (s intervalSet) isOpen() bool { return len(s) > 0 && s[len(s)-1].Until == never }
 

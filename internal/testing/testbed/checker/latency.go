@@ -164,7 +164,7 @@ func (r *run) measureLatency() LatencyReport {
 func (r *run) summarizeSyncTimes(period Interval) Distribution {
 	var values []float64
 	for _, probe := range r.diskProbes {
-		if period.overlaps(Interval{probe.At, probe.Done()}) {
+		if period.overlapsInterval(Interval{probe.At, probe.CompletedAt()}) {
 			for _, syncTime := range probe.SyncTimes {
 				values = append(values, syncTime.Milliseconds())
 			}

@@ -33,7 +33,7 @@ type LifecycleReport struct {
 
 func (r *run) measureLifecycle() (report LifecycleReport) {
 	for _, s := range r.shards {
-		report.ColdStart = max(report.ColdStart, s.coldStart.Done()-s.coldStart.At)
+		report.ColdStart = max(report.ColdStart, s.coldStart.CompletedAt()-s.coldStart.At)
 		report.InitToServing = max(report.InitToServing, s.coldStart.Duration)
 	}
 	durations := map[trace.Op][]float64{}
@@ -143,7 +143,7 @@ func (r *run) isSurvivor(h *host) bool {
 // wasRecoveredAfter reports whether a `ringlet recover` that began after at succeeded.
 func (r *run) wasRecoveredAfter(at history.Microseconds) bool {
 	return slices.ContainsFunc(r.commands, func(command history.Record) bool {
-		return command.Arguments[0] == "recover" && command.Message == "" && command.Sent() > at
+		return command.Arguments[0] == "recover" && command.Message == "" && command.SentAt() > at
 	})
 }
 
@@ -158,7 +158,7 @@ func (r *run) mayBeBlockedByStateLoss(departed, h *host) bool {
 		departedAt = min(departedAt, departed.leave.At)
 	}
 	departure := r.extendSilence(departed, Interval{departedAt, departedAt})
-	return slices.ContainsFunc(h.stateLosses, func(loss Interval) bool { return r.extendSilence(h, loss).overlaps(departure) })
+	return slices.ContainsFunc(h.stateLosses, func(loss Interval) bool { return r.extendSilence(h, loss).overlapsInterval(departure) })
 }
 
 // extendSilence widens period by the adjoining times in which h may have missed
@@ -173,10 +173,10 @@ func (r *run) extendSilence(h *host, period Interval) Interval {
 	}
 	extended := period
 	for _, silence := range silences {
-		if silence.overlaps(period) && silence.Until != never {
+		if silence.overlapsInterval(period) && silence.Until != never {
 			extended.Until = max(extended.Until, silence.Until+suspensionTime)
 		}
-		if silence.overlaps(period) {
+		if silence.overlapsInterval(period) {
 			extended.From = min(extended.From, silence.From)
 		}
 	}

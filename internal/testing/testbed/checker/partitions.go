@@ -32,13 +32,13 @@ func (r *run) buildPartitionPeriods() {
 		switch {
 		case index < 0:
 			merged = append(merged, fault)
-		case merged[index].Lag > maxApplyLag || (fault.Lag <= maxApplyLag && fault.Done() > merged[index].Done()):
+		case merged[index].Lag > maxApplyLag || (fault.Lag <= maxApplyLag && fault.CompletedAt() > merged[index].CompletedAt()):
 			merged[index] = fault
 		}
 	}
 	for _, fault := range merged {
 		if last := len(r.partitions) - 1; last >= 0 && r.partitions[last].Until == never {
-			r.partitions[last].Until = fault.Done()
+			r.partitions[last].Until = fault.CompletedAt()
 			if fault.Op == trace.Heal {
 				r.partitions[last].heal = fault
 				r.opCounts[string(trace.Heal)]++
@@ -54,7 +54,7 @@ func (r *run) buildPartitionPeriods() {
 // wereConnected reports whether packets passed both ways throughout period.
 func (r *run) wereConnected(first, second *host, period Interval) bool {
 	for index := range r.partitions {
-		if partition := &r.partitions[index]; partition.overlaps(period) && !partition.IsMutuallyReachable(first.Host, second.Host) {
+		if partition := &r.partitions[index]; partition.overlapsInterval(period) && !partition.IsMutuallyReachable(first.Host, second.Host) {
 			return false
 		}
 	}

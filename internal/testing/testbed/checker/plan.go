@@ -24,7 +24,7 @@ type reservation struct {
 // applyCommands derives the address plan from the client commands of the run.
 func (r *run) applyCommands() {
 	r.blocks = []addedBlock{{r.header.CIDR.Masked(), -never, true}}
-	slices.SortStableFunc(r.commands, func(first, second history.Record) int { return int(first.Sent() - second.Sent()) })
+	slices.SortStableFunc(r.commands, func(first, second history.Record) int { return int(first.SentAt() - second.SentAt()) })
 	for _, command := range r.commands {
 		var prefix netip.Prefix
 		for _, argument := range command.Arguments {
@@ -38,14 +38,14 @@ func (r *run) applyCommands() {
 			if index := slices.IndexFunc(r.blocks, func(known addedBlock) bool { return known.Prefix == prefix }); index >= 0 {
 				r.blocks[index].isConfirmed = r.blocks[index].isConfirmed || hasSucceeded
 			} else {
-				r.blocks = append(r.blocks, addedBlock{prefix, command.Sent() - r.skew, hasSucceeded})
+				r.blocks = append(r.blocks, addedBlock{prefix, command.SentAt() - r.skew, hasSucceeded})
 			}
 		case name == "reserve" && hasSucceeded:
-			r.reservations = append(r.reservations, reservation{prefix, Interval{command.Done() + r.skew, never}, slices.Contains(command.Arguments, "--static")})
+			r.reservations = append(r.reservations, reservation{prefix, Interval{command.CompletedAt() + r.skew, never}, slices.Contains(command.Arguments, "--static")})
 		case name == "unreserve":
 			for index, reserved := range r.reservations {
 				if reserved.Prefix == prefix {
-					r.reservations[index].Until = min(reserved.Until, command.Sent()-r.skew)
+					r.reservations[index].Until = min(reserved.Until, command.SentAt()-r.skew)
 				}
 			}
 		}

@@ -31,7 +31,7 @@ func (r *run) wereRecordsTimed(period Interval) bool {
 		return false
 	}
 	for _, propagation := range r.propagations {
-		if period.overlaps(propagation) {
+		if period.overlapsInterval(propagation) {
 			return true
 		}
 	}
@@ -42,7 +42,7 @@ func (r *run) wereRecordsTimed(period Interval) bool {
 // had not reached every host, and how much later the last of them had.
 func (r *run) measureRecordsInTransit(at history.Microseconds) (count int, duration history.Microseconds) {
 	for _, propagation := range r.propagations {
-		if propagation.overlaps(Interval{at, at}) {
+		if propagation.overlapsInterval(Interval{at, at}) {
 			count, duration = count+1, max(duration, propagation.Until-at)
 		}
 	}
@@ -53,7 +53,7 @@ func (r *run) measureRecordsInTransit(at history.Microseconds) (count int, durat
 func (r *run) measurePropagation() Distribution {
 	var milliseconds []float64
 	for _, period := range r.propagations {
-		if !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlaps(period) }) {
+		if !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlapsInterval(period) }) {
 			milliseconds = append(milliseconds, (period.Until - period.From).Milliseconds())
 		}
 	}

@@ -34,7 +34,7 @@ func (r *run) addVoters(owner *shard, record history.Record) {
 func (r *run) mayLackVoters(site string, period Interval, isLost func(*host) bool) bool {
 	isNamed := false
 	for _, voters := range r.voterSetsBySite[site] {
-		if !voters.overlaps(period) || voters.shard.sampledAt < period.From {
+		if !voters.overlapsInterval(period) || voters.shard.sampledAt < period.From {
 			continue
 		}
 		// The history does not name borrowed voters, so each counts as lost.
@@ -71,7 +71,7 @@ func (r *run) hadQuorum(h *host, window Interval) bool {
 	}
 	var members, all []*host
 	for _, member := range r.hosts {
-		hasLeft := member.leave.Op != "" && member.leave.Message == "" && member.leave.Done() < window.From
+		hasLeft := member.leave.Op != "" && member.leave.Message == "" && member.leave.CompletedAt() < window.From
 		if member.starting[0].Until < window.From && !hasLeft && member.reclaimedAt > window.From {
 			all = append(all, member)
 			if member.Site == h.Site {

@@ -80,7 +80,7 @@ func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinde
 		counts.StorageFailed++
 	case refused.claimed.IsValid():
 		counts.Claims++
-	case h.starting.overlaps(refused.Interval) || cannotBeReadmitted(donors, h, refused):
+	case h.starting.overlapsInterval(refused.Interval) || cannotBeReadmitted(donors, h, refused):
 		counts.Unadmitted++
 	default:
 		switch found := donors.findDonor(h, refused.Until); {

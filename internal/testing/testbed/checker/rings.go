@@ -60,7 +60,7 @@ func (r *run) checkRings(verdict *Verdict) {
 // checkCoverage accepts a ring without an added block unless isFinal, since a host may learn of it late.
 func (r *run) checkCoverage(verdict *Verdict, ranges []localapi.Range, isFinal bool) {
 	for _, block := range r.blocks {
-		isRequired := block.from == -never || isFinal && block.isConfirmed
+		isRequired := block.from == -never || (isFinal && block.isConfirmed)
 		if !isRequired && (len(ranges) == 0 || !block.Contains(ranges[0].First)) {
 			continue
 		}
@@ -98,8 +98,8 @@ func (r *run) checkRingDisagreement(verdict *Verdict, connected Interval) {
 		}
 		earlier, later := h.rings[index], h.rings[index+1]
 		pair := ringPair{earlier.RingHash, later.RingHash}
-		isUsable := later.At-earlier.At >= history.StableDisagreement && later.Done() < connected.Until &&
-			h.wasServing(Interval{connected.From, later.Done()}) && r.rangesByHash[pair.earlier] != nil && r.rangesByHash[pair.later] != nil
+		isUsable := later.At-earlier.At >= history.StableDisagreement && later.CompletedAt() < connected.Until &&
+			h.wasServing(Interval{connected.From, later.CompletedAt()}) && r.rangesByHash[pair.earlier] != nil && r.rangesByHash[pair.later] != nil
 		if !isUsable || isCompared[pair] {
 			continue
 		}

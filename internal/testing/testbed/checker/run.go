@@ -124,13 +124,13 @@ func (r *run) addRecord(record history.Record) error {
 	if record.Op == history.Begin {
 		return r.addShard(*record.Run)
 	}
-	r.end = max(r.end, record.Done())
+	r.end = max(r.end, record.CompletedAt())
 	current := r.shards[len(r.shards)-1]
 	switch record.Op {
 	case history.ColdStart:
 		current.coldStart = record
 	case history.Outage:
-		current.outages = append(current.outages, Interval{record.At, record.Done()})
+		current.outages = append(current.outages, Interval{record.At, record.CompletedAt()})
 	case history.Progress:
 		current.progress = record.At
 	case history.Settle:
@@ -167,7 +167,7 @@ func (r *run) addHostRecord(record history.Record) error {
 	if h == nil {
 		return fmt.Errorf("op %q names the unknown host %q", record.Op, record.Host)
 	}
-	period := Interval{record.Sent(), record.Done()}
+	period := Interval{record.SentAt(), record.CompletedAt()}
 	switch record.Op {
 	case trace.Allocate, trace.Release:
 		r.opCounts[string(record.Op)]++

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 )
 
-// Erase kills the daemon and removes its data and runtime directories.
-func (h *Host) Erase() error {
+// EraseState kills the daemon and removes its data and runtime directories.
+func (h *Host) EraseState() error {
 	h.machineID.Add(1)
 	return errors.Join(h.Kill(), os.RemoveAll(h.DataDirectory), os.RemoveAll(h.RuntimeDirectory))
 }

@@ -228,7 +228,7 @@ func (h *Host) Leave(ctx context.Context) error {
 // Destroy erases the host without notice to its peers. From then on the fence
 // hook reports it.
 func (h *Host) Destroy() error {
-	if err := h.Erase(); err != nil {
+	if err := h.EraseState(); err != nil {
 		return err
 	}
 	return h.cluster.MarkDestroyed(h.Name, h.Identities()...)

@@ -156,11 +156,11 @@ type Detail struct {
 	SyncTimes []Microseconds `json:"sync_times_us,omitempty"`
 }
 
-// Sent returns when the action began.
-func (r *Record) Sent() Microseconds { return r.At + r.Lag }
+// SentAt returns when the action began.
+func (r *Record) SentAt() Microseconds { return r.At + r.Lag }
 
-// Done returns when the action completed.
-func (r *Record) Done() Microseconds { return r.Sent() + r.Duration }
+// CompletedAt returns when the action completed.
+func (r *Record) CompletedAt() Microseconds { return r.SentAt() + r.Duration }
 
 // SetTimes derives Lag and Duration from At, sent and done.
 func (r *Record) SetTimes(sent, done Microseconds) { r.Lag, r.Duration = sent-r.At, done-sent }

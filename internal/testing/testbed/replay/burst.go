@@ -63,7 +63,7 @@ func (h *hostDriver) drainFreeSpace(burst trace.Burst) {
 	deadline := history.FromTraceTime(burst.At) - 2*burstSampleLead
 	fillerCount := 0
 	d.clock.sleepUntil(d.ctx, history.FromTraceTime(burst.DrainFrom))
-	for d.clock.now() < deadline && d.ctx.Err() == nil {
+	for d.clock.getElapsed() < deadline && d.ctx.Err() == nil {
 		stepCount := 0
 		if h.getState() == running {
 			if status, err := h.daemon.Load().GetStatus(); err == nil {
@@ -76,7 +76,7 @@ func (h *hostDriver) drainFreeSpace(burst trace.Burst) {
 		for range stepCount {
 			fillerCount++
 			container := fmt.Sprintf("filler-%.0f-%d", burst.At, fillerCount)
-			h.submitRequest(history.Record{Op: trace.Allocate, Host: h.name, Container: container, At: d.clock.now(), IsSynthetic: true})
+			h.submitRequest(history.Record{Op: trace.Allocate, Host: h.name, Container: container, At: d.clock.getElapsed(), IsSynthetic: true})
 			sleepFor(d.ctx, drainInterval/time.Duration(stepCount))
 		}
 	}

@@ -17,7 +17,7 @@ type clock struct{ origin time.Time }
 
 func newClock(untilOrigin time.Duration) clock { return clock{time.Now().Add(untilOrigin)} }
 
-func (c clock) now() history.Microseconds { return history.ToMicroseconds(time.Since(c.origin)) }
+func (c clock) getElapsed() history.Microseconds { return history.ToMicroseconds(time.Since(c.origin)) }
 
 func (c clock) toOffset(instant time.Time) history.Microseconds {
 	return history.ToMicroseconds(instant.Sub(c.origin))
@@ -25,7 +25,7 @@ func (c clock) toOffset(instant time.Time) history.Microseconds {
 
 // sleepUntil returns false if ctx has ended.
 func (c clock) sleepUntil(ctx context.Context, offset history.Microseconds) bool {
-	return sleepFor(ctx, (offset - c.now()).Duration())
+	return sleepFor(ctx, (offset - c.getElapsed()).Duration())
 }
 
 // sleepFor returns false if ctx has ended.

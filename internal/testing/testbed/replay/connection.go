@@ -56,7 +56,7 @@ func (c *connection) closeSocket() {
 // sendRequest returns false if the daemon did not receive all of request.
 func (c *connection) sendRequest(request history.Record) bool {
 	c.request, c.isBusy, c.waitTime = request, true, 0
-	c.request.Lag = c.sender.host.driver.clock.now() - request.At
+	c.request.Lag = c.sender.host.driver.clock.getElapsed() - request.At
 	switch {
 	case request.Op == trace.Release:
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)

@@ -37,7 +37,7 @@ func (d *Driver) newDigestPoller() *digestPoller {
 // pollOnce reports whether all running hosts that serve returned one digest.
 func (p *digestPoller) pollOnce() (isAgreed bool) {
 	digests := map[string]bool{}
-	start := p.driver.clock.now()
+	start := p.driver.clock.getElapsed()
 	p.driver.forEachHost(func(host *hostDriver) {
 		if host.getState() != running {
 			return
@@ -46,7 +46,7 @@ func (p *digestPoller) pollOnce() (isAgreed bool) {
 		if err != nil || !status.IsServing() {
 			return
 		}
-		elapsed := p.driver.clock.now() - start
+		elapsed := p.driver.clock.getElapsed() - start
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		digests[status.RingDigest], p.rangeCount = true, status.RangeCount
@@ -68,7 +68,7 @@ func (p *digestPoller) pollUntilAgreed(ctx context.Context, deadline history.Mic
 	start := time.Now()
 	minInterval := max(minDigestPollInterval, time.Duration(len(d.listHosts()))*digestPollSpacing)
 	for {
-		sweepStart, isLastSweep := time.Now(), d.clock.now() >= deadline
+		sweepStart, isLastSweep := time.Now(), d.clock.getElapsed() >= deadline
 		if p.pollOnce() && !d.config.Cluster.IsMultiMachine() {
 			return true
 		}
@@ -94,7 +94,7 @@ func (d *Driver) pollDigestsContinuously() {
 // tell a lasting disagreement from changes in transit.
 func (d *Driver) observeConvergence(ctx context.Context) {
 	poller := d.newDigestPoller()
-	if poller.pollUntilAgreed(ctx, d.clock.now()+history.ConvergenceDeadline) || d.config.Cluster.IsMultiMachine() {
+	if poller.pollUntilAgreed(ctx, d.clock.getElapsed()+history.ConvergenceDeadline) || d.config.Cluster.IsMultiMachine() {
 		return
 	}
 	for _, delay := range []time.Duration{0, history.StableDisagreement.Duration()} {

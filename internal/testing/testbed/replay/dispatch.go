@@ -114,7 +114,7 @@ func (d *Driver) dispatchEvents(events *eventStream) {
 	for ; events.hasEvent; events.advanceStream() {
 		event := events.current
 		// Waking only once per batch keeps the dispatcher's own cost negligible.
-		if event.scheduled-d.clock.now() > 2*dispatchLead {
+		if event.scheduled-d.clock.getElapsed() > 2*dispatchLead {
 			d.clock.sleepUntil(d.ctx, event.scheduled-dispatchLead)
 		}
 		if d.ctx.Err() != nil {
@@ -203,7 +203,7 @@ func (d *Driver) applyNetworkFault(event scheduledEvent) error {
 	if d.isPartitioned {
 		record.Groups, record.OneWay = d.cluster.Topology().AlignGroups(event.Groups), event.OneWay
 	}
-	sent := d.clock.now()
+	sent := d.clock.getElapsed()
 	if err := d.cluster.Partition(record.Groups, record.OneWay); err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (d *Driver) applyNetworkFault(event scheduledEvent) error {
 }
 
 func (d *Driver) recordFault(record history.Record, sent history.Microseconds) {
-	record.SetTimes(sent, d.clock.now())
+	record.SetTimes(sent, d.clock.getElapsed())
 	d.writer.Append(record)
 	d.config.LogFault(record)
 }

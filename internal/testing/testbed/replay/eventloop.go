@@ -96,7 +96,7 @@ func (l *eventLoop) startDueTasks() bool {
 	tasks := l.tasks[:min(len(l.tasks), eventBatchSize)]
 	l.mutex.Unlock()
 	startedCount := 0
-	for ; startedCount < len(tasks) && tasks[startedCount].scheduled <= l.clock.now(); startedCount++ {
+	for ; startedCount < len(tasks) && tasks[startedCount].scheduled <= l.clock.getElapsed(); startedCount++ {
 		tasks[startedCount].startTask()
 	}
 	l.mutex.Lock()
@@ -112,7 +112,7 @@ func (l *eventLoop) resetTimer() {
 	if l.isStopped {
 		delay = time.Nanosecond
 	} else if len(l.tasks) > 0 {
-		delay = max(time.Nanosecond, (l.tasks[0].scheduled - l.clock.now()).Duration())
+		delay = max(time.Nanosecond, (l.tasks[0].scheduled - l.clock.getElapsed()).Duration())
 	}
 	// This cannot fail for an open descriptor and a non-negative delay.
 	_ = unix.TimerfdSettime(l.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(delay.Nanoseconds())}, nil)

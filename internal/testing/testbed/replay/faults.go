@@ -23,7 +23,7 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
 	defer cancel()
 	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Site: event.Site}}
-	sent := d.clock.now()
+	sent := d.clock.getElapsed()
 	err := h.performFault(ctx, event)
 	isStart := event.Op == trace.Restart || event.Op == trace.Reboot || event.Op == trace.Join || event.Op == trace.Upgrade
 	if err != nil {
@@ -47,7 +47,7 @@ func (h *hostDriver) runCommand(event scheduledEvent) {
 	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
 	defer cancel()
 	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Arguments: event.Arguments}}
-	sent := d.clock.now()
+	sent := d.clock.getElapsed()
 	_, err := h.daemon.Load().RunCommand(ctx, event.Arguments...)
 	for err != nil && sleepFor(ctx, commandRetryDelay) {
 		_, err = h.daemon.Load().RunCommand(ctx, event.Arguments...)
@@ -60,7 +60,7 @@ func (h *hostDriver) runCommand(event scheduledEvent) {
 
 // injectFault applies a fault that is not in the trace.
 func (h *hostDriver) injectFault(op trace.Op) {
-	h.applyFault(scheduledEvent{Event: trace.Event{Op: op}, scheduled: h.driver.clock.now()})
+	h.applyFault(scheduledEvent{Event: trace.Event{Op: op}, scheduled: h.driver.clock.getElapsed()})
 }
 
 // prepareFault establishes the precondition of op, and returns false if op has
@@ -137,7 +137,7 @@ func (h *hostDriver) joinCluster(ctx context.Context, site string) error {
 	h.setState(stopped)
 	if previous := h.daemon.Load(); previous != nil {
 		h.sender.waitUntilIdle(ctx)
-		if err := previous.Erase(); err != nil {
+		if err := previous.EraseState(); err != nil {
 			return err
 		}
 		if err := h.driver.cluster.AddHost(h.name, site); err != nil {

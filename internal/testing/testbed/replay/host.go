@@ -101,7 +101,7 @@ func (h *hostDriver) getState() hostState {
 func (h *hostDriver) setState(state hostState) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.changeState(state, h.driver.clock.now())
+	h.changeState(state, h.driver.clock.getElapsed())
 }
 
 // changeState requires that the caller holds h.mutex.

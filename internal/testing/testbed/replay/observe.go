@@ -50,14 +50,14 @@ func (h *hostDriver) recordObservation(op trace.Op, query func() (*history.Detai
 	if h.getState() != running {
 		return false
 	}
-	record := history.Record{Op: op, Host: h.name, At: h.driver.clock.now()}
+	record := history.Record{Op: op, Host: h.name, At: h.driver.clock.getElapsed()}
 	detail, err := query()
 	if err != nil {
 		h.detectCrash()
 		return false
 	}
 	if detail != nil {
-		record.Detail, record.Duration = detail, h.driver.clock.now()-record.At
+		record.Detail, record.Duration = detail, h.driver.clock.getElapsed()-record.At
 		h.driver.writer.Append(record)
 	}
 	return true
@@ -72,8 +72,8 @@ func (h *hostDriver) detectCrash() {
 	}
 	daemon := h.daemon.Load()
 	if exitCode, hasExited := daemon.PollExit(); hasExited {
-		h.changeState(stopped, h.driver.clock.now())
-		record := history.Record{Op: history.Crash, Host: h.name, At: h.driver.clock.now(), Detail: &history.Detail{}}
+		h.changeState(stopped, h.driver.clock.getElapsed())
+		record := history.Record{Op: history.Crash, Host: h.name, At: h.driver.clock.getElapsed(), Detail: &history.Detail{}}
 		record.Message = fmt.Sprintf("exit code %d: %s", exitCode, daemon.ReadLogTail())
 		h.driver.recordFault(record, record.At)
 	}

@@ -39,18 +39,18 @@ func (d *Driver) recordSyncTimes() (err error) {
 	}
 	content := make([]byte, probeWriteBytes)
 	for d.ctx.Err() == nil {
-		record := history.Record{Op: history.DiskProbe, At: d.clock.now(), Detail: &history.Detail{}}
+		record := history.Record{Op: history.DiskProbe, At: d.clock.getElapsed(), Detail: &history.Detail{}}
 		for len(record.SyncTimes) < probeBatchSize && sleepFor(d.ctx, interval) {
-			start := d.clock.now()
+			start := d.clock.getElapsed()
 			if _, err := file.WriteAt(content, 0); err != nil {
 				return err
 			}
 			if err := unix.Fdatasync(int(file.Fd())); err != nil {
 				return fmt.Errorf("fdatasync %s: %w", file.Name(), err)
 			}
-			record.SyncTimes = append(record.SyncTimes, d.clock.now()-start)
+			record.SyncTimes = append(record.SyncTimes, d.clock.getElapsed()-start)
 		}
-		record.Duration = d.clock.now() - record.At
+		record.Duration = d.clock.getElapsed() - record.At
 		d.writer.Append(record)
 	}
 	return nil

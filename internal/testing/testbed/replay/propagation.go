@@ -77,11 +77,11 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 		hosts = append(hosts, hostChanges{changes, uptimes})
 	})
 	measureFrom := history.FromTraceTime(d.header.MeasureFrom)
-	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.now()), func(arrival history.Arrival) bool { return arrival.First < measureFrom || arrival.First > end })
+	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.getElapsed()), func(arrival history.Arrival) bool { return arrival.First < measureFrom || arrival.First > end })
 	for batch := range slices.Chunk(arrivals, arrivalBatchSize) {
-		d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.now(), Detail: &history.Detail{Arrivals: batch}})
+		d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.getElapsed(), Detail: &history.Detail{Arrivals: batch}})
 	}
-	d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.now(), Detail: &history.Detail{Hosts: untimedNames}})
+	d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.getElapsed(), Detail: &history.Detail{Hosts: untimedNames}})
 }
 
 // listArrivals returns one arrival per distinct record. A record that a running host lacks arrives at now.
@@ -129,7 +129,7 @@ func (d *Driver) readRingChanges(logPath string) (changes []ringChange, err erro
 	if bytes.Contains(log, []byte(droppedLinesText)) {
 		return nil, fmt.Errorf("%s is incomplete", logPath)
 	}
-	origin := time.Now().Add(-d.clock.now().Duration())
+	origin := time.Now().Add(-d.clock.getElapsed().Duration())
 	for line := range bytes.Lines(log) {
 		var entry struct {
 			Time time.Time `json:"time"`

@@ -54,7 +54,7 @@ func (d *Driver) watchReclaims() {
 			if len(ring) == 0 || isOwner {
 				continue
 			}
-			d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: d.clock.now()})
+			d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: d.clock.getElapsed()})
 			d.mutex.Lock()
 			d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *destroyedHost) bool { return host == destroyed })
 			d.mutex.Unlock()

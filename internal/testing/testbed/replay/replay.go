@@ -235,7 +235,7 @@ func (d *Driver) startCluster() error {
 		return err
 	}
 	coldStart := history.Record{Op: history.ColdStart, At: d.clock.toOffset(launchTime)}
-	coldStart.SetTimes(d.clock.toOffset(initTime), d.clock.now())
+	coldStart.SetTimes(d.clock.toOffset(initTime), d.clock.getElapsed())
 	d.writer.Append(history.Record{Op: history.Begin, At: coldStart.At, Detail: &history.Detail{Run: run}})
 	d.writer.Append(coldStart)
 	d.forEachHost(func(host *hostDriver) {

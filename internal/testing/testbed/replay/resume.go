@@ -16,10 +16,10 @@ const (
 // recordProgress lets the checker use a shard that ends abruptly, and records
 // the periods in which this whole machine was frozen.
 func (d *Driver) recordProgress() {
-	previous := d.clock.now()
+	previous := d.clock.getElapsed()
 	nextProgress := previous
 	for sleepFor(d.ctx, heartbeatInterval.Duration()) {
-		now := d.clock.now()
+		now := d.clock.getElapsed()
 		if now-previous > outageThreshold {
 			d.writer.Append(history.Record{Op: history.Outage, At: previous, Duration: now - previous})
 		}
@@ -54,7 +54,7 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 	recordCounts := map[eventKey]int{}
 	outage := history.Record{Op: history.Outage, At: records[0].At}
 	for _, record := range records {
-		outage.At = max(outage.At, record.Done())
+		outage.At = max(outage.At, record.CompletedAt())
 		if record.Op == history.Settle {
 			continue // this driver settles again
 		}
@@ -67,7 +67,7 @@ func (d *Driver) resumeRun(records []history.Record, events *eventStream) (err e
 			recordCounts[eventKey{record.Op, record.Host, record.Container, record.At}]++
 		}
 	}
-	resumeTime := d.clock.now()
+	resumeTime := d.clock.getElapsed()
 	outage.Duration = resumeTime - outage.At
 	d.writer.Append(outage)
 	d.restoreUptimes(outage)
@@ -119,7 +119,7 @@ func (d *Driver) applyPastEvent(event scheduledEvent, isRecorded bool) {
 	case event.Op.IsRequest() && !isRecorded:
 		// The request may have been sent just before the power loss.
 		host, request := d.getOrAddHost(event.Host), event.toRequest()
-		request.Outcome, request.Duration = localapi.ConnectionLost, d.clock.now()-request.At
+		request.Outcome, request.Duration = localapi.ConnectionLost, d.clock.getElapsed()-request.At
 		host.faults.addTask(func() {
 			host.sender.trackRequest(request)
 			d.writer.Append(request)

@@ -98,7 +98,7 @@ func (s *sender) addConnection() bool {
 func (s *sender) completeRequest(c *connection, reply localapi.Reply) {
 	for driver := s.host.driver; ; reply = (localapi.Reply{Outcome: localapi.NotSent}) {
 		c.isBusy, c.request.Reply = false, reply
-		c.request.Duration = driver.clock.now() - c.request.Sent()
+		c.request.Duration = driver.clock.getElapsed() - c.request.SentAt()
 		driver.writer.Append(c.request)
 		s.trackLocked(c.request)
 		next, hasNext := s.popNextRequest(c.request.Container)
@@ -161,7 +161,7 @@ func (s *sender) trackLocked(completed history.Record) {
 func (s *sender) releaseContainers(shouldIncludeLive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.host.driver.clock.now()
+	now := s.host.driver.clock.getElapsed()
 	for container, isLive := range s.isLive {
 		if _, isInFlight := s.inFlight[container]; !isInFlight && (shouldIncludeLive || !isLive) {
 			s.submitLocked(history.Record{Op: trace.Release, Host: s.host.name, Container: container, At: now, IsSynthetic: true})

@@ -19,16 +19,16 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 	d.forEachHost((*hostDriver).recordSample)
 
 	timeout := history.ToMicroseconds(d.config.SettleTimeout)
-	reclaimDeadline := d.clock.now() + timeout
-	d.writer.Append(history.Record{Op: history.Settle, At: d.clock.now()})
+	reclaimDeadline := d.clock.getElapsed() + timeout
+	d.writer.Append(history.Record{Op: history.Settle, At: d.clock.getElapsed()})
 	poller := d.newDigestPoller()
 	if d.config.Cluster.IsMultiMachine() {
 		poller.pollUntilAgreed(d.ctx, end+timeout)
 	} else {
-		poller.pollUntilAgreed(d.ctx, d.clock.now()+history.ConvergenceDeadline)
+		poller.pollUntilAgreed(d.ctx, d.clock.getElapsed()+history.ConvergenceDeadline)
 		if len(d.listUnreclaimed()) > 0 {
 			d.waitForReclaims(reclaimDeadline)
-			poller.pollUntilAgreed(d.ctx, d.clock.now()+history.ConvergenceDeadline)
+			poller.pollUntilAgreed(d.ctx, d.clock.getElapsed()+history.ConvergenceDeadline)
 		}
 	}
 	d.forEachHost((*hostDriver).recordListing)
@@ -37,14 +37,14 @@ func (d *Driver) settleCluster(end history.Microseconds) {
 		d.recordArrivals(end)
 	}
 	if d.ctx.Err() == nil {
-		d.writer.Append(history.Record{Op: history.End, At: d.clock.now()})
+		d.writer.Append(history.Record{Op: history.End, At: d.clock.getElapsed()})
 	}
 }
 
 func (d *Driver) undoFaults() {
 	d.control.waitUntilIdle()
 	if d.isPartitioned {
-		<-d.scheduleClusterChange(scheduledEvent{Event: trace.Event{Op: trace.Heal}, scheduled: d.clock.now()})
+		<-d.scheduleClusterChange(scheduledEvent{Event: trace.Event{Op: trace.Heal}, scheduled: d.clock.getElapsed()})
 	}
 	for _, host := range d.listHosts() {
 		host.faults.addTask(host.ensureRunning)
@@ -63,7 +63,7 @@ func (d *Driver) undoFaults() {
 }
 
 func (d *Driver) waitForReclaims(deadline history.Microseconds) {
-	for len(d.listUnreclaimed()) > 0 && d.clock.now() < deadline {
+	for len(d.listUnreclaimed()) > 0 && d.clock.getElapsed() < deadline {
 		if !sleepFor(d.ctx, reclaimPollInterval/5) {
 			return
 		}

@@ -20,7 +20,7 @@ func (d *Driver) watchVoters() {
 		for site, hosts := range hostsBySite {
 			if voters := hosts[pollIndex%len(hosts)].readVoters(); len(voters) > 0 && !slices.Equal(voters, votersBySite[site]) {
 				votersBySite[site] = voters
-				d.writer.Append(history.Record{Op: history.Voters, At: d.clock.now(), Detail: &history.Detail{Site: site, Hosts: voters}})
+				d.writer.Append(history.Record{Op: history.Voters, At: d.clock.getElapsed(), Detail: &history.Detail{Site: site, Hosts: voters}})
 			}
 		}
 		sleepFor(d.ctx, history.VoterPollInterval.Duration())
