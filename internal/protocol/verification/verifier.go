@@ -221,5 +221,7 @@ func (v *Verifier) setPhase(next Phase) {
 }
 
 func (v *Verifier) announceBoot() {
-	v.overlay.SetBoot(messaging.Boot{UnixMilliseconds: v.progress.BootMilliseconds, IsUnverified: !v.progress.Phase.AllowsAllocation()})
+	v.overlay.SetBoot(messaging.Boot{
+		UnixMilliseconds: v.progress.BootMilliseconds, IsUnverified: !v.progress.Phase.AllowsAllocation(), IsProvisional: v.progress.Phase == Provisional,
+	})
 }

@@ -102,6 +102,28 @@ func TestHostsRestoredTogetherDoNotConfirmEachOther(t *testing.T) {
 	}
 }
 
+// Both witnesses have missed the restored host's transfers, and allocate after a reboot without a confirmation.
+func TestProvisionalWitnessesDoNotConfirmAtOnce(t *testing.T) {
+	for seed := range uint64(8) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 7, 3)
+		restored, witnesses := sites[0][0], sites[0][1:3]
+		for _, witness := range witnesses {
+			cluster.Isolate(witness)
+			witness.Reboot()
+		}
+		cluster.RunFor(20 * time.Second)
+		require.Equal(t, verification.Provisional, witnesses[0].Node.Verifier.Progress().Phase)
+		image := restored.Disk.CopyImage()
+		require.NoError(t, sites[1][0].Claim(restored.Node.Allocator.CopySpace().Ready.Minimum()).Wait().Err)
+		cluster.ReplaceCuts(func() { cluster.Isolate(sites[0][:3]...) })
+		restored.RestoreOldDisk(image)
+		cluster.RunFor(2 * verification.WitnessTimeout)
+		cluster.Heal()
+		cluster.RunFor(2 * verification.PeerTimeout)
+		require.NotNil(t, restored.Successor, "seed %d", seed)
+	}
+}
+
 func TestFleetRecoversFromPowerLoss(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 12, 12, 3)
 	requireConfirmedAfter := func(duration time.Duration, hosts []*simulator.Host) {
