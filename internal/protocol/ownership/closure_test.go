@@ -38,6 +38,17 @@ func TestLockedRangeIsKeptButNeitherAdoptedNorRewritten(t *testing.T) {
 	}
 }
 
+// A borrowed voter owns takeovers that another domain has decided.
+func TestClaimInALockedRangeIsNotPublished(t *testing.T) {
+	f := newFixture(t)
+	takeover := newRecord(10, 20, 2, 0, selfID, hostid.NewPoolID(remoteID.Domain))
+	f.receiveGossip(takeover)
+	f.closeAllDomainsExcept(selfID.Domain)
+	f.PublishClaims(block.NewSet(block.NewSpan(12, 13)))
+	f.requireAdopted(10, 20)
+	require.Equal(t, []ring.Record{takeover}, f.listRanges())
+}
+
 func TestSurvivorKeepsOnlyWhatItsClosedIdentityStillOwns(t *testing.T) {
 	original := newFixture(t)
 	original.receiveGossip(newTakeover(10, 30, 1, selfID))

@@ -15,7 +15,8 @@ func (o *Ownership) PublishClaims(claimed *block.Set) {
 	var records ring.Records
 	for span := range claimed.Spans() {
 		for record := range o.state.Ring().Ranges(span) {
-			if record.Owner == o.self && record.Kind() == ring.Takeover && o.adopted.CountInSpan(record.Span) == record.Count() {
+			isWritable := record.Owner == o.self && !o.isLocked(record.Register)
+			if isWritable && record.Kind() == ring.Takeover && o.adopted.CountInSpan(record.Span) == record.Count() {
 				records = append(records, ring.Record{Span: record.Span, Register: ring.Register{Version: record.Version.Next(), Owner: o.self, Author: o.self}})
 			}
 		}
