@@ -64,8 +64,11 @@ type staleDetector struct {
 // detectLostRanges marks the host stale, and returns true, if change gives an
 // adopted address to another host. Only the owner or a takeover can do that.
 func (s *staleDetector) detectLostRanges(change replica.Change) bool {
-	self := s.identity.getAdmittedID()
-	if s.countAdopted == nil || self.IsZero() || len(change.Conflicts) > 0 || s.hasEnded(self) {
+	if s.countAdopted == nil || len(change.Conflicts) > 0 {
+		return false
+	}
+	self := s.identity.getNewestOwnerID()
+	if newest := s.replica.Epoch(self.Domain); newest == nil || newest.IsFencedOrRetired(self) {
 		return false
 	}
 	for _, record := range change.Changed {

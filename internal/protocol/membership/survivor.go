@@ -41,12 +41,14 @@ func (k *identityKeeper) findClosedIdentity(domain hostid.Domain) *closedIdentit
 }
 
 // ListClosedIdentities returns, oldest first, the closed identities whose adopted addresses the host may still use.
-func (m *Membership) ListClosedIdentities() (ids []hostid.ID) {
-	if m.identity.hasLeft() {
+func (m *Membership) ListClosedIdentities() []hostid.ID { return m.identity.listClosedIdentities() }
+
+func (k *identityKeeper) listClosedIdentities() (ids []hostid.ID) {
+	if k.hasLeft() {
 		return nil
 	}
-	for _, closed := range m.identity.Closed {
-		if !m.replica.Epoch(closed.ID.Domain).IsFencedOrRetired(closed.ID) {
+	for _, closed := range k.Closed {
+		if !k.replica.Epoch(closed.ID.Domain).IsFencedOrRetired(closed.ID) {
 			ids = append(ids, closed.ID)
 		}
 	}
@@ -54,11 +56,13 @@ func (m *Membership) ListClosedIdentities() (ids []hostid.ID) {
 }
 
 // GetNewestOwnerID returns Self, or the last of ListClosedIdentities while the host joins another domain.
-func (m *Membership) GetNewestOwnerID() hostid.ID {
-	if closedIDs := m.ListClosedIdentities(); m.Self().IsZero() && len(closedIDs) > 0 {
+func (m *Membership) GetNewestOwnerID() hostid.ID { return m.identity.getNewestOwnerID() }
+
+func (k *identityKeeper) getNewestOwnerID() hostid.ID {
+	if closedIDs := k.listClosedIdentities(); k.Phase != phaseAdmitted && len(closedIDs) > 0 {
 		return closedIDs[len(closedIDs)-1]
 	}
-	return m.Self()
+	return k.getAdmittedID()
 }
 
 // handleClosures reacts to the replica's closures, after they have changed and at each start.
