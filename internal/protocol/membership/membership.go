@@ -54,7 +54,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	if !m.isRunning() {
 		return
 	}
-	m.unreported.startTracking(m.identity.Phase != phaseNone)
+	m.unreported.startTracking(m.identity.Phase != phaseNone, m.exports.listPending())
 	// A crash may have kept an update of the replica and lost the reaction to it.
 	m.exports.completeExports()
 	m.handleClosures()

@@ -41,10 +41,11 @@ type unreportedEntry struct {
 }
 
 // startTracking adds the addresses whose records name the host. The log omits those
-// that it has received, and a crash may have lost the entry for its last write.
-func (u *unreportedAddresses) startTracking(hadIdentity bool) {
+// that it has received, and a crash may have lost the entries of its last write or completed export.
+func (u *unreportedAddresses) startTracking(hadIdentity bool, pendingExports ring.Records) {
 	u.isComplete = u.isComplete || !hadIdentity
 	u.addRecords(u.replica.Ring().ListNodeRanges(u.self.Node))
+	u.addRecords(pendingExports)
 }
 
 func (u *unreportedAddresses) recordChange(change replica.Change) {

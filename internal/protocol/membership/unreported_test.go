@@ -64,3 +64,20 @@ func TestUnreportedAddressesAreNotLoggedBelowVersion3(t *testing.T) {
 		require.NotEqual(t, entryUnreported, entry.kind)
 	}
 }
+
+// A crash loses the merge of a completed export, which its recipient then rewrites. No
+// record names the host any more, and the voters may have answered before they stored the export.
+func TestExportThatIsPendingAtARestartStaysUnreported(t *testing.T) {
+	h := newMockHost(t)
+	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.decideWithOwnAnswer(t)
+	exports := createExportRequest(localID, 102).Writes[0].Exports
+	h.Export(exports, nil)
+
+	restarted := newMockHost(t, h.entries...)
+	rewritten := ring.Register{Version: exports[0].Version.Next(), Author: foreignID, Owner: foreignID}
+	require.NoError(t, restarted.replica.MergeRecords(ring.Records{{Span: exports[0].Span, Register: rewritten}}, 1))
+	require.Empty(t, restarted.PendingExports())
+	require.Contains(t, newMockHost(t, append(h.entries, restarted.entries...)...).unreported.listSpans(), exports[0].Span)
+}
