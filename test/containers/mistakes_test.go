@@ -3,6 +3,7 @@ package containers
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,14 +74,10 @@ func TestPlanChangeIsRefusedWhileAnotherHostHasOneOfItsAddresses(t *testing.T) {
 
 func TestLostIdentityIsNotReclaimedWhileItsContainersRun(t *testing.T) {
 	runIsolated(t, nil, func() {
-		// All three are founders. A host that is lost while the voters grow from two to three ends the quorum.
-		flags := []string{"--cidr", smallBlock, "--join", "127.0.0.1:6790,127.0.0.1:6791,127.0.0.1:6792"}
-		remote := startHost(t, nil, append(flags, "--name", "a-001", "--listen", "127.0.0.1:6790", "--scan", "off")...)
-		local := startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...)
-		third := startHost(t, nil, append(flags, "--name", "a-003", "--listen", "127.0.0.1:6792", "--scan", "off")...)
-		remote.runRinglet("init")
-		local.waitUntilServing()
+		remote, local := startTwoHosts(t)
+		third := startHost(t, nil, "--cidr", smallBlock, "--join", "127.0.0.1:6790", "--name", "a-003", "--listen", "127.0.0.1:6792", "--scan", "off")
 		third.waitUntilServing()
+		waitUntil(t, "all three hosts vote", func() bool { return strings.Count(remote.readSocket("/v1/members"), `"voter":true`) == 3 })
 		container := netnstest.Create(t, "/run", "container")
 		address := local.addContainer(pluginCall{containerID: "web", namespacePath: container.Path})
 		container.AddInterface(address)

@@ -35,6 +35,11 @@ func (v Voters) IsMajority(nodes paxos.NodeSet) bool {
 	return 2*v.countMatches(func(voter hostid.ID) bool { return nodes[voter.Node] }) > len(v)
 }
 
+// intersectsEveryMajority reports whether nodes includes at least half of the voters.
+func (v Voters) intersectsEveryMajority(nodes paxos.NodeSet) bool {
+	return 2*v.countMatches(func(voter hostid.ID) bool { return nodes[voter.Node] }) >= len(v)
+}
+
 func (v Voters) countMatches(matches func(hostid.ID) bool) int {
 	count := 0
 	for _, voter := range v {
@@ -103,7 +108,7 @@ func (e *Epoch) HasBorrowedVoters() bool {
 // IsPollQuorum reports whether answers from nodes include every quorum write
 // that has completed under e or under the preceding epoch.
 func (e *Epoch) IsPollQuorum(nodes paxos.NodeSet) bool {
-	return e.Voters.IsMajority(nodes) && (len(e.PreviousVoters) == 0 || e.PreviousVoters.IsMajority(nodes))
+	return e.Voters.IsMajority(nodes) && e.PreviousVoters.intersectsEveryMajority(nodes)
 }
 
 // replaceVoters changes the voters that e has inherited from its predecessor.
