@@ -77,6 +77,8 @@ func (n *notifier) buildNotice() *notice {
 
 func (n *notifier) sendNotice() {
 	if message := n.buildNotice(); message != nil {
+		// A host that lost this epoch in a crash could resume an identity that it has declared abandoned.
+		n.environment.Log.RaiseBarrier()
 		n.broadcastToVoters(n.getNewestEpoch(), n.retry.attemptCount, messaging.KindNotice, message)
 		n.retry.recordAttempt()
 	}

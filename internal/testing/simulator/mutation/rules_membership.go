@@ -4,7 +4,7 @@ func init() { Mutations = append(Mutations, membershipMutations...) }
 
 var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation|Void)"}
 
-// membershipMutations remove the rules for failed disks, shared machine IDs and empty sites.
+// membershipMutations remove the rules for failed disks, evidence, restarts and empty sites.
 var membershipMutations = []Mutation{
 	removeRule("failed-disk-is-silence",
 		returnEarly("protocol/membership/poller.go", "askWithoutLog(run *LivenessPoll)", ""),
@@ -17,6 +17,16 @@ var membershipMutations = []Mutation{
 		Edit{"core/epoch/hookrecord.go", "		return HookUnverified\n", "		return HookVerified\n"}),
 	removeTestedRule("refuted-report-stays-evidence", fenceHookTests,
 		Edit{"core/epoch/hookrecord.go", "			status = HookVoid\n", ""}),
+	removeRule("notice-before-its-epoch-is-durable",
+		Edit{"protocol/membership/notice.go", "n.environment.Log.RaiseBarrier()", ""}),
+	removeRule("survivor-ignores-lost-ranges",
+		Edit{"protocol/membership/stale.go", "s.identity.getNewestOwnerID()", "s.identity.getAdmittedID()"}),
+	removeTestedRule("provisional-witness-is-confirmed", verificationTests,
+		Edit{"protocol/verification/verifier.go", "IsProvisional: v.progress.Phase == Provisional", "IsProvisional: false"}),
+	removeTestedRule("pending-export-is-not-reported", Test{"internal/protocol/membership", "StaysUnreported"},
+		Edit{"protocol/membership/unreported.go", "u.addRecords(pendingExports)", ""}),
+	removeTestedRule("publish-locked-claim", Test{"internal/protocol/ownership", "TestClaimInALockedRange"},
+		Edit{"protocol/ownership/publish.go", " && !o.isLocked(record.Register)", ""}),
 	removeLivenessRule("join-defunct-domain",
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
