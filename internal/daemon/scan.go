@@ -35,7 +35,7 @@ func (c *Config) getBoot() allocator.Boot {
 // markEarlierBoot tells collection that the restored allocations precede a reboot. It is
 // for cluster version 1, whose log records no boot.
 func (i *instance) markEarlierBoot(progress verification.Progress) {
-	if !progress.Phase.AllowsAllocation() && i.node.Replica.Version() < replica.Version2 {
+	if !progress.Phase.AllowsAllocation() && !i.node.Replica.Supports(replica.FeatureAllocationAttributes) {
 		i.node.Allocator.SetBoot(^i.config.getBoot())
 	}
 }

@@ -1,8 +1,7 @@
 package messaging
 
 // Boot decides which of two running processes with one Node keeps the identity: a
-// verified one, and of two verified ones the earlier. The zero value, which a
-// daemon of replica.Version1 sends, precedes all others.
+// verified one, and of two verified ones the earlier.
 type Boot struct {
 	// UnixMilliseconds is when the daemon first started on this boot of its machine.
 	// It exceeds that of the previous boot of the same disk, whatever the clock says.

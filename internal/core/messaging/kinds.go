@@ -102,7 +102,7 @@ func (k Kind) NeedsOnlyEpochs(version replica.Version) bool {
 	switch k {
 	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAcceptance, KindHeartbeat,
 		KindNotice, KindResume, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
-		return version >= replica.Version3
+		return version.Supports(replica.FeatureEpochOnlyMessages)
 	default:
 		return false
 	}

@@ -42,14 +42,9 @@ type Peer struct {
 	MachineID string `cbor:"5,keyasint,omitempty"`
 	// Incarnation identifies one run of the daemon. It is random and never zero.
 	Incarnation uint64 `cbor:"6,keyasint,omitempty"`
-	// MaxVersion is the highest cluster version that the daemon supports. A daemon
-	// of replica.Version1 sends none, and drops the message kinds of later versions.
+	// MaxVersion is the highest cluster version that the daemon supports. Between linked
+	// hosts it is at least replica.MinPeerVersion.
 	MaxVersion replica.Version `cbor:"7,keyasint,omitempty"`
-}
-
-// Supports reports whether the peer's daemon supports version.
-func (p Peer) Supports(version replica.Version) bool {
-	return version <= max(p.MaxVersion, replica.Version1)
 }
 
 // SeedResult is the outcome of contacting one configured seed.

@@ -58,7 +58,7 @@ func (r *Replica) restoreGenesis(payload []byte) error {
 	}
 	if r.setGenesis(genesis); genesis.PlanDomain != 0 {
 		// The log may end before the entry that raises the version.
-		r.flags |= Version2.Flags()
+		r.flags |= Version(FeatureAddressPlan).Flags()
 	}
 	return nil
 }

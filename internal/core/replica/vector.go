@@ -13,7 +13,7 @@ import (
 // A host pulls their records again after a restart.
 const maxUnloggedWriteCount = 128
 
-// vectorState is the ring's version vector. It is empty below Version3.
+// vectorState is the ring's version vector. It is empty without FeatureVersionVectors.
 type vectorState struct {
 	vector ring.Vector
 	// unlogged holds the entries that the log lacks, which cover unloggedWriteCount writes.
@@ -35,7 +35,7 @@ func (r *Replica) Vector() ring.Vector { return r.vector }
 
 // NumberRecords gives the records of one write by this host a Sequence that no vector covers.
 func (r *Replica) NumberRecords(records ring.Records) {
-	if r.Version() < Version3 {
+	if !r.Supports(FeatureVersionVectors) {
 		return
 	}
 	for index := range records {
@@ -51,7 +51,7 @@ func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
 	for _, record := range pending {
 		sequence = min(sequence, record.GetPosition()-1)
 	}
-	if r.Version() >= Version3 && sequence > r.vector[author] {
+	if r.Supports(FeatureVersionVectors) && sequence > r.vector[author] {
 		// After a crash the host must not use a sequence that a peer's vector covers.
 		r.log.AppendDurable(entryPublication, codec.Encode(publication{Author: author, Sequence: sequence}))
 		r.publishedSequence = max(r.publishedSequence, sequence)
@@ -62,7 +62,7 @@ func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
 // AdvanceVector joins entries into the vector. The ring must already include what they
 // cover. Only the recorder sees the change.
 func (r *Replica) AdvanceVector(entries ring.Vector, source env.LinkID) {
-	if len(entries) == 0 || r.Version() < Version3 {
+	if len(entries) == 0 || !r.Supports(FeatureVersionVectors) {
 		return
 	}
 	entries = entries.SelectAbove(r.vector)
@@ -115,7 +115,7 @@ func (r *Replica) restorePublication(payload []byte) error {
 
 // emitVector follows the records in a snapshot.
 func (r *Replica) emitVector(emit env.Emit) {
-	if r.Version() >= Version3 {
+	if r.Supports(FeatureVersionVectors) {
 		emit(entryVector, r.vector.Encode())
 		emit(entryPublication, codec.Encode(publication{Sequence: r.publishedSequence}))
 	}

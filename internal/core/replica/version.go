@@ -16,14 +16,54 @@ const (
 	Version1 Version = iota + 1
 	// Version2 is the second release, commit cc51cfe.
 	Version2
-	// Version3 is the current release. docs/internals/architecture.md lists what each version adds.
+	// Version3 is the current release.
 	Version3
+
+	// MinPeerVersion is the cluster version that every peer's daemon must support. The
+	// cluster itself may still be at Version1.
+	MinPeerVersion = Version2
 	// MaxVersion is the highest cluster version that this daemon supports.
 	MaxVersion = Version3
 )
 
+// Feature is a format or a rule that an older daemon would misread. Its value is the
+// first Version that has it. Other packages test for a Feature, never for a version number.
+type Feature Version
+
+// The table of features, which docs/internals/architecture.md repeats.
+const (
+	// FeaturePreamble sends the version and the plan ahead of the frames that depend on them.
+	FeaturePreamble = Feature(Version2)
+	// FeatureAddressPlan lets one domain decide added blocks, reservations and IPv6.
+	FeatureAddressPlan = Feature(Version2)
+	// FeatureSharedMachineIDs records in an epoch the machine IDs that several members have.
+	FeatureSharedMachineIDs = Feature(Version2)
+	// FeatureAllocationAttributes logs each allocation's namespace, boot, name and pin.
+	FeatureAllocationAttributes = Feature(Version2)
+
+	// FeatureClosures closes a domain that has lost its quorum.
+	FeatureClosures = Feature(Version3)
+	// FeatureLocalExports exports space to a suspended host of the donor's own domain.
+	FeatureLocalExports = Feature(Version3)
+	// FeatureEpochOnlyMessages delivers most membership messages without the sender's ring.
+	// An answer then carries its sender's unreported records, and a split has a poll of its own.
+	FeatureEpochOnlyMessages = Feature(Version3)
+	// FeatureVersionVectors numbers each author's records, so that a host pulls only what it lacks.
+	FeatureVersionVectors = Feature(Version3)
+	// FeatureRequestFilters restricts a request for space to a subnet.
+	FeatureRequestFilters = Feature(Version3)
+	// FeatureHostInspection reports a failed scan and overlapping routes to an operator's command.
+	FeatureHostInspection = Feature(Version3)
+)
+
+// Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.
+func (v Version) Supports(feature Feature) bool { return v >= Version(feature) }
+
+// Supports reports whether the cluster version has feature.
+func (r *Replica) Supports(feature Feature) bool { return r.Version().Supports(feature) }
+
 // Flags holds the version in unary from bit versionShift, so that the union of
-// two sets has the higher version. A daemon of Version1 stores and relays these bits.
+// two sets has the higher version.
 const versionShift = 8
 
 // Version returns the cluster version that f encodes.

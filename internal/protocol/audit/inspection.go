@@ -38,15 +38,15 @@ type Inspection struct {
 func (a *Auditor) InspectHosts(survey *Survey, change block.Change, done func([]Inspection)) {
 	byNode, targets := map[hostid.Node]Inspection{}, survey.collectReachable()
 	request := pollRequest{NeedsUnprotected: true, Change: change}
-	// A daemon of Version2 reports a failed scan only in the first pass of a check.
-	if len(survey.SelectHosts(func(answer SurveyAnswer) bool { return answer.MaxVersion < replica.Version3 })) > 0 {
+	// An older daemon reports a failed scan only in the first pass of a check.
+	if len(survey.SelectHosts(func(answer SurveyAnswer) bool { return !answer.MaxVersion.Supports(replica.FeatureHostInspection) })) > 0 {
 		request.NeedsSets, request.NeedsHashes = true, true
 	}
 	a.startPoll(poll{
 		request: request, targets: targets, isBroadcast: true, needsCompleteScan: true,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
-			if makesAddition := change != (block.Change{}); makesAddition && answer.MaxVersion < replica.Version3 {
+			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {
 				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
 			}
 			byNode[from] = Inspection{

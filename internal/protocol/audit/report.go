@@ -63,7 +63,7 @@ type report struct {
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 	// Unprotected holds the first MaxSuspectCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
-	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon of replica.Version2.
+	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
 

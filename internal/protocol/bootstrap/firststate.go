@@ -27,7 +27,7 @@ const (
 type firstState struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint"`
 	Epochs  []*epoch.Epoch   `cbor:"2,keyasint"`
-	// Version is the first cluster version. It is zero if a daemon of Version1 proposed the value.
+	// Version is the first cluster version. It is zero in a value that the first release has logged.
 	Version replica.Version `cbor:"3,keyasint,omitempty"`
 }
 
@@ -56,12 +56,12 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 		Block:   f.replica.Block(), NeedsImport: options.NeedsImport,
 	}, Version: cmp.Or(f.config.Version, replica.MaxVersion)}
 	for _, peer := range peers {
-		state.Version = min(state.Version, max(peer.MaxVersion, replica.Version1))
+		state.Version = min(state.Version, peer.MaxVersion)
 	}
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
 		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
 	}
-	if state.Version >= replica.Version2 {
+	if state.Version.Supports(replica.FeatureAddressPlan) {
 		largest := slices.MaxFunc(state.Epochs, func(left, right *epoch.Epoch) int { return len(left.Members) - len(right.Members) })
 		state.Genesis.PlanDomain = largest.Domain
 	}

@@ -39,8 +39,8 @@ func (r *Runner) checkRecovery() error {
 		return api.NewRefusal(api.NotReady, api.CauseNotJoined, "%s", r.node.ExplainState())
 	case r.node.CheckConfirmed() != nil:
 		return api.NewError(api.NotReady, "%v", r.node.CheckConfirmed())
-	case state.Version() < replica.Version3:
-		return r.refuseCommand(api.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.Version3, state.Version())
+	case !state.Supports(replica.FeatureClosures):
+		return r.refuseCommand(api.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.FeatureClosures, state.Version())
 	}
 	return nil
 }

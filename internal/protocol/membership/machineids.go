@@ -26,7 +26,7 @@ func (i *machineIDIndex) getShared() map[string]bool {
 
 // needsRecording reports whether a member of newest has a shared machine ID that newest does not list.
 func (i *machineIDIndex) needsRecording(newest *epoch.Epoch) bool {
-	return i.replica.Version() >= replica.Version2 && len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
+	return i.replica.Supports(replica.FeatureSharedMachineIDs) && len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
 }
 
 // explainShared describes the machine IDs that several members have now.

@@ -36,7 +36,7 @@ func (d domainScope) findProposedPlan() *block.Plan {
 }
 
 func (d domainScope) addPlanToPoll(result *epoch.PollResult) {
-	if d.replica.Version() >= replica.Version2 {
+	if d.replica.Supports(replica.FeatureAddressPlan) {
 		result.Plan, result.ProposedPlan = d.replica.Plan(), d.findProposedPlan()
 	}
 }

@@ -257,7 +257,7 @@ func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
 	result.MaxVoterCount = s.maxVoterCount
 	s.addClosuresToPoll(result)
-	if s.replica.Version() >= replica.Version2 {
+	if s.replica.Supports(replica.FeatureSharedMachineIDs) {
 		result.SharedMachineIDs = s.machineIDs.getShared()
 	}
 }

@@ -54,7 +54,7 @@ func (s *splitDetector) pollVoters() {
 func (s *splitDetector) askVoters(voters []hostid.Node) {
 	const timeout = 2 * livenessTimeout
 	isSufficient := func(paxos.NodeSet) bool { return true }
-	if s.replica.Version() < replica.Version3 {
+	if !s.replica.Supports(replica.FeatureEpochOnlyMessages) {
 		s.poller.startPoll(&LivenessPoll{
 			Targets: voters, Timeout: timeout, IsSufficient: isSufficient,
 			Done: func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },

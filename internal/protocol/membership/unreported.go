@@ -25,7 +25,7 @@ type unreportedAddresses struct {
 	// set. Its answers are then causal, until a round has decided one.
 	isComplete bool
 	// isLogged means that the log holds the set. An older daemon cannot read
-	// such entries, so they start at replica.Version3.
+	// such entries, so they need replica.FeatureEpochOnlyMessages.
 	isLogged bool
 	// answered holds the addresses of the first answer that answeredID gave to a poll of
 	// answeredEpoch. Any ballot may be the decided one, so later answers do not count.
@@ -54,7 +54,7 @@ func (u *unreportedAddresses) recordChange(change replica.Change) {
 		u.isComplete, u.isLogged = true, u.isLogged && u.answered.IsEmpty()
 		u.answered.Clear()
 	}
-	if u.isComplete && !u.isLogged && u.replica.Version() >= replica.Version3 {
+	if u.isComplete && !u.isLogged && u.replica.Supports(replica.FeatureEpochOnlyMessages) {
 		u.isLogged = true
 		u.emitSet(u.environment.Log.Append)
 	}
@@ -98,7 +98,7 @@ func (u *unreportedAddresses) listSpans() []block.Span {
 
 // listRecords returns the current records of the addresses, or false if an answer must bring the whole ring.
 func (u *unreportedAddresses) listRecords() (records ring.Records, isSufficient bool) {
-	if !u.isComplete || u.replica.Version() < replica.Version3 {
+	if !u.isComplete || !u.replica.Supports(replica.FeatureEpochOnlyMessages) {
 		return nil, false
 	}
 	for _, span := range u.listSpans() {

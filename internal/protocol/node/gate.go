@@ -15,7 +15,7 @@ const configuredClaimID = "configured"
 func (n *Node) startGate() {
 	n.Allocator.SetBoot(n.config.Boot)
 	saveAttributes := func(replica.Change) {
-		if n.Replica.Version() >= replica.Version2 {
+		if n.Replica.Supports(replica.FeatureAllocationAttributes) {
 			n.Allocator.SaveAttributes()
 		}
 	}

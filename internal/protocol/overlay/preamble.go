@@ -17,13 +17,13 @@ type preamble struct {
 	Version replica.Version   `cbor:"2,keyasint"`
 	// Plan is nil while it is that of the genesis.
 	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
-	// Closures is nil below replica.Version3.
+	// Closures is nil without replica.FeatureClosures.
 	Closures *epoch.Closures `cbor:"4,keyasint,omitempty"`
 }
 
-// buildPreamble returns the zero value while the cluster is at replica.Version1, which has no preamble.
+// buildPreamble returns the zero value while the cluster lacks replica.FeaturePreamble.
 func buildPreamble(state *replica.Replica) preamble {
-	if state.Version() == replica.Version1 {
+	if !state.Supports(replica.FeaturePreamble) {
 		return preamble{}
 	}
 	result := preamble{Cluster: state.Genesis().Cluster, Version: state.Version(), Closures: state.Closures()}
@@ -40,8 +40,8 @@ func (l *link) storePreamble(state *replica.Replica) error {
 		return nil
 	}
 	l.receivedPreamble = nil
-	if received.Version < replica.Version2 || received.Version > replica.MaxVersion {
-		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.Version2, replica.MaxVersion)
+	if !received.Version.Supports(replica.FeaturePreamble) || received.Version > replica.MaxVersion {
+		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.FeaturePreamble, replica.MaxVersion)
 	}
 	if err := state.SetFlags(received.Version.Flags(), l.id); err != nil {
 		return err
@@ -66,9 +66,9 @@ func (t *linkTable) handlePreamble(l *link, body *preamble) error {
 
 // checkVersion returns an error if a daemon that supports up to maxVersion must not link to a host at clusterVersion.
 func checkVersion(name string, maxVersion, clusterVersion replica.Version) error {
-	if maxVersion < replica.Version2 {
+	if maxVersion < replica.MinPeerVersion {
 		return fmt.Errorf("the daemon of host %q supports only cluster version %d, and this release links only to daemons that support version %d; upgrade it",
-			name, replica.Version1, replica.Version2)
+			name, replica.MinPeerVersion-1, replica.MinPeerVersion)
 	}
 	if maxVersion < clusterVersion {
 		return fmt.Errorf("the cluster version is %d, but the daemon of host %q supports only up to %d; upgrade it, until when it serves only from its own space",

@@ -203,7 +203,7 @@ func (p *puller) needsVectorQuery(target *pull) bool {
 	if target.vectorSession != nil {
 		return !target.vectorSession.isComplete
 	}
-	if p.state.Version() < replica.Version3 || target.session != nil {
+	if !p.state.Supports(replica.FeatureVersionVectors) || target.session != nil {
 		return false
 	}
 	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Vector().SumEntries())

@@ -26,7 +26,7 @@ func (o *Ownership) isRecipientEligible(recipient Recipient) bool {
 // mayExportTo is the rule that an export stays inside its domain only once every
 // daemon can tell it from a grant. An older voter would reject it for good.
 func (o *Ownership) mayExportTo(domain hostid.Domain) bool {
-	return domain != o.self.Domain || o.state.Version() >= replica.Version3
+	return domain != o.self.Domain || o.state.Supports(replica.FeatureLocalExports)
 }
 
 // mayAdopt is the rule that a grant is adopted only if its author is eligible

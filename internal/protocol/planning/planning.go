@@ -138,8 +138,8 @@ func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	next, err := p.state.Plan().Apply(change)
 	switch {
 	case err != nil || next == p.state.Plan():
-	case p.state.Version() < replica.Version2:
-		err = api.NewRefusal(api.InvalidRequest, api.CauseVersionTooLow, "a change needs cluster version 2; raise the version first")
+	case !p.state.Supports(replica.FeatureAddressPlan):
+		err = api.NewRefusal(api.InvalidRequest, api.CauseVersionTooLow, "a change needs cluster version %d; raise the version first", replica.FeatureAddressPlan)
 	default:
 		err = p.checkEndpoints(next)
 	}

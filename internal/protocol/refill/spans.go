@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
@@ -17,15 +16,6 @@ const (
 	// minAgeClassSeconds is the width of the oldest class of delayed addresses.
 	minAgeClassSeconds = 4
 )
-
-// SelectOffsets chooses at least minCount and at most maxCount addresses of allowed.
-func SelectOffsets(host *transfer.Host, allowed *block.Set, maxCount, minCount int) *block.Set {
-	space := host.Allocator.CopySpace()
-	for _, free := range []*block.Set{space.Ready, space.Delayed, space.Pinned} {
-		free.And(&allowed.Bitmap)
-	}
-	return selectOffsets(space, host.Allocator.ListDelays(), order{Count: maxCount, UrgentCount: minCount})
-}
 
 // selectOffsets chooses free addresses of space for requested, as few CIDRs, oldest
 // first. It takes pinned addresses only to reach its UrgentCount.

@@ -8,7 +8,7 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// A daemon of replica.Version2 ignores the Filter of a spaceRequest. While the cluster
+// A daemon without replica.FeatureRequestFilters ignores the Filter of a spaceRequest. While the cluster
 // can have one, this file translates a search for a subnet to and from its messages.
 
 // maxSubnetCount is the highest Count that such a daemon accepts.
@@ -35,7 +35,7 @@ type subnetReply struct {
 }
 
 func encodeRequest(request spaceRequest, version replica.Version) (messaging.Kind, any) {
-	if len(request.Filter.Spans) == 0 || version >= replica.Version3 {
+	if len(request.Filter.Spans) == 0 || version.Supports(replica.FeatureRequestFilters) {
 		return messaging.KindSpaceRequest, request
 	}
 	body := subnetRequest{Recipient: request.Recipient, Count: min(request.UrgentCount, maxSubnetCount)}

@@ -30,7 +30,7 @@ func (r *run) needsRecovery(host *simulator.Host) bool {
 
 // startRecovery runs recover with a true inventory, which is safe at any time and on any host.
 func (r *run) startRecovery(host *simulator.Host, timeout time.Duration) {
-	if host.IsRunning() && host.Node.Replica.Version() < replica.Version3 {
+	if host.IsRunning() && !host.Node.Replica.Supports(replica.FeatureClosures) {
 		host.ForceVersion()
 		return
 	}
