@@ -3,6 +3,8 @@ package api
 import (
 	"errors"
 	"fmt"
+
+	"ringlet/internal/advice"
 )
 
 // Code classifies an Error.
@@ -24,7 +26,7 @@ const (
 type Error struct {
 	Code Code `json:"code"`
 	// Cause, if not empty, says why an operator's command was refused.
-	Cause Cause `json:"cause,omitempty"`
+	Cause advice.Cause `json:"cause,omitempty"`
 	// Message names the cause and the next step.
 	Message string `json:"message"`
 }
@@ -32,6 +34,11 @@ type Error struct {
 // NewError returns an Error with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewRefusal returns an Error with a cause and a formatted message.
+func NewRefusal(code Code, cause advice.Cause, format string, arguments ...any) *Error {
+	return &Error{Code: code, Cause: cause, Message: fmt.Sprintf(format, arguments...)}
 }
 
 // ConvertError returns the message of err with the code and the cause of the Error that it

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"testing"
 
+	"ringlet/internal/advice"
+
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/api"
 )
 
 var (
@@ -86,12 +86,25 @@ func TestEverySuggestedCommandWorksAsPrinted(t *testing.T) {
 }
 
 func TestEveryCauseHasAdvice(t *testing.T) {
-	causeCount := 0
-	visitShippedSource(t, "../api", func(_ string, node ast.Node) {
+	causeCount, rowCount := 0, 0
+	visitShippedSource(t, "../advice", func(_ string, node ast.Node) {
 		if constant, isValue := node.(*ast.ValueSpec); isValue && fmt.Sprint(constant.Type) == "Cause" {
 			causeCount++
-			require.Contains(t, adviceByCause, api.Cause(strings.Trim(constant.Values[0].(*ast.BasicLit).Value, `"`)))
+			require.NotEmpty(t, advice.Cause(strings.Trim(constant.Values[0].(*ast.BasicLit).Value, `"`)).NextStep(), constant.Names)
+		} else if _, isTableRow := node.(*ast.KeyValueExpr); isTableRow {
+			rowCount++
 		}
 	})
-	require.Len(t, adviceByCause, causeCount)
+	require.Positive(t, causeCount)
+	require.Equal(t, causeCount, rowCount)
+}
+
+func TestProtocolNamesNoCommand(t *testing.T) {
+	for _, root := range []string{"../core", "../protocol"} {
+		visitShippedSource(t, root, func(path string, node ast.Node) {
+			if literal, isLiteral := node.(*ast.BasicLit); isLiteral {
+				require.NotContains(t, literal.Value, "ringlet ", "%s must take the command from package advice", path)
+			}
+		})
+	}
 }

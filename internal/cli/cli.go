@@ -45,8 +45,8 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, diagn
 		failure.Message = string(failure.Code) + ": " + failure.Message
 	}
 	_, _ = fmt.Fprintln(diagnostics, "ringlet:", failure.Message)
-	if advice := adviceByCause[failure.Cause]; advice != "" {
-		_, _ = fmt.Fprintln(diagnostics, advice)
+	if nextStep := failure.Cause.NextStep(); nextStep != "" {
+		_, _ = fmt.Fprintln(diagnostics, nextStep)
 	}
 	if errors.As(err, new(missingAnswersError)) {
 		return 2

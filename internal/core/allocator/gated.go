@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/block"
 )
 
@@ -132,7 +133,7 @@ func (a *Allocator) checkGate(id string, offset block.Offset) error {
 	case !found || a.gated.claimants[offset] == id:
 		return nil
 	case entry.IsConfigured:
-		return fmt.Errorf("%w: %s is on an interface of this host, so %w; see `ringlet check`", ErrAddressInUse, a.Plan().ToAddress(offset), ErrGated)
+		return advice.CauseAddressOnInterface.Errorf("%w: %s is on an interface of this host, so %w", ErrAddressInUse, a.Plan().ToAddress(offset), ErrGated)
 	default:
 		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly", ErrNotReady, a.Plan().ToAddress(offset), ErrGated)
 	}

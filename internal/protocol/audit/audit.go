@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
@@ -22,7 +23,7 @@ import (
 // propagationDelay is how long a repeated question waits for the records that are in transit.
 const propagationDelay = 750 * time.Millisecond
 
-var errNoCluster = &api.Error{Code: api.NotReady, Cause: api.CauseNotJoined, Message: "the host has not received a cluster's ring yet; retry once it has joined"}
+var errNoCluster = &api.Error{Code: api.NotReady, Cause: advice.CauseNotJoined, Message: "the host has not received a cluster's ring yet; retry once it has joined"}
 
 // Self is what a host reports about itself, beside its addresses.
 type Self struct {

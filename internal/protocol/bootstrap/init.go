@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
@@ -240,7 +241,7 @@ func (f *Founder) finishInit(err error) {
 			f.countEvent("init_refused")
 			call.done(InitResult{}, err)
 		case call.options.NeedsImport && !genesis.NeedsImport:
-			call.done(InitResult{}, api.NewRefusal(api.OperationFailed, api.CauseFoundedWithoutImport,
+			call.done(InitResult{}, api.NewRefusal(api.OperationFailed, advice.CauseFoundedWithoutImport,
 				"cluster %s was founded without an import, and its hosts may already allocate", genesis.Cluster))
 		default:
 			call.done(InitResult{Cluster: genesis.Cluster, IsNew: run.isDecided, IsImporting: f.replica.IsImporting(), MemberCount: f.replica.CountMembers()}, nil)

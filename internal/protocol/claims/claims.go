@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
@@ -143,7 +144,7 @@ func (c *Claims) processClaims() {
 		}
 		timeoutAt := c.timeouts.ComputeTimeout(pending.Waiter)
 		if now >= timeoutAt {
-			cause := c.timeouts.ExplainTimeout(pending.Waiter, fmt.Sprintf("its owner %q (%s) has not granted it; retry once `ringlet members` shows that host as active, or reclaim it",
+			cause := c.timeouts.ExplainTimeout(pending.Waiter, advice.CauseOwnerSilent.Explainf("its owner %q (%s) has not granted it",
 				findHostName(c.host, owner.Node), owner))
 			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, c.host.State.Plan().ToAddress(pending.Offset), cause), true
 			continue

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
@@ -28,7 +29,7 @@ func runCommand[Request, Result any](t *testing.T, cluster *simulator.Cluster, h
 	return result, err
 }
 
-func requireRefusal(t *testing.T, err error, expected api.Cause, expectedText string) {
+func requireRefusal(t *testing.T, err error, expected advice.Cause, expectedText string) {
 	t.Helper()
 	require.ErrorContains(t, err, expectedText)
 	require.Equal(t, expected, api.ConvertError(err).Cause, err)
@@ -50,15 +51,15 @@ func TestReclaimNeedsACompleteScanOfEveryReachableHost(t *testing.T) {
 	cluster.RunFor(30 * time.Second)
 
 	successor.Kernel.ScanDuration = 6 * time.Second
-	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, api.CauseAddressConfigured, cluster.Block.ToAddress(offset).String())
+	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseAddressConfigured, cluster.Block.ToAddress(offset).String())
 
 	successor.Kernel.ScanDuration, successor.Kernel.FailsScans = 0, true
-	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, api.CauseScanIncomplete, "simulated scan failure")
+	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseScanIncomplete, "simulated scan failure")
 
 	// More requests wait for this scan than a host keeps.
 	successor.Kernel.ScanDuration, successor.Kernel.FailsScans = time.Hour, false
 	for range 70 {
-		requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, api.CauseScanIncomplete, successor.String())
+		requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseScanIncomplete, successor.String())
 	}
 	require.False(t, operator.Node.Replica.Epoch(previousID.Domain).IsFencedOrRetired(previousID))
 
@@ -78,7 +79,7 @@ func TestUnreserveWaitsForASlowScanAndNamesSilentHosts(t *testing.T) {
 	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: reservedPrefix}}).Wait().Err)
 	busy.Kernel.Configured.Add(9)
 	busy.Kernel.ScanDuration = 6 * time.Second
-	requireRefusal(t, operator.ChangePlan(block.Change{Unreserved: reservedPrefix}).Wait().Err, api.CauseAddressConfigured, "10.32.0.9")
+	requireRefusal(t, operator.ChangePlan(block.Change{Unreserved: reservedPrefix}).Wait().Err, advice.CauseAddressConfigured, "10.32.0.9")
 
 	busy.Kernel.Configured.Clear()
 	silent.CutPower()
@@ -100,7 +101,7 @@ func TestPlanChangeSucceedsOnlyOnceEverySiteHasIt(t *testing.T) {
 	change := block.Change{Reserved: &block.Reservation{Prefix: findOwnedPrefix(cluster, operator)}}
 	cluster.IsolateSite("a")
 	for range 2 {
-		requireRefusal(t, operator.ChangePlan(change).Wait().Err, api.CausePlanUnconfirmed, `"b", "c"`)
+		requireRefusal(t, operator.ChangePlan(change).Wait().Err, advice.CausePlanUnconfirmed, `"b", "c"`)
 	}
 	cluster.Heal()
 	cluster.RequireConvergence(time.Minute)
@@ -112,7 +113,7 @@ func TestReserveNeedsTheOwnersOfItsAddresses(t *testing.T) {
 	operator, owner := sites[0][0], sites[0][4]
 	change := block.Change{Reserved: &block.Reservation{Prefix: findOwnedPrefix(cluster, owner)}}
 	cluster.Isolate(owner)
-	requireRefusal(t, operator.ChangePlan(change).Wait().Err, api.CausePlanUnconfirmed, owner.String())
+	requireRefusal(t, operator.ChangePlan(change).Wait().Err, advice.CausePlanUnconfirmed, owner.String())
 }
 
 func TestUnreserveOnAHostThatMissedTheReservation(t *testing.T) {
@@ -121,7 +122,7 @@ func TestUnreserveOnAHostThatMissedTheReservation(t *testing.T) {
 	prefix := findOwnedPrefix(cluster, deciding)
 	cluster.Isolate(outdated)
 	require.NoError(t, deciding.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix}}).Wait().Err)
-	requireRefusal(t, outdated.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err, api.CausePlanUnconfirmed, `"a"`)
+	requireRefusal(t, outdated.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err, advice.CausePlanUnconfirmed, `"a"`)
 
 	// The reservation reaches the host while the command runs.
 	call := outdated.ChangePlan(block.Change{Unreserved: prefix})
@@ -136,7 +137,7 @@ func TestCutOffHostDoesNotChangeThePlanUnchecked(t *testing.T) {
 	operator := sites[0][3]
 	cluster.Isolate(operator)
 	cluster.AfterFunc(6*time.Second, cluster.Heal)
-	requireRefusal(t, operator.AddBlock("10.8.0.0/24").Wait().Err, api.CauseNoQuorum, "nothing was changed")
+	requireRefusal(t, operator.AddBlock("10.8.0.0/24").Wait().Err, advice.CauseNoQuorum, "nothing was changed")
 	cluster.RunFor(time.Minute)
 	require.Len(t, operator.Node.Replica.Plan().Entries, 1)
 }
@@ -146,7 +147,7 @@ func TestRaiseNeedsMostHostsOfEverySite(t *testing.T) {
 	operator := sites[0][0]
 	sites[1][0].CutPower()
 	sites[1][1].Pause()
-	requireRefusal(t, operator.RaiseVersion().Wait().Err, api.CauseUpgradeUnconfirmed, `"b"`)
+	requireRefusal(t, operator.RaiseVersion().Wait().Err, advice.CauseUpgradeUnconfirmed, `"b"`)
 	require.Equal(t, replica.Version2, operator.Node.Replica.Version())
 
 	sites[1][1].Resume()
@@ -166,12 +167,12 @@ func TestFinishImportNamesEveryHostThatPreventsIt(t *testing.T) {
 	require.True(t, founded.IsImporting)
 	hosts[2].CutPower()
 	_, err = runCommand(t, cluster, hosts[0], hosts[0].Commands.FinishImport, api.ImportFinishRequest{})
-	requireRefusal(t, err, api.CauseImportIncomplete, fmt.Sprintf("not imported: %q, %q; unreachable: %q", hosts[0], hosts[1], hosts[2]))
+	requireRefusal(t, err, advice.CauseImportIncomplete, fmt.Sprintf("not imported: %q, %q; unreachable: %q", hosts[0], hosts[1], hosts[2]))
 	for _, host := range hosts {
 		host.HasImported = true
 	}
 	_, err = runCommand(t, cluster, hosts[0], hosts[0].Commands.FinishImport, api.ImportFinishRequest{})
-	requireRefusal(t, err, api.CauseImportIncomplete, fmt.Sprintf("not imported: none; unreachable: %q", hosts[2]))
+	requireRefusal(t, err, advice.CauseImportIncomplete, fmt.Sprintf("not imported: none; unreachable: %q", hosts[2]))
 	require.True(t, hosts[0].Node.Replica.IsImporting())
 
 	hosts[2].Start()
@@ -185,7 +186,7 @@ func TestLeaveIsRefusedWhileTheScanHangs(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
 	host := sites[0][3]
 	host.Kernel.ScanDuration = time.Minute
-	requireRefusal(t, host.Leave().Wait().Err, api.CauseScanIncomplete, "no result")
+	requireRefusal(t, host.Leave().Wait().Err, advice.CauseScanIncomplete, "no result")
 	cluster.RunFor(5 * time.Minute)
 	require.True(t, host.IsServing())
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
@@ -26,10 +27,10 @@ func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func
 	}
 	switch {
 	case len(configured) > 0:
-		return r.refuseCommand(api.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
+		return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
 			"first stop those containers or remove the addresses", formatList("%s", configured))
 	case len(incomplete) > 0:
-		return r.refuseCommand(api.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
+		return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
 			"retry once their scans succeed", formatList("%s", incomplete))
 	}
 	return nil
@@ -66,9 +67,9 @@ func (r *Runner) convertOverlapError(err error) error {
 	if !isOverlap {
 		return err
 	}
-	cause := api.CauseOverlap
+	cause := advice.CauseOverlap
 	if refusal.HasOnlyRoutes() {
-		cause = api.CauseRouteOverlap
+		cause = advice.CauseRouteOverlap
 	}
 	return r.refuseCommand(cause, "nothing was changed, because %v; choose other addresses, or exclude those", err)
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
@@ -24,7 +25,7 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 			setComplete()
 			return
 		}
-		done(api.Empty{}, r.refuseCommand(api.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
+		done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
 			formatList("%q", notImported), formatList("%q", unreached)))
 	})
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/bootstrap"
@@ -18,7 +19,7 @@ type InitRequest struct {
 func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult, error)) {
 	// The same configuration on the next host would found another cluster.
 	if request.LacksSeeds && !request.IsStandalone && r.node.Replica.Genesis() == nil {
-		done(bootstrap.InitResult{}, api.NewRefusal(api.InvalidRequest, api.CauseNoSeeds, "the daemon has no --join seeds, so init would found a cluster of this host alone, "+
+		done(bootstrap.InitResult{}, api.NewRefusal(api.InvalidRequest, advice.CauseNoSeeds, "the daemon has no --join seeds, so init would found a cluster of this host alone, "+
 			"beside any other on %s; set `join` and restart the daemon", r.node.Replica.Block().Prefix))
 		return
 	}

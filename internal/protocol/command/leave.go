@@ -1,7 +1,7 @@
 package command
 
 import (
-	"ringlet/internal/api"
+	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/audit"
 )
@@ -10,7 +10,7 @@ import (
 // complete scan of the local interfaces, and if the voters that must record the leave do not answer.
 func (r *Runner) LeaveCluster(done func(error)) {
 	refuse := func(reason any) {
-		done(r.refuseCommand(api.CauseScanIncomplete, "a container may still have an address, because the namespace scan is incomplete: %v", reason))
+		done(r.refuseCommand(advice.CauseScanIncomplete, "a container may still have an address, because the namespace scan is incomplete: %v", reason))
 	}
 	timeout := env.NewTask(r.environment, func() { refuse("no result within " + audit.ScanTimeout.String()) })
 	timeout.Reschedule(audit.ScanTimeout)

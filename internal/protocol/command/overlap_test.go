@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
@@ -23,14 +24,14 @@ func TestInitChecksTheNetworkOfEveryFounder(t *testing.T) {
 	for name, test := range map[string]struct {
 		interfaceName, address string
 		request                api.InitRequest
-		expectedCause          api.Cause
+		expectedCause          advice.Cause
 	}{
-		"Docker's bridge":                {"docker0", "172.17.0.1/16", api.InitRequest{AllowsRouted: true}, api.CauseOverlap},
-		"Docker's bridge as the gateway": {"docker0", "172.16.0.1/15", api.InitRequest{NeedsImport: true}, api.CauseOverlap},
-		"another bridge":                 {"br-1", "172.17.0.1/24", api.InitRequest{AllowsRouted: true}, api.CauseOverlap},
+		"Docker's bridge":                {"docker0", "172.17.0.1/16", api.InitRequest{AllowsRouted: true}, advice.CauseOverlap},
+		"Docker's bridge as the gateway": {"docker0", "172.16.0.1/15", api.InitRequest{NeedsImport: true}, advice.CauseOverlap},
+		"another bridge":                 {"br-1", "172.17.0.1/24", api.InitRequest{AllowsRouted: true}, advice.CauseOverlap},
 		"the old allocator's bridge":     {"cni0", "172.17.0.1/24", api.InitRequest{NeedsImport: true}, ""},
 		"a prepared bridge":              {"cni0", "172.16.0.1/15", api.InitRequest{}, ""},
-		"a surrounding network":          {"eth1", "172.20.0.9/12", api.InitRequest{}, api.CauseRouteOverlap},
+		"a surrounding network":          {"eth1", "172.20.0.9/12", api.InitRequest{}, advice.CauseRouteOverlap},
 		"an allowed surrounding network": {"eth1", "172.20.0.9/12", api.InitRequest{AllowsRouted: true}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +66,7 @@ func TestJoinerWaitsUntilItsNetworkIsReserved(t *testing.T) {
 
 	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: network}}).Wait().Err)
 	require.True(t, cluster.RunUntil(10*time.Second, joiner.IsServing))
-	requireRefusal(t, joiner.ChangePlan(block.Change{Unreserved: network}).Wait().Err, api.CauseOverlap, "br-1")
+	requireRefusal(t, joiner.ChangePlan(block.Change{Unreserved: network}).Wait().Err, advice.CauseOverlap, "br-1")
 }
 
 func TestAddedBlockOverlapsNothing(t *testing.T) {
@@ -85,9 +86,9 @@ func TestAddedBlockOverlapsNothing(t *testing.T) {
 		{"127.16.0.0/24", "loopback"}, {"224.0.0.0/30", "multicast"}, {"0.0.0.0/30", "unspecified"},
 		{"255.255.255.252/30", "broadcast"}, {"169.254.0.0/24", "link-local"}, {"10.100.0.0/24", "Service CIDR"},
 	} {
-		requireRefusal(t, addBlock(test[0], true), api.CauseOverlap, test[1])
+		requireRefusal(t, addBlock(test[0], true), advice.CauseOverlap, test[1])
 	}
-	requireRefusal(t, addBlock("10.200.1.0/24", false), api.CauseRouteOverlap, "10.200.0.0/16")
+	requireRefusal(t, addBlock("10.200.1.0/24", false), advice.CauseRouteOverlap, "10.200.0.0/16")
 	require.Len(t, operator.Node.Replica.Plan().Entries, 1)
 
 	require.NoError(t, addBlock("10.200.1.0/24", true))
@@ -100,7 +101,7 @@ func TestEnableIPv6ChecksRoutesAndNamesHostsWithoutIt(t *testing.T) {
 	hosts := sites[0]
 	addInterface(hosts[1], "eth0", "fd00:1::9/48")
 	hosts[2].Kernel.Network.LacksIPv6 = true
-	requireRefusal(t, hosts[0].ChangePlan(block.Change{IPv6Prefix: netip.MustParsePrefix("fd00:1:0:5::/64")}).Wait().Err, api.CauseRouteOverlap, "fd00:1::/48")
+	requireRefusal(t, hosts[0].ChangePlan(block.Change{IPv6Prefix: netip.MustParsePrefix("fd00:1:0:5::/64")}).Wait().Err, advice.CauseRouteOverlap, "fd00:1::/48")
 	call := hosts[0].ChangePlan(block.Change{IPv6Prefix: netip.MustParsePrefix("fd00:2::/64")}).Wait()
 	require.NoError(t, call.Err)
 	require.Equal(t, []api.Host{{ID: hosts[2].ID().String(), Name: hosts[2].String(), Site: "a"}}, call.Result.WithoutIPv6)
@@ -112,5 +113,5 @@ func TestAddedBlockDoesNotContainTheAddressOfASilentMember(t *testing.T) {
 	silent.Config.Endpoint = "10.9.0.9:6790"
 	cluster.RunFor(time.Minute)
 	silent.CutPower()
-	requireRefusal(t, sites[0][0].AddBlock("10.9.0.0/24").Wait().Err, api.CauseOverlap, "10.9.0.9, the address of host")
+	requireRefusal(t, sites[0][0].AddBlock("10.9.0.0/24").Wait().Err, advice.CauseOverlap, "10.9.0.9, the address of host")
 }

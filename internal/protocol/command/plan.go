@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
@@ -73,7 +74,7 @@ func (c *planChange) startChange() {
 // would check nobody, and its request would take effect on healing.
 func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
 	if deciding := c.findDecidingEpoch(); deciding != nil && !deciding.Voters.IsMajority(survey.CollectNodes()) {
-		c.finishChange(c.refuseCommand(api.CauseNoQuorum, "nothing was changed, because site %q decides the address plan, "+
+		c.finishChange(c.refuseCommand(advice.CauseNoQuorum, "nothing was changed, because site %q decides the address plan, "+
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
 	}
@@ -150,12 +151,12 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 	case len(confirmation.UnconfirmedSites) > 0:
 		missing = "it may not last, because no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
 	case state.Plan().Domain != 0 && c.findDecidingEpoch() == nil:
-		return c.refuseCommand(api.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
+		return c.refuseCommand(advice.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
 			"repeat the command once that site is recovered")
 	default:
 		return nil
 	}
-	return c.refuseCommand(api.CausePlanUnconfirmed, "this host's address plan has the change, but %s; repeat the command once they are reachable or reclaimed", missing)
+	return c.refuseCommand(advice.CausePlanUnconfirmed, "this host's address plan has the change, but %s; repeat the command once they are reachable or reclaimed", missing)
 }
 
 func (c *planChange) finishChange(err error) {

@@ -3,6 +3,7 @@ package command
 import (
 	"net/netip"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
@@ -36,11 +37,11 @@ func (r *Runner) TakeRecoveryStep(request api.RecoverRequest, done func(api.Reco
 func (r *Runner) checkRecovery() error {
 	switch state := r.node.Replica; {
 	case state.Genesis() == nil || r.node.StaleReason() != "":
-		return api.NewRefusal(api.NotReady, api.CauseNotJoined, "%s", r.node.ExplainState())
+		return api.NewRefusal(api.NotReady, advice.CauseNotJoined, "%s", r.node.ExplainState())
 	case r.node.CheckConfirmed() != nil:
 		return api.NewError(api.NotReady, "%v", r.node.CheckConfirmed())
 	case !state.Supports(replica.FeatureClosures):
-		return r.refuseCommand(api.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.FeatureClosures, state.Version())
+		return r.refuseCommand(advice.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.FeatureClosures, state.Version())
 	}
 	return nil
 }

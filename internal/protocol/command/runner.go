@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"strings"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
@@ -84,7 +85,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 }
 
 // refuseCommand counts the refusal of a guard, and returns its error.
-func (r *Runner) refuseCommand(cause api.Cause, format string, arguments ...any) *api.Error {
+func (r *Runner) refuseCommand(cause advice.Cause, format string, arguments ...any) *api.Error {
 	r.environment.Counters.Increment("command.refused_" + string(cause))
 	return api.NewRefusal(api.OperationFailed, cause, format, arguments...)
 }

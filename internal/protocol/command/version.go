@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
@@ -36,7 +37,7 @@ func (r *Runner) ServeClusterVersion(request api.ClusterVersionRequest, done fun
 
 func (r *Runner) checkUpgraded(result *api.ClusterVersion, reachable []api.Host) error {
 	if len(result.Outdated) > 0 {
-		return r.refuseCommand(api.CauseUpgradeUnconfirmed, "these hosts run a daemon that does not support cluster version %d: %s; upgrade them first",
+		return r.refuseCommand(advice.CauseUpgradeUnconfirmed, "these hosts run a daemon that does not support cluster version %d: %s; upgrade them first",
 			result.MaxVersion, formatList("%q", result.Outdated))
 	}
 	// marginBySite is the number of reachable hosts minus that of unreached ones.
@@ -51,6 +52,6 @@ func (r *Runner) checkUpgraded(result *api.ClusterVersion, reachable []api.Host)
 	if len(marginBySite) == 0 {
 		return nil
 	}
-	return r.refuseCommand(api.CauseUpgradeUnconfirmed, "these sites may run an older daemon, because at most half of their hosts have answered: %s; retry once they are reachable",
+	return r.refuseCommand(advice.CauseUpgradeUnconfirmed, "these sites may run an older daemon, because at most half of their hosts have answered: %s; retry once they are reachable",
 		formatList("%q", slices.Sorted(maps.Keys(marginBySite))))
 }

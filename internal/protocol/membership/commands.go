@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -79,7 +80,7 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 		}
 		switch {
 		case len(matches) == 0:
-			return nil, api.NewRefusal(api.OperationFailed, api.CauseUnknownHost, "no member has the name or identity %q; a host whose space was reclaimed is no longer a member", target)
+			return nil, api.NewRefusal(api.OperationFailed, advice.CauseUnknownHost, "no member has the name or identity %q; a host whose space was reclaimed is no longer a member", target)
 		case len(matches) > 1:
 			return nil, fmt.Errorf("the name %q is ambiguous; use one of the identities of %s", target, FormatMembers(matches))
 		case !isResolved[matches[0].ID]:

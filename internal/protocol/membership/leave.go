@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/paxos"
@@ -15,7 +16,7 @@ import (
 const leaveTimeout = 15 * time.Second
 
 // ErrLastHost is the error of Leave when no other host could hold the cluster's state.
-var ErrLastHost = api.NewRefusal(api.OperationFailed, api.CauseLastHost,
+var ErrLastHost = api.NewRefusal(api.OperationFailed, advice.CauseLastHost,
 	"this is the last active host of the cluster, so no host can take over its space and its vote")
 
 // leaver runs `ringlet leave`.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -30,7 +31,7 @@ func (c *commandChecker) explainName(name string) error {
 	for _, newest := range c.replica.Epochs() {
 		for _, member := range newest.Members {
 			if normalizeName(member.Name) == normalizeName(name) {
-				lines = append(lines, fmt.Sprintf("  ringlet reclaim %s --destroyed  # %s in site %q, %s", member.ID, member.State, newest.Site, c.describeLastAnswer(member)))
+				lines = append(lines, fmt.Sprintf("  %s  # %s in site %q, %s", advice.FormatDeclaration(member.ID), member.State, newest.Site, c.describeLastAnswer(member)))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 )
@@ -119,7 +120,7 @@ func (r *reclaimRun) createReports() []HostReport {
 		case r.reclaimer.hasEnded(member.ID), report.Missing == NeedsStorage && r.declaredUnder[member.ID] == 0:
 		case r.isAlive[member.ID]:
 			report.Missing = NeedsEvidence
-			report.Explanation = "the host is alive: it has just answered; to remove it, run `ringlet leave` on it"
+			report.Explanation = advice.CauseHostAlive.Explainf("the host is alive: it has just answered")
 		case r.declaredUnder[member.ID] != 0:
 			report.Missing = NeedsQuorum
 			report.Explanation = fmt.Sprintf("no round recorded the evidence within %s, though one in progress still may: %s",

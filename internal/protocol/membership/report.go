@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 )
@@ -108,8 +109,7 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		report.Missing, report.Explanation = NeedsQuorum, r.explainMissingQuorum(newest)
 	case !newest.IsFencedOrRetired(member.ID):
 		report.Missing = NeedsEvidence
-		report.Explanation = fmt.Sprintf("the host is unreachable, but there is no evidence that it is gone; "+
-			"if its machine and containers are gone for good, run `ringlet reclaim %s --destroyed`", member.ID)
+		report.Explanation = "the host is unreachable, but there is no evidence that it is gone; " + advice.SuggestDeclaration(member.ID)
 		if ignoredHook != "" {
 			report.Explanation += "; the fence hook is not asked, because " + ignoredHook
 		}
@@ -127,11 +127,10 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 
 func (r *reporter) explainMissingQuorum(newest *epoch.Epoch) string {
 	if r.freezer.isFrozen(newest) {
-		return fmt.Sprintf("site %q (domain %s) has no quorum, because a recovery of an earlier release did not finish; run `ringlet recover --inventory-command PROGRAM`",
+		return advice.CauseDomainFrozen.Explainf("site %q (domain %s) has no quorum, because a recovery of an earlier release did not finish",
 			newest.Site, newest.Domain)
 	}
-	return fmt.Sprintf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host; "+
-		"retry if they are overloaded, restore connectivity to that site, or run `ringlet recover --inventory-command PROGRAM` if those voters are gone for good",
+	return advice.CauseVotersSilent.Explainf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host",
 		len(newest.Voters), newest.Site, newest.Domain)
 }
 
@@ -141,9 +140,9 @@ func (r *reporter) explainNotReady() string {
 	case !r.identity.getAdmittedID().IsZero():
 		return ""
 	case r.identity.hasLeft():
-		return "the host has left the cluster; run `ringlet reset` to join again under a new identity"
+		return advice.CauseLeft.Explainf("the host has left the cluster")
 	case r.replica.Genesis() == nil:
-		return "the host belongs to no cluster yet; check that a --join seed of the cluster is reachable, or run `ringlet init` once to found a new cluster"
+		return advice.CauseNoCluster.Explainf("the host belongs to no cluster yet")
 	case len(r.network.Neighbors()) == 0:
 		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
 	case newest == nil:
@@ -196,8 +195,8 @@ func (r *reporter) listNotices() []string {
 	return notices
 }
 
-const unfinishedRecoveryNotice = "a lost site has been closed, and its space is locked until `ringlet recover --inventory-command PROGRAM` has succeeded"
+var unfinishedRecoveryNotice = advice.CauseDomainClosed.Explainf("a lost site has been closed")
 
 func explainAbsence(recovered *epoch.Epoch) string {
-	return fmt.Sprintf("an earlier release recovered site %q while hosts were absent; its stranded space returns with `ringlet recover --inventory-command PROGRAM`", recovered.Site)
+	return advice.CauseAbsentAtRecovery.Explainf("an earlier release recovered site %q while hosts were absent", recovered.Site)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
@@ -107,7 +108,7 @@ func (n *Node) ExplainState() string {
 	case Verifying, Unconfirmed:
 		return n.Verifier.ExplainPhase()
 	case Importing:
-		return "the cluster is importing existing allocations; run `ringlet import --finish` once every host has imported"
+		return advice.CauseImporting.Explainf("the cluster is importing existing allocations")
 	default:
 		return ""
 	}

@@ -6,9 +6,9 @@
 package node
 
 import (
-	"fmt"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
@@ -134,11 +134,10 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 func (n *Node) Start(progress verification.Progress) error {
 	// A host belongs to its domain for life, but may change site until it joins.
 	if n.Replica.Genesis() != nil && n.stored.Site != n.config.Site {
-		return fmt.Errorf("the data directory belongs to site %q, but --site is %q; to move the host, run `ringlet leave` in its old site first",
-			n.stored.Site, n.config.Site)
+		return advice.CauseSiteChanged.Errorf("the data directory belongs to site %q, but --site is %q", n.stored.Site, n.config.Site)
 	}
 	if genesis := n.Replica.Genesis(); genesis != nil && n.config.ClusterID != 0 && genesis.Cluster != n.config.ClusterID {
-		return fmt.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s; correct it, or stop this host's containers and run `ringlet reset`",
+		return advice.CauseClusterChanged.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s",
 			genesis.Cluster, n.config.ClusterID)
 	}
 	if n.stored.Node == 0 || n.mayBeClone(progress) {

@@ -1,10 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"net/netip"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/overlap"
 )
@@ -54,5 +54,5 @@ func (n *Node) retryJoin() {
 }
 
 func (n *Node) explainJoinRefusal() string {
-	return fmt.Sprintf("the host does not join, because %v; change the host's network, or run `ringlet reserve CIDR` for it on a member", n.joinCheck.refusal)
+	return advice.CauseJoinOverlap.Explainf("the host does not join, because %v", n.joinCheck.refusal)
 }

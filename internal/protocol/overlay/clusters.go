@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/replica"
 )
 
@@ -49,8 +50,8 @@ func (g *clusterGuard) recordForeignCluster(remote *hello) {
 	if cluster != 0 && remote.Cluster != 0 && remote.Cluster != cluster && slices.ContainsFunc(g.state.Plan().ListPrefixes(), remote.Block.Prefix.Overlaps) {
 		g.countEvent("overlay.foreign_cluster_met")
 		g.foreignContactAt = g.environment.Now()
-		g.foreignMessage = fmt.Sprintf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s; "+
-			"stop the containers of the newer cluster, and run `ringlet reset` on its hosts", remote.Peer.Name, remote.Peer.Endpoint, remote.Cluster, remote.Block.Prefix, cluster)
+		g.foreignMessage = advice.CauseOverlappingCluster.Explainf("host %q at %s belongs to cluster %s, which allocates from %s like this cluster, %s",
+			remote.Peer.Name, remote.Peer.Endpoint, remote.Cluster, remote.Block.Prefix, cluster)
 	}
 }
 

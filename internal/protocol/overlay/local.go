@@ -2,9 +2,9 @@ package overlay
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -81,7 +81,7 @@ func (h *localHost) buildHello() hello {
 
 func (h *localHost) checkCluster(peerName string, peerCluster replica.ClusterID) error {
 	if cluster := cmp.Or(h.getCluster(), h.expectedCluster); cluster != 0 && peerCluster != 0 && cluster != peerCluster {
-		return fmt.Errorf("host %q belongs to cluster %s, but host %q to cluster %s; correct --join or --cluster-id, or run `ringlet reset` on the host that is in the wrong cluster",
+		return advice.CausePeerOfOtherCluster.Errorf("host %q belongs to cluster %s, but host %q to cluster %s",
 			h.self.Name, cluster, peerName, peerCluster)
 	}
 	return nil

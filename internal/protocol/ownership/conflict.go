@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
@@ -191,8 +192,8 @@ func (o *Ownership) listQuarantineConflicts() []Conflict {
 				holders = append(holders, allocator.DescribeHolder(allocation.Name, allocation.ID))
 			}
 		}
-		conflict.Message = fmt.Sprintf("records of equal version give %s both to this host and to host %s, so this host does not allocate from them "+
-			"(local containers: %s); run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
+		conflict.Message = advice.CauseConflictingRecords.Explainf("records of equal version give %s both to this host and to host %s, so this host does not allocate from them "+
+			"(local containers: %s)",
 			o.state.Plan().FormatSpan(current.Span), current.OtherOwner, holders)
 		conflicts = append(conflicts, conflict)
 	}

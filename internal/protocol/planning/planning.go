@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
@@ -28,7 +29,7 @@ const (
 )
 
 // ErrDecidingDomainClosed means that the plan cannot change until the takeover domain has republished it.
-var ErrDecidingDomainClosed = api.NewRefusal(api.OperationFailed, api.CauseRecoveryUnfinished,
+var ErrDecidingDomainClosed = api.NewRefusal(api.OperationFailed, advice.CauseRecoveryUnfinished,
 	"the domain that decided the address plan is closed, and the recovery has not finished")
 
 // proposal applies only to the plan of BaseRevision, so that a delayed message
@@ -100,7 +101,7 @@ func (p *Planner) continueRequest(waiting *request) {
 	case p.state.IsClosed(plan.Domain):
 		err = ErrDecidingDomainClosed
 	case deciding != nil && deciding.AwaitsAbsentHosts():
-		err = api.NewRefusal(api.OperationFailed, api.CauseRecoveryUnfinished,
+		err = api.NewRefusal(api.OperationFailed, advice.CauseRecoveryUnfinished,
 			"site %q decides the address plan, but %d hosts were absent from its recovery, and one may hold a newer plan; recover the site again", deciding.Site, len(deciding.Absence.Nodes))
 	case p.environment.Now() >= waiting.deadline:
 		err = p.explainTimeout()
@@ -133,18 +134,18 @@ func (p *Planner) sendProposal(voters []hostid.ID, attemptCount int, message *pr
 // ApplyChange returns the plan after change, which is the current plan itself if that includes it.
 func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	if p.state.Genesis() == nil {
-		return nil, api.NewRefusal(api.NotReady, api.CauseNotJoined, "this host belongs to no cluster yet; retry once it has joined")
+		return nil, api.NewRefusal(api.NotReady, advice.CauseNotJoined, "this host belongs to no cluster yet; retry once it has joined")
 	}
 	next, err := p.state.Plan().Apply(change)
 	switch {
 	case err != nil || next == p.state.Plan():
 	case !p.state.Supports(replica.FeatureAddressPlan):
-		err = api.NewRefusal(api.InvalidRequest, api.CauseVersionTooLow, "a change needs cluster version %d; raise the version first", replica.FeatureAddressPlan)
+		err = api.NewRefusal(api.InvalidRequest, advice.CauseVersionTooLow, "a change needs cluster version %d; raise the version first", replica.FeatureAddressPlan)
 	default:
 		err = p.checkEndpoints(next)
 	}
 	if err != nil {
-		return nil, api.NewRefusal(api.InvalidRequest, cmp.Or(api.ConvertError(err).Cause, api.CauseInvalidPlanChange), "the address plan is unchanged: %v", err)
+		return nil, api.NewRefusal(api.InvalidRequest, cmp.Or(api.ConvertError(err).Cause, advice.CauseInvalidPlanChange), "the address plan is unchanged: %v", err)
 	}
 	return next, nil
 }
@@ -155,7 +156,7 @@ func (p *Planner) checkEndpoints(next *block.Plan) error {
 	for _, newest := range p.state.Epochs() {
 		for _, member := range newest.Members {
 			if err := addition.FindOverlaps(overlap.Network{Endpoint: member.Endpoint}).CheckTolerated(member.Name, 0); err != nil {
-				return api.NewRefusal(api.InvalidRequest, api.CauseOverlap, "%v; choose other addresses, or exclude those", err)
+				return api.NewRefusal(api.InvalidRequest, advice.CauseOverlap, "%v; choose other addresses, or exclude those", err)
 			}
 		}
 	}
@@ -165,10 +166,10 @@ func (p *Planner) checkEndpoints(next *block.Plan) error {
 func (p *Planner) explainTimeout() error {
 	const consequence = "the change may still take effect, and the command is safe to repeat"
 	if deciding := p.state.Epoch(p.state.Plan().Domain); deciding != nil {
-		return api.NewRefusal(api.OperationFailed, api.CauseNoQuorum, "site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
+		return api.NewRefusal(api.OperationFailed, advice.CauseNoQuorum, "site %q decides the address plan, and has not done so within %s: this host cannot reach it, "+
 			"or it has no quorum; %s", deciding.Site, ChangeTimeout, consequence)
 	}
-	return api.NewRefusal(api.OperationFailed, api.CausePlanUndecided, "no site decides the address plan yet: the owner of %s selects one "+
+	return api.NewRefusal(api.OperationFailed, advice.CausePlanUndecided, "no site decides the address plan yet: the owner of %s selects one "+
 		"once it has learned of the raised cluster version; retry once that host is reachable", p.state.Block().Prefix.Addr())
 }
 

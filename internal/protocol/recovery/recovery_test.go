@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -101,7 +102,7 @@ func TestRecoverNeedsClusterVersion3(t *testing.T) {
 	for _, version := range []replica.Version{replica.Version1, replica.Version2} {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3, 3)
 		simulator.DestroyHosts(sites[0]...)
-		require.Equal(t, api.CauseRecoveryVersion, api.ConvertError(sites[1][0].Recover().Wait().Err).Cause)
+		require.Equal(t, advice.CauseRecoveryVersion, api.ConvertError(sites[1][0].Recover().Wait().Err).Cause)
 		require.NoError(t, sites[1][0].ForceVersion().Wait().Err)
 		requireAllSpace(t, cluster, sites[1][0])
 		require.NoError(t, sites[1][0].AddBlock("10.48.0.0/28").Wait().Err)

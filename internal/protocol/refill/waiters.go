@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill/transfer"
@@ -71,7 +72,7 @@ func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
 // ExplainTimeout returns the local cause of a timeout if there is one, or else remoteCause.
 func (t *Timeouts) ExplainTimeout(queued Waiter, remoteCause string) string {
 	if !t.host.IsEligible() {
-		return "it is suspended: no majority of its site's voters has admitted it again, or recorded a transfer to it; see `ringlet status`"
+		return advice.CauseSuspended.Explainf("it is suspended: no majority of its site's voters has admitted it again, or recorded a transfer to it")
 	}
 	if t.contactAt <= queued.EnqueuedAt && t.host.CountMembers() > 1 && len(t.host.Network.Neighbors()) == 0 {
 		return "it reaches no peer; restore its network links"
@@ -161,7 +162,7 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 	for _, queued := range overdue {
 		q.host.Counters.Increment("refill.requests_refused")
 		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued,
-			"no reachable host has granted one; release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts")))
+			advice.CauseNoDonor.Explainf("no reachable host has granted one"))))
 	}
 	return q.nextTimeoutAt
 }

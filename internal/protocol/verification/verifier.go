@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -147,19 +148,17 @@ func (v *Verifier) Confirm() { v.setPhase(Confirmed) }
 
 // ExplainPhase describes a phase other than Confirmed, and the next step.
 func (v *Verifier) ExplainPhase() string {
-	const advice = "restore its connection to any member or, if you are certain that this disk is no old copy and no clone, run `ringlet confirm-state`"
 	switch {
 	case v.progress.Phase == Confirmed:
 		return ""
 	case v.progress.Phase == Pending:
 		return fmt.Sprintf("the host has rebooted and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
 	case v.isProbing:
-		return fmt.Sprintf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer; "+
-			"resume or stop that process, or run `ringlet confirm-state` if it is no copy of this host", v.previousEndpoint)
+		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
 	case v.progress.Phase == Blocked:
-		return fmt.Sprintf("the host was down for over %s, or for an unknown time, and makes no new allocation until a peer confirms its state; %s", MaxDowntime, advice)
+		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and makes no new allocation until a peer confirms its state", MaxDowntime)
 	default:
-		return "no peer has confirmed the host's state since its reboot, so it neither votes nor moves space; " + advice
+		return advice.CauseStateUnconfirmed.Explainf("no peer has confirmed the host's state since its reboot, so it neither votes nor moves space")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
@@ -40,7 +41,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 		OwnedCIDRCount: host.Allocator.CountOwnedCIDRs(),
 	}
 	if host.Replica.Genesis() != nil && host.Replica.Version() < replica.MaxVersion {
-		overview.Notices = append(overview.Notices, fmt.Sprintf("the cluster version is %d, and this daemon supports %d; once every host is upgraded, run `ringlet cluster-version raise`",
+		overview.Notices = append(overview.Notices, advice.CauseVersionNotRaised.Explainf("the cluster version is %d, and this daemon supports %d",
 			host.Replica.Version(), replica.MaxVersion))
 	}
 	for _, record := range host.Membership.PendingExports() {

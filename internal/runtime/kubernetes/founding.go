@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 )
@@ -84,7 +85,7 @@ func (a *agent) foundCluster(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
 	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true})
-	if err != nil && api.ConvertError(err).Cause == api.CauseRouteOverlap {
+	if err != nil && api.ConvertError(err).Cause == advice.CauseRouteOverlap {
 		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted if that route is meant for the pods", err)
 	}
 	if a.logWarning(err); result.IsNew {

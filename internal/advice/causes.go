@@ -1,0 +1,53 @@
+package advice
+
+// Cause identifies a situation in which the operator has a next step.
+type Cause string
+
+// Causes for which an operator's command is refused. The API returns the value in the
+// field "cause", and package cli prints the next step on a line of its own.
+const (
+	CauseNotJoined            Cause = "not_joined"
+	CauseNoSeeds              Cause = "no_seeds"
+	CauseFoundedWithoutImport Cause = "founded_without_import"
+	CauseNoQuorum             Cause = "no_quorum"
+	CauseScanIncomplete       Cause = "scan_incomplete"
+	CauseAddressConfigured    Cause = "address_configured"
+	CauseOverlap              Cause = "overlap"
+	CauseRouteOverlap         Cause = "route_overlap"
+	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
+	CausePlanUndecided        Cause = "plan_undecided"
+	CauseInvalidPlanChange    Cause = "invalid_plan_change"
+	CauseRecoveryUnfinished   Cause = "recovery_unfinished"
+	CauseUnknownHost          Cause = "unknown_host"
+	CauseLastHost             Cause = "last_host"
+	CauseImportIncomplete     Cause = "import_incomplete"
+	CauseRecoveryVersion      Cause = "recovery_version"
+	CauseVersionTooLow        Cause = "version_too_low"
+	CauseUpgradeUnconfirmed   Cause = "upgrade_unconfirmed"
+)
+
+// Causes of a failed allocation or start, and of a status explanation. Their readers, such as
+// a container runtime or a log, get only text, so the next step ends the message.
+const (
+	CauseAddressOnInterface Cause = "address_on_interface"
+	CauseOwnerSilent        Cause = "owner_silent"
+	CauseSuspended          Cause = "suspended"
+	CauseNoDonor            Cause = "no_donor"
+	CauseNoCluster          Cause = "no_cluster"
+	CauseJoinOverlap        Cause = "join_overlap"
+	CauseImporting          Cause = "importing"
+	CauseLeft               Cause = "left"
+	CauseStateUnconfirmed   Cause = "state_unconfirmed"
+	CausePossibleClone      Cause = "possible_clone"
+	CauseSiteChanged        Cause = "site_changed"
+	CauseClusterChanged     Cause = "cluster_changed"
+	CausePeerOfOtherCluster Cause = "peer_of_other_cluster"
+	CauseOverlappingCluster Cause = "overlapping_cluster"
+	CauseConflictingRecords Cause = "conflicting_records"
+	CauseVersionNotRaised   Cause = "version_not_raised"
+	CauseHostAlive          Cause = "host_alive"
+	CauseVotersSilent       Cause = "voters_silent"
+	CauseDomainFrozen       Cause = "domain_frozen"
+	CauseDomainClosed       Cause = "domain_closed"
+	CauseAbsentAtRecovery   Cause = "absent_at_recovery"
+)
