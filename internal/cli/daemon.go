@@ -208,8 +208,9 @@ func runDaemon(ctx context.Context, config daemon.Config, logger *slog.Logger) e
 	}
 }
 
-// maxProcessorCount bounds the memory that the Go runtime keeps per processor.
-const maxProcessorCount = 4
+// maxProcessorCount bounds the memory that the Go runtime keeps per processor. A fourth
+// also adds a tenth to the CPU time of concurrent requests; see journal/http-server.md.
+const maxProcessorCount = 3
 
 // tuneRuntime sets the defaults of the Go runtime that the environment does not.
 func tuneRuntime() {

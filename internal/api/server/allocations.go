@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"net/url"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 
@@ -48,16 +49,17 @@ func isAllocationTarget(target []byte) bool {
 	return bytes.HasPrefix(target, []byte(api.AllocationPrefix))
 }
 
-func parseID(encoded []byte) (string, error) {
-	if bytes.ContainsAny(encoded, "?#") {
+func parseID(encoded []byte) (id string, err error) {
+	if id = string(encoded); strings.Contains(id, "?") || strings.Contains(id, "#") {
 		return "", api.NewError(api.InvalidRequest, "an allocation path takes no query or fragment; write \"?\" as %%3F and \"#\" as %%23 in an ID")
 	}
-	id, err := url.PathUnescape(string(encoded))
-	if err != nil {
+	if id, err = url.PathUnescape(id); err != nil {
 		return "", api.NewError(api.InvalidRequest, "the allocation ID is not percent-encoded: %v", err)
 	}
 	return id, api.ValidateID(id)
 }
+
+func isEmptyAddress(address *netip.Addr) bool { return address != nil && !address.IsValid() }
 
 // putAllocation serves an api.AllocationRequest for id, which must be valid.
 func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id string) error {
@@ -65,8 +67,7 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	if err := ReadJSON(request, &body); err != nil {
 		return err
 	}
-	isEmpty := func(address *netip.Addr) bool { return address != nil && !address.IsValid() }
-	if isEmpty(body.Address) || isEmpty(body.IPv6Address) {
+	if isEmptyAddress(body.Address) || isEmptyAddress(body.IPv6Address) {
 		return api.NewError(api.InvalidRequest, "\"address\" or \"ipv6_address\" is empty; omit it to request any address")
 	}
 	if err := body.Validate(); err != nil {
