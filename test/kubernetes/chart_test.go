@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -29,6 +28,7 @@ func TestChartRunsAClusterThroughItsLifecycle(t *testing.T) {
 		{"replacement", c.checkReplacement},
 		{"crash", c.checkCrash},
 		{"reset", c.checkReset},
+		{"reports about running machines", c.checkStaleReports},
 		{"reinstallation", c.checkReinstallation},
 		{"one cluster per site", c.checkSecondRelease},
 		{"growth and IPv6", c.checkGrowth},
@@ -193,32 +193,6 @@ func (c *cluster) requireNodeStaysLeft(node *machine) {
 	c.control.waitForOutput("web-", formatFetch(getNodeAddress(node.name), nodePort, "/")...)
 }
 
-func (c *cluster) checkCrash() {
-	crashed := getStatus(c.nodes["c-2"])
-	require.NotZero(c.t, crashed.AllocationCount)
-	machineID := c.runKubectl("get", "node", "c-2", "--output", "jsonpath={.status.nodeInfo.machineID}")
-	require.Contains(c.t, c.getAnyNode().runCommand("ringlet", "members"), machineID)
-	c.removeNode("c-2")
-	c.waitForRollout("deployment/web")
-
-	// The deleted Node is no evidence, although the fence hook has been asked.
-	waitUntil(c.t, func() error {
-		for _, node := range c.nodes {
-			if getStatus(node).Counters["daemon.fence_hook_runs"] > 1 && node.name[0] == 'c' {
-				return nil
-			}
-		}
-		return errors.New("no host of site c has repeated the fence hook")
-	})
-	require.Contains(c.t, c.getAnyNode().runCommand("ringlet", "ranges"), crashed.HostID)
-
-	c.control.runCommand("../../packaging/kubernetes/report-terminated.sh", machineID)
-	c.waitUntilNodesOwnTheBlock()
-	c.requireConsistentAddresses(webPodCount)
-	c.requirePodsReachEachOther()
-	c.requireNoFailedStart()
-}
-
 // The new node joins although all founders are gone.
 func (c *cluster) checkReset() {
 	c.addNodes("a-5")
@@ -229,6 +203,12 @@ func (c *cluster) checkReset() {
 	node.waitForOutput(`"serving"`, "ringlet", "status", "--json")
 	require.NotEqual(c.t, previous.HostID, getStatus(node).HostID)
 	c.getAnyNode().waitForOutput("", "ringlet", "reclaim", "--destroyed", previous.HostID)
+	c.waitUntilNodesOwnTheBlock()
+
+	node.runCommand("ringlet", "leave", "--wait", waitTimeout.String())
+	node.waitForOutput("", "grep", "-rq", "the daemon stays stopped", "/var/log/pods")
+	c.runInRingletPod("a-5", "ringlet-kubernetes", "offline", "ringlet", "reset")
+	node.waitForOutput(`"serving"`, "ringlet", "status", "--json")
 	c.waitUntilNodesOwnTheBlock()
 }
 

@@ -40,6 +40,8 @@ type cluster struct {
 	control         *machine
 	// nodes holds the running nodes by name. A name is SITE-NUMBER.
 	nodes map[string]*machine
+	// machineIDs holds the machine ID of each future node that does not get a random one.
+	machineIDs map[string]string
 }
 
 // startCluster starts a control plane without nodes, and builds the chart as newVersion.
@@ -51,7 +53,7 @@ func startCluster(t *testing.T) *cluster {
 		prerequisite.ReportMissing(t, "this test requires cgroup v2")
 	}
 	t.Parallel()
-	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}}
+	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}, machineIDs: map[string]string{}}
 	c.control = bootMachine(t, "control", c.sharedDirectory)
 	var group errgroup.Group
 	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"sh", "-ec", "testdata/build-base-image.sh; testdata/build-chart.sh ../.. " + newVersion}} {
@@ -85,6 +87,9 @@ func getNodeAddress(name string) string {
 func (c *cluster) addNodes(names ...string) {
 	for _, name := range names {
 		c.nodes[name] = bootMachine(c.t, name, c.sharedDirectory)
+		if machineID := c.machineIDs[name]; machineID != "" {
+			c.nodes[name].runCommand("sh", "-c", "echo "+machineID+" >/etc/machine-id")
+		}
 		// The node's PID is valid only in the test's own PID namespace.
 		output, err := exec.Command("nsenter", "--target", c.control.pid, "--net",
 			"ip", "link", "add", name, "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", c.nodes[name].pid).CombinedOutput()

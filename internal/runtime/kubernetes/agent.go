@@ -3,7 +3,6 @@ package kubernetes
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -14,6 +13,8 @@ import (
 
 // tickInterval is how soon the agent notices a request for its lock.
 const tickInterval = 250 * time.Millisecond
+
+var errLeft = errors.New("the host has left the cluster, so the daemon stays stopped; to join as a new host, run `ringlet-kubernetes offline ringlet reset` in this pod")
 
 // agent supervises the node's daemon. Its methods run on one goroutine at a time.
 type agent struct {
@@ -63,8 +64,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 			a.lock.yieldLock(ctx)
 		case api.HasLeft(a.options.dataDirectory):
 			// Without a network configuration the node is not ready, and gets no more pods.
-			a.logWarning(errors.Join(fmt.Errorf("the host has left the cluster, so the daemon stays stopped; to join as a new host, delete %s",
-				api.GetLeftMarkerPath(a.options.dataDirectory)), os.RemoveAll(a.options.networkConfigFile), a.options.setReadiness(false)))
+			a.logWarning(errors.Join(errLeft, os.RemoveAll(a.options.networkConfigFile), a.options.setReadiness(false)))
 			sleepFor(ctx, tickInterval)
 		default:
 			startTime := time.Now()
