@@ -17,10 +17,9 @@ func GetCaller(request *fasthttp.RequestCtx) Caller { return Caller{request.Conn
 // for one that has closed only its sending side.
 func (c Caller) IsDisconnected() bool { return c.connection.poller.pollEvents()&unix.POLLHUP != 0 }
 
-// MeasureDelays returns the latency that the caller would see if the handler replied now, without
-// pauses of the process, and a running total of those pauses. On a starved machine
-// a reply waits for the CPU about as long as its request did.
+// MeasureDelays returns the time since the request arrived, without pauses of the
+// process, and a running total of those pauses.
 func (c Caller) MeasureDelays() (latency, totalPausedTime time.Duration) {
 	now, totalPausedTime := c.connection.table.clock.readTime()
-	return now - c.connection.arrival + c.connection.queueTime, totalPausedTime
+	return now - c.connection.arrival, totalPausedTime
 }

@@ -81,13 +81,12 @@ func (c *arrivalClock) recordRequestLocked() {
 	}
 }
 
-// beginRequest returns the time, and makes the clock notice pauses until endRequest.
-func (c *arrivalClock) beginRequest() time.Duration {
+// beginRequest makes the clock notice pauses until endRequest.
+func (c *arrivalClock) beginRequest() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount.Add(1)
 	c.recordRequestLocked()
-	return c.lastRequestTime
 }
 
 func (c *arrivalClock) endRequest() { c.runningCount.Add(-1) }

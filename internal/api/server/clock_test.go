@@ -85,7 +85,7 @@ func TestTheLatencyIncludesTheTimeInTheBacklog(t *testing.T) {
 		advance(acceptTime)
 		server.connections.clock.completeProbe()
 	}}))
-	require.GreaterOrEqual(t, <-latencies, 2*(connectionCount-1)*acceptTime, "the request's wait, and as much for the reply")
+	require.GreaterOrEqual(t, <-latencies, (connectionCount-1)*acceptTime)
 
 	readResponse(t, bufio.NewReader(last))
 	advance(probeInterval)

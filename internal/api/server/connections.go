@@ -40,9 +40,8 @@ type connection struct {
 	hasLargeReply               bool
 	readDeadline, writeDeadline lazyDeadline
 	poller                      *socketPoller
-	// arrival is when the last input arrived, on the table's clock. queueTime is the
-	// time from then until the handler began.
-	arrival, queueTime time.Duration
+	// arrival is when the last input arrived, on the table's clock.
+	arrival time.Duration
 	// hasEarlyInput means that the next Read returns input that preceded the accept.
 	hasEarlyInput bool
 }

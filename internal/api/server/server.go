@@ -134,7 +134,7 @@ func (s *Server) runHandler(request *fasthttp.RequestCtx, path []byte, handler H
 	}
 	defer func() { current.endRequest(detachLargeBody(&request.Response)) }()
 	if !request.IsGet() {
-		current.queueTime = s.connections.clock.beginRequest() - current.arrival
+		s.connections.clock.beginRequest()
 		defer s.connections.clock.endRequest()
 	} else if !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
 		ctx, cancel := context.WithTimeout(context.Background(), queryQueueTimeout)
