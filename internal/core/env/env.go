@@ -8,6 +8,7 @@ package env
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -38,10 +39,21 @@ type Timer interface {
 	Stop()
 }
 
+// DrawDelay returns a uniformly random duration from 0 to limit.
+func (e *Environment) DrawDelay(limit time.Duration) time.Duration {
+	return time.Duration(e.Random.Int64N(int64(limit) + 1))
+}
+
 // AddJitter returns a uniformly random duration from 0.75 to 1.25 times delay.
 func (e *Environment) AddJitter(delay time.Duration) time.Duration {
 	return time.Duration(float64(delay) * (0.75 + e.Random.Float64()/2))
 }
+
+// Times that are before and after every value of Loop.Now, and safe to add an interval to.
+const (
+	DistantPast   time.Duration = math.MinInt64 / 4
+	DistantFuture time.Duration = math.MaxInt64 / 4
+)
 
 // Counters counts protocol events by "package.event_name". The daemon exports
 // them as metrics, and the simulator uses them to confirm that rare paths ran.

@@ -39,7 +39,7 @@ func (t *hostTable) hashRegister(packed packedRegister) uint64 {
 	if packed == (packedRegister{}) {
 		return 0
 	}
-	return hashWords(packed.version.pack(), t.slots[packed.owner].hash, t.slots[packed.author].hash, uint64(packed.sequence)<<32|uint64(packed.authorEpoch))
+	return hashWords(packed.version.packFields(), t.slots[packed.owner].hash, t.slots[packed.author].hash, uint64(packed.sequence)<<32|uint64(packed.authorEpoch))
 }
 
 func hashSpan(span block.Span) uint64 {

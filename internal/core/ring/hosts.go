@@ -35,7 +35,7 @@ func newHostTable() hostTable {
 	}
 }
 
-func (t *hostTable) clone() hostTable {
+func (t *hostTable) copyTable() hostTable {
 	return hostTable{slices.Clone(t.slots), maps.Clone(t.indexes), t.compactionSize}
 }
 
@@ -49,11 +49,11 @@ func (t *hostTable) internID(id hostid.ID) uint32 {
 	return index
 }
 
-func (t *hostTable) pack(register Register) packedRegister {
+func (t *hostTable) packRegister(register Register) packedRegister {
 	return packedRegister{register.Version, t.internID(register.Owner), t.internID(register.Author), register.AuthorEpoch, register.Sequence}
 }
 
-func (t *hostTable) unpack(packed packedRegister) Register {
+func (t *hostTable) unpackRegister(packed packedRegister) Register {
 	return Register{packed.version, t.slots[packed.owner].id, t.slots[packed.author].id, packed.authorEpoch, packed.sequence}
 }
 
@@ -67,7 +67,7 @@ func (r *Ring) compactHosts() {
 	for _, current := range r.buckets {
 		for index := range current.entries {
 			packed := &current.entries[index].packedRegister
-			*packed = r.hosts.pack(previous.unpack(*packed))
+			*packed = r.hosts.packRegister(previous.unpackRegister(*packed))
 		}
 	}
 	for index := range r.hosts.slots {

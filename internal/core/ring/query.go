@@ -20,7 +20,7 @@ func (r *Ring) Lookup(offset block.Offset) Register {
 		return Register{}
 	}
 	current, index := r.findEntry(offset)
-	return r.hosts.unpack(current.entries[index].packedRegister)
+	return r.hosts.unpackRegister(current.entries[index].packedRegister)
 }
 
 // Ranges iterates in ascending order over the maximal ranges of equal registers,
@@ -58,7 +58,7 @@ func (r *Ring) filterRanges(span block.Span, isIncluded func(packedRegister) boo
 		pending := entry{span.First, firstBucket.entries[firstIndex].packedRegister}
 		yieldPending := func(end block.Offset) bool {
 			return !isIncluded(pending.packedRegister) ||
-				yield(Record{block.NewSpan(pending.first, end), r.hosts.unpack(pending.packedRegister)})
+				yield(Record{block.NewSpan(pending.first, end), r.hosts.unpackRegister(pending.packedRegister)})
 		}
 		for _, current := range r.buckets[span.First/BucketSize : (span.End-1)/BucketSize+1] {
 			for _, next := range current.entries[firstIndex:] {

@@ -17,13 +17,13 @@ type Version struct {
 
 // Compare orders versions by Generation, then Counter.
 func (v Version) Compare(other Version) int {
-	return cmp.Compare(v.pack(), other.pack())
+	return cmp.Compare(v.packFields(), other.packFields())
 }
 
 // Next returns the version of an owner's write over v.
 func (v Version) Next() Version { return Version{v.Generation, v.Counter + 1} }
 
-func (v Version) pack() uint64 { return uint64(v.Generation)<<32 | uint64(v.Counter) }
+func (v Version) packFields() uint64 { return uint64(v.Generation)<<32 | uint64(v.Counter) }
 
 // Register is the replicated state of one address.
 type Register struct {

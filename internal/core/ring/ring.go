@@ -93,7 +93,7 @@ func (r *Ring) Grow(size uint32) {
 // Clone returns an independent copy.
 func (r *Ring) Clone() *Ring {
 	clone := *r
-	clone.hosts = r.hosts.clone()
+	clone.hosts = r.hosts.copyTable()
 	clone.buckets = slices.Clone(r.buckets)
 	for index := range clone.buckets {
 		clone.buckets[index].entries = slices.Clone(r.buckets[index].entries)
@@ -147,7 +147,7 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 		offset = span.End
 		order := record.Version.Compare(current.entries[index].version)
 		if order == 0 {
-			existing := r.hosts.unpack(current.entries[index].packedRegister)
+			existing := r.hosts.unpackRegister(current.entries[index].packedRegister)
 			if existing == record.Register {
 				continue
 			}
@@ -171,7 +171,7 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 // overwriteSpan sets the register of span, which lies inside target.entries[index].
 func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, register Register) {
 	previous := target.entries[index]
-	packed := r.hosts.pack(register)
+	packed := r.hosts.packRegister(register)
 
 	hashDelta := (r.hosts.hashRegister(packed) - r.hosts.hashRegister(previous.packedRegister)) * hashSpan(span)
 	target.hash += hashDelta

@@ -16,8 +16,6 @@ import (
 const (
 	// maxPollCount limits the polls that a host runs at once.
 	maxPollCount = 32
-	// spreadPerHost limits the rate of reports to 2,000 a second.
-	spreadPerHost = 500 * time.Microsecond
 	// reportTimeout is the time without a new report after which the other hosts count as unreached.
 	reportTimeout = 3 * time.Second
 )
@@ -52,7 +50,7 @@ func (a *Auditor) startPoll(p poll) {
 	}
 	a.queries.Start(query.Query[report]{
 		Targets: slices.Sorted(maps.Keys(p.targets)), IsBroadcast: p.isBroadcast,
-		Timeout: timeout, SpreadPerHost: spreadPerHost, IsSufficient: p.isSufficient,
+		Timeout: timeout, SpreadsAnswers: true, IsSufficient: p.isSufficient,
 		BuildRequest: func(id uint64, spread time.Duration) any {
 			p.request.ID, p.request.MaxDelay = id, spread
 			return &p.request

@@ -92,7 +92,7 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 		return nil // The sender retries.
 	}
 	a.delayedReportCount++
-	a.environment.AfterFunc(time.Duration(a.environment.Random.Int64N(int64(request.MaxDelay)+1)), func() {
+	a.environment.AfterFunc(a.environment.DrawDelay(request.MaxDelay), func() {
 		a.delayedReportCount--
 		a.sendReport(from, request)
 	})

@@ -94,7 +94,7 @@ func (t *domainTable) scheduleSplitPoll(node hostid.Node, isConnected bool) {
 			continue
 		}
 		if d := t.getDomain(newest.Domain); (isConnected && d.split.isUnreachable()) || (!isConnected && t.environment.Now() >= d.split.earliestPoll) {
-			d.split.task.ScheduleWithin(t.drawDelay(splitPollJitter))
+			d.split.task.ScheduleWithin(t.environment.DrawDelay(splitPollJitter))
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (h *hookCaller) scheduleFenceHook() {
 		h.task.ScheduleWithin(h.environment.AddJitter(computeBackoff(initialHookDelay, h.callCount-1, maxHookDelay)))
 	case wasEmpty:
 		// One draw for each epoch would raise the rate.
-		h.task.ScheduleWithin(initialHookDelay + h.drawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
+		h.task.ScheduleWithin(initialHookDelay + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 	}
 }
 
@@ -125,7 +125,7 @@ func (h *hookCaller) drawSweepTime() {
 	memberCount := len(h.getNewestEpoch().Members)
 	interval := sweepInterval + sweepInterval*time.Duration(memberCount)/sweepMemberCount
 	if !h.isPrimary {
-		interval += h.drawDelay(2 * interval * time.Duration(memberCount))
+		interval += h.environment.DrawDelay(2 * interval * time.Duration(memberCount))
 	}
 	h.sweepAt = h.environment.Now() + h.environment.AddJitter(interval)
 }

@@ -60,7 +60,7 @@ func (f *domainFounder) computeFoundingDelay() (delay time.Duration, isFirstVote
 		}
 	}
 	window := foundingStagger * time.Duration(min(f.replica.CountMembers(), 100))
-	return foundingStagger*time.Duration(epoch.MinVoterCount*len(epochs)) + f.drawDelay(window), false
+	return foundingStagger*time.Duration(epoch.MinVoterCount*len(epochs)) + f.environment.DrawDelay(window), false
 }
 
 // pollStalledDomains founds a domain if the site has none, or if a quorum
@@ -77,7 +77,7 @@ func (f *domainFounder) pollStalledDomains(request *domainRequest) {
 	}
 	f.countEvent("stalled_domain_polled")
 	f.poller.startPoll(&LivenessPoll{
-		Targets: append(ListRecentVoters(stalled...), ListRecentVoters(own)...), Timeout: 2 * livenessTimeout, IsSufficient: hasSiteQuorum,
+		Targets: append(ListRecentVoters(stalled...), ListRecentVoters(own)...), Timeout: quorumTimeout, IsSufficient: hasSiteQuorum,
 		Done: func(answers LivenessAnswers) {
 			answered := answers.CollectNodes()
 			f.finishFounding(request, !hasSiteQuorum(answered) && f.freezer.hasReachedQuorum(own, answered))

@@ -72,7 +72,7 @@ func (h *healthTracker) handleUnreachable(node hostid.Node) {
 			isReported = true
 			d := h.domains.getDomain(newest.Domain)
 			earliest := max(now, d.notices.earliestReport, d.scheduler.roundExpiry)
-			d.notices.reportTask.ScheduleWithin(earliest - now + h.drawDelay(reportJitter+computeJitterWindow(newest)))
+			d.notices.reportTask.ScheduleWithin(earliest - now + h.environment.DrawDelay(reportJitter+computeJitterWindow(newest)))
 		}
 	}
 	if isReported {

@@ -42,7 +42,7 @@ func (k *identityKeeper) selectDomain() *epoch.Epoch {
 // startStallTimer starts the timeout of a first admission under newest, unless it is running.
 func (a *admitter) startStallTimer(newest *epoch.Epoch) {
 	if a.attempted != createHeader(newest) {
-		a.attempted, a.stallAt = createHeader(newest), a.environment.Now()+a.getAdmissionRetryDelay()+2*livenessTimeout
+		a.attempted, a.stallAt = createHeader(newest), a.environment.Now()+a.getAdmissionRetryDelay()+quorumTimeout
 	}
 }
 

@@ -71,7 +71,7 @@ func (l *leaver) pollBeforeLeave(done func(error)) {
 		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
 	}
 	l.poller.startPoll(&LivenessPoll{
-		Targets: ListRecentVoters(epochs...), Timeout: 2 * livenessTimeout,
+		Targets: ListRecentVoters(epochs...), Timeout: quorumTimeout,
 		IsSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
 		Done: func(answers LivenessAnswers) {
 			if index := findWithoutQuorum(answers.CollectNodes()); index >= 0 {

@@ -13,7 +13,7 @@ import (
 
 // validator is implemented by the messages that can be malformed after decoding.
 type validator interface {
-	validate(from hostid.Node, blockSize uint32) error
+	checkFields(from hostid.Node, blockSize uint32) error
 }
 
 func registerHandler[Body any](m *Membership, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
@@ -22,7 +22,7 @@ func registerHandler[Body any](m *Membership, kind messaging.Kind, handle func(h
 			return nil
 		}
 		if message, ok := any(body).(validator); ok {
-			if err := message.validate(from, m.replica.Plan().Size()); err != nil {
+			if err := message.checkFields(from, m.replica.Plan().Size()); err != nil {
 				return fmt.Errorf("%T from node %s: %w", body, from, err)
 			}
 		}
@@ -83,7 +83,7 @@ type writeRequest struct {
 	NeedsRelay bool `cbor:"5,keyasint,omitempty"`
 }
 
-func (r *writeRequest) validate(_ hostid.Node, blockSize uint32) error {
+func (r *writeRequest) checkFields(_ hostid.Node, blockSize uint32) error {
 	if r.Sender.Node == 0 || r.Sender.Domain != r.Header.Domain {
 		return fmt.Errorf("sender %s is not a host of domain %s", r.Sender, r.Header.Domain)
 	}
@@ -133,7 +133,7 @@ type introduction struct {
 	Responder epoch.Responder `cbor:"2,keyasint,omitzero"`
 }
 
-func (i introduction) validate(from hostid.Node) error {
+func (i introduction) checkFields(from hostid.Node) error {
 	if !i.ID.IsZero() && (i.ID.Node != from || i.ID.Domain == 0) {
 		return fmt.Errorf("%s is not an identity of that node", i.ID)
 	}
@@ -162,13 +162,13 @@ type answer struct {
 	Suspects []hostid.Node `cbor:"13,keyasint,omitempty"`
 }
 
-func (a *answer) validate(from hostid.Node, blockSize uint32) error {
+func (a *answer) checkFields(from hostid.Node, blockSize uint32) error {
 	for _, id := range a.Abandoned {
 		if id.Node != from {
 			return fmt.Errorf("abandoned %s is not an identity of that node", id)
 		}
 	}
-	return errors.Join(a.Host.validate(from), validateWrites(a.Writes, blockSize), a.Records.Validate(blockSize))
+	return errors.Join(a.Host.checkFields(from), validateWrites(a.Writes, blockSize), a.Records.Validate(blockSize))
 }
 
 // proposal is the accept request of Paxos. Value is an encoded epoch.Delta.
@@ -212,7 +212,7 @@ type domainRequest struct {
 	StalledEpochs []header `cbor:"3,keyasint,omitempty"`
 }
 
-func (r *domainRequest) validate(hostid.Node, uint32) error { return validateSite(r.Site) }
+func (r *domainRequest) checkFields(hostid.Node, uint32) error { return validateSite(r.Site) }
 
 func validateSite(site string) error {
 	if len(site) > epoch.MaxFieldBytes {
@@ -232,7 +232,9 @@ type LivenessAnswer struct {
 	Host  introduction `cbor:"2,keyasint"`
 }
 
-func (a *LivenessAnswer) validate(from hostid.Node, _ uint32) error { return a.Host.validate(from) }
+func (a *LivenessAnswer) checkFields(from hostid.Node, _ uint32) error {
+	return a.Host.checkFields(from)
+}
 
 // unsyncedAnswer says only that the host runs, so it does not wait for the log.
 type unsyncedAnswer struct {

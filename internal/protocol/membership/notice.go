@@ -97,7 +97,7 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 	case n.id == n.identity.ID.Domain && !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !n.identity.isAbandoned(id) }):
 		// One epoch can make hundreds of joiners abandon an identity. Their answers
 		// carry the evidence, so they flood it only if the rounds have stopped.
-		n.retry.Reschedule(abandonedNoticeDelay + n.drawDelay(abandonedNoticeDelay))
+		n.retry.Reschedule(abandonedNoticeDelay + n.environment.DrawDelay(abandonedNoticeDelay))
 	case !isUnchanged || !n.retry.IsScheduled():
 		n.retry.restartWithin(0)
 	}
@@ -149,7 +149,7 @@ func (n *notifier) hasOutdatedRow() bool {
 // scheduleDescription replaces the pending request to update this host's row with one after at least minDelay.
 func (n *notifier) scheduleDescription(minDelay time.Duration) {
 	if n.descriptionTask.Cancel(); n.hasOutdatedRow() {
-		n.descriptionTask.Reschedule(minDelay + n.drawDelay(descriptionDelayPerMember*time.Duration(len(n.getNewestEpoch().Members))))
+		n.descriptionTask.Reschedule(minDelay + n.environment.DrawDelay(descriptionDelayPerMember*time.Duration(len(n.getNewestEpoch().Members))))
 	}
 }
 

@@ -44,7 +44,7 @@ func (a *admitter) recordPeerRequest(from hostid.Node, site string) {
 }
 
 func (a *admitter) extendDeferral() {
-	a.deferralExpiry = a.environment.Now() + deferralTimeout + a.drawDelay(2*deferralTimeout)
+	a.deferralExpiry = a.environment.Now() + deferralTimeout + a.environment.DrawDelay(2*deferralTimeout)
 }
 
 // isInMassJoin reports whether several or all of this host's neighbors are joining too.
@@ -76,9 +76,9 @@ func (a *admitter) drawFirstRequestDelay() time.Duration {
 	case newest == nil:
 		return a.drawFloodDelay()
 	case a.isInMassJoin():
-		return a.drawDelay(massJoinWindow)
+		return a.environment.DrawDelay(massJoinWindow)
 	default:
-		return a.drawDelay(computeJitterWindow(newest))
+		return a.environment.DrawDelay(computeJitterWindow(newest))
 	}
 }
 
@@ -89,9 +89,9 @@ func (a *admitter) drawFloodDelay() time.Duration {
 		return time.Duration(float64(massJoinWindow) * math.Log1p(a.environment.Random.Float64()*math.Expm1(massJoinGrowth)) / massJoinGrowth)
 	}
 	if newest := a.identity.findOwnDomain(); newest != nil {
-		return a.drawDelay(computeJitterWindow(newest))
+		return a.environment.DrawDelay(computeJitterWindow(newest))
 	}
-	return a.drawDelay(domainRequestJitter)
+	return a.environment.DrawDelay(domainRequestJitter)
 }
 
 // computePostponement returns how long to wait for a round to admit this host, or 0.
@@ -102,7 +102,7 @@ func (a *admitter) computePostponement() time.Duration {
 	}
 	switch {
 	case now < expiry:
-		return expiry - now + a.drawDelay(suppressionInterval) + a.drawFloodDelay()
+		return expiry - now + a.environment.DrawDelay(suppressionInterval) + a.drawFloodDelay()
 	case now < a.deferralExpiry && a.hasOnlyJoiningNeighbors():
 		return a.drawFloodDelay()
 	default:

@@ -13,6 +13,8 @@ import (
 
 const (
 	livenessTimeout = 1500 * time.Millisecond
+	// quorumTimeout is how long a domain's voters may be silent before they count as unreachable.
+	quorumTimeout = 2 * livenessTimeout
 	// maxUnsyncedCount limits the connections that one attempt opens to declared hosts.
 	maxUnsyncedCount = 512
 )

@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"time"
-
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
@@ -38,11 +36,6 @@ func (p *process) newTask(callback func()) *env.Task {
 			callback()
 		}
 	})
-}
-
-// drawDelay returns a uniformly random duration from 0 to limit.
-func (p *process) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(p.environment.Random.Int64N(int64(limit) + 1))
 }
 
 func (p *process) countEvent(name string) { p.environment.Counters.Increment("membership." + name) }

@@ -83,7 +83,7 @@ func (r *responder) handlePoll(from hostid.Node, message *poll) error {
 		r.sendAnswer(from, message)
 	case isHighest && newest == r.identity.findOwnDomain() && (r.identity.hasIdentity() || r.identity.needsAdmission()):
 		r.coordinator, r.poll = from, *message
-		r.task.ScheduleWithin(r.drawDelay(computeJitterWindow(newest)))
+		r.task.ScheduleWithin(r.environment.DrawDelay(computeJitterWindow(newest)))
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func (r *resumer) scheduleResume(peer messaging.Peer) {
 	switch now := r.environment.Now(); {
 	case now >= r.stallExpiry || !r.replica.HasMember(peer.Node):
 	case r.replica.HasMember(r.self.Node):
-		r.task.ScheduleWithin(max(0, r.earliestResume-now) + r.drawDelay(resumeInterval/2))
+		r.task.ScheduleWithin(max(0, r.earliestResume-now) + r.environment.DrawDelay(resumeInterval/2))
 	default:
 		r.resumeRetries()
 	}
@@ -108,7 +108,7 @@ func (r *resumer) handleResume(hostid.Node, *resume) error {
 func (r *resumer) resumeRetries() {
 	for _, pending := range r.retries {
 		if pending.IsScheduled() && pending.isStalled() {
-			pending.ScheduleWithin(r.drawDelay(resumeInterval / 2))
+			pending.ScheduleWithin(r.environment.DrawDelay(resumeInterval / 2))
 		}
 	}
 }

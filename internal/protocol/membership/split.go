@@ -52,17 +52,16 @@ func (s *splitDetector) pollVoters() {
 // askVoters publishes whether any of voters answers. An older daemon knows only the
 // liveness poll, which makes every host that relays it pull the ring.
 func (s *splitDetector) askVoters(voters []hostid.Node) {
-	const timeout = 2 * livenessTimeout
 	isSufficient := func(paxos.NodeSet) bool { return true }
 	if !s.replica.Supports(replica.FeatureEpochOnlyMessages) {
 		s.poller.startPoll(&LivenessPoll{
-			Targets: voters, Timeout: timeout, IsSufficient: isSufficient,
+			Targets: voters, Timeout: quorumTimeout, IsSufficient: isSufficient,
 			Done: func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },
 		})
 		return
 	}
 	s.queries.Start(query.Query[splitPoll]{
-		Targets: voters, Timeout: timeout, IsSufficient: isSufficient,
+		Targets: voters, Timeout: quorumTimeout, IsSufficient: isSufficient,
 		BuildRequest: func(id uint64, _ time.Duration) any { return splitPoll{id} },
 		HandleAnswer: func(hostid.Node, *splitPoll) (bool, error) { return true, nil },
 		Done:         func(result query.Result) { s.publishSplit(len(result.Answered) == 0) },

@@ -62,7 +62,7 @@ func (w *storageWatch) handleStorageFailure(from hostid.Node, message *storageFa
 	if len(nodes) == 0 {
 		nodes = []hostid.Node{from}
 		w.unrelayed[from] = true
-		w.relayTask.ScheduleWithin(max(0, w.earliestRelay-now) + w.drawDelay(announcementInterval/8))
+		w.relayTask.ScheduleWithin(max(0, w.earliestRelay-now) + w.environment.DrawDelay(announcementInterval/8))
 	}
 	for _, node := range nodes {
 		if w.replica.HasPeer(node) {

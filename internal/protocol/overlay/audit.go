@@ -49,7 +49,7 @@ func (a *auditor) scheduleAudit(l *link) {
 		return
 	}
 	l.isAuditing = true
-	a.environment.AfterFunc(minAuditDelay+time.Duration(a.environment.Random.Int64N(int64(4*minAuditDelay))), func() {
+	a.environment.AfterFunc(minAuditDelay+a.environment.DrawDelay(4*minAuditDelay), func() {
 		if l.isAuditing = l.needsAudit && !l.isClosed; l.isAuditing {
 			a.countEvent("overlay.audits")
 			l.needsAudit, l.auditStepCount = false, 0

@@ -22,7 +22,7 @@ type cacheEntry[Value any] struct {
 	storedAt time.Duration
 }
 
-func (c *expiringCache[Key, Value]) get(key Key) (value Value, found bool) {
+func (c *expiringCache[Key, Value]) getEntry(key Key) (value Value, found bool) {
 	entry, found := c.current[key]
 	if !found {
 		entry, found = c.previous[key]
@@ -33,7 +33,7 @@ func (c *expiringCache[Key, Value]) get(key Key) (value Value, found bool) {
 	return entry.value, true
 }
 
-func (c *expiringCache[Key, Value]) put(key Key, value Value) {
+func (c *expiringCache[Key, Value]) putEntry(key Key, value Value) {
 	now := c.clock.Now()
 	if c.current == nil || len(c.current) >= c.capacity || now-c.rotatedAt >= c.lifetime {
 		c.previous, c.current, c.rotatedAt = c.current, make(map[Key]cacheEntry[Value]), now

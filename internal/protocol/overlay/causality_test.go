@@ -47,7 +47,7 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	if version := expected.flags.Version(); delivered.kind.NeedsOnlyEpochs(version) {
 		expected.flags, expected.records = version.Flags(), nil
 	}
-	if expected.cluster != 0 && receiver.getCluster() == 0 || expected.flags&^receiver.state.Flags() != 0 || !receiver.hasEpochs(expected.epochs) {
+	if (expected.cluster != 0 && receiver.getCluster() == 0) || expected.flags&^receiver.state.Flags() != 0 || !receiver.hasEpochs(expected.epochs) {
 		r.t.Fatalf("%s handled message %d without the sender's genesis, flags or epochs", receiver.peer.Name, delivered.value)
 	}
 	if missing := receiver.state.Ring().Clone().Merge(expected.records...).Changed; len(missing) > 0 {

@@ -62,7 +62,7 @@ func (f *epochFetcher) requireEpochs(l *link, numbers epochNumbers, delay time.D
 		return nil
 	}
 	if !slices.Contains(f.waiting, l) {
-		f.waiting, l.epochsDueAt = append(f.waiting, l), never
+		f.waiting, l.epochsDueAt = append(f.waiting, l), env.DistantFuture
 	}
 	l.epochsDueAt = min(l.epochsDueAt, f.environment.Now()+delay)
 	f.task.ScheduleWithin(delay)

@@ -48,5 +48,5 @@ func (b *floodBudget) drawDelay() time.Duration {
 		return 0
 	}
 	b.countEvent("overlay.floods_postponed")
-	return excess + time.Duration(b.environment.Random.Int64N(int64(excess+floodAllowance)))
+	return excess + b.environment.DrawDelay(excess+floodAllowance)
 }

@@ -32,17 +32,18 @@ func getFloodSource(m *message) floodSource { return floodSource{m.Origin, uint3
 
 // hasFlood reports whether m was added, or precedes a full window of its source.
 func (f *floodFilter) hasFlood(m *message) bool {
-	window, _ := f.windows.get(getFloodSource(m))
+	window, _ := f.windows.getEntry(getFloodSource(m))
 	index, found := slices.BinarySearch(window, uint32(m.Sequence))
-	return found || index == 0 && len(window) == floodWindowSize
+	precedesWindow := index == 0 && len(window) == floodWindowSize
+	return found || precedesWindow
 }
 
 // addFlood requires that hasFlood(m) is false.
 func (f *floodFilter) addFlood(m *message) {
-	window, _ := f.windows.get(getFloodSource(m))
+	window, _ := f.windows.getEntry(getFloodSource(m))
 	if len(window) == floodWindowSize {
 		window = slices.Delete(window, 0, 1)
 	}
 	index, _ := slices.BinarySearch(window, uint32(m.Sequence))
-	f.windows.put(getFloodSource(m), slices.Insert(window, index, uint32(m.Sequence)))
+	f.windows.putEntry(getFloodSource(m), slices.Insert(window, index, uint32(m.Sequence)))
 }

@@ -55,7 +55,7 @@ func (h *handshaker) sendDialerHello(l *link) {
 }
 
 func (h *handshaker) handleHello(l *link, remote *hello) error {
-	if err := remote.validate(); err != nil {
+	if err := remote.checkFields(); err != nil {
 		return err
 	}
 	h.clusters.recordForeignCluster(remote)
@@ -65,7 +65,7 @@ func (h *handshaker) handleHello(l *link, remote *hello) error {
 	return h.completeDial(l, remote)
 }
 
-func (h *hello) validate() error {
+func (h *hello) checkFields() error {
 	fieldBytes := max(len(h.Peer.Name), len(h.Peer.Site), len(h.Peer.Endpoint), len(h.Peer.MachineID), len(h.Redirect))
 	switch {
 	case h.Peer.Node == 0:
@@ -98,7 +98,7 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	if request.Purpose < purposeMember || request.Purpose > purposeProbe {
 		return fmt.Errorf("unknown link purpose %d", request.Purpose)
 	}
-	isMisdirected := request.Peer.Node == h.self.Node || request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node
+	isMisdirected := request.Peer.Node == h.self.Node || (request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node)
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
 		h.links.closeLink(l, nil)
 		h.clusters.joinOnContact(request)
@@ -128,7 +128,7 @@ func (h *handshaker) completeDial(l *link, reply *hello) error {
 	case reply.IsFull:
 		outcome = errPeerFull
 	}
-	h.problems.remove(l.endpoint)
+	h.problems.removeEntry(l.endpoint)
 	l.reportDialResult(reply, outcome)
 	if outcome != nil || l.purpose == purposeProbe {
 		h.links.closeLink(l, nil)

@@ -54,7 +54,7 @@ func (g *incarnationGuard) ProbeClone(endpoint string, done func(isUndecided boo
 	var dial *link
 	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
 		isTimeout := err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
-		g.environment.Post(func() { done(dial.isAccepted && isTimeout || errors.Is(err, errDialCanceled)) })
+		g.environment.Post(func() { done((dial.isAccepted && isTimeout) || errors.Is(err, errDialCanceled)) })
 	})
 }
 
@@ -62,7 +62,7 @@ func (g *incarnationGuard) ProbeClone(endpoint string, done func(isUndecided boo
 // incarnation must give its identity up to other.
 func isSuperseded(boot messaging.Boot, incarnation uint64, other *cloneProcess) bool {
 	isLater := cmp.Or(cmp.Compare(boot.UnixMilliseconds, other.Boot.UnixMilliseconds), cmp.Compare(incarnation, other.Peer.Incarnation)) > 0
-	return boot.IsUnverified || !other.Boot.IsUnverified && isLater
+	return boot.IsUnverified || (!other.Boot.IsUnverified && isLater)
 }
 
 // detectClone reports whether the reply to a dial shows another process with this Node.

@@ -24,16 +24,12 @@ package overlay
 
 import (
 	"fmt"
-	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
-
-// longAgo precedes every value of env.Loop.Now by more than any interval.
-const longAgo time.Duration = -1 << 62
 
 // Overlay implements messaging.Network and env.DialHandler.
 type Overlay struct {
@@ -87,7 +83,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 }
 
 func (o *Overlay) assembleTopology(names []*seedName) {
-	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: longAgo}
+	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: env.DistantPast}
 	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names}
 	o.seedWatch = &seedWatch{localHost: o.localHost, links: o.links, problems: o.problems, seeds: o.seeds}
 	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
@@ -98,7 +94,7 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 
 func (o *Overlay) assembleGossip() {
 	epochs := &epochExchange{localHost: o.localHost}
-	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: longAgo}
+	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: env.DistantPast}
 	o.fetcher = &epochFetcher{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues}
 	o.pulls = &puller{localHost: o.localHost, links: o.links, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
 	o.pulls.audits = &auditor{localHost: o.localHost, links: o.links}
@@ -125,7 +121,7 @@ func (o *Overlay) assembleMessages() {
 		sequence: o.environment.Random.Uint64(),
 		floods:   floodFilter{expiringCache[floodSource, []uint32]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity}},
 		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: relayRouteLifetime, capacity: cacheCapacity},
-		warnedAt: longAgo,
+		warnedAt: env.DistantPast,
 	}
 	o.fetcher.routeMessage = o.router.routeMessage
 	o.pulls.routeMessage, o.pulls.isDuplicate = o.router.routeMessage, o.router.isDuplicate

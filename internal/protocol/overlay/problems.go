@@ -50,8 +50,8 @@ type problemLog struct {
 	windowStart time.Duration
 }
 
-// remove deletes and returns the entry of endpoint, or returns the zero entry.
-func (p *problemLog) remove(endpoint string) problemEntry {
+// removeEntry deletes and returns the entry of endpoint, or returns the zero entry.
+func (p *problemLog) removeEntry(endpoint string) problemEntry {
 	for index, entry := range p.entries {
 		if entry.Endpoint == endpoint {
 			p.entries = slices.Delete(p.entries, index, index+1)
@@ -64,8 +64,8 @@ func (p *problemLog) remove(endpoint string) problemEntry {
 func (p *problemLog) recordProblem(endpoint string, cause error) {
 	now := p.environment.Now()
 	problem := Problem{Endpoint: cmp.Or(endpoint, "an unknown endpoint"), Message: cause.Error(), IsRefusal: isRefusal(cause)}
-	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: longAgo}
-	if previous := p.remove(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
+	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: env.DistantPast}
+	if previous := p.removeEntry(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
 		entry.loggedAt = previous.loggedAt
 	}
 	if now-p.windowStart >= problemLifetime {

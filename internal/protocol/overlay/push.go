@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -38,8 +37,6 @@ const (
 	maxReplayCount = 1024
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
-
-	never time.Duration = math.MaxInt64
 )
 
 // pusher describes the local replica's changes to the peers.
@@ -84,7 +81,7 @@ func (p *pusher) startPushing(l *link) {
 	for _, other := range p.links.gossip {
 		used |= other.bit
 	}
-	l.bit, l.flushedAt, l.flushAt = ^used&(used+1), longAgo, never
+	l.bit, l.flushedAt, l.flushAt = ^used&(used+1), env.DistantPast, env.DistantFuture
 	p.sendSummary(l)
 }
 
@@ -123,7 +120,7 @@ func (p *pusher) queueChange(change replica.Change) {
 			p.countEvent("overlay.changes_summarized")
 			l.hasSummary = false
 		}
-		isNeeded, isIndexed = isNeeded || l.isPushing(), isIndexed || l.isPushing() && !isTreeLink
+		isNeeded, isIndexed = isNeeded || l.isPushing(), isIndexed || (l.isPushing() && !isTreeLink)
 		switch {
 		case !isPushable || delta != nil || !l.hasSummary:
 			p.scheduleFlush(l, urgentPushInterval)
@@ -169,11 +166,11 @@ func (p *pusher) flushDueLinks() {
 	now, neededIndex, scale := p.environment.Now(), p.journal.getEndIndex(), 0.5+p.environment.Random.Float64()
 	for _, l := range p.links.gossip {
 		if l.flushAt <= now {
-			l.flushAt = never
+			l.flushAt = env.DistantFuture
 			if p.flushLink(l) {
 				l.flushedAt, l.intervalScale = now, scale
 			}
-		} else if l.flushAt != never {
+		} else if l.flushAt != env.DistantFuture {
 			p.task.ScheduleWithin(l.flushAt - now)
 		}
 		if l.isPushing() {

@@ -69,7 +69,7 @@ func (r *route) findProcessRoute(sequence uint64) *route {
 // learnRoute records that source has delivered m.
 func (r *router) learnRoute(source *link, m *message) {
 	learned := route{link: source.id, sequence: m.Sequence, learnedAt: r.environment.Now()}
-	if latest, found := r.routes.get(m.Origin); found {
+	if latest, found := r.routes.getEntry(m.Origin); found {
 		switch known := latest.findProcessRoute(m.Sequence); {
 		case known != nil && known.sequence-m.Sequence <= maxReorderDistance:
 			return
@@ -79,12 +79,12 @@ func (r *router) learnRoute(source *link, m *message) {
 			learned.other = &route{link: latest.link, sequence: latest.sequence}
 		}
 	}
-	r.routes.put(m.Origin, learned)
+	r.routes.putEntry(m.Origin, learned)
 }
 
 // followRoute returns the link to the next hop on the reverse path to the target of m, or nil.
 func (r *router) followRoute(source *link, m *message) *link {
-	latest, found := r.routes.get(m.Targets[0])
+	latest, found := r.routes.getEntry(m.Targets[0])
 	if !found || (source == nil && r.environment.Now()-latest.learnedAt >= routeLifetime) {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (r *router) originateMessage(m *message, body any) {
 	if m.Kind.NeedsOnlyEpochs(r.state.Version()) {
 		m.Epochs = r.listEpochNumbers()
 	}
-	if err := m.validate(); err != nil {
+	if err := m.checkFields(); err != nil {
 		r.countEvent("overlay.messages_invalid")
 		r.environment.Logger.Error("message not sent", "kind", m.Kind, "reason", err)
 		return
@@ -127,7 +127,7 @@ func (r *router) originateMessage(m *message, body any) {
 	}
 }
 
-func (m *message) validate() error {
+func (m *message) checkFields() error {
 	switch {
 	case m.Origin == 0:
 		return errors.New("the message has no origin")
@@ -149,7 +149,7 @@ func (m *message) isAddressedTo(node hostid.Node) bool {
 }
 
 func (r *router) handleMessage(l *link, m *message) error {
-	if err := m.validate(); err != nil {
+	if err := m.checkFields(); err != nil {
 		return err
 	}
 	if m.needsRing() && !l.hasPeerSummary {
@@ -171,7 +171,7 @@ func (r *router) handleMessage(l *link, m *message) error {
 }
 
 func (r *router) isDuplicate(m *message) bool {
-	return m.Origin == r.self.Node || m.Scope != 0 && r.floods.hasFlood(m)
+	return m.Origin == r.self.Node || (m.Scope != 0 && r.floods.hasFlood(m))
 }
 
 // routeMessage relays and delivers a message whose causal dependencies are met.

@@ -164,13 +164,13 @@ func TestExpiringCacheIsBounded(t *testing.T) {
 	var scheduler clock.Scheduler
 	cache := expiringCache[int, int]{clock: clock.NewLoop(&scheduler, 1, func() {}), lifetime: time.Second, capacity: 10}
 	for key := range 1000 {
-		cache.put(key, -key)
-		value, found := cache.get(max(0, key-10))
+		cache.putEntry(key, -key)
+		value, found := cache.getEntry(max(0, key-10))
 		require.True(t, found)
 		require.Equal(t, -max(0, key-10), value)
 		require.LessOrEqual(t, len(cache.current)+len(cache.previous), 20)
 	}
 	scheduler.RunNext(time.Second)
-	_, found := cache.get(999)
+	_, found := cache.getEntry(999)
 	assert.False(t, found)
 }

@@ -29,7 +29,7 @@ type seedName struct {
 func newSeedNames(transport env.Transport, endpoints []string) []*seedName {
 	names := make([]*seedName, len(endpoints))
 	for index, endpoint := range endpoints {
-		names[index] = &seedName{endpoint: endpoint, resolvedAt: longAgo}
+		names[index] = &seedName{endpoint: endpoint, resolvedAt: env.DistantPast}
 		if _, err := netip.ParseAddrPort(endpoint); err != nil {
 			names[index].resolver, _ = transport.(env.Resolver)
 		}
@@ -52,7 +52,7 @@ func (s *seedLinks) resolveSeedName(name *seedName, done func(error)) {
 		if err != nil {
 			s.problems.recordProblem(name.endpoint, err)
 		} else {
-			s.problems.remove(name.endpoint)
+			s.problems.removeEntry(name.endpoint)
 			name.addresses = addresses
 			s.rebuildSeeds(s.environment.Now())
 		}

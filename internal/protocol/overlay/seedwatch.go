@@ -42,7 +42,7 @@ func (w *seedWatch) listWatchedSeeds() []*seedName {
 				return nil
 			}
 			watched = slices.DeleteFunc(watched, func(name *seedName) bool {
-				return member.Endpoint == name.endpoint && member.State != epoch.Fenced || member.ID.Node == name.node && member.State == epoch.Active
+				return (member.Endpoint == name.endpoint && member.State != epoch.Fenced) || (member.ID.Node == name.node && member.State == epoch.Active)
 			})
 		}
 	}
@@ -53,7 +53,7 @@ func (w *seedWatch) listWatchedSeeds() []*seedName {
 func (w *seedWatch) scheduleSeedWatch() {
 	if w.self.Node != 0 && w.pendingCount == 0 && !w.task.IsScheduled() && len(w.listWatchedSeeds()) > 0 {
 		window := watchDelayPerMember * time.Duration(max(1, w.state.CountMembers()))
-		w.task.Reschedule(minWatchDelay + time.Duration(w.environment.Random.Int64N(int64(window))))
+		w.task.Reschedule(minWatchDelay + w.environment.DrawDelay(window))
 	}
 }
 

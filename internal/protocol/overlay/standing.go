@@ -47,7 +47,7 @@ func (s *standingLinks) setTargets(nodes []hostid.Node) {
 			s.targets = append(s.targets, previous[index])
 			previous = slices.Delete(previous, index, index+1)
 		} else if node != s.self.Node && !slices.ContainsFunc(s.targets, hasNode) {
-			s.targets = append(s.targets, &standingTarget{node: node, dialedAt: longAgo, retryAt: longAgo})
+			s.targets = append(s.targets, &standingTarget{node: node, dialedAt: env.DistantPast, retryAt: env.DistantPast})
 		}
 	}
 	for _, removed := range previous {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"ringlet/internal/core/env"
 )
 
 // sweepSilentCount is the number of silent members on its local walks at which a
@@ -17,7 +19,7 @@ var errSweepTimeout = errors.New("the machine did not accept the connection in t
 // that have been silent for hedgeDelay. Redials keep the scan rate and the full
 // timeout, so a sweep adds at most one dial per member and isolation.
 func (t *topology) sweepContacts(current *maintenanceRun) {
-	untried := slices.DeleteFunc(slices.Clone(current.due), func(due *contact) bool { return due.retryAt != longAgo })
+	untried := slices.DeleteFunc(slices.Clone(current.due), func(due *contact) bool { return due.retryAt != env.DistantPast })
 	if len(untried) == 0 {
 		return
 	}

@@ -74,7 +74,7 @@ type maintenanceTimer struct {
 	lastRunAt time.Duration
 }
 
-func (m *maintenanceTimer) scheduleRun() { m.scheduleRunAt(longAgo) }
+func (m *maintenanceTimer) scheduleRun() { m.scheduleRunAt(env.DistantPast) }
 
 func (m *maintenanceTimer) scheduleRunAt(deadline time.Duration) {
 	if m.self.Node != 0 {
@@ -165,7 +165,7 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 		hasLostAllLinks = hasLostAllLinks && results[index].hasFailure
 	}
 	// An isolated host tries the other sites before it has scanned all of its own.
-	isIsolated := hasLostAllLinks || !hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64)
+	isIsolated := hasLostAllLinks || (!hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64))
 	for _, remote := range walks.remote {
 		index := remote.cycleIndex
 		isGateway := walks.member != nil && remote.start-walks.local[index].start <= results[index].distance
@@ -179,7 +179,8 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 // followSites follows path, and its fallbacks up to the first site that is not unreachable.
 func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure bool) {
 	for ; path != nil; path = path.fallback {
-		if result := t.followWalk(current, path, hasFailure); result.isConnected || !result.hasFailure && result.distance < math.MaxUint64 {
+		result := t.followWalk(current, path, hasFailure)
+		if mayConnect := !result.hasFailure && result.distance < math.MaxUint64; result.isConnected || mayConnect {
 			return
 		}
 	}
@@ -201,9 +202,10 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 			current.required = append(current.required, l)
 		}
 		isLast := l != nil || errors.Is(visited.failure, errPeerFull)
+		hasSlowDial := visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay
 		switch {
 		case isLast:
-		case visited.failure != nil || visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay:
+		case visited.failure != nil || hasSlowDial:
 			if visited.isSilent() {
 				result.silentCount++
 				hasFailure = hasFailure || visited.failure != nil
@@ -222,8 +224,10 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 			break
 		}
 	}
-	current.hasUnreachableSite = current.hasUnreachableSite || hasFailure && !result.isConnected &&
-		(result.silentCount > priorityRankCount || result.distance == math.MaxUint64)
+	isWalkExhausted := result.silentCount > priorityRankCount || result.distance == math.MaxUint64
+	if hasFailure && !result.isConnected && isWalkExhausted {
+		current.hasUnreachableSite = true
+	}
 	result.hasFailure = hasFailure
 	return result
 }
@@ -237,7 +241,7 @@ func (t *topology) visitMember(current *maintenanceRun, member *epoch.Member, ra
 	}
 	visited := t.contacts[node]
 	if visited == nil || visited.member.Endpoint != member.Endpoint {
-		visited = &contact{retryAt: longAgo}
+		visited = &contact{retryAt: env.DistantPast}
 	}
 	visited.member, visited.rank = member, rank
 	current.contacts[node] = visited

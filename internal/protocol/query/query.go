@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// spreadPerHost limits the answers to 2,000 a second.
+	spreadPerHost = 500 * time.Microsecond
 	// MaxSpread limits the time over which the answers to one attempt are spread.
 	MaxSpread = 3 * time.Second
 	// minAttemptCount is how often a request is sent before a host counts as silent.
@@ -34,8 +36,8 @@ type Query[Answer any] struct {
 	IsBroadcast bool
 	// Timeout ends the query when no new answer has arrived for that long.
 	Timeout time.Duration
-	// SpreadPerHost, times the number of awaited answers, is the spread of an attempt.
-	SpreadPerHost time.Duration
+	// SpreadsAnswers gives each attempt a spread of spreadPerHost for each awaited answer.
+	SpreadsAnswers bool
 	// BuildRequest returns the body of one attempt. Each answer must repeat id, and may
 	// be delayed by a random time up to spread.
 	BuildRequest func(id uint64, spread time.Duration) any
@@ -140,7 +142,10 @@ func (e *execution[Answer]) handleTimer() {
 func (e *execution[Answer]) sendAttempt() {
 	c := e.client
 	e.attemptCount++
-	spread := min(time.Duration(len(e.pending))*e.SpreadPerHost, MaxSpread)
+	var spread time.Duration
+	if e.SpreadsAnswers {
+		spread = min(time.Duration(len(e.pending))*spreadPerHost, MaxSpread)
+	}
 	backoff := min((c.environment.Now()-e.startedAt)/4, e.getRemainingTime())
 	e.task.Reschedule(spread + max(e.getFirstInterval(), backoff))
 	switch request := e.BuildRequest(e.id, spread); {

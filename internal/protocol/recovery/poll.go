@@ -21,8 +21,6 @@ const (
 	// maxPollCount limits the running polls, and the finished ones.
 	maxPollCount = 16
 	pollTimeout  = 2 * time.Second
-	// answerSpread limits the answers to 2,000 a second.
-	answerSpread = 500 * time.Microsecond
 )
 
 var (
@@ -67,7 +65,7 @@ func (r *Recovery) PollFleet(done func(api.RecoverPoll, error)) {
 	}
 	poll := &fleetPoll{closures: r.replica.Closures(), epochs: r.replica.Epochs(), answers: make(map[hostid.Node]*recoveryAnswer)}
 	id := r.queries.Start(query.Query[recoveryAnswer]{
-		Targets: r.listKnownNodes(), IsBroadcast: true, Timeout: pollTimeout, SpreadPerHost: answerSpread,
+		Targets: r.listKnownNodes(), IsBroadcast: true, Timeout: pollTimeout, SpreadsAnswers: true,
 		BuildRequest: func(id uint64, spread time.Duration) any { return recoveryPoll{id, spread} },
 		HandleAnswer: func(from hostid.Node, answer *recoveryAnswer) (bool, error) {
 			poll.answers[from] = answer
@@ -77,7 +75,7 @@ func (r *Recovery) PollFleet(done func(api.RecoverPoll, error)) {
 			poll.answered, poll.finishedAt = result.Answered, r.environment.Now()
 			r.finishedPolls = append(slices.Delete(r.finishedPolls, 0, max(0, len(r.finishedPolls)+1-maxPollCount)), poll)
 			// Commands that run in lockstep would close each other's candidates in every step.
-			r.environment.AfterFunc(r.drawDelay(pollTimeout/4), func() { done(api.RecoverPoll{PollID: poll.id}, nil) })
+			r.environment.AfterFunc(r.environment.DrawDelay(pollTimeout/4), func() { done(api.RecoverPoll{PollID: poll.id}, nil) })
 		},
 	})
 	poll.id = strconv.FormatUint(id, 16)
@@ -112,14 +110,10 @@ func (r *Recovery) takePoll(id string) (*fleetPoll, error) {
 
 func (r *Recovery) handlePoll(from hostid.Node, message *recoveryPoll) error {
 	spread := min(max(message.Spread, 0), query.MaxSpread)
-	r.environment.AfterFunc(r.drawDelay(spread), func() {
+	r.environment.AfterFunc(r.environment.DrawDelay(spread), func() {
 		if r.member.StaleReason() == "" {
 			r.network.Send(from, messaging.KindRecoveryAnswer, recoveryAnswer{message.ID, r.self.Name, r.self.Site, r.member.HasLeft(), r.member.ListFrozenDomains()})
 		}
 	})
 	return nil
-}
-
-func (r *Recovery) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(r.environment.Random.Float64() * float64(limit))
 }

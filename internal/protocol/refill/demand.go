@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -151,5 +152,5 @@ func (d *demand) predictNextChange() time.Duration {
 	case counts.Ready+counts.Pinned < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}
-	return distantFuture
+	return env.DistantFuture
 }

@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
@@ -18,7 +19,7 @@ type donor struct {
 	handleReserveTaken func()
 	// handleTransferEnd runs also if a stalled export is dropped, which changes no free count.
 	handleTransferEnd func()
-	// availableSince is since when every inventory has had available addresses, or distantFuture.
+	// availableSince is since when every inventory has had available addresses, or env.DistantFuture.
 	availableSince time.Duration
 }
 
@@ -26,7 +27,7 @@ type donor struct {
 func (d *donor) buildInventory() inventory {
 	current := d.countSpace(d.copySpace(addressFilter{}))
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
-		d.availableSince = distantFuture
+		d.availableSince = env.DistantFuture
 	}
 	return current
 }

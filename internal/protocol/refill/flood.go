@@ -40,7 +40,7 @@ type searchFlood struct {
 }
 
 func newSearchFlood(host *transfer.Host, self hostid.Node, local *donor, storeOffer func(offer)) *searchFlood {
-	f := &searchFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: distantPast, offeredAt: distantPast, waitedAt: distantPast}
+	f := &searchFlood{host: host, self: self, local: local, storeOffer: storeOffer, sentAt: env.DistantPast, offeredAt: env.DistantPast, waitedAt: env.DistantPast}
 	f.publishTask = env.NewTask(host, f.publishOffers)
 	return f
 }

@@ -154,7 +154,7 @@ type publisher struct {
 }
 
 func newPublisher(loop env.Loop, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
-	p := &publisher{loop: loop, interval: interval, build: build, send: send, sentAt: distantPast}
+	p := &publisher{loop: loop, interval: interval, build: build, send: send, sentAt: env.DistantPast}
 	p.task = env.NewTask(loop, p.publishInventories)
 	return p
 }

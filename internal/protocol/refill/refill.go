@@ -25,12 +25,6 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// Loop times that are before and after every real one, and safe to add to.
-const (
-	distantPast   time.Duration = math.MinInt64 / 4
-	distantFuture time.Duration = math.MaxInt64 / 4
-)
-
 // maxWatchStep limits the allocations between two samples of the demand.
 const maxWatchStep = 256
 
@@ -54,14 +48,14 @@ type Refill struct {
 	matchmaker      *matchmaker
 	defragmenter    *handover.Defragmenter
 	scaledHostCount int
-	// updateDueAt is when update should run next, or distantFuture.
+	// updateDueAt is when update should run next, or env.DistantFuture.
 	updateDueAt time.Duration
 }
 
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
 func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Refill {
-	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, updateDueAt: distantFuture}
-	r.Timeouts = &Timeouts{host: host, contactAt: distantPast, delayedAt: distantPast}
+	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, updateDueAt: env.DistantFuture}
+	r.Timeouts = &Timeouts{host: host, contactAt: env.DistantPast, delayedAt: env.DistantPast}
 	r.updateTask = env.NewTask(host, r.reconcileSpace)
 	r.waiters = newWaiterQueue(host, r.Timeouts, nil)
 	return r
@@ -132,7 +126,7 @@ func (r *Refill) reconcileSpace() {
 	r.links.reporter.publishInventories()
 	r.defragmenter.ScheduleRound()
 	now := r.host.Now()
-	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < distantFuture {
+	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < env.DistantFuture {
 		r.updateTask.ScheduleWithin(r.updateDueAt - now)
 	}
 	step := min(need.freeCount/16, maxWatchStep)

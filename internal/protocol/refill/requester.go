@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -73,7 +74,7 @@ type requester struct {
 
 func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget,
 	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
-	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress, timedOutAt: distantPast}
+	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -93,7 +94,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		r.resumeOrders()
 	}
 	r.expireOrders(timerDelay)
-	nextAt := distantFuture
+	nextAt := env.DistantFuture
 	if need.missingCount > 0 {
 		nextAt = r.sendOrderIfDue(need)
 	}
@@ -158,7 +159,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 	sized, now := r.sizeOrder(need, isHealthy || r.search.hasOffer(need.urgentCount > 0)), r.host.Now()
 	isUrgent := sized.UrgentCount > 0
 	if sized.Count == 0 || (!isUrgent && r.needsEvent) {
-		return distantFuture
+		return env.DistantFuture
 	} else if !isUrgent && now < r.retryAt {
 		return r.retryAt
 	}
@@ -169,7 +170,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 				pending.exportCount = sized.Count
 			}
 			r.search.sendOrder(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
-			return distantFuture
+			return env.DistantFuture
 		}
 	}
 	if !isHealthy {
@@ -186,7 +187,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 		}
 		r.calls.sendOrder(matchmaker, sized, func(answer result) error { return r.handleResult(pending, answer) })
 	}
-	return distantFuture
+	return env.DistantFuture
 }
 
 func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
@@ -54,7 +55,7 @@ type storedOffer struct {
 }
 
 func newSearch(host *transfer.Host, self hostid.Node, calls *callTable, timeouts *Timeouts, local *donor, handleOffer func()) *search {
-	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, donorsProbedAt: distantPast, membersProbedAt: distantPast}
+	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, donorsProbedAt: env.DistantPast, membersProbedAt: env.DistantPast}
 	s.flood = newSearchFlood(host, self, local, s.storeOffer)
 	return s
 }

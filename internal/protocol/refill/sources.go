@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -13,7 +14,7 @@ type source struct {
 	inventory
 	node  hostid.Node
 	scope scope
-	// orderedAt is the time of the oldest order that no message has followed, or distantFuture.
+	// orderedAt is the time of the oldest order that no message has followed, or env.DistantFuture.
 	orderedAt time.Duration
 }
 
@@ -36,9 +37,9 @@ func (t *sourceTable) findSource(node hostid.Node) *source {
 // storeInventory replaces node's inventory, which ends its debits and its silence.
 func (t *sourceTable) storeInventory(node hostid.Node, current inventory) {
 	if known := t.findSource(node); known != nil {
-		known.inventory, known.orderedAt = current, distantFuture
+		known.inventory, known.orderedAt = current, env.DistantFuture
 	} else {
-		t.sources = append(t.sources, &source{current, node, t.scope, distantFuture})
+		t.sources = append(t.sources, &source{current, node, t.scope, env.DistantFuture})
 	}
 }
 
@@ -72,7 +73,7 @@ func (t *sourceTable) selectBest(excluded hostid.Node, computeScore func(invento
 		if score <= 0 || known.node == excluded {
 			continue
 		}
-		if score *= 1 + t.host.Random.Float64()/2; known.orderedAt < distantFuture {
+		if score *= 1 + t.host.Random.Float64()/2; known.orderedAt < env.DistantFuture {
 			score /= 1000
 		}
 		if score > bestScore {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -51,7 +52,7 @@ func (r *Refill) serveSubnets() {
 
 // updateSubnets returns the loop time at which it must run again.
 func (r *Refill) updateSubnets(timerDelay time.Duration) time.Duration {
-	nextAt := distantFuture
+	nextAt := env.DistantFuture
 	for _, subnet := range r.subnets {
 		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
 		if count := subnet.waiters.countWaiters(); count > 0 && r.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {

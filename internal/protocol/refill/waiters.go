@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -92,7 +93,7 @@ type waiterQueue struct {
 }
 
 func newWaiterQueue(host *transfer.Host, timeouts *Timeouts, allowed *block.Set) *waiterQueue {
-	return &waiterQueue{host: host, timeouts: timeouts, allowed: allowed, nextTimeoutAt: distantFuture}
+	return &waiterQueue{host: host, timeouts: timeouts, allowed: allowed, nextTimeoutAt: env.DistantFuture}
 }
 
 func (q *waiterQueue) countWaiters() int { return len(q.waiters) }
@@ -127,7 +128,7 @@ func (q *waiterQueue) serveOldest() {
 		q.waiters = q.waiters[1:]
 		oldest.Done(allocation, err)
 	}
-	q.waiters, q.nextTimeoutAt = nil, distantFuture
+	q.waiters, q.nextTimeoutAt = nil, env.DistantFuture
 }
 
 // measureLongestWait returns the age of the oldest waiter, or 0.
@@ -145,7 +146,7 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		return q.nextTimeoutAt
 	}
 	var overdue []Waiter
-	q.nextTimeoutAt = distantFuture
+	q.nextTimeoutAt = env.DistantFuture
 	q.waiters = slices.DeleteFunc(q.waiters, func(queued Waiter) bool {
 		timeoutAt := q.timeouts.ComputeTimeout(queued)
 		if timeoutAt <= now {

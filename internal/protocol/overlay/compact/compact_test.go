@@ -28,11 +28,11 @@ func createTables() tableSet {
 	return tables
 }
 
-func (s tableSet) encode(records ring.Records) Update {
+func (s tableSet) encodeRecords(records ring.Records) Update {
 	return Encode(records, nil, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
 }
 
-func (s tableSet) decode(batch Update) (ring.Records, error) {
+func (s tableSet) decodeRecords(batch Update) (ring.Records, error) {
 	records, _, err := batch.Decode(func(name Table) *epoch.Epoch { return s[name.Domain] })
 	return records, err
 }
@@ -56,7 +56,7 @@ func TestRecordsSurviveEncoding(t *testing.T) {
 	tables, random := createTables(), rand.New(rand.NewPCG(1, 1))
 	for range 200 {
 		records := generateRecords(random, 1+random.Uint32N(4), 1<<random.IntN(12), 0, 7, 5000)
-		decoded, err := tables.decode(tables.encode(records))
+		decoded, err := tables.decodeRecords(tables.encodeRecords(records))
 		require.NoError(t, err)
 		require.Equal(t, records, decoded)
 	}
@@ -64,26 +64,26 @@ func TestRecordsSurviveEncoding(t *testing.T) {
 
 func TestScatteredGrantTakesAboutTenBytes(t *testing.T) {
 	records := generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 5000)
-	require.Less(t, len(createTables().encode(records).Batch.Rows), 11*len(records))
+	require.Less(t, len(createTables().encodeRecords(records).Batch.Rows), 11*len(records))
 }
 
 func TestOtherTableYieldsNoRecords(t *testing.T) {
 	tables := createTables()
-	batch := tables.encode(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 0))
+	batch := tables.encodeRecords(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 0))
 	slices.Reverse(tables[2].Members)
-	_, err := tables.decode(batch)
+	_, err := tables.decodeRecords(batch)
 	require.ErrorIs(t, err, ErrUnknownTable)
 	delete(tables, 2)
-	_, err = tables.decode(batch)
+	_, err = tables.decodeRecords(batch)
 	require.ErrorIs(t, err, ErrUnknownTable)
 }
 
 func TestTruncatedBatchIsRejected(t *testing.T) {
 	tables := createTables()
-	batch := tables.encode(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 7))
+	batch := tables.encodeRecords(generateRecords(rand.New(rand.NewPCG(1, 1)), 3, memberCount, 7))
 	for len(batch.Batch.Rows) > 0 {
 		batch.Batch.Rows = batch.Batch.Rows[:len(batch.Batch.Rows)-1]
-		_, err := tables.decode(batch)
+		_, err := tables.decodeRecords(batch)
 		require.Error(t, err)
 	}
 }
