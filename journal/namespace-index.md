@@ -10,7 +10,7 @@ The hard part is a namespace without a peer ID, as with macvlan. The kernel anno
 
 | Option | Result |
 |---|---|
-| Ask only the recorded namespace and the peer IDs | Its cost depends on the address alone. Rejected as the normal path: the old gate also found a released address in a new, unconnected namespace, and an API allocation may record none. Kept as the *check*, for the time in which the old gate refused. |
+| Ask only the recorded namespace and the peer IDs | Its cost depends on the address alone. Rejected as the normal path: the old gate also found a released address in a new, unconnected namespace, and an API allocation may record none. At first kept as the *check*, for the time in which the old gate refused. That [gave a duplicate](new-user-trial.md#third-trial-ringlet-veth-and-the-namespace-index), so the check now skips only the mount tables. |
 | `listns(2)` | Returned ENOSYS on the test kernel. Not built. |
 | Cache each process's namespace | Not built: `unshare` changes it without any event. |
 | An index fed by netlink announcements, and a search only for unknown namespaces | Chosen |

@@ -90,3 +90,19 @@ A wrong guess: the scan before `reclaim` first did not wait for the declared hos
 - If the IPv6 request of a start fails, Docker 20.10 does not release the IPv4 address. Collection frees it after an hour.
 
 Not tried: Kubernetes, CRI-O, Nomad, clones and a real power loss.
+
+## Third trial: `ringlet-veth` and the namespace index
+
+A model again played the operator, on build 66eb4e9, with default settings and each host in its own namespaces.
+
+### A duplicate that the previous gate prevented
+
+A macvlan container's address was configured in a new namespace, as a restore from a checkpoint does, and the old container was then deleted. `strace` delayed each poll of the mount table by 400 ms. Commit cc51cfe refused the next start. The new gate gave it the same address, because its check after 100 ms read only the namespaces with a peer ID.
+
+| Option | Result |
+|---|---|
+| Remove the check | Exactly as safe as cc51cfe, but any mount on the host could again stop all reuse. |
+| Count the namespaces created since the last search | Not built: cookies are not consecutive, and the kernel shows no count. |
+| Let the check read all processes, and list the directories that hold namespaces | Chosen. Neither takes the lock on the mounts. It still misses a namespace without a process or a peer ID in a directory that has no other. |
+
+The same reading found a race. The search listed the mounts after it had applied the kernel's announcements. A namespace that was mounted in between, with the inode of one that had just ended, counted as known, and its mount was never visited again. The listing now comes first.

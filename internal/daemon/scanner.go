@@ -113,7 +113,7 @@ func (s *namespaceScanner) readNamespaces(request gate.Request) gate.Scan {
 		}
 	}
 	converted := netns.Request{
-		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: request.IsAwaited, SkipsSearch: request.IsCheck,
+		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: request.IsAwaited, SkipsMountTables: request.IsCheck,
 		IsAssigned: newPredicate(request.Assigned), IsGated: newPredicate(request.Gated),
 	}
 	for _, entry := range request.Located {

@@ -1,6 +1,9 @@
 package containers
 
 import (
+	"fmt"
+	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -27,6 +30,28 @@ func TestReleasedAddressOfASandboxStaysUnused(t *testing.T) {
 		})
 		sandbox.Unmount()
 		host.runRinglet("allocate", "next")
+	})
+}
+
+// A macvlan container's address moves to a new namespace, which has no peer ID, while every scan is slow.
+func TestSlowScanKeepsAnAddressThatHasMoved(t *testing.T) {
+	runIsolated(t, []string{"strace"}, func() {
+		createUplink(t)
+		host := startSingleHost(t, smallBlock)
+		host.fillBlock(smallBlockCapacity - 1)
+		call := pluginCall{mainPlugin: "macvlan", containerID: "web", namespacePath: netnstest.Create(t, "/run", "web").Path}
+		address := host.addContainer(call)
+		startProcess(t, "strace", "--follow-forks", "--output", os.DevNull, "--attach", strconv.Itoa(host.Pid),
+			"--trace-path", fmt.Sprintf("/proc/%d/mountinfo", host.Pid), "--inject=ppoll:delay_enter=300s")
+		waitUntil(t, "the scan is blocked", func() bool {
+			_ = newCommand(host.formatCommand("gc", "--dry-run")...).Run() // It starts a scan.
+			return strings.Contains(host.runRinglet("status"), "waited for the kernel")
+		})
+		runCommand(t, "sh", "-ec", "ip netns add moved; ip link add link uplink name eth0 netns moved type macvlan; ip -n moved address add $0 dev eth0", address)
+		host.deleteContainer(call)
+		require.Contains(t, host.failRinglet("allocate", "next"), "scan")
+		runCommand(t, "ip", "-n", "moved", "link", "delete", "eth0")
+		waitUntil(t, "the address is free", func() bool { return newCommand(host.formatCommand("allocate", "next")...).Run() == nil })
 	})
 }
 

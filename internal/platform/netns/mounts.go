@@ -21,8 +21,8 @@ type mountTable struct {
 	// root precedes each mount point.
 	root        string
 	namespaceID uint64
-	// visitedIDs holds the mounts that need no further visit, in ascending order.
-	visitedIDs []uint64
+	// listedIDs holds the mounts at the latest pollChange, and visitedIDs those that need no further visit, in ascending order.
+	listedIDs, visitedIDs []uint64
 	// isVisited means that every namespace was visited after the latest change that poll has reported.
 	isVisited bool
 	content   []byte
@@ -61,6 +61,9 @@ func closeMountTables(tables []*mountTable) {
 func (t *mountTable) pollChange() {
 	eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(t.descriptor), Events: unix.POLLPRI}}, 0)
 	t.isVisited = t.isVisited && eventCount == 0 && err == nil
+	if !t.isVisited {
+		t.listedIDs = t.listMountIDs()
+	}
 }
 
 // visitNamespaces visits at least the mounted network namespaces that no earlier call has visited.
@@ -68,7 +71,7 @@ func (t *mountTable) visitNamespaces(visit visitFunc) error {
 	if t.isVisited {
 		return nil
 	}
-	ids := t.listMountIDs()
+	ids := t.listedIDs
 	if t.visitNewMounts(ids, visit) {
 		t.isVisited, t.visitedIDs = true, ids
 		return nil

@@ -230,17 +230,19 @@ func TestScanFollowsAddressChanges(t *testing.T) {
 	})
 }
 
-func TestScanWithoutASearchProvesTheStateOfATrackedNamespace(t *testing.T) {
+func TestScanWithoutMountTablesProvesTheStateOfATrackedNamespace(t *testing.T) {
 	runIsolated(t, func() {
 		tracked, untracked := netnstest.Create(t, "/run", "tracked"), netnstest.Create(t, "/run", "untracked")
-		request := Request{SkipsSearch: true}
+		request := Request{SkipsMountTables: true}
 		for _, namespace := range []netnstest.Namespace{tracked, untracked} {
 			namespace.AddInterface("10.32.0.2")
 			reference, err := Identify(namespace.Path)
 			require.NoError(t, err)
 			request.Releases = append(request.Releases, Release{reference, netip.MustParseAddr("10.32.0.2")})
 		}
-		startScript(t, untracked, "echo; exec sleep 600")
+		untrackedDescriptor, err := os.Open(untracked.Path)
+		require.NoError(t, err)
+		defer untrackedDescriptor.Close()
 		untracked.Unmount()
 		requireState := func(expected ReleaseState, description string) {
 			require.Equal(t, []ReleaseState{expected, NotLocated}, scanner.ReadNamespaces(request).ReleaseStates, description)
@@ -258,6 +260,39 @@ func TestScanWithoutASearchProvesTheStateOfATrackedNamespace(t *testing.T) {
 		requireState(Attached, "hidden, and only a descriptor keeps the namespace")
 		require.NoError(t, descriptor.Close())
 		require.Eventually(t, func() bool { return scanner.ReadNamespaces(request).ReleaseStates[0] == Detached }, time.Minute, time.Millisecond, "ended")
+	})
+}
+
+// Neither new namespace has a peer ID, as with macvlan.
+func TestScanWithoutMountTablesFindsNewNamespaces(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, "mkdir /run/custom; touch /run/custom/uts; unshare --uts=/run/custom/uts true")
+		netnstest.Create(t, "/run/custom", "known")
+		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
+
+		runScript(t, "ip netns add standard; ip -n standard address add 10.32.0.2/32 dev lo")
+		netnstest.Create(t, "/run/custom", "sibling").AddInterface("10.32.0.2")
+		withProcess := netnstest.Create(t, "/run", "process")
+		withProcess.AddInterface("10.32.0.2")
+		startScript(t, withProcess, "echo; exec sleep 600")
+		withProcess.Unmount()
+		scan := scanner.ReadNamespaces(Request{SkipsMountTables: true})
+		require.EqualError(t, scan.Err, errMountTablesSkipped.Error())
+		scan.Err = nil
+		require.Equal(t, 3, countNamespaces(t, scan, "10.32.0.2"))
+	})
+}
+
+// A namespace ends, and a new one is mounted with its inode, while a search waits for the mount table.
+func TestScanVisitsAMountThatAppearsDuringASearchAgain(t *testing.T) {
+	runIsolated(t, func() {
+		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
+		netnstest.Create(t, "/run", "earlier")
+		require.NoError(t, scanner.prepareSearch())
+		netnstest.Create(t, "/run", "later").AddInterface("10.32.0.2")
+		skipAsIndexed := func(string, uint64) error { return nil }
+		require.NoError(t, scanner.search.tables[0].visitNamespaces(skipAsIndexed))
+		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
 	})
 }
 

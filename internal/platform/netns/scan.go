@@ -16,7 +16,7 @@ import (
 // which takes the kernel one RCU grace period.
 const socketLingerTime = 300 * time.Millisecond
 
-var errNotSearched = errors.New("the mounts and processes were not searched")
+var errMountTablesSkipped = errors.New("the mount tables were not searched")
 
 // Namespace is a network namespace with its addresses. One that is known only by
 // its peer ID has no Inode, and a description as its Path.
@@ -42,7 +42,7 @@ type ReleaseState uint8
 
 // The states.
 const (
-	// NotLocated means that the scanner has never seen the namespace, or could not read every namespace of its index.
+	// NotLocated means that the scanner has never seen the namespace, or may have missed another that has the address.
 	NotLocated ReleaseState = iota
 	// Attached means that the namespace has the address, or an interface that may hide it.
 	Attached
@@ -56,9 +56,10 @@ type Request struct {
 	// IsThorough reads every namespace again, and not only those that have announced a change.
 	// Otherwise the result may include a namespace that has just ended.
 	IsThorough bool
-	// SkipsSearch reads neither mounts nor processes. The scan is then incomplete.
-	SkipsSearch bool
-	Releases    []Release
+	// SkipsMountTables looks for mounted namespaces only in the directories that are known to
+	// hold such mounts, which no other mount can block. The scan is then incomplete.
+	SkipsMountTables bool
+	Releases         []Release
 	// IsAssigned, unless nil, reports whether this host has given an address to a container.
 	// The only holder of such an address never has it among its PrivateAddresses.
 	IsAssigned func(netip.Addr) bool
@@ -79,7 +80,7 @@ type Scan struct {
 }
 
 // Scanner reads network namespaces. The zero value is ready. It is safe for concurrent
-// use, except that only one scan at a time may lack Request.SkipsSearch.
+// use, except that concurrent scans must differ in Request.SkipsMountTables.
 type Scanner struct {
 	// ReadsOnlyPeers limits a scan to the caller's namespace, and those with a peer ID in it.
 	ReadsOnlyPeers bool
@@ -135,10 +136,7 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 	if request.IsThorough {
 		s.awaitClosedSockets()
 	}
-	search := searchResult{err: errNotSearched}
-	if !request.SkipsSearch {
-		search = s.searchNamespaces(family)
-	}
+	search := s.searchNamespaces(request, family)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	scan := Scan{ReleaseStates: make([]ReleaseState, len(request.Releases))}
@@ -149,11 +147,13 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 	entries, err := s.readChanged(request, &search)
 	if err == nil {
 		for index, release := range request.Releases {
-			scan.ReleaseStates[index] = s.inspectRelease(release, search.unindexed[release.Namespace.Inode])
+			if state := s.inspectRelease(release, search.unindexed[release.Namespace.Inode]); state == Attached || search.err == nil {
+				scan.ReleaseStates[index] = state
+			}
 		}
 	}
 	scan.Namespaces = s.index.describeNamespaces(entries, request)
-	scan.Err, scan.Restriction = errors.Join(err, search.err), search.restriction
+	scan.Err, scan.Restriction = errors.Join(err, search.mountTableErr, search.err), search.restriction
 	return scan
 }
 

@@ -23,7 +23,6 @@ const (
 // searchState is what one search leaves to the next. A search looks among the mounts and
 // processes for namespaces that the index lacks, since the kernel announces no new namespace.
 type searchState struct {
-	buffer    []byte
 	tables    []*mountTable
 	processes processTable
 	// lossCount is that of the index at the previous search.
@@ -35,11 +34,12 @@ type searchResult struct {
 	// unindexed holds, by inode, the namespaces that could be entered but not be given a peer ID.
 	unindexed   map[uint64]*indexEntry
 	restriction string
-	err         error
+	// err concerns the processes, and the directories that are searched after a mountTableErr.
+	err, mountTableErr error
 }
 
 // searchNamespaces holds the mutex of the index only briefly, because a mount table can block for seconds.
-func (s *Scanner) searchNamespaces(family uint8) (result searchResult) {
+func (s *Scanner) searchNamespaces(request Request, family uint8) (result searchResult) {
 	if s.ReadsOnlyPeers {
 		return searchResult{restriction: "it scans only peer namespaces"}
 	}
@@ -49,25 +49,39 @@ func (s *Scanner) searchNamespaces(family uint8) (result searchResult) {
 	if !canListProcesses() {
 		result.restriction = "it has its own PID namespace (in Kubernetes, set hostPID)"
 	}
-	if result.err = s.prepareSearch(); result.err != nil {
-		return result
-	}
 	result.unindexed = map[uint64]*indexEntry{}
 	visit := func(path string, inode uint64) error {
 		return s.visitPath(Reference{Path: path, Inode: inode}, family, &result)
 	}
 	// Mounts come first: a process can enter a mounted namespace before it is unmounted.
-	for _, table := range s.search.tables {
-		result.err = errors.Join(result.err, table.visitNamespaces(visit))
+	processes := &s.search.processes
+	if request.SkipsMountTables {
+		processes, result.mountTableErr = &processTable{keepsNoLinks: true}, errMountTablesSkipped
+	} else if result.mountTableErr = s.visitMountTables(visit); len(result.unindexed) > 0 {
+		// The next search must read the mount tables again.
+		s.search.lossCount = -1
 	}
-	result.err = errors.Join(result.err, s.search.processes.visitNamespaces(visit))
-	result.absorbPermissionError(s.search.processes.permissionErr)
+	if result.mountTableErr != nil {
+		result.err = s.visitMountDirectories(request.Releases, visit)
+	}
+	result.err = errors.Join(result.err, processes.visitNamespaces(visit))
+	result.absorbPermissionError(processes.permissionErr)
 	return result
+}
+
+func (s *Scanner) visitMountTables(visit visitFunc) error {
+	err := s.prepareSearch()
+	if err != nil {
+		return err
+	}
+	for _, table := range s.search.tables {
+		err = errors.Join(err, table.visitNamespaces(visit))
+	}
+	return err
 }
 
 func (s *Scanner) prepareSearch() (err error) {
 	if s.search.tables == nil {
-		s.search.buffer = make([]byte, rtnetlink.DatagramBytes)
 		if s.search.tables, err = openMountTables(); err != nil {
 			return err
 		}
@@ -93,7 +107,7 @@ func (s *Scanner) visitPath(reference Reference, family uint8, result *searchRes
 	if result.unindexed[reference.Inode] != nil || s.updatePath(reference) {
 		return nil
 	}
-	handle, err := reference.openHandle(s.search.buffer)
+	handle, err := reference.openHandle(nil)
 	if result.absorbPermissionError(err) {
 		return nil
 	} else if err != nil {
@@ -103,13 +117,15 @@ func (s *Scanner) visitPath(reference Reference, family uint8, result *searchRes
 	if err := s.addToIndex(handle); !result.absorbPermissionError(err) {
 		return err
 	}
-	addresses, err := routeSocket{handle.Socket}.listAddresses(family, noPeerID)
+	var addresses []interfaceAddress
+	err = handle.useSocket(make([]byte, rtnetlink.DatagramBytes), func(socket routeSocket) (err error) {
+		addresses, err = socket.listAddresses(family, noPeerID)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("list the addresses of the network namespace %q: %w", handle.Path, err)
 	}
 	result.unindexed[handle.Inode] = &indexEntry{Reference: handle.Reference, id: noPeerID, addresses: addresses}
-	// The next search must read the mount tables again.
-	s.search.lossCount = -1
 	return nil
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // checkState schedules the checks that run while a scan is slow. A check passes only
-// addresses with a recorded namespace, and no process or mount can delay it.
+// addresses with a recorded namespace, and no mount can delay it.
 type checkState struct {
 	task *env.Task
 	// isRepeated means that another check became due during the running one.

@@ -3,7 +3,8 @@
 //
 // A released address becomes allocatable, grantable or claimable only after a complete
 // scan of the host's network namespaces, begun after the release, has not found it.
-// If that scan is slow or fails, the state of the address's recorded namespace suffices.
+// If that scan is slow or fails, one without the mount tables suffices for an address that
+// has left its recorded namespace.
 package gate
 
 import (
@@ -56,8 +57,8 @@ type Scan struct {
 // Request describes one scan.
 type Request struct {
 	allocator.ScanTicket
-	// IsCheck limits the scan to the namespaces that are known without a search of the mounts
-	// and processes. One check at a time may run beside one other scan.
+	// IsCheck makes the scan skip the mount tables, which any mount on the host can block.
+	// One check at a time may run beside one other scan.
 	IsCheck bool
 }
 
