@@ -6,12 +6,21 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
 
 // DefaultRuntimeDirectory is the default of --runtime-dir.
 const DefaultRuntimeDirectory = "/run/ringlet"
+
+const (
+	// RequestTimeout is the time from a request's arrival to its deadline. The rest of the
+	// promised 2 s is for the socket and for scheduling delays.
+	RequestTimeout = 1800 * time.Millisecond
+	// OperationTimeout limits an operator's command. It exceeds the timeouts of all protocol operations.
+	OperationTimeout = 5 * time.Minute
+)
 
 // GetSocketPath returns the path of the daemon's socket.
 func GetSocketPath(runtimeDirectory string) string {

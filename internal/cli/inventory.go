@@ -8,10 +8,9 @@ import (
 	"io"
 	"os/exec"
 	"strings"
-	"syscall"
-	"time"
 	"unicode/utf8"
 
+	"ringlet/internal/platform/subprocess"
 	"ringlet/internal/protocol/recovery"
 )
 
@@ -31,10 +30,6 @@ func readInventory(ctx context.Context, program string, diagnostics io.Writer) (
 	command := buildInventoryCommand(ctx, program)
 	var output inventoryBuffer
 	command.Stdout, command.Stderr = &output, diagnostics
-	// A timeout kills the whole process group, so that a pipeline leaves no children.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	command.WaitDelay = time.Second
 	switch err := command.Run(); {
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
@@ -49,12 +44,12 @@ func readInventory(ctx context.Context, program string, diagnostics io.Writer) (
 // buildInventoryCommand prefers bash for a shell command, because sh ignores a failure inside a pipeline.
 func buildInventoryCommand(ctx context.Context, program string) *exec.Cmd {
 	if _, err := exec.LookPath(program); err == nil {
-		return exec.CommandContext(ctx, program)
+		return subprocess.NewCommand(ctx, program)
 	}
 	if _, err := exec.LookPath("bash"); err == nil {
-		return exec.CommandContext(ctx, "bash", "-o", "pipefail", "-ec", program)
+		return subprocess.NewCommand(ctx, "bash", "-o", "pipefail", "-ec", program)
 	}
-	return exec.CommandContext(ctx, "/bin/sh", "-ec", program)
+	return subprocess.NewCommand(ctx, "/bin/sh", "-ec", program)
 }
 
 // parseInventory omits blank lines, and lines that start with "#".

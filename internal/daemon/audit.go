@@ -13,11 +13,11 @@ func (i *instance) getDriverState() command.DriverState {
 }
 
 func (i *instance) checkFleet(api.Empty) (api.CheckResult, error) {
-	return awaitLoop(i, operationTimeout, i.commands.Auditor.Check)
+	return awaitLoop(i, api.OperationTimeout, i.commands.Auditor.Check)
 }
 
 func (i *instance) measureUsage(api.Empty) (api.Usage, error) {
-	return awaitLoop(i, operationTimeout, i.commands.Auditor.MeasureUsage)
+	return awaitLoop(i, api.OperationTimeout, i.commands.Auditor.MeasureUsage)
 }
 
 func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, error) {
@@ -28,7 +28,7 @@ func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, e
 	if err != nil {
 		return api.LookupResult{}, err
 	}
-	return awaitLoop(i, operationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
+	return awaitLoop(i, api.OperationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
 }
 
 func (i *instance) clearConflicts(api.Empty) (api.ClearConflictsResult, error) {

@@ -10,7 +10,7 @@ import (
 )
 
 func (i *instance) scanForImport(api.Empty) (api.ImportScan, error) {
-	return awaitLoop(i, operationTimeout, func(done func(api.ImportScan, error)) {
+	return awaitLoop(i, api.OperationTimeout, func(done func(api.ImportScan, error)) {
 		i.node.Allocator.AwaitScan(func() {
 			scan := i.node.Gate.LatestScan()
 			sandboxes, _ := i.listUnknownSandboxes()
@@ -43,7 +43,7 @@ func (i *instance) claimConfigured(acceptsSandboxes bool) error {
 	if _, err := i.runtimes.gcStore.ListCandidates(i.lifetime); err != nil {
 		return err
 	}
-	_, err := awaitLoop(i, operationTimeout, func(done func(api.Empty, error)) {
+	_, err := awaitLoop(i, api.OperationTimeout, func(done func(api.Empty, error)) {
 		i.node.Allocator.AwaitScan(func() {
 			err := i.node.Gate.LatestScan().Err
 			if paths, unlocatedCount := i.listUnknownSandboxes(); len(paths) > unlocatedCount && !acceptsSandboxes {

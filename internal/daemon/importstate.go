@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
 )
 
 // getImportMarkerPath names an empty file that exists once this host has imported.
@@ -32,4 +33,20 @@ func (i *instance) setImportState(state api.ImportState) (api.Empty, error) {
 	err := os.WriteFile(i.getImportMarkerPath(), nil, 0o600)
 	i.hasImported.Store(err == nil)
 	return api.Empty{}, convertStorageError(err)
+}
+
+// publishClaims makes every host route this host's imported addresses.
+func (i *instance) publishClaims() error {
+	_, err := queryLoop(i, func() api.Empty {
+		if i.node.Replica.IsImporting() {
+			var claimed block.Set
+			allocations, _ := i.node.Allocator.ListAllocations()
+			for _, allocation := range allocations {
+				claimed.Add(allocation.Offset)
+			}
+			i.node.Ownership.PublishClaims(&claimed)
+		}
+		return api.Empty{}
+	})
+	return err
 }

@@ -6,12 +6,8 @@ import (
 	"ringlet/internal/api"
 )
 
-const (
-	// queryTimeout is reached only if the event loop is blocked.
-	queryTimeout = 10 * time.Second
-	// operationTimeout exceeds the timeouts of all protocol operations.
-	operationTimeout = 5 * time.Minute
-)
+// queryTimeout is reached only if the event loop is blocked.
+const queryTimeout = 10 * time.Second
 
 var errInstanceStopped = &api.Error{Code: api.NotReady, Message: "the daemon is stopping, or rejoining under a new identity; retry shortly"}
 
@@ -46,7 +42,7 @@ func queryLoop[Result any](i *instance, read func() Result) (Result, error) {
 // success only once the log is durable up to the barrier.
 func runOperation[Result any](i *instance, start func(done func(Result, error))) (Result, error) {
 	var barrier uint64
-	result, err := awaitLoop(i, operationTimeout, func(done func(Result, error)) {
+	result, err := awaitLoop(i, api.OperationTimeout, func(done func(Result, error)) {
 		if err := i.store.Err(); err != nil {
 			var zero Result
 			done(zero, convertStorageError(err))

@@ -4,9 +4,6 @@ import (
 	"fmt"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/block"
-	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/platform/routetable"
 	"ringlet/internal/protocol/view"
@@ -46,60 +43,6 @@ func (i *instance) installRoutes() {
 	})
 }
 
-// routeChanges is what the reconciler has yet to learn. Only the event loop uses it.
-type routeChanges struct {
-	offsets block.Set
-	// movedHosts holds the hosts that have joined, gone, or changed their endpoint.
-	movedHosts  []hostid.ID
-	hasNewEpoch bool
-	// isUnbounded means that any route may have changed.
-	isUnbounded bool
-	self        hostid.ID
-}
-
-func (c *routeChanges) recordChange(change replica.Change) {
-	c.isUnbounded = c.isUnbounded || change.Genesis != nil || change.Plan != nil || change.Closures != nil || change.Flags != 0 || (change.Epoch != nil && change.Previous == nil)
-	for _, record := range change.Changed {
-		c.offsets.AddSpan(record.Span)
-	}
-	if change.Epoch == nil || c.isUnbounded {
-		return
-	}
-	c.hasNewEpoch = true
-	for _, member := range change.Epoch.Members {
-		if previous := change.Previous.FindMember(member.ID); previous == nil || previous.Endpoint != member.Endpoint {
-			c.movedHosts = append(c.movedHosts, member.ID)
-		}
-	}
-	for _, previous := range change.Previous.Members {
-		if change.Epoch.FindMember(previous.ID) == nil {
-			c.movedHosts = append(c.movedHosts, previous.ID)
-		}
-	}
-}
-
-// collectOffsets returns the changed offsets, and those of the hosts that have moved or have one of changedEndpoints.
-func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints map[string]bool) *block.Set {
-	for _, newest := range state.Epochs() {
-		// A closed domain's ranges are routed to their hosts' new identities, which any epoch can confirm.
-		isRerouted := c.hasNewEpoch && state.IsClosed(newest.Domain)
-		if !isRerouted && len(changedEndpoints) == 0 {
-			continue
-		}
-		for _, member := range newest.Members {
-			if isRerouted || changedEndpoints[member.Endpoint] {
-				c.movedHosts = append(c.movedHosts, member.ID)
-			}
-		}
-	}
-	for _, id := range c.movedHosts {
-		for _, record := range state.Ring().ListOwnedRanges(id) {
-			c.offsets.AddSpan(record.Span)
-		}
-	}
-	return &c.offsets
-}
-
 // describeOwnership runs on the event loop.
 func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) routes.Ownership {
 	self, includesPeers, hasLeft := i.node.Membership.GetNewestOwnerID(), i.config.InstallRoutes == routes.All, isClosed(i.left)
@@ -124,22 +67,6 @@ func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) 
 		ownership.Scope, ownership.Hosts = view.ListChangedRoutes(i.node, changes.collectOffsets(i.node.Replica, query.ChangedEndpoints))
 	}
 	return ownership
-}
-
-// publishClaims makes every host route this host's imported addresses.
-func (i *instance) publishClaims() error {
-	_, err := queryLoop(i, func() api.Empty {
-		if i.node.Replica.IsImporting() {
-			var claimed block.Set
-			allocations, _ := i.node.Allocator.ListAllocations()
-			for _, allocation := range allocations {
-				claimed.Add(allocation.Offset)
-			}
-			i.node.Ownership.PublishClaims(&claimed)
-		}
-		return api.Empty{}
-	})
-	return err
 }
 
 func (i *instance) reportRoutes(overview *api.Overview) {

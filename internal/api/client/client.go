@@ -22,7 +22,7 @@ const (
 	// requestTimeout exceeds the time for which the daemon delays a watch.
 	requestTimeout = 30 * time.Second
 	// operationTimeout applies to POST requests, which may wait for the fleet.
-	operationTimeout = 6 * time.Minute
+	operationTimeout = api.OperationTimeout + time.Minute
 )
 
 // Client opens one connection per request. It is safe for concurrent use.

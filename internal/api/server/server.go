@@ -26,9 +26,8 @@ const (
 	// writeBufferBytes holds the whole reply to a typical allocation.
 	writeBufferBytes = 1024
 	// maxQueryCount limits the running GET requests whose reply may be large. Others
-	// wait for up to queryQueueTimeout.
-	maxQueryCount     = 16
-	queryQueueTimeout = 1800 * time.Millisecond
+	// wait for up to api.RequestTimeout.
+	maxQueryCount = 16
 )
 
 // Handler serves one request. An error becomes the reply, by api.ConvertError.
@@ -137,7 +136,7 @@ func (s *Server) runHandler(request *fasthttp.RequestCtx, path []byte, handler H
 		s.connections.clock.beginRequest()
 		defer s.connections.clock.endRequest()
 	} else if !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
-		ctx, cancel := context.WithTimeout(context.Background(), queryQueueTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), api.RequestTimeout)
 		defer cancel()
 		if s.queries.Acquire(ctx, 1) != nil {
 			return api.NewError(api.NotReady, "the daemon has reached its limit of %d concurrent queries; retry shortly", maxQueryCount)

@@ -94,6 +94,14 @@ func (r *Replica) restorePlan(payload []byte) error {
 	return err
 }
 
+// FindDecidingEpoch returns the newest epoch of the domain that decides the plan, or nil if there is none or it is closed.
+func (r *Replica) FindDecidingEpoch() *epoch.Epoch {
+	if r.IsClosed(r.plan.Domain) {
+		return nil
+	}
+	return r.Epoch(r.plan.Domain)
+}
+
 // NeedsQuorum reports whether anything depends on the voters of an open domain: a host, an address or the plan.
 func (r *Replica) NeedsQuorum(newest *epoch.Epoch) bool {
 	return newest.Domain == r.plan.Domain || !newest.IsSuperseded(r.openEpochs, r.ring)

@@ -8,13 +8,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/platform/subprocess"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 	MaxOutputBytes = 1 << 20
 	// maxDiagnosticBytes is how much of standard error appears in an error.
 	maxDiagnosticBytes = 1 << 10
-	// pipeCloseTimeout is how long a child of the hook may keep its output open.
-	pipeCloseTimeout = time.Second
 )
 
 // Host is one entry of the hook's input.
@@ -71,12 +68,8 @@ func (h Hook) Run(ctx context.Context, hosts Input) (Output, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, h.Timeout, fmt.Errorf("timeout after %s", h.Timeout))
 	defer cancel()
 	output, diagnostics := &limitedBuffer{limit: MaxOutputBytes}, &limitedBuffer{limit: maxDiagnosticBytes}
-	command := exec.CommandContext(ctx, h.Path)
+	command := subprocess.NewCommand(ctx, h.Path)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(append(input, '\n')), output, diagnostics
-	// A timeout kills the whole process group, so that a script leaves no children.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	command.WaitDelay = pipeCloseTimeout
 	switch err := command.Run(); {
 	case ctx.Err() != nil:
 		return Output{}, context.Cause(ctx)

@@ -2,10 +2,8 @@
 package hostnetwork
 
 import (
-	"bytes"
 	"errors"
 	"net/netip"
-	"os"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -14,6 +12,7 @@ import (
 
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/platform/routetable"
+	"ringlet/internal/platform/sysctl"
 )
 
 // maxDumpCount limits the repeats of a dump that a concurrent change has interrupted.
@@ -21,8 +20,7 @@ const maxDumpCount = 3
 
 // ReadNetwork is an overlap.Reader.
 func ReadNetwork(isRelevant func(route netip.Prefix) bool) (network overlap.Network) {
-	setting, err := os.ReadFile("/proc/sys/net/ipv6/conf/default/disable_ipv6")
-	network.LacksIPv6 = err != nil || !bytes.HasPrefix(setting, []byte("0"))
+	network.LacksIPv6 = !sysctl.IsIPv6Enabled()
 	network.Err = repeatDump(func() error { return addInterfaces(&network) })
 	if network.Err == nil && isRelevant != nil {
 		network.Err = repeatDump(func() error { return addRoutes(&network, isRelevant) })

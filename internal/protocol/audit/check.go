@@ -199,7 +199,7 @@ func (c *check) buildResult() api.CheckResult {
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
 	result.SitesWithoutQuorum = c.listSitesWithoutQuorum()
 	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(result.SitesWithoutQuorum) > 0
-	if deciding := c.state.Epoch(c.state.Plan().Domain); deciding != nil && !c.state.IsClosed(deciding.Domain) {
+	if deciding := c.state.FindDecidingEpoch(); deciding != nil {
 		result.IsPlanBlocked = !deciding.IsPollQuorum(c.survey.CollectNodes())
 	}
 	result.HasUnfinishedRecovery = c.state.HasUnreleasedClosure()

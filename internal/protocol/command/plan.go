@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/view"
@@ -73,7 +71,7 @@ func (c *planChange) startChange() {
 // checkHosts needs the deciding domain's voters in survey. Otherwise a host that is cut off
 // would check nobody, and its request would take effect on healing.
 func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
-	if deciding := c.findDecidingEpoch(); deciding != nil && !deciding.Voters.IsMajority(survey.CollectNodes()) {
+	if deciding := c.node.Replica.FindDecidingEpoch(); deciding != nil && !deciding.Voters.IsMajority(survey.CollectNodes()) {
 		c.finishChange(c.refuseCommand(advice.CauseNoQuorum, "nothing was changed, because site %q decides the address plan, "+
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
@@ -99,15 +97,6 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
 		c.result.Unchecked = listUnchecked(survey, inspections)
 		c.requestChange()
 	})
-}
-
-// findDecidingEpoch returns nil unless an open domain decides the plan.
-func (c *planChange) findDecidingEpoch() *epoch.Epoch {
-	state := c.node.Replica
-	if deciding := state.Epoch(state.Plan().Domain); slices.Contains(state.Epochs(), deciding) {
-		return deciding
-	}
-	return nil
 }
 
 func (c *planChange) requestChange() {
@@ -150,7 +139,7 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 			confirmation.UnconfirmedOffsets.Count(), view.DescribeHost(state, state.Ring().Lookup(first).Owner), state.Plan().ToAddress(first))
 	case len(confirmation.UnconfirmedSites) > 0:
 		missing = "it may not last, because no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
-	case state.Plan().Domain != 0 && c.findDecidingEpoch() == nil:
+	case state.Plan().Domain != 0 && c.node.Replica.FindDecidingEpoch() == nil:
 		return c.refuseCommand(advice.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
 			"repeat the command once that site is recovered")
 	default:

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
 )
@@ -92,3 +93,6 @@ func (m *Membership) SetStorageFailed(hasFailed bool) {
 		m.storage.announceFailure()
 	}
 }
+
+// ListVoidMembers returns the members that the fence hook has reported as destroyed while they ran.
+func (m *Membership) ListVoidMembers() []*epoch.Member { return m.reporter.listVoidMembers() }

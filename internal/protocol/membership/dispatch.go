@@ -78,7 +78,8 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 			defer d.hook.scheduleFenceHook()
 		}
 	}
-	return d.voter.storeWrites(from, request)
+	d.voter.storeWrites(from, request)
+	return nil
 }
 
 func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAcknowledgement) error {

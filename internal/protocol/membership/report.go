@@ -200,3 +200,28 @@ var unfinishedRecoveryNotice = advice.CauseDomainClosed.Explainf("a lost site ha
 func explainAbsence(recovered *epoch.Epoch) string {
 	return advice.CauseAbsentAtRecovery.Explainf("an earlier release recovered site %q while hosts were absent", recovered.Site)
 }
+
+func (r *reporter) listVoidMembers() (members []*epoch.Member) {
+	for _, newest := range r.replica.Epochs() {
+		for _, id := range newest.DecodeHookRecord().Void {
+			if isUnfencedMember(newest, id) {
+				members = append(members, newest.FindMember(id))
+			}
+		}
+	}
+	return members
+}
+
+// explainIgnoredHook says why the fence hook is not asked whether member is destroyed, or returns "".
+func (r *reporter) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
+	switch status := newest.DecodeHookRecord().GetStatus(member.ID); {
+	case r.machineIDs.getShared()[member.MachineID]:
+		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
+	case status == epoch.HookVoid:
+		return "it has reported this host as destroyed while the host ran"
+	case status == epoch.HookUnverified && *r.domains.getDomain(newest.Domain).hook.fenceHook != nil:
+		return "it never said that this host exists while the host ran"
+	default:
+		return ""
+	}
+}

@@ -116,9 +116,9 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	return nil
 }
 
-func (v *voter) storeWrites(from hostid.Node, request *writeRequest) error {
+func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 	if !v.acceptsWritesFrom(request.Sender) {
-		return nil
+		return
 	}
 	if request.NeedsRelay {
 		v.relayWrites(*request)
@@ -135,7 +135,6 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) error {
 	// The barrier also covers the epoch, and any record that made pruneWrites drop a write.
 	v.environment.Log.RaiseBarrier()
 	v.network.Send(from, messaging.KindWriteAcknowledgement, reply)
-	return nil
 }
 
 // relayWrites passes a request on to the other voters, which reply through this host.

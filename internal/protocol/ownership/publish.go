@@ -17,7 +17,7 @@ func (o *Ownership) PublishClaims(claimed *block.Set) {
 		for record := range o.state.Ring().Ranges(span) {
 			isWritable := record.Owner == o.self && !o.isLocked(record.Register)
 			if isWritable && record.Kind() == ring.Takeover && o.adopted.CountInSpan(record.Span) == record.Count() {
-				records = append(records, ring.Record{Span: record.Span, Register: ring.Register{Version: record.Version.Next(), Owner: o.self, Author: o.self}})
+				records = append(records, o.buildOwnRecord(plannedWrite{span: record.Span, highest: record.Version}))
 			}
 		}
 	}

@@ -210,6 +210,3 @@ func (l *matchmakerLinks) selectMatchmaker() (selected hostid.Node, isHealthy bo
 	}
 	return selected, false
 }
-
-// HasWaitingRequests reports whether any local request waits for space, and so for the links.
-func (r *Refill) HasWaitingRequests() bool { return r.waiters.countWaiters() > 0 }

@@ -178,3 +178,6 @@ func (r *Refill) retryRequests() {
 	r.requester.resumeOrders()
 	r.scheduleUpdate()
 }
+
+// HasWaitingRequests reports whether any local request waits for space, and so for the links.
+func (r *Refill) HasWaitingRequests() bool { return r.waiters.countWaiters() > 0 }

@@ -12,14 +12,14 @@ import (
 	"fmt"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/node"
 )
 
 const (
-	// Timeout is the time from a request's arrival to its deadline. The rest of the
-	// promised 2 s is for the socket and for scheduling delays.
-	Timeout = 1800 * time.Millisecond
+	// Timeout is the time from a request's arrival to its deadline.
+	Timeout = api.RequestTimeout
 	// syncMargin is the part of Timeout that a wait for the event loop leaves for the sync.
 	syncMargin = 100 * time.Millisecond
 )
