@@ -40,7 +40,7 @@ func (c *routeChanges) recordChange(change replica.Change) {
 
 // collectOffsets returns the changed offsets, and those of the hosts that have moved or have one of changedEndpoints.
 func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints map[string]bool) *block.Set {
-	for _, newest := range state.Epochs() {
+	for _, newest := range state.AllEpochs() {
 		// A closed domain's ranges are routed to their hosts' new identities, which any epoch can confirm.
 		isRerouted := c.hasNewEpoch && state.IsClosed(newest.Domain)
 		if !isRerouted && len(changedEndpoints) == 0 {

@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+)
+
+type discardingAppender struct{}
+
+func (discardingAppender) Append(env.EntryKind, []byte) uint64 { return 0 }
+
+func TestRouteChangesIncludeTheRangesOfAClosedDomain(t *testing.T) {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	survivor := &epoch.Member{ID: hostid.ID{Domain: 2, Node: 2}, Endpoint: "survivor:6790"}
+	openEpoch := epoch.NewFirst(1, "a", []*epoch.Member{{ID: hostid.ID{Domain: 1, Node: 1}}}, nil)
+	closedEpoch := epoch.NewFirst(2, "b", []*epoch.Member{survivor}, nil)
+	epoch.DivideBlock(addresses, []*epoch.Epoch{openEpoch, closedEpoch})
+	state := replica.New(addresses, env.NewLog(discardingAppender{}))
+	require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, replica.Local))
+	require.NoError(t, state.StoreEpoch(openEpoch, replica.Local))
+	require.NoError(t, state.StoreEpoch(closedEpoch, replica.Local))
+	require.NoError(t, state.StoreClosures(&epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{1}, Candidate: 1}}}, replica.Local))
+	expected := []block.Span{state.Ring().ListOwnedRanges(survivor.ID)[0].Span}
+
+	afterEpoch := (&routeChanges{hasNewEpoch: true}).collectOffsets(state, nil)
+	require.Equal(t, expected, slices.Collect(afterEpoch.Spans()))
+	afterResolution := new(routeChanges).collectOffsets(state, map[string]bool{survivor.Endpoint: true})
+	require.Equal(t, expected, slices.Collect(afterResolution.Spans()))
+	require.True(t, new(routeChanges).collectOffsets(state, nil).IsEmpty())
+}
