@@ -121,7 +121,7 @@ func (r *replay) advanceTo(traceTime time.Duration) {
 }
 
 func (r *replay) addHost(name, site string) {
-	added := &host{Host: r.cluster.AddHost(site), name: name}
+	added := &host{Host: r.cluster.AddHost(site), name: name, unavailableAt: r.cluster.Now()}
 	added.Config.ScaledHostCount = workload.FleetHostCount
 	r.hosts, r.byName[name] = append(r.hosts, added), added
 }

@@ -18,10 +18,10 @@ const (
 	waveSurvivorShare = 0.06
 )
 
-// scheduleBaseLoad fills the share fill of the block, and then replaces containers of any age for duration.
-func (g *Generator) scheduleBaseLoad(fill float64, duration time.Duration) {
+// scheduleBaseLoad fills the block to Parameters.Fill, and then replaces containers of any age for duration.
+func (g *Generator) scheduleBaseLoad(duration time.Duration) {
 	g.setMeasuredPhase(fragmentationWarmUp, fragmentationWarmUp+duration)
-	g.scheduleSeries(0, fragmentationWarmUp*5/6, g.countShare(fill), func(int) { g.startSteadyContainer() })
+	g.scheduleSeries(0, fragmentationWarmUp*5/6, g.countShare(g.parameters.Fill), func(int) { g.startSteadyContainer() })
 	g.releasesAnyAge = true
 	g.scheduleTurnover(g.measureFrom, g.end, g.parameters.StartsPerMinute/60)
 }
@@ -30,7 +30,7 @@ func (g *Generator) scheduleBaseLoad(fill float64, duration time.Duration) {
 // their containers and release a random half, and the last site grows by 150%.
 func (g *Generator) scheduleSplitSurgeScript() {
 	const second = time.Second
-	g.scheduleBaseLoad(0.27, 120*second)
+	g.scheduleBaseLoad(120*second)
 	start, lastSite := g.measureFrom+5*second, g.sites[len(g.sites)-1]
 	g.scheduleSplit(start, start+60*second, SplitIsolate)
 	g.scheduleAction(start, func() {
@@ -58,20 +58,17 @@ func (g *Generator) releaseContainerOutside(site string) {
 	g.steady[index], g.steady = g.steady[lastIndex], g.steady[:lastIndex]
 }
 
-// newWavesScript returns a script in which each wave hits other hosts, on top of baseFill.
-// The waves add 14% of the block at their peak.
-func newWavesScript(baseFill float64) func(*Generator) {
-	return func(g *Generator) {
-		g.scheduleBaseLoad(baseFill, 160*time.Second)
-		g.scheduleWaves(g.measureFrom+2*time.Second, waveInterval, waveCount, g.hosts)
-	}
+// scheduleWavesScript starts each wave on other hosts. The waves add 15% of the block at their peak.
+func (g *Generator) scheduleWavesScript() {
+	g.scheduleBaseLoad(160 * time.Second)
+	g.scheduleWaves(g.measureFrom+2*time.Second, waveInterval, waveCount, g.hosts)
 }
 
 // scheduleLeakScript lets one host in 22 leak 5,000 addresses in 40 s. Nine in ten are
 // then released, and two waves hit other hosts.
 func (g *Generator) scheduleLeakScript() {
 	const second = time.Second
-	g.scheduleBaseLoad(0.4, 150*second)
+	g.scheduleBaseLoad(150*second)
 	hosts := g.drawHosts(g.hosts, len(g.hosts))
 	leakingCount := len(hosts) / 22
 	for _, leaking := range hosts[:leakingCount] {

@@ -104,13 +104,13 @@ func ListPresets() []Preset {
 	addPreset("defragment-idle", "defragment without other load, for 5 minutes", withFragments, withoutLoad, func(p *Parameters) {
 		p.ShouldReleaseFragments, p.Duration, p.RestTime = true, 5*time.Minute, time.Second
 	})
-	withScript := func(script func(*Generator)) func(*Parameters) {
-		return func(p *Parameters) { p.script = script }
+	withScript := func(script func(*Generator), fill float64) func(*Parameters) {
+		return func(p *Parameters) { p.script, p.Fill = script, fill }
 	}
-	addPreset("split-surge", "extra containers start and end during a split, at up to half full", withScript((*Generator).scheduleSplitSurgeScript))
-	addPreset("waves", "eight bursts on different hosts, of which a few containers stay, at up to 40% full", withScript(newWavesScript(0.25)))
-	addPreset("waves-75", "waves at up to 75% full", withScript(newWavesScript(0.61)))
-	addPreset("leak", "a few hosts leak 39% of the block and release most of it, before two waves", withScript((*Generator).scheduleLeakScript))
+	addPreset("split-surge", "extra containers start and end during a split, at up to half full", withScript((*Generator).scheduleSplitSurgeScript, 0.27))
+	addPreset("waves", "eight bursts on different hosts, of which a few containers stay, at up to 40% full", withScript((*Generator).scheduleWavesScript, 0.25))
+	addPreset("waves-75", "waves at up to 75% full", withScript((*Generator).scheduleWavesScript, 0.61))
+	addPreset("leak", "a few hosts leak 39% of the block and release most of it, before two waves", withScript((*Generator).scheduleLeakScript, 0.4))
 	addPreset("churn", "an hour's departures and joins in 2 minutes, through two splits", func(p *Parameters) {
 		p.Duration, p.DeparturesPerHour = 2*time.Minute, 1500
 		p.Splits, p.SplitDuration = []string{SplitSites, SplitIsolate}, 45*time.Second
