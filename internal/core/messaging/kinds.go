@@ -82,6 +82,12 @@ const (
 	KindAuditReport Kind = 0x61
 )
 
+// Package overlay.
+const (
+	KindChallenge       Kind = 0x80
+	KindChallengeAnswer Kind = 0x81
+)
+
 // Liveness kinds, which a host with a failed disk can send and handle.
 const (
 	KindStorageFailure  Kind = 0x90

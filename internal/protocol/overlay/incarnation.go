@@ -13,10 +13,6 @@ import (
 // a gossip link to another incarnation of the dialer holds the new link and
 // challenges the old one. After a restart the old link fails, and the new one
 // proceeds. An answer proves that both processes run, and the peer keeps one.
-const (
-	kindChallenge messaging.Kind = 0x80 + iota
-	kindChallengeAnswer
-)
 
 var errSuperseded = errors.New("another process runs under this host's identity")
 
@@ -86,12 +82,12 @@ func (g *incarnationGuard) holdSecondIncarnation(l *link, request *hello) bool {
 	}
 	g.countEvent("overlay.incarnations_challenged")
 	g.held = append(slices.DeleteFunc(g.held, func(held heldLink) bool { return held.isClosed }), heldLink{l, request})
-	g.router.sendUnicast(request.Peer.Node, kindChallenge, challenge{request.Peer.Incarnation})
+	g.router.sendUnicast(request.Peer.Node, messaging.KindChallenge, challenge{request.Peer.Incarnation})
 	return true
 }
 
 func (g *incarnationGuard) handleChallenge(from hostid.Node, message *challenge) error {
-	g.router.sendUnicast(from, kindChallengeAnswer, cloneProcess{message.Challenger, g.self, g.boot})
+	g.router.sendUnicast(from, messaging.KindChallengeAnswer, cloneProcess{message.Challenger, g.self, g.boot})
 	return nil
 }
 

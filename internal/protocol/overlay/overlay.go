@@ -135,8 +135,8 @@ func (o *Overlay) assembleHandshakes() {
 		clusters: o.clusters, incarnations: o.incarnations, handleEstablished: o.handleEstablished,
 	}
 	o.seeds.handleProbeReply, o.incarnations.acceptLink = o.clusters.joinOnContact, o.handshakes.acceptLink
-	messaging.Register(o, kindChallenge, o.incarnations.handleChallenge)
-	messaging.Register(o, kindChallengeAnswer, o.incarnations.handleChallengeAnswer)
+	messaging.Register(o, messaging.KindChallenge, o.incarnations.handleChallenge)
+	messaging.Register(o, messaging.KindChallengeAnswer, o.incarnations.handleChallengeAnswer)
 }
 
 // Start begins to dial, as self.
