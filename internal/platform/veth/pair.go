@@ -83,15 +83,14 @@ func (p *Pair) Create(mtu uint32) (err error) {
 	if mtu == 0 {
 		mtu = p.findUplinkMTU()
 	}
-	describeEnd := func(name string, mac MAC, flags uint32) rtnetlink.Attributes {
+	describeEnd := func(name string, mac MAC) rtnetlink.Attributes {
 		// By default the kernel creates queues for every CPU, and then removes all but one.
-		return newLinkHeader(0, flags).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
+		return newLinkHeader(0, 0).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
 			AddUint32(unix.IFLA_NUM_TX_QUEUES, 1).AddUint32(unix.IFLA_NUM_RX_QUEUES, 1)
 	}
-	// The kernel cannot set the peer up in this request.
-	peer := describeEnd(p.ContainerName, p.ContainerMAC, 0).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
+	peer := describeEnd(p.ContainerName, p.ContainerMAC).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
 	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
-	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC, unix.IFF_UP).Add(unix.IFLA_LINKINFO, information)})
+	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC).Add(unix.IFLA_LINKINFO, information)})
 	if err == nil {
 		if err = p.activateEnds(); err != nil {
 			_, _ = p.Delete() // The first error is the cause.
@@ -107,15 +106,19 @@ func (p *Pair) activateEnds() (err error) {
 	if p.hostEnd, err = getLink(p.host, 0, p.HostName); err != nil {
 		return err
 	}
-	index := p.hostEnd.peerIndex
-	if !p.hostEnd.supportsIPv6 {
-		return p.Namespace.Socket.Send(newLinkUpRequest(index))
-	}
 	// The families are not known yet. IPv6 forwarding predicts them, and Configure corrects a wrong prediction.
 	if err := p.prepareHostIPv6(p.hostEnd.forwardsIPv6); err != nil {
 		return err
 	}
-	return p.Namespace.Socket.Send(newNoLinkLocalRequest(index), newLinkUpRequest(index))
+	// The host's end goes first, because getLink has made the kernel process its initial loss
+	// of carrier. Processing that for an interface that is up blocks all other ADDs for an RCU grace period.
+	if err := p.host.Send(newLinkUpRequest(p.hostEnd.index)); err != nil {
+		return err
+	}
+	if index := p.hostEnd.peerIndex; p.hostEnd.supportsIPv6 {
+		return p.Namespace.Socket.Send(newNoLinkLocalRequest(index), newLinkUpRequest(index))
+	}
+	return p.Namespace.Socket.Send(newLinkUpRequest(p.hostEnd.peerIndex))
 }
 
 func (p *Pair) findUplinkMTU() uint32 {
