@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/netip"
 	"sync"
 	"testing"
@@ -51,9 +53,43 @@ func startUnconnectedInstance(t *testing.T) (*instance, *crashfs.FileSystem) {
 	return i, disk
 }
 
+// pipeListener accepts connections in memory.
+type pipeListener struct {
+	connections chan net.Conn
+	closeOnce   sync.Once
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l.connections; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *pipeListener) Close() error {
+	l.closeOnce.Do(func() { close(l.connections) })
+	return nil
+}
+
+func (l *pipeListener) Addr() net.Addr { return &net.UnixAddr{} }
+
+// putAllocation returns the HTTP reply to an allocation over a new connection.
+func (l *pipeListener) putAllocation(t *testing.T, id string) string {
+	local, remote := net.Pipe()
+	l.connections <- remote
+	_, err := fmt.Fprintf(local, "PUT %s%s HTTP/1.1\r\nHost: ringlet\r\nContent-Length: 0\r\nConnection: close\r\n\r\n", api.AllocationPrefix, id)
+	assert.NoError(t, err)
+	reply, err := io.ReadAll(local)
+	assert.NoError(t, err)
+	return string(reply)
+}
+
 func TestEveryRefusalMeetsThePromisedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		i, disk := startUnconnectedInstance(t)
+		d, listener := &Daemon{logger: i.logger}, &pipeListener{connections: make(chan net.Conn)}
+		d.current.Store(i)
+		stopServer := d.newLocalServer().Start(listener)
 		requireRefusals := func(expected api.Code) {
 			t.Helper()
 			var callers sync.WaitGroup
@@ -61,10 +97,10 @@ func TestEveryRefusalMeetsThePromisedTime(t *testing.T) {
 				callers.Go(func() {
 					time.Sleep(time.Duration(index) * 70 * time.Millisecond)
 					startTime := time.Now()
-					_, err := i.allocateAddress(fmt.Sprint("web-", index), api.AllocationRequest{}, nil)
-					assert.Less(t, time.Since(startTime), promisedRefusalTime, err)
-					if assert.Error(t, err) && index == 0 {
-						assert.Equal(t, expected, api.ConvertError(err).Code, err)
+					reply := listener.putAllocation(t, fmt.Sprint("web-", index))
+					assert.Less(t, time.Since(startTime), promisedRefusalTime, reply)
+					if assert.Regexp(t, `^HTTP/1.1 [45]`, reply) && index == 0 {
+						assert.Contains(t, reply, fmt.Sprintf("%q", expected))
 					}
 				})
 			}
@@ -94,6 +130,7 @@ func TestEveryRefusalMeetsThePromisedTime(t *testing.T) {
 		t.Log("with a blocked event loop")
 		i.loop.Post(func() { time.Sleep(time.Minute) })
 		requireRefusals(api.NoSpace)
+		stopServer()
 		time.Sleep(time.Minute)
 	})
 }
