@@ -157,3 +157,27 @@ func TestMassJoinIsBounded(t *testing.T) {
 		s.Less(joined.Machine.Sent.Bytes, uint64(maxSentBytes))
 	}
 }
+
+// The only seed is reinstalled, so it can reach the cluster only by following a member's contact.
+func TestSeedWithOnlyAGenesisRejoins(t *testing.T) {
+	runScript(t, simulator.Options{SeedHostCount: 1}, func(s *script) {
+		a := s.AddHosts("a", 4)
+		s.Bootstrap()
+		s.declareDestroyed(a[1], simulator.DestroyHosts(a[0])...)
+		seed := a[0].Reinstall()
+		s.RunUntil(time.Second, seed.IsRunning)
+		var earlierCount int
+		s.waitUntil("the seed has the genesis", func() bool {
+			if seed.Node.Replica.Genesis() != nil {
+				return true
+			}
+			earlierCount = seed.Disk.CountUnsynced()
+			return false
+		})
+		seed.CrashKeeping(earlierCount + 1)
+		seed.Start()
+		s.NotNil(seed.Node.Replica.Genesis())
+		s.Zero(seed.Node.Replica.CountMembers())
+		s.requireRecovery()
+	})
+}
