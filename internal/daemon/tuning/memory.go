@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 )
 
@@ -32,6 +31,7 @@ func releaseUnusedMemory() {
 	})
 	for {
 		waitForCollection()
+		updateMemoryLimit()
 		timer.Reset(releaseDelay)
 	}
 }
@@ -43,8 +43,6 @@ func waitForCollection() {
 }
 
 func measureHeap() (liveBytes, unusedBytes int) {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	liveBytes = int(samples[2].Value.Uint64())
-	return liveBytes, int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - liveBytes
+	values := readMetrics("/gc/heap/live:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	return values[0], values[1] + values[2] - values[0]
 }

@@ -3,6 +3,7 @@ package tuning
 import (
 	"bytes"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -27,5 +28,14 @@ func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
 			return countForcedCollections() > previousCount && unusedBytes < 1<<20
 		}, time.Minute, 100*time.Millisecond)
 	}
+	runtime.KeepAlive(live)
+}
+
+func TestMemoryLimitStaysAboveALargeHeap(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	live := bytes.Repeat([]byte{1}, 3*targetRuntimeBytes)
+	runtime.GC()
+	updateMemoryLimit()
+	require.Greater(t, debug.SetMemoryLimit(-1), int64(4*targetRuntimeBytes))
 	runtime.KeepAlive(live)
 }
