@@ -71,14 +71,13 @@ type Observer struct {
 	// includes a state of the peer's that has a genesis. On a link that opened
 	// before init it therefore follows Connected.
 	Synchronized func(peer Peer)
-	// Unreachable reports that a dial to a member has failed. It repeats while
-	// dials fail. The overlay redials failed links, and every unfenced member is
-	// dialed by a few hosts, so those hosts report a member that goes away.
-	Unreachable func(node hostid.Node)
-	// LinkChanged reports that the result of Network.FindLinkedPeer for node may
-	// have changed, whichever host dialed.
-	LinkChanged func(node hostid.Node)
+	// ReachabilityChanged reports that the result of Network.FindLinkedPeer or
+	// Network.IsUnreachable for node may have changed. It repeats while dials fail.
+	ReachabilityChanged func(node hostid.Node)
 }
+
+// UnreachableRetention is how long a failed dial counts. It exceeds the interval between redials.
+const UnreachableRetention = 15 * time.Second
 
 // MaxStandingLinkCount limits the standing links that one host dials. A host
 // accepts four times as many.
@@ -128,6 +127,12 @@ type Network interface {
 	// Neighbors returns the peers with an established gossip link, sorted by
 	// Node. The caller must not modify the result.
 	Neighbors() []Peer
+	// IsUnreachable reports whether a dial to the member node has failed within
+	// UnreachableRetention, and no link to it has opened since. The overlay redials failed
+	// links, and a few hosts dial each unfenced member, so those notice one that goes away.
+	IsUnreachable(node hostid.Node) bool
+	// ListUnreachable returns the nodes for which IsUnreachable is true, sorted.
+	ListUnreachable() []hostid.Node
 	// IsResuming reports whether this process was paused within the last few seconds.
 	// A link that ends meanwhile says nothing about its peer.
 	IsResuming() bool

@@ -4,6 +4,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 )
 
@@ -89,7 +90,7 @@ func (m *Membership) ListNotices() []string { return m.reporter.listNotices() }
 func (m *Membership) SetStorageFailed(hasFailed bool) {
 	if m.storage.hasFailed != hasFailed {
 		m.storage.hasFailed = hasFailed
-		clear(m.health.suspects)
+		m.health.ignoreFailuresUntil = m.environment.Now() + messaging.UnreachableRetention
 		m.storage.announceFailure()
 	}
 }

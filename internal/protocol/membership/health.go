@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// suspicionRetention is how long a failed dial counts. It exceeds the overlay's redial interval.
-	suspicionRetention = 15 * time.Second
 	// The reports about one host start at suspectReportDelay apart. Those to one
 	// domain, from all hosts together, start at domainReportDelay apart.
 	suspectReportDelay   = 2 * time.Second
@@ -23,27 +21,28 @@ const (
 // suspect is a host that this host has failed to dial. It may still answer
 // polls over other paths, so reports about it back off.
 type suspect struct {
-	expiry, earliestReport time.Duration
-	reportCount            int
+	earliestReport time.Duration
+	reportCount    int
 }
 
-// healthTracker remembers failed dials, and has them reported to the voters.
+// healthTracker has the hosts that the overlay cannot dial reported to the voters.
 type healthTracker struct {
 	*process
 	domains *domainTable
 	storage *storageWatch
 
 	suspects map[hostid.Node]*suspect
+	// ignoreFailuresUntil is when the dials that failed with this host's own storage stop counting.
+	ignoreFailuresUntil time.Duration
 }
 
 func (h *healthTracker) isSuspected(node hostid.Node) bool {
-	state := h.suspects[node]
-	return state != nil && h.environment.Now() < state.expiry
+	return !h.storage.hasFailed && h.environment.Now() >= h.ignoreFailuresUntil && h.network.IsUnreachable(node)
 }
 
 // listSuspects returns the suspected hosts that are active in newest, sorted.
 func (h *healthTracker) listSuspects(newest *epoch.Epoch) []hostid.Node {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.suspects)), func(node hostid.Node) bool {
+	return slices.DeleteFunc(h.network.ListUnreachable(), func(node hostid.Node) bool {
 		return !h.isSuspected(node) || findActiveMember(newest, node) == nil
 	})
 }
@@ -52,16 +51,16 @@ func (h *healthTracker) pruneSuspects() {
 	maps.DeleteFunc(h.suspects, func(node hostid.Node, _ *suspect) bool { return !h.isSuspected(node) })
 }
 
-func (h *healthTracker) handleUnreachable(node hostid.Node) {
-	if h.storage.hasFailed {
+func (h *healthTracker) handleReachabilityChange(node hostid.Node) {
+	if !h.isSuspected(node) {
+		delete(h.suspects, node)
 		return
 	}
 	h.domains.scheduleSplitPoll(node, false)
-	if !h.isSuspected(node) {
+	if h.suspects[node] == nil {
 		h.suspects[node] = &suspect{}
 	}
 	state, now := h.suspects[node], h.environment.Now()
-	state.expiry = now + suspicionRetention
 	// Hundreds of joiners dial the same few members, and overload makes their dials fail together.
 	if now < state.earliestReport || !h.replica.HasMember(h.self.Node) {
 		return

@@ -125,7 +125,6 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 }
 
 func (m *Membership) handleConnected(peer messaging.Peer) {
-	delete(m.health.suspects, peer.Node)
 	m.resumer.scheduleResume(peer)
 	m.domains.scheduleSplitPoll(peer.Node, true)
 }

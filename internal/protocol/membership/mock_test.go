@@ -49,8 +49,10 @@ func (h *mockHost) Multicast(messaging.Scope, []hostid.Node, messaging.Kind, any
 func (h *mockHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	h.handlers[kind] = handler
 }
-func (h *mockHost) Subscribe(messaging.Observer) {}
-func (h *mockHost) Neighbors() []messaging.Peer  { return nil }
+func (h *mockHost) Subscribe(messaging.Observer)   {}
+func (h *mockHost) IsUnreachable(hostid.Node) bool { return false }
+func (h *mockHost) ListUnreachable() []hostid.Node { return nil }
+func (h *mockHost) Neighbors() []messaging.Peer    { return nil }
 
 func (h *mockHost) Append(kind env.EntryKind, payload []byte) uint64 {
 	h.entries = append(h.entries, logEntry{kind, slices.Clone(payload)})

@@ -67,7 +67,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.exports.retry = m.resumer.newRetry(exportRetryDelay, m.exports.resendExports)
 	m.registerHandlers()
 	m.splitQueries = newSplitQueries(m)
-	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, Unreachable: m.health.handleUnreachable})
+	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, ReachabilityChanged: m.health.handleReachabilityChange})
 	state.SubscribeAt(replica.StageMembership, m.handleChange)
 	return m
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -58,6 +59,14 @@ func (o *Overlay) FindLinkedPeer(node hostid.Node) (messaging.Peer, bool) {
 		return l.peer, true
 	}
 	return messaging.Peer{}, false
+}
+
+// IsUnreachable implements messaging.Network.
+func (o *Overlay) IsUnreachable(node hostid.Node) bool { return o.observers.isUnreachable(node) }
+
+// ListUnreachable implements messaging.Network.
+func (o *Overlay) ListUnreachable() []hostid.Node {
+	return slices.Compact(slices.Sorted(slices.Values(o.observers.unreachable.listKeys())))
 }
 
 // ProbeSeeds implements messaging.Network.

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -39,4 +41,18 @@ func (c *expiringCache[Key, Value]) putEntry(key Key, value Value) {
 		c.previous, c.current, c.rotatedAt = c.current, make(map[Key]cacheEntry[Value]), now
 	}
 	c.current[key] = cacheEntry[Value]{value, now}
+}
+
+func (c *expiringCache[Key, Value]) removeKey(key Key) {
+	delete(c.current, key)
+	delete(c.previous, key)
+}
+
+// listKeys returns the keys of the unexpired entries, in any order and possibly twice.
+func (c *expiringCache[Key, Value]) listKeys() []Key {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.current)), maps.Keys(c.previous))
+	return slices.DeleteFunc(keys, func(key Key) bool {
+		_, found := c.get(key)
+		return !found
+	})
 }

@@ -149,7 +149,11 @@ func (f *fleet) startHosts(hosts ...*host) {
 			state.EmitSnapshot(emit)
 		}
 		require.NoError(f.t, h.disk.Open(disk.Process{Loop: h.loop, Snapshot: writeSnapshot}, state.Restore))
-		h.Subscribe(messaging.Observer{Unreachable: func(node hostid.Node) { h.unreachable[node]++ }})
+		h.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {
+			if h.IsUnreachable(node) {
+				h.unreachable[node]++
+			}
+		}})
 		for _, kind := range []messaging.Kind{causalKind, epochKind, nonCausalKind} {
 			messaging.Register(h, kind, func(from hostid.Node, value *int) error {
 				h.deliveries = append(h.deliveries, delivery{from, kind, *value})

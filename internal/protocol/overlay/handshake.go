@@ -40,7 +40,7 @@ type handshaker struct {
 	direct       *directLinks
 	clusters     *clusterGuard
 	incarnations *incarnationGuard
-	// handleEstablished runs after a gossip link or a standing link has entered the table.
+	// handleEstablished runs after a link has entered the table.
 	handleEstablished func(l *link)
 }
 
@@ -184,8 +184,11 @@ func (h *handshaker) establishLink(l *link, remote *hello) {
 	case l.purpose == purposeStanding:
 		h.links.standing = slices.Concat([]*link{l}, h.links.standing)
 		h.handleEstablished(l)
-	case l.isInbound:
-		h.direct.addDirectLink(l)
+	default:
+		if l.isInbound {
+			h.direct.addDirectLink(l)
+		}
+		h.handleEstablished(l)
 	}
 }
 

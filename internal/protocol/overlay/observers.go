@@ -11,21 +11,25 @@ import (
 type observerList struct {
 	environment *env.Environment
 	all         []messaging.Observer
+	// unreachable holds the members whose last dial has failed.
+	unreachable expiringCache[hostid.Node, bool]
 }
 
 func (o *observerList) reportUnreachable(node hostid.Node) {
 	o.environment.Counters.Increment("overlay.dials_failed")
-	for _, observer := range o.all {
-		if observer.Unreachable != nil {
-			o.environment.Post(func() { observer.Unreachable(node) })
-		}
-	}
+	o.unreachable.put(node, true)
+	o.reportReachability(node)
 }
 
-func (o *observerList) reportLinkChange(node hostid.Node) {
+func (o *observerList) isUnreachable(node hostid.Node) bool {
+	isUnreachable, _ := o.unreachable.get(node)
+	return isUnreachable
+}
+
+func (o *observerList) reportReachability(node hostid.Node) {
 	for _, observer := range o.all {
-		if observer.LinkChanged != nil {
-			o.environment.Post(func() { observer.LinkChanged(node) })
+		if observer.ReachabilityChanged != nil {
+			o.environment.Post(func() { observer.ReachabilityChanged(node) })
 		}
 	}
 }

@@ -73,6 +73,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.links = &linkTable{localHost: o.localHost, transport: transport, problems: o.problems, events: o, byID: make(map[env.LinkID]*link)}
 	o.links.expiry = env.NewTask(environment, o.links.expireLinks)
 	o.DialHandler = o.links
+	o.observers.unreachable = expiringCache[hostid.Node, bool]{clock: environment, lifetime: messaging.UnreachableRetention, capacity: cacheCapacity}
 	o.resumeTask, o.hasWaitingRequests = env.NewTask(environment, o.continueResume), func() bool { return false }
 	o.assembleTopology(newSeedNames(transport, seeds))
 	o.assembleGossip()
@@ -89,7 +90,11 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
 	o.maintenance.task = env.NewTask(o.environment, o.topology.maintainTopology)
 	o.seedWatch.task = env.NewTask(o.environment, o.seedWatch.probeWatchedSeeds)
-	o.Subscribe(messaging.Observer{Unreachable: o.seedWatch.watchUnreachableSeed})
+	o.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {
+		if o.IsUnreachable(node) {
+			o.seedWatch.watchUnreachableSeed(node)
+		}
+	}})
 }
 
 func (o *Overlay) assembleGossip() {
@@ -184,12 +189,16 @@ func (o *Overlay) handleDialUp(l *link) {
 }
 
 func (o *Overlay) handleEstablished(l *link) {
+	o.observers.unreachable.removeKey(l.peer.Node)
+	if l.purpose == purposeDirect {
+		return
+	}
 	if l.purpose.isGossip() {
 		o.pushes.startPushing(l)
 		o.tree.scheduleUpdate()
 		o.maintenance.scheduleRun()
 	}
-	o.observers.reportLinkChange(l.peer.Node)
+	o.observers.reportReachability(l.peer.Node)
 }
 
 func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
@@ -225,7 +234,7 @@ func (o *Overlay) handleLinkRemoved(l *link, wasNeighbor bool, cause error) {
 	if wasNeighbor || l.purpose == purposeStanding {
 		o.standing.scheduleMaintenance()
 		if l.isEstablished {
-			o.observers.reportLinkChange(l.peer.Node)
+			o.observers.reportReachability(l.peer.Node)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestStandingLinkIsRedialedWithBackoff(t *testing.T) {
 	origin := f.hosts[0]
 	target := f.findNonNeighbor(origin)
 	var states []bool
-	origin.Subscribe(messaging.Observer{LinkChanged: func(node hostid.Node) {
+	origin.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {
 		if node == target.peer.Node {
 			states = append(states, isLinked(origin, target))
 		}
@@ -59,7 +60,7 @@ func TestStandingLinkIsRedialedWithBackoff(t *testing.T) {
 	f.runFor(2 * maxStandingBackoff)
 	origin.KeepLinks(nil)
 	f.runFor(time.Second)
-	assert.Equal(t, []bool{true, false, true, false}, states)
+	assert.Equal(t, []bool{true, false, true, false}, slices.Compact(states))
 	assert.False(t, isLinked(target, origin))
 }
 

@@ -163,7 +163,7 @@ func (l *matchmakerLinks) handleLinkChange(node hostid.Node) bool {
 		return false
 	}
 	if !canMatchWith(l.host, l.self, node) {
-		if !l.host.Network.IsResuming() {
+		if l.host.Network.IsUnreachable(node) || !l.host.Network.IsResuming() {
 			l.setState(node, linkFailed)
 		}
 		return false
@@ -171,12 +171,6 @@ func (l *matchmakerLinks) handleLinkChange(node hostid.Node) bool {
 	l.setState(node, linkHealthy)
 	l.sendFirstReport(node)
 	return true
-}
-
-func (l *matchmakerLinks) handleUnreachable(node hostid.Node) {
-	if slices.Contains(l.selected, node) && !canMatchWith(l.host, l.self, node) {
-		l.setState(node, linkFailed)
-	}
 }
 
 // forgetFailures tries all matchmakers again if too few are usable, as after a cut.

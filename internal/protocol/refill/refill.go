@@ -76,7 +76,7 @@ func (r *Refill) Start(self hostid.Node) {
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)
 
 	r.registerHandlers(self)
-	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, LinkChanged: r.handleLinkChange, Unreachable: r.handleUnreachable})
+	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, ReachabilityChanged: r.handleLinkChange})
 	host.State.Subscribe(r.handleReplicaChange)
 	host.Member.Subscribe(r.scheduleUpdate)
 	host.Owner.Subscribe(func() {
@@ -170,8 +170,6 @@ func (r *Refill) handleLinkChange(node hostid.Node) {
 		r.retryRequests()
 	}
 }
-
-func (r *Refill) handleUnreachable(node hostid.Node) { r.links.handleUnreachable(node) }
 
 // retryRequests follows an event that may have made space available.
 func (r *Refill) retryRequests() {

@@ -39,6 +39,8 @@ type idealHost struct {
 	handlers     [256]messaging.Handler
 	observer     messaging.Observer
 	appliedCount int
+	// unreachable holds the hosts that this one has failed to dial.
+	unreachable []hostid.Node
 
 	replica    *replica.Replica
 	allocator  *allocator.Allocator
@@ -159,6 +161,14 @@ func (h *idealHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 }
 
 func (h *idealHost) Subscribe(observer messaging.Observer) { h.observer = observer }
+
+func (h *idealHost) IsUnreachable(node hostid.Node) bool {
+	return slices.Contains(h.unreachable, node) && h.site.byNode[node] == nil && h.replica.HasMember(node)
+}
+
+func (h *idealHost) ListUnreachable() []hostid.Node {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(h.unreachable))), func(node hostid.Node) bool { return !h.IsUnreachable(node) })
+}
 
 func (h *idealHost) Neighbors() []messaging.Peer { return []messaging.Peer{h.site.hosts[0].peer} }
 

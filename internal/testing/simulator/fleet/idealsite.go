@@ -70,7 +70,8 @@ func (s *idealSite) disconnectHost(host *idealHost) {
 func (s *idealSite) reportUnreachable(id hostid.ID) {
 	s.AfterFunc(detectionDelay, func() {
 		if dialer := s.drawHost(); dialer.replica.Epoch(s.domain).HasState(id, epoch.Active) {
-			dialer.observer.Unreachable(id.Node)
+			dialer.unreachable = append(dialer.ListUnreachable(), id.Node)
+			dialer.observer.ReachabilityChanged(id.Node)
 			s.reportUnreachable(id)
 		}
 	})
