@@ -173,7 +173,7 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
 	isLazy := body.IsLazy && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
-	next.isLazy, next.describedAt = isLazy, p.environment.Now()
+	next.isLazy, next.describedAt, next.vectorSum = isLazy, p.environment.Now(), body.VectorSum
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	if body.IsLazy {
 		return p.fetcher.requireEpochs(l, body.Epochs, lazyEpochDelay)

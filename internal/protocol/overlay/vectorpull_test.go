@@ -167,3 +167,15 @@ func TestPullSucceedsAlthoughThePeerHasForgottenTheMemberTable(t *testing.T) {
 	f.runUntil(time.Second, "convergence", f.isConverged)
 	assert.Positive(t, f.counters["overlay.vectors_without_table"])
 }
+
+func TestHostWithAnEqualRingStillLearnsTheVector(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 2)
+	writer := f.hosts[0]
+	require.NoError(t, writer.state.WriteRecords(f.generateRecords(writer, 10)))
+	f.runFor(time.Second)
+	writer.links.cancelLinks()
+	writer.state.PublishWrites(writer.getID(), nil)
+	f.runFor(settleTime)
+	assert.EqualValues(t, 1, f.hosts[1].state.Vector()[writer.getID()])
+}
