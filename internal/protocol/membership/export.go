@@ -211,14 +211,6 @@ func (e *exporter) completeExports() {
 	}
 }
 
-// publishWrites lets version vectors cover the host's records, up to its first pending export.
-// An ended identity has dropped its exports, which a round may still decide.
-func (e *exporter) publishWrites() {
-	if self := e.identity.getAdmittedID(); !self.IsZero() {
-		e.replica.PublishWrites(self, e.listPending())
-	}
-}
-
 // dropExports ends the exports of a fenced identity, which no voter accepts. A
 // round either includes them or takes their ranges over.
 func (e *exporter) dropExports() {

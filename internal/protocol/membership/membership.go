@@ -59,7 +59,6 @@ func (m *Membership) Start(self messaging.Peer) {
 	m.exports.completeExports()
 	m.handleClosures()
 	m.handleEveryEpoch()
-	m.exports.publishWrites()
 	if m.isOnlyMember() {
 		m.MarkSynchronized()
 	}
@@ -97,7 +96,6 @@ func (m *Membership) handleChange(change replica.Change) {
 		m.handleEpoch(change.Epoch.Domain, change.Delta != nil && change.Delta.ChangesNothing())
 	}
 	m.domains.scheduleTakeovers(change.Changed)
-	m.exports.publishWrites()
 }
 
 // handleEpoch reacts to the newest epoch of a domain. isUnchanged means that it

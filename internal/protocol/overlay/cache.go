@@ -52,7 +52,7 @@ func (c *expiringCache[Key, Value]) removeKey(key Key) {
 func (c *expiringCache[Key, Value]) listKeys() []Key {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.current)), maps.Keys(c.previous))
 	return slices.DeleteFunc(keys, func(key Key) bool {
-		_, found := c.get(key)
+		_, found := c.getEntry(key)
 		return !found
 	})
 }

@@ -17,12 +17,12 @@ type observerList struct {
 
 func (o *observerList) reportUnreachable(node hostid.Node) {
 	o.environment.Counters.Increment("overlay.dials_failed")
-	o.unreachable.put(node, true)
+	o.unreachable.putEntry(node, true)
 	o.reportReachability(node)
 }
 
 func (o *observerList) isUnreachable(node hostid.Node) bool {
-	isUnreachable, _ := o.unreachable.get(node)
+	isUnreachable, _ := o.unreachable.getEntry(node)
 	return isUnreachable
 }
 

@@ -17,6 +17,7 @@ func (o *Ownership) handleChange(change replica.Change) {
 	if !o.isStarted {
 		return
 	}
+	defer o.publishWrites()
 	defer o.poolNetworkAddress()
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
 	mayChangeQuarantines := len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0)
@@ -68,6 +69,7 @@ func (o *Ownership) reconcileAll() {
 	}
 	o.reconcileRanges(owned)
 	o.poolNetworkAddress()
+	o.publishWrites()
 	o.scheduleRewrite()
 	o.notifyObservers()
 }

@@ -1,0 +1,44 @@
+package scenario
+
+import (
+	"testing"
+
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator"
+)
+
+// The simulator checks every version vector against all records written so far.
+
+func TestVectorDoesNotPassAPendingExport(t *testing.T) {
+	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
+		donor, exported, granted := d.a[3], selectSpan(d.a[3], 0), selectSpan(d.a[3], 2)
+		d.dropMessagesFrom(donor)
+		d.True(d.transferSpan(donor, d.b[2], exported))
+		d.True(d.transferSpan(donor, d.a[0], granted))
+		d.RunFor(settleTime)
+		d.shouldDrop = nil
+		d.separateGroups(d.b)
+		d.waitUntil("the export completes", func() bool { return len(donor.Node.Membership.PendingExports()) == 0 })
+		d.True(d.transferSpan(d.b[0], d.b[1], selectSpan(d.b[0], 0)))
+		d.Heal()
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(d.b[2], exported) })
+	})
+}
+
+// All records from before cluster version 3 share one position, which an old disk must not declare complete.
+func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+		d := &transferDriver{script: s}
+		d.bootstrapSites(4, 0)
+		restored := d.a[3]
+		d.True(d.transferSpan(restored, d.a[0], selectSpan(restored, 1)))
+		d.RunFor(settleTime)
+		image := restored.Disk.CopyImage()
+		d.True(d.transferSpan(restored, d.a[0], selectSpan(restored, 3)))
+		d.a[0].RunOnLoop("raise", func() { d.NoError(d.a[0].Node.Replica.RaiseVersion(replica.Version3)) })
+		d.RunFor(settleTime)
+		restored.RestoreDisk(image)
+		d.RunFor(settleTime)
+		d.Positive(restored.Counters["membership.stale_state_proved"])
+	})
+}
