@@ -54,7 +54,7 @@ func (x *index) isSandbox(entry *indexEntry) bool {
 		return false
 	}
 	return x.readLinks(entry, true) != nil || slices.ContainsFunc(entry.links, func(candidate link) bool {
-		return candidate.remoteID != noPeerID && candidate.masterIndex == 0 && candidate.flags&unix.IFF_UP != 0
+		return candidate.remoteID != noPeerID && candidate.flags&unix.IFF_UP != 0
 	})
 }
 

@@ -71,10 +71,15 @@ func (e *indexEntry) hasAddress(candidate link) bool {
 	return slices.ContainsFunc(e.addresses, func(address interfaceAddress) bool { return address.linkIndex == candidate.index && isGlobal(address) })
 }
 
-// mayHideAddress reports whether a network stack in user space may use an IPv4 address on
+// mayHideAddress reports whether a network stack in user space may use a released IPv4 address on
 // candidate. It is false for the tunnel interfaces that the kernel adds to every namespace.
-func (e *indexEntry) mayHideAddress(candidate link) bool {
-	isUsable := candidate.hasParent || candidate.flags&unix.IFF_UP != 0
-	hasIPv4 := slices.ContainsFunc(e.addresses, func(address interfaceAddress) bool { return address.linkIndex == candidate.index && address.Is4() })
-	return isUsable && candidate.flags&unix.IFF_LOOPBACK == 0 && !hasIPv4
+func (e *indexEntry) mayHideAddress(candidate link, request Request) bool {
+	isUsable := (candidate.hasParent || candidate.flags&unix.IFF_UP != 0) && candidate.flags&unix.IFF_LOOPBACK == 0
+	isBridgedVeth := candidate.kind == "veth" && candidate.masterIndex != 0
+	// A bridge reaches the host's network only through a port that counts by itself.
+	isInner := candidate.kind == "bridge" || (isBridgedVeth && e.hasEnteredLinks && !candidate.isUplink)
+	hasOtherAddress := slices.ContainsFunc(e.addresses, func(address interfaceAddress) bool {
+		return address.linkIndex == candidate.index && (address.Is4() || request.isAllocated(address.Addr))
+	})
+	return isUsable && !isInner && !hasOtherAddress
 }

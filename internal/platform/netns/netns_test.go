@@ -263,6 +263,27 @@ func TestScanWithoutMountTablesProvesTheStateOfATrackedNamespace(t *testing.T) {
 	})
 }
 
+// The container has lost one interface, as by `docker network disconnect`, and keeps running.
+func TestScanIgnoresInterfacesThatCannotHideARelease(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, `ip netns add pod; ip netns add inner; ip -n pod link add docker0 up type bridge
+			ip -n pod link add port up master docker0 type veth peer name eth0 netns inner
+			ip link add pod type veth peer name net1 netns pod; ip -n pod address add fd00::3 dev net1`)
+		reference, err := Identify("/run/netns/pod")
+		require.NoError(t, err)
+		isGated := false
+		request := Request{
+			IncludesIPv6: true, Releases: []Release{{reference, netip.MustParseAddr("10.32.0.2")}},
+			IsAssigned: func(netip.Addr) bool { return true }, IsGated: func(netip.Addr) bool { return isGated },
+		}
+		require.Equal(t, []ReleaseState{Detached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 belongs to another allocation")
+		isGated = true
+		require.Equal(t, []ReleaseState{Attached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 may hide only its IPv4 address")
+		runScript(t, "ip -n pod address flush net1; ip -n pod link set net1 master docker0")
+		require.Equal(t, []ReleaseState{Attached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 may lead to a virtual machine")
+	})
+}
+
 // Neither new namespace has a peer ID, as with macvlan.
 func TestScanWithoutMountTablesFindsNewNamespaces(t *testing.T) {
 	runIsolated(t, func() {
@@ -306,6 +327,7 @@ func TestScanTellsPrivateNetworksFromTheHosts(t *testing.T) {
 			connect "" switch
 			ip -n switch link add lan up type bridge; ip -n switch link set eth0 master lan; ip -n switch address add 10.32.0.5 dev lan
 			connect "-n switch" switched 10.32.0.6 "master lan"
+			connect "" machine; ip -n machine link add guest up type bridge; ip -n machine link set eth0 master guest
 			connect "" sandbox`)
 		scan := scanner.ReadNamespaces(Request{IsThorough: true, IsAssigned: func(address netip.Addr) bool { return address.String() == "10.32.0.2" }})
 		actual := map[string]string{}
@@ -314,7 +336,7 @@ func TestScanTellsPrivateNetworksFromTheHosts(t *testing.T) {
 		}
 		require.Equal(t, map[string]string{
 			"pod": "[10.32.0.3 10.32.0.2] [10.42.0.1] false", "inner": "[] [10.42.0.2] false", "pasta": "[10.32.0.4] [10.32.0.2] false",
-			"switch": "[10.32.0.5] [] false", "switched": "[10.32.0.6] [] false", "sandbox": "[] [] true",
+			"switch": "[10.32.0.5] [] false", "switched": "[10.32.0.6] [] false", "sandbox": "[] [] true", "machine": "[] [] true",
 		}, actual)
 	})
 }

@@ -67,6 +67,11 @@ type Request struct {
 	IsGated func(netip.Addr) bool
 }
 
+// isAllocated reports whether a container holds address, and has not released it.
+func (r Request) isAllocated(address netip.Addr) bool {
+	return r.IsAssigned != nil && r.IsGated != nil && r.IsAssigned(address) && !r.IsGated(address)
+}
+
 // Scan is the result of Scanner.ReadNamespaces.
 type Scan struct {
 	// Namespaces starts with the caller's own.
@@ -147,7 +152,7 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 	entries, err := s.readChanged(request, &search)
 	if err == nil {
 		for index, release := range request.Releases {
-			if state := s.inspectRelease(release, search.unindexed[release.Namespace.Inode]); state == Attached || search.err == nil {
+			if state := s.inspectRelease(request, release, search.unindexed[release.Namespace.Inode]); state == Attached || search.err == nil {
 				scan.ReleaseStates[index] = state
 			}
 		}
@@ -206,7 +211,7 @@ func (s *Scanner) readChanged(request Request, search *searchResult) (entries []
 }
 
 // inspectRelease takes the entry, if any, that the search has read outside the index.
-func (s *Scanner) inspectRelease(release Release, entry *indexEntry) ReleaseState {
+func (s *Scanner) inspectRelease(request Request, release Release, entry *indexEntry) ReleaseState {
 	if entry == nil || !entry.mayEqual(release.Namespace) {
 		entry = s.index.findEntry(release.Namespace)
 	}
@@ -218,7 +223,8 @@ func (s *Scanner) inspectRelease(release Release, entry *indexEntry) ReleaseStat
 	case slices.ContainsFunc(entry.addresses, func(address interfaceAddress) bool { return address.Addr == release.Address }):
 		return Attached
 	}
-	if err := s.index.readLinks(entry, true); err != nil || slices.ContainsFunc(entry.links, entry.mayHideAddress) {
+	mayHideRelease := func(candidate link) bool { return entry.mayHideAddress(candidate, request) }
+	if err := s.index.readLinks(entry, true); err != nil || slices.ContainsFunc(entry.links, mayHideRelease) {
 		return Attached
 	}
 	return Detached
