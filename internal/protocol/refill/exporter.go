@@ -14,7 +14,8 @@ type exporter struct {
 func (e *exporter) fillOrder(received order, reply func(result)) {
 	rest := received
 	if e.sender.CanGiveTo(received.Recipient) && e.sender.CanTrade() {
-		rest = e.fillFromOwnHost(rest, e.local.buildInventory().Spare[0], reply)
+		spare := e.local.buildInventory().Spare
+		rest = e.fillFromOwnHost(rest, max(spare[rest.MinClass], min(spare[0], rest.RequiredCount)), reply)
 		rest.Recipient, _ = e.host.Owner.DescribeSelf()
 		if rest.Count > 0 {
 			rest, _ = e.match(rest, func(answer result) { e.exportGrant(received, answer, reply) })

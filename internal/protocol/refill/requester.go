@@ -34,8 +34,8 @@ type pendingOrder struct {
 	// extension is added to the timeout, once, if the host itself has run late.
 	extension time.Duration
 	// exportCount is the part of pendingCount that needs a quorum write.
-	pendingCount, exportCount      int
-	isUrgent, isAnswered, hasGrant bool
+	pendingCount, exportCount               int
+	isUrgent, isLocal, isAnswered, hasGrant bool
 	// isLastResort means that the matchmaker was already silent.
 	isLastResort bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
@@ -67,6 +67,8 @@ type requester struct {
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
 	// orders to a matchmaker.
 	retryAt, urgentRetryAt time.Duration
+	// localRetryAt delays the orders that repeat a pending export inside the site.
+	localRetryAt time.Duration
 	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
 	needsEvent    bool
 	lastFreeCount int
@@ -123,7 +125,7 @@ func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
 		// Urgent demand does not wait for an export while the site has reserves.
 		if urgentCount -= pending.pendingCount; !pending.isUrgent {
 			urgentCount += pending.exportCount
-		} else if r.host.IsEligible() {
+		} else if r.host.IsEligible() && r.host.Now() >= r.localRetryAt {
 			urgentCount += pending.exportCount
 			urgentExportCount += pending.exportCount
 		}
@@ -192,7 +194,7 @@ func (r *requester) sendOrderIfDue(need shortage) time.Duration {
 
 func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder {
 	r.host.Counters.Increment("refill.requests_sent")
-	pending := &pendingOrder{matchmaker: matchmaker, sentAt: r.host.Now(), pendingCount: sized.Count, isUrgent: sized.UrgentCount > 0}
+	pending := &pendingOrder{matchmaker: matchmaker, sentAt: r.host.Now(), pendingCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
 	return pending
 }
@@ -249,7 +251,10 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 	case wasPending && pending.pendingCount == 0:
 		r.budget.recordTimelyAnswer()
 		r.hasSilentDonors = false
-		if r.endOrder(pending); !pending.hasGrant {
+		if r.endOrder(pending); !pending.hasGrant && pending.isLocal && answer.IsExhausted {
+			// The other sites may have space, so the next order to them must not wait.
+			r.localRetryAt = r.host.Now() + orderQueueTimeout
+		} else if !pending.hasGrant {
 			r.delayRetry(pending.isUrgent, answer.IsExhausted)
 		}
 	case pending.isQueued:
