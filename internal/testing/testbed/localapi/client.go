@@ -56,10 +56,11 @@ type Range struct {
 
 // Member is one entry of GET /v1/members.
 type Member struct {
-	ID      string `json:"id"`
-	Name    string `json:"name"`
-	Site    string `json:"site"`
-	IsVoter bool   `json:"voter"`
+	OwnedCount int    `json:"owned_count"`
+	ID         string `json:"id"`
+	Name       string `json:"name"`
+	Site       string `json:"site"`
+	IsVoter    bool   `json:"voter"`
 }
 
 // Client uses a new connection for each request. It is safe for concurrent use.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
 	"ringlet/internal/testing/testbed/topology"
@@ -44,36 +45,55 @@ func (d *Driver) listUnreclaimed() []*destroyedHost {
 func (d *Driver) watchReclaims() {
 	for delay := reclaimPollInterval; sleepFor(d.ctx, delay); {
 		start := time.Now()
-		ringsBySite := map[string][]localapi.Range{}
+		destroyedBySite := map[string][]*destroyedHost{}
 		for _, destroyed := range d.listUnreclaimed() {
-			if ringsBySite[destroyed.Site] == nil {
-				ringsBySite[destroyed.Site] = d.fetchRing(destroyed.Site)
+			destroyedBySite[destroyed.Site] = append(destroyedBySite[destroyed.Site], destroyed)
+		}
+		for site, destroyed := range destroyedBySite {
+			if observer := d.findServingHost(site); observer != nil {
+				d.recordReclaims(observer, destroyed)
 			}
-			ring, identities := ringsBySite[destroyed.Site], destroyed.identities
-			isOwner := slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(identities, owned.Owner) })
-			if len(ring) == 0 || isOwner {
-				continue
-			}
-			d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: d.clock.getElapsed()})
-			d.mutex.Lock()
-			d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *destroyedHost) bool { return host == destroyed })
-			d.mutex.Unlock()
 		}
 		// Reading a large ring loads the daemon, so it gets 10% of the time at most.
 		delay = max(reclaimPollInterval, min(10*time.Since(start), 10*reclaimPollInterval))
 	}
 }
 
-// fetchRing returns the ring of a running host, of site if possible, or nil.
-func (d *Driver) fetchRing(site string) []localapi.Range {
+// recordReclaims reads the ring of observer only once its member table, which is much
+// smaller, shows one of candidates without space.
+func (d *Driver) recordReclaims(observer *cluster.Host, candidates []*destroyedHost) {
+	members, _ := observer.ListMembers() // After a failure the ring decides alone.
+	candidates = slices.DeleteFunc(candidates, func(destroyed *destroyedHost) bool {
+		return slices.ContainsFunc(members, func(member localapi.Member) bool {
+			return member.OwnedCount > 0 && slices.Contains(destroyed.identities, member.ID)
+		})
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	ring, _ := observer.GetRing()
+	at := d.clock.getElapsed()
+	for _, destroyed := range candidates {
+		if len(ring) == 0 || slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(destroyed.identities, owned.Owner) }) {
+			continue
+		}
+		d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: at})
+		d.mutex.Lock()
+		d.unreclaimed = slices.DeleteFunc(d.unreclaimed, func(host *destroyedHost) bool { return host == destroyed })
+		d.mutex.Unlock()
+	}
+}
+
+// findServingHost returns a local host that serves, of site if possible, or nil.
+func (d *Driver) findServingHost(site string) *cluster.Host {
 	for _, isAnySiteAccepted := range []bool{false, true} {
 		for _, host := range d.listHosts() {
 			if host.getState() != running {
 				continue
 			}
 			if daemon := host.daemon.Load(); isAnySiteAccepted || daemon.Site == site {
-				if ring, err := daemon.GetRing(); err == nil && len(ring) > 0 {
-					return ring
+				if status, err := daemon.GetStatus(); err == nil && status.IsServing() {
+					return daemon
 				}
 			}
 		}

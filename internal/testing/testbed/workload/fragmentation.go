@@ -30,7 +30,7 @@ func (g *Generator) scheduleBaseLoad(duration time.Duration) {
 // their containers and release a random half, and the last site grows by 150%.
 func (g *Generator) scheduleSplitSurgeScript() {
 	const second = time.Second
-	g.scheduleBaseLoad(120*second)
+	g.scheduleBaseLoad(120 * second)
 	start, lastSite := g.measureFrom+5*second, g.sites[len(g.sites)-1]
 	g.scheduleSplit(start, start+60*second, SplitIsolate)
 	g.scheduleAction(start, func() {
@@ -68,7 +68,7 @@ func (g *Generator) scheduleWavesScript() {
 // then released, and two waves hit other hosts.
 func (g *Generator) scheduleLeakScript() {
 	const second = time.Second
-	g.scheduleBaseLoad(150*second)
+	g.scheduleBaseLoad(150 * second)
 	hosts := g.drawHosts(g.hosts, len(g.hosts))
 	leakingCount := len(hosts) / 22
 	for _, leaking := range hosts[:leakingCount] {
