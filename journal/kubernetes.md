@@ -24,3 +24,26 @@ The daemon's log writer drops the oldest of 1,024 lines, so a burst of allocatio
 ## A false duplicate
 
 One run of the test reported an address twice while all pods were being deleted. Only one allocation of it was released, and `ip -all netns exec` repeats namespaces while their directory changes, also without Ringlet. The test now lists each name once.
+
+## Upgrades that fail
+
+One bad value stopped every daemon within 90 s. The new agent took the lock before it knew that its daemon could start, and the old pod turned unready. The DaemonSet controller deletes an unready old pod and does not count it against `maxSurge`, so the rollout went on. The options were compared by reasoning.
+
+| Option | Finds | Misses |
+|---|---|---|
+| Only keep the old pod ready | Nothing, but the rollout halts | 5% of the nodes have no daemon. |
+| A flag that validates the settings | Invalid values | Hangs, broken plugins, the network configuration |
+| Start the new daemon on a copy of the state | Also a wrong `cidr` | It makes a clone of a live identity on purpose. |
+| **A dry run in empty namespaces** | Invalid values, crashes, hangs, the plugin and its configuration, with no interruption | All that depends on the state. It adds about 6 s to each node's upgrade. |
+| **Return the lock after a failure** | A wrong `cidr`, site, cluster or key; unreadable state | Each attempt costs two restarts, and a hang costs 6 s. |
+
+We built the last two. Saving `kubernetes.json` before the start had to go too: a wrong `site` would have outlived its rollback. A trial by another model then rolled back to cc51cfe after the cluster version had risen. That agent never returns the lock, so the predecessor now also takes it back.
+
+## Founding, the key and static addresses
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Seeds, after a list of 32 pods proved to read 3,601 from an older etcd | A list from the watch cache: it ignores the limit. Seeds in the ConfigMap: agents would have to maintain them forever. | The first EndpointSlice of a headless Service. With a fixed number of slices, all could be of the other address family, so the agent pages. |
+| A dead node among the first | The Node's condition: it lags by most of a minute, and misses a firewall. | Candidates dial each other. Slices omit pending pods, so the majority comes from the DaemonSet's status. |
+| A key that Helm never sees | A Job: `helm install` would wait for a node. Agents that create the Secret: that permission cannot be limited to one name. | An empty Secret and a compare-and-swap |
+| One namespace takes another's address | Remembering the first namespace that used it: a change of the protocol, and the first may be the wrong one. | A list per namespace in the network configuration. The cost is an upgrade step. |

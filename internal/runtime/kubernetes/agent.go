@@ -58,10 +58,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	for ctx.Err() == nil {
 		switch {
 		case a.lock.isRequested():
-			// The pod stays ready. Otherwise the DaemonSet controller would delete it and
-			// continue the rollout, although its successor may fail.
-			a.logger.Info("another pod or command has taken over")
-			a.lock.yieldLock(ctx)
+			a.yieldToSuccessor(ctx)
 		case api.HasLeft(a.options.dataDirectory):
 			// Without a network configuration the node is not ready, and gets no more pods.
 			a.logWarning(errors.Join(errLeft, os.RemoveAll(a.options.networkConfigFile), a.options.setReadiness(false)))

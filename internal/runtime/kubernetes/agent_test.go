@@ -282,7 +282,7 @@ func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {
 	go func() {
 		defer close(resumed)
 		assert.Eventually(t, previous.isRequested, time.Minute, time.Millisecond)
-		previous.yieldLock(context.Background())
+		previous.yieldLock(context.Background(), time.Hour)
 	}()
 	require.NoError(t, next.takeOver(t.Context(), time.Minute))
 	select {

@@ -62,8 +62,10 @@ func (l *daemonLock) tryAcquire() bool { return !l.isRequested() && tryLock(l.ho
 func (l *daemonLock) releaseLock() { tryLock(l.holder, unix.LOCK_UN) }
 
 // yieldLock releases the lock, and acquires it again once no other process has or
-// requests it. It returns false if ctx ends first.
-func (l *daemonLock) yieldLock(ctx context.Context) bool {
+// requests it. It returns false after timeout, or if ctx ends first.
+func (l *daemonLock) yieldLock(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	l.releaseLock()
 	for sleepFor(ctx, tickInterval) {
 		if l.tryAcquire() {

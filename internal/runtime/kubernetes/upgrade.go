@@ -13,6 +13,8 @@ const (
 	// upgradeTimeout is how soon a daemon must work as well as the one that it replaces.
 	// A pod of commit cc51cfe loses its readiness 10 s after it has released the lock.
 	upgradeTimeout = 6 * time.Second
+	// successorTimeout leaves a successor the time to return the lock by itself.
+	successorTimeout = upgradeTimeout + 2*checkInterval
 	// restartDelay follows an early failure of the daemon. Another pod may take the lock meanwhile.
 	restartDelay = 4 * tickInterval
 	// The delay between attempts to replace another pod doubles between these limits.
@@ -37,6 +39,22 @@ func (a *agent) acquireLock(ctx context.Context) {
 			return
 		}
 		sleepFor(ctx, a.recordFailedUpgrade(err))
+	}
+}
+
+// yieldToSuccessor returns once this pod has the lock again, or ctx has ended. It requests the
+// lock if no daemon answers, since an agent of commit cc51cfe keeps it although its daemon fails.
+//
+// The pod stays ready. Otherwise the DaemonSet controller would delete it and continue the rollout.
+func (a *agent) yieldToSuccessor(ctx context.Context) {
+	a.logger.Info("another pod or command has taken over")
+	for answerTime := time.Now(); !a.lock.yieldLock(ctx, checkInterval) && ctx.Err() == nil; {
+		if _, err := a.getStatus(ctx); err == nil || api.HasLeft(a.options.dataDirectory) {
+			answerTime = time.Now()
+		} else if time.Since(answerTime) > successorTimeout && a.lock.takeOver(ctx, checkInterval) == nil {
+			a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())
+			return
+		}
 	}
 }
 
@@ -67,9 +85,7 @@ func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime tim
 	if !sleepFor(ctx, restartDelay) || a.lock.tryAcquire() {
 		return
 	}
-	untilRetry, cancel := context.WithTimeout(ctx, a.recordFailedUpgrade(cause))
-	defer cancel()
-	if !a.lock.yieldLock(untilRetry) {
+	if !a.lock.yieldLock(ctx, a.recordFailedUpgrade(cause)) {
 		a.acquireLock(ctx)
 	}
 }

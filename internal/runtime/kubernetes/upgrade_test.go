@@ -204,6 +204,20 @@ func TestThePreviousPodReturnsIfTheNewDaemonFailsAfterItWasReady(t *testing.T) {
 	node.waitForAllocation()
 }
 
+// The successor acts like an agent of commit cc51cfe whose daemon cannot start.
+func TestThePreviousPodTakesTheLockBackIfNoDaemonAnswers(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.startPod(podSpec{}).waitUntilReady(t)
+	successor, err := openDaemonLock(previous.options.runtimeDirectory)
+	require.NoError(t, err)
+	defer successor.Close()
+	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
+	require.Eventually(t, successor.isRequested, time.Minute, tickInterval)
+	successor.releaseLock()
+	node.waitForAllocation()
+}
+
 // The first node is dead, and its pod stays Running.
 func TestLiveNodesFoundTheClusterAndRefuseAnUpgradeToAnotherKey(t *testing.T) {
 	prerequisite.RequireRoot(t)

@@ -1,0 +1,33 @@
+# A deadline from a request's arrival
+
+## Problem
+
+In a mass failure, refusals took up to 3.1 s, although the daemon gives up after 1.5 s. The deadline began when the handler ran, and on a starved machine a request waits long for that. A pause had the opposite fault: a request that was waiting when its host was paused was refused at the moment of the resume.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The kernel's timestamp | A Unix stream socket has none. |
+| A timestamp from the client | Not built: exact, but only for our own clients. |
+| A thread that only polls the sockets, or a permanent ticker | Not built: a wake-up for each request, or idle CPU time. |
+| **A probe that runs only while requests do** | It queues behind the runnable goroutines every 50 ms. Whatever is read after it has run arrived after it was due. A second without any activity is a pause. |
+| The same, and as much slack for the reply as the request waited (e9ef554, removed in 5d4bf56) | See below. |
+
+## Measurements
+
+A daemon with a full block shared one core with 30 busy loops, on a noisy machine. The early refusal of an isolated host was disabled in all three builds, since it hid the fault in our first comparison. Each cell has five alternating runs: the range of the slowest refusal in seconds, and then the earliest refusal of all.
+
+| Requests | From the handler | **From the arrival** | With slack for the reply |
+|---|---|---|---|
+| 500 in 1 s, new connections | 1.67–2.07; 1.50 | 1.52–1.55; 0.93 | 1.52–1.58; 0.18 |
+| 700 in 1 s, new connections | 2.12–2.47; 1.50 | 1.54–1.86; 0.70 | 1.52–1.90; 0.37 |
+| 500 at once, new connections | 2.13–2.63; 1.50 | 1.73–1.89; 1.49 | 1.50–1.65; 0.75 |
+| 500 at once, open connections | 2.02–2.38; 1.50 | 1.56–1.76; 1.50 | 1.50–1.55; 0.81 |
+| Runs with a refusal over 2 s | 17 of 20 | 0 | 0 |
+
+We expected the replies to need that slack. They did not, and it only made requests give up sooner, which risks needless refusals.
+
+## The floor
+
+A refusal costs 100 to 160 µs of CPU time on a new connection. With 1,000 requests in 1 s and 60 busy loops, that alone exceeds the daemon's share of 2 s. The slowest refusals then took 3.0 to 5.0 s with the slack, and 2.6 to 4.5 s on cc51cfe. Only the plugin's own clock keeps the promise there.
