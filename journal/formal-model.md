@@ -58,8 +58,8 @@ Restarting the attempt on a reported admission from outside the census was rejec
 | `eligible_donor` | The grant carries the donor's old eligible epoch, so a recipient with a newer epoch pools it, and one with an older epoch is linked. | Removing it with `carry_eligible_epoch` gives a duplicate. Alone it would send ranges to the pool. |
 | `carry_eligible_epoch` | An eligible donor's highest eligible epoch is its newest. | The pair above. |
 | `refuse_fenced_sender` | A destroyed host never learns the epoch that fences it. | After false evidence, it ends the host's quorum writes. The model has no false evidence. |
-| `carry_superseded` | The export's own version supersedes those records. | Causal delivery gives it at no cost. |
-| `generation_above_exports` | The voters have the record that an export supersedes, which is of the same generation. | A domain can take over its own export to a suspended host. Removing this rule with `carry_superseded` gives a violation in `local-generations`. |
+| `carry_superseded` | The export's own version supersedes those records. | Removed. Causal delivery seemed to give it at no cost, but [that stalled rounds](mass-failure.md). |
+| `generation_above_exports` | The voters have the record that an export supersedes, which is of the same generation. | A domain can take over its own export to a suspended host. Since `carry_superseded` is gone, removing this rule gives a violation in `local-generations`. |
 | `omit_older_writes` | An old export is either decided already or loses to the takeover. | It lets voters delete writes, which bounds their storage and their answers. |
 | `store_at_new_voters` | With causal delivery, whoever has the recovered epoch has the merged ring. | It costs one round trip in a rare command, and confirms that the new voters run before the domain depends on them. |
 

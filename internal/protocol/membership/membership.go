@@ -7,8 +7,8 @@
 // wiring.go connects them, dispatch.go routes messages to them, and
 // membership.go passes them the replica's changes in a fixed order.
 //
-// Messages are delivered causally, so they carry epoch numbers instead of epochs
-// and rings, and a host stores both by raising the log's barrier before it replies.
+// Messages arrive after their sender's epochs, and some after its ring. So they carry
+// neither, and a host stores both by raising the log's barrier before it replies.
 // A host with nothing to do sets no timer.
 package membership
 
