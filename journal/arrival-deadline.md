@@ -31,3 +31,7 @@ We expected the replies to need that slack. They did not, and it only made reque
 ## The floor
 
 A refusal costs 100 to 160 µs of CPU time on a new connection. With 1,000 requests in 1 s and 60 busy loops, that alone exceeds the daemon's share of 2 s. The slowest refusals then took 3.0 to 5.0 s with the slack, and 2.6 to 4.5 s on cc51cfe. Only the plugin's own clock keeps the promise there.
+
+## On 1,800 daemons
+
+In one run of the mass failure, 122 of 2,194 refusals still took over 2 s, up to 2.36 s. All were on two resumed hosts whose event loops did not respond. The probe cannot see how late an idle server reads its first request, which may be the cause. Giving up 150 ms sooner would have covered most of them, but other starts on that machine succeeded after up to 1.7 s, so we left the deadline.

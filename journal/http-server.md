@@ -43,6 +43,10 @@ The last change is a trade-off. Measured by itself, it took the CPU time from 54
 
 Idle CPU time may have risen. Six daemons of each build on another machine showed no difference (0.019 to 0.021%), and we found no cause.
 
+## Queued connections on a cold daemon
+
+After a pause, a host finds about 350 new connections, whose requests all wait for space. Each costs 7 page faults, 3 of them for its stack. The stack doubled up to three times, and each copy walks all its frames. Growing it once, before the first read, took the median from 135 to 109 µs per connection (12 alternating runs on a noisy machine; 97–160 against 93–149). The page faults did not change. A smaller stack would need 2.5 kB less in the frames of the request path, and was not built.
+
 ## What failed
 
 Yielding before each flush, so that more callers join it, cut device requests from 0.13 to 0.10 per request, but not the CPU time (56, 52, 51 µs against 54, 50, 50). On a starved machine it would also delay every flush.

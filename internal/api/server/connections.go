@@ -156,6 +156,7 @@ func (c *connection) releaseLargeReply() {
 
 // Read follows the write of the previous reply.
 func (c *connection) Read(buffer []byte) (int, error) {
+	growStack(0)
 	c.releaseLargeReply()
 	count, err := c.input.Read(buffer)
 	if c.readDeadline.extendAfterTimeout(err) {
