@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ringlet/internal/advice"
-	"ringlet/internal/core/replica"
 )
 
 // clusterGuard keeps a block from getting a second cluster, and reports one that exists.
@@ -14,10 +13,6 @@ type clusterGuard struct {
 	*localHost
 	seeds *seedLinks
 
-	// contact is the path to the last member that dialed this host before it knew any member.
-	contact          seed
-	contactCluster   replica.ClusterID
-	contactedAt      time.Duration
 	foreignMessage   string
 	foreignContactAt time.Duration
 }
@@ -28,9 +23,9 @@ func (g *clusterGuard) CheckFounding() error {
 	case g.expectedCluster != 0:
 		return fmt.Errorf("host %q has --cluster-id %s, so it joins that cluster and never founds one; check that a member can reach it, or add one to --join",
 			g.self.Name, g.expectedCluster)
-	case g.contactCluster != 0 && g.environment.Now()-g.contactedAt < problemLifetime:
+	case g.seeds.contactCluster != 0 && g.environment.Now()-g.seeds.contactedAt < problemLifetime:
 		return fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
-			g.contactCluster, g.contact.endpoint, g.self.Name)
+			g.seeds.contactCluster, g.seeds.contact.endpoint, g.self.Name)
 	}
 	return nil
 }
@@ -61,19 +56,4 @@ func (g *clusterGuard) recordPlanConflict(l *link, cause error) {
 	g.foreignContactAt = g.environment.Now()
 	g.foreignMessage = fmt.Sprintf("this host and host %q at %s may both use an address, because a closed domain has kept running (%v); "+
 		"on the closed domain's hosts, stop the containers in the blocks that only they have", l.peer.Name, l.peer.Endpoint, cause)
-}
-
-// joinOnContact dials back a compatible member whose own dial opens no link,
-// because it is a probe or expects the previous host of this endpoint. A genesis
-// does not end that need: a crash can keep it and lose the member tables.
-func (g *clusterGuard) joinOnContact(request *hello) {
-	if g.state.CountMembers() > 0 || request.Cluster == 0 {
-		return
-	}
-	g.contactCluster, g.contactedAt = request.Cluster, g.environment.Now()
-	if !g.contact.isDialing {
-		g.countEvent("overlay.contacts_followed")
-		g.contact = seed{endpoint: request.Peer.Endpoint, isDialing: true}
-		g.seeds.dialSeed(&g.contact, g.contact.endpoint, 0)
-	}
 }

@@ -101,7 +101,7 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	isMisdirected := request.Peer.Node == h.self.Node || (request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node)
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
 		h.links.closeLink(l, nil)
-		h.clusters.joinOnContact(request)
+		h.clusters.seeds.joinOnContact(request)
 		return nil
 	}
 	if l.purpose = request.Purpose; request.IsStanding {

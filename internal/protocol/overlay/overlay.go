@@ -4,7 +4,7 @@
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
 //	gossip    pusher, pushTree, puller, auditor, epochFetcher, epochExchange, packages compact and ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
-//	topology  topology, seedLinks, seedWatch
+//	topology  topology, seedLinks
 //
 // Overlay only connects these components (this file) and forwards calls (api.go).
 //
@@ -56,7 +56,6 @@ type Overlay struct {
 	maintenance *maintenanceTimer
 	topology    *topology
 	seeds       *seedLinks
-	seedWatch   *seedWatch
 
 	resumeTask         *env.Task
 	hasWaitingRequests func() bool
@@ -86,13 +85,12 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 func (o *Overlay) assembleTopology(names []*seedName) {
 	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: env.DistantPast}
 	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names}
-	o.seedWatch = &seedWatch{localHost: o.localHost, links: o.links, problems: o.problems, seeds: o.seeds}
 	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
 	o.maintenance.task = env.NewTask(o.environment, o.topology.maintainTopology)
-	o.seedWatch.task = env.NewTask(o.environment, o.seedWatch.probeWatchedSeeds)
+	o.seeds.watchTask = env.NewTask(o.environment, o.seeds.probeWatchedSeeds)
 	o.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {
 		if o.IsUnreachable(node) {
-			o.seedWatch.watchUnreachableSeed(node)
+			o.seeds.watchUnreachableSeed(node)
 		}
 	}})
 }
@@ -139,7 +137,7 @@ func (o *Overlay) assembleHandshakes() {
 		localHost: o.localHost, links: o.links, problems: o.problems, direct: o.router.direct,
 		clusters: o.clusters, incarnations: o.incarnations, handleEstablished: o.handleEstablished,
 	}
-	o.seeds.handleProbeReply, o.incarnations.acceptLink = o.clusters.joinOnContact, o.handshakes.acceptLink
+	o.incarnations.acceptLink = o.handshakes.acceptLink
 	messaging.Register(o, messaging.KindChallenge, o.incarnations.handleChallenge)
 	messaging.Register(o, messaging.KindChallengeAnswer, o.incarnations.handleChallengeAnswer)
 }
@@ -148,7 +146,7 @@ func (o *Overlay) assembleHandshakes() {
 func (o *Overlay) Start(self messaging.Peer) {
 	o.self = self
 	if o.state.Genesis() != nil {
-		o.seedWatch.task.Reschedule(o.environment.AddJitter(hedgeDelay))
+		o.seeds.watchTask.Reschedule(o.environment.AddJitter(hedgeDelay))
 	}
 	o.seeds.startSeeds()
 	o.maintenance.scheduleRun()
@@ -176,7 +174,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 	if change.Epoch != nil || change.Closures != nil {
 		o.standing.scheduleMaintenance()
 		o.topology.plan = nil
-		o.seedWatch.scheduleSeedWatch()
+		o.seeds.scheduleSeedWatch()
 		o.maintenance.scheduleRun()
 	}
 }

@@ -41,16 +41,16 @@ func (s *seedLinks) ProbeSeeds(done func([]messaging.SeedResult)) {
 }
 
 func (s *seedLinks) probeSeed(endpoint string, done func(messaging.SeedResult)) {
-	s.links.dialLink(endpoint, 0, purposeProbe, func(reply *hello, err error) {
+	s.dialSeed(endpoint, purposeProbe, func(dialed seedDial) {
 		result := messaging.SeedResult{Endpoint: endpoint}
-		if reply != nil {
-			result.Peer, result.HasCluster = reply.Peer, reply.Cluster != 0
+		if dialed.reply != nil {
+			result.Peer, result.HasCluster = dialed.reply.Peer, dialed.reply.Cluster != 0
 		}
-		if !errors.Is(err, errSelfDial) {
-			result.Err = err
+		if !errors.Is(dialed.err, errSelfDial) {
+			result.Err = dialed.err
 		}
 		if result.Err == nil {
-			s.handleProbeReply(reply)
+			s.joinOnContact(dialed.reply)
 		}
 		done(result)
 	})

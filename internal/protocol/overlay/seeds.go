@@ -3,11 +3,13 @@ package overlay
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -16,34 +18,65 @@ const (
 	seedLinkCount = 3
 	// seedRecheckInterval is how often a host that cannot reach a site revisits the seeds that it can reach.
 	seedRecheckInterval = 10 * time.Second
+	// maxSeedRedialInterval limits the back-off of a host that is no member yet.
+	maxSeedRedialInterval = 20 * time.Second
 	// maxRedirectCount is far above the depth of a tree of 10,000 hosts.
 	maxRedirectCount = 16
 )
 
 // seed is the host's path to one address of a configured seed: a link to the seed itself or,
-// after redirects, to a host that has such a path. A host that loses the link
-// starts again at the seed, so it never attaches to a detached subtree.
+// after redirects, to a host that has such a path. A host that loses the link starts again at the seed.
 type seed struct {
 	endpoint string
 	isSelf   bool
-	// parent is the neighbor that the last successful dial reached.
-	parent hostid.Node
+	// parent is the neighbor that the last successful dial reached, after redirectCount redirects.
+	parent        hostid.Node
+	redirectCount int
+	// failureCount dials in a row have cost the seed a handshake and opened no link.
+	failureCount int
 	// isDialing is true from dialedAt until the last redirect has been followed.
-	isDialing         bool
-	dialedAt, retryAt time.Duration
+	isDialing                    bool
+	dialedAt, retryAt, recheckAt time.Duration
 }
 
-// seedLinks dials and probes the entries of --join.
+// computeRecheckInterval returns how long a path with redirects is trusted. A host that counts
+// a dead link may redirect to a subtree that is cut off from the seed. Each level of the tree is
+// wider than the one above and waits longer by the same factor, so all levels cost the seed the same.
+func computeRecheckInterval(redirectCount int) time.Duration {
+	const maxDepth = 5
+	interval := seedRecheckInterval
+	for range min(redirectCount, maxDepth) - 1 {
+		interval *= maxInboundJoinerCount
+	}
+	return interval
+}
+
+// seedDial is the outcome of dialSeed.
+type seedDial struct {
+	reply         *hello
+	err           error
+	redirectCount int
+	// isAccepted means that the seed's machine accepted the connection.
+	isAccepted bool
+}
+
+// seedLinks makes every dial to a host that the member tables do not name: to
+// the entries of --join, and to a member that has found this host.
 type seedLinks struct {
 	*localHost
 	links       *linkTable
 	problems    *problemLog
 	maintenance *maintenanceTimer
-	// handleProbeReply receives the hello of each compatible seed that answers a probe.
-	handleProbeReply func(*hello)
 
 	names []*seedName
 	paths []*seed
+	// contact is the path to the last member that dialed this host before it knew any member.
+	contact        seed
+	contactCluster replica.ClusterID
+	contactedAt    time.Duration
+	// watchTask starts the probes of seedwatch.go, of which watchCount are running.
+	watchTask  *env.Task
+	watchCount int
 	// probedEndpoints holds the seeds that answered the last ProbeSeeds.
 	probedEndpoints map[hostid.Node]string
 }
@@ -63,9 +96,22 @@ func (s *seedLinks) maintainSeedLinks(current *maintenanceRun) {
 		if l := s.links.findGossipLink(candidate.parent); l != nil && missingCount > 0 {
 			missingCount--
 			current.required = append(current.required, l)
+			s.recheckPath(candidate)
 		}
 	}
 	s.dialSeeds(current, missingCount, 0)
+}
+
+// recheckPath follows a path with redirects from its seed again, and keeps its link meanwhile.
+func (s *seedLinks) recheckPath(path *seed) {
+	switch {
+	case path.redirectCount == 0 || path.isDialing:
+	case s.environment.Now() < path.recheckAt:
+		s.maintenance.scheduleRunAt(path.recheckAt)
+	default:
+		s.countEvent("overlay.seed_paths_rechecked")
+		s.openPath(path)
+	}
 }
 
 // dialSeeds keeps dialCount dials in progress, taking turns among the seeds to
@@ -96,34 +142,87 @@ func (s *seedLinks) dialSeeds(current *maintenanceRun, dialCount int, recheckInt
 			s.maintenance.scheduleRunAt(getDueTime(candidate))
 			continue
 		}
-		candidate.parent, candidate.isDialing, candidate.dialedAt = 0, true, current.now
-		candidate.retryAt = current.now + s.environment.AddJitter(redialInterval)
-		s.dialSeed(candidate, candidate.endpoint, 0)
+		candidate.parent = 0
+		s.openPath(candidate)
 		s.maintenance.scheduleRunAt(current.now + env.DialTimeout)
 	}
 }
 
-func (s *seedLinks) dialSeed(target *seed, endpoint string, redirectCount int) {
-	var dial *link
-	dial = s.links.dialLink(endpoint, 0, purposeSeed, func(reply *hello, err error) {
+// joinOnContact dials back a compatible member whose own dial opens no link,
+// because it is a probe or expects the previous host of this endpoint. A genesis
+// does not end that need: a crash can keep it and lose the member tables.
+func (s *seedLinks) joinOnContact(request *hello) {
+	if s.state.CountMembers() > 0 || request.Cluster == 0 {
+		return
+	}
+	s.contactCluster, s.contactedAt = request.Cluster, s.environment.Now()
+	if !s.contact.isDialing {
+		s.countEvent("overlay.contacts_followed")
+		s.contact = seed{endpoint: request.Peer.Endpoint}
+		s.openPath(&s.contact)
+	}
+}
+
+func (s *seedLinks) openPath(path *seed) {
+	path.isDialing, path.dialedAt = true, s.environment.Now()
+	path.retryAt = path.dialedAt + s.environment.AddJitter(redialInterval)
+	s.dialSeed(path.endpoint, purposeSeed, func(result seedDial) {
 		switch {
-		case err == nil:
-			target.parent = reply.Peer.Node
-		case errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount:
-			s.countEvent("overlay.redirects")
-			s.dialSeed(target, reply.Redirect, redirectCount+1)
-			return
-		case redirectCount > 0:
-			s.countEvent("overlay.redirects_failed")
-		case errors.Is(err, errSelfDial):
-			target.isSelf = true
+		case result.err == nil:
+			s.replaceParent(path, result.reply.Peer.Node)
+			path.redirectCount, path.failureCount = result.redirectCount, 0
+		case errors.Is(result.err, errSelfDial) && result.redirectCount == 0:
+			path.isSelf = true
+		case result.isAccepted:
+			path.retryAt = path.dialedAt + s.environment.AddJitter(s.computeRedialInterval(path.failureCount))
+			path.failureCount++
+			fallthrough
 		default:
-			s.problems.recordProblem(endpoint, err)
+			s.problems.recordProblem(path.endpoint, result.err)
 		}
-		if err != nil && dial.isAccepted && !errors.Is(err, errSelfDial) {
-			target.retryAt = dial.openedAt + s.environment.AddJitter(handshakeRedialInterval)
+		if path.isDialing = false; path.redirectCount > 0 {
+			path.recheckAt = s.environment.Now() + s.environment.AddJitter(computeRecheckInterval(path.redirectCount))
 		}
-		target.isDialing = false
 		s.maintenance.scheduleRun()
 	})
+}
+
+// replaceParent closes the link to the previous parent of path, unless anything else uses it.
+func (s *seedLinks) replaceParent(path *seed, parent hostid.Node) {
+	previous := s.links.findGossipLink(path.parent)
+	path.parent = parent
+	if previous != nil && previous.purpose == purposeSeed && !previous.isInbound &&
+		!slices.ContainsFunc(s.paths, func(other *seed) bool { return other.parent == previous.peer.Node }) {
+		s.links.releaseLink(previous)
+	}
+}
+
+// computeRedialInterval backs off on a host that is no member. A whole fleet may be waiting for
+// the same few seeds, and an overloaded seed fails the handshakes that it has paid for.
+func (s *seedLinks) computeRedialInterval(failureCount int) time.Duration {
+	if s.state.HasPeer(s.self.Node) {
+		return handshakeRedialInterval
+	}
+	return min(handshakeRedialInterval<<min(failureCount, 16), maxSeedRedialInterval)
+}
+
+// dialSeed dials endpoint, follows its redirects, and calls done once.
+func (s *seedLinks) dialSeed(endpoint string, reason purpose, done func(seedDial)) {
+	var dial *link
+	var handleResult func(reply *hello, err error)
+	redirectCount := 0
+	handleResult = func(reply *hello, err error) {
+		if errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
+			s.countEvent("overlay.redirects")
+			redirectCount++
+			dial = s.links.dialLink(reply.Redirect, 0, reason, handleResult)
+			return
+		}
+		if err != nil && redirectCount > 0 {
+			s.countEvent("overlay.redirects_failed")
+			err = fmt.Errorf("the seed is full and redirected this host to %s: %w", dial.endpoint, err)
+		}
+		done(seedDial{reply, err, redirectCount, dial.isAccepted || redirectCount > 0})
+	}
+	dial = s.links.dialLink(endpoint, 0, reason, handleResult)
 }

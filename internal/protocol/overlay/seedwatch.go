@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 )
@@ -21,22 +20,12 @@ const (
 	watchDelayPerMember = 500 * time.Millisecond
 )
 
-type seedWatch struct {
-	*localHost
-	links    *linkTable
-	problems *problemLog
-	seeds    *seedLinks
-
-	task         *env.Task
-	pendingCount int
-}
-
 // listWatchedSeeds returns the entries of --join that may not lead to a member.
-func (w *seedWatch) listWatchedSeeds() []*seedName {
-	watched := slices.DeleteFunc(slices.Clone(w.seeds.names), func(name *seedName) bool {
-		return name.endpoint == w.self.Endpoint || name.node == w.self.Node
+func (s *seedLinks) listWatchedSeeds() []*seedName {
+	watched := slices.DeleteFunc(slices.Clone(s.names), func(name *seedName) bool {
+		return name.endpoint == s.self.Endpoint || name.node == s.self.Node
 	})
-	for _, newest := range w.state.ListPeerEpochs() {
+	for _, newest := range s.state.ListPeerEpochs() {
 		for _, member := range newest.Members {
 			if len(watched) == 0 {
 				return nil
@@ -50,35 +39,35 @@ func (w *seedWatch) listWatchedSeeds() []*seedName {
 }
 
 // scheduleSeedWatch runs after the result of listWatchedSeeds may have changed.
-func (w *seedWatch) scheduleSeedWatch() {
-	if w.self.Node != 0 && w.pendingCount == 0 && !w.task.IsScheduled() && len(w.listWatchedSeeds()) > 0 {
-		window := watchDelayPerMember * time.Duration(max(1, w.state.CountMembers()))
-		w.task.Reschedule(minWatchDelay + w.environment.DrawDelay(window))
+func (s *seedLinks) scheduleSeedWatch() {
+	if s.self.Node != 0 && s.watchCount == 0 && !s.watchTask.IsScheduled() && len(s.listWatchedSeeds()) > 0 {
+		window := watchDelayPerMember * time.Duration(max(1, s.state.CountMembers()))
+		s.watchTask.Reschedule(minWatchDelay + s.environment.DrawDelay(window))
 	}
 }
 
-func (w *seedWatch) probeWatchedSeeds() {
-	for _, name := range w.listWatchedSeeds() {
-		w.pendingCount++
-		w.countEvent("overlay.seed_probes")
-		w.links.dialLink(name.endpoint, 0, purposeProbe, func(reply *hello, err error) {
-			if name.node = 0; err == nil || errors.Is(err, errSelfDial) {
-				name.node = reply.Peer.Node
-			} else if isRefusal(err) {
-				w.problems.recordProblem(name.endpoint, err)
+func (s *seedLinks) probeWatchedSeeds() {
+	for _, name := range s.listWatchedSeeds() {
+		s.watchCount++
+		s.countEvent("overlay.seed_probes")
+		s.dialSeed(name.endpoint, purposeProbe, func(result seedDial) {
+			if name.node = 0; result.err == nil || errors.Is(result.err, errSelfDial) {
+				name.node = result.reply.Peer.Node
+			} else if isRefusal(result.err) {
+				s.problems.recordProblem(name.endpoint, result.err)
 			}
-			w.pendingCount--
-			w.scheduleSeedWatch()
+			s.watchCount--
+			s.scheduleSeedWatch()
 		})
 	}
 }
 
 // watchUnreachableSeed watches a seed whose name may lead to another machine than that of node by now.
-func (w *seedWatch) watchUnreachableSeed(node hostid.Node) {
-	for _, name := range w.seeds.names {
+func (s *seedLinks) watchUnreachableSeed(node hostid.Node) {
+	for _, name := range s.names {
 		if name.node == node {
 			name.node = 0
-			w.scheduleSeedWatch()
+			s.scheduleSeedWatch()
 		}
 	}
 }
