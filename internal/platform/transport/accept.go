@@ -3,8 +3,10 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -45,7 +47,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		slots[index].evictHandshake()
-		if t.CountLinks() >= maxLinkCount || t.lifetime.Err() != nil {
+		if t.CountLinks() >= maxLinkCount || t.lifetime.Err() != nil || isAbandoned(socket) {
 			_ = socket.Close()
 			continue
 		}
@@ -60,6 +62,20 @@ func (t *Transport) acceptConnections() {
 		})
 		slots[index] = handshakeSlot{accepted.fail, time.Now(), finished}
 	}
+}
+
+// isAbandoned reports whether the dialer has closed socket while it waited in the backlog. An overloaded
+// host would otherwise spend all its time on such handshakes, and every dialer behind them would time out too.
+func isAbandoned(socket net.Conn) (isClosed bool) {
+	connection, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	raw, err := connection.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		isClosed = readyCount > 0
+	}) == nil && isClosed
 }
 
 // evictHandshake returns once the slot's handshake has finished or been aborted.
