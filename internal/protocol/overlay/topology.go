@@ -342,10 +342,13 @@ func (t *topology) releaseSurplusLinks(current *maintenanceRun) {
 	}
 }
 
-// cancelSurplusDials ends the dials to members that no walk reaches any more.
+// cancelSurplusDials ends the dials to members that no walk reaches any more. It keeps a dial to a neighbor:
+// two hosts that have just accepted each other's dials would otherwise close both links.
 func (t *topology) cancelSurplusDials(current *maintenanceRun) {
 	for _, l := range t.links.listAll() {
-		if previous := t.contacts[l.peer.Node]; previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous {
+		previous := t.contacts[l.peer.Node]
+		isSurplus := previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous
+		if isSurplus && t.links.findGossipLink(l.peer.Node) == nil {
 			t.links.releaseLink(l)
 		}
 	}
