@@ -11,3 +11,17 @@ A joiner whose admission stalls asks for a second domain. Three details mattered
 - Only the first three voters of each domain poll the stalled one. If every member did, as for a new site, a stalled joiner beside a healthy quorum would cause 1,800 floods.
 - The stall has its own timer. The retry counter restarts with each epoch of any domain of the site, so a busy second domain would keep a joiner in the dead one.
 - The first version left the abandoned identity as a blocker for up to 30 s after the old domain returned, in 3 of 8 seeds. Its evidence waited for an answer to a poll that the host no longer receives. It is now sent at once.
+
+## Seeds
+
+In schedule 34400769 of commit cc51cfe, a seed still counted the links of two rebooted hosts, and redirected each to the other. Both then had a path and never dialed again. A redirected host now returns to the seed after 10 s, times 7 for each further redirect. Comparing process IDs after a redirect would have fixed only the reboot, not a link that is dead at one end.
+
+A cold start of 1,800 daemons once stalled with seeds that accepted connections without answering. The same symptom appears with 299 real daemons and one seed that is stopped for 15 s, and then runs for 1% of the time. It is a congestion collapse: the backlog is first in, first out, so the seed pays for handshakes whose dialers have timed out and dialed again.
+
+| Daemon | Hosts with a link, three runs on a shared machine |
+|---|---|
+| cc51cfe | 0, 0 and 0 after 70 s |
+| Waiting hosts back off to 20 s | 298, 299 and 299 after 70 s; 249 in an earlier run |
+| Also, the seed skips closed connections | All 299 within 40 s, in each run |
+
+That this caused the stall of the 1,800 is likely, but not shown.

@@ -106,6 +106,9 @@ func (s *seedLinks) maintainSeedLinks(current *maintenanceRun) {
 func (s *seedLinks) recheckPath(path *seed) {
 	switch {
 	case path.redirectCount == 0 || path.isDialing:
+	case path.recheckAt == 0:
+		path.recheckAt = s.environment.Now() + s.environment.AddJitter(computeRecheckInterval(path.redirectCount))
+		fallthrough
 	case s.environment.Now() < path.recheckAt:
 		s.maintenance.scheduleRunAt(path.recheckAt)
 	default:
@@ -180,9 +183,7 @@ func (s *seedLinks) openPath(path *seed) {
 		default:
 			s.problems.recordProblem(path.endpoint, result.err)
 		}
-		if path.isDialing = false; path.redirectCount > 0 {
-			path.recheckAt = s.environment.Now() + s.environment.AddJitter(computeRecheckInterval(path.redirectCount))
-		}
+		path.isDialing, path.recheckAt = false, 0
 		s.maintenance.scheduleRun()
 	})
 }
