@@ -24,8 +24,6 @@ var identityMutations = []Mutation{
 		returnEarly("protocol/overlay/incarnation.go", "holdSecondIncarnation(l *link, request *hello) bool", "false")),
 	removeTestedRule("later-incarnation-stays", verificationTests,
 		Edit{"protocol/overlay/incarnation.go", "other.Peer.Incarnation)) > 0", "other.Peer.Incarnation)) < 0"}),
-	removeLivenessRule("genesis-ends-the-need-for-contact",
-		Edit{"protocol/overlay/seeds.go", "s.state.CountMembers() > 0 ||", "s.state.Genesis() != nil ||"}),
 	removeTestedRule("any-pending-address-explains-a-record", Test{"internal/testing/simulator/scenario", "AdjacentExport"},
 		Edit{"protocol/membership/export.go", "unexplained.Count() == 0", "unexplained.Count() < record.Count()"}),
 	removeTestedRule("any-witness-confirms-at-once", verificationTests,

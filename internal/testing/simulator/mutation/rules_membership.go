@@ -28,7 +28,7 @@ var membershipMutations = []Mutation{
 	removeTestedRule("publish-locked-claim", Test{"internal/protocol/ownership", "TestClaimInALockedRange"},
 		Edit{"protocol/ownership/publish.go", " && !o.isLocked(record.Register)", ""}),
 	removeTestedRule("genesis-ends-contacts", Test{"internal/testing/simulator/scenario", "TestSeedWithOnlyAGenesis"},
-		Edit{"protocol/overlay/clusters.go", "g.state.CountMembers() > 0 ||", "g.getCluster() != 0 ||"}),
+		Edit{"protocol/overlay/seeds.go", "s.state.CountMembers() > 0 ||", "s.getCluster() != 0 ||"}),
 	removeLivenessRule("join-defunct-domain",
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},

@@ -40,19 +40,3 @@ func TestWaitingHostsBackOffFromASlowSeed(t *testing.T) {
 	s.NoError(seed.Init().Wait().Err)
 	s.RequireConvergence(promisedTimeout)
 }
-
-// The only seed is reinstalled, and crashes after it has stored the genesis and before it has stored a member table.
-func TestSeedWithOnlyAGenesisRejoins(t *testing.T) {
-	runScript(t, simulator.Options{SeedHostCount: 1}, func(s *script) {
-		s.AddHosts("a", 4)
-		s.Bootstrap()
-		s.RunFor(settleTime)
-		seed := s.Hosts[0].Reinstall()
-		s.waitUntil("the seed has the genesis", func() bool { return seed.IsRunning() && seed.Node.Replica.Genesis() != nil })
-		seed.CrashKeeping(1)
-		seed.Start()
-		s.NotNil(seed.Node.Replica.Genesis())
-		s.Zero(seed.Node.CountMembers())
-		s.RequireConvergence(promisedTimeout)
-	})
-}
