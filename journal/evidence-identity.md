@@ -31,6 +31,8 @@ Two gaps remain. A mistaken report that is followed by an outage before the next
 
 The first design confirmed a host once it had compared its state with some host of every site. In a cluster of one site, the other restored hosts satisfy that at once. So unconfirmed witnesses also cost a wait of 1 s, in which a running host of the site answers. Few hosts have links to other sites, so a host with an unconfirmed neighbor now dials them; otherwise most hosts would wait the full 5 s after every power loss.
 
+Random schedules then found a gap, once in 60,000. The loss of an adopted address counted as proof only at the end of a comparison, but a witness that was restored too pushes the newest state after its comparison. The confirmation now checks that proof again.
+
 ## A lost address
 
 Treating a retired identity's disk as stale would have ended that fault too. But a host that was falsely reclaimed during a repair now gets back the addresses that were not reissued, and a running host can lose an address without any reboot. So the request path refuses any existing allocation that the host no longer owns.

@@ -43,6 +43,9 @@ func (m *Membership) WatchAdoptedRanges(countAdopted func(block.Span) int) {
 	m.staleness.countAdopted = countAdopted
 }
 
+// ConfirmLostRanges marks the host stale if it has lost an adopted address, and no epoch has explained that.
+func (m *Membership) ConfirmLostRanges() { m.staleness.confirmLostRanges() }
+
 // Export durably logs export records whose spans the caller has relinquished,
 // and retries their quorum write, across restarts, until it completes or a
 // decided epoch includes them. It then merges them into the replica and calls

@@ -46,6 +46,10 @@ func (n *Node) restrictUnconfirmed() {
 }
 
 func (n *Node) handleVerificationChange() {
+	if n.Verifier.Progress().Phase == verification.Confirmed {
+		// A witness may have pushed the proof after its comparison.
+		n.Membership.ConfirmLostRanges()
+	}
 	n.restrictUnconfirmed()
 	if n.StaleReason() == "" && n.config.SaveProgress != nil {
 		n.config.SaveProgress(n.Verifier.Progress())

@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -122,6 +123,29 @@ func TestProvisionalWitnessesDoNotConfirmAtOnce(t *testing.T) {
 		cluster.RunFor(2 * verification.PeerTimeout)
 		require.NotNil(t, restored.Successor, "seed %d", seed)
 	}
+}
+
+// The recipient's rewrite has a higher generation than any epoch of the donor's site, as a takeover would.
+func TestProofThatAWitnessPushesLaterEndsTheVerification(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 3)
+	witness, donor := sites[0][3], sites[1][2]
+	witness.CutPower()
+	image := donor.Disk.CopyImage()
+	cluster.RunFor(time.Minute)
+	sites[0][0].Reclaim(true, simulator.DestroyHosts(sites[0][2])...).Wait()
+	sites[0][0].AllocateMany(int(cluster.Block.Size()))
+	cluster.RunFor(time.Minute)
+
+	cluster.Isolate(witness, donor)
+	donor.RestoreOldDisk(image)
+	restored := donor.Node.Membership
+	witness.Start()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(donor.Node.Overlay.Neighbors()) > 0 }))
+	cluster.RunFor(100 * time.Millisecond)
+	cluster.InterceptMessage = func(*simulator.Message) {} // No round raises the generation of the donor's site.
+	cluster.ReplaceCuts(func() { cluster.Partition(sites[1][2:], slices.Concat(sites[0][:3], sites[1][:2])) })
+	cluster.RunFor(2 * verification.PeerTimeout)
+	require.Contains(t, restored.StaleReason(), "through a grant")
 }
 
 func TestFleetRecoversFromPowerLoss(t *testing.T) {

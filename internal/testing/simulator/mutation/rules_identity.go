@@ -26,6 +26,8 @@ var identityMutations = []Mutation{
 		Edit{"protocol/overlay/incarnation.go", "other.Peer.Incarnation)) > 0", "other.Peer.Incarnation)) < 0"}),
 	removeTestedRule("any-pending-address-explains-a-record", Test{"internal/testing/simulator/scenario", "AdjacentExport"},
 		Edit{"protocol/membership/export.go", "unexplained.Count() == 0", "unexplained.Count() < record.Count()"}),
+	removeTestedRule("pushed-proof-is-ignored", verificationTests,
+		Edit{"protocol/node/verification.go", "n.Membership.ConfirmLostRanges()", ""}),
 	removeTestedRule("any-witness-confirms-at-once", verificationTests,
 		Edit{"protocol/verification/witness.go", "v.overlay.IsNeighborConfirmed(peer.Node)", "true"}),
 	removeTestedRule("return-lost-address", Test{"internal/testing/simulator/scenario", "TestRetiredIdentityReturnsNoLostAddress"},
