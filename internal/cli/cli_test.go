@@ -196,6 +196,12 @@ func TestFlagOverridesVariableWhichOverridesConfigFile(t *testing.T) {
 	require.Contains(t, runCommand(t, 1, "status", "--runtime-dir", "from-flag"), "from-flag/ringlet.sock")
 }
 
+func TestRouteModeIgnoresLetterCase(t *testing.T) {
+	output := runCommand(t, 1, "daemon", "--config", writeTemporaryFile(t, "cidr = \"10.32.0.0/20\"\ninstall-routes = \"All\"\nsite = \"\""))
+	require.Contains(t, output, "--site")
+	require.NotContains(t, output, "--install-routes")
+}
+
 func TestInvalidConfigFilesNameTheCause(t *testing.T) {
 	for contents, expected := range map[string]string{
 		"excludes = [\"10.32.1.0/24\"]": `unknown key "excludes"`, "\nsite = east": "line 2", "site = [\"a\", \"b\"]": "not a list",

@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/daemon"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/routes"
 )
 
 // daemonFlags holds the daemon's configuration, and the flags that need parsing first.
@@ -104,6 +105,7 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	config := f.config
 	config.Storage.RuntimeDirectory, config.Version, config.Seeds = runtimeDirectory, getVersion(), splitList(config.Seeds)
 	config.Name, config.Site = strings.TrimSpace(config.Name), strings.TrimSpace(config.Site)
+	config.InstallRoutes = routes.Mode(strings.ToLower(strings.TrimSpace(string(config.InstallRoutes))))
 	var clusterErr, blockErr, nameErr, hookErr error
 	config.Block, blockErr = f.parseBlock()
 	config.ClusterID, clusterErr = parseClusterID(strings.TrimSpace(f.clusterID))

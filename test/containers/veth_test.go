@@ -257,6 +257,29 @@ func TestAddressGrantedAfterTheDeadlineIsReleased(t *testing.T) {
 	})
 }
 
+// The daemon has written the allocation, answers storage_failed, and is killed before it can write the rollback.
+func TestAddressOfAFailedWriteIsReleased(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "cni/pods/web/eth0")
+		host.stopWithSignal(os.Kill)
+		socketPath := filepath.Join(host.runtimeDirectory, "ringlet.sock")
+		require.NoError(t, os.Remove(socketPath))
+		listener, err := net.Listen("unix", socketPath)
+		require.NoError(t, err)
+		go func() {
+			_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				http.Error(writer, `{"code": "storage_failed"}`, http.StatusServiceUnavailable)
+			}))
+		}()
+		_, call := newVethContainer(t, "web")
+		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "storage_failed")
+		require.NoError(t, listener.Close())
+		host.restartDaemon()
+		requireNoAttachment(t, host)
+	})
+}
+
 func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 	runIsolated(t, nil, func() {
 		createUplink(t)
@@ -338,7 +361,7 @@ func TestVethAsSecondInterface(t *testing.T) {
 		server, primary := newVethContainer(t, "server")
 		server.Run("busybox", "sysctl", "-w", "net.ipv4.conf.all.rp_filter=1")
 		rules := server.Run("sh", "-c", "ip rule; ip -6 rule")
-		host.attachContainer(clientCall)
+		_, clientAddresses := host.attachContainer(clientCall)
 		primary, primaryAddresses := host.attachContainer(primary)
 		secondary := primary
 		secondary.network, secondary.interfaceName = "storage", "net1"
@@ -354,6 +377,13 @@ func TestVethAsSecondInterface(t *testing.T) {
 		require.Equal(t, rules, server.Run("sh", "-c", "ip rule; ip -6 rule"))
 		require.Zero(t, host.runPluginCommand("CHECK", primary))
 		client.Run(formatPing(primaryAddresses[0])...)
+
+		t.Log("the second interface outlives the first")
+		host.attachContainer(secondary)
+		host.deleteContainer(primary)
+		for _, address := range append(clientAddresses, uplinkAddress) {
+			server.Run(formatPing(address)...)
+		}
 	})
 }
 

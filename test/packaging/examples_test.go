@@ -99,7 +99,7 @@ func TestFenceHookReportsOnlyListedMachines(t *testing.T) {
 	withoutList := exec.Command(hook)
 	withoutList.Stdin = strings.NewReader(input)
 	require.Error(t, withoutList.Run())
-	require.NoError(t, os.WriteFile(listPath, []byte("\ufeffaws:///i-ABC \r\n\r\nother\n"), 0o600))
+	require.NoError(t, os.WriteFile(listPath, []byte("\ufeffaws:///i-ABC \rold\r\n\r\nother\n"), 0o600))
 	require.Equal(t, "destroyed\n", runCommand(t, input, hook))
 
 	t.Setenv("DESTROYED_MACHINES_FILE", filepath.Dir(listPath))

@@ -57,5 +57,5 @@ func readList(path string) ([]string, error) {
 	if strings.ContainsRune(string(contents), 0) {
 		return nil, fmt.Errorf("%s is not UTF-8 text; it may be UTF-16", path)
 	}
-	return strings.Split(strings.TrimPrefix(string(contents), "\ufeff"), "\n"), err
+	return strings.FieldsFunc(strings.TrimPrefix(string(contents), "\ufeff"), func(character rune) bool { return character == '\n' || character == '\r' }), err
 }

@@ -88,6 +88,14 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 	if err := p.Namespace.Socket.Send(requests...); err != nil {
 		return err
 	}
+	for _, route := range routes {
+		// A route with a high metric takes over if the other interface is deleted.
+		if fallback := (Route{Destination: route.Destination, Priority: sourceTableBase + index}); route.IsSkipped {
+			if err := p.Namespace.Socket.Send(fallback.newRequest(index)); err != nil {
+				return err
+			}
+		}
+	}
 	for _, address := range addresses {
 		if !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
 			if err := p.addSourceRule(index, address); err != nil {

@@ -20,7 +20,7 @@ type addRequest struct {
 	families []int
 	// namespace is zero if CNI_NETNS is not visible.
 	namespace netns.Reference
-	// mayHoldAddress means that the daemon has granted the request, or has received it and not answered.
+	// mayHoldAddress means that the daemon has granted the request, has failed to save it, or has not answered.
 	mayHoldAddress bool
 	// granted holds the addresses of the daemon's reply.
 	granted []assignment
@@ -100,7 +100,8 @@ func (c *invocation) allocateAddresses(request *addRequest, overlap overlappedWo
 	}
 	c.overlap = overlap
 	allocation, err := c.requestAllocation(request)
-	request.mayHoldAddress = err == nil || c.isReplyMissing
+	// After storage_failed, the daemon may stop before it has saved its rollback.
+	request.mayHoldAddress = err == nil || c.isReplyMissing || getErrorCode(err) == codeIOFailure
 	if err != nil {
 		return nil, err
 	}
