@@ -36,8 +36,8 @@ type Epoch struct {
 	// PreviousVoters are the voters of the preceding epoch. It is empty if they
 	// equal Voters, and in a first or recovered epoch.
 	PreviousVoters Voters `cbor:"8,keyasint,omitempty"`
-	// NeedsFollowUp means that the round added, suspended or fenced a member or
-	// changed the voters, so that one more must run.
+	// NeedsFollowUp means that the round added, suspended or fenced a member,
+	// changed the voters or omitted an export, so that one more must run.
 	NeedsFollowUp bool `cbor:"9,keyasint,omitempty"`
 	// Refuted lists the members that answered although the coordinator held
 	// evidence against them before it polled.

@@ -59,6 +59,9 @@ type PollResult struct {
 	// Admissions and Exports are the reported quorum writes.
 	Admissions []Admission
 	Exports    ring.Records
+	// HasOmittedExport means that a voter holds an export that neither Exports nor Checkpoint has.
+	// It expires after a follow-up round.
+	HasOmittedExport bool
 	// Checkpoint includes the ring of every responder. It is not modified.
 	Checkpoint *ring.Ring
 	// Epochs holds the newest epoch of each open domain.

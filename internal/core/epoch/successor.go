@@ -12,7 +12,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next := e.computeTable(poll)
 	next.removeRetired(e)
 	next.replaceVoters(next.selectVoters(poll))
-	next.NeedsFollowUp = next.NeedsFollowUp || !slices.Equal(e.Voters, next.Voters)
+	next.NeedsFollowUp = next.NeedsFollowUp || poll.HasOmittedExport || !slices.Equal(e.Voters, next.Voters)
 	next.recordClosures(e, poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)

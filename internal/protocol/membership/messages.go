@@ -160,6 +160,9 @@ type answer struct {
 	Records ring.Records `cbor:"12,keyasint,omitzero"`
 	// Suspects lists the active members that the sender has failed to dial.
 	Suspects []hostid.Node `cbor:"13,keyasint,omitempty"`
+	// ExportTokens identifies the sender's pending exports. An earlier release does not set HasExportTokens.
+	ExportTokens    []uint64 `cbor:"14,keyasint,omitempty"`
+	HasExportTokens bool     `cbor:"15,keyasint,omitempty"`
 }
 
 func (a *answer) checkFields(from hostid.Node, blockSize uint32) error {

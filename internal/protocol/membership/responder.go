@@ -41,6 +41,7 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	r.voter.pruneWrites()
 	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
+	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
 	reply.Suspects = r.health.listSuspects(newest)
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
@@ -69,11 +70,14 @@ func (r *responder) listUnreportedRecords(id hostid.ID) (records ring.Records, i
 // listReportedExports returns the host's own pending exports while a closure is not released.
 // One that began before the closure could otherwise complete after the takeover of its range.
 func (r *responder) listReportedExports(polled *epoch.Epoch) []storedWrite {
-	pending := r.identity.exports.listPending()
-	if len(pending) == 0 || r.identity.ID.Domain != r.id || !r.replica.HasUnreleasedClosure() {
+	if r.identity.ID.Domain != r.id || !r.replica.HasUnreleasedClosure() {
 		return nil
 	}
-	return []storedWrite{{createHeader(polled), quorumWrite{Exports: pending}}}
+	var writes []storedWrite
+	for _, export := range r.identity.exports.pending {
+		writes = append(writes, storedWrite{createHeader(polled), export.write})
+	}
+	return writes
 }
 
 func (r *responder) handlePoll(from hostid.Node, message *poll) error {

@@ -32,6 +32,7 @@ type round struct {
 	polled      *epoch.Epoch
 	proposer    *paxos.Proposer
 	result      epoch.PollResult
+	exports     reportedExports
 	// answered holds the hosts that have answered, and awaited those that probably will.
 	answered, awaited paxos.NodeSet
 	// suspected holds the hosts that a responder has failed to dial, or against which there is evidence.
@@ -68,6 +69,7 @@ func (c *coordinator) startRound() {
 		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, suspected: paxos.NodeSet{}, startedAt: c.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
+	r.exports.pendingTokens = make(map[hostid.ID][]uint64)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
 	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
@@ -154,6 +156,7 @@ func (r *round) recordAnswer(from hostid.Node, message *answer) {
 		r.suspected[node] = true
 	}
 	addToPollResult(&r.result, message.Host, message.Writes)
+	r.exports.recordAnswer(message)
 	for _, stored := range message.Writes {
 		if stored.Write.Admission != nil {
 			r.awaitNode(stored.Write.Admission.ID.Node)
@@ -169,7 +172,6 @@ func addToPollResult(result *epoch.PollResult, host introduction, writes []store
 		if stored.Write.Admission != nil {
 			result.Admissions = append(result.Admissions, stored.getAdmission())
 		}
-		result.Exports = append(result.Exports, stored.Write.Exports...)
 	}
 }
 
@@ -252,6 +254,7 @@ func (r *round) sendProposal() {
 	r.coordinator.countEvent("proposal_sent")
 	value := r.proposer.SelectValue(func() []byte {
 		r.coordinator.scheduler.completeResult(&r.result)
+		r.exports.addToPoll(&r.result)
 		r.coordinator.addPlanToPoll(&r.result)
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})

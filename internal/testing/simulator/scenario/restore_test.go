@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -36,4 +37,74 @@ func (d *transferDriver) passSpan(span block.Span, chain ...*host) {
 		d.True(d.transferSpan(chain[index], recipient, span))
 		d.RunFor(time.Second)
 	}
+}
+
+// One voter holds an export that the image lacks. The site has no quorum until the restored host is confirmed.
+func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		restored, span := d.a[0], selectSpan(d.a[0], 0)
+		image := restored.Disk.CopyImage()
+		d.a[2].CutPower()
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "writeAcknowledgement" }
+		d.True(d.transferSpan(restored, d.b[0], span))
+		d.RunFor(100 * time.Millisecond)
+		d.Positive(d.a[1].Counters["membership.write_stored"])
+		restored.CutPower()
+		d.shouldDrop = nil
+		d.RunFor(time.Minute)
+		restored.RestoreOldDisk(image)
+		d.waitUntil("the restored host serves", restored.IsServing)
+		d.NoError(restored.Claim(span.First).Wait().Err)
+		d.RunFor(promisedTimeout)
+
+		// A round without the restored host would decide an export that a voter still holds.
+		d.a[2].Start()
+		d.separateGroups([]*host{restored})
+		d.True(hasAdopted(restored, span))
+	})
+}
+
+// The round that omits the export changes no row, so only that omission causes the round after which it expires.
+func TestLostExportExpiresInAnIdleSite(t *testing.T) {
+	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
+		restored, span := d.a[0], selectSpan(d.a[0], 0)
+		image := restored.Disk.CopyImage()
+		d.shouldDrop = func(message *simulator.Message) bool {
+			return message.Type == "writeAcknowledgement" || message.Type == "answer"
+		}
+		d.True(d.transferSpan(restored, d.b[0], span))
+		d.RunFor(100 * time.Millisecond)
+		restored.CutPower()
+		d.RunFor(settleTime)
+		restored.RestoreOldDisk(image)
+		d.waitUntil("the restored host serves", restored.IsServing)
+		d.NoError(restored.Claim(span.First).Wait().Err)
+		d.shouldDrop = nil
+		d.RunFor(promisedTimeout)
+		d.separateGroups([]*host{restored})
+		d.True(hasAdopted(restored, span))
+	})
+}
+
+// A crash loses the donor's merge of a completed export, which only its recipient has. Below
+// cluster version 3, no barrier follows that merge.
+func TestRoundDecidesAnExportThatIsPendingAgainAfterACrash(t *testing.T) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+		d := &transferDriver{script: s}
+		d.bootstrapSites(4, 4)
+		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)
+		d.Isolate(recipient)
+		d.True(d.transferSpan(donor, recipient, span))
+		exports := donor.Node.Membership.PendingExports()
+		d.waitUntil("the export completes", func() bool { return len(donor.Node.Membership.PendingExports()) == 0 })
+		recipient.RunOnLoop("the donor's reply", func() { d.NoError(recipient.Node.Ownership.ReceiveRecords(exports)) })
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "writeRequest" && message.From == donor }
+		donor.CrashKeeping(0)
+		donor.Start()
+		d.NotEmpty(donor.Node.Membership.PendingExports())
+		d.AddHost("a") // Its rounds make the stored writes expire.
+		d.RunFor(settleTime)
+		d.reclaimHost(d.a[0], donor)
+		d.requireRecovery()
+	})
 }
