@@ -65,6 +65,8 @@ type Config struct {
 	HandleStale func(reason string)
 	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
 	SaveProgress func(verification.Progress)
+	// IsMachineBusy, if not nil, reports whether other processes need the processors.
+	IsMachineBusy func() bool
 	// WrapNetwork, if not nil, decorates the network that membership and refill use.
 	WrapNetwork func(messaging.Network) messaging.Network
 }
@@ -124,7 +126,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
-	n.Overlay.SetRequestCheck(n.Refill.HasWaitingRequests)
+	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	return n
 }

@@ -57,8 +57,8 @@ type Overlay struct {
 	topology    *topology
 	seeds       *seedLinks
 
-	resumeTask         *env.Task
-	hasWaitingRequests func() bool
+	resumeTask *env.Task
+	loadChecks LoadChecks
 }
 
 // New returns an overlay that records the changes of state, and is idle until Start.
@@ -73,7 +73,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.links.expiry = env.NewTask(environment, o.links.expireLinks)
 	o.DialHandler = o.links
 	o.observers.unreachable = expiringCache[hostid.Node, bool]{clock: environment, lifetime: messaging.UnreachableRetention, capacity: cacheCapacity}
-	o.resumeTask, o.hasWaitingRequests = env.NewTask(environment, o.continueResume), func() bool { return false }
+	o.resumeTask = env.NewTask(environment, o.continueResume)
 	o.assembleTopology(newSeedNames(transport, seeds))
 	o.assembleGossip()
 	o.assembleMessages()
@@ -86,7 +86,7 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: env.DistantPast}
 	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names}
 	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
-	o.maintenance.task = env.NewTask(o.environment, o.topology.maintainTopology)
+	o.maintenance.task = env.NewTask(o.environment, o.maintainTopologyUnlessDeferred)
 	o.seeds.watchTask = env.NewTask(o.environment, o.seeds.probeWatchedSeeds)
 	o.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {
 		if o.IsUnreachable(node) {

@@ -45,8 +45,8 @@ type puller struct {
 
 	// waiting holds the links that have a nextPull, oldest first.
 	waiting []*link
-	// isDeferred postpones the pulls for which no message waits.
-	isDeferred bool
+	// isDeferred postpones the pulls for which no message waits, and with defersHeldMessages all.
+	isDeferred, defersHeldMessages bool
 	// latest is the link that carried the most recent query.
 	latest *link
 	task   *env.Task
@@ -229,7 +229,7 @@ func (p *puller) startPulls() {
 			continue
 		}
 		needsQuery := p.needsVectorQuery(l.nextPull) || p.needsHashQuery(l.nextPull)
-		if needsQuery && p.isDeferred && len(l.nextPull.held) == 0 {
+		if needsQuery && p.isDeferred && (p.defersHeldMessages || len(l.nextPull.held) == 0) {
 			continue
 		}
 		if needsQuery && l.nextPull.isLazy {

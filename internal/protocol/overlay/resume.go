@@ -20,10 +20,16 @@ const (
 // isResuming reports whether a pause of this process has ended within resumeDuration.
 func (h *localHost) isResuming() bool { return h.environment.Now() < h.resumeEnd }
 
-// SetRequestCheck sets the function that reports whether local requests wait for peers.
-func (o *Overlay) SetRequestCheck(hasWaitingRequests func() bool) {
-	o.hasWaitingRequests = hasWaitingRequests
+// LoadChecks tells a resuming host whether catching up would delay container starts. Either field may be nil.
+type LoadChecks struct {
+	// HasWaitingRequests postpones every pull.
+	HasWaitingRequests func() bool
+	// IsMachineBusy postpones the pulls for which no message waits.
+	IsMachineBusy func() bool
 }
+
+// SetLoadChecks must precede Start.
+func (o *Overlay) SetLoadChecks(checks LoadChecks) { o.loadChecks = checks }
 
 // IsResuming implements messaging.Network.
 func (o *Overlay) IsResuming() bool { return o.isResuming() }
@@ -53,20 +59,32 @@ func (t *linkTable) failLink(l *link, cause error) {
 }
 
 func (o *Overlay) handleLocalPause() {
-	o.pulls.isDeferred = true
+	o.pulls.isDeferred, o.pulls.defersHeldMessages = true, true
 	o.resumeTask.Reschedule(resumeCheckInterval)
 }
 
 // continueResume runs every resumeCheckInterval until the host is no longer resuming.
 // A late run means that the processors are busy with what else was paused.
 func (o *Overlay) continueResume() {
-	isBusy := o.hasWaitingRequests() || o.resumeTask.MeasureLateness() >= resumeCheckInterval/50
-	o.pulls.isDeferred = o.pulls.isDeferred && o.isResuming() && isBusy
+	checks := o.loadChecks
+	o.pulls.defersHeldMessages = checks.HasWaitingRequests != nil && checks.HasWaitingRequests()
+	isMachineBusy := o.resumeTask.MeasureLateness() >= resumeCheckInterval/50 || (checks.IsMachineBusy != nil && checks.IsMachineBusy())
+	o.pulls.isDeferred = o.isResuming() && (o.pulls.defersHeldMessages || isMachineBusy)
 	o.pulls.schedulePulls()
+	o.maintenance.scheduleRun()
 	if o.isResuming() {
 		o.resumeTask.Reschedule(resumeCheckInterval)
 	} else {
 		o.tree.scheduleUpdate()
-		o.maintenance.scheduleRun()
+	}
+}
+
+// maintainTopologyUnlessDeferred leaves the first handshakes after a pause to the standing
+// links, which the starts need. The host's predecessors have kept dialing it, and two
+// gossip links bring it the epochs and the floods.
+func (o *Overlay) maintainTopologyUnlessDeferred() {
+	hasJustResumed := o.environment.Now() < o.resumeEnd-resumeDuration+resumeCheckInterval
+	if !o.pulls.isDeferred || (len(o.links.gossip) < 2 && !hasJustResumed) {
+		o.topology.maintainTopology()
 	}
 }

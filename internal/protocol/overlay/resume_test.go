@@ -26,7 +26,7 @@ func TestResumedHostFetchesEpochsButNoRingWhileStartsWait(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 30)
 	paused, writer := f.findRoot(), f.findNonNeighbor(f.findRoot())
-	paused.SetRequestCheck(func() bool { return true })
+	paused.SetLoadChecks(LoadChecks{HasWaitingRequests: func() bool { return true }})
 	f.pauseHosts(paused)
 	f.writeRecords(writer, 1000)
 	f.admitHosts(writer, writer)
@@ -42,4 +42,22 @@ func TestResumedHostFetchesEpochsButNoRingWhileStartsWait(t *testing.T) {
 		assert.Equal(t, other != paused, other.state.Ring().Digest() == writer.state.Ring().Digest())
 	}
 	f.runUntil(time.Second, "the deferral ends although starts still wait", f.isConverged)
+}
+
+func TestResumedHostOnABusyMachinePullsOnlyForAMessage(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 30)
+	paused, writer := f.hosts[10], f.hosts[0]
+	paused.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return true }})
+	f.pauseHosts(paused)
+	f.writeRecords(writer, 1000)
+	f.runFor(10 * time.Second)
+	dialCount := paused.machine.Sent.Dials
+	f.healFaults()
+	f.runFor(time.Second)
+	assert.Zero(t, paused.state.Ring().Digest())
+	assert.Equal(t, dialCount, paused.machine.Sent.Dials)
+	writer.Send(paused.peer.Node, causalKind, 0)
+	f.runFor(100 * time.Millisecond)
+	assert.Len(t, paused.deliveries, 1)
 }
