@@ -106,3 +106,32 @@ A macvlan container's address was configured in a new namespace, as a restore fr
 | Let the check read all processes, and list the directories that hold namespaces | Chosen. Neither takes the lock on the mounts. It still misses a namespace without a process or a peer ID in a directory that has no other. |
 
 The same reading found a race. The search listed the mounts after it had applied the kernel's announcements. A namespace that was mounted in between, with the inode of one that had just ended, counted as known, and its mount was never visited again. The listing now comes first.
+
+### Other findings
+
+| Finding | Change |
+|---|---|
+| **The first packet to a new container was dropped** after 5 of 1,447 ADDs, on a busy machine. The kernel activates the host's end of a pair in the background. | ADD ends with a query of that interface, which activates it: 0 of 2,751 in the same minute. It takes the kernel's network lock once more; that cost was not measured. A test with equal interface indexes did not provoke the delay. |
+| **A container lost all its routes** when the first of its two networks was disconnected. | The second interface has the same routes with a high metric. |
+| After one network was disconnected, an IPv6-only interface or an inner bridge's port kept the released address gated, and `check` failed. | Neither counts as hiding an address. |
+| `import` did not take a bridged virtual machine for a sandbox, so it would skip its row (found by reading). | An uplink counts also if it is a bridge's port. |
+| An ADD that got `storage_failed` relied on the daemon's rollback, which a kill can lose (found by reading). | The plugin records a release too. |
+| The fence list silently misread CR line endings. `install-routes = "ALL"` was refused. | Both are accepted. |
+| The runbook's inventory script, copied from the raw file, failed with `exec format error` for its indentation. Its upgrade section described the previous release. | Corrected |
+
+### What held
+
+- Twelve workers shared 13 addresses for some 15,000 successful ADDs. They killed 30% of the commands, repeated and overlapped others, reused IDs and paths, and released running containers, while the daemon was paused, killed and restarted. No address was duplicated, lost or leaked.
+- containerd, Podman and Docker raced for one /28 on one host. All 13 containers reached each other.
+- The lost-site procedure, with running dual-stack containers, a survivor's daemon down and five wrong inventories; then the shipped fence hook. The survivors kept their addresses and traffic, and every other address returned.
+- Upgrade from cc51cfe, rollback and upgrade again, with the executables and with the chart under load.
+- Strict `rp_filter`, a flap of the uplink, a flushed firewall, and published ports through `podman restart` and `network reload`.
+
+### Not fixed
+
+- `helm rollback` to cc51cfe after `cluster-version raise` leaves the nodes of its first batch without a daemon, until the next upgrade.
+- With one host or another always in repair, `recover` with an inventory of names did not finish in 12 simulated hours.
+- `tuning` with a MAC address silently stops a container's traffic, and `sbr` fails. Podman's `--mac-address` is ignored.
+- A late DEL whose namespace is gone detaches a newer namespace of the same container ID. The specification forbids that order.
+- The reconciler does not notice a dormant `ringlet` table, or forwarding that is turned off on one interface. A deleted `fe80::82:` address is not restored at once.
+- After `storage_failed` and a kill, an allocation of the API can remain until its caller deletes it.

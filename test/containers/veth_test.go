@@ -119,6 +119,20 @@ func TestVethConnectsContainersInEachVersion(t *testing.T) {
 	})
 }
 
+// The host's end drops packets until the kernel activates it, in the background or at a query.
+// Only a busy kernel shows the delay, so this checks for the query.
+func TestVethActivatesTheHostEndBeforeAddReturns(t *testing.T) {
+	runIsolated(t, []string{"strace"}, func() {
+		_, call := newVethContainer(t, "web")
+		call.command = "ADD"
+		plugin := startSingleHost(t, fleetBlock).newPluginCommand(call)
+		traced := newCommand("strace", "--follow-forks", "--output", "/run/trace", "--trace=sendto", plugin.Path)
+		traced.Env, traced.Stdin = plugin.Env, plugin.Stdin
+		require.NoError(t, traced.Run())
+		require.Regexp(t, "(?s)RTM_NEWROUTE.*RTM_GETLINK", runCommand(t, "cat", "/run/trace"))
+	})
+}
+
 func TestVethSelectsFamilies(t *testing.T) {
 	runIsolated(t, nil, func() {
 		createUplink(t)

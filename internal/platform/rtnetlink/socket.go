@@ -61,7 +61,7 @@ func (s Socket) Send(requests ...Request) error {
 		datagram = binary.NativeEndian.AppendUint32(datagram, 0)
 		datagram = appendPadding(append(datagram, request.Payload...))
 	}
-	if _, err := unix.Write(s.Descriptor, datagram); err != nil {
+	if err := unix.Send(s.Descriptor, datagram, 0); err != nil {
 		return err
 	}
 	// The kernel queues every reply before write returns, and each part of a dump

@@ -52,12 +52,16 @@ type link struct {
 
 // getLink returns the interface with index, or with name if index is 0. The error is ENODEV if there is none.
 func getLink(socket rtnetlink.Socket, index uint32, name string) (found link, _ error) {
-	payload := newLinkHeader(index, 0).AddUint32(unix.IFLA_EXT_MASK, skipStatisticsFilter)
+	payload := newLinkQuery(index)
 	if index == 0 {
 		payload = payload.AddString(unix.IFLA_IFNAME, name)
 	}
 	err := socket.Send(rtnetlink.Request{Kind: unix.RTM_GETLINK, Payload: payload, Visit: func(reply []byte) { found = parseLink(reply) }})
 	return found, err
+}
+
+func newLinkQuery(index uint32) rtnetlink.Attributes {
+	return newLinkHeader(index, 0).AddUint32(unix.IFLA_EXT_MASK, skipStatisticsFilter)
 }
 
 func parseLink(reply rtnetlink.Attributes) link {
