@@ -116,12 +116,13 @@ The same reading found a race. The search listed the mounts after it had applied
 | After one network was disconnected, an IPv6-only interface or an inner bridge's port kept the released address gated, and `check` failed. | Neither counts as hiding an address. |
 | `import` did not take a bridged virtual machine for a sandbox, so it would skip its row (found by reading). | An uplink counts also if it is a bridge's port. |
 | An ADD that got `storage_failed` relied on the daemon's rollback, which a kill can lose (found by reading). | The plugin records a release too. |
+| `helm rollback` to cc51cfe after `cluster-version raise` left the nodes of its first batch without a daemon. | After a change to the agent, every node served in the same scenario. |
 | The fence list silently misread CR line endings. `install-routes = "ALL"` was refused. | Both are accepted. |
 | The runbook's inventory script, copied from the raw file, failed with `exec format error` for its indentation. Its upgrade section described the previous release. | Corrected |
 
 ### What held
 
-- Twelve workers shared 13 addresses for some 15,000 successful ADDs. They killed 30% of the commands, repeated and overlapped others, reused IDs and paths, and released running containers, while the daemon was paused, killed and restarted. No address was duplicated, lost or leaked.
+- Twelve workers shared 13 addresses for some 14,000 successful ADDs. They killed 30% of the commands, repeated and overlapped others, reused IDs and paths, and released running containers, while the daemon was paused, killed and restarted. No address was duplicated, lost or leaked.
 - containerd, Podman and Docker raced for one /28 on one host. All 13 containers reached each other.
 - The lost-site procedure, with running dual-stack containers, a survivor's daemon down and five wrong inventories; then the shipped fence hook. The survivors kept their addresses and traffic, and every other address returned.
 - Upgrade from cc51cfe, rollback and upgrade again, with the executables and with the chart under load.
@@ -129,7 +130,7 @@ The same reading found a race. The search listed the mounts after it had applied
 
 ### Not fixed
 
-- `helm rollback` to cc51cfe after `cluster-version raise` leaves the nodes of its first batch without a daemon, until the next upgrade.
+- An IPv6 ping sent at once after ADD got no reply 2 times in 1,248, and the next one did. The likely cause is that the kernel adds an address's local route in the background.
 - With one host or another always in repair, `recover` with an inventory of names did not finish in 12 simulated hours.
 - `tuning` with a MAC address silently stops a container's traffic, and `sbr` fails. Podman's `--mac-address` is ignored.
 - A late DEL whose namespace is gone detaches a newer namespace of the same container ID. The specification forbids that order.
