@@ -61,7 +61,8 @@ func (b *balancer) rebalanceSpace() {
 	if !b.isActive || !b.election.isElected {
 		return
 	}
-	minClass := selectMinClass(own.computeMeanFree())
+	// Exports are slow, so small CIDRs must start to come before the site is short of space.
+	minClass := selectMinClass(own.computeMeanFree() / 2)
 	countSurplus := func(site inventory) int {
 		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
 	}

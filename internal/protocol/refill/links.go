@@ -192,7 +192,7 @@ func (l *matchmakerLinks) hasHealthyLink() bool {
 func (l *matchmakerLinks) selectMatchmaker() (selected hostid.Node, isHealthy bool) {
 	silentCount := 0
 	for _, node := range l.selected {
-		if !canMatchWith(l.host, l.self, node) {
+		if !canMatchWith(l.host, l.self, node) || (node == l.self && l.host.Network.IsResuming()) {
 			continue
 		}
 		if l.states[node] == linkHealthy {

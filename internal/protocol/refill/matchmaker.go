@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxPartCount limits the sources of one order.
-	maxPartCount = 8
 	// orderQueueTimeout is how long an urgent order without a source waits for one.
 	orderQueueTimeout = 400 * time.Millisecond
 )
@@ -62,6 +60,10 @@ func (m *matchmaker) storeInventory(described scope, from hostid.Node, current i
 }
 
 func (m *matchmaker) handleOrder(received order, reply func(result)) {
+	if received.Scope == scopeFleet && m.host.Network.IsResuming() {
+		// Its tables are outdated and its machine is busy. The timeout leads to another matchmaker.
+		return
+	}
 	switch received.Scope {
 	case scopeGroup:
 		m.matchAndAnswer(received, m.exchange.group.attachInventory(reply))
@@ -84,40 +86,7 @@ func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
 	return rest
 }
 
-// matchOrder forwards parts of received until they cover its urgent count and half
-// of its count. It returns the rest, and the count that has gone to another site.
-func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exportCount int) {
-	rest = received
-	for range maxPartCount {
-		isMostlyMatched := rest.UrgentCount == 0 && 2*rest.Count <= received.Count
-		if rest.Count == 0 || (isMostlyMatched && received.MaxPartSize == 0) {
-			break
-		}
-		selected, count, class := m.sources.selectSource(rest)
-		if selected == nil {
-			break
-		}
-		if received.MaxPartSize > 0 && selected.scope != scopeSite {
-			count = min(count, max(received.MaxPartSize, 1<<class))
-		}
-		var part order
-		part, rest = rest.splitAtCount(count)
-		switch selected.scope {
-		case scopeHost:
-			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
-			part.MinClass, part.RequiredCount = class, part.UrgentCount
-		case scopeSite:
-			exportCount += part.Count
-		}
-		m.forwardOrder(selected, part, func(answer result) error {
-			reply(answer)
-			return nil
-		})
-	}
-	return rest, exportCount
-}
-
-// forwardOrder passes on every result that settles or exports a part of sent, or has a grant.
+// forwardOrder passes on every result that has progress.
 func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(result) error) {
 	m.host.Counters.Increment("refill.orders_forwarded")
 	table, sentAt, isAnswered := m.sources.getTable(selected.scope), m.host.Now(), false
@@ -135,7 +104,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		if !isAnswered {
 			isAnswered, table.latency = true, averageLatency(table.latency, m.host.Now()-sentAt)
 		}
-		if answer.SettledCount > 0 || answer.ExportCount > 0 || !answer.Grant.IsEmpty() {
+		if answer.hasProgress() {
 			// One outdated total does not show that there is no source.
 			err = handle(result{
 				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || sent.Scope == scopeSite,

@@ -97,3 +97,27 @@ func TestOverloadLowersTheRateOfOrders(t *testing.T) {
 	requester.AllocateMany(refilltest.CountFree(requester) + 1)
 	require.LessOrEqual(t, requester.Counters["refill.requests_sent"], uint64(12))
 }
+
+// A host on a saturated machine may have time for only one order.
+func TestOneOrderFillsALongQueueInASiteWithoutSpace(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/20", 36, 28)
+	host := others[0]
+	dropMessages(cluster, func(message *simulator.Message) bool {
+		return message.Kind == messaging.KindOrder || message.Kind == messaging.KindSpaceRequest
+	})
+	for _, member := range cluster.Hosts[:36] {
+		member.AllocateMany(refilltest.CountFree(member) - 4)
+	}
+	cluster.RunFor(300 * time.Millisecond)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.From == host && message.Kind == messaging.KindOrder {
+			cluster.InterceptMessage = func(later *simulator.Message) {
+				if later.From != host {
+					later.Deliver()
+				}
+			}
+			message.Deliver()
+		}
+	}
+	require.Greater(t, host.AllocateMany(350), 330)
+}

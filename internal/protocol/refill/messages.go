@@ -84,6 +84,11 @@ type result struct {
 	remaining offer
 }
 
+// hasProgress reports whether r settles or exports a part of its order, or has a grant.
+func (r result) hasProgress() bool {
+	return r.SettledCount > 0 || r.ExportCount > 0 || !r.Grant.IsEmpty()
+}
+
 // spaceRequest asks a donor directly.
 type spaceRequest struct {
 	ID        uint32              `cbor:"1,keyasint,omitempty"`

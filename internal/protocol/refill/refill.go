@@ -50,6 +50,7 @@ type Refill struct {
 	scaledHostCount int
 	// updateDueAt is when update should run next, or env.DistantFuture.
 	updateDueAt time.Duration
+	wasResuming bool
 }
 
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
@@ -124,6 +125,11 @@ func (r *Refill) reconcileSpace() {
 		nextAt = min(nextAt, r.requester.requestSpace(need, timerDelay))
 	}
 	r.links.reporter.publishInventories()
+	if isResuming := r.host.Network.IsResuming(); isResuming || r.wasResuming {
+		// No event marks the end of a resumption, when the host offers space again.
+		nextAt, r.wasResuming = min(nextAt, r.host.Now()+siteTotalsInterval), isResuming
+		r.matchmaker.exchange.publishTotals()
+	}
 	r.defragmenter.ScheduleRound()
 	now := r.host.Now()
 	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < env.DistantFuture {

@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// maxLocalOrderCount limits the orders in flight inside the site while demand is
-	// urgent, and maxOrderCount all of them.
+	// maxLocalOrderCount limits the orders to matchmakers that wait for a grant while demand
+	// is urgent. maxOrderCount limits all orders to matchmakers, and separately the direct ones.
 	maxLocalOrderCount = 2
 	maxOrderCount      = 6
 	// spreadCount is the number of donors that share an order while some are silent.
@@ -98,7 +99,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	r.expireOrders(timerDelay)
 	nextAt := env.DistantFuture
 	if need.missingCount > 0 {
-		nextAt = r.sendOrderIfDue(need)
+		nextAt = r.sendDueOrders(need)
 	}
 	if need.waiterCount > 0 {
 		nextAt = min(nextAt, r.search.searchFleet(need.longestWait, r.host.Now()-r.timedOutAt < 2*RequestTimeout))
@@ -113,14 +114,15 @@ func (r *requester) computeExpiry(pending *pendingOrder) time.Duration {
 	return pending.sentAt + r.budget.computeTimeout(pending.exportCount == pending.pendingCount) + pending.extension
 }
 
-// sizeOrder returns the order for what the pending orders do not cover. Its Count may be 0.
-// hasAlternative means that the host need not rely on a silent matchmaker.
-func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
-	missingCount, urgentCount, localOrderCount, urgentExportCount := need.missingCount, need.urgentCount, 0, 0
+// sizeOrder returns the order for what the pending orders that match isCounted do not cover,
+// and how many of those wait for a grant. Its Count may be 0.
+func (r *requester) sizeOrder(need shortage, isCounted func(*pendingOrder) bool) (sized order, localOrderCount int) {
+	missingCount, urgentCount, urgentExportCount, orderCount := need.missingCount, need.urgentCount, 0, 0
 	for _, pending := range r.orders {
-		if pending.isLastResort && !pending.isAnswered && hasAlternative {
+		if !isCounted(pending) {
 			continue
 		}
+		orderCount++
 		missingCount -= pending.pendingCount
 		// Urgent demand does not wait for an export while the site has reserves.
 		if urgentCount -= pending.pendingCount; !pending.isUrgent {
@@ -133,10 +135,9 @@ func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
 			localOrderCount++
 		}
 	}
-	var sized order
 	canAwaitPendingOrder := urgentCount <= 0 && localOrderCount > 0
-	if len(r.orders) >= maxOrderCount || localOrderCount >= maxLocalOrderCount || canAwaitPendingOrder {
-		return sized
+	if orderCount >= maxOrderCount || canAwaitPendingOrder {
+		return sized, localOrderCount
 	}
 	if urgentCount > 0 {
 		sized.UrgentCount = urgentCount + need.extraUrgentCount
@@ -153,42 +154,82 @@ func (r *requester) sizeOrder(need shortage, hasAlternative bool) order {
 		sized.Count = max(sized.Count, 1<<sized.MinClass)
 	}
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
-	return sized
+	return sized, localOrderCount
 }
 
-func (r *requester) sendOrderIfDue(need shortage) time.Duration {
+// sendDueOrders orders from a matchmaker and, while that fails, also from donors directly.
+// Neither kind of order waits for the other, because a single donor may have little.
+func (r *requester) sendDueOrders(need shortage) time.Duration {
 	matchmaker, isHealthy := r.links.selectMatchmaker()
-	sized, now := r.sizeOrder(need, isHealthy || r.search.hasOffer(need.urgentCount > 0)), r.host.Now()
-	isUrgent := sized.UrgentCount > 0
-	if sized.Count == 0 || (!isUrgent && r.needsEvent) {
-		return env.DistantFuture
-	} else if !isUrgent && now < r.retryAt {
-		return r.retryAt
-	}
+	nextAt := env.DistantFuture
 	if !isHealthy || r.isMatchmakingFailing {
-		if selected, found := r.search.takeOffer(sized); found {
-			pending := r.addOrder(0, sized)
-			if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
-				pending.exportCount = sized.Count
-			}
-			r.search.sendOrder(selected.Node, sized, func(answer result) error { return r.handleResult(pending, answer) })
-			return env.DistantFuture
-		}
-	}
-	if !isHealthy {
-		r.search.probeLikelyDonors()
-	}
-	if isUrgent && now < r.urgentRetryAt {
-		return r.urgentRetryAt
+		nextAt = r.orderDirectly(need, isHealthy)
 	}
 	if matchmaker != 0 {
-		pending := r.addOrder(matchmaker, sized)
-		pending.isLastResort = !isHealthy
-		if sized.Scope = scopeFleet; r.hasSilentDonors {
-			sized.MaxPartSize = (sized.Count + spreadCount - 1) / spreadCount
-		}
-		r.calls.sendOrder(matchmaker, sized, func(answer result) error { return r.handleResult(pending, answer) })
+		nextAt = min(nextAt, r.orderFromMatchmaker(need, matchmaker, isHealthy))
 	}
+	return nextAt
+}
+
+// computeSendTime returns the earliest loop time at which sized may be sent.
+func (r *requester) computeSendTime(sized order) time.Duration {
+	switch {
+	case sized.UrgentCount > 0:
+		return env.DistantPast
+	case sized.Count == 0 || r.needsEvent:
+		return env.DistantFuture
+	}
+	return r.retryAt
+}
+
+// orderDirectly divides the required count among as many offers as it takes.
+func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time.Duration {
+	rest, _ := r.sizeOrder(need, func(pending *pendingOrder) bool { return pending.matchmaker == 0 })
+	if sendAt := r.computeSendTime(rest); r.host.Now() < sendAt {
+		return sendAt
+	}
+	for range maxPartCount {
+		selected, found := r.search.takeOffer(rest)
+		if !found {
+			if !hasHealthyMatchmaker {
+				r.search.probeLikelyDonors()
+			}
+			break
+		}
+		var part order
+		part, rest = rest.splitAtCount(int(cmp.Or(selected.AvailableCount, selected.TotalCount)))
+		pending := r.addOrder(0, part)
+		if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
+			pending.exportCount = part.Count
+		}
+		r.search.sendOrder(selected.Node, part, func(answer result) error { return r.handleResult(pending, answer) })
+		if rest.RequiredCount == 0 {
+			break
+		}
+	}
+	return env.DistantFuture
+}
+
+func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, isHealthy bool) time.Duration {
+	sized, localOrderCount := r.sizeOrder(need, func(pending *pendingOrder) bool {
+		isSuperseded := pending.isLastResort && !pending.isAnswered && isHealthy
+		return pending.matchmaker != 0 && !isSuperseded
+	})
+	sendAt := r.computeSendTime(sized)
+	if localOrderCount >= maxLocalOrderCount {
+		sendAt = env.DistantFuture
+	} else if sized.UrgentCount > 0 {
+		sendAt = r.urgentRetryAt
+	}
+	if r.host.Now() < sendAt {
+		return sendAt
+	}
+	pending := r.addOrder(matchmaker, sized)
+	pending.isLastResort = !isHealthy
+	if sized.Scope = scopeFleet; r.hasSilentDonors {
+		sized.MaxPartSize = (sized.Count + spreadCount - 1) / spreadCount
+	}
+	r.calls.sendOrder(matchmaker, sized, func(answer result) error { return r.handleResult(pending, answer) })
 	return env.DistantFuture
 }
 
@@ -245,6 +286,10 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 		if r.filledOrderSentAt = max(r.filledOrderSentAt, pending.sentAt); !pending.isQueued && !isOvertaken {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}
+	}
+	if pending.isLocal && answer.ExportCount > 0 {
+		// The host is suspended, so a further order inside the site would be no faster.
+		r.localRetryAt = r.host.Now() + RequestTimeout
 	}
 	pending.applyResult(answer)
 	switch {

@@ -68,12 +68,6 @@ func (s *search) storeOffer(received offer) {
 	}
 }
 
-func (s *search) hasOffer(isUrgent bool) bool {
-	return slices.ContainsFunc(s.offers, func(stored storedOffer) bool {
-		return s.host.Now() < stored.expiresAt && stored.computeWeight(isUrgent) > 0
-	})
-}
-
 func (o offer) computeWeight(isUrgent bool) int {
 	if isUrgent {
 		return int(o.SpareCount)*ownDomainWeight + int(o.AvailableCount)

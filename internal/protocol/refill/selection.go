@@ -48,6 +48,9 @@ func (t *sourceTables) selectSource(requested order) (selected *source, count, c
 	if requested.Scope > scopeGroup {
 		others = t.groups.sumInventories()
 	}
+	if selected = t.selectRicherSite(requested, own.addInventory(others)); selected != nil {
+		return selected, selected.Spare[0] / linkCount, requested.MinClass
+	}
 	for _, current := range spareTiers {
 		limit := current.computeLimit(requested)
 		includesGroups := current.isCommonIn(others)
@@ -81,6 +84,21 @@ func (t *sourceTables) selectInSite(requested order, includesGroups bool, countU
 		return t.groups.drawSource(countUsable)
 	}
 	return selected
+}
+
+// selectRicherSite draws another site if the hosts of own have so little that the
+// urgent count of requested would need several rounds of donors.
+func (t *sourceTables) selectRicherSite(requested order, own inventory) *source {
+	if requested.Scope != scopeFleet || requested.IsLocal || own.AvailableCount*maxUrgentSourceCount >= requested.UrgentCount*own.HostCount ||
+		requested.UrgentCount <= maxUrgentSourceCount {
+		return nil
+	}
+	return t.sites.drawSource(func(current inventory) int {
+		if current.computeMeanFree() <= 2*own.computeMeanFree() {
+			return 0
+		}
+		return current.Spare[0] / linkCount
+	})
 }
 
 // selectSite draws another site. Demand that is not urgent takes only spare

@@ -1,10 +1,13 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 )
 
@@ -45,7 +48,17 @@ type queuedExport struct {
 func newExportQueue(host *Host, transfer func(*block.Set, ownership.Recipient, func(Grant))) *exportQueue {
 	q := &exportQueue{host: host, transfer: transfer}
 	q.task = env.NewTask(host, q.writeBatch)
+	host.State.Subscribe(q.handleChange)
 	return q
+}
+
+// handleChange takes the exports of the site's other hosts as evidence of a quorum too.
+func (q *exportQueue) handleChange(change replica.Change) {
+	domain := q.host.Member.Self().Domain
+	isOwnExport := func(record ring.Record) bool { return record.Author.Domain == domain && record.Kind() == ring.Export }
+	if slices.ContainsFunc(change.Changed, isOwnExport) {
+		q.hasQuorumUntil = max(q.hasQuorumUntil, q.host.Now()+quorumLifetime)
+	}
 }
 
 func (q *exportQueue) computeStallTime() time.Duration {

@@ -26,6 +26,14 @@ type Grant struct {
 // IsEmpty reports whether the grant has no address.
 func (g Grant) IsEmpty() bool { return len(g.Records) == 0 }
 
+// CountAddresses returns the number of granted addresses.
+func (g Grant) CountAddresses() (count int) {
+	for _, record := range g.Records {
+		count += record.Count()
+	}
+	return count
+}
+
 // CollectOffsets returns the granted addresses.
 func (g Grant) CollectOffsets() *block.Set {
 	var offsets block.Set
