@@ -75,14 +75,33 @@ type demand struct {
 	rates        startRates
 	createdCount uint64
 	observedAt   time.Duration
+	// backlogCount estimates the starts that a pause has left in the socket, until backlogEnd.
+	backlogCount int
+	backlogEnd   time.Duration
 }
 
 // sampleRate samples the start rate, and returns the free count.
 func (d *demand) sampleRate() int {
 	counts, now := d.host.Allocator.Counts(), d.host.Now()
+	d.updateBacklog(now, int(counts.Created-d.createdCount))
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
 	d.createdCount, d.observedAt = counts.Created, now
 	return counts.Free
+}
+
+// updateBacklog lets the first order after a pause cover the starts that the host has not
+// read yet. On a saturated machine there may be no time for a second order.
+func (d *demand) updateBacklog(now time.Duration, createdCount int) {
+	// A host with recent starts takes a sample at least twice in each sustainedWindow.
+	if elapsed := now - d.observedAt; elapsed > sustainedWindow && d.rates.countRecent() > 0 {
+		// The average is about half of the rate of a burst that began a few seconds earlier.
+		expectedCount := 2 * d.rates.sustained * elapsed.Seconds()
+		d.backlogCount = int(min(expectedCount, maxIdleRequestCount, maxUrgentSourceCount*d.estimateMeanFree()))
+		d.backlogEnd = now + RequestTimeout
+	}
+	if d.backlogCount -= createdCount; now >= d.backlogEnd {
+		d.backlogCount = 0
+	}
 }
 
 // estimateMeanFree returns the free addresses per host of the own site. Without
@@ -129,16 +148,16 @@ func (d *demand) computeExtraCount() int {
 
 func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
 	freeCount := d.sampleRate()
-	lowWatermark := d.computeLowWatermark()
+	lowWatermark, queuedCount := d.computeLowWatermark(), max(waiterCount, d.backlogCount)
 	urgentWatermark := min(d.rates.predictCount(urgentLeadTime), lowWatermark/2)
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
 	return shortage{
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
-		missingCount: waiterCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
+		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: lowWatermark / 2, minClass: selectMinClass(d.estimateMeanFree()),
-		urgentCount: waiterCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
+		urgentCount: queuedCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
 	}
 }
 

@@ -261,3 +261,21 @@ func TestOwnPauseIsNoTimeoutOfTheMatchmaker(t *testing.T) {
 	require.True(t, hasPaused)
 	require.Zero(t, host.Counters["refill.requests_timed_out"])
 }
+
+func TestResumedHostOrdersForTheStartsThatItHasNotReadYet(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/20", 25)
+	busy, idle := others[0], others[1]
+	for range 150 {
+		busy.AllocateNext()
+		cluster.RunFor(20 * time.Millisecond)
+	}
+	require.Less(t, refilltest.CountFree(busy), 350)
+	busy.Pause()
+	idle.Pause()
+	cluster.RunFor(10 * time.Second)
+	busy.Resume()
+	idle.Resume()
+	cluster.RunFor(time.Second)
+	require.GreaterOrEqual(t, refilltest.CountFree(busy), 350)
+	require.Zero(t, idle.Counters["refill.requests_sent"])
+}
