@@ -35,7 +35,7 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/membership/reportedexports.go", "= message.ExportTokens", "= nil"}),
 	removeRule("omitted-export-stays-stored",
 		Edit{"core/epoch/successor.go", " || poll.HasOmittedExport", ""}),
-	removeLivenessRule("join-defunct-domain",
+	removeTestedRule("domain-is-never-defunct", Test{"internal/testing/simulator/scenario", "TestHostJoinsASiteWithoutMembersOrVoters"},
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
 		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: func(uint64) error { return nil }"}),

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/simulator"
 )
@@ -31,6 +32,23 @@ func TestSplitBootstrapFoundsNothing(t *testing.T) {
 		s.NoError(first.Wait().Err)
 		s.NoError(second.Wait().Err)
 		s.Equal(first.Result.Cluster, second.Result.Cluster)
+		s.requireRecovery()
+	})
+}
+
+// Init runs on two seeds, and each reaches all four. The seeds are split before either polls them.
+func TestSplitDuringInitFoundsNothing(t *testing.T) {
+	runScript(t, simulator.Options{SeedHostCount: 4}, func(s *script) {
+		a := s.AddHosts("a", 4)
+		s.RunFor(time.Second)
+		first, second := a[0].Init(), a[2].Init()
+		s.RunFor(bootstrap.DefaultListenDuration / 2)
+		s.Partition(a[:2], a[2:])
+		firstErr, secondErr := first.Wait().Err, second.Wait().Err
+		s.ErrorContains(firstErr, "have voted")
+		s.ErrorContains(secondErr, "have voted")
+		s.Heal()
+		s.Bootstrap()
 		s.requireRecovery()
 	})
 }

@@ -112,13 +112,18 @@ func TestAcceptedValueKeepsItsCheckpoint(t *testing.T) {
 
 // A host answers a poll and is destroyed. The evidence arrives before that round is decided.
 func TestEarlierAnswerDoesNotRefuteEvidence(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		target := d.a[4]
+	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
+		target, operator, isPublished := d.a[4], d.b[0], false
 		d.AddHost("a")
 		d.stallRoundAfter(1)
 		target.Destroy()
-		d.a[0].Reclaim(true, target.ID())
-		d.RunFor(3 * time.Second)
+		d.RunFor(settleTime) // The operator's host may report the target as unreachable, in a notice without evidence.
+		d.shouldDrop = func(message *simulator.Message) bool {
+			isPublished = isPublished || (message.Type == "notice" && message.From == operator)
+			return false
+		}
+		operator.Reclaim(true, target.ID())
+		d.waitUntil("the evidence is published", func() bool { return isPublished })
 		d.resumeRounds()
 		d.waitUntil("the round is decided", func() bool { return getEpochNumber(d.a[0]) > 1 })
 		d.True(getEpoch(d.a[0], target.ID()).HasState(target.ID(), epoch.Active))
