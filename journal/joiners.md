@@ -12,6 +12,8 @@ A joiner whose admission stalls asks for a second domain. Three details mattered
 - The stall has its own timer. The retry counter restarts with each epoch of any domain of the site, so a busy second domain would keep a joiner in the dead one.
 - The first version left the abandoned identity as a blocker for up to 30 s after the old domain returned, in 3 of 8 seeds. Its evidence waited for an answer to a poll that the host no longer receives. It is now sent at once.
 
+A new domain has one voter, its founder. A random schedule restored that host from an image just after it had acknowledged an admission, and the next rounds retired the serving joiner. Under one voter, a joiner now waits for the epoch that lists it, which other hosts store too.
+
 ## Seeds
 
 In schedule 34400769 of commit cc51cfe, a seed still counted the links of two rebooted hosts, and redirected each to the other. Both then had a path and never dialed again. A redirected host now returns to the seed after 10 s, times 7 for each further redirect. Comparing process IDs after a redirect would have fixed only the reboot, not a link that is dead at one end.

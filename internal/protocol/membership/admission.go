@@ -81,6 +81,10 @@ func (a *admitter) recordAdmissionAcknowledgement(from hostid.Node, tokens []uin
 	if a.pending == nil || !a.identity.hasIdentity() || !a.pending.recordAcknowledgement(from, tokens, newest) {
 		return
 	}
+	// The only record of the admission would be on one disk, which may be restored. The next epoch admits the host.
+	if a.identity.Phase == phasePending && len(newest.Voters) == 1 && from != a.self.Node {
+		return
+	}
 	if a.identity.Phase == phaseAdmitted {
 		a.countEvent("readmitted")
 	} else {

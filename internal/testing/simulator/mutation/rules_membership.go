@@ -37,6 +37,8 @@ var membershipMutations = []Mutation{
 		Edit{"core/epoch/successor.go", " || poll.HasOmittedExport", ""}),
 	removeTestedRule("domain-is-never-defunct", Test{"internal/testing/simulator/scenario", "TestHostJoinsASiteWithoutMembersOrVoters"},
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
+	removeTestedRule("one-voter-admits", Test{"internal/testing/simulator/scenario", "TestAdmissionDoesNotDependOnOneDisk"},
+		Edit{"protocol/membership/admission.go", "len(newest.Voters) == 1", "false"}),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
 		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: func(uint64) error { return nil }"}),
 }

@@ -130,3 +130,21 @@ func TestSiteKeepsItsQuorumWhileItGrowsToThreeVoters(t *testing.T) {
 		s.requireRecovery()
 	})
 }
+
+// A new site has one voter, which would forget a stored admission if it were restored from an image.
+func TestAdmissionDoesNotDependOnOneDisk(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		s.AddHosts("a", 4)
+		s.Bootstrap()
+		s.InterceptMessage = func(message *simulator.Message) {
+			if message.Type != "poll" {
+				message.Deliver()
+			}
+		}
+		joiner := s.AddHost("b")
+		s.RunFor(2 * time.Second)
+		s.Positive(s.SumCounters()["membership.write_stored"])
+		s.False(joiner.IsServing())
+		s.requireRecovery()
+	})
+}
