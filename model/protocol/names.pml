@@ -12,7 +12,7 @@ mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
-  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed
+  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half
 };
 
 /* Rules of the ring. */
@@ -54,7 +54,8 @@ mtype = {
   report_previous_writes,      /* A poll under e returns the writes under e-1. */
   omit_older_writes,           /* It returns none from before e-1. */
   poll_current_voters,         /* It reaches a majority of the voters of e. */
-  poll_previous_voters,        /* And of e-1. */
+  poll_previous_voters,        /* And half of those of e-1, */
+  round_half_up,               /* rounded up. */
   require_evidence,            /* Silence does not fence a member. */
   evidence_before_poll,        /* Only evidence from before the poll fences. */
   record_admission,            /* A reported admission raises last_eligible. */

@@ -5,9 +5,11 @@
  */
 
 #define NEXT epochs[newest + 1]
+/* Without round_half_up, one of three voters would count as half. */
+#define IS_HALF(set, voter_set) (COUNT((set) & (voter_set)) >= (COUNT(voter_set) + IS_ENFORCED(round_half_up)) / 2)
 #define HAS_POLL_QUORUM \
   ((IS_MAJORITY(answered_voters, VOTERS(newest)) || !IS_ENFORCED(poll_current_voters)) && \
-   (IS_MAJORITY(answered_voters, PREVIOUS_VOTERS) || !IS_ENFORCED(poll_previous_voters)))
+   (IS_HALF(answered_voters, PREVIOUS_VOTERS) || !IS_ENFORCED(poll_previous_voters)))
 #define STARTS_BY_END_OF(first, second) \
   (rows[first].last_answered < rows[second].last_eligible + IS_ENFORCED(link_interval_ends))
 #define ARE_LINKED(first, second) (IS_ENFORCED(link_members) && STARTS_BY_END_OF(first, second) && STARTS_BY_END_OF(second, first))
@@ -139,6 +141,7 @@ inline collect_acceptances() {
 }
 
 inline start_next_poll() {
+  WHEN(!IS_MAJORITY(answered_voters, PREVIOUS_VOTERS)) report_event(decided_with_half) END_WHEN;
   for (host_index : 0 .. MEMBER_COUNT - 1) { reported_admissions[host_index] = 0 }
   for (address : 0 .. LAST_ADDRESS) {
     reported_exports[address] = 0;
