@@ -221,6 +221,8 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 	if k.AnsweredEpoch < polled.Number {
 		k.AnsweredEpoch = polled.Number
 		k.unreported.recordFirstAnswer(k.ID, polled.Number)
+		// A pending export can end through a later record that does not name this host.
+		k.unreported.addRecords(k.exports.listPending())
 		k.saveIdentity()
 	}
 	return result

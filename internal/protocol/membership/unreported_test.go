@@ -81,3 +81,21 @@ func TestExportThatIsPendingAtARestartStaysUnreported(t *testing.T) {
 	require.Empty(t, restarted.PendingExports())
 	require.Contains(t, newMockHost(t, append(h.entries, restarted.entries...)...).unreported.listSpans(), exports[0].Span)
 }
+
+// As above, with a decided answer before the rewritten record arrives. The next round omits
+// the export, which is no longer pending, so the host's answer must bring that record.
+func TestExportThatIsPendingAtAnAnswerStaysUnreported(t *testing.T) {
+	h := newMockHost(t)
+	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
+	exports := createExportRequest(localID, 102).Writes[0].Exports
+	h.Export(exports, nil)
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.decideWithOwnAnswer(t)
+
+	rewritten := ring.Record{Span: exports[0].Span, Register: ring.Register{Version: exports[0].Version.Next(), Author: foreignID, Owner: foreignID}}
+	require.NoError(t, h.replica.MergeRecords(ring.Records{rewritten}, 1))
+	require.Empty(t, h.PendingExports())
+	records, isSufficient := h.unreported.listRecords()
+	require.True(t, isSufficient)
+	require.Contains(t, records, rewritten)
+}

@@ -25,6 +25,8 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/verification/verifier.go", "IsProvisional: v.progress.Phase == Provisional", "IsProvisional: false"}),
 	removeTestedRule("pending-export-is-not-reported", Test{"internal/protocol/membership", "StaysUnreported"},
 		Edit{"protocol/membership/unreported.go", "u.addRecords(pendingExports)", ""}),
+	removeTestedRule("answer-clears-pending-export", Test{"internal/protocol/membership", "PendingAtAnAnswer"},
+		Edit{"protocol/membership/identity.go", "k.unreported.addRecords(k.exports.listPending())", ""}),
 	removeTestedRule("publish-locked-claim", Test{"internal/protocol/ownership", "TestClaimInALockedRange"},
 		Edit{"protocol/ownership/publish.go", " && !o.isLocked(record.Register)", ""}),
 	removeTestedRule("genesis-ends-contacts", Test{"internal/testing/simulator/scenario", "TestSeedWithOnlyAGenesis"},
