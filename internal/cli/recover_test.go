@@ -14,12 +14,13 @@ func TestRecoverChangesNothingWithoutACompleteInventory(t *testing.T) {
 	t.Parallel()
 	host := daemontest.StartCluster(t, testCIDR, "a-1")[0]
 	for program, expected := range map[string]string{
-		"echo a-1; exit 3":       "exit status 3",
-		"false; echo a-1":        "exit status 1",
-		"echo":                   "lists no machine",
-		"/nonexistent/inventory": "exit status 127",
-		`printf 'a\0-\0001\0'`:   "not UTF-8",
-		"yes a-1":                "exceeds",
+		"echo a-1; exit 3":         "exit status 3",
+		"false; echo a-1":          "exit status 1",
+		"(echo a-1; exit 4) | cat": "exit status 4",
+		"echo":                     "lists no machine",
+		"/nonexistent/inventory":   "exit status 127",
+		`printf 'a\0-\0001\0'`:     "not UTF-8",
+		"yes a-1":                  "exceeds",
 	} {
 		require.Contains(t, runOnHost(t, host, 1, "recover", "--inventory-command", program), expected)
 	}

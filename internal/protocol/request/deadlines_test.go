@@ -67,3 +67,25 @@ func TestARequestThatFailsAfterAPauseLeavesNoAllocation(t *testing.T) {
 		require.False(t, f.isAllocated("web"))
 	}
 }
+
+func TestAQueuedRequestKeepsTimeForItsSync(t *testing.T) {
+	for queueTime, expected := range map[time.Duration]time.Duration{0: request.Timeout, request.Timeout / 4: request.Timeout * 3 / 4, 2 * request.Timeout: request.Timeout / 2} {
+		f := newFixture(t)
+		f.startAllocation(request.Allocation{ID: "web", Caller: &timedCaller{fixture: f, arrival: f.Now() - queueTime}})
+		require.Equal(t, expected, f.syncs[0].deadline-f.Now(), "after %s in the queue", queueTime)
+	}
+}
+
+func TestASyncAfterAPauseGetsTheRemainingTimeOnce(t *testing.T) {
+	f := newFixture(t)
+	origin := &timedCaller{fixture: f, arrival: f.Now()}
+	outcome := f.startAllocation(request.Allocation{ID: "web", Caller: origin})
+	origin.pausedTime = 10 * time.Second
+	origin.arrival += origin.pausedTime
+	f.cluster.RunFor(origin.pausedTime + request.Timeout/4)
+	f.endSync(errDisk)
+	require.Equal(t, origin.arrival+request.Timeout, f.syncs[0].deadline)
+	f.endSync(errDisk)
+	f.endAllSyncs()
+	require.ErrorIs(t, outcome.Err, errDisk)
+}

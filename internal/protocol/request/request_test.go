@@ -18,6 +18,7 @@ var errDisk = errors.New("the test failed the sync")
 
 type pendingSync struct {
 	sequence uint64
+	deadline time.Duration
 	done     func(error)
 }
 
@@ -53,11 +54,11 @@ func (f *fixture) Now() time.Duration { return f.cluster.Now() }
 
 func (f *fixture) CheckStorage() error { return nil }
 
-func (f *fixture) Sync(sequence uint64, _ time.Duration, done func(error)) {
+func (f *fixture) Sync(sequence uint64, deadline time.Duration, done func(error)) {
 	if sequence <= f.durable {
 		done(nil)
 	} else {
-		f.syncs = append(f.syncs, pendingSync{sequence, done})
+		f.syncs = append(f.syncs, pendingSync{sequence, deadline, done})
 	}
 }
 

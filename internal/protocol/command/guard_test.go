@@ -1,0 +1,51 @@
+package command_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestReclaimGuardsEverySpellingOfAnIdentity(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, wiped := sites[0][0], sites[0][4]
+	offset, id := wiped.AllocateNext().Wait().Result, wiped.ID().String()
+	wiped.WipeDisk().Kernel.Configured.Add(offset)
+	destroyedID := simulator.DestroyHosts(sites[0][3])[0]
+	cluster.RunFor(30 * time.Second)
+	for _, hosts := range [][]string{{strings.ToUpper(id)}, {" " + id + "\r"}, {destroyedID.String(), id}} {
+		_, err := runCommand(t, cluster, operator, operator.Commands.ReclaimHosts, api.ReclaimRequest{Hosts: hosts, IsDestroyed: true})
+		requireRefusal(t, err, advice.CauseAddressConfigured, cluster.Block.ToAddress(offset).String())
+	}
+	require.NoError(t, operator.Reclaim(true, destroyedID).Wait().Err, "no interface has an address of this identity")
+}
+
+func TestReservationBecomesStaticOnlyWithoutAConfiguredAddress(t *testing.T) {
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	operator, peer := sites[0][0], sites[0][2]
+	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: reservedPrefix}}).Wait().Err)
+	peer.Kernel.Configured.Add(9)
+	change := block.Change{Reserved: &block.Reservation{Prefix: reservedPrefix, IsStatic: true}}
+	requireRefusal(t, operator.ChangePlan(change).Wait().Err, advice.CauseAddressConfigured, "10.32.0.9")
+	peer.Kernel.Configured.Clear()
+	require.NoError(t, operator.ChangePlan(change).Wait().Err)
+}
+
+func TestFailedScanRefusesEachCommandThatMakesAddressesAllocatable(t *testing.T) {
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	operator, peer := sites[0][0], sites[0][3]
+	peer.Kernel.FailsScans = true
+	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: reservedPrefix}}).Wait().Err)
+	for _, err := range []error{
+		operator.ChangePlan(block.Change{Unreserved: reservedPrefix}).Wait().Err, operator.AddBlock("10.8.0.0/24").Wait().Err, peer.Leave().Wait().Err,
+	} {
+		requireRefusal(t, err, advice.CauseScanIncomplete, "simulated scan failure")
+	}
+}

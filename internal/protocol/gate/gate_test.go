@@ -1,0 +1,178 @@
+package gate
+
+import (
+	"errors"
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
+	"ringlet/internal/testing/simulator/clock"
+)
+
+const ownedOffset, foreignOffset block.Offset = 10, 20
+
+var (
+	hostNamespace, containerNamespace = allocator.Namespace{Inode: 1}, allocator.Namespace{Inode: 2}
+	errIncomplete                     = errors.New("the test failed the scan")
+)
+
+// fixture is a host that owns ownedOffset. Its scans and checks end when the test calls finishScan and finishCheck.
+type fixture struct {
+	*Gate
+	scheduler               clock.Scheduler
+	sequence                uint64
+	finishScan, finishCheck func(Scan)
+	claimed                 []block.Offset
+}
+
+func (f *fixture) Append(env.EntryKind, []byte) uint64 {
+	f.sequence++
+	return f.sequence
+}
+
+// newFixture has released ownedOffset from containerNamespace. A scan and a check have begun since.
+func newFixture(t *testing.T) *fixture {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	f := &fixture{}
+	environment := &env.Environment{Loop: clock.NewLoop(&f.scheduler, 1, func() {}), Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}
+	f.Gate = New(environment, allocator.New(addresses, 0, environment.Loop, f), f.startScan, Host{Claim: f.refuseClaim, IsImporting: func() bool { return false }})
+	f.local.SetMode(allocator.Open)
+	f.local.Adopt(block.NewSpan(ownedOffset, ownedOffset+1))
+	f.Start()
+	f.finishScan(Scan{})
+	allocation, err := f.local.Allocate("web")
+	require.NoError(t, err)
+	f.local.SetAttributes(allocation, allocator.Attributes{Namespace: containerNamespace})
+	f.local.Release("web")
+	f.runFor(batchDelay + checkDelay)
+	return f
+}
+
+func (f *fixture) startScan(request Request, done func(Scan)) {
+	if request.IsCheck {
+		f.finishCheck = done
+	} else {
+		f.finishScan = done
+	}
+}
+
+func (f *fixture) refuseClaim(offset block.Offset, done func(error)) {
+	f.claimed = append(f.claimed, offset)
+	done(allocator.ErrAddressInUse)
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	deadline := f.scheduler.Now() + duration
+	f.scheduler.AfterFunc(duration, func() {})
+	for hasRun := true; hasRun; {
+		hasRun = f.scheduler.RunNext(deadline)
+	}
+}
+
+// finishNextScan waits until another scan has begun, and ends it with result.
+func (f *fixture) finishNextScan(t *testing.T, result Scan) {
+	f.finishScan = nil
+	f.runFor(idleInterval)
+	require.NotNil(t, f.finishScan)
+	f.finishScan(result)
+}
+
+func (f *fixture) isGated() bool {
+	_, isGated := f.local.LookupGated(ownedOffset)
+	return isGated
+}
+
+func locateAddress(offset block.Offset, namespaces ...allocator.Namespace) map[block.Offset][]allocator.Namespace {
+	return map[block.Offset][]allocator.Namespace{offset: namespaces}
+}
+
+func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
+	offsets, moved := []block.Offset{ownedOffset}, locateAddress(ownedOffset, allocator.Namespace{Inode: 3})
+	for name, test := range map[string]struct {
+		scan                                         Scan
+		isStarting, passesComplete, passesIncomplete bool
+	}{
+		"not found":                  {passesComplete: true},
+		"detached":                   {scan: Scan{Detached: offsets}, passesComplete: true, passesIncomplete: true},
+		"hidden in a sandbox":        {scan: Scan{Attached: offsets}},
+		"moved to a container":       {scan: Scan{Detached: offsets, Configured: moved}},
+		"moved to a private network": {scan: Scan{Detached: offsets, Private: moved}},
+		"moved to the host":          {scan: Scan{Detached: offsets, Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
+		"not configured yet":         {scan: Scan{Detached: offsets}, isStarting: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			complete, incomplete, checked := newFixture(t), newFixture(t), newFixture(t)
+			for _, f := range []*fixture{complete, incomplete, checked} {
+				if test.isStarting {
+					f.ExpectConfiguration(ownedOffset, time.Hour)
+				}
+			}
+			complete.finishScan(test.scan)
+			test.scan.Err = errIncomplete
+			incomplete.finishScan(test.scan)
+			checked.finishCheck(test.scan)
+			require.Equal(t, test.passesComplete, !complete.isGated())
+			require.Equal(t, test.passesIncomplete, !incomplete.isGated())
+			require.Equal(t, test.passesIncomplete, !checked.isGated())
+		})
+	}
+}
+
+func TestStartingAddressPassesAfterAScanThatBeginsAfterItsDeadline(t *testing.T) {
+	f := newFixture(t)
+	f.ExpectConfiguration(ownedOffset, f.scheduler.Now())
+	f.runFor(time.Second)
+	f.finishScan(Scan{})
+	require.True(t, f.isGated())
+	f.finishNextScan(t, Scan{})
+	require.False(t, f.isGated())
+}
+
+func TestStartingAddressPassesOnceItHasBeenConfiguredAndRemoved(t *testing.T) {
+	f := newFixture(t)
+	f.ExpectConfiguration(ownedOffset, time.Hour)
+	f.finishScan(Scan{Configured: locateAddress(ownedOffset, containerNamespace)})
+	f.finishNextScan(t, Scan{})
+	require.False(t, f.isGated())
+}
+
+func TestChecksRepeatWhileAScanIsOverdue(t *testing.T) {
+	f := newFixture(t)
+	f.finishCheck(Scan{})
+	f.finishCheck = nil
+	f.runFor(batchDelay)
+	require.NotNil(t, f.finishCheck)
+	require.ErrorContains(t, f.GetScanError(), "waited for the kernel")
+	f.finishScan(Scan{Err: errIncomplete})
+	require.ErrorIs(t, f.GetScanError(), errIncomplete)
+}
+
+func TestOnlyAContainersAddressIsClaimedFromAnotherHost(t *testing.T) {
+	f := newFixture(t)
+	f.finishScan(Scan{Host: hostNamespace, Configured: locateAddress(foreignOffset, hostNamespace)})
+	f.finishNextScan(t, Scan{Host: hostNamespace, Private: locateAddress(foreignOffset, containerNamespace)})
+	require.Empty(t, f.claimed)
+	shared := locateAddress(foreignOffset, hostNamespace, containerNamespace)
+	f.finishNextScan(t, Scan{Host: hostNamespace, Configured: shared})
+	require.Equal(t, []block.Offset{foreignOffset}, f.claimed)
+	require.Equal(t, []Finding{{Offset: foreignOffset, Namespaces: shared[foreignOffset], IsUnallocated: true, ClaimErr: allocator.ErrAddressInUse}}, f.ListFindings())
+}
+
+func TestReleasedAddressBecomesAFindingAfterTheTeardownTime(t *testing.T) {
+	for isHidden, scan := range map[bool]Scan{false: {Configured: locateAddress(ownedOffset, containerNamespace)}, true: {Attached: []block.Offset{ownedOffset}}} {
+		f := newFixture(t)
+		f.runFor(teardownTime)
+		f.finishScan(scan)
+		require.Empty(t, f.ListFindings())
+		f.finishNextScan(t, scan)
+		expected := Finding{Offset: ownedOffset, Namespaces: []allocator.Namespace{containerNamespace}, IsHidden: isHidden, IsUnallocated: true, ReleasedID: "web"}
+		require.Equal(t, []Finding{expected}, f.ListFindings())
+	}
+}
