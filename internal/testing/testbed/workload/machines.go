@@ -48,16 +48,18 @@ func (g *Generator) isolateHosts(hosts []*host) {
 }
 
 // schedulePowerLoss stops the hosts of listHosts, and their clients, from start for duration.
+// An external power loss leaves the requests in the trace, so that it interrupts writes.
 func (g *Generator) schedulePowerLoss(start, duration time.Duration, listHosts func() []*host) {
+	if g.parameters.HasExternalPowerLoss {
+		return
+	}
 	g.scheduleAction(start-faultMargin, func() {
 		hosts := listHosts()
 		for _, target := range hosts {
 			target.downUntil = start + duration + bootAllowance
 		}
-		if !g.parameters.HasExternalPowerLoss {
-			g.scheduleAction(start, func() { g.emitFaults(trace.Kill, hosts) })
-			g.scheduleAction(start+duration, func() { g.emitFaults(trace.Reboot, hosts) })
-		}
+		g.scheduleAction(start, func() { g.emitFaults(trace.Kill, hosts) })
+		g.scheduleAction(start+duration, func() { g.emitFaults(trace.Reboot, hosts) })
 	})
 }
 
