@@ -14,17 +14,18 @@ const (
 	maxReserve = 64
 	// maxActiveReserve is the least low watermark of a host with recent starts, also in a nearly full block.
 	maxActiveReserve = 2
-	// maxBurstWatermark is how far burstLeadTime and stallLeadTime can raise the low watermark.
+	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
 	// While space is plentiful, the low watermark covers stallLeadTime of sustained
 	// demand, for a first grant from a slow disk.
-	stallLeadTime = 4 * time.Second
+	stallLeadTime     = 6 * time.Second
+	maxStallWatermark = 3 * maxReserve
 	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
 	urgentLeadTime = 50 * time.Millisecond
 	// slowGrantLeadCount is the number of consecutive slow grants that the low watermark covers.
 	slowGrantLeadCount = 8
-	// burstWindow and sustainedWindow are the time constants of the two rate averages.
+	// burstWindow and sustainedWindow are the time constants of two rate averages.
 	burstWindow     = 100 * time.Millisecond
 	sustainedWindow = 5 * time.Second
 	// maxIdleRequestCount limits a request that no measured demand justifies.
@@ -33,7 +34,7 @@ const (
 
 // startRates holds exponentially weighted averages of the allocations per second.
 type startRates struct {
-	burst, sustained float64
+	burst, lastSecond, sustained float64
 }
 
 // addSample assumes that count allocations were evenly spaced over elapsed.
@@ -41,6 +42,7 @@ func (s *startRates) addSample(elapsed time.Duration, count uint64) {
 	seconds := max(elapsed, time.Nanosecond).Seconds()
 	rate := float64(count) / seconds
 	s.burst -= (rate - s.burst) * math.Expm1(-seconds/burstWindow.Seconds())
+	s.lastSecond -= (rate - s.lastSecond) * math.Expm1(-seconds)
 	s.sustained -= (rate - s.sustained) * math.Expm1(-seconds/sustainedWindow.Seconds())
 }
 
@@ -123,7 +125,11 @@ func (d *demand) computeLowWatermark() int {
 	reserve := min(max(mean/6, 1), mean/2, maxReserve)
 	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, mean*4/3)
 	activeReserve := min(rates.sustained*sustainedWindow.Seconds(), maxActiveReserve, 4*mean)
-	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxBurstWatermark, mean/2)
+	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxStallWatermark, mean/2)
+	if rates.lastSecond*stallLeadTime.Seconds() > 2*maxStallWatermark {
+		// The reserve could not cover half of a stall, and would only use up the site's large CIDRs.
+		stallReserve = min(stallReserve, maxBurstWatermark)
+	}
 	roundTripReserve := rates.burst * max(urgentLeadTime/2, 2*d.budget.latency).Seconds()
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	return int(max(reserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)

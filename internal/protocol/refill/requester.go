@@ -158,7 +158,7 @@ func (r *requester) sizeOrder(need shortage, isCounted func(*pendingOrder) bool)
 }
 
 // sendDueOrders orders from a matchmaker and, while that fails, also from donors directly.
-// Neither kind of order waits for the other, because a single donor may have little.
+// While requests wait, neither kind of order replaces the other, because a single donor may have little.
 func (r *requester) sendDueOrders(need shortage) time.Duration {
 	matchmaker, isHealthy := r.links.selectMatchmaker()
 	nextAt := env.DistantFuture
@@ -184,7 +184,10 @@ func (r *requester) computeSendTime(sized order) time.Duration {
 
 // orderDirectly divides the required count among as many offers as it takes.
 func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time.Duration {
-	rest, _ := r.sizeOrder(need, func(pending *pendingOrder) bool { return pending.matchmaker == 0 })
+	rest, _ := r.sizeOrder(need, func(pending *pendingOrder) bool {
+		isUnreliable := pending.isLastResort && !pending.isAnswered
+		return pending.matchmaker == 0 || (need.waiterCount == 0 && !isUnreliable)
+	})
 	if sendAt := r.computeSendTime(rest); r.host.Now() < sendAt {
 		return sendAt
 	}
@@ -213,7 +216,7 @@ func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time
 func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, isHealthy bool) time.Duration {
 	sized, localOrderCount := r.sizeOrder(need, func(pending *pendingOrder) bool {
 		isSuperseded := pending.isLastResort && !pending.isAnswered && isHealthy
-		return pending.matchmaker != 0 && !isSuperseded
+		return (pending.matchmaker != 0 || need.urgentCount <= 0) && !isSuperseded
 	})
 	sendAt := r.computeSendTime(sized)
 	if localOrderCount >= maxLocalOrderCount {
