@@ -74,14 +74,19 @@ func (s *step) lacksTakeoverDomain() bool {
 	if s.poll.closures == nil {
 		return false
 	}
+	return s.getTakeoverEpoch() == nil || !s.canHaveMember(s.replica.Epochs())
+}
+
+// canHaveMember reports whether an existing host belongs to one of open, or would join it. No host joins a defunct domain.
+func (s *step) canHaveMember(open []*epoch.Epoch) bool {
 	hasRunningHost := make(map[string]bool)
 	for _, answer := range s.poll.answers {
 		hasRunningHost[answer.Site] = hasRunningHost[answer.Site] || !answer.HasLeft
 	}
-	canHaveMember := func(newest *epoch.Epoch) bool {
-		return hasRunningHost[newest.Site] || s.countExistingMembers(newest) > 0
-	}
-	return s.getTakeoverEpoch() == nil || !slices.ContainsFunc(s.replica.Epochs(), canHaveMember)
+	return slices.ContainsFunc(open, func(newest *epoch.Epoch) bool {
+		canBeJoined := hasRunningHost[newest.Site] && !newest.IsDefunct(open)
+		return canBeJoined || s.countExistingMembers(newest) > 0
+	})
 }
 
 func (s *step) getTakeoverEpoch() *epoch.Epoch {
