@@ -14,6 +14,18 @@ A joiner whose admission stalls asks for a second domain. Three details mattered
 
 A new domain has one voter, its founder. A random schedule restored that host from an image just after it had acknowledged an admission, and the next rounds retired the serving joiner. Under one voter, a joiner now waits for the epoch that lists it, which other hosts store too.
 
+A million schedules on commit 1009dc8, which lacks that rule, gave four duplicates: seeds 700039789, 700198881, 700238997 and 700669192. All four are that sequence, and all pass when only that rule is added.
+
+The rule does not cover three voters. Two store an admission, one of them is restored, and it forms a quorum with the third while the other and the joiner are cut off. `TestOwnerSurvivesTheLossOfItsAdmission` scripts that, and it gave a duplicate although the coordinator's own ring named the joiner as an owner. So did the ring in each of the four schedules.
+
+| Option | Result |
+|---|---|
+| Every joiner waits for the epoch. | Not built. It adds a round to each host's first allocation. |
+| A rebooted voter counts in no quorum until the next epoch. | Not built. A site could not recover from a power failure. |
+| A round adds a row for an owner that would retire without ever having had one. | Chosen. Only a lost admission causes that state, so other runs do not change. Older daemons accept a row without a name. |
+
+The wait under one voter stays, because a joiner may receive its first addresses during those rounds. With more voters that also needs a split that hides the other copies of the admission, and then no reachable host knows of the joiner.
+
 ## Seeds
 
 In schedule 34400769 of commit cc51cfe, a seed still counted the links of two rebooted hosts, and redirected each to the other. Both then had a path and never dialed again. A redirected host now returns to the seed after 10 s, times 7 for each further redirect. Comparing process IDs after a redirect would have fixed only the reboot, not a link that is dead at one end.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
 )
 
 // ComputeNext returns the successor of e that a round proposes after poll.
@@ -82,6 +83,7 @@ func (e *Epoch) collectAdmissions(poll *PollResult) (added []*Member, admittedUn
 			admissions = append(admissions, Admission{description, id.Epoch})
 		}
 	}
+	admissions = append(admissions, e.inferAdmissions(poll.Checkpoint)...)
 	admittedUnder = make(map[hostid.ID]uint32)
 	for _, admission := range admissions {
 		id := admission.Member.ID
@@ -94,4 +96,16 @@ func (e *Epoch) collectAdmissions(poll *PollResult) (added []*Member, admittedUn
 		admittedUnder[id] = max(admittedUnder[id], admission.Epoch)
 	}
 	return added, admittedUnder
+}
+
+// inferAdmissions returns an admission for each owner in checkpoint that the successor of e would
+// retire before it has had a row. Only an admitted host receives addresses, so a voter whose disk
+// was restored has lost that admission. The row has no name or endpoint until the host answers.
+func (e *Epoch) inferAdmissions(checkpoint *ring.Ring) (admissions []Admission) {
+	for _, owner := range checkpoint.ListOwners() {
+		if owner.Domain == e.Domain && owner.Epoch != FounderEpoch && owner.Epoch+1 == e.Number && e.FindMember(owner) == nil {
+			admissions = append(admissions, Admission{&Member{ID: owner}, owner.Epoch})
+		}
+	}
+	return admissions
 }

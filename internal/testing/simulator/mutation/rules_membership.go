@@ -41,6 +41,8 @@ var membershipMutations = []Mutation{
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),
 	removeTestedRule("one-voter-admits", Test{"internal/testing/simulator/scenario", "TestAdmissionDoesNotDependOnOneDisk"},
 		Edit{"protocol/membership/admission.go", "len(newest.Voters) == 1", "false"}),
+	removeTestedRule("retire-owner-without-row", Test{"internal/testing/simulator/scenario", "TestOwnerSurvivesTheLossOfItsAdmission"},
+		Edit{"core/epoch/successor.go", "owner.Epoch+1 == e.Number", "false"}),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
 		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: func(uint64) error { return nil }"}),
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/testing/simulator"
 )
@@ -147,4 +148,51 @@ func TestAdmissionDoesNotDependOnOneDisk(t *testing.T) {
 		s.False(joiner.IsServing())
 		s.requireRecovery()
 	})
+}
+
+// Two of three voters store an admission. One is restored from an image, and forms a quorum with the
+// third while the joiner is unreachable. Only the ring then shows that the joiner was admitted.
+func TestOwnerSurvivesTheLossOfItsAdmission(t *testing.T) {
+	for name, isDestroyed := range map[string]bool{"the joiner returns": false, "the joiner is destroyed": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, simulator.Options{}, func(s *script) {
+				voters := s.AddHosts("a", 3)
+				s.Bootstrap()
+				s.RunFor(time.Minute)
+				restored, isolated, uninformed := voters[0], voters[1], voters[2]
+				image := restored.Disk.CopyImage()
+				s.InterceptMessage = func(message *simulator.Message) {
+					// A grant would prove the restored state stale.
+					isDropped := map[string]bool{"poll": true, "writeRequest": message.To == uninformed, "spaceRequest": message.To == restored, "order": message.To == restored}
+					if !isDropped[message.Type] {
+						message.Deliver()
+					}
+				}
+				joiner := s.AddHost("a")
+				s.requireServing(joiner)
+				s.RequireWithin(time.Minute, s.ExplainReplicaDifference)
+				id := joiner.ID()
+
+				s.Isolate(isolated, joiner)
+				s.InterceptMessage = nil
+				restored.RestoreDisk(image)
+				getEpoch := func() *epoch.Epoch { return uninformed.Node.Replica.Epoch(id.Domain) }
+				s.waitUntil("two rounds are decided", func() bool { return getEpoch().Number >= id.Epoch+2 })
+				s.True(getEpoch().HasState(id, epoch.Suspended))
+				s.Empty(getEpoch().FindMember(id).Name, "a voter has reported the admission")
+
+				if isDestroyed {
+					joiner.Destroy()
+					s.Heal()
+					s.declareDestroyed(uninformed, id)
+					s.waitForTakeover(uninformed, id)
+				} else {
+					s.Heal()
+					s.waitForState(uninformed, id, epoch.Active)
+					s.Equal(joiner.Config.Name, getEpoch().FindMember(id).Name)
+				}
+				s.requireRecovery()
+			})
+		})
+	}
 }

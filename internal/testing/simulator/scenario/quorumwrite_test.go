@@ -18,13 +18,15 @@ func (d *transferDriver) addUnadmittedHost() *host {
 	return joiner
 }
 
-// An export names a host whose first admission never completes.
+// An export names a host whose first admission never completes. Its site sees the export only after it has retired.
 func TestNothingIsAdoptedBeforeAdmission(t *testing.T) {
 	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
 		joiner, span := d.addUnadmittedHost(), selectSpan(d.b[0], 0)
 		id := hostid.ID{Domain: d.a[0].ID().Domain, Epoch: 1, Node: joiner.Node.Peer().Node}
+		d.separateGroups(append([]*host{joiner}, d.b...), d.a[3:])
 		d.True(d.transferSpanTo(d.b[0], ownership.Recipient{ID: id, EligibleEpoch: 1}, span))
 		d.waitUntil("the export arrives", func() bool { return countOwned(joiner, id) > 0 })
+		d.waitUntil("the identity retires", func() bool { return getEpoch(d.a[0], id).IsRetired(id) })
 		d.separateGroups([]*host{joiner}, d.a[3:])
 		d.waitForTakeover(d.a[0], id)
 		d.False(hasAdopted(joiner, span))
