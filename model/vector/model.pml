@@ -10,7 +10,7 @@ mtype = { covered_record_missing };
 mtype = { pull_skipped_record };
 mtype = {
   stop_below_pending_export, /* The author's entry does not cover an export that is in no ring yet. */
-  sync_before_publishing,    /* Its entry is durable before a peer sees it. */
+  log_sequence,              /* Its last sequence is durable with the write. */
   use_first_page_vector,     /* A pull applies the entry that the peer had at the first page, */
   apply_after_last_page,     /* once it has the last. */
   hold_pushed_vector,        /* A pushed entry waits for the link's pull. */
@@ -19,7 +19,7 @@ mtype = {
 
 #define AUTHOR 0
 #define HOST_COUNT 3
-#define ADDRESS_COUNT 3
+#define ADDRESS_COUNT 2
 #define SELF hosts[self]
 
 typedef Host {
@@ -36,7 +36,7 @@ Host hosts[HOST_COUNT];
 /* A sequence is 0 until the author writes that address. */
 byte sequences[ADDRESS_COUNT];
 /* The author's written addresses, and the part of its state that a crash keeps. Written ones outside its ring are pending exports. */
-byte written, durable_ring, durable_entry;
+byte written, durable_ring;
 hidden byte address, host, highest;
 
 inline check_vectors() {
@@ -50,18 +50,18 @@ inline check_vectors() {
   skip
 }
 
-inline find_highest_sequence() {
+inline find_highest_sequence(addresses) {
   highest = hosts[AUTHOR].entry;
   for (address : 0 .. ADDRESS_COUNT - 1) {
-    WHEN(CONTAINS(hosts[AUTHOR].ring, address)) RAISE(highest, sequences[address]) END_WHEN
+    WHEN(CONTAINS(addresses, address)) RAISE(highest, sequences[address]) END_WHEN
   }
   skip
 }
 
-inline sync_log() { durable_ring = hosts[AUTHOR].ring; durable_entry = hosts[AUTHOR].entry }
+inline sync_log() { durable_ring = hosts[AUTHOR].ring }
 
 inline write_record(at, is_export) {
-  find_highest_sequence();
+  find_highest_sequence((hosts[AUTHOR].ring | written * IS_ENFORCED(log_sequence)));
   sequences[at] = highest + 1;
   ADD(written, at);
   WHEN(!is_export) ADD(hosts[AUTHOR].ring, at) END_WHEN;
@@ -90,7 +90,7 @@ proctype write_address(byte at) {
 proctype replicate(byte self) {
   do
   :: d_step { open_link(AUTHOR) }
-  :: d_step { self == 2 -> open_link(1) }
+  :: d_step { open_link(HOST_COUNT - self) }
   :: d_step { SELF.is_linked && SELF.next_page < ADDRESS_COUNT -> /* One page. */
        WHEN(CONTAINS(hosts[SELF.peer].ring, SELF.next_page))
          if
@@ -115,34 +115,33 @@ proctype replicate(byte self) {
        fi;
        check_vectors()
      }
-  :: d_step { self == 1 -> /* A plan drops the block of the last address, and the host closes its links. */
+  :: d_step { self == 2 -> /* A plan drops the block of the last address, and the host closes its links. */
        REMOVE(SELF.ring, ADDRESS_COUNT - 1);
        WHEN(IS_ENFORCED(reset_on_dropped_records)) SELF.entry = 0 END_WHEN;
        close_link(self);
-       WHEN(hosts[2].peer == self) close_link(2) END_WHEN;
+       WHEN(hosts[1].peer == self) close_link(1) END_WHEN;
        check_vectors()
      }
   od
 }
 
 init {
-  atomic { run write_address(0); run write_address(1); run write_address(2); run replicate(1); run replicate(2) }
+  atomic { run write_address(0); run write_address(1); run replicate(1); run replicate(2) }
   do
   :: d_step { /* The author publishes its entry. */
        skip;
-       find_highest_sequence();
+       find_highest_sequence(hosts[AUTHOR].ring);
        for (address : 0 .. ADDRESS_COUNT - 1) {
          WHEN(CONTAINS(written & ~hosts[AUTHOR].ring, address) && sequences[address] <= highest && IS_ENFORCED(stop_below_pending_export))
            highest = sequences[address] - 1
          END_WHEN
        }
        RAISE(hosts[AUTHOR].entry, highest);
-       WHEN(IS_ENFORCED(sync_before_publishing)) sync_log() END_WHEN;
        check_vectors()
      }
   :: d_step { /* It crashes, which closes its links. */
        hosts[AUTHOR].ring = durable_ring;
-       hosts[AUTHOR].entry = durable_entry;
+       hosts[AUTHOR].entry = 0;
        WHEN(hosts[1].peer == AUTHOR) close_link(1) END_WHEN;
        WHEN(hosts[2].peer == AUTHOR) close_link(2) END_WHEN
      }

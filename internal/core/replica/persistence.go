@@ -19,7 +19,7 @@ const (
 	entryPlan
 	entryClosures
 	entryVector
-	entryPublication
+	entrySequence
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -41,8 +41,8 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return r.restoreClosures(payload)
 	case entryVector:
 		return r.restoreVector(payload)
-	case entryPublication:
-		return r.restorePublication(payload)
+	case entrySequence:
+		return codec.Decode(payload, &r.lastSequence)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}

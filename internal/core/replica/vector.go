@@ -19,28 +19,24 @@ type vectorState struct {
 	// unlogged holds the entries that the log lacks, which cover unloggedWriteCount writes.
 	unlogged           ring.Vector
 	unloggedWriteCount uint32
-	// publishedSequence is this host's highest entry so far. It outlasts a reset of the vector.
-	publishedSequence uint32
-}
-
-// publication is the log entry of PublishWrites. A snapshot omits Author.
-type publication struct {
-	_        struct{} `cbor:",toarray"`
-	Author   hostid.ID
-	Sequence uint32
+	// lastSequence is that of this host's last write. It outlasts a reset of the vector.
+	lastSequence uint32
 }
 
 // Vector returns the ring's version vector. The caller must not modify it.
 func (r *Replica) Vector() ring.Vector { return r.vector }
 
 // NumberRecords gives the records of one write by this host a Sequence that no vector covers.
+// It logs that sequence, which becomes durable with the write.
 func (r *Replica) NumberRecords(records ring.Records) {
-	if !r.Supports(FeatureVersionVectors) {
+	if len(records) == 0 || !r.Supports(FeatureVersionVectors) {
 		return
 	}
+	author := records[0].Author
+	r.lastSequence = max(r.lastSequence, r.vector[author], r.ring.GetMaxPosition(author), ring.UnnumberedPosition) + 1
+	r.log.Append(entrySequence, codec.Encode(r.lastSequence))
 	for index := range records {
-		author := records[index].Author
-		records[index].Sequence = max(r.publishedSequence, r.vector[author], r.ring.GetMaxPosition(author)) + 1
+		records[index].Sequence = r.lastSequence
 	}
 }
 
@@ -52,9 +48,6 @@ func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
 		sequence = min(sequence, record.GetPosition()-1)
 	}
 	if r.Supports(FeatureVersionVectors) && sequence > r.vector[author] {
-		// After a crash the host must not use a sequence that a peer's vector covers.
-		r.log.AppendDurable(entryPublication, codec.Encode(publication{Author: author, Sequence: sequence}))
-		r.publishedSequence = max(r.publishedSequence, sequence)
 		r.AdvanceVector(ring.Vector{author: sequence}, Local)
 	}
 }
@@ -96,7 +89,7 @@ func (r *Replica) dropUnusedEntries(vector ring.Vector) {
 }
 
 // resetVector runs when the ring has dropped records.
-func (r *Replica) resetVector() { r.vectorState = vectorState{publishedSequence: r.publishedSequence} }
+func (r *Replica) resetVector() { r.vectorState = vectorState{lastSequence: r.lastSequence} }
 
 func (r *Replica) restoreVector(payload []byte) error {
 	entries, err := ring.DecodeVector(payload)
@@ -104,19 +97,10 @@ func (r *Replica) restoreVector(payload []byte) error {
 	return err
 }
 
-func (r *Replica) restorePublication(payload []byte) error {
-	var restored publication
-	err := codec.Decode(payload, &restored)
-	if r.publishedSequence = max(r.publishedSequence, restored.Sequence); !restored.Author.IsZero() {
-		r.vector = r.vector.Join(ring.Vector{restored.Author: restored.Sequence})
-	}
-	return err
-}
-
 // emitVector follows the records in a snapshot.
 func (r *Replica) emitVector(emit env.Emit) {
 	if r.Supports(FeatureVersionVectors) {
 		emit(entryVector, r.vector.Encode())
-		emit(entryPublication, codec.Encode(publication{Sequence: r.publishedSequence}))
+		emit(entrySequence, codec.Encode(r.lastSequence))
 	}
 }

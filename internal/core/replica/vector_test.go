@@ -44,6 +44,7 @@ func TestPublishedSequenceIsNotReusedAfterACrash(t *testing.T) {
 	log := env.NewLog(&entries)
 	state := createVersion3Replica(t, log)
 	export := numberGrant(state, 10)
+	log.RaiseBarrier() // As the log entry of a pending export does.
 	require.NoError(t, state.MergeRecords(export, replica.Local))
 	state.PublishWrites(firstID, nil)
 

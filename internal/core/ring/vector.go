@@ -12,15 +12,18 @@ import (
 // Such a record is covered. A missing entry is 0, so dropping one is always safe.
 type Vector map[hostid.ID]uint32
 
+// UnnumberedPosition is the position of all of an author's writes without a Sequence.
+const UnnumberedPosition = 1
+
 // GetPosition returns the register's position among its author's writes: the
-// generation of a takeover, and otherwise Sequence, but at least 1.
+// generation of a takeover, and otherwise Sequence, but at least UnnumberedPosition.
 func (r Register) GetPosition() uint32 { return getPosition(r.Version, r.Sequence) }
 
 func getPosition(version Version, sequence uint32) uint32 {
 	if version.Counter == 0 {
 		return version.Generation
 	}
-	return max(sequence, 1)
+	return max(sequence, UnnumberedPosition)
 }
 
 // Join raises the entries of v, which may be nil, to those of other, and returns the result.

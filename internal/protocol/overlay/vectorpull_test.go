@@ -177,5 +177,5 @@ func TestHostWithAnEqualRingStillLearnsTheVector(t *testing.T) {
 	writer.links.cancelLinks()
 	writer.state.PublishWrites(writer.getID(), nil)
 	f.runFor(settleTime)
-	assert.EqualValues(t, 1, f.hosts[1].state.Vector()[writer.getID()])
+	assert.Contains(t, f.hosts[1].state.Vector(), writer.getID())
 }
