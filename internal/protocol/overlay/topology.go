@@ -305,6 +305,10 @@ func (t *topology) dialContact(target *contact) {
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
+		if reason == purposeJoiner && errors.Is(err, errOtherNode) {
+			// Such a dial costs both hosts a handshake, and joiners may have replaced a whole site.
+			t.scanCredit -= minScanRate / 2
+		}
 		if target.dial == dial {
 			if target.wasAccepted = err != nil && dial.isAccepted; target.wasAccepted {
 				target.retryAt = dial.openedAt + t.environment.AddJitter(handshakeRedialInterval)

@@ -11,7 +11,9 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/testing/simulator/disk"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -409,4 +411,20 @@ func TestProbeSeeds(t *testing.T) {
 	assert.ErrorContains(t, calls[1][3].Err, "10.64.0.0/20")
 	assert.Equal(t, stopped.peer.Endpoint, calls[1][4].Endpoint)
 	assert.ErrorIs(t, calls[1][4].Err, network.ErrRefused)
+}
+
+func TestJoinersDoNotScanTheMembersThatTheyHaveReplaced(t *testing.T) {
+	t.Parallel()
+	const seconds = 20
+	f := startCluster(t, 1, smallCIDR, 1, 100)
+	replaced := f.listSite("b")
+	f.killHosts(replaced...)
+	for _, current := range replaced {
+		current.peer.Node, current.disk = hostid.Node(f.random.Uint64()), disk.Disk{}
+	}
+	f.startHosts(replaced...)
+	f.runFor(seconds * time.Second)
+	traffic := f.measureTraffic(func() { f.runFor(seconds * time.Second) })
+	assert.Less(t, int(traffic.Dials)/len(replaced)/seconds, 5, "dials per host and second")
+	assert.True(t, f.isConverged())
 }
