@@ -19,7 +19,7 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	inside, outside := netip.MustParseAddr("10.32.0.9"), netip.MustParseAddr("10.33.0.7")
-	scan := netns.Scan{Err: errors.New("a namespace is unreadable"), Restriction: "no capability", Namespaces: []netns.Namespace{
+	scan := netns.Scan{Err: errors.New("a namespace is unreadable"), Restriction: "no capability", Attached: []netip.Addr{inside}, Namespaces: []netns.Namespace{
 		{Reference: netns.Reference{Inode: 1}, Addresses: []netip.Addr{outside, inside}},
 		{Reference: netns.Reference{Inode: 2}, Addresses: []netip.Addr{inside, inside}},
 	}}
@@ -28,8 +28,8 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
 		Private:    map[block.Offset][]allocator.Namespace{},
 		Addresses:  []netip.Addr{outside, inside, inside, inside},
-		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction,
-	}, convertScan(scan, nil, block.NewPlan(addresses)))
+		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction, Attached: []block.Offset{9},
+	}, convertScan(scan, block.NewPlan(addresses)))
 }
 
 // The node opens its allocator once the scanner has returned.
@@ -47,7 +47,7 @@ func TestFirstScanEndsBeforeTheScannerReturns(t *testing.T) {
 	results := make(chan bool)
 	loop.Post(func() {
 		hasEnded := false
-		scanner(gate.Request{ScanTicket: i.node.Allocator.BeginScan()}, func(gate.Scan) { hasEnded = true })
+		scanner(i.node.Allocator.BeginScan(), func(gate.Scan) { hasEnded = true })
 		results <- hasEnded
 	})
 	require.True(t, <-results)

@@ -26,10 +26,10 @@ const (
 type namespaceScanner struct {
 	netns.Scanner
 	instance *instance
-	// The gate runs one scan and one check at a time, so a send never blocks.
-	scans, checks chan func()
-	untracked     chan netns.Reference
-	hasStarted    bool
+	// The gate runs one scan at a time, so a send never blocks.
+	scans      chan func()
+	untracked  chan netns.Reference
+	hasStarted bool
 }
 
 // newScanner returns nil if scans are off.
@@ -40,14 +40,14 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	} else if mode != "all" && mode != "peers" {
 		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
 	}
-	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), checks: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
+	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
 	// The instance does not wait for these goroutines, which the kernel can block.
 	go s.runWorkers()
 	return s.startScan, nil
 }
 
-// trackNamespace lets the gate prove the end of a new allocation's namespace.
+// trackNamespace lets the gate read a new allocation's namespace even after its path is gone.
 func (i *instance) trackNamespace(namespace allocator.Namespace) {
 	if namespace.IsKnown() {
 		select {
@@ -61,7 +61,6 @@ func (s *namespaceScanner) runWorkers() {
 	stopped, runJob := s.instance.lifetime.Done(), func(job func()) { job() }
 	var workers sync.WaitGroup
 	workers.Go(func() { consumeQueue(stopped, s.scans, runJob) })
-	workers.Go(func() { consumeQueue(stopped, s.checks, runJob) })
 	consumeQueue(stopped, s.untracked, s.TrackNamespace)
 	workers.Wait()
 	s.Close()
@@ -80,13 +79,10 @@ func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle f
 
 // startScan implements gate.Scanner. It normally ends the first scan before it returns,
 // so that the first requests need not wait.
-func (s *namespaceScanner) startScan(request gate.Request, done func(gate.Scan)) {
-	queue, result := s.scans, make(chan gate.Scan, 1)
-	if request.IsCheck {
-		queue = s.checks
-	}
-	queue <- func() {
-		result <- s.readNamespaces(request)
+func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate.Scan)) {
+	result := make(chan gate.Scan, 1)
+	s.scans <- func() {
+		result <- s.readNamespaces(ticket)
 		s.instance.loop.Post(func() {
 			if len(result) > 0 {
 				done(<-result)
@@ -104,7 +100,7 @@ func (s *namespaceScanner) startScan(request gate.Request, done func(gate.Scan))
 	}
 }
 
-func (s *namespaceScanner) readNamespaces(request gate.Request) gate.Scan {
+func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan {
 	plan := s.instance.node.Allocator.Plan()
 	newPredicate := func(offsets *block.Set) func(netip.Addr) bool {
 		return func(address netip.Addr) bool {
@@ -113,16 +109,16 @@ func (s *namespaceScanner) readNamespaces(request gate.Request) gate.Scan {
 		}
 	}
 	converted := netns.Request{
-		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: request.IsAwaited, SkipsMountTables: request.IsCheck,
-		IsAssigned: newPredicate(request.Assigned), IsGated: newPredicate(request.Gated),
+		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: ticket.IsAwaited,
+		IsAssigned: newPredicate(ticket.Assigned), IsGated: newPredicate(ticket.Gated),
 	}
-	for _, entry := range request.Located {
+	for _, entry := range ticket.Located {
 		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
 	}
-	return convertScan(s.ReadNamespaces(converted), request.Located, plan)
+	return convertScan(s.ReadNamespaces(converted), plan)
 }
 
-func convertScan(scan netns.Scan, located []allocator.GatedAddress, plan *block.Plan) gate.Scan {
+func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {
 	converted := gate.Scan{
 		Configured: make(map[block.Offset][]allocator.Namespace, len(scan.Namespaces)), Private: map[block.Offset][]allocator.Namespace{},
 		Namespaces: make([]allocator.Namespace, len(scan.Namespaces)), Addresses: make([]netip.Addr, 0, 2*len(scan.Namespaces)),
@@ -141,13 +137,9 @@ func convertScan(scan netns.Scan, located []allocator.GatedAddress, plan *block.
 		addHolder(converted.Configured, reference, namespace.Addresses, plan)
 		addHolder(converted.Private, reference, namespace.PrivateAddresses, plan)
 	}
-	for index, state := range scan.ReleaseStates {
-		switch state {
-		case netns.Attached:
-			converted.Attached = append(converted.Attached, located[index].Offset)
-		case netns.Detached:
-			converted.Detached = append(converted.Detached, located[index].Offset)
-		case netns.NotLocated:
+	for _, address := range scan.Attached {
+		if offset, isInside := plan.ToOffset(address); isInside {
+			converted.Attached = append(converted.Attached, offset)
 		}
 	}
 	return converted

@@ -33,7 +33,8 @@ func TestReleasedAddressOfASandboxStaysUnused(t *testing.T) {
 	})
 }
 
-// A macvlan container's address moves to a new namespace, which has no peer ID, while every scan is slow.
+// A macvlan container's address moves to a new namespace, while the scan waits for the mount table.
+// That namespace has no peer ID and no process, and is mounted where no other is.
 func TestSlowScanKeepsAnAddressThatHasMoved(t *testing.T) {
 	runIsolated(t, []string{"strace"}, func() {
 		createUplink(t)
@@ -41,16 +42,20 @@ func TestSlowScanKeepsAnAddressThatHasMoved(t *testing.T) {
 		host.fillBlock(smallBlockCapacity - 1)
 		call := pluginCall{mainPlugin: "macvlan", containerID: "web", namespacePath: netnstest.Create(t, "/run", "web").Path}
 		address := host.addContainer(call)
-		startProcess(t, "strace", "--follow-forks", "--output", os.DevNull, "--attach", strconv.Itoa(host.Pid),
+		tracer := startProcess(t, "strace", "--follow-forks", "--output", os.DevNull, "--attach", strconv.Itoa(host.Pid),
 			"--trace-path", fmt.Sprintf("/proc/%d/mountinfo", host.Pid), "--inject=ppoll:delay_enter=300s")
 		waitUntil(t, "the scan is blocked", func() bool {
 			_ = newCommand(host.formatCommand("gc", "--dry-run")...).Run() // It starts a scan.
 			return strings.Contains(host.runRinglet("status"), "waited for the kernel")
 		})
-		runCommand(t, "sh", "-ec", "ip netns add moved; ip link add link uplink name eth0 netns moved type macvlan; ip -n moved address add $0 dev eth0", address)
+		moved := netnstest.Create(t, t.TempDir(), "moved")
+		moved.Run("ip", "address", "add", address, "dev", "lo")
 		host.deleteContainer(call)
 		require.Contains(t, host.failRinglet("allocate", "next"), "scan")
-		runCommand(t, "ip", "-n", "moved", "link", "delete", "eth0")
+		tracer.stopWithSignal(os.Kill)
+		waitUntil(t, "the scan has ended", func() bool { return !strings.Contains(host.runRinglet("status"), "waited for the kernel") })
+		host.failRinglet("allocate", "next")
+		moved.Run("ip", "address", "flush", "dev", "lo")
 		waitUntil(t, "the address is free", func() bool { return newCommand(host.formatCommand("allocate", "next")...).Run() == nil })
 	})
 }

@@ -3,7 +3,6 @@ package allocator
 import (
 	"runtime"
 	"slices"
-	"time"
 
 	"ringlet/internal/core/block"
 )
@@ -13,8 +12,6 @@ const scanBatchSize = 128
 
 // ScanTicket describes the instant at which a scan began.
 type ScanTicket struct {
-	// BeganAt is on the clock of the event loop.
-	BeganAt time.Duration
 	// Located holds the gated addresses whose namespace was recorded during this boot.
 	Located []GatedAddress
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
@@ -39,7 +36,7 @@ func (a *Allocator) AwaitScan(callback func()) {
 	a.addScanWaiter(callback, func() { a.gated.scanWaiters = append(a.gated.scanWaiters, callback) })
 }
 
-// AwaitGate runs callback on the event loop once one of offsets has passed the gate, or
+// AwaitGate runs callback on the event loop once all of offsets have passed the gate, or
 // else after an urgent scan that begins after this call.
 func (a *Allocator) AwaitGate(offsets *block.Set, callback func()) {
 	a.addScanWaiter(callback, func() {
@@ -68,23 +65,10 @@ func (a *Allocator) BeginScan() ScanTicket {
 	defer a.mutex.Unlock()
 	gated := &a.gated
 	gated.scanCount++
-	ticket := a.issueTicket()
+	gated.isRequested, gated.isUrgent = false, false
+	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount}
 	ticket.waiters, ticket.IsAwaited = gated.scanWaiters, len(gated.scanWaiters) > 0
 	gated.scanWaiters, gated.unscannedCount, gated.isUnscanned = nil, 0, gated.scanCount == 1
-	return ticket
-}
-
-// BeginCheck is BeginScan for an incomplete scan that ends with PassGated. It may overlap another scan.
-func (a *Allocator) BeginCheck() ScanTicket {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.issueTicket()
-}
-
-func (a *Allocator) issueTicket() ScanTicket {
-	gated := &a.gated
-	gated.isRequested, gated.isUrgent = false, false
-	ticket := ScanTicket{BeganAt: a.loop.Now(), Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount}
 	for _, key := range gated.order {
 		if entry := gated.entries[key.offset]; entry.number == key.number && entry.ReleasedID != "" {
 			ticket.Assigned.Add(entry.Offset)
@@ -94,39 +78,6 @@ func (a *Allocator) issueTicket() ScanTicket {
 		}
 	}
 	return ticket
-}
-
-// PassGated frees those of offsets that were gated before ticket, and starts their reuse delay.
-func (a *Allocator) PassGated(ticket ScanTicket, offsets []block.Offset) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	var passed block.Set
-	for _, offset := range offsets {
-		if entry, found := a.gated.entries[offset]; found && a.passEntry(ticket, entry) {
-			passed.Add(offset)
-		}
-	}
-	a.gated.order = slices.DeleteFunc(a.gated.order, func(key gatedKey) bool { return passed.Contains(key.offset) })
-	a.checkWatch()
-	a.notifyGateWaiters(func(waiter gateWaiter) bool { return waiter.offsets.Intersects(&passed.Bitmap) })
-}
-
-func (a *Allocator) passEntry(ticket ScanTicket, entry gatedEntry) (hasPassed bool) {
-	if hasPassed = entry.number <= ticket.entryCount; hasPassed {
-		a.gated.removeOffset(entry.Offset)
-		a.freeOffset(entry.Offset)
-	}
-	return hasPassed
-}
-
-func (a *Allocator) notifyGateWaiters(isDue func(gateWaiter) bool) {
-	a.gated.gateWaiters = slices.DeleteFunc(a.gated.gateWaiters, func(waiter gateWaiter) bool {
-		if !isDue(waiter) {
-			return false
-		}
-		a.loop.Post(waiter.callback)
-		return true
-	})
 }
 
 // FinishScan gates the addresses of configured that have no allocation. If the
@@ -157,7 +108,9 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		}
 		// A reserved address is never free, and the end of its reservation gates it again.
 		isFound := configured.Contains(entry.Offset) && (entry.ReleasedID != "" || !a.Plan().IsReserved(entry.Offset))
-		if isComplete && !isFound && a.passEntry(ticket, entry) {
+		if isComplete && !isFound && entry.number <= ticket.entryCount {
+			a.gated.removeOffset(entry.Offset)
+			a.freeOffset(entry.Offset)
 			continue
 		}
 		entry.IsConfigured = isFound || (entry.IsConfigured && !isComplete)
@@ -169,10 +122,18 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 	for _, callback := range ticket.waiters {
 		a.loop.Post(callback)
 	}
-	a.notifyGateWaiters(func(waiter gateWaiter) bool {
-		return waiter.scanCount < ticket.scanCount || !a.gated.offsets.Intersects(&waiter.offsets.Bitmap)
-	})
+	a.notifyGateWaiters(ticket)
 	return remaining
+}
+
+func (a *Allocator) notifyGateWaiters(ticket ScanTicket) {
+	a.gated.gateWaiters = slices.DeleteFunc(a.gated.gateWaiters, func(waiter gateWaiter) bool {
+		isDue := waiter.scanCount < ticket.scanCount || !a.gated.offsets.Intersects(&waiter.offsets.Bitmap)
+		if isDue {
+			a.loop.Post(waiter.callback)
+		}
+		return isDue
+	})
 }
 
 // yieldMutex lets the requests that wait for the mutex run. Without Gosched, this

@@ -17,8 +17,6 @@ const (
 	// a new index then tries all IDs up to maxProbedPeerID, once.
 	fullDumpCount   = 800
 	maxProbedPeerID = 16384
-	// minEndedCount is how many ended namespaces the index remembers at least.
-	minEndedCount = 4096
 )
 
 var errOldKernel = fmt.Errorf("the kernel is older than Linux 4.20: %w", fs.ErrPermission)
@@ -55,8 +53,6 @@ type index struct {
 	// byID has the caller's namespace at noPeerID.
 	byID    map[peerID]*indexEntry
 	byInode map[uint64]*indexEntry
-	// endedCookies holds the newer and the older half of the namespaces that have ended.
-	endedCookies [2]map[uint64]bool
 	// lossCount rises whenever the Reference of a namespace that may still exist is dropped.
 	lossCount int
 }
@@ -69,7 +65,7 @@ func (x *index) closeIndex() {
 	if x.own != nil {
 		x.own.Close()
 	}
-	*x = index{buffer: x.buffer, endedCookies: x.endedCookies, lossCount: x.lossCount + 1}
+	*x = index{buffer: x.buffer, lossCount: x.lossCount + 1}
 }
 
 // rebuildIndex lists the peer IDs, and knows nothing else about their namespaces.
@@ -136,22 +132,7 @@ func (x *index) applyPeerEvent(_ peerID, message syscall.NetlinkMessage) {
 	delete(x.byInode, previous.Inode)
 	if isNew || previous.isAmbiguous {
 		x.lossCount++
-	} else {
-		x.recordEnd(previous.Cookie)
 	}
-}
-
-func (x *index) recordEnd(cookie uint64) {
-	if x.endedCookies[0] == nil || len(x.endedCookies[0]) == minEndedCount {
-		x.endedCookies = [2]map[uint64]bool{{}, x.endedCookies[0]}
-	}
-	// Before Linux 5.14, a namespace cannot be told from a later one with its inode.
-	x.endedCookies[0][cookie] = cookie != 0
-}
-
-// hasEnded is false for a namespace that the index has never identified.
-func (x *index) hasEnded(reference Reference) bool {
-	return x.endedCookies[0][reference.Cookie] || x.endedCookies[1][reference.Cookie]
 }
 
 // findEntry returns nil unless the index has identified the namespace.
@@ -228,7 +209,6 @@ func (x *index) readEntry(entry *indexEntry) error {
 		return fmt.Errorf("list the addresses of the network namespace %q: %w", entry.describeEntry().Path, err)
 	case entry.hasExisted:
 		entry.hasEnded = true
-		x.recordEnd(entry.Cookie)
 	default:
 		delete(x.byID, entry.id)
 	}

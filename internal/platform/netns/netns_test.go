@@ -230,36 +230,31 @@ func TestScanFollowsAddressChanges(t *testing.T) {
 	})
 }
 
-func TestScanWithoutMountTablesProvesTheStateOfATrackedNamespace(t *testing.T) {
+func TestScanFollowsAReleaseInATrackedNamespace(t *testing.T) {
 	runIsolated(t, func() {
-		tracked, untracked := netnstest.Create(t, "/run", "tracked"), netnstest.Create(t, "/run", "untracked")
-		request := Request{SkipsMountTables: true}
-		for _, namespace := range []netnstest.Namespace{tracked, untracked} {
-			namespace.AddInterface("10.32.0.2")
-			reference, err := Identify(namespace.Path)
-			require.NoError(t, err)
-			request.Releases = append(request.Releases, Release{reference, netip.MustParseAddr("10.32.0.2")})
-		}
-		untrackedDescriptor, err := os.Open(untracked.Path)
+		tracked := netnstest.Create(t, "/run", "tracked")
+		tracked.AddInterface("10.32.0.2")
+		reference, err := Identify(tracked.Path)
 		require.NoError(t, err)
-		defer untrackedDescriptor.Close()
-		untracked.Unmount()
-		requireState := func(expected ReleaseState, description string) {
-			require.Equal(t, []ReleaseState{expected, NotLocated}, scanner.ReadNamespaces(request).ReleaseStates, description)
+		request := Request{Releases: []Release{{reference, netip.MustParseAddr("10.32.0.2")}}}
+		requireAttached := func(expected bool, description string) {
+			scan := scanner.ReadNamespaces(request)
+			require.NoError(t, scan.Err)
+			require.Equal(t, expected, slices.Contains(scan.Attached, request.Releases[0].Address), description)
 		}
-		requireState(Attached, "configured")
+		requireAttached(true, "configured")
 		tracked.Run("ip", "address", "flush", "dev", "eth0")
-		requireState(Attached, "hidden")
+		requireAttached(true, "hidden")
 		tracked.DeleteInterface()
-		requireState(Detached, "no interface")
+		requireAttached(false, "no interface")
 
 		tracked.Run("ip", "link", "add", "eth0", "type", "veth")
 		descriptor, err := os.Open(tracked.Path)
 		require.NoError(t, err)
 		tracked.Unmount()
-		requireState(Attached, "hidden, and only a descriptor keeps the namespace")
+		requireAttached(true, "hidden, and only a descriptor keeps the namespace")
 		require.NoError(t, descriptor.Close())
-		require.Eventually(t, func() bool { return scanner.ReadNamespaces(request).ReleaseStates[0] == Detached }, time.Minute, time.Millisecond, "ended")
+		require.Eventually(t, func() bool { return len(scanner.ReadNamespaces(request).Attached) == 0 }, time.Minute, time.Millisecond, "ended")
 	})
 }
 
@@ -276,31 +271,11 @@ func TestScanIgnoresInterfacesThatCannotHideARelease(t *testing.T) {
 			IncludesIPv6: true, Releases: []Release{{reference, netip.MustParseAddr("10.32.0.2")}},
 			IsAssigned: func(netip.Addr) bool { return true }, IsGated: func(netip.Addr) bool { return isGated },
 		}
-		require.Equal(t, []ReleaseState{Detached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 belongs to another allocation")
+		require.Empty(t, scanner.ReadNamespaces(request).Attached, "net1 belongs to another allocation")
 		isGated = true
-		require.Equal(t, []ReleaseState{Attached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 may hide only its IPv4 address")
+		require.NotEmpty(t, scanner.ReadNamespaces(request).Attached, "net1 may hide only its IPv4 address")
 		runScript(t, "ip -n pod address flush net1; ip -n pod link set net1 master docker0")
-		require.Equal(t, []ReleaseState{Attached}, scanner.ReadNamespaces(request).ReleaseStates, "net1 may lead to a virtual machine")
-	})
-}
-
-// Neither new namespace has a peer ID, as with macvlan.
-func TestScanWithoutMountTablesFindsNewNamespaces(t *testing.T) {
-	runIsolated(t, func() {
-		runScript(t, "mkdir /run/custom; touch /run/custom/uts; unshare --uts=/run/custom/uts true")
-		netnstest.Create(t, "/run/custom", "known")
-		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
-
-		runScript(t, "ip netns add standard; ip -n standard address add 10.32.0.2/32 dev lo")
-		netnstest.Create(t, "/run/custom", "sibling").AddInterface("10.32.0.2")
-		withProcess := netnstest.Create(t, "/run", "process")
-		withProcess.AddInterface("10.32.0.2")
-		startScript(t, withProcess, "echo; exec sleep 600")
-		withProcess.Unmount()
-		scan := scanner.ReadNamespaces(Request{SkipsMountTables: true})
-		require.EqualError(t, scan.Err, errMountTablesSkipped.Error())
-		scan.Err = nil
-		require.Equal(t, 3, countNamespaces(t, scan, "10.32.0.2"))
+		require.NotEmpty(t, scanner.ReadNamespaces(request).Attached, "net1 may lead to a virtual machine")
 	})
 }
 

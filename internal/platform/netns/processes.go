@@ -36,8 +36,6 @@ type processTable struct {
 	links         map[string]int
 	linkLimit     int
 	permissionErr error
-	// keepsNoLinks is for a table that serves one search.
-	keepsNoLinks bool
 }
 
 // visitNamespaces visits each namespace that has a process throughout the call.
@@ -47,9 +45,7 @@ type processTable struct {
 // order of their assignment, which puts each child after its parent.
 func (t *processTable) visitNamespaces(visit visitFunc) error {
 	var limit unix.Rlimit
-	if !t.keepsNoLinks {
-		_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After an error, no link is kept.
-	}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After an error, no link is kept.
 	t.linkLimit, t.permissionErr = int(min(maxLinkCount, limit.Cur/descriptorShareDivisor)), nil
 	for range maxListingCount {
 		lastPID, err := readLastNumber("/proc/loadavg")

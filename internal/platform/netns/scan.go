@@ -16,8 +16,6 @@ import (
 // which takes the kernel one RCU grace period.
 const socketLingerTime = 300 * time.Millisecond
 
-var errMountTablesSkipped = errors.New("the mount tables were not searched")
-
 // Namespace is a network namespace with its addresses. One that is known only by
 // its peer ID has no Inode, and a description as its Path.
 type Namespace struct {
@@ -37,29 +35,13 @@ type Release struct {
 	Address   netip.Addr
 }
 
-// ReleaseState is what a scan has found in the namespace of a Release.
-type ReleaseState uint8
-
-// The states.
-const (
-	// NotLocated means that the scanner has never seen the namespace, or may have missed another that has the address.
-	NotLocated ReleaseState = iota
-	// Attached means that the namespace has the address, or an interface that may hide it.
-	Attached
-	// Detached means that the namespace has neither, or has ended.
-	Detached
-)
-
 // Request selects the work of one scan.
 type Request struct {
 	IncludesIPv6 bool
 	// IsThorough reads every namespace again, and not only those that have announced a change.
 	// Otherwise the result may include a namespace that has just ended.
 	IsThorough bool
-	// SkipsMountTables looks for mounted namespaces only in the directories that are known to
-	// hold such mounts, which no other mount can block. The scan is then incomplete.
-	SkipsMountTables bool
-	Releases         []Release
+	Releases   []Release
 	// IsAssigned, unless nil, reports whether this host has given an address to a container.
 	// The only holder of such an address never has it among its PrivateAddresses.
 	IsAssigned func(netip.Addr) bool
@@ -76,16 +58,16 @@ func (r Request) isAllocated(address netip.Addr) bool {
 type Scan struct {
 	// Namespaces starts with the caller's own.
 	Namespaces []Namespace
-	// ReleaseStates has one element for each of Request.Releases.
-	ReleaseStates []ReleaseState
+	// Attached holds the address of each of Request.Releases whose namespace has it, or an interface that may hide it.
+	Attached []netip.Addr
 	// Err is not nil if a namespace may be missing that another scan can find.
 	Err error
 	// Restriction, if not empty, says why the caller cannot inspect every namespace.
 	Restriction string
 }
 
-// Scanner reads network namespaces. The zero value is ready. It is safe for concurrent
-// use, except that concurrent scans must differ in Request.SkipsMountTables.
+// Scanner reads network namespaces. The zero value is ready. Scans must not
+// overlap, but TrackNamespace may run during one.
 type Scanner struct {
 	// ReadsOnlyPeers limits a scan to the caller's namespace, and those with a peer ID in it.
 	ReadsOnlyPeers bool
@@ -118,7 +100,7 @@ func (s *Scanner) TrackNamespace(reference Reference) {
 func (s *Scanner) isIndexed(reference Reference) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.index.findEntry(reference) != nil || s.index.hasEnded(reference)
+	return s.index.findEntry(reference) != nil
 }
 
 func (s *Scanner) addToIndex(handle *Handle) error {
@@ -141,24 +123,22 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 	if request.IsThorough {
 		s.awaitClosedSockets()
 	}
-	search := s.searchNamespaces(request, family)
+	search := s.searchNamespaces(family)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	scan := Scan{ReleaseStates: make([]ReleaseState, len(request.Releases))}
+	var scan Scan
 	if scan.Err = s.index.applyEvents(); scan.Err != nil {
 		return scan
 	}
 	s.index.markChanged(family, request.IsThorough)
 	entries, err := s.readChanged(request, &search)
-	if err == nil {
-		for index, release := range request.Releases {
-			if state := s.inspectRelease(request, release, search.unindexed[release.Namespace.Inode]); state == Attached || search.err == nil {
-				scan.ReleaseStates[index] = state
-			}
+	for _, release := range request.Releases {
+		if err == nil && s.isAttached(request, release, search.unindexed[release.Namespace.Inode]) {
+			scan.Attached = append(scan.Attached, release.Address)
 		}
 	}
 	scan.Namespaces = s.index.describeNamespaces(entries, request)
-	scan.Err, scan.Restriction = errors.Join(err, search.mountTableErr, search.err), search.restriction
+	scan.Err, scan.Restriction = errors.Join(err, search.err), search.restriction
 	return scan
 }
 
@@ -210,22 +190,17 @@ func (s *Scanner) readChanged(request Request, search *searchResult) (entries []
 	return slices.AppendSeq(entries, maps.Values(search.unindexed)), firstErr
 }
 
-// inspectRelease takes the entry, if any, that the search has read outside the index.
-func (s *Scanner) inspectRelease(request Request, release Release, entry *indexEntry) ReleaseState {
+// isAttached takes the entry, if any, that the search has read outside the index.
+func (s *Scanner) isAttached(request Request, release Release, entry *indexEntry) bool {
 	if entry == nil || !entry.mayEqual(release.Namespace) {
 		entry = s.index.findEntry(release.Namespace)
 	}
 	switch {
-	case s.index.hasEnded(release.Namespace):
-		return Detached
 	case entry == nil || entry.hasEnded || entry.Inode == s.index.own.Inode:
-		return NotLocated
+		return false
 	case slices.ContainsFunc(entry.addresses, func(address interfaceAddress) bool { return address.Addr == release.Address }):
-		return Attached
+		return true
 	}
 	mayHideRelease := func(candidate link) bool { return entry.mayHideAddress(candidate, request) }
-	if err := s.index.readLinks(entry, true); err != nil || slices.ContainsFunc(entry.links, mayHideRelease) {
-		return Attached
-	}
-	return Detached
+	return s.index.readLinks(entry, true) != nil || slices.ContainsFunc(entry.links, mayHideRelease)
 }

@@ -34,12 +34,11 @@ type searchResult struct {
 	// unindexed holds, by inode, the namespaces that could be entered but not be given a peer ID.
 	unindexed   map[uint64]*indexEntry
 	restriction string
-	// err concerns the processes, and the directories that are searched after a mountTableErr.
-	err, mountTableErr error
+	err         error
 }
 
 // searchNamespaces holds the mutex of the index only briefly, because a mount table can block for seconds.
-func (s *Scanner) searchNamespaces(request Request, family uint8) (result searchResult) {
+func (s *Scanner) searchNamespaces(family uint8) (result searchResult) {
 	if s.ReadsOnlyPeers {
 		return searchResult{restriction: "it scans only peer namespaces"}
 	}
@@ -54,18 +53,12 @@ func (s *Scanner) searchNamespaces(request Request, family uint8) (result search
 		return s.visitPath(Reference{Path: path, Inode: inode}, family, &result)
 	}
 	// Mounts come first: a process can enter a mounted namespace before it is unmounted.
-	processes := &s.search.processes
-	if request.SkipsMountTables {
-		processes, result.mountTableErr = &processTable{keepsNoLinks: true}, errMountTablesSkipped
-	} else if result.mountTableErr = s.visitMountTables(visit); len(result.unindexed) > 0 {
+	if result.err = s.visitMountTables(visit); len(result.unindexed) > 0 {
 		// The next search must read the mount tables again.
 		s.search.lossCount = -1
 	}
-	if result.mountTableErr != nil {
-		result.err = s.visitMountDirectories(request.Releases, visit)
-	}
-	result.err = errors.Join(result.err, processes.visitNamespaces(visit))
-	result.absorbPermissionError(processes.permissionErr)
+	result.err = errors.Join(result.err, s.search.processes.visitNamespaces(visit))
+	result.absorbPermissionError(s.search.processes.permissionErr)
 	return result
 }
 

@@ -3,11 +3,10 @@
 //
 // A released address becomes allocatable, grantable or claimable only after a complete
 // scan of the host's network namespaces, begun after the release, has not found it.
-// If that scan is slow or fails, one without the mount tables suffices for an address that
-// has left its recorded namespace.
 package gate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,8 +24,9 @@ const (
 	// idleInterval is the longest time between two scans. It exceeds the default interval
 	// of garbage collection, whose scans then suffice.
 	idleInterval = 75 * time.Second
-	// checkDelay is how long an address with a recorded namespace waits for a running scan.
-	checkDelay = 100 * time.Millisecond
+	// slowScanTime is the duration from which a scan can cause a refusal: a request may have to
+	// wait for two scans and the pause between them, which is at most this long.
+	slowScanTime = 250 * time.Millisecond
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
@@ -44,9 +44,8 @@ type Scan struct {
 	Host       allocator.Namespace
 	// Sandboxes holds the namespaces that are connected but show no address, if the scan was awaited.
 	Sandboxes []allocator.Namespace
-	// Attached holds the offsets of the ticket's Located whose namespace has the address or may
-	// hide it, and Detached those whose namespace has ended, or provably does neither.
-	Attached, Detached []block.Offset
+	// Attached holds the offsets of the ticket's Located whose namespace has the address or may hide it.
+	Attached []block.Offset
 	// Err is not nil if the scan may have missed a namespace that the next one can find.
 	Err error
 	// Restriction, if not empty, says why this daemon cannot inspect every namespace.
@@ -54,16 +53,8 @@ type Scan struct {
 	Restriction string
 }
 
-// Request describes one scan.
-type Request struct {
-	allocator.ScanTicket
-	// IsCheck makes the scan skip the mount tables, which any mount on the host can block.
-	// One check at a time may run beside one other scan.
-	IsCheck bool
-}
-
 // Scanner starts a scan, and calls done on the event loop.
-type Scanner func(request Request, done func(Scan))
+type Scanner func(ticket allocator.ScanTicket, done func(Scan))
 
 // Host is the rest of the node.
 type Host struct {
@@ -84,12 +75,12 @@ type Gate struct {
 	// isScanning is also true before Start. Requests meanwhile lower nextDelay.
 	isScanning bool
 	nextDelay  time.Duration
-	// restUntil delays urgent scans, which thus take at most half of one processor.
+	// restUntil delays urgent scans, which thus take at most half of one processor unless they are slow.
 	restUntil time.Duration
 	latest    Scan
-	// beganAt is the start of the newest scan, and scannedAt that of latest.
+	// beganAt is the start of the newest scan, and scannedAt that of latest, which took latestDuration.
 	beganAt, scannedAt time.Duration
-	check              checkState
+	latestDuration     time.Duration
 	gated              []allocator.GatedAddress
 	// startDeadlines holds the arguments of ExpectConfiguration.
 	startDeadlines map[block.Offset]time.Duration
@@ -102,14 +93,13 @@ type Gate struct {
 // New makes local gate its released addresses. A nil scanner finds no namespace.
 func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, host Host) *Gate {
 	if scanner == nil {
-		scanner = func(_ Request, done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
+		scanner = func(_ allocator.ScanTicket, done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
 		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
-	g.check.task = env.NewTask(environment, g.beginCheck)
 	local.EnableGate(g.requestScan)
 	return g
 }
@@ -121,11 +111,22 @@ func (g *Gate) Start() { g.beginScan() }
 func (g *Gate) LatestScan() Scan { return g.latest }
 
 // GetScanError returns an error if the running scan is overdue, or else that of the latest scan.
-func (g *Gate) GetScanError() error {
-	if elapsed := g.environment.Now() - g.beganAt; g.isScanning && elapsed >= batchDelay {
-		return fmt.Errorf("it has waited for the kernel for %s", elapsed.Round(checkDelay))
+func (g *Gate) GetScanError() error { return cmp.Or(g.checkRunningTime(batchDelay), g.latest.Err) }
+
+// ExplainDelay returns an error if a slow or failed scan may have kept a request from a gated address.
+func (g *Gate) ExplainDelay() error {
+	err := cmp.Or(g.checkRunningTime(slowScanTime), g.latest.Err)
+	if err == nil && g.latestDuration >= slowScanTime && g.local.CountUnconfigured() > 0 {
+		return fmt.Errorf("the previous one took %s", g.latestDuration.Round(time.Millisecond))
 	}
-	return g.latest.Err
+	return err
+}
+
+func (g *Gate) checkRunningTime(limit time.Duration) error {
+	if elapsed := g.environment.Now() - g.beganAt; g.isScanning && elapsed >= limit {
+		return fmt.Errorf("it has waited for the kernel for %s", elapsed.Round(time.Second/10))
+	}
+	return nil
 }
 
 // AwaitTeardown is allocator.AwaitGate for one address. If an ID has released it, the scan is
@@ -138,7 +139,7 @@ func (g *Gate) AwaitTeardown(offset block.Offset, isUsable func() bool, done fun
 			if entry, _ := g.local.LookupGated(offset); entry.ReleasedID == "" || isUsable() || g.environment.Now() >= deadline {
 				done()
 			} else {
-				g.environment.AfterFunc(checkDelay/10, awaitGate)
+				g.environment.AfterFunc(10*time.Millisecond, awaitGate)
 			}
 		})
 	}
@@ -158,7 +159,6 @@ func (g *Gate) requestScan(isUrgent bool) {
 	}
 	if g.isScanning {
 		g.nextDelay = min(g.nextDelay, delay)
-		g.scheduleCheck(delay)
 	} else {
 		g.task.ScheduleWithin(max(delay, g.restUntil-g.environment.Now()))
 	}
@@ -168,20 +168,16 @@ func (g *Gate) beginScan() {
 	g.isScanning, g.nextDelay = true, idleInterval
 	ticket, beganAt := g.local.BeginScan(), g.environment.Now()
 	g.beganAt = beganAt
-	g.scheduleCheck(0)
-	g.scanner(Request{ScanTicket: ticket}, func(scan Scan) {
-		g.check.task.Cancel()
+	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
-		if scan.Err != nil {
-			g.passDetached(ticket, scan)
-		}
 		g.scannedAt = beganAt
 		configured := g.selectConfigured(scan)
 		g.addStarting(configured)
 		configured.AddMany(scan.Attached)
 		g.gated = g.local.FinishScan(ticket, configured, scan.Err == nil)
 		now := g.environment.Now()
-		g.isScanning, g.restUntil = false, now+min(now-beganAt, batchDelay)
+		g.isScanning, g.latestDuration = false, now-beganAt
+		g.restUntil = now + min(g.latestDuration, slowScanTime)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
 		g.claimConfigured()
 	})

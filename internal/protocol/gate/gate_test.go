@@ -22,13 +22,13 @@ var (
 	errIncomplete                     = errors.New("the test failed the scan")
 )
 
-// fixture is a host that owns ownedOffset. Its scans and checks end when the test calls finishScan and finishCheck.
+// fixture is a host that owns ownedOffset. Its scans end when the test calls finishScan.
 type fixture struct {
 	*Gate
-	scheduler               clock.Scheduler
-	sequence                uint64
-	finishScan, finishCheck func(Scan)
-	claimed                 []block.Offset
+	scheduler  clock.Scheduler
+	sequence   uint64
+	finishScan func(Scan)
+	claimed    []block.Offset
 }
 
 func (f *fixture) Append(env.EntryKind, []byte) uint64 {
@@ -36,7 +36,7 @@ func (f *fixture) Append(env.EntryKind, []byte) uint64 {
 	return f.sequence
 }
 
-// newFixture has released ownedOffset from containerNamespace. A scan and a check have begun since.
+// newFixture has released ownedOffset from containerNamespace. A scan has begun since.
 func newFixture(t *testing.T) *fixture {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
@@ -51,17 +51,11 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f.local.SetAttributes(allocation, allocator.Attributes{Namespace: containerNamespace})
 	f.local.Release("web")
-	f.runFor(batchDelay + checkDelay)
+	f.runFor(batchDelay)
 	return f
 }
 
-func (f *fixture) startScan(request Request, done func(Scan)) {
-	if request.IsCheck {
-		f.finishCheck = done
-	} else {
-		f.finishScan = done
-	}
-}
+func (f *fixture) startScan(_ allocator.ScanTicket, done func(Scan)) { f.finishScan = done }
 
 func (f *fixture) refuseClaim(offset block.Offset, done func(error)) {
 	f.claimed = append(f.claimed, offset)
@@ -96,20 +90,19 @@ func locateAddress(offset block.Offset, namespaces ...allocator.Namespace) map[b
 func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
 	offsets, moved := []block.Offset{ownedOffset}, locateAddress(ownedOffset, allocator.Namespace{Inode: 3})
 	for name, test := range map[string]struct {
-		scan                                         Scan
-		isStarting, passesComplete, passesIncomplete bool
+		scan                       Scan
+		isStarting, passesComplete bool
 	}{
 		"not found":                  {passesComplete: true},
-		"detached":                   {scan: Scan{Detached: offsets}, passesComplete: true, passesIncomplete: true},
 		"hidden in a sandbox":        {scan: Scan{Attached: offsets}},
-		"moved to a container":       {scan: Scan{Detached: offsets, Configured: moved}},
-		"moved to a private network": {scan: Scan{Detached: offsets, Private: moved}},
-		"moved to the host":          {scan: Scan{Detached: offsets, Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
-		"not configured yet":         {scan: Scan{Detached: offsets}, isStarting: true},
+		"moved to a container":       {scan: Scan{Configured: moved}},
+		"moved to a private network": {scan: Scan{Private: moved}},
+		"moved to the host":          {scan: Scan{Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
+		"not configured yet":         {isStarting: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			complete, incomplete, checked := newFixture(t), newFixture(t), newFixture(t)
-			for _, f := range []*fixture{complete, incomplete, checked} {
+			complete, incomplete := newFixture(t), newFixture(t)
+			for _, f := range []*fixture{complete, incomplete} {
 				if test.isStarting {
 					f.ExpectConfiguration(ownedOffset, time.Hour)
 				}
@@ -117,10 +110,8 @@ func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
 			complete.finishScan(test.scan)
 			test.scan.Err = errIncomplete
 			incomplete.finishScan(test.scan)
-			checked.finishCheck(test.scan)
 			require.Equal(t, test.passesComplete, !complete.isGated())
-			require.Equal(t, test.passesIncomplete, !incomplete.isGated())
-			require.Equal(t, test.passesIncomplete, !checked.isGated())
+			require.True(t, incomplete.isGated())
 		})
 	}
 }
@@ -143,15 +134,15 @@ func TestStartingAddressPassesOnceItHasBeenConfiguredAndRemoved(t *testing.T) {
 	require.False(t, f.isGated())
 }
 
-func TestChecksRepeatWhileAScanIsOverdue(t *testing.T) {
+func TestOverdueScanPassesNothingAndIsReported(t *testing.T) {
 	f := newFixture(t)
-	f.finishCheck(Scan{})
-	f.finishCheck = nil
-	f.runFor(batchDelay)
-	require.NotNil(t, f.finishCheck)
+	f.runFor(time.Hour)
+	require.True(t, f.isGated())
 	require.ErrorContains(t, f.GetScanError(), "waited for the kernel")
 	f.finishScan(Scan{Err: errIncomplete})
 	require.ErrorIs(t, f.GetScanError(), errIncomplete)
+	f.finishNextScan(t, Scan{})
+	require.NoError(t, f.ExplainDelay())
 }
 
 func TestOnlyAContainersAddressIsClaimedFromAnotherHost(t *testing.T) {

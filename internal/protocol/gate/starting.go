@@ -15,17 +15,11 @@ func (g *Gate) ExpectConfiguration(offset block.Offset, deadline time.Duration) 
 
 // addStarting adds the addresses of ExpectConfiguration to configured, the result of the latest scan.
 func (g *Gate) addStarting(configured *block.Set) {
-	for offset := range g.startDeadlines {
-		if configured.Contains(offset) || !g.isStarting(offset, g.scannedAt) {
+	for offset, deadline := range g.startDeadlines {
+		if configured.Contains(offset) || g.scannedAt >= deadline {
 			delete(g.startDeadlines, offset)
 		} else {
 			configured.Add(offset)
 		}
 	}
-}
-
-// isStarting reports whether a scan that began at beganAt may precede the configuration of offset.
-func (g *Gate) isStarting(offset block.Offset, beganAt time.Duration) bool {
-	deadline, isExpected := g.startDeadlines[offset]
-	return isExpected && beganAt < deadline
 }

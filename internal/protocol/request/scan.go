@@ -43,9 +43,9 @@ func (p *Path) explainShortage(refusal error) error {
 	if !errors.Is(refusal, allocator.ErrNoSpace) {
 		return refusal
 	}
-	if scanErr := p.node.Gate.GetScanError(); scanErr != nil {
-		if count := p.node.Allocator.CountUnconfigured(); count > 0 {
-			return fmt.Errorf("%w: %d released addresses wait for the scan of this host's network namespaces (%w), and no peer has provided another",
+	if scanErr := p.node.Gate.ExplainDelay(); scanErr != nil {
+		if count := p.node.Allocator.Counts().Gated; count > 0 {
+			return fmt.Errorf("%w: %d unallocated addresses wait for the scan of this host's network namespaces (%w), and no peer has provided another",
 				allocator.ErrNoSpace, count, scanErr)
 		}
 	}

@@ -18,7 +18,7 @@ type Kernel struct {
 	Configured block.Set
 	// Hidden holds the addresses of sandboxes, which a scan detects only in a recorded namespace.
 	Hidden block.Set
-	// ScanDuration is the time from reading Configured to reporting it. A check takes none.
+	// ScanDuration is the time from reading Configured to reporting it.
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
@@ -31,17 +31,15 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 }
 
 // scanKernel implements gate.Scanner.
-func (h *Host) scanKernel(requested gate.Request, done func(gate.Scan)) {
+func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own}
-	for _, entry := range requested.Located {
+	for _, entry := range ticket.Located {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)
-		} else {
-			scan.Detached = append(scan.Detached, entry.Offset)
 		}
 	}
-	if h.Kernel.FailsScans || requested.IsCheck {
+	if h.Kernel.FailsScans {
 		scan.Err = errors.New("simulated scan failure")
 	} else {
 		for _, offset := range h.Kernel.Configured.ToArray() {
@@ -49,7 +47,7 @@ func (h *Host) scanKernel(requested gate.Request, done func(gate.Scan)) {
 			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
 		}
 	}
-	if h.Kernel.ScanDuration == 0 || requested.IsCheck {
+	if h.Kernel.ScanDuration == 0 {
 		done(scan)
 	} else {
 		h.loop.AfterFunc(h.Kernel.ScanDuration, func() { done(scan) })

@@ -25,7 +25,6 @@ var gateMutations = []Mutation{
 	removeScanRule("scan-trusts-exited-process", "processes.go", "pid != lastPID; {", "false; {"),
 	removeScanRule("scan-keeps-ended-peer", "index.go", "delete(x.byInode, previous.Inode)\n\tif isNew", "if isNew"),
 	removeScanRule("scan-trusts-truncated-dump", "index.go", "len(ids) >= fullDumpCount", "false"),
-	removeScanRule("check-skips-mount-directories", "search.go", "result.mountTableErr != nil {", "false {"),
 	removeScanRule("scan-lists-mounts-late", "mounts.go", "ids := t.listedIDs", "ids := t.listMountIDs()"),
 	removeScanRule("scan-ignores-lost-events", "events.go", "isComplete = false\n", ""),
 }

@@ -136,30 +136,51 @@ func TestGateUnderRandomChurn(t *testing.T) {
 	})
 }
 
-// scanFaults are the states of a kernel in which scans succeed, fail or do not end.
-var scanFaults = map[string]func(*simulator.Kernel){
-	"complete": func(*simulator.Kernel) {},
-	"failing":  func(kernel *simulator.Kernel) { kernel.FailsScans = true },
-	"stalled":  func(kernel *simulator.Kernel) { kernel.ScanDuration = time.Hour },
+func TestGateKeepsAnAddressThatItsRecordedNamespaceHides(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		target := s.startGateHosts()[0]
+		const offset = 9
+		s.NoError(target.ClaimInNamespace("static", offset, 100).Wait().Err)
+		target.Kernel.Hidden.Add(offset)
+		s.NoError(target.Release("static").Wait().Err)
+		s.Error(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+		s.exhaustSpace(target)
+		target.Kernel.Hidden.Clear()
+		s.NoError(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+	})
 }
 
-func TestGateJudgesAnAddressByItsRecordedNamespace(t *testing.T) {
-	for name, injectFault := range scanFaults {
+// A host that hears from no peer refuses before a scan counts as overdue.
+func TestGateIsNamedInEveryRefusalThatAScanCauses(t *testing.T) {
+	for name, kernel := range map[string]struct {
+		scanDuration             time.Duration
+		failsScans, isConfigured bool
+	}{
+		"stalled":                            {scanDuration: time.Hour},
+		"stalled after it found the address": {scanDuration: time.Hour, isConfigured: true},
+		"slow":                               {scanDuration: 700 * time.Millisecond},
+		"failing":                            {failsScans: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, smallBlock, func(s *script) {
-				target := s.startGateHosts()[0]
+				hosts := s.startGateHosts()
+				target := hosts[0]
 				const offset = 9
-				injectFault(&target.Kernel)
-				for inode := range uint64(5) {
-					s.NoError(target.Release("static").Wait().Err)
-					s.NoError(target.ClaimInNamespace("static", offset, 100+inode).Wait().Err)
-				}
-				target.Kernel.Hidden.Add(offset)
-				s.NoError(target.Release("static").Wait().Err)
-				s.Error(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+				s.NoError(target.ClaimInNamespace("static", offset, 100).Wait().Err)
 				s.exhaustSpace(target)
-				target.Kernel.Hidden.Clear()
-				s.NoError(target.ClaimInNamespace("other", offset, 200).Wait().Err)
+				for _, peer := range hosts[1:] {
+					peer.Crash()
+				}
+				if kernel.isConfigured {
+					target.Kernel.Configured.Add(offset)
+					s.NoError(target.Release("static").Wait().Err)
+				}
+				s.RunFor(5 * time.Second)
+				target.Kernel = simulator.Kernel{ScanDuration: kernel.scanDuration, FailsScans: kernel.failsScans}
+				target.Node.Allocator.AwaitScan(func() {})
+				s.RunFor(time.Millisecond)
+				s.NoError(target.Release("static").Wait().Err)
+				s.ErrorContains(target.AllocateNext().Wait().Err, "wait for the scan")
 			})
 		})
 	}
