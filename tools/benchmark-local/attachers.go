@@ -7,16 +7,17 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 
 	"github.com/valyala/fastjson"
 
-	"ringlet/internal/platform/veth"
+	"ringlet/tools/benchmark-local/minimal-veth/attachment"
 )
 
-var defaultAttachers = []string{"empty", "netlink", "ipam", "shipped", "chain", "ptp"}
+var defaultAttachers = []string{"empty", "netlink", "minimal", "ipam", "shipped", "chain", "ptp"}
 
 // sandbox is a network namespace, with the result of its last ADD.
 type sandbox struct {
@@ -53,7 +54,11 @@ func (f *fixture) selectAttachers() (selected []attacher, shipped attacher, _ er
 	shipped = f.newChain("shipped", build, records, network.Plugins...)
 	all := []attacher{
 		{"empty", runEmpty, runEmpty},
-		f.newNetlinkFloor(),
+		f.newNetlinkFloor("netlink", attachment.CreatePair),
+		f.newNetlinkFloor("minimal", func(path string, addresses []string) error {
+			_, err := exec.Command(locateTool("minimal-veth"), append([]string{path}, addresses...)...).Output()
+			return err
+		}),
 		f.newChain("ipam", build, records, pluginConfig{"type": "ringlet-ipam", "ipam": ipam}),
 		shipped,
 		f.newChain("chain", build, records, pluginConfig{"type": "ringlet-veth"}, portmap),
@@ -122,36 +127,16 @@ func (f *fixture) newChain(name, buildDirectory string, records *ledger, plugins
 	return attacher{name, attach, detach}
 }
 
-// newNetlinkFloor makes the netlink calls of ringlet-veth from this process, with addresses that need no daemon.
-func (f *fixture) newNetlinkFloor() attacher {
+// newNetlinkFloor calls createPair with addresses that need no daemon.
+func (f *fixture) newNetlinkFloor(name string, createPair func(path string, addresses []string) error) attacher {
 	var lastNumber atomic.Uint32
-	usePair := func(action func(*veth.Pair) error) func(*sandbox) error {
-		return func(target *sandbox) error {
-			pair, err := veth.Open(target.id, target.path, "eth0")
-			if err != nil {
-				return err
-			}
-			defer pair.Close()
-			return action(pair)
-		}
-	}
-	attach := func(pair *veth.Pair) error {
+	attach := func(target *sandbox) error {
 		number := lastNumber.Add(1)
-		addresses := []netip.Addr{netip.AddrFrom4([4]byte{10, 2, byte(number >> 8), byte(number)})}
+		addresses := []string{netip.AddrFrom4([4]byte{10, 2, byte(number >> 8), byte(number)}).String()}
 		if f.isDualStack {
-			addresses = append(addresses, netip.AddrFrom16([16]byte{0xfd, 3: 2, 14: byte(number >> 8), 15: byte(number)}))
+			addresses = append(addresses, fmt.Sprintf("fd00:2::%x", uint16(number)))
 		}
-		var routes []veth.Route
-		for _, address := range addresses {
-			routes = append(routes, veth.Route{Destination: netip.PrefixFrom(address, 0)}, veth.Route{Destination: netip.PrefixFrom(address, 16)})
-		}
-		if err := pair.Create(0); err != nil {
-			return err
-		}
-		return pair.Configure(addresses, routes)
+		return createPair(target.path, addresses)
 	}
-	return attacher{"netlink", usePair(attach), usePair(func(pair *veth.Pair) error {
-		_, err := pair.Detach()
-		return err
-	})}
+	return attacher{name, attach, func(target *sandbox) error { return attachment.DeletePair(target.path) }}
 }
