@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/simulator"
 )
 
 func (d *transferDriver) requireBlocker(operator, target, expected *host) {
@@ -88,5 +90,24 @@ func TestCoalescingCannotOutrankATakeover(t *testing.T) {
 		d.reclaimHost(d.a[0], owner)
 		d.False(isComplete)
 		d.Less(d.a[0].Node.Replica.Ring().MaxGeneration(), d.b[0].Node.Replica.Ring().Lookup(span.End-1).Version.Generation)
+	})
+}
+
+// A donor's disk hangs before a grant, and a crash loses the grant. From cluster version 3 the
+// publication of the grant's sequence raises the barrier too, so this cluster has version 2.
+func TestGrantIsDurableBeforeItLeavesTheDonor(t *testing.T) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+		d := &transferDriver{script: s}
+		d.bootstrapSites(4, 0)
+		donor, recipient, span := d.a[3], d.a[0], selectSpan(d.a[3], 0)
+		donor.HangDisk()
+		d.True(d.transferSpan(donor, recipient, span))
+		d.RunFor(time.Second)
+		donor.CrashKeeping(0)
+		donor.RepairDisk()
+		donor.Start()
+		d.RunFor(settleTime)
+		d.True(hasAdopted(donor, span))
+		d.requireRecovery()
 	})
 }

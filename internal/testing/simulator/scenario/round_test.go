@@ -202,3 +202,14 @@ func TestRoundsRecoverFromALongBackoff(t *testing.T) {
 		d.RunFor(promisedTimeout)
 	})
 }
+
+// Two voters are split, and each has a joiner that needs a round.
+func TestHalfOfTheVotersDecideNothing(t *testing.T) {
+	runWithTransferDriver(t, 2, 0, func(d *transferDriver) {
+		number, joiners := getEpochNumber(d.a[0]), d.AddHosts("a", 2)
+		d.separateGroups([]*host{d.a[0], joiners[0]})
+		d.RunFor(time.Minute)
+		d.Equal(number, getEpochNumber(d.a[0]))
+		d.Equal(number, getEpochNumber(d.a[1]))
+	})
+}
