@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -55,7 +56,7 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	return m.Run(), nil
 }
 
-// hostState is the part of a host's saved state that the local API reports.
+// hostState is a host's saved state, most of it as the local API reports it.
 type hostState struct {
 	Name        string                `json:"name"`
 	Endpoint    string                `json:"endpoint"`
@@ -69,6 +70,10 @@ type hostState struct {
 	Ranges      []api.Range           `json:"ranges"`
 	// Version2 is nil in a fixture of the first release.
 	Version2 *version2State `json:"version_2,omitempty"`
+	// Replayed is nil before cluster version 3.
+	Replayed *replayedState `json:"replayed,omitempty"`
+	// HasLeft means that the host has left the cluster. Of the other fields, only Name and Endpoint are then set.
+	HasLeft bool `json:"has_left,omitempty"`
 }
 
 // version2State is what a host saves only from cluster version 2.
@@ -93,7 +98,7 @@ func getHostState(t *testing.T, host *daemontest.Host) hostState {
 	ring, err := client.Get[api.Ring](t.Context(), host.Client, api.RingPath)
 	require.NoError(t, err)
 	for index := range members.Members {
-		// The releases that wrote the fixtures did not report these fields.
+		// The first two releases did not report these fields. replayedState has the hook's status.
 		members.Members[index].FenceHook, members.Members[index].IsUnreachable = "", false
 	}
 	state := hostState{
@@ -136,9 +141,11 @@ func TestDaemonOpensSavedDataDirectories(t *testing.T) {
 	}
 }
 
-// finishEarlierRecovery closes the site that an earlier release has recovered while a host was absent, if there is one.
+// finishEarlierRecovery completes the recovery that the fixture began while a host was absent, if there is one.
 func finishEarlierRecovery(t *testing.T, hosts []*daemontest.Host) {
-	isAboutRecovery := func(notice string) bool { return strings.Contains(notice, "an earlier release recovered") }
+	isAboutRecovery := func(notice string) bool {
+		return strings.Contains(notice, "an earlier release recovered") || strings.Contains(notice, "a lost site has been closed")
+	}
 	if !slices.ContainsFunc(hosts[0].GetOverview().Notices, isAboutRecovery) {
 		return
 	}
@@ -162,6 +169,15 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 	require.NoError(t, json.Unmarshal(encoded, &states))
 	plan = firstReleasePlan
 	for _, expected := range states {
+		if expected.HasLeft {
+			_, err := daemon.Start(copySavedHost(t, fixtureDirectory, expected).Config, slog.Default())
+			require.ErrorIs(t, err, daemon.ErrHasLeft)
+			continue
+		}
+		if expected.Replayed != nil {
+			require.Equal(t, expected.Replayed, replayLog(t, copySavedHost(t, fixtureDirectory, expected)))
+			expected.Replayed = nil
+		}
 		for index, member := range expected.Members {
 			// The first release stored the machine ID, but its API omitted it.
 			expected.Members[index].MachineID = cmp.Or(member.MachineID, "machine-"+member.Name)
@@ -181,10 +197,15 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 	return hosts, plan
 }
 
-// startSavedHost starts a daemon on a new copy of the data directory that expected describes.
-func startSavedHost(t *testing.T, fixtureDirectory string, expected hostState) *daemontest.Host {
+// copySavedHost returns a stopped host with a new copy of the data directory that expected describes.
+func copySavedHost(t *testing.T, fixtureDirectory string, expected hostState) *daemontest.Host {
 	host := newHost(t, expected.Name, expected.Endpoint)
 	require.NoError(t, os.CopyFS(host.Config.Storage.DataDirectory, os.DirFS(filepath.Join(fixtureDirectory, expected.Name))))
+	return host
+}
+
+func startSavedHost(t *testing.T, fixtureDirectory string, expected hostState) *daemontest.Host {
+	host := copySavedHost(t, fixtureDirectory, expected)
 	require.NoError(t, daemon.AdoptState(host.Config.Storage))
 	// The downtime is unknown, and no peer runs that could confirm the state.
 	_, err := client.Post[api.Empty](t.Context(), host.Start().Client, api.ConfirmStatePath, nil)

@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/logformat"
 	"ringlet/internal/runtime/cni/spool"
@@ -30,19 +31,24 @@ const (
 	// idleDuration lets voter changes and transfers of space finish.
 	idleDuration = 8 * time.Second
 	spooledID    = "cni/network/spooled/eth0"
+	// hookScript leaves a-2 unverified, makes a-3 void and verifies the other hosts.
+	hookScript = `#!/bin/sh
+jq -r '.active_hosts[] | select(.name != "a-2") | .id + (if .name == "a-3" then "" else " exists" end)'
+`
 )
 
 var fixtureName = flag.String("fixture", "", "the `name` of a new directory in testdata for TestGenerateFixture to write")
 
 // TestGenerateFixture saves a cluster whose logs hold every entry kind except a
 // quarantine, which correct hosts cannot cause. Host a-1 has a snapshot and a log
-// tail. Host a-2 is down while site c is closed.
+// tail. Host a-5 has left. Host b-1 survives the closure of its domain, whose ranges
+// stay locked because a-2 is down.
 func TestGenerateFixture(t *testing.T) {
 	require.NotEmpty(t, *fixtureName, "pass -fixture NAME")
-	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "c-1")
-	survivors, founder, reclaimed, soleVoter := hosts[:3], hosts[0], hosts[3], hosts[4]
+	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "a-4", "b-2", "b-3")
+	survivors, founder, reclaimed, lostVoters := hosts[:4], hosts[0], hosts[4], hosts[5:]
 	for _, host := range hosts {
-		for _, id := range []string{"web", "cni/network/container/eth0", "größe 1/%", "released", spooledID} {
+		for _, id := range []string{"web", "cni/network/container/eth0", "docker/" + strings.Repeat("A", 26), "größe 1/%", "released", spooledID} {
 			allocateAddress(t, host, id, netip.Addr{})
 		}
 	}
@@ -59,16 +65,17 @@ func TestGenerateFixture(t *testing.T) {
 	postOperation(t, founder, api.PlanChangePath, api.PlanChange{Reserved: &api.Reservation{CIDR: netip.PrefixFrom(staticAddress, 29).Masked(), IsStatic: true}})
 	allocateAddress(t, survivors[2], "static", staticAddress)
 
-	leaver := newFixtureHost(t, "b-2", formatEndpoint(len(hosts)), founder).Start()
+	leaver := newFixtureHost(t, "a-5", formatEndpoint(len(hosts)), founder).Start()
 	leaver.WaitUntilServing()
 	transferAddress(t, founder, survivors[2])
 	transferAddress(t, survivors[2], survivors[1])
-	transferAddress(t, survivors[1], soleVoter)
+	transferAddress(t, survivors[1], lostVoters[0])
 	transferAddress(t, leaver, founder)
 	postOperation(t, leaver, api.LeavePath, nil)
 	leaver.WaitForExit()
+	reclaimedID := reclaimed.GetOverview().HostID
 	reclaimed.Stop()
-	postOperation(t, founder, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{"a-3"}, IsDestroyed: true})
+	postOperation(t, founder, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{reclaimedID}, IsDestroyed: true})
 	time.Sleep(idleDuration)
 	postOperation(t, founder, api.ClearConflictsPath, nil)
 	for _, host := range survivors {
@@ -76,16 +83,21 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	time.Sleep(idleDuration)
 	absentState := stopHosts(t, survivors[1])
-	soleVoter.Stop()
+	for _, voter := range lostVoters {
+		voter.Stop()
+	}
 	poll, err := client.Post[api.RecoverPoll](t.Context(), founder.Client, api.RecoverPollPath, nil)
 	require.NoError(t, err)
-	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{PollID: poll.PollID, Inventory: []string{"a-1", "a-2", "b-1"}})
+	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{PollID: poll.PollID, Inventory: []string{"a-1", "a-2", "a-3", "b-1"}})
 	time.Sleep(idleDuration)
-	states := slices.Insert(stopHosts(t, founder, survivors[2]), 1, absentState...)
+	transferAddress(t, founder, survivors[3]) // No round reports this grant.
+	time.Sleep(idleDuration)
+	states := slices.Insert(stopHosts(t, founder, survivors[2], survivors[3]), 1, absentState...)
 	for _, state := range states {
 		state.Version2.ReleasedPin = releasedPins[state.Name]
 	}
-	saveFixture(t, filepath.Join("testdata", *fixtureName), survivors, states)
+	states = append(states, hostState{Name: leaver.Config.Name, Endpoint: leaver.Config.Listen, HasLeft: true})
+	saveFixture(t, filepath.Join("testdata", *fixtureName), append(slices.Clone(survivors), leaver), states)
 }
 
 // extendPlan adds a block with its own gateway and an exclusion, an IPv6 prefix and a reservation.
@@ -114,10 +126,13 @@ func startImportedCluster(t *testing.T, names ...string) (hosts []*daemontest.Ho
 		if index == 0 {
 			postOperation(t, host, api.InitPath, api.InitRequest{NeedsImport: true})
 		}
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			_, err := host.Import(t.Context(), "imported/container", netip.AddrFrom4([4]byte{10, 32, 1, byte(10 * index)}))
-			require.NoError(attempt, err)
-		}, waitTimeout, pollInterval)
+		for idIndex, id := range []string{"imported/container", "imported/ADDRESS", "interface/ADDRESS"} {
+			address := netip.AddrFrom4([4]byte{10, 32, 1, byte(10*index + idIndex)})
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+				_, err := host.Import(t.Context(), strings.Replace(id, "ADDRESS", address.String(), 1), address)
+				require.NoError(attempt, err)
+			}, waitTimeout, pollInterval)
+		}
 		postOperation(t, host, api.ImportStatePath, api.ImportState{IsComplete: true})
 		hosts = append(hosts, host)
 	}
@@ -150,23 +165,15 @@ func transferAddress(t *testing.T, donor, recipient *daemontest.Host) netip.Addr
 
 // forceSnapshot extends the log of host until the daemon compacts it.
 func forceSnapshot(t *testing.T, host *daemontest.Host) {
-	longID := strings.Repeat("x", 512)
-	for initialEnd := parseLog(t, host).SnapshotEnd; parseLog(t, host).SnapshotEnd == initialEnd; {
+	longID, dataDirectory := strings.Repeat("x", 512), host.Config.Storage.DataDirectory
+	for initialEnd := parseLog(t, dataDirectory).SnapshotEnd; parseLog(t, dataDirectory).SnapshotEnd == initialEnd; {
 		host.MustAllocate(longID)
 		require.NoError(t, host.Release(t.Context(), longID))
 	}
 }
 
-func parseLog(t *testing.T, host *daemontest.Host) logformat.Contents {
-	data, err := os.ReadFile(filepath.Join(host.Config.Storage.DataDirectory, "state.log"))
-	require.NoError(t, err)
-	contents, err := logformat.ParsePrefix(data)
-	require.NoError(t, err)
-	return contents
-}
-
 func listEntryKinds(t *testing.T, host *daemontest.Host) (kinds []uint8) {
-	require.NoError(t, logformat.VisitEntries(parseLog(t, host).State.Entries, func(kind uint8, _ []byte) error {
+	require.NoError(t, logformat.VisitEntries(parseLog(t, host.Config.Storage.DataDirectory).State.Entries, func(kind uint8, _ []byte) error {
 		kinds = append(kinds, kind)
 		return nil
 	}))
@@ -192,11 +199,14 @@ func stopHosts(t *testing.T, hosts ...*daemontest.Host) (states []hostState) {
 // saveFixture spools a release on each stopped host as the CNI plugin does, and
 // copies their data directories. It fails if outputDirectory holds a fixture.
 func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host, states []hostState) {
-	for _, host := range hosts {
+	for index, host := range hosts {
 		dataDirectory := host.Config.Storage.DataDirectory
-		require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID}))
+		if !states[index].HasLeft {
+			states[index].Replayed = replayLog(t, host)
+			t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
+			require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID}))
+		}
 		require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, host.Config.Name), os.DirFS(dataDirectory)))
-		t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
 	}
 	encoded, err := json.MarshalIndent(states, "", "  ")
 	require.NoError(t, err)
@@ -207,5 +217,7 @@ func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host,
 func newFixtureHost(t *testing.T, name, endpoint string, seeds ...*daemontest.Host) *daemontest.Host {
 	host := newHost(t, name, endpoint, seeds...)
 	host.Config.Storage.Machine = storage.MachineIdentity{HardwareUUID: "uuid-" + name, MachineID: "machine-" + name, DiskSerial: "serial=" + name, BootID: "boot-" + name}
+	host.Config.FenceHook = fencehook.Hook{Path: filepath.Join(t.TempDir(), "hook"), Timeout: fencehook.DefaultTimeout}
+	require.NoError(t, os.WriteFile(host.Config.FenceHook.Path, []byte(hookScript), 0o700))
 	return host
 }

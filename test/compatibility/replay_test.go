@@ -1,0 +1,78 @@
+package compatibility_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/protocol/node"
+)
+
+// replayedState is what a host saves from cluster version 3 and the local API does not report.
+type replayedState struct {
+	AllocationKinds map[string]allocator.Kind `json:"allocation_kinds"`
+	// Vector is by identity, HookStatuses by host name, and ClosureProgress by open domain.
+	Vector          map[string]uint32                `json:"vector"`
+	HookStatuses    map[string]string                `json:"hook_statuses"`
+	ClosureProgress map[string]epoch.ClosureProgress `json:"closure_progress"`
+	// Entries holds the comparedEntries of a new snapshot, in CBOR's diagnostic notation.
+	Entries map[string]string `json:"entries"`
+}
+
+// comparedEntries names the entry kinds whose state has no complete accessor.
+var comparedEntries = map[env.EntryKind]string{0x36: "closures", 0x38: "publication", 0x40: "identity", 0x47: "unreported"}
+
+func parseLog(t *testing.T, dataDirectory string) logformat.Contents {
+	data, err := os.ReadFile(filepath.Join(dataDirectory, "state.log"))
+	require.NoError(t, err)
+	contents, err := logformat.ParsePrefix(data)
+	require.NoError(t, err)
+	return contents
+}
+
+// replayLog restores the log of a stopped host into a node that never starts.
+func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
+	loop := eventloop.Start()
+	defer loop.Stop()
+	restored := node.New(node.Config{Block: host.Config.Block}, &env.Environment{
+		Loop: loop, Random: rand.New(rand.NewPCG(0, 0)), Log: env.NewLog(nil), Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
+	}, nil)
+	require.NoError(t, logformat.VisitEntries(parseLog(t, host.Config.Storage.DataDirectory).State.Entries, restored.Restore))
+
+	state := &replayedState{
+		AllocationKinds: map[string]allocator.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
+		ClosureProgress: map[string]epoch.ClosureProgress{}, Entries: map[string]string{},
+	}
+	allocations, _ := restored.Allocator.ListAllocations()
+	for _, allocation := range allocations {
+		state.AllocationKinds[allocation.ID] = allocation.Kind
+	}
+	for author, position := range restored.Replica.Vector() {
+		state.Vector[author.String()] = position
+	}
+	for _, newest := range restored.Replica.Epochs() {
+		state.ClosureProgress[newest.Domain.String()] = newest.Closure
+		for _, member := range newest.Members {
+			state.HookStatuses[member.Name] = newest.DecodeHookRecord().GetStatus(member.ID).String()
+		}
+	}
+	restored.EmitSnapshot(func() {}, func(kind env.EntryKind, payload []byte) {
+		if name, isCompared := comparedEntries[kind]; isCompared {
+			var err error
+			state.Entries[name], err = cbor.Diagnose(payload)
+			require.NoError(t, err)
+		}
+	})
+	return state
+}
