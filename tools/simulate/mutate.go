@@ -48,11 +48,11 @@ func runMutations(ctx context.Context, names []string, options mutation.Options)
 			if err == nil && detection.IsDetected() {
 				err = fmt.Errorf("the unmodified code fails: %s", cmp.Or(detection.Scripted, detection.Random))
 			}
+			if err != nil {
+				fmt.Println("FAIL", err)
+			}
 			return err
 		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
 	}
 	for _, selected := range mutations {
 		group.Go(func() error {

@@ -56,7 +56,14 @@ func (m Mutation) Detect(ctx context.Context, options Options) (detection Detect
 		}
 		return m.findViolation(ctx, program, arguments...)
 	}
-	detection.Scripted, err = buildAndRun([]string{"test", "-c", "-vet=off"}, "./internal/testing/simulator/scenario", "-test.v", "-test.short", "-test.parallel=1")
+	// Most scenarios detect their mutation with any seed, so all run with their first seed before any runs with another.
+	for _, skippedSeeds := range []string{"#0[1-9]", "#00"} {
+		detection.Scripted, err = buildAndRun([]string{"test", "-c", "-vet=off"}, "./internal/testing/simulator/scenario",
+			"-test.v", "-test.short", "-test.parallel=1", "-test.skip=/"+skippedSeeds+"|//"+skippedSeeds)
+		if err != nil || detection.IsDetected() {
+			break
+		}
+	}
 	if err != nil || (detection.IsDetected() && !options.ComparesMethods) {
 		return detection, err
 	}
@@ -73,6 +80,8 @@ func (m Mutation) findViolation(ctx context.Context, program string, arguments .
 		pattern = anyViolation
 	}
 	command := exec.CommandContext(ctx, program, arguments...)
+	// A simulation allocates much and retains little.
+	command.Env = append(command.Environ(), "GOGC=400")
 	output, err := command.StdoutPipe()
 	if err != nil {
 		return "", err

@@ -99,7 +99,8 @@ func TestGrantIsDurableBeforeItLeavesTheDonor(t *testing.T) {
 	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
 		d := &transferDriver{script: s}
 		d.bootstrapSites(4, 0)
-		donor, recipient, span := d.a[3], d.a[0], selectSpan(d.a[3], 0)
+		donor, recipient, span := d.a[3], d.a[0], selectSpan(d.a[3], 2)
+		d.NoError(donor.AllocateNext().Wait().Err) // Syncs the earlier entries.
 		donor.HangDisk()
 		d.True(d.transferSpan(donor, recipient, span))
 		d.RunFor(time.Second)
