@@ -18,7 +18,7 @@ func TestScanForgetsTheInodeOfAnEndedNamespace(t *testing.T) {
 		scanner.TrackNamespace(reference)
 		require.True(t, scanner.isIndexed(Reference{Inode: reference.Inode}))
 		namespace.Unmount()
-		require.Eventually(t, func() bool { return scanner.index.applyEvents() == nil && scanner.index.hasEnded(reference) }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return scanner.index.applyEvents() == nil && scanner.index.findEntry(reference) == nil }, time.Minute, time.Millisecond)
 		require.False(t, scanner.isIndexed(Reference{Inode: reference.Inode}))
 	})
 }
