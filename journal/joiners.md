@@ -26,6 +26,8 @@ The rule does not cover three voters. Two store an admission, one of them is res
 
 The wait under one voter stays, because a joiner may receive its first addresses during those rounds. With more voters that also needs a split that hides the other copies of the admission, and then no reachable host knows of the joiner.
 
+Temporary schedules then restored or cloned the host that had just founded a domain, stored a write, voted or decided, while hosts joined. They failed on 17 of 5,000 seeds on 1009dc8, and on none of 60,000 with both rules. A first attempt only made joins and restores more frequent, and found nothing in 1,000 seeds on 1009dc8.
+
 ## Seeds
 
 In schedule 34400769 of commit cc51cfe, a seed still counted the links of two rebooted hosts, and redirected each to the other. Both then had a path and never dialed again. A redirected host now returns to the seed after 10 s, times 7 for each further redirect. Comparing process IDs after a redirect would have fixed only the reboot, not a link that is dead at one end.
