@@ -38,3 +38,16 @@ func TestRouteChangesIncludeTheRangesOfAClosedDomain(t *testing.T) {
 	require.Equal(t, expected, slices.Collect(afterResolution.Spans()))
 	require.True(t, new(routeChanges).collectOffsets(state, nil).IsEmpty())
 }
+
+func TestRouteChangesIncludeHostsThatHaveJoinedMovedOrGone(t *testing.T) {
+	createMember := func(node hostid.Node, endpoint string) *epoch.Member {
+		return &epoch.Member{ID: hostid.ID{Domain: 1, Node: node}, Endpoint: endpoint}
+	}
+	unchanged, moved, joined, gone := createMember(1, "a:6790"), createMember(2, "b:6790"), createMember(3, "c:6790"), createMember(4, "d:6790")
+	var changes routeChanges
+	changes.recordChange(replica.Change{
+		Previous: epoch.NewFirst(1, "a", []*epoch.Member{unchanged, createMember(2, "previous:6790"), gone}, nil),
+		Epoch:    epoch.NewFirst(1, "a", []*epoch.Member{unchanged, moved, joined}, nil),
+	})
+	require.Equal(t, routeChanges{movedHosts: []hostid.ID{moved.ID, joined.ID, gone.ID}, hasNewEpoch: true}, changes)
+}

@@ -42,3 +42,18 @@ func TestVethRemovesTheMappingsOfAFailedPortmap(t *testing.T) {
 		require.Len(t, host.listAllocations(), 1)
 	})
 }
+
+func TestVethDeleteInAnEarlierNamespaceKeepsTheAttachment(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		current, call := newVethContainer(t, "web")
+		host.attachContainer(call)
+		earlier, staleCall := newVethContainer(t, "earlier")
+		earlier.AddInterface("192.168.0.2")
+		staleCall.containerID = call.containerID
+		host.deleteContainer(staleCall)
+		require.Len(t, host.listAllocations(), 1)
+		current.Run(formatPing(uplinkAddress)...)
+	})
+}

@@ -94,3 +94,14 @@ func TestTheLatencyIncludesTheTimeInTheBacklog(t *testing.T) {
 	sendRequest()
 	require.Zero(t, <-latencies, "the time that a connection is idle does not count")
 }
+
+func TestTheClockNoticesAPauseLateInARequest(t *testing.T) {
+	clock := newArrivalClock()
+	advance := controlTime(clock)
+	clock.beginRequest()
+	advance(probeInterval)
+	clock.completeProbe()
+	advance(10 * time.Second)
+	_, pausedTime := clock.readTime()
+	require.Equal(t, 10*time.Second, pausedTime)
+}

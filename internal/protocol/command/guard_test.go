@@ -49,3 +49,21 @@ func TestFailedScanRefusesEachCommandThatMakesAddressesAllocatable(t *testing.T)
 		requireRefusal(t, err, advice.CauseScanIncomplete, "simulated scan failure")
 	}
 }
+
+func TestPlanChangeNeedsNoQuorumOfASupersededDomain(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, 9)
+	former := cluster.AddHost("b")
+	cluster.RunFor(time.Minute)
+	domain := former.ID().Domain
+	require.NoError(t, former.Leave().Wait().Err)
+	cluster.RunFor(time.Minute)
+	for _, voter := range sites[0][0].Node.Replica.Epoch(domain).Voters {
+		cluster.FindHost(voter.Node).Destroy()
+	}
+	cluster.SetSeeds(cluster.FilterHosts((*simulator.Host).IsRunning)...)
+	cluster.RunFor(time.Minute)
+	joiner := cluster.AddHost("b")
+	cluster.RunFor(time.Minute)
+	require.NotEqual(t, domain, joiner.ID().Domain)
+	require.NoError(t, joiner.AddBlock("10.48.0.0/26").Wait().Err)
+}

@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -114,4 +115,16 @@ func TestAddedBlockDoesNotContainTheAddressOfASilentMember(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	silent.CutPower()
 	requireRefusal(t, sites[0][0].AddBlock("10.9.0.0/24").Wait().Err, advice.CauseOverlap, "10.9.0.9, the address of host")
+}
+
+func TestToleratedOverlapsDoNotHideAnother(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{CIDR: "172.16.0.0/15"})
+	hosts := cluster.AddHosts("a", 3)
+	for index := range 20 {
+		addInterface(hosts[2], "cni0", fmt.Sprintf("172.16.%d.1/24", 1+index))
+	}
+	addInterface(hosts[2], "docker0", "172.17.0.1/16")
+	cluster.RunFor(time.Second)
+	_, err := runCommand(t, cluster, hosts[0], hosts[0].Commands.InitCluster, command.InitRequest{InitRequest: api.InitRequest{NeedsImport: true}})
+	requireRefusal(t, err, advice.CauseOverlap, "docker0")
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -178,4 +179,15 @@ func TestHostWithAnEqualRingStillLearnsTheVector(t *testing.T) {
 	writer.state.PublishWrites(writer.getID(), nil)
 	f.runFor(settleTime)
 	assert.Contains(t, f.hosts[1].state.Vector(), writer.getID())
+}
+
+func TestQueryOfAnUnconfirmedHostLeavesItsVectorUnchanged(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 2)
+	f.fragmentRing(2)
+	rebooted := f.hosts[0]
+	expected := maps.Clone(rebooted.state.Vector())
+	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
+	newVectorSession(&epochExchange{localHost: rebooted.localHost}, &link{}).buildQuery()
+	assert.Equal(t, expected, rebooted.state.Vector())
 }

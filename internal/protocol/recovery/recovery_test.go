@@ -471,3 +471,12 @@ func BenchmarkLostSite(b *testing.B) {
 		b.Logf("seed %d: recover took %v, and all space was adopted %v later", seed, call.Latency, cluster.RequireWithin(5*time.Minute, cluster.ExplainStrandedSpace))
 	}
 }
+
+func TestReleaseWaitsForTheScanOfEveryReachableHost(t *testing.T) {
+	cluster, a, survivors, _ := createLostQuorum(t, 1)
+	survivors[0].Kernel.FailsScans = true
+	requireWait(t, recoverWithOnly(a[0], append(a, survivors...)...), api.WaitScan, survivors[0].String())
+	require.True(t, a[0].Node.Replica.HasUnreleasedClosure())
+	survivors[0].Kernel.FailsScans = false
+	requireAllSpace(t, cluster, a[0])
+}

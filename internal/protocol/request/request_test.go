@@ -466,3 +466,30 @@ func TestStaleStateAnswersNoRequest(t *testing.T) {
 		require.ErrorIs(t, outcome.Err, request.ErrStale, name)
 	}
 }
+
+func TestOnlyItsOwnNamespaceClaimsTheReleasedAddressOfASandbox(t *testing.T) {
+	const sandboxInode, otherInode = 1 << 40, 1 << 41
+	f := newFixture(t)
+	offset := f.node.Allocator.CopySpace().Ready.Minimum()
+	claimAddress := func(id string, inode uint64) error {
+		outcome := f.startAllocation(request.Allocation{ID: id, IsClaim: true, Offset: offset, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: inode}}})
+		f.cluster.RunFor(request.Timeout)
+		f.endAllSyncs()
+		require.True(t, outcome.IsDone)
+		return outcome.Err
+	}
+	require.NoError(t, claimAddress("sandbox", sandboxInode))
+	f.hosts[0].Kernel.Hidden.Add(offset)
+	f.startRelease("sandbox", nil)
+	require.ErrorIs(t, claimAddress("other", otherInode), allocator.ErrGated)
+	require.ErrorIs(t, claimAddress("other", 0), allocator.ErrGated)
+
+	revokePermission := f.node.Allocator.PermitClaim("sandbox", offset)
+	require.ErrorIs(t, claimAddress("other", otherInode), allocator.ErrGated, "a permission applies to one ID")
+	revokePermission()
+
+	f.hosts[0].Kernel.FailsScans = true
+	require.ErrorIs(t, claimAddress("sandbox", sandboxInode), allocator.ErrGated)
+	f.hosts[0].Kernel.FailsScans = false
+	require.NoError(t, claimAddress("sandbox", sandboxInode))
+}
