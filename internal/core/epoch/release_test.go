@@ -140,3 +140,35 @@ func TestAbsenceOfAnEarlierReleaseIsInheritedAndDefersTakeovers(t *testing.T) {
 	require.True(t, h.IsRetired(destroyed))
 	require.Equal(t, blockSize, h.ring.CountOwned(destroyed))
 }
+
+func TestMergeKeepsAChangeOfAnyClosure(t *testing.T) {
+	const foundedDomain hostid.Domain = 8
+	known := createClosures(ownDomain, ownDomain)
+	received := createClosures(ownDomain, ownDomain)
+	received.Elements[0].Open = append(received.Elements[0].Open, foundedDomain)
+	require.Equal(t, received, known.Merge(received))
+}
+
+func TestFencedRowIsNotConfirmed(t *testing.T) {
+	h := newHistory(t, 3)
+	h.runRound()
+	require.NotNil(t, epoch.FindConfirmedMember([]*epoch.Epoch{h.Epoch}, 3))
+	h.fenceMembers(createID(3))
+	require.True(t, h.HasState(createID(3), epoch.Fenced))
+	require.Nil(t, epoch.FindConfirmedMember([]*epoch.Epoch{h.Epoch}, 3))
+}
+
+// An admission from before the closure gets its row one epoch after Since at the latest.
+func TestDomainWithoutRowsSettlesOneEpochAfterTheClosure(t *testing.T) {
+	progress := epoch.ClosureProgress{Count: 1, Since: 5}
+	require.False(t, (&epoch.Epoch{Number: 5, Closure: progress}).IsSettled())
+	require.True(t, (&epoch.Epoch{Number: 6, Closure: progress}).IsSettled())
+}
+
+func TestRepeatedReleaseAddsNoSecondGenerationGap(t *testing.T) {
+	h, closures := newHistory(t, 3), createClosures(ownDomain)
+	h.decideRound(h.createClosurePoll(closures, true))
+	generation := h.Generation
+	h.decideRound(h.createClosurePoll(closures, true))
+	require.Equal(t, generation+1, h.Generation)
+}

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -66,4 +67,22 @@ func TestPlanChangeNeedsNoQuorumOfASupersededDomain(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.NotEqual(t, domain, joiner.ID().Domain)
 	require.NoError(t, joiner.AddBlock("10.48.0.0/26").Wait().Err)
+}
+
+func TestVersionQueryNeitherRaisesNorRefuses(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 3, 1)
+	operator := sites[0][0]
+	sites[1][0].CutPower()
+	for _, step := range []struct {
+		request  api.ClusterVersionRequest
+		expected replica.Version
+	}{
+		{api.ClusterVersionRequest{}, replica.Version2},
+		{api.ClusterVersionRequest{ShouldRaise: true, IsForced: true}, replica.MaxVersion},
+		{api.ClusterVersionRequest{ShouldRaise: true}, replica.MaxVersion},
+	} {
+		_, err := runCommand(t, cluster, operator, operator.Commands.ServeClusterVersion, step.request)
+		require.NoError(t, err)
+		require.Equal(t, step.expected, operator.Node.Replica.Version())
+	}
 }

@@ -167,3 +167,33 @@ func TestReleasedAddressBecomesAFindingAfterTheTeardownTime(t *testing.T) {
 		require.Equal(t, []Finding{expected}, f.ListFindings())
 	}
 }
+
+func TestImportDoesNotGateTheAddressOfABridgeOrOfAPrivateNetwork(t *testing.T) {
+	for _, scan := range []Scan{{Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}, {Private: locateAddress(ownedOffset, containerNamespace)}} {
+		f := newFixture(t)
+		f.host.IsImporting = func() bool { return true }
+		f.finishScan(scan)
+		require.False(t, f.isGated())
+	}
+}
+
+func TestAllocatedAddressIsAFindingOnlyInTwoNamespaces(t *testing.T) {
+	f := newFixture(t)
+	f.finishScan(Scan{})
+	_, err := f.local.Allocate("next")
+	require.NoError(t, err)
+	f.finishNextScan(t, Scan{Configured: locateAddress(ownedOffset, containerNamespace)})
+	require.Empty(t, f.ListFindings())
+	duplicated := locateAddress(ownedOffset, containerNamespace, allocator.Namespace{Inode: 3})
+	f.finishNextScan(t, Scan{Configured: duplicated})
+	require.Equal(t, []Finding{{Offset: ownedOffset, Namespaces: duplicated[ownedOffset]}}, f.ListFindings())
+}
+
+func TestScansClaimNoAddressThatIsOwnedOrBeingClaimed(t *testing.T) {
+	f := newFixture(t)
+	f.host.Claim = func(offset block.Offset, _ func(error)) { f.claimed = append(f.claimed, offset) }
+	scan := Scan{Configured: map[block.Offset][]allocator.Namespace{ownedOffset: {containerNamespace}, foreignOffset: {containerNamespace}}}
+	f.finishScan(scan)
+	f.finishNextScan(t, scan)
+	require.Equal(t, []block.Offset{foreignOffset}, f.claimed)
+}

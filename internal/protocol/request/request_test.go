@@ -491,5 +491,8 @@ func TestOnlyItsOwnNamespaceClaimsTheReleasedAddressOfASandbox(t *testing.T) {
 	f.hosts[0].Kernel.FailsScans = true
 	require.ErrorIs(t, claimAddress("sandbox", sandboxInode), allocator.ErrGated)
 	f.hosts[0].Kernel.FailsScans = false
+	f.hosts[0].Kernel.Configured.Add(offset)
+	require.ErrorIs(t, claimAddress("sandbox", sandboxInode), allocator.ErrAddressInUse, "another namespace has the address")
+	f.hosts[0].Kernel.Configured.Clear()
 	require.NoError(t, claimAddress("sandbox", sandboxInode))
 }
