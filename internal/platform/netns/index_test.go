@@ -16,9 +16,8 @@ func TestScanForgetsTheInodeOfAnEndedNamespace(t *testing.T) {
 		reference, err := Identify(namespace.Path)
 		require.NoError(t, err)
 		scanner.TrackNamespace(reference)
-		require.True(t, scanner.isIndexed(Reference{Inode: reference.Inode}))
+		require.True(t, scanner.isIndexed(reference))
 		namespace.Unmount()
-		require.Eventually(t, func() bool { return scanner.index.applyEvents() == nil && scanner.index.findEntry(reference) == nil }, time.Minute, time.Millisecond)
-		require.False(t, scanner.isIndexed(Reference{Inode: reference.Inode}))
+		require.Eventually(t, func() bool { return scanner.index.applyEvents() == nil && !scanner.isIndexed(reference) }, time.Minute, time.Millisecond)
 	})
 }
