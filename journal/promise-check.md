@@ -230,3 +230,59 @@ The storm did not recur. Refusals ended 5 to 6 s after `block add` began, which 
 **The changed identity** follows from the same stall. A `leave` at 141 s reported after 15 s that its site had not recorded it. The daemon finished leaving at 164 s. After the power loss the testbed, which knew only of the failure, started it again, and it joined as a new host, as the runbook says. It held no container. The checker was left as it is.
 
 Not fixed, and not run again: the check does **not** pass on de5e0cb.
+
+## The release check of cluster version 3
+
+A fourth model, which wrote none of the product and changed none of it, ran the presets `release-check` and `lost-site` at full size. Its second checker is a new throwaway Python program that shares no code with the testbed. It reports a planted duplicate and a planted loss, and on a rehearsal with 36 daemons its counts equal the testbed's: 25,755 addresses and 51,049 checks.
+
+### Promises
+
+They come from the project's goals, the README, and the pages on safety, the address plan and the runbook.
+
+| Promise or target | Check |
+|---|---|
+| Uniqueness | No two holdings of an address overlap. The second checker allows only one constant clock offset per machine. |
+| Durability | Every held address is in its host's listing after each upgrade, after each power loss and at the end |
+| Local speed | Share of starts without an address after 10 ms |
+| A refusal takes under 2 s and is never needless | Durations. For each refusal, the second checker sums the least free count that each reachable host showed in the preceding 2 s. Unlike the testbed, it counts hosts that gave or received space meanwhile. |
+| No address is invented, or allocated from a reservation | Block bounds, the times of `block add` and `reserve`, and the final owner of each held address |
+| Convergence, and a passing `ringlet check`, within 30 s of a heal | Arrival times of ring records, digests, final rings, and the command itself |
+| A fleet upgrades host by host from cc51cfe | Under load, through a burst, a split and a power loss |
+| A fleet recovers from a power loss without an operator | Every machine loses power |
+| A stalled disk refuses within 2 s, and recovers without a restart | `fsfreeze` for 12 s on two machines |
+| Space returns within 6 s of the evidence and of the last blocker's return | The daemons' logs of member states, and the ring |
+| A lost site's survivors keep allocating, and `recover` returns its space | `lost-site` |
+| A daemon needs at most 40 MB | Each process's peak resident size, read every 3 s |
+
+Not checked here: IPv6 addresses in replies, static reservations, clones, restored disks, clock jumps, key rotation, routes and the container runtimes.
+
+### Method
+
+Each run has 1,800 daemons on 36 eight-core virtual machines, in sites of 18, 12 and 6 machines with emulated round trips of 30, 55 and 80 ms. Traffic is tunnelled on the same cores, and the machines' processors may differ in speed by a factor of 2. Hosts are sampled every second, and the run settles for 42 s.
+
+`release-check` has the load and the fault times of the second run above. Its power losses were real, and dropped unsynced writes: 3 machines at 64 s, 3 at 120 s, site c at 163 s, and all at 264 s. Each began up to 2 s late. Two disks froze at 119 s. The preset was easier than that run in one way, and could not measure one target:
+
+- It stopped a machine's clients from 50 ms before a power loss until 3 s after the reboot, so no write was interrupted. Since 4e305d7, `--external-power-loss` keeps those requests.
+- It has no load after a heal. The runs marked "no pause" use `--quiet-after-heal 0s`.
+
+Three differences remain. Partitions are applied by the testbed's proxy, which lets TCP handshakes succeed and costs CPU time. A pause stops the daemons and delays their requests, but does not stop the machine. A destroyed machine's daemons are killed and cut off, so its history is complete.
+
+### First run: 4e305d7, seed 770101, no pause
+
+| Verdict | Result |
+|---|---|
+| Uniqueness | Pass: 0 duplicates among 1,441,168, with clock offsets of up to 21 ms |
+| Durability | Pass: 0 losses in 3,342,032 checks, after 2,299 reboots and 1,788 upgrades |
+| Space return, daemon health | Pass |
+| Convergence | Pass: 0.87, 0.58 and 1.03 s under load |
+| Refusal | **Failed**: 76 of 33,365 took over 2 s, at most 2.74 s. The testbed proved none needless. |
+| `ringlet check` | **Failed** once in five calls, on the idle and healthy fleet |
+| Local speed | **Missed**: 13.3% late, and 96.4% in the window in which the block was full |
+| Evidence to reclaim | **Missed**: 6.9 and 7.2 s for the two destroyed machines |
+| Peak memory | **Missed**: 52 MB; 34 MB in the mass failure |
+
+The mass failure caused no refusal for lack of space, and none on a machine without a fault.
+
+**Slow refusals.** 67 followed the power loss of every machine, and 9 came from one host while the block was full. The machines were about 90% busy, and the daemon's own deadline of 1.8 s left too little for scheduling delays. After the power loss, 21 hosts each rejected 300 to 1,041 links as over capacity; the median host rejected none. They used three times the CPU time of the others, took up to 3.1 s for a status request, and were 19 of the 25 daemons that then had over 40 MB. We infer that they were the first to start, so that every other host's search for a neighbor ended on them.
+
+**A false alarm of `ringlet check`.** It printed "3,893 more suspected", named no duplicate, and exited with 1. An address that moves between two hosts' reports is a suspect, which later passes clear. Suspects beyond the limit were never examined, and counted as findings.
