@@ -521,3 +521,16 @@ func TestShards(t *testing.T) {
 		})
 	}
 }
+
+func TestReclaimIsTimedInAnyShardOrder(t *testing.T) {
+	observer, destroyed := newHistoryBuilder("x"), newHistoryBuilder("y")
+	observer.run.MachineCount, destroyed.run.MachineCount, destroyed.run.MachineIndex = 2, 2, 1
+	destroyed.addFault(trace.Destroy, "y", 10)
+	observer.addFault(history.Reclaimed, "y", 14)
+	observerPath, destroyedPath := observer.writeFile(t), destroyed.writeFile(t)
+	for _, paths := range [][]string{{observerPath, destroyedPath}, {destroyedPath, observerPath}} {
+		report, err := CheckFiles(paths, Options{})
+		require.NoError(t, err)
+		require.InDelta(t, 4000, report.Lifecycle.ReclaimMilliseconds.Max, 1)
+	}
+}

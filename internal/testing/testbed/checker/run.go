@@ -37,6 +37,7 @@ type run struct {
 	networkFaults []history.Record
 	partitions    []partitionPeriod
 	commands      []history.Record
+	reclaims      []history.Record
 	// blocks is sorted by address.
 	blocks       []addedBlock
 	reservations []reservation
@@ -68,6 +69,7 @@ func loadRun(paths []string, options Options) (*run, error) {
 	if r.shards[0].MachineCount > 1 {
 		r.skew = history.ToMicroseconds(options.ClockSkew)
 	}
+	r.applyReclaims()
 	r.applyExternalFaults(options.ExternalFaults)
 	r.buildPartitionPeriods()
 	r.applyCommands()
@@ -75,6 +77,18 @@ func loadRun(paths []string, options Options) (*run, error) {
 		h.sortObservations()
 	}
 	return r, nil
+}
+
+// applyReclaims needs every shard, because a machine also times the reclaims of other machines' hosts.
+func (r *run) applyReclaims() {
+	for _, record := range r.reclaims {
+		// Several hosts may have had the name in turn.
+		for _, h := range r.hosts {
+			if h.Name == record.Host && h.destroyedAt <= record.At+r.skew {
+				h.reclaimedAt = min(h.reclaimedAt, record.At)
+			}
+		}
+	}
 }
 
 func (r *run) addShard(part history.Run) error {
@@ -147,12 +161,7 @@ func (r *run) addRecord(record history.Record) error {
 	case trace.Partition, trace.Heal:
 		r.networkFaults = append(r.networkFaults, record)
 	case history.Reclaimed:
-		// The name may have been reused since the host was destroyed.
-		for _, h := range r.hosts {
-			if h.Name == record.Host && h.destroyedAt != never {
-				h.reclaimedAt = min(h.reclaimedAt, record.At)
-			}
-		}
+		r.reclaims = append(r.reclaims, record)
 	default:
 		return r.addHostRecord(record)
 	}
