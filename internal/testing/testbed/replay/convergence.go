@@ -12,6 +12,8 @@ import (
 const (
 	minDigestPollInterval = 20 * time.Millisecond
 	maxDigestPollInterval = 500 * time.Millisecond
+	// timedHealPollDelay keeps the polling out of the late-start share after a heal.
+	timedHealPollDelay = 2 * time.Second
 	// digestPollSpacing limits polling to 10,000 requests a second.
 	digestPollSpacing = 100 * time.Microsecond
 	// digestTimeResolution gives the records of one sweep equal times, which compress well.
@@ -25,13 +27,14 @@ const (
 // digestPoller records each change of each local host's ring digest.
 type digestPoller struct {
 	driver      *Driver
+	minInterval time.Duration
 	mutex       sync.Mutex
 	lastDigests map[*hostDriver]string
 	rangeCount  int
 }
 
 func (d *Driver) newDigestPoller() *digestPoller {
-	return &digestPoller{driver: d, lastDigests: map[*hostDriver]string{}}
+	return &digestPoller{driver: d, minInterval: minDigestPollInterval, lastDigests: map[*hostDriver]string{}}
 }
 
 // pollOnce reports whether all running hosts that serve returned one digest.
@@ -66,7 +69,7 @@ func (p *digestPoller) pollOnce() (isAgreed bool) {
 func (p *digestPoller) pollUntilAgreed(ctx context.Context, deadline history.Microseconds) bool {
 	d := p.driver
 	start := time.Now()
-	minInterval := max(minDigestPollInterval, time.Duration(len(d.listHosts()))*digestPollSpacing)
+	minInterval := max(p.minInterval, time.Duration(len(d.listHosts()))*digestPollSpacing)
 	for {
 		sweepStart, isLastSweep := time.Now(), d.clock.getElapsed() >= deadline
 		if p.pollOnce() && !d.config.Cluster.IsMultiMachine() {
@@ -93,8 +96,15 @@ func (d *Driver) pollDigestsContinuously() {
 // equal at one time, so it then records the rings twice, which lets the checker
 // tell a lasting disagreement from changes in transit.
 func (d *Driver) observeConvergence(ctx context.Context) {
-	poller := d.newDigestPoller()
-	if poller.pollUntilAgreed(ctx, d.clock.getElapsed()+history.ConvergenceDeadline) || d.config.Cluster.IsMultiMachine() {
+	poller, deadline := d.newDigestPoller(), d.clock.getElapsed()+history.ConvergenceDeadline
+	if d.config.TimesRecords {
+		// The records time the heal, so the digests only confirm it.
+		poller.minInterval = maxDigestPollInterval
+		if !sleepFor(ctx, timedHealPollDelay) {
+			return
+		}
+	}
+	if poller.pollUntilAgreed(ctx, deadline) || d.config.Cluster.IsMultiMachine() {
 		return
 	}
 	for _, delay := range []time.Duration{0, history.StableDisagreement.Duration()} {
