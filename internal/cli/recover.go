@@ -25,7 +25,7 @@ var waitSections = []struct {
 	{api.WaitForce, "No site has a quorum: start the silent machines, or pass --force, which admits new hosts but locks all space until they answer"},
 	{api.WaitQuorum, "Sites whose voters are in the inventory but silent: start or reconnect them, or remove the destroyed ones from the inventory"},
 	{api.WaitSilentMachine, "Listed machines that are silent: start each, remove it from the inventory if it is destroyed or has left, " +
-		"or list its identity instead of its name if it has not been reinstalled"},
+		"or list its identity instead of its name if it has not been reinstalled (one that is also a silent member must run once first)"},
 	{api.WaitUnsettledMember, "Silent members that may hold a record of the lost site: start each, or run `ringlet reclaim IDENTITY --destroyed` if it is gone for good"},
 	{api.WaitJoiningHost, "Listed machines that have not finished joining: `ringlet status` on each says why"},
 	{api.WaitScan, "Hosts without a complete scan of their interfaces: `ringlet status` on each says why"},
@@ -51,6 +51,9 @@ func (app *application) newRecoverCommand() *cobra.Command {
 			"off or cut off. You assert that every other machine will never run again and that\n" +
 			"its containers are gone: a false assertion can give one address to two containers.\n" +
 			"Never derive the list from `ringlet members` or from Kubernetes Nodes.\n\n" +
+			"For a machine that must stay off and has not been reinstalled, PROGRAM may print its\n" +
+			"identity (`host_id` in `ringlet status --json`) instead of its name. If the command\n" +
+			"also names that machine as a silent member, it must run once first.\n\n" +
 			"The command is safe to interrupt and to repeat. After --timeout it names what it\nwaits for, and exits with 2.",
 		Example: "  ringlet recover --inventory-command /usr/local/bin/list-machines",
 		Args:    requireArguments(cobra.ExactArgs(0)),
