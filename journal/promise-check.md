@@ -285,4 +285,4 @@ The mass failure caused no refusal for lack of space, and none on a machine with
 
 **Slow refusals.** 67 followed the power loss of every machine, and 9 came from one host while the block was full. The machines were about 90% busy, and the daemon's own deadline of 1.8 s left too little for scheduling delays. After the power loss, 21 hosts each rejected 300 to 1,041 links as over capacity; the median host rejected none. They used three times the CPU time of the others, took up to 3.1 s for a status request, and were 19 of the 25 daemons that then had over 40 MB. We infer that they were the first to start, so that every other host's search for a neighbor ended on them.
 
-**A false alarm of `ringlet check`.** It printed "3,893 more suspected", named no duplicate, and exited with 1. An address that moves between two hosts' reports is a suspect, which later passes clear. Suspects beyond the limit were never examined, and counted as findings.
+**A false alarm of `ringlet check`.** It printed "3,893 more suspected", named no duplicate, and exited with 1. An address that moves between two hosts' reports is a suspect, which later passes clear. Suspects beyond the limit were never examined, and counted as findings. The check now [confirms them too](fleet-check.md).

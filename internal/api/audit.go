@@ -36,7 +36,7 @@ type CheckResult struct {
 	AllocationCount int  `json:"allocation_count"`
 	// Duplicates lists the addresses that several hosts hold or own.
 	Duplicates []Duplicate `json:"duplicates"`
-	// UnexaminedCount is the number of suspected duplicates beyond the limit of one check.
+	// UnexaminedCount is the number of confirmed duplicates beyond the limit of Duplicates, whose holders were not requested.
 	UnexaminedCount int `json:"unexamined_count"`
 	// Disagreeing lists the hosts whose ring persistently differs from the local one.
 	Disagreeing []Host `json:"disagreeing_hosts"`

@@ -87,7 +87,7 @@ func printCheckResult(text *printer, result api.CheckResult) {
 		text.printRow("", duplicate.Address, strings.Join(holders, ", "))
 	})
 	if result.UnexaminedCount > 0 {
-		text.printLinef("  %s more suspected; repeat the check after resolving these", formatCount(result.UnexaminedCount))
+		text.printLinef("  %s more, not listed; repeat the check after resolving these", formatCount(result.UnexaminedCount))
 	}
 	printSection(text, kernelSectionTitle, result.Mismatched, func(report api.HostKernelReport) {
 		printKernelFindings(text, report.Host.String()+": ", &report.KernelReport)

@@ -182,6 +182,39 @@ func TestCheckLimitsTheDuplicatesThatItExamines(t *testing.T) {
 	require.Equal(t, shareSize-MaxSuspectCount, result.UnexaminedCount)
 }
 
+// transitSpan is a part of the second host's share that exceeds MaxSuspectCount and has no allocation.
+var transitSpan = block.NewSpan(shareSize+6, 2*shareSize)
+
+// simulateTransfer makes both the donor and the recipient report transitSpan from start until end.
+func (f *testFleet) simulateTransfer(donorIndex, recipientIndex int, start, end time.Duration) {
+	f.scheduler.AfterFunc(start, func() { f.hosts[recipientIndex].local.Adopt(transitSpan) })
+	f.scheduler.AfterFunc(end, func() { f.hosts[donorIndex].local.Revoke(transitSpan) })
+}
+
+func TestCheckIgnoresTransfersBeyondTheSuspectLimit(t *testing.T) {
+	for transferCount := 1; transferCount <= 5; transferCount++ {
+		fleet := newTestFleet(t)
+		for index := range transferCount { // The span moves during each of the first transferCount polls.
+			pollTime := time.Duration(index) * passInterval
+			fleet.simulateTransfer(index+1, index+2, max(0, pollTime-passInterval/3), pollTime+2*passInterval/3)
+		}
+		result := runOperation(fleet, fleet.hosts[0].Check)
+		require.True(t, result.HasPassed, "transferCount %d: %+v", transferCount, result)
+	}
+}
+
+func TestCheckFindsDuplicatesDuringALargeTransfer(t *testing.T) {
+	for _, duplicateCount := range []int{1, MaxSuspectCount, shareSize} {
+		fleet := newTestFleet(t)
+		fleet.simulateTransfer(1, 2, 0, time.Second)
+		fleet.hosts[9].local.Adopt(block.NewSpan(8*shareSize, block.Offset(8*shareSize+duplicateCount)))
+		result := runOperation(fleet, fleet.hosts[0].Check)
+		require.True(t, result.HasFindings)
+		require.Len(t, result.Duplicates, min(duplicateCount, MaxSuspectCount))
+		require.Equal(t, max(0, duplicateCount-MaxSuspectCount), result.UnexaminedCount)
+	}
+}
+
 func TestCheckNamesTheHoldersOfADuplicate(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.hosts[3].holdAddress("copy", shareSize+5)

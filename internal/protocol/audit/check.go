@@ -29,9 +29,10 @@ const (
 // since all of them then held it between the passes. A disagreement is confirmed
 // if the hashes of a segment differ by the same amount in every pass: ring hashes
 // are sums, so a record that both hosts have merged leaves the difference unchanged.
+// If the suspects exceed MaxSuspectCount, filterSuspects runs before the second pass.
 //
-// Memory is a few bitmaps of the block and one hash list per differing host,
-// whatever the number of allocations.
+// Memory is a few bitmaps of the block, one hash list per differing host, and in
+// filterSuspects two bitmaps per host that claims a suspect.
 type check struct {
 	*Auditor
 	done   func(api.CheckResult, error)
@@ -43,7 +44,7 @@ type check struct {
 
 	answered, unreached, alarmed hostSet
 	// held and claimed are the unions of the first pass's sets. heldTwice and
-	// claimedTwice are the addresses that occur in more than one.
+	// claimedTwice are the addresses that occur in more than one, minus those that filterSuspects clears.
 	held, claimed, heldTwice, claimedTwice block.Set
 	suspects                               []block.Offset
 	// holders has a key for each suspect. previousHolders is that of the preceding pass.
@@ -95,8 +96,12 @@ func (c *check) startPass(targets hostSet) {
 	})
 }
 
-func (c *check) receiveReport(from hostid.Node, answer *report) {
+func (c *check) countAnswer() {
 	c.progress.AnsweredCount = min(c.progress.AnsweredCount+1, c.progress.HostCount)
+}
+
+func (c *check) receiveReport(from hostid.Node, answer *report) {
+	c.countAnswer()
 	c.compareHashes(from, answer.Hashes)
 	if c.pass > 1 {
 		c.recordHolders(answer)
@@ -151,19 +156,70 @@ func (c *check) recordHolders(answer *report) {
 }
 
 func (c *check) finishPass(unanswered hostSet) {
+	c.markUnreached(unanswered)
 	if c.pass == 1 {
 		c.result.Scanning = unanswered.listHosts()
+		if c.claimedTwice.Count() > MaxSuspectCount {
+			c.environment.AfterFunc(passInterval, func() { c.filterSuspects(nil) })
+			return
+		}
+		c.selectSuspects()
+	} else {
+		c.suspects = slices.DeleteFunc(c.suspects, func(offset block.Offset) bool { return len(c.holders[offset]) < 2 })
 	}
+	c.advancePass()
+}
+
+func (c *check) markUnreached(unanswered hostSet) {
 	for node, host := range unanswered {
 		c.unreached[node] = host
 		delete(c.answered, node)
 		delete(c.differences, node)
 	}
-	if c.pass == 1 {
-		c.selectSuspects()
-	} else {
-		c.suspects = slices.DeleteFunc(c.suspects, func(offset block.Offset) bool { return len(c.holders[offset]) < 2 })
-	}
+}
+
+// filterSuspects collects the sets again, and removes the addresses that were in transit from
+// claimedTwice. If more than MaxSuspectCount remain, it repeats once, with each host's claims as
+// previousClaims. An address then remains only if the same two hosts claimed it in both polls,
+// so the suspects beyond the limit are confirmed by the same rule as the others.
+//
+// The request omits NeedsHashes, which together with NeedsSets would make every host scan again.
+func (c *check) filterSuspects(previousClaims map[hostid.Node]*block.Set) {
+	claims := map[hostid.Node]*block.Set{}
+	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(c.answered)}
+	c.startPoll(poll{
+		request: pollRequest{NeedsSets: true}, targets: c.answered, isBroadcast: true,
+		receive: func(from hostid.Node, answer *report) {
+			c.countAnswer()
+			candidates := &c.claimedTwice
+			if previousClaims != nil {
+				candidates = previousClaims[from]
+			}
+			if candidates != nil && candidates.Intersects(&answer.claimed.Bitmap) {
+				answer.claimed.And(&candidates.Bitmap)
+				claims[from] = answer.claimed.Copy()
+			}
+		},
+		done: func(unanswered hostSet) {
+			c.markUnreached(unanswered)
+			var union, repeated block.Set
+			for _, node := range slices.Sorted(maps.Keys(claims)) {
+				accumulateSet(&union, &repeated, claims[node])
+			}
+			c.claimedTwice.And(&repeated.Bitmap)
+			c.heldTwice.And(&repeated.Bitmap)
+			if previousClaims == nil && c.claimedTwice.Count() > MaxSuspectCount {
+				c.environment.AfterFunc(passInterval, func() { c.filterSuspects(claims) })
+				return
+			}
+			c.selectSuspects()
+			c.advancePass()
+		},
+	})
+}
+
+// advancePass schedules the next pass, or ends the check if nothing remains to confirm.
+func (c *check) advancePass() {
 	if c.pass < lastPass && len(c.suspects)+len(c.differences) > 0 {
 		c.environment.AfterFunc(passInterval, func() { c.startPass(c.answered) })
 		return
