@@ -35,3 +35,14 @@ A refusal costs 100 to 160 µs of CPU time on a new connection. With 1,000 reque
 ## On 1,800 daemons
 
 In one run of the mass failure, 122 of 2,194 refusals still took over 2 s, up to 2.36 s. All were on two resumed hosts whose event loops did not respond. The probe cannot see how late an idle server reads its first request, which may be the cause. Giving up 150 ms sooner would have covered most of them, but other starts on that machine succeeded after up to 1.7 s, so we left the deadline.
+
+A later run with real power losses had 76 refusals over 2 s, up to 2.74 s, and 67 of them had waited for the verification after a reboot. The event loop refused after 1.5 or 1.6 s, but when it was late, the request's goroutine waited until 1.7 s. Most replies then took another 300 to 550 ms. The goroutine now ends each wait sooner:
+
+| Wait | Event loop, before and after | Goroutine, before and after |
+|---|---|---|
+| Verification | 1.6 s, 1.15 s | 1.7 s, 1.2 s |
+| Space | 1.5 s, 1.45 s | 1.7 s, 1.5 s |
+| Namespace scan | | 1.7 s, 1.5 s |
+| Sync | | 1.8 s, unchanged |
+
+We rejected 1.2 s for space, because on resumed machines most grants arrive after 0.9 to 1.5 s. A request whose verification has ended by its timeout is served without the event loop. These timeouts follow from the delays of that run; its slowest replies, about 1 s late, would still miss 2 s.

@@ -15,8 +15,8 @@ import (
 const DefaultRuntimeDirectory = "/run/ringlet"
 
 const (
-	// RequestTimeout is the time from a request's arrival to its deadline. The rest of the
-	// promised 2 s is for the socket and for scheduling delays.
+	// RequestTimeout is the time from a request's arrival to the deadline of its sync. Its other
+	// waits end sooner. The rest of the promised 2 s is for the socket and for scheduling delays.
 	RequestTimeout = 1800 * time.Millisecond
 	// OperationTimeout limits an operator's command. It exceeds the timeouts of all protocol operations.
 	OperationTimeout = 5 * time.Minute

@@ -23,7 +23,7 @@ func (n *Node) waitForState(mustWait func(State) bool, deadline time.Duration, d
 		return
 	}
 	waiter := &stateWaiter{mustWait: mustWait, done: done}
-	waiter.timer = n.environment.AfterFunc(deadline-n.environment.Now(), func() {
+	waiter.timer = n.environment.AfterFunc(max(0, deadline-n.environment.Now()), func() {
 		n.waiters = slices.DeleteFunc(n.waiters, func(other *stateWaiter) bool { return other == waiter })
 		done(n.newNotReadyError())
 	})

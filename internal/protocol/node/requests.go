@@ -33,7 +33,7 @@ func (n *Node) Enqueue(request refill.Request) {
 	case state == Serving:
 		n.Refill.Enqueue(request)
 	case isTransient(state) && len(n.waiters) < maxDeferredCount:
-		n.waitForState(isTransient, min(n.environment.Now()+deferralTimeout, request.Deadline), func(err error) {
+		n.waitForState(isTransient, min(n.environment.Now()+deferralTimeout, request.Deadline-refill.DeadlineMargin), func(err error) {
 			if err != nil {
 				request.Done(allocator.Allocation{}, err)
 			} else {

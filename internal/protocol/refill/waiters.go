@@ -16,15 +16,15 @@ import (
 const (
 	// RequestTimeout is the time from a request's arrival to its Deadline. The rest
 	// of the promised 2 s is for scheduling delays on an overloaded machine.
-	RequestTimeout = 1600 * time.Millisecond
+	RequestTimeout = 1500 * time.Millisecond
 	// MaxWaiterCount limits the queued allocations, and separately the queued claims.
 	MaxWaiterCount = 1 << 16
 	// isolatedTimeout ends a request during which no peer has been heard from.
 	isolatedTimeout = 850 * time.Millisecond
 	// maxTimerDelay is how late a timer can run on a machine that is not overloaded.
 	maxTimerDelay = 20 * time.Millisecond
-	// deadlineMargin absorbs a late timer, so that Done precedes the Deadline.
-	deadlineMargin = 100 * time.Millisecond
+	// DeadlineMargin absorbs a late timer, so that Done precedes the Deadline.
+	DeadlineMargin = 50 * time.Millisecond
 )
 
 // Request is an allocation that the allocator refused with ErrNoSpace or ErrNotOwned.
@@ -35,7 +35,7 @@ type Request struct {
 	Offset  block.Offset
 	// Allowed, if not nil, limits a request that is no claim.
 	Allowed *block.Set
-	// Deadline is the loop time by which Done must have been called.
+	// Deadline is the loop time at which the caller stops waiting for Done.
 	Deadline time.Duration
 	// Done is called exactly once, on the loop. The error wraps one of package
 	// allocator's. The caller syncs Allocation.Sequence.
@@ -65,9 +65,9 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 // hears from its peers uses all of its time, because an early refusal could be needless.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
 	if max(t.contactAt, t.delayedAt) > queued.EnqueuedAt {
-		return queued.Deadline - deadlineMargin
+		return queued.Deadline - DeadlineMargin
 	}
-	return min(queued.Deadline-deadlineMargin, queued.EnqueuedAt+isolatedTimeout)
+	return min(queued.Deadline-DeadlineMargin, queued.EnqueuedAt+isolatedTimeout)
 }
 
 // ExplainTimeout returns the local cause of a timeout if there is one, or else remoteCause.

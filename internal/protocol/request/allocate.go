@@ -55,7 +55,7 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	if request.IsClaim && request.IsConfigured {
 		call.revokePermission = p.node.Allocator.PermitClaim(request.ID, request.Offset)
 	}
-	p.awaitVerification(call.deadline, call.checkNamespace)
+	p.awaitVerification(call.arrival, call.checkNamespace)
 }
 
 func (c *allocationCall) assignAddress(err error) {
@@ -97,10 +97,10 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Deadline: c.arrival + refill.RequestTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
-	p.driver.Await(c.deadline-syncMargin, func(finish func()) {
+	p.driver.Await(queued.Deadline, func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		queued.Done = func(assigned allocator.Allocation, err error) {

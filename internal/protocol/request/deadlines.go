@@ -26,8 +26,7 @@ func measureDelays(caller Caller) (latency, totalPausedTime time.Duration) {
 
 // callDeadlines holds the loop times of an allocationCall.
 type callDeadlines struct {
-	// deadline ends the waits for verification, a scan or space.
-	arrival, deadline, syncDeadline time.Duration
+	arrival, syncDeadline time.Duration
 	// totalPausedTime is the caller's when the deadlines were set.
 	totalPausedTime time.Duration
 }
@@ -36,8 +35,7 @@ func (c *allocationCall) setDeadlines() {
 	latency, totalPausedTime := measureDelays(c.Caller)
 	now := c.path.driver.Now()
 	c.arrival, c.totalPausedTime = now-latency, totalPausedTime
-	c.deadline = c.arrival + Timeout
-	c.syncDeadline = max(c.deadline, now+minSyncTimeout)
+	c.syncDeadline = max(c.arrival+Timeout, now+minSyncTimeout)
 }
 
 // retryAfterPause reports whether the host was paused during an attempt that has failed, and if
@@ -51,6 +49,6 @@ func (c *allocationCall) retryAfterPause(allocation allocator.Allocation) bool {
 	c.path.rollback.endRequest(c.ID, allocation, false)
 	c.setDeadlines()
 	c.hasScanned = false
-	c.path.awaitVerification(c.deadline, c.checkNamespace)
+	c.path.awaitVerification(c.arrival, c.checkNamespace)
 	return true
 }

@@ -89,3 +89,45 @@ func TestASyncAfterAPauseGetsTheRemainingTimeOnce(t *testing.T) {
 	f.endAllSyncs()
 	require.ErrorIs(t, outcome.Err, errDisk)
 }
+
+func TestAWaitForABlockedEventLoopLeavesTimeForALateReply(t *testing.T) {
+	const promisedRefusalTime, replyDelay = 2 * time.Second, 500 * time.Millisecond
+	for name, describeRequest := range map[string]func(*fixture) request.Allocation{
+		"space": func(f *fixture) request.Allocation { return f.describePeerClaim(t, nil) },
+		"scan": func(*fixture) request.Allocation {
+			return request.Allocation{ID: "sandbox", Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: 2}}}
+		},
+		"verification": func(f *fixture) request.Allocation {
+			f.hosts[0].Reboot()
+			f.attachNode()
+			return request.Allocation{ID: "web"}
+		},
+	} {
+		f := newFixture(t)
+		f.startAllocation(request.Allocation{ID: "sandbox", Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: 1}}})
+		f.endAllSyncs()
+		allocation := describeRequest(f)
+		origin := &timedCaller{fixture: f, arrival: f.Now() - 300*time.Millisecond}
+		allocation.Caller, f.isLoopBlocked = origin, true
+		outcome := f.startAllocation(allocation)
+		require.Len(t, f.waits, 1, name)
+		require.LessOrEqual(t, f.waits[0].deadline-origin.arrival+replyDelay, promisedRefusalTime, name)
+		f.waits[0].done(request.ErrLoopTimeout)
+		require.Error(t, outcome.Err, name)
+	}
+}
+
+func TestAVerificationTimeoutUsesThePublishedState(t *testing.T) {
+	f := newFixture(t)
+	f.hosts[0].Reboot()
+	f.attachNode()
+	f.isLoopBlocked = true
+	refused, served := f.startPut("existing"), f.startPut("existing")
+	f.waits[0].done(request.ErrLoopTimeout)
+	require.ErrorIs(t, refused.Err, allocator.ErrNotReady)
+	require.ErrorContains(t, refused.Err, "rebooted")
+	require.True(t, f.cluster.RunUntil(time.Minute, func() bool { return !f.node.IsVerifying() }))
+	f.waits[1].done(request.ErrLoopTimeout)
+	f.endAllSyncs()
+	require.Equal(t, newSuccess("existing"), served)
+}

@@ -15,13 +15,19 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/verification"
 )
 
 const (
-	// Timeout is the time from a request's arrival to its deadline.
+	// Timeout is the time from a request's arrival to the deadline of its sync.
 	Timeout = api.RequestTimeout
-	// syncMargin is the part of Timeout that a wait for the event loop leaves for the sync.
-	syncMargin = 100 * time.Millisecond
+	// waitTimeout is the time from a request's arrival to the end of a wait for space or a scan.
+	// The Driver enforces it, however late the event loop runs.
+	waitTimeout = refill.RequestTimeout
+	// verificationTimeout replaces waitTimeout after a reboot, when replies are delayed the most.
+	// It outlasts a verification that has only one witness.
+	verificationTimeout = verification.WitnessTimeout + 200*time.Millisecond
 )
 
 // Errors of all requests. Others come from package allocator and from the Driver.
@@ -32,6 +38,8 @@ var (
 	ErrSuperseded = errors.New("the ID was released while this request waited")
 	// ErrStale means that a peer has proved the host's state to be an old copy.
 	ErrStale = fmt.Errorf("%w: its state is an old copy, and it is rejoining under a new identity; retry shortly", allocator.ErrNotReady)
+	// errVerifying replaces the node's explanation if the event loop is late.
+	errVerifying = fmt.Errorf("%w: the host has rebooted and is comparing its state with its peers; retry shortly", allocator.ErrNotReady)
 	// ErrLoopTimeout is the error of a Driver.Await that reached its deadline.
 	ErrLoopTimeout = errors.New("the daemon's event loop did not respond in time; check the host's CPU load and retry")
 )
@@ -76,30 +84,35 @@ func NewPath(host *node.Node, driver Driver) *Path {
 // calls done once that is durable. After an error the change remains in memory,
 // and is saved when the disk recovers.
 func (p *Path) Commit(change func(*allocator.Allocator) (sequence uint64, err error), done func(error)) {
-	deadline := p.computeDeadline()
+	deadline := p.driver.Now() + Timeout
 	sequence, err := change(p.node.Allocator)
 	p.syncResult(sequence, err, deadline, done)
 }
 
-func (p *Path) computeDeadline() time.Duration { return p.driver.Now() + Timeout }
-
 // awaitVerification delays a request after a reboot. The allocator answers a
 // repeated request in every mode, but a stale state may hold an address that has
 // since gone to another container.
-func (p *Path) awaitVerification(deadline time.Duration, done func(error)) {
+func (p *Path) awaitVerification(arrival time.Duration, done func(error)) {
 	if !p.node.IsVerifying() {
 		done(nil)
 		return
 	}
 	var refusal error
-	p.driver.Await(deadline-syncMargin, func(finish func()) {
-		p.node.AwaitVerification(deadline-2*syncMargin, func(err error) {
+	deadline := arrival + verificationTimeout
+	p.driver.Await(deadline, func(finish func()) {
+		p.node.AwaitVerification(deadline-refill.DeadlineMargin, func(err error) {
 			refusal = err
 			finish()
 		})
 	}, func(err error) {
 		if err == nil {
 			err = refusal
+		} else if errors.Is(err, ErrLoopTimeout) {
+			err = nil
+			// The verification may have ended although the event loop has not resumed this request.
+			if p.node.IsVerifying() {
+				err = errVerifying
+			}
 		}
 		done(err)
 	})

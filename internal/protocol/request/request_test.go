@@ -22,6 +22,11 @@ type pendingSync struct {
 	done     func(error)
 }
 
+type pendingWait struct {
+	deadline time.Duration
+	done     func(error)
+}
+
 // fixture is a request.Driver whose syncs end when the test says so, for a simulated node.
 type fixture struct {
 	*request.Path
@@ -34,6 +39,9 @@ type fixture struct {
 	lateStarts *[]func()
 	// lateEnds, if not nil, collects the continuations of callers that are not scheduled yet.
 	lateEnds *[]func()
+	// isLoopBlocked makes Await only append to waits.
+	isLoopBlocked bool
+	waits         []pendingWait
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -62,7 +70,11 @@ func (f *fixture) Sync(sequence uint64, deadline time.Duration, done func(error)
 	}
 }
 
-func (f *fixture) Await(_ time.Duration, start func(finish func()), done func(error)) {
+func (f *fixture) Await(deadline time.Duration, start func(finish func()), done func(error)) {
+	if f.isLoopBlocked {
+		f.waits = append(f.waits, pendingWait{deadline, done})
+		return
+	}
 	if f.lateEnds != nil {
 		start(func() { *f.lateEnds = append(*f.lateEnds, func() { done(nil) }) })
 		return

@@ -17,10 +17,10 @@ import (
 var ErrScanTimeout = fmt.Errorf("%w: the scan of its network namespaces is still waiting for the kernel; retry shortly", allocator.ErrNotReady)
 
 // awaitScan passes on the latest scan once subscribe has called back, which it does on the event loop.
-func (p *Path) awaitScan(deadline time.Duration, subscribe func(callback func()), done func(gate.Scan, error)) {
+func (p *Path) awaitScan(arrival time.Duration, subscribe func(callback func()), done func(gate.Scan, error)) {
 	var scan gate.Scan
 	var isSubscribed atomic.Bool
-	p.driver.Await(deadline-syncMargin, func(finish func()) {
+	p.driver.Await(arrival+waitTimeout, func(finish func()) {
 		isSubscribed.Store(true)
 		subscribe(func() {
 			scan = p.node.Gate.LatestScan()
@@ -54,7 +54,7 @@ func (p *Path) explainShortage(refusal error) error {
 
 // Scan returns the result of a namespace scan that begins after the call.
 func (s *Service) Scan() (scan gate.Scan, err error) {
-	s.path.awaitScan(s.path.computeDeadline(), s.path.node.Allocator.AwaitScan, func(value gate.Scan, failure error) { scan, err = value, failure })
+	s.path.awaitScan(s.Now(), s.path.node.Allocator.AwaitScan, func(value gate.Scan, failure error) { scan, err = value, failure })
 	return scan, err
 }
 
@@ -72,7 +72,7 @@ func (c *allocationCall) checkNamespace(err error) {
 		return
 	}
 	c.hasWaited = true
-	c.path.awaitScan(c.deadline, c.path.node.Allocator.AwaitScan, func(scan gate.Scan, err error) {
+	c.path.awaitScan(c.arrival, c.path.node.Allocator.AwaitScan, func(scan gate.Scan, err error) {
 		if scan.Err != nil {
 			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
 		}
@@ -96,7 +96,7 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 	}
 	c.hasScanned, c.hasWaited = true, true
 	local, hostGate := c.path.node.Allocator, c.path.node.Gate
-	c.path.awaitScan(c.deadline, func(callback func()) {
+	c.path.awaitScan(c.arrival, func(callback func()) {
 		if c.IsClaim {
 			hostGate.AwaitTeardown(c.Offset, func() bool { return c.isReattachment(hostGate.LatestScan()) }, callback)
 		} else {
