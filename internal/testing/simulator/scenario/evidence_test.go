@@ -90,8 +90,11 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 }
 
 // A restored image has a pending export, which the peers hold joined to a later export that the image lacks.
+// From cluster version 3, their sequences keep the two apart.
 func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
-	runWithTransferDriver(t, 4, 4, func(d *transferDriver) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+		d := &transferDriver{script: s}
+		d.bootstrapSites(4, 4)
 		donor, id := d.a[3], d.a[3].ID()
 		recipient, _ := d.b[3].Node.Ownership.DescribeSelf()
 		d.b[3].Crash()
@@ -109,5 +112,6 @@ func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
 		d.b[3].Start()
 		donor.Destroy()
 		d.declareDestroyed(d.a[0], id)
+		d.requireRecovery()
 	})
 }

@@ -72,10 +72,10 @@ func TestAcknowledgementsOfDifferentEpochsDoNotAddUp(t *testing.T) {
 }
 
 // An admission completes under epoch 1, after its poll. The majority of epoch
-// 2's voters that is then left has not stored it.
+// 2's voters that is then left has not stored it, and learns of the joiner's range only later.
 func TestPollNeedsThePreviousVoters(t *testing.T) {
-	runWithTransferDriver(t, 5, 0, func(d *transferDriver) {
-		uninformed, span := d.a[:2], selectSpan(d.a[0], 0)
+	runWithTransferDriver(t, 5, 3, func(d *transferDriver) {
+		uninformed, span := d.a[:2], selectSpan(d.b[0], 0)
 		d.Isolate(d.a[3:]...)
 		d.stallRoundAfter(1)
 		d.shouldDrop = func(message *simulator.Message) bool {
@@ -84,14 +84,17 @@ func TestPollNeedsThePreviousVoters(t *testing.T) {
 		d.separateGroups()
 		joiner := d.AddHost("a")
 		d.waitUntil("the joiner is admitted", joiner.IsServing)
-		d.True(d.transferSpan(d.a[0], joiner, span))
-		d.waitUntil("the grant arrives", func() bool { return hasAdopted(joiner, span) })
-		d.Isolate(joiner)
+		joinerSide := append([]*host{joiner}, d.b...)
+		d.separateGroups(joinerSide)
+		d.True(d.transferSpan(d.b[0], joiner, span))
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(joiner, span) })
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" && getEpochNumber(message.To) > 1 }
 		d.resumeRounds()
 		d.RunFor(promisedTimeout)
-		d.separateGroups(uninformed, []*host{joiner})
+		d.separateGroups(uninformed, joinerSide)
 		d.shouldDrop = nil
+		d.RunFor(time.Minute)
+		d.separateGroups(slices.Concat(uninformed, d.b), []*host{joiner})
 		d.RunFor(time.Minute)
 		d.EqualValues(2, getEpochNumber(d.a[0]))
 	})
