@@ -31,6 +31,8 @@ Two more were tried on a shared machine, where no gain showed through the noise.
 
 **The wrong guess** was that one request fewer must be faster. A new veth has a pending event for its missing carrier. If the interface is up when the kernel handles that event, it deactivates the queue and waits for an RCU grace period, holding the lock (RTNL) that every other ADD needs. A single ADD hardly showed it, and a CPU profile cannot. `perf record -e cs` did: half of the attachment's context switches were in `synchronize_rcu_expedited`.
 
+**A lost first reply.** On a busy machine, a test lost the first IPv6 ping of a new container. Even with `IFA_F_NODAD`, the kernel adds the local route of an address in the background. In a batch of `ip` commands, a lookup right after the address was added found that route in 0 of 200 tries. ADD now sends a local route of its own with the address, which gave 200 of 200. It expires after a minute, so that it does not outlast the address.
+
 ## What limits it now
 
 **One ADD** is a process start. On one machine an empty Go program took 3.1 ms, an empty static C program 1.4, `ringlet-ipam` 5.7 and `ringlet-veth` 5.8: the kernel's 1 ms hides behind the daemon's sync. A client in C or assembly, with the daemon creating the interface, could save about 2 ms. It was not built, because `go build` could not produce it, and DEL must work without the daemon.

@@ -143,9 +143,10 @@ func TestVethSelectsFamilies(t *testing.T) {
 		requireNoAttachment(t, host)
 
 		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
-		_, server := newVethContainer(t, "server")
+		serverNamespace, server := newVethContainer(t, "server")
 		server.arguments, call.arguments = "IP=10.32.0.8", "IP=10.32.0.9"
 		host.attachContainer(server)
+		require.Regexp(t, "local fd00:32::8 .*expires", serverNamespace.Run("ip", "-6", "route", "show", "table", "local"), "a busy kernel adds its own local route late")
 		require.Equal(t, "2", runCommand(t, "cat", "/proc/sys/net/ipv6/conf/uplink/accept_ra"), "the uplink keeps its advertised routes")
 		for fields, expected := range map[string]string{
 			``: "[10.32.0.9 fd00:32::9]", `"ipFamilies": ["ipv6", " IPv4"],`: "[fd00:32::9 10.32.0.9]",

@@ -81,6 +81,9 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 	requests := make([]rtnetlink.Request, 0, 10)
 	for _, address := range addresses {
 		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
+		if address.Is6() {
+			requests = append(requests, newLocalRouteRequest(index, address))
+		}
 	}
 	for routeIndex := range routes {
 		requests = append(requests, routes[routeIndex].newRequest(index))

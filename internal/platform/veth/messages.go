@@ -139,6 +139,15 @@ func newAddressRequest(index uint32, address netip.Addr) rtnetlink.Request {
 	return newRequest("add the address", unix.RTM_NEWADDR, createFlags, payload)
 }
 
+// newLocalRouteRequest makes an interface accept packets for its new IPv6 address at once. The kernel
+// adds its own local route only in the background, even without duplicate address detection.
+func newLocalRouteRequest(index uint32, address netip.Addr) rtnetlink.Request {
+	const tableIndex, typeIndex, lifetimeSeconds = 4, 7, 60
+	header := newRouteHeader(ToHostPrefix(address), unix.RT_SCOPE_HOST, 0)
+	header[tableIndex], header[typeIndex] = unix.RT_TABLE_LOCAL, unix.RTN_LOCAL
+	return newRequest("add the local route", unix.RTM_NEWROUTE, unix.NLM_F_CREATE, header.AddUint32(unix.RTA_OIF, index).AddUint32(unix.RTA_EXPIRES, lifetimeSeconds))
+}
+
 func newNeighborRequest(index uint32, address netip.Addr, mac MAC) rtnetlink.Request {
 	header := append(binary.NativeEndian.AppendUint16(newPayload([4]byte{getFamily(address)}, index), unix.NUD_PERMANENT), 0, 0)
 	return newRequest("add the neighbor", unix.RTM_NEWNEIGH, unix.NLM_F_CREATE|unix.NLM_F_REPLACE,
