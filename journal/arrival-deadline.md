@@ -46,3 +46,20 @@ A later run with real power losses had 76 refusals over 2 s, up to 2.74 s, and 6
 | Sync | | 1.8 s, unchanged |
 
 We rejected 1.2 s for space, because on resumed machines most grants arrive after 0.9 to 1.5 s. A request whose verification has ended by its timeout is served without the event loop. These timeouts follow from the delays of that run; its slowest replies, about 1 s late, would still miss 2 s.
+
+The queue for space is not what delays the event loop. On a single host with a full block, 350 waiting requests cost 101, 105 and 88 ms of CPU time, and 3,500 cost 337, 268 and 333 ms.
+
+## Inbound handshakes
+
+After the power loss, the first 21 daemons to start each completed 300 to 1,041 TLS handshakes only to reject the link, and one of them gave the slowest refusal. Local requests queued behind the handshakes' goroutines. Now two inbound handshakes compute at a time, and further connections wait in the kernel's backlog.
+
+A transport with three processors shared one core with 20 busy loops, on a noisy machine. It received 1,000 dials in 1 s, and answered an echo on a Unix socket every 20 ms. Three alternating runs:
+
+| | Without the limit | With it |
+|---|---|---|
+| Median echo | 32, 29, 74 ms | 8, 13, 10 ms |
+| Slowest echo | 465, 356, 595 ms | 160, 137, 130 ms |
+| Peak memory | 17, 18, 16 MB | 15, 16, 15 MB |
+| Dialers that completed the handshake within 4 s | all | all |
+
+Not built: closing the excess connections, or fewer than 256 slots, since slow dialers would then delay the others. We suspected that dialers retry a full peer every 800 ms, but a member whose dial was accepted and then rejected already waits 3 s.

@@ -46,6 +46,9 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
+		// While handshakes queue for a processor, new connections stay in the kernel's backlog.
+		t.handshakeLimit.acquirePermit()
+		t.handshakeLimit.releasePermit()
 		slots[index].evictHandshake()
 		if t.CountLinks() >= maxLinkCount || t.lifetime.Err() != nil || isAbandoned(socket) {
 			_ = socket.Close()

@@ -91,13 +91,16 @@ func (l *link) serveSocket(socket net.Conn, inbound bool, reportHandshake func(e
 	return l.readFrames(session, counted)
 }
 
-func (l *link) authenticatePeer(socket net.Conn, inbound bool) (*tls.Conn, error) {
-	newSession := tls.Client
+func (l *link) authenticatePeer(socket net.Conn, inbound bool) (session *tls.Conn, err error) {
 	if inbound {
-		newSession = tls.Server
+		limited := &limitedConn{Conn: socket}
+		session = tls.Server(limited, l.transport.tlsConfig.Load())
+		err = limited.runHandshake(l.transport.handshakeLimit, session.Handshake)
+	} else {
+		session = tls.Client(socket, l.transport.tlsConfig.Load())
+		err = session.Handshake()
 	}
-	session := newSession(socket, l.transport.tlsConfig.Load())
-	if err := session.Handshake(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	l.session.Store(session)

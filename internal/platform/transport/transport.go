@@ -47,6 +47,8 @@ type Transport struct {
 	traffic   trafficCounter
 	pauses    pauseDetector
 
+	handshakeLimit computeLimit
+
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -58,7 +60,7 @@ type Transport struct {
 
 // Listen binds the listener. Connections wait in its backlog until Start.
 func Listen(config Config) (*Transport, error) {
-	t := &Transport{config: config, links: make(map[env.LinkID]*link)}
+	t := &Transport{config: config, links: make(map[env.LinkID]*link), handshakeLimit: make(computeLimit, maxComputingHandshakeCount)}
 	if err := t.SetKeys(config.Keys); err != nil {
 		return nil, err
 	}
