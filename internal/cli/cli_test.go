@@ -182,6 +182,7 @@ func TestInvalidInvocationsNameTheCause(t *testing.T) {
 		daemon: "missing.key", daemon + "--cidr=": "--cidr is required", daemon + "--cidr 10.32.0.1/12": "host bits",
 		daemon + "--join a-001": "HOST:PORT", daemon + "--advertise 0.0.0.0:1": "--advertise", daemon + "--exclude 10.99.0.1": "not inside",
 		daemon + "--fence-hook " + directory: "--fence-hook", daemon + "--log-level all": "--log-level", daemon + "--site=": "--site is empty",
+		daemon + "--service-cidr 10.96": "--service-cidr", "recover": "--inventory-command is required", "gc --network pods": "either --runtime or --list",
 	} {
 		require.Contains(t, runCommand(t, 1, append(strings.Fields(command), "--runtime-dir", directory, "--config", os.DevNull)...), expected)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 )
 
 func TestHookStatusFollowsTheAnswersAboutTheCurrentMachine(t *testing.T) {
@@ -36,5 +37,17 @@ func TestHookStatusFollowsTheAnswersAboutTheCurrentMachine(t *testing.T) {
 		h.decideRound(poll)
 		require.Equal(t, step.expected, h.DecodeHookRecord().GetStatus(id), step.name)
 		require.Equal(t, epoch.HookUnverified, h.DecodeHookRecord().GetStatus(createID(1)), step.name)
+	}
+}
+
+func TestHookAnswerChangesTheStatusOfOnlyItsMember(t *testing.T) {
+	h := newHistory(t, 3)
+	for _, verified := range h.Members {
+		poll := h.createPoll()
+		poll.HookAnswers = map[epoch.HookAnswer]bool{{ID: verified.ID, MachineID: verified.MachineID}: true}
+		record := h.ComputeNext(poll).DecodeHookRecord()
+		for _, id := range []hostid.ID{createID(1), createID(2), createID(3), {Domain: ownDomain, Epoch: h.Number, Node: 9}} {
+			require.Equal(t, id == verified.ID, record.GetStatus(id) == epoch.HookVerified, id)
+		}
 	}
 }

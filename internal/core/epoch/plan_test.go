@@ -32,3 +32,28 @@ func TestRoundDividesAnAddedBlockWhoseFirstAddressHasAnOwner(t *testing.T) {
 	require.Zero(t, h.ring.CountOwned(hostid.ID{}))
 	require.Equal(t, grant.Register, h.ring.Lookup(grant.First))
 }
+
+func TestOnlyTheReleasedTakeoverDomainInheritsThePlanOfAClosedDomain(t *testing.T) {
+	for name, test := range map[string]struct {
+		deciding, candidate     hostid.Domain
+		hasRelease, isInherited bool
+		silent                  []hostid.ID
+	}{
+		"released":          {lostDomain, ownDomain, true, true, nil},
+		"unreleased":        {lostDomain, ownDomain, false, false, nil},
+		"another candidate": {lostDomain, otherDomain, true, false, nil},
+		"open domain":       {otherDomain, ownDomain, true, false, nil},
+		"no responder":      {lostDomain, ownDomain, true, false, []hostid.ID{createID(1)}},
+	} {
+		h := newHistory(t, 1)
+		poll := h.createClosurePoll(createClosures(test.candidate), test.hasRelease, test.silent...)
+		poll.Plan = block.NewPlan(createBlock(t, "10.32.0.0/22"))
+		poll.Plan.Domain = test.deciding
+		h.decideRound(poll)
+		require.Equal(t, test.isInherited, h.Plan != nil, name)
+		if test.isInherited {
+			require.Equal(t, ownDomain, h.Plan.Domain)
+			require.Equal(t, h.Generation, h.Plan.Revision)
+		}
+	}
+}

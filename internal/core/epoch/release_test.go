@@ -172,3 +172,46 @@ func TestRepeatedReleaseAddsNoSecondGenerationGap(t *testing.T) {
 	h.decideRound(h.createClosurePoll(closures, true))
 	require.Equal(t, generation+1, h.Generation)
 }
+
+func TestReleaseAndOmittedExportEachNeedAFollowUp(t *testing.T) {
+	h, closures := newHistory(t, 3), createClosures(ownDomain)
+	h.decideRound(h.createClosurePoll(closures, false))
+	poll := h.createClosurePoll(closures, false)
+	require.False(t, h.ComputeNext(poll).NeedsFollowUp)
+	require.True(t, h.ComputeNext(h.createClosurePoll(closures, true)).NeedsFollowUp)
+	poll.HasOmittedExport = true
+	require.True(t, h.ComputeNext(poll).NeedsFollowUp)
+}
+
+func TestSettledMemberBlocksOnlyThroughAnUnsettledFencedOne(t *testing.T) {
+	createRow := func(node int, state epoch.State, lastAnswered uint32) *epoch.Member {
+		return &epoch.Member{ID: createID(node), State: state, LastAnswered: lastAnswered, LastEligible: lastAnswered + 1}
+	}
+	rows := []*epoch.Member{
+		createRow(1, epoch.Suspended, 5), createRow(2, epoch.Suspended, 4), createRow(3, epoch.Fenced, 4),
+		createRow(4, epoch.Suspended, 7), createRow(5, epoch.Fenced, 7),
+	}
+	table := &epoch.Epoch{Domain: ownDomain, Number: 12, Members: rows, Closure: epoch.ClosureProgress{Count: 1, Since: 5}}
+	require.Equal(t, rows[:2], table.ListSettlementBlockers())
+}
+
+func TestUnreleasedDomainTakesOverARangeByAPoolOrAnotherOpenDomain(t *testing.T) {
+	table, retired := &epoch.Epoch{Domain: ownDomain, Number: 5, Closure: epoch.ClosureProgress{Count: 1}}, createID(1)
+	for author, expected := range map[hostid.ID]bool{hostid.NewPoolID(ownDomain): true, createForeignID(otherDomain, 2): true, createID(2): false} {
+		require.Equal(t, expected, table.ShouldTakeOver(ring.Register{Author: author, Owner: retired}, table, createClosures(ownDomain)), author)
+	}
+}
+
+func TestTakeoverDoesNotJoinARetainedRangeToThePrecedingOne(t *testing.T) {
+	h, importer, destroyed := newHistory(t, 3), createForeignID(otherDomain, 7), createForeignID(lostDomain, 9)
+	h.ring.Merge(createRecord(0, 10, laterVersion, destroyed, destroyed), createRecord(10, 20, laterVersion, destroyed, importer))
+	h.decideRound(h.createClosurePoll(createClosures(ownDomain), true))
+	require.Equal(t, importer, h.ring.Lookup(10).Owner)
+}
+
+func TestAbsenceDefersOnlyThePoolAndEarlierIdentities(t *testing.T) {
+	table := &epoch.Epoch{Recovery: epoch.Recovery{Number: 5}, Absence: epoch.Absence{Nodes: []hostid.Node{9}}}
+	for owner, expected := range map[hostid.ID]bool{hostid.NewPoolID(ownDomain): true, {Epoch: 4, Node: 1}: true, {Epoch: 5, Node: 1}: false} {
+		require.Equal(t, expected, table.IsTakeoverDeferred(owner), owner)
+	}
+}

@@ -79,3 +79,54 @@ func TestVectorForgetsOnlyRetiredAuthorsWithoutRecords(t *testing.T) {
 	require.Equal(t, ring.Vector{firstID: 7}, state.Vector())
 	require.EqualValues(t, 8, numberGrant(state, 10)[0].Sequence, "a restored disk must skip the sequences that its peers cover")
 }
+
+func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	records := numberGrant(state, 10)
+	require.Zero(t, records[0].Sequence)
+	require.NoError(t, state.WriteRecords(records))
+	state.PublishWrites(firstID, nil)
+	state.AdvanceVector(ring.Vector{secondID: 500}, 1)
+	require.Empty(t, state.Vector())
+	countEntries := func() (count int) {
+		state.EmitSnapshot(func(env.EntryKind, []byte) { count++ })
+		return count
+	}
+	require.NoError(t, state.RaiseVersion(replica.Version2))
+	version2Count := countEntries()
+	require.NoError(t, state.RaiseVersion(replica.Version3))
+	require.Equal(t, version2Count+2, countEntries(), "an older daemon cannot read the vector and the sequence")
+}
+
+func TestLoggedVectorLagsByAtMost128Writes(t *testing.T) {
+	var log memoryLog
+	state := createVersion3Replica(t, env.NewLog(&log))
+	state.NumberRecords(nil)
+	pending := numberGrant(state, 10)
+	for _, step := range []struct{ position, logged uint32 }{{128, 0}, {100, 0}, {129, 129}, {257, 129}, {258, 258}} {
+		state.AdvanceVector(ring.Vector{secondID: step.position}, 1)
+		copies := restoreCopies(t, state, log)
+		require.Equal(t, step.logged, copies[0].Vector()[secondID])
+		require.Equal(t, state.Vector(), copies[1].Vector())
+		require.Greater(t, numberGrant(copies[1], 20)[0].Sequence, pending[0].Sequence)
+	}
+}
+
+func TestRecordsKeepTheEntryAndTheSequenceOfTheirAuthor(t *testing.T) {
+	state, retiredID, unknownID := createVersion3Replica(t, env.NewLog(new(memoryLog))), hostid.ID{Domain: 1, Node: 9}, hostid.ID{Domain: 2, Node: 8}
+	require.NoError(t, state.StoreEpoch(computeNext(state, state.Epoch(1)), 1))
+	records := slices.Concat(numberGrant(state, 10), numberGrant(state, 20))
+	records[0].Sequence, records[1].Author = 50, retiredID
+	require.NoError(t, state.MergeRecords(records, 1))
+	state.AdvanceVector(ring.Vector{retiredID: 7, unknownID: 7, {Domain: 1, Node: 10}: 7}, 1)
+	require.Equal(t, ring.Vector{retiredID: 7, unknownID: 7}, state.Vector())
+	require.EqualValues(t, 51, numberGrant(state, 30)[0].Sequence)
+}
+
+func TestOnlyTheCoordinatorCoversTheTakeoversOfEarlierEpochs(t *testing.T) {
+	for source, expected := range map[env.LinkID]uint32{replica.Local: 7, 1: 0} {
+		state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
+		require.NoError(t, state.StoreEpoch(&epoch.Epoch{Domain: 1, Number: 2, Generation: 7}, source))
+		require.Equal(t, expected, state.Vector()[hostid.NewPoolID(1)])
+	}
+}

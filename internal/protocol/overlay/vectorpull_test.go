@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/compact"
 )
 
 // fragmentRing makes all hosts together write about recordCount records.
@@ -190,4 +191,22 @@ func TestQueryOfAnUnconfirmedHostLeavesItsVectorUnchanged(t *testing.T) {
 	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
 	newVectorSession(&epochExchange{localHost: rebooted.localHost}, &link{}).buildQuery()
 	assert.Equal(t, expected, rebooted.state.Vector())
+}
+
+func TestVectorPullRejectsAnAnswerWithoutProgress(t *testing.T) {
+	t.Parallel()
+	for _, body := range []answer{{LacksTable: true}, {Next: 9}, {Next: 10}} {
+		require.ErrorContains(t, (&vectorSession{next: 10}).recordAnswer(&body), "makes no progress")
+	}
+}
+
+func TestVectorPullKeepsTheVectorOfItsFirstPage(t *testing.T) {
+	t.Parallel()
+	author, session := hostid.ID{Domain: 1, Node: 1}, &vectorSession{}
+	for index, next := range []uint32{10, 20, 0} {
+		encoded := compact.Encode(nil, ring.Vector{author: uint32(5 + index)}, func(hostid.Domain) *epoch.Epoch { return nil })
+		require.NoError(t, session.recordAnswer(&answer{Vector: encoded, Next: next}))
+		require.Equal(t, next == 0, session.isComplete)
+		require.Equal(t, ring.Vector{author: 5}, session.peerVector)
+	}
 }

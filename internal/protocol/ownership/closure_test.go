@@ -1,6 +1,8 @@
 package ownership_test
 
 import (
+	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 )
@@ -76,4 +79,74 @@ func TestRangeOfAForeignOrRetiredAuthorIsRewritten(t *testing.T) {
 	require.True(t, f.scheduler.RunNext(time.Hour))
 	require.Equal(t, []ring.Record{takeover, rewritten, newRecord(30, 35, 1, 2, selfID, selfID)}, f.listRanges())
 	require.False(t, f.scheduler.RunNext(time.Hour))
+}
+
+func TestSurvivorLosesItsAddressesWhenALateEpochFencesIt(t *testing.T) {
+	f := newFixture(t)
+	f.receiveGossip(newTakeover(10, 30, 1, selfID))
+	f.member.self, f.member.closedIDs = hostid.ID{}, []hostid.ID{selfID}
+	f.closeAllDomainsExcept(remoteID.Domain)
+	f.receiveGossip(newTakeover(10, 40, 2, selfID))
+	f.requireAdopted(10, 30)
+	f.member.closedIDs = nil
+	f.storeEpoch(6, 4, newMember(selfID, epoch.Fenced))
+	f.requireAdopted()
+}
+
+func TestObserversLearnOfALockAndOfItsEnd(t *testing.T) {
+	f, lockedCount := newFixture(t), 0
+	f.receiveGossip(newRecord(20, 30, 1, 1, selfID, remoteID))
+	f.Subscribe(func() { lockedCount = f.CollectLocked().Count() })
+	f.closeAllDomainsExcept(selfID.Domain)
+	require.Equal(t, 10, lockedCount)
+	f.receiveGossip(newTakeover(20, 30, epoch.GenerationGap, selfID))
+	require.Zero(t, lockedCount)
+}
+
+func TestDroppedBlockRevokesTheLockedRangesOfAHostThatHasAdoptedPartOfIt(t *testing.T) {
+	for _, test := range []struct {
+		owner       hostid.ID
+		isHeld      bool
+		expectedEnd block.Offset
+	}{{peerID, false, 30}, {selfID, false, 20}, {selfID, true, 20}} {
+		f := newFixture(t)
+		replacement := *f.state.Plan()
+		added, err := block.New(netip.MustParsePrefix("10.99.0.0/24"), netip.Addr{}, nil)
+		require.NoError(t, err)
+		extended, err := replacement.Apply(block.Change{AddedBlock: &added})
+		require.NoError(t, err)
+		extended.Revision, extended.Domain, replacement.Revision, replacement.Domain = 1, remoteID.Domain, 2, selfID.Domain
+		require.NoError(t, f.state.StorePlan(extended, gossipLink))
+		f.receiveGossip(newTakeover(10, 20, 1, selfID), newRecord(20, 30, 1, 1, selfID, remoteID), newTakeover(300, 310, 1, test.owner))
+		if test.isHeld {
+			f.claimAddress("web", 305)
+		}
+		f.closeAllDomainsExcept(selfID.Domain)
+		for range 2 {
+			require.Equal(t, test.isHeld, errors.Is(f.state.StorePlan(&replacement, gossipLink), replica.ErrPlanConflict))
+			f.requireAdopted(10, test.expectedEnd)
+		}
+	}
+}
+
+func TestStaleHostRewritesNothing(t *testing.T) {
+	f, received := newFixture(t), newRecord(20, 25, 1, 1, selfID, hostid.ID{Domain: remoteID.Domain, Epoch: 5, Node: 9})
+	f.receiveGossip(received)
+	f.member.staleReason = "restored"
+	require.True(t, f.scheduler.RunNext(time.Hour))
+	require.Equal(t, []ring.Record{received}, f.listRanges())
+}
+
+func TestNetworkAddressIsPooledOnlyIfItIsWritable(t *testing.T) {
+	for name, prepare := range map[string]func(f *fixture){
+		"writable": func(*fixture) {},
+		"locked":   func(f *fixture) { f.closeAllDomainsExcept(selfID.Domain) },
+		"stale":    func(f *fixture) { f.member.staleReason = "restored" },
+	} {
+		f := newFixture(t)
+		f.receiveGossip(newRecord(0, 10, 1, 1, selfID, remoteID))
+		prepare(f)
+		require.NoError(t, f.state.RaiseVersion(replica.Version3))
+		require.Equal(t, name == "writable", f.state.Ring().Lookup(epoch.NetworkOffset).Owner.IsPool(), name)
+	}
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ type fixture struct {
 	id     uint64
 	// attempts holds the recipients of each attempt, or nil for a broadcast.
 	attempts [][]hostid.Node
+	sentTo   []hostid.Node
+	spreads  []time.Duration
 	results  []Result
 	endedAt  time.Duration
 }
@@ -36,15 +39,25 @@ func (f *fixture) Multicast(_ messaging.Scope, to []hostid.Node, _ messaging.Kin
 	f.attempts = append(f.attempts, to)
 }
 
+func (f *fixture) Send(to hostid.Node, _ messaging.Kind, _ any) { f.sentTo = append(f.sentTo, to) }
+
 func startQuery(targets ...hostid.Node) *fixture {
+	return startCustomQuery(Query[bool]{Targets: targets, IsBroadcast: true})
+}
+
+func startCustomQuery(query Query[bool]) *fixture {
 	f := &fixture{}
 	f.client = NewClient[bool](&env.Environment{Loop: clock.NewLoop(&f.Scheduler, 1, func() {}), Random: rand.New(rand.NewPCG(1, 2))}, f, 0)
-	f.id = f.client.Start(Query[bool]{
-		Targets: targets, IsBroadcast: true, Timeout: testTimeout,
-		BuildRequest: func(uint64, time.Duration) any { return nil },
-		HandleAnswer: func(_ hostid.Node, isAccepted *bool) (bool, error) { return *isAccepted, nil },
-		Done:         func(result Result) { f.results, f.endedAt = append(f.results, result), f.Now() },
-	})
+	query.Timeout = testTimeout
+	query.BuildRequest = func(_ uint64, spread time.Duration) any {
+		f.spreads = append(f.spreads, spread)
+		return nil
+	}
+	if query.HandleAnswer == nil {
+		query.HandleAnswer = func(_ hostid.Node, isAccepted *bool) (bool, error) { return *isAccepted, nil }
+	}
+	query.Done = func(result Result) { f.results, f.endedAt = append(f.results, result), f.Now() }
+	f.id = f.client.Start(query)
 	return f
 }
 
@@ -87,4 +100,56 @@ func TestSteadyAnswersDoNotPostponeTheDeadline(t *testing.T) {
 	}
 	require.Equal(t, []hostid.Node{1}, f.awaitResult(t).Unanswered)
 	require.InDelta(t, deadlineFactor*testTimeout, f.endedAt, float64(maxFirstInterval/2))
+}
+
+func TestQueryWithoutTargetsEndsInALaterEventUnlessItIsABroadcast(t *testing.T) {
+	f := startCustomQuery(Query[bool]{})
+	require.Empty(t, f.results)
+	f.awaitResult(t)
+	require.Empty(t, f.attempts)
+
+	f = startQuery()
+	f.scheduleAnswer(t, 0, 1, true)
+	f.scheduleAnswer(t, time.Millisecond, 2, true)
+	require.Len(t, f.awaitResult(t).Answered, 2)
+	require.Equal(t, [][]hostid.Node{nil, nil, nil, nil}, f.attempts)
+}
+
+func TestOnlyTheFirstAttemptGoesDirectlyToASingleTarget(t *testing.T) {
+	f := startCustomQuery(Query[bool]{Targets: []hostid.Node{1, 1}})
+	f.awaitResult(t)
+	require.Equal(t, []hostid.Node{1}, f.sentTo)
+	require.Equal(t, [][]hostid.Node{{1}, {1}, {1}}, f.attempts)
+}
+
+func TestInvalidAndRepeatedAnswersAreNotSufficient(t *testing.T) {
+	var handled []hostid.Node
+	f := startCustomQuery(Query[bool]{
+		Targets: []hostid.Node{1, 2, 3}, IsSufficient: func(answered paxos.NodeSet) bool { return len(answered) == 2 },
+		HandleAnswer: func(from hostid.Node, _ *bool) (bool, error) {
+			handled = append(handled, from)
+			return true, map[hostid.Node]error{3: errors.ErrUnsupported}[from]
+		},
+	})
+	require.ErrorIs(t, f.client.HandleAnswer(f.id, 3, nil), errors.ErrUnsupported)
+	require.NoError(t, f.client.HandleAnswer(f.id+1, 2, nil))
+	for _, from := range []hostid.Node{1, 1, 2} {
+		f.scheduleAnswer(t, 0, from, true)
+	}
+	require.Equal(t, []hostid.Node{3}, f.awaitResult(t).Unanswered)
+	require.Equal(t, []hostid.Node{3, 1, 2}, handled)
+	require.Equal(t, [][]hostid.Node{{1, 2, 3}}, f.attempts)
+}
+
+func TestSpreadGrowsWithTheTargetsAndCostsNoAttempt(t *testing.T) {
+	for targetCount, expected := range map[int]time.Duration{2000: time.Second, 7000: MaxSpread} {
+		query := Query[bool]{SpreadsAnswers: true}
+		for index := range targetCount {
+			query.Targets = append(query.Targets, hostid.Node(index+1))
+		}
+		f := startCustomQuery(query)
+		f.awaitResult(t)
+		require.Equal(t, []time.Duration{expected, expected, expected}, f.spreads)
+		require.Equal(t, 3*(expected+maxFirstInterval), f.endedAt)
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
 )
 
 func TestJoinerCountsOnlyForADomainThatIsNotDefunct(t *testing.T) {
@@ -18,4 +19,12 @@ func TestJoinerCountsOnlyForADomainThatIsNotDefunct(t *testing.T) {
 	require.False(t, s.canHaveMember([]*epoch.Epoch{empty}))
 	empty.Voters = []hostid.ID{survivor}
 	require.True(t, s.canHaveMember([]*epoch.Epoch{empty}))
+}
+
+func TestDomainNeedsAnExistingMemberOrARunningHostOfItsSite(t *testing.T) {
+	open := []*epoch.Epoch{createEpoch(1)}
+	s := &step{poll: &fleetPoll{answers: map[hostid.Node]*recoveryAnswer{2: {Site: "a", HasLeft: true}, 4: {Site: "b"}}}}
+	require.False(t, s.canHaveMember(open))
+	s.existing = paxos.NodeSet{1: true}
+	require.True(t, s.canHaveMember(open))
 }

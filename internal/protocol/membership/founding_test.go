@@ -1,0 +1,80 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+)
+
+func TestEachConditionAlonePreventsAFounding(t *testing.T) {
+	for name, prepare := range map[string]func(h *mockHost){
+		"none":         func(*mockHost) {},
+		"not admitted": func(h *mockHost) { h.identity.Phase = phasePending },
+		"leaving":      func(h *mockHost) { h.identity.isLeaving = true },
+		"stale":        func(h *mockHost) { h.identity.StaleReason = "restored" },
+		"suspended": func(h *mockHost) {
+			h.storeTable(t, 1, "a", &epoch.Member{ID: localID, State: epoch.Suspended}, &epoch.Member{ID: peerID})
+		},
+		"new epoch":  func(h *mockHost) { h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID}) },
+		"new domain": func(h *mockHost) { h.storeTable(t, 3, "b", &epoch.Member{ID: hostid.ID{Domain: 3, Node: 5}}) },
+	} {
+		h := newMockHost(t)
+		request := &domainRequest{Site: "b", StalledEpochs: []header{createHeader(h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID}))}}
+		require.NoError(t, h.founder.handleDomainRequest(9, request))
+		require.True(t, h.founder.foundings["b"])
+		prepare(h)
+		h.founder.finishFounding(request, true)
+		require.Empty(t, h.founder.foundings, name)
+		require.Equal(t, name == "none", h.environment.Counters["membership.domain_founded"] == 1, name)
+	}
+}
+
+func TestJoinerTriesTheLargestDomainFirstAndThenTheOneThatStalledFirst(t *testing.T) {
+	h := newMockHost(t)
+	h.self.Site = "b"
+	small := createHeader(h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID}))
+	large := createHeader(h.storeTable(t, 3, "b", &epoch.Member{ID: hostid.ID{Domain: 3, Node: 5}}, &epoch.Member{ID: hostid.ID{Domain: 3, Node: 6}}))
+	h.storeTable(t, 4, "b", &epoch.Member{ID: hostid.ID{Domain: 4, Node: 7}, State: epoch.Fenced})
+	for _, test := range []struct {
+		stalled  []header
+		expected header
+	}{{nil, large}, {[]header{large}, small}, {[]header{large, small}, large}, {[]header{small, large}, small}} {
+		h.identity.stalled = test.stalled
+		require.Equal(t, test.expected, createHeader(h.identity.selectDomain()), test.stalled)
+	}
+}
+
+func TestDomainIsFoundedOnlyIfTheOwnQuorumAnswersAndTheStalledOneDoesNot(t *testing.T) {
+	for _, test := range []struct {
+		answering []hostid.ID
+		isFounded bool
+	}{{[]hostid.ID{localID, peerID}, true}, {[]hostid.ID{localID}, false}, {[]hostid.ID{localID, peerID, foreignID}, false}} {
+		h := newMockHost(t)
+		stalled := h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID})
+		h.founder.pollStalledDomains(&domainRequest{Site: "b", StalledEpochs: []header{createHeader(stalled)}})
+		require.Len(t, h.poller.polls, 1)
+		token := slices.Collect(maps.Keys(h.poller.polls))[0]
+		for _, id := range test.answering {
+			require.NoError(t, h.deliverMessage(id, messaging.KindLivenessAnswer, LivenessAnswer{Token: token, Host: introduction{ID: id}}))
+		}
+		for h.poller.polls[token] != nil {
+			require.True(t, h.scheduler.RunNext(time.Minute))
+		}
+		require.Equal(t, test.isFounded, len(h.listSiteDomains("b")) == 2, test.answering)
+	}
+}
+
+func TestDomainThatIsFoundedAfterAClosureIsOpenAndReleased(t *testing.T) {
+	h := newMockHost(t)
+	h.closeOtherDomains(t, 1)
+	h.founder.pollStalledDomains(&domainRequest{Site: "b"})
+	require.Len(t, h.listSiteDomains("b"), 1)
+	require.Equal(t, epoch.ClosureProgress{Count: 1, ReleasedCount: 1}, h.listSiteDomains("b")[0].Closure)
+}
