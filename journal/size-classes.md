@@ -91,3 +91,32 @@ Machines of 8 cores, with round trips of 30, 55 and 80 ms between the sites. The
 With 180 daemons per machine, the waves saturated the processors. The refusals of the other runs were each on one daemon that stalled for about a second. No run had a duplicate or a lost allocation. They ended 3 to 6 s after the load, while fragments were still being returned, so only `split-surge` showed convergence. Early reuse in the two usable runs at 77% was 13.9 and 14.3%, and 0.03 and 0.11% within 10 s.
 
 A second round of runs was lost: its daemons started while the first round's still ran with the same key, and joined that cluster. It included `defragment-idle`, which is therefore only simulated: 63 ranges per host fall to 2.0 in 5 minutes, at the return rate of 1,800 hosts.
+
+## Retries multiplied large orders
+
+`mass-failure` ran once on 1,800 real daemons before, and once after, a matchmaker began to fill a long queue with one order (cd59540). Both runs used seed 11.
+
+| Commit | Refusals | On hosts without a fault | Ranges at 85 s | Ranges at the end | Most CIDRs of a host |
+|---|---|---|---|---|---|
+| 092b5f9 | 2,194 | 2 | 48,626 | 60,341 | 413 |
+| 4e07dc7 | 775 | 35 | 49,300 | 79,694 | 1,670 |
+
+The additional ranges appeared after the paused hosts resumed, at 86 s. Those hosts then had up to 2,409 free addresses, in sites with a mean of about 30. Each retry repeated the whole order, with its reserve and its estimate of unread requests, and the orders that had timed out were filled too.
+
+A retry of a large urgent order now asks only for the waiting requests, at least 32, while unsettled orders cover the rest. The estimate of unread requests is at most 5 times the site's mean free count, instead of 16 times.
+
+The table is simulated: `-preset mass-failure -hosts 225 -cpu 0.04 -fsync 2ms`, seeds 11 to 16, which also served to choose the policy.
+
+| Policy | Refusals, sum | Ranges per host | Most CIDRs of a host |
+|---|---|---|---|
+| Before cd59540 | 3,396 | 30.4 | 672 |
+| A retry repeats the order | 1,102 | 51.0 | 1,639 |
+| A retry asks for the waiting requests (chosen) | 1,308 | 43.3 | 1,146 |
+| Retries together ask for half of them, and then for 32 each | 1,719 | 37.3 | 704 |
+
+The last row has the fewest ranges of the new policies, but a refusal costs more than a route. With `-cpu 0.16 -fsync 1ms` and seeds 11 to 13, no policy refused, and the rows had 33.5, 53.7, 44.2 and 37.0 ranges per host. With `-cpu 0.02 -fsync 3ms`, most runs missed the 2 s deadline, also before cd59540.
+
+- Switching off the direct order to a richer site, or the earlier rebalancing of small CIDRs, left the ranges unchanged on seed 11.
+- The reserve for a slow round trip is now at most twice the site's mean. That changed almost nothing in these simulations.
+- 28 of the 35 refusals were on one host at 82 s, and this change does not address them. The two smaller sites were equally drained in both runs then, with 13 to 17 free addresses per host.
+- `waves` on 225 hosts, seeds 1 and 2, had 9.15 and 9.86 CIDRs per host before cd59540. It now has 9.65 and 9.60, with or without this change.

@@ -28,6 +28,8 @@ const (
 	// burstWindow and sustainedWindow are the time constants of two rate averages.
 	burstWindow     = 100 * time.Millisecond
 	sustainedWindow = 5 * time.Second
+	// maxBacklogRatio limits the estimate of unread requests, as a multiple of the site's mean free count.
+	maxBacklogRatio = 5
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
 )
@@ -98,7 +100,7 @@ func (d *demand) updateBacklog(now time.Duration, createdCount int) {
 	if elapsed := now - d.observedAt; elapsed > sustainedWindow && d.rates.countRecent() > 0 {
 		// The average is about half of the rate of a burst that began a few seconds earlier.
 		expectedCount := 2 * d.rates.sustained * elapsed.Seconds()
-		d.backlogCount = int(min(expectedCount, maxIdleRequestCount, maxUrgentSourceCount*d.estimateMeanFree()))
+		d.backlogCount = int(min(expectedCount, maxIdleRequestCount, maxBacklogRatio*d.estimateMeanFree()))
 		d.backlogEnd = now + RequestTimeout
 	}
 	if d.backlogCount -= createdCount; now >= d.backlogEnd {
@@ -130,7 +132,8 @@ func (d *demand) computeLowWatermark() int {
 		// The reserve could not cover half of a stall, and would only use up the site's large CIDRs.
 		stallReserve = min(stallReserve, maxBurstWatermark)
 	}
-	roundTripReserve := rates.burst * max(urgentLeadTime/2, 2*d.budget.latency).Seconds()
+	// Serving a long queue measures as thousands of starts a second, just when the latency is highest.
+	roundTripReserve := max(rates.burst*(urgentLeadTime/2).Seconds(), min(rates.burst*2*d.budget.latency.Seconds(), 2*mean))
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	return int(max(reserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
 }

@@ -121,3 +121,26 @@ func TestOneOrderFillsALongQueueInASiteWithoutSpace(t *testing.T) {
 	}
 	require.Greater(t, host.AllocateMany(350), 330)
 }
+
+// On a saturated machine every order times out, and is filled nevertheless.
+func TestRetriesDoNotRepeatTheOrderForUnreadRequests(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/20", 25)
+	host := others[0]
+	for range 150 {
+		host.AllocateNext()
+		cluster.RunFor(20 * time.Millisecond)
+	}
+	host.Pause()
+	cluster.RunFor(10 * time.Second)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.To == host {
+			cluster.AfterFunc(400*time.Millisecond, message.Deliver)
+		} else {
+			message.Deliver()
+		}
+	}
+	host.Resume()
+	cluster.RunFor(2 * time.Second)
+	require.GreaterOrEqual(t, refilltest.CountFree(host), 350)
+	require.Less(t, refilltest.CountFree(host), 800)
+}

@@ -23,6 +23,8 @@ const (
 	idleRetryDelay  = 2 * time.Second
 	// maxHalvingCount limits how often failures halve the optional part of an order.
 	maxHalvingCount = 3
+	// minRepeatCount is the count to which limitOrder can reduce an urgent order.
+	minRepeatCount = 32
 	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
 	reserveRetryDelay = 10 * time.Second
 )
@@ -35,7 +37,9 @@ type pendingOrder struct {
 	// extension is added to the timeout, once, if the host itself has run late.
 	extension time.Duration
 	// exportCount is the part of pendingCount that needs a quorum write.
-	pendingCount, exportCount               int
+	pendingCount, exportCount int
+	// unsettledCount is the count that no result has settled. A timeout does not lower it.
+	unsettledCount                          int
 	isUrgent, isLocal, isAnswered, hasGrant bool
 	// isLastResort means that the matchmaker was already silent.
 	isLastResort bool
@@ -55,6 +59,8 @@ type requester struct {
 	handleProgress func()
 
 	orders []*pendingOrder
+	// recentOrders are the orders for a long queue that may still be filled, also after their timeout.
+	recentOrders []*pendingOrder
 	// failureCount counts the orders without a grant since the last one with.
 	failureCount int
 	// isMatchmakingFailing means that the last order to a matchmaker had no grant.
@@ -97,6 +103,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		r.resumeOrders()
 	}
 	r.expireOrders(timerDelay)
+	r.recentOrders = slices.DeleteFunc(r.recentOrders, r.isLostOrSettled)
 	nextAt := env.DistantFuture
 	if need.missingCount > 0 {
 		nextAt = r.sendDueOrders(need)
@@ -154,7 +161,27 @@ func (r *requester) sizeOrder(need shortage, isCounted func(*pendingOrder) bool)
 		sized.Count = max(sized.Count, 1<<sized.MinClass)
 	}
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
-	return sized, localOrderCount
+	return r.limitOrder(sized, need), localOrderCount
+}
+
+// limitOrder reduces a large urgent order to need.waiterCount if unsettled orders already cover
+// need. Under overload they are filled after their timeout, so a retry must not repeat the reserve.
+func (r *requester) limitOrder(sized order, need shortage) order {
+	if sized.UrgentCount <= minRepeatCount {
+		return sized
+	}
+	limit := need.missingCount + need.extraCount
+	for _, recent := range r.recentOrders {
+		limit -= recent.unsettledCount
+	}
+	limited, _ := sized.splitAtCount(max(limit, need.waiterCount, minRepeatCount))
+	return limited
+}
+
+// isLostOrSettled treats an order as lost if a later one has been filled before its first result.
+func (r *requester) isLostOrSettled(recent *pendingOrder) bool {
+	isOvertaken := !recent.isAnswered && recent.sentAt < r.filledOrderSentAt
+	return recent.unsettledCount <= 0 || isOvertaken || r.host.Now() >= recent.sentAt+RequestTimeout
 }
 
 // sendDueOrders orders from a matchmaker and, while that fails, also from donors directly.
@@ -240,6 +267,9 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder 
 	r.host.Counters.Increment("refill.requests_sent")
 	pending := &pendingOrder{matchmaker: matchmaker, sentAt: r.host.Now(), pendingCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
+	if sized.UrgentCount >= minRepeatCount {
+		pending.unsettledCount, r.recentOrders = sized.Count, append(r.recentOrders, pending)
+	}
 	return pending
 }
 
@@ -315,6 +345,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 }
 
 func (p *pendingOrder) applyResult(answer result) {
+	p.unsettledCount -= answer.SettledCount
 	p.pendingCount = max(0, p.pendingCount-answer.SettledCount)
 	if p.exportCount += answer.ExportCount; answer.IsExport {
 		p.exportCount = max(0, p.exportCount-answer.SettledCount)
