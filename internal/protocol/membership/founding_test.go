@@ -78,3 +78,36 @@ func TestDomainThatIsFoundedAfterAClosureIsOpenAndReleased(t *testing.T) {
 	require.Len(t, h.listSiteDomains("b"), 1)
 	require.Equal(t, epoch.ClosureProgress{Count: 1, ReleasedCount: 1}, h.listSiteDomains("b")[0].Closure)
 }
+
+func TestOnlyATimedOutFirstAdmissionMovesToAnotherDomain(t *testing.T) {
+	for _, missing := range []string{"nothing", "timeout", "first admission", "other domain"} {
+		h := newMockHost(t)
+		if missing != "other domain" {
+			h.storeTable(t, 2, "a", &epoch.Member{ID: foreignID})
+		}
+		if missing != "first admission" {
+			h.identity.Phase = phasePending
+		}
+		if missing != "timeout" {
+			h.admission.startStallTimer(h.replica.Epoch(1))
+			h.admission.stallAt = h.environment.Now()
+		}
+		h.admission.abandonStalledAdmission()
+		require.Equal(t, missing == "nothing", h.identity.isAbandoned(localID), missing)
+	}
+}
+
+func TestOnlyTheFirstVotersOfTheirOwnDomainPollAStalledOne(t *testing.T) {
+	thirdID := hostid.ID{Domain: 1, Node: 5}
+	for index, voters := range []epoch.Voters{{peerID, fencedID, localID}, {peerID, fencedID, thirdID, localID}, {peerID}} {
+		h := newMockHost(t)
+		stalled := h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID})
+		h.replica.Epoch(1).Voters, stalled.Voters = voters, epoch.Voters{localID}
+		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "b"}))
+		require.Empty(t, h.founder.foundings, "the domain has not stalled")
+		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "b", StalledEpochs: []header{createHeader(stalled)}}))
+		require.Equal(t, index == 0, h.founder.foundings["b"], voters)
+		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "c"}))
+		require.True(t, h.founder.foundings["c"], "a site without a domain needs no poll")
+	}
+}

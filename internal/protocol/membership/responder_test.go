@@ -111,3 +111,24 @@ func TestAnswerOfAnOrdinaryMemberCarriesItsUnreportedRecords(t *testing.T) {
 	h.domains.getDomain(1).responder.sendAnswer(peerID.Node, &poll{Header: createHeader(h.replica.Epoch(1))})
 	require.Equal(t, ring.Records{{Span: granted, Register: h.replica.Ring().Lookup(granted.First)}}, h.sent[0].(answer).Records)
 }
+
+func TestRestartKeepsNeitherAnIncompleteSetNorDecidedAddresses(t *testing.T) {
+	h, granted := newMockHost(t), block.NewSpan(100, 102)
+	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
+	h.environment.Log.RaiseBarrier()
+	for _, restarted := range restartBothWays(t, h) {
+		require.False(t, restarted.unreported.isComplete)
+	}
+	h.unreported.startTracking(false, nil)
+	require.True(t, h.unreported.isComplete, "a host without an identity has written nothing")
+	h.writeGrant(t, granted)
+	h.identity.introduceSelf(h.replica.Epoch(1))
+	h.decideWithOwnAnswer(t)
+	h.environment.Log.RaiseBarrier()
+	for _, restarted := range restartBothWays(t, h) {
+		require.NotContains(t, restarted.unreported.listSpans(), granted)
+	}
+	entryCount := len(h.entries)
+	h.unreported.recordChange(replica.Change{Epoch: h.replica.Epoch(1)})
+	require.Len(t, h.entries, entryCount, "an unchanged set is not logged again")
+}

@@ -140,3 +140,23 @@ func TestAdoptedRangeMayNameOnlyTheCurrentOrTheClosedIdentity(t *testing.T) {
 		require.Equal(t, expected, h.staleness.detectLostRanges(replica.Change{MergeResult: ring.MergeResult{Changed: records}}), owner)
 	}
 }
+
+func TestLossOfAnAdoptedRangeWithAnotherExplanationIsNotStale(t *testing.T) {
+	for name, explainLoss := range map[string]func(h *mockHost, change *replica.Change){
+		"conflict":   func(_ *mockHost, change *replica.Change) { change.Conflicts = []ring.Conflict{{}} },
+		"own record": func(_ *mockHost, change *replica.Change) { change.Changed[0].Author = localID },
+		"fenced":     func(h *mockHost, _ *replica.Change) { h.identity.ID = fencedID },
+	} {
+		h, change := newMockHost(t), replica.Change{MergeResult: ring.MergeResult{Changed: createExportRequest(peerID, 110).Writes[0].Exports}}
+		h.staleness.countAdopted = block.Span.Count
+		explainLoss(h, &change)
+		require.False(t, h.staleness.detectLostRanges(change), name)
+	}
+}
+
+func TestClosureDoesNotUndoALeave(t *testing.T) {
+	h := newMockHost(t)
+	h.identity.Phase = phaseLeft
+	h.closeOwnDomain(t)
+	require.True(t, h.HasLeft())
+}

@@ -150,3 +150,23 @@ func TestNetworkAddressIsPooledOnlyIfItIsWritable(t *testing.T) {
 		require.Equal(t, name == "writable", f.state.Ring().Lookup(epoch.NetworkOffset).Owner.IsPool(), name)
 	}
 }
+
+func TestRewriteIsScheduledAtAStartAndNotPostponedByEpochs(t *testing.T) {
+	f := newFixture(t)
+	f.receiveGossip(newRecord(20, 25, 1, 1, selfID, remoteID))
+	f = f.restartFromLog()
+	for index := range uint32(6) {
+		f.scheduler.AfterFunc(time.Duration(index)*20*time.Second, func() { f.storeEpoch(6+index, 3, newMember(selfID, epoch.Active)) })
+	}
+	for f.scheduler.RunNext(100 * time.Second) {
+		continue
+	}
+	require.Equal(t, selfID, f.state.Ring().Lookup(20).Author)
+}
+
+func TestStaleHostAdoptsNothing(t *testing.T) {
+	f := newFixture(t)
+	f.member.staleReason = "restored"
+	f.receiveGossip(newTakeover(10, 20, 1, selfID))
+	f.requireAdopted()
+}

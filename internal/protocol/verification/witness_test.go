@@ -127,3 +127,16 @@ func TestConfirmationWaitsForADecidedProbeThatFollowsAWitness(t *testing.T) {
 	}
 	require.Equal(t, Confirmed, o.Progress().Phase)
 }
+
+func TestFirstWitnessRepeatsAFinishedProbeAndNothingConfirmsAClone(t *testing.T) {
+	o := newMockOverlay(t, []hostid.Node{1, 2})
+	o.neighbors, o.confirmed = []messaging.Peer{{Node: 2}}, []hostid.Node{2}
+	o.Start(messaging.Peer{Node: 1}, nil, Progress{Phase: Pending, LastEndpoint: "previous"})
+	require.True(t, o.scheduler.RunNext(time.Second))
+	o.probes[0](false)
+	o.recordWitness(o.neighbors[0])
+	require.Len(t, o.probes, 2)
+	o.handleSuperseded(messaging.Peer{})
+	o.probes[1](false)
+	require.Equal(t, Pending, o.Progress().Phase)
+}
