@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
@@ -145,4 +146,16 @@ func TestMonitoringListenerServesOnlyMetricsAndHealth(t *testing.T) {
 	} {
 		require.Contains(t, metrics, expected+"\n")
 	}
+}
+
+func TestOverviewReportsAFailedFenceHookUntilARunSucceeds(t *testing.T) {
+	host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24"), filepath.Join(t.TempDir(), "hook")
+	require.NoError(t, os.Symlink("/bin/false", path))
+	host.Config.FenceHook.Path, host.Config.FenceHook.Timeout = path, time.Minute
+	host.Start().InitCluster().Daemon.RunFenceHook()
+	require.Contains(t, host.GetOverview().FenceHook.Error, "exit status")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Symlink("/bin/true", path))
+	host.Daemon.RunFenceHook()
+	require.Empty(t, host.GetOverview().FenceHook.Error)
 }

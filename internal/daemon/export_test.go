@@ -1,6 +1,10 @@
 package daemon
 
-import "time"
+import (
+	"time"
+
+	"ringlet/internal/protocol/membership"
+)
 
 // BlockLoop occupies the event loop until the returned function is called.
 func (d *Daemon) BlockLoop() (unblock func()) {
@@ -43,4 +47,11 @@ func (d *Daemon) AppendInOperation() error {
 		done(struct{}{}, nil)
 	})
 	return err
+}
+
+// RunFenceHook returns once the hook has answered an empty query.
+func (d *Daemon) RunFenceHook() {
+	i, finished := d.current.Load(), make(chan struct{})
+	i.loop.Post(func() { i.runFenceHook(membership.HookQuery{}, func(membership.HookResult) { close(finished) }) })
+	<-finished
 }

@@ -51,3 +51,12 @@ func TestRouteChangesIncludeHostsThatHaveJoinedMovedOrGone(t *testing.T) {
 	})
 	require.Equal(t, routeChanges{movedHosts: []hostid.ID{moved.ID, joined.ID, gone.ID}, hasNewEpoch: true}, changes)
 }
+
+func TestChangeOfTheWholeClusterMayChangeAnyRoute(t *testing.T) {
+	for _, change := range []replica.Change{{Genesis: &replica.Genesis{}}, {Plan: &block.Plan{}}, {Closures: &epoch.Closures{}}, {Flags: 1}, {Epoch: &epoch.Epoch{}}} {
+		var changes routeChanges
+		changes.recordChange(change)
+		changes.recordChange(replica.Change{})
+		require.True(t, changes.isUnbounded, "%+v", change)
+	}
+}

@@ -19,14 +19,15 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	inside, outside := netip.MustParseAddr("10.32.0.9"), netip.MustParseAddr("10.33.0.7")
-	scan := netns.Scan{Err: errors.New("a namespace is unreadable"), Restriction: "no capability", Attached: []netip.Addr{inside}, Namespaces: []netns.Namespace{
+	scan := netns.Scan{Err: errors.New("a namespace is unreadable"), Restriction: "no capability", Attached: []netip.Addr{outside, inside}, Namespaces: []netns.Namespace{
 		{Reference: netns.Reference{Inode: 1}, Addresses: []netip.Addr{outside, inside}},
-		{Reference: netns.Reference{Inode: 2}, Addresses: []netip.Addr{inside, inside}},
+		{Reference: netns.Reference{Inode: 2}, Addresses: []netip.Addr{inside, inside}, PrivateAddresses: []netip.Addr{inside.Next()}, IsSandbox: true},
 	}}
 	namespaces := []allocator.Namespace{{Inode: 1}, {Inode: 2}}
 	require.Equal(t, gate.Scan{
 		Configured: map[block.Offset][]allocator.Namespace{9: namespaces},
-		Private:    map[block.Offset][]allocator.Namespace{},
+		Private:    map[block.Offset][]allocator.Namespace{10: namespaces[1:]},
+		Sandboxes:  namespaces[1:],
 		Addresses:  []netip.Addr{outside, inside, inside, inside},
 		Namespaces: namespaces, Host: namespaces[0], Err: scan.Err, Restriction: scan.Restriction, Attached: []block.Offset{9},
 	}, convertScan(scan, block.NewPlan(addresses)))
@@ -51,4 +52,9 @@ func TestFirstScanEndsBeforeTheScannerReturns(t *testing.T) {
 		results <- hasEnded
 	})
 	require.True(t, <-results)
+}
+
+func TestUnknownScanModeIsRefused(t *testing.T) {
+	_, err := (&instance{config: &Config{Runtimes: RuntimesConfig{Scan: "peer"}}}).newScanner()
+	require.ErrorContains(t, err, "expected all, peers or off")
 }

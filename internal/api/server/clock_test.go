@@ -105,3 +105,16 @@ func TestTheClockNoticesAPauseLateInARequest(t *testing.T) {
 	_, pausedTime := clock.readTime()
 	require.Equal(t, 10*time.Second, pausedTime)
 }
+
+func TestProbingContinuesAfterALateProbeOrARecentRequest(t *testing.T) {
+	clock := newArrivalClock()
+	advance := controlTime(clock)
+	clock.estimateArrival()
+	advance(2 * probeInterval)
+	clock.completeProbe()
+	require.True(t, clock.isProbing, "the probe was late")
+	advance(probeInterval)
+	clock.estimateArrival()
+	clock.completeProbe()
+	require.True(t, clock.isProbing, "a request has just arrived")
+}

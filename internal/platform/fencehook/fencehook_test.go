@@ -55,3 +55,17 @@ func TestActiveHostsNeedAnExplicitAnswer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Output{Existing: []hostid.ID{{Domain: 0xa, Epoch: 3, Node: 0xd}}, Unanswered: []Host{{ID: "0000000a-3-000000000000000e"}}}, output)
 }
+
+func TestListReportsOnlyNonemptyMachineIDsAsDestroyed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "list")
+	input := Input{
+		Hosts:       []Host{{ID: "listed", MachineID: "Zone/A"}, {ID: "empty"}, {ID: "unlisted", MachineID: "zone"}},
+		ActiveHosts: []Host{{ID: "active", MachineID: "b"}, {ID: "mistaken", MachineID: "c"}},
+	}
+	_, err := AnswerFromList(input, path)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, os.WriteFile(path, []byte("\ufeffzone_a\r\n \r\n C \r\n"), 0o600))
+	lines, err := AnswerFromList(input, path)
+	require.NoError(t, err)
+	require.Equal(t, []string{"listed", "active " + ExistsWord, "mistaken"}, lines)
+}

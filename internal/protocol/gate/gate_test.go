@@ -197,3 +197,37 @@ func TestScansClaimNoAddressThatIsOwnedOrBeingClaimed(t *testing.T) {
 	f.finishNextScan(t, scan)
 	require.Equal(t, []block.Offset{foreignOffset}, f.claimed)
 }
+
+func TestSlowScanExplainsADelayOnlyWhileAnAddressWaitsForTheNext(t *testing.T) {
+	for _, duration := range []time.Duration{slowScanTime - time.Millisecond, slowScanTime} {
+		for _, hasLaterRelease := range []bool{false, true} {
+			f := newFixture(t)
+			f.local.Adopt(block.NewSpan(ownedOffset+1, ownedOffset+2))
+			f.finishScan(Scan{})
+			f.finishNextScan(t, Scan{})
+			_, err := f.local.Allocate("web")
+			require.NoError(t, err)
+			f.beginScan()
+			if f.runFor(duration); hasLaterRelease {
+				f.local.Release("web")
+			}
+			f.finishScan(Scan{})
+			require.Equal(t, duration == slowScanTime && hasLaterRelease, f.ExplainDelay() != nil)
+		}
+	}
+}
+
+func TestAwaitClaimsWaitsForTheLastClaim(t *testing.T) {
+	f, isDone := newFixture(t), false
+	var pending []func(error)
+	f.host.Claim = func(_ block.Offset, done func(error)) { pending = append(pending, done) }
+	f.finishScan(Scan{Configured: map[block.Offset][]allocator.Namespace{foreignOffset: {containerNamespace}, foreignOffset + 1: {containerNamespace}}})
+	f.AwaitClaims(func() { isDone = true })
+	require.Len(t, pending, 2)
+	for index, finishClaim := range pending {
+		finishClaim(allocator.ErrGated)
+		f.runFor(time.Millisecond)
+		require.Equal(t, index == 1, isDone)
+	}
+	require.Empty(t, f.claimErrors, "ErrGated means that the ownership has moved")
+}

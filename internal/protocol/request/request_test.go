@@ -508,3 +508,21 @@ func TestOnlyItsOwnNamespaceClaimsTheReleasedAddressOfASandbox(t *testing.T) {
 	f.hosts[0].Kernel.Configured.Clear()
 	require.NoError(t, claimAddress("sandbox", sandboxInode))
 }
+
+func TestOtherNamespaceDoesNotGetTheAddressOfASandboxOfThisBoot(t *testing.T) {
+	f, sandbox := newFixture(t), allocator.Namespace{Inode: 7}
+	requestFrom := func(namespace allocator.Namespace) error {
+		outcome := f.startAllocation(request.Allocation{ID: "web", Attributes: allocator.Attributes{Namespace: namespace}})
+		f.cluster.RunFor(request.Timeout)
+		f.endAllSyncs()
+		require.True(t, outcome.IsDone)
+		return outcome.Err
+	}
+	f.node.Allocator.SetBoot(1)
+	require.NoError(t, requestFrom(sandbox))
+	f.hosts[0].Kernel.Sandboxes = []allocator.Namespace{sandbox}
+	require.ErrorIs(t, requestFrom(allocator.Namespace{Inode: 8}), allocator.ErrAddressInUse)
+	f.node.Allocator.SetBoot(2)
+	require.NoError(t, requestFrom(allocator.Namespace{Inode: 8}), "the inode is that of an earlier boot")
+	require.NoError(t, requestFrom(allocator.Namespace{Inode: 9}), "the sandbox is not the allocation's namespace")
+}

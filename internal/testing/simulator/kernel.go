@@ -18,6 +18,8 @@ type Kernel struct {
 	Configured block.Set
 	// Hidden holds the addresses of sandboxes, which a scan detects only in a recorded namespace.
 	Hidden block.Set
+	// Sandboxes holds the namespaces that each scan reports as connected without an address.
+	Sandboxes []allocator.Namespace
 	// ScanDuration is the time from reading Configured to reporting it.
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
@@ -33,7 +35,7 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 // scanKernel implements gate.Scanner.
 func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
-	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own}
+	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own, Sandboxes: h.Kernel.Sandboxes}
 	for _, entry := range ticket.Located {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)

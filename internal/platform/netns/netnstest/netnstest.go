@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,16 @@ import (
 type Namespace struct {
 	Path string
 	t    testing.TB
+}
+
+// IsolateThread gives the calling goroutine, and the processes that it starts, new network and mount
+// namespaces. The scans of concurrent tests then do not inherit the mounts of Create.
+func IsolateThread(t testing.TB) {
+	t.Helper()
+	prerequisite.RequireRoot(t)
+	runtime.LockOSThread() // The thread, and so its namespaces, end with the test.
+	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET|unix.CLONE_NEWNS))
+	require.NoError(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""))
 }
 
 // Create mounts a new namespace at directory/name until the test ends.

@@ -248,3 +248,15 @@ func TestErrorsAvoidPhrasesThatContainerdIgnores(t *testing.T) {
 	require.Contains(t, message, "cannot reach the ringlet daemon")
 	require.NotContains(t, message, "no such file or directory")
 }
+
+func TestCheckNeedsOneFamilyListedAndNoneContradicted(t *testing.T) {
+	daemon := startMockDaemon(t, http.StatusOK, `{"address": "10.32.0.9", "prefix_length": 12, "ipv6_address": "fd00::9", "ipv6_prefix_length": 64}`)
+	for addresses, isValid := range map[[2]string]bool{
+		{"10.32.0.9/32", "192.0.2.1/24"}: true, {"192.0.2.1/24", "fd00::9/128"}: true,
+		{"10.32.0.9/32", "fd00::8/128"}: false, {"10.32.0.8/32", "fd00::9/128"}: false, {"192.0.2.1/24", "fd01::9/128"}: false,
+	} {
+		fields := fmt.Sprintf(`, "prevResult": {"ips": [{"address": %q}, {"address": %q}]}`, addresses[0], addresses[1])
+		output, exitStatus := runPlugin(daemon.formatConfig(fields, ""), environment{"CNI_COMMAND": "CHECK"})
+		require.Equal(t, isValid, exitStatus == 0, "%s: %s", addresses, output)
+	}
+}

@@ -1,0 +1,92 @@
+package kubernetes
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+)
+
+func newStatus(state, storageError string, neighborCount int) (status api.Status) {
+	status.State, status.StorageError, status.NeighborCount = state, storageError, neighborCount
+	return status
+}
+
+func TestOnlyALossOfServiceOrOfAllPeersIsARegression(t *testing.T) {
+	connected, alone := newStatus("serving", "", 1), newStatus("serving", "", 0)
+	waiting, failing := newStatus("waiting", "", 1), newStatus("serving", "disk full", 1)
+	for _, pair := range [][2]api.Status{{waiting, {}}, {connected, waiting}, {connected, failing}, {connected, alone}} {
+		require.Error(t, findRegression(pair[0], pair[1]), "%+v", pair)
+	}
+	for _, pair := range [][2]api.Status{{}, {alone, alone}, {waiting, alone}, {failing, waiting}, {newStatus("serving", "", 5), connected}} {
+		require.NoError(t, findRegression(pair[0], pair[1]), "%+v", pair)
+	}
+}
+
+func TestUnresponsiveDaemonFailsOnlyAfterItsTimeout(t *testing.T) {
+	local := newAgent(t, newFakeAPIServer())
+	local.client, local.options.readyFile = client.New(t.TempDir()), filepath.Join(t.TempDir(), "ready")
+	require.NoError(t, local.options.setReadiness(true))
+	unexpired, expired := time.Now().Add(time.Hour), time.Now().Add(-2*livenessTimeout)
+
+	local.previousStatus = newStatus("serving", "", 1)
+	require.NoError(t, local.checkDaemon(t.Context(), &supervision{startTime: unexpired}))
+	require.ErrorContains(t, local.checkDaemon(t.Context(), &supervision{startTime: expired}), "does not answer")
+
+	local.previousStatus = api.Status{}
+	require.NoError(t, local.checkDaemon(t.Context(), &supervision{answerTime: unexpired}))
+	require.FileExists(t, local.options.readyFile)
+	require.ErrorContains(t, local.checkDaemon(t.Context(), &supervision{answerTime: expired}), "no answer for")
+	require.NoFileExists(t, local.options.readyFile)
+}
+
+func TestUpgradeRetryDelayDoublesUpToAnHour(t *testing.T) {
+	local := newAgent(t, newFakeAPIServer())
+	for _, seconds := range []int{30, 60, 120, 240, 480, 960, 1920, 3600, 3600} {
+		require.Equal(t, time.Duration(seconds)*time.Second, local.recordFailedUpgrade(os.ErrInvalid))
+	}
+}
+
+func TestOnlyANewNonemptySecretReplacesTheKeys(t *testing.T) {
+	local := newAgentWithoutKey(t, newFakeAPIServer())
+	local.options.keyFile = filepath.Join(t.TempDir(), "key")
+	for _, step := range []struct {
+		mounted, expected string
+		isChanged         bool
+	}{{"previous", "previous", true}, {"previous", "previous", false}, {"", "previous", false}, {"next", "next", true}} {
+		require.NoError(t, os.WriteFile(local.options.keyFile, []byte(step.mounted), 0o600))
+		require.Equal(t, step.isChanged, local.copyMountedKeys())
+		require.Equal(t, step.expected, string(local.keys.contents))
+	}
+}
+
+func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
+	for plugins, expected := range map[string]string{
+		``: "one or more objects", `null`: "one or more objects", `{"type": 1}`: "cannot unmarshal",
+		`{"type": "ringlet-veth", "ipam": {"type": "dhcp"}}`:               `"dhcp"`,
+		`{"type": "ringlet-veth", "capabilities": {"portMappings": true}}`: `"portmap"`,
+		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
+	} {
+		values := options{networkConfigFile: "10-pods.conflist", networkConfig: `{"plugins": [` + plugins + "]}", pluginDirectory: t.TempDir()}
+		_, err := values.listPluginCalls()
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestSavedSettingsApplyWithoutTheAPIServerButValuesOverrideThem(t *testing.T) {
+	fake := newFakeAPIServer()
+	fake.retryAfter = "0"
+	local := newAgent(t, fake)
+	require.Error(t, local.prepareSettings(t.Context()))
+	require.NoError(t, local.options.saveSettings(settings{Site: "saved", ClusterID: "1"}))
+	require.NoError(t, local.prepareSettings(t.Context()))
+	require.Equal(t, settings{Site: "saved", ClusterID: "1"}, local.settings)
+	local.options.site, local.options.clusterID = "configured", "2"
+	require.NoError(t, local.prepareSettings(t.Context()))
+	require.Equal(t, settings{Site: "configured", ClusterID: "2"}, local.settings)
+}

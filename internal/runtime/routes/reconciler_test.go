@@ -1,0 +1,116 @@
+package routes
+
+import (
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/platform/netwatch"
+)
+
+func TestScheduleSpacesUpdatesByTheirDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			duration, spacing, delay time.Duration
+			needsRetry               bool
+		}{
+			{time.Millisecond, 20 * time.Millisecond, time.Second, true},
+			{time.Millisecond, 20 * time.Millisecond, 30 * time.Second, false},
+			{100 * time.Millisecond, 2 * time.Second, 5 * time.Second, true},
+			{100 * time.Millisecond, 2 * time.Second, 50 * time.Second, false},
+			{time.Hour, 30 * time.Second, 30 * time.Second, true},
+		} {
+			var s schedule
+			s.recordUpdate(time.Now().Add(-test.duration), firewallSpacingFactor, test.needsRetry)
+			require.Equal(t, test.delay, time.Until(s.dueTime))
+			s.requestUpdate()
+			require.Equal(t, test.spacing, time.Until(s.dueTime))
+		}
+	})
+}
+
+func TestOnlyALocalChangeIsAppliedWithoutBatching(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		closed := make(chan struct{})
+		close(closed)
+		measureWait := func(ownership Ownership, events <-chan struct{}) time.Duration {
+			startTime := time.Now()
+			waitForChange(t.Context(), ownership, events, time.Minute)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait(Ownership{LocalChange: closed, FleetChange: closed}, nil))
+		require.Equal(t, batchDelay, measureWait(Ownership{FleetChange: closed}, nil))
+		require.Equal(t, batchDelay, measureWait(Ownership{}, closed))
+		require.Equal(t, time.Minute, measureWait(Ownership{}, nil))
+	})
+}
+
+func TestUnresolvedPeerKeepsItsRoutesAndIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.peer.Endpoint = "peer.test:6790"
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	f.requireRoutes(localRoute, peerRoute)
+	require.Contains(t, f.listProblems()[0], "has not resolved")
+}
+
+func TestPeerStaysUnroutedUntilItsLastPrefixIsReplaced(t *testing.T) {
+	var i installer
+	i.recordUnroutedPeer(api.HostRoutes{})
+	require.Empty(t, i.unroutedPeers, "a peer without addresses needs no route")
+	i.recordUnroutedPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.2.0/24")})
+	i.recordUnroutedPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.3.0/24")})
+	i.forgetUnroutedPrefixes(parsePrefixes("10.32.3.0/24"))
+	require.Len(t, i.unroutedPeers, 1)
+	i.forgetUnroutedPrefixes(parsePrefixes("10.32.2.0/24"))
+	require.Empty(t, i.unroutedPeers)
+}
+
+func TestRouteThatCannotBeInstalledCausesAReload(t *testing.T) {
+	f := newFixture(t)
+	f.runScript("ip link set uplink down")
+	f.applyChanges(netwatch.Changes{DeletedRoutes: f.peer.CIDRs})
+	require.True(t, f.reload.isDue(), "the deleted route cannot return")
+
+	f.peer.CIDRs, f.reload = parsePrefixes("10.32.3.0/24"), schedule{dueTime: time.Now().Add(time.Hour)}
+	f.updateRoutes(netwatch.Changes{})
+	require.Error(t, f.err)
+	require.True(t, f.reload.isDue(), "the new route cannot be added")
+	f.updateRoutes(netwatch.Changes{})
+	require.NoError(t, f.err)
+	require.Len(t, f.unroutedPeers, 1)
+}
+
+func TestHostWithoutIPv6InstallsIPv4RoutesAndReportsIt(t *testing.T) {
+	f := newFixture(t)
+	f.runScript("echo 1 >/proc/sys/net/ipv6/conf/all/disable_ipv6")
+	f.ownership.Blocks = append(f.ownership.Blocks, netip.MustParsePrefix("fd00::/64"))
+	f.peer.CIDRs = append(f.peer.CIDRs, netip.MustParsePrefix("fd00::200/120"))
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	f.requireRoutes(localRoute, peerRoute)
+	require.Equal(t, parsePrefixes("10.32.0.0/16"), f.blocks)
+	require.Contains(t, f.listProblems()[0], "IPv6 disabled")
+}
+
+func TestForwardingReturnsAfterEachKindOfEvent(t *testing.T) {
+	f := newFixture(t)
+	var forwarding forwarder
+	update := func(changes netwatch.Changes, blocks []netip.Prefix) string {
+		const paths = " /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding"
+		f.runScript("echo 0 | tee" + paths)
+		forwarding.schedule = schedule{dueTime: time.Now().Add(time.Hour)}
+		forwarding.updateForwarding(changes, blocks)
+		require.NoError(t, forwarding.err)
+		return f.runScript("cat" + paths)
+	}
+	require.Equal(t, "0\n0\n", update(netwatch.Changes{IsIncomplete: true}, nil), "the host has no cluster")
+	require.Equal(t, "1\n0\n", update(netwatch.Changes{}, f.blocks), "the blocks are new")
+	require.Equal(t, "0\n0\n", update(netwatch.Changes{}, f.blocks), "no update is due")
+	for _, changes := range []netwatch.Changes{{HasForwardingChanged: true}, {HasFirewallChanged: true}, {IsIncomplete: true}} {
+		require.Equal(t, "1\n0\n", update(changes, f.blocks), "%+v", changes)
+	}
+	require.Equal(t, "1\n1\n", update(netwatch.Changes{}, append(parsePrefixes("fd00::/64"), f.blocks...)))
+}
