@@ -78,6 +78,16 @@ func TestMigrationOfBridgesKeepsTraffic(t *testing.T) {
 				}
 			}
 		}
+		// Like a routing daemon, this withdraws the routes of ranges that have changed their owner.
+		replaceRoutes := func() {
+			for index, local := range hosts {
+				peer := hosts[1-index].namespace
+				peer.Run("ip", "route", "flush", "via", local.address)
+				for cidr := range strings.FieldsSeq(local.runRinglet("routes")) {
+					peer.Run("ip", "route", "add", cidr, "via", local.address)
+				}
+			}
+		}
 
 		hosts[0].runRinglet("init", "--import")
 		runManualCommands("In step 3")
@@ -85,20 +95,14 @@ func TestMigrationOfBridgesKeepsTraffic(t *testing.T) {
 			waitUntil(t, "the host has joined", func() bool { return local.getState() == "importing" })
 			local.namespace.Run(local.formatCommand("import", fmt.Sprintf("/run/host-local%d/pods", local.number))...)
 		}
-		for index, local := range hosts {
-			for cidr := range strings.FieldsSeq(local.runRinglet("routes")) {
-				hosts[1-index].namespace.Run("ip", "route", "add", cidr, "via", local.address)
-			}
-		}
+		replaceRoutes()
 		runManualCommands("In step 5")
 		hosts[0].runRinglet("import", "--finish")
 		for _, local := range hosts {
 			local.waitUntilServing()
 			local.addBridgedContainer(t, "")
-			for cidr := range strings.FieldsSeq(local.runRinglet("routes")) {
-				hosts[2-local.number].namespace.Run("ip", "route", "replace", cidr, "via", local.address)
-			}
 		}
+		replaceRoutes()
 		requireTraffic()
 	})
 }
