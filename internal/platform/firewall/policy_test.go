@@ -56,6 +56,8 @@ func TestMasqueradeTableIsReplacedOnlyIfItDiffers(t *testing.T) {
 	require.Equal(t, installed, applyBlocks(testBlocks...), "the table keeps its handle")
 	runNft(t, "flush chain ip ringlet translate")
 	require.Regexp(t, `(?s)daddr 10.32.0.0/12 return.*daddr 224.0.0.0/4 return.*masquerade fully-random`, applyBlocks(testBlocks...))
+	runNft(t, "flush chain ip ringlet egress; add rule ip ringlet egress ip saddr 10.32.0.0/12")
+	require.Contains(t, applyBlocks(testBlocks...), "goto translate")
 	require.NotContains(t, applyBlocks(netip.MustParsePrefix("10.64.0.0/12")), "10.32.0.0")
 	require.Empty(t, applyBlocks())
 }

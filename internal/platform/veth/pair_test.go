@@ -55,11 +55,11 @@ func (f fixture) detachPair() bool {
 func TestOnlyAPreferredDefaultRouteNeedsNoSourceRule(t *testing.T) {
 	f, everything := newFixture(t), netip.MustParsePrefix("0.0.0.0/0")
 	for route, needsRule := range map[Route]bool{
-		{Destination: everything}:                          false,
-		{Destination: everything, Priority: 5}:             true,
-		{Destination: everything, Table: 5}:                true,
-		{Destination: netip.MustParsePrefix("10.0.0.0/8")}: true,
-		{Destination: netip.MustParsePrefix("::/0")}:       true,
+		{Destination: everything}:                               false,
+		{Destination: everything, Priority: 5}:                  true,
+		{Destination: everything, Table: 5}:                     true,
+		{Destination: netip.MustParsePrefix("198.51.100.0/24")}: true,
+		{Destination: netip.MustParsePrefix("::/0")}:            true,
 	} {
 		f.attachPair(testAddresses, route)
 		require.Equal(t, needsRule, strings.Contains(f.runInContainer("ip rule"), "from 198.51.100.9"), route)
@@ -84,6 +84,7 @@ func TestRoutesHaveTheirAttributesAndOnlyADuplicateIsSkipped(t *testing.T) {
 	require.ErrorIs(t, optional.newRequest(1).HandleError(unix.ENETDOWN), unix.ENETDOWN)
 	require.NoError(t, optional.newRequest(1).HandleError(unix.EEXIST))
 	require.True(t, optional.IsSkipped)
+	require.ErrorIs(t, routes[0].newRequest(1).HandleError(unix.EEXIST), unix.EEXIST)
 }
 
 func TestDefaultMTUIsThatOfTheDefaultRoute(t *testing.T) {
@@ -164,4 +165,24 @@ func TestInterfaceOfAnotherTypeIsListedButNeverDeleted(t *testing.T) {
 func TestPairWithoutAVisibleNamespaceHasUnknownAddresses(t *testing.T) {
 	_, err := new(Pair).ListAddresses()
 	require.ErrorIs(t, err, netns.ErrNotVisible)
+}
+
+func TestIPv6NeedsBothEnds(t *testing.T) {
+	f := newFixture(t)
+	for _, disabled := range [][2]string{{"0", "0"}, {"1", "0"}, {"0", "1"}} {
+		f.runOnHost("echo " + disabled[0] + " >ipv6/conf/all/disable_ipv6")
+		f.runInContainer("echo " + disabled[1] + " >/proc/sys/net/ipv6/conf/all/disable_ipv6")
+		require.NoError(t, f.Create(0))
+		require.Equal(t, disabled == [2]string{"0", "0"}, f.CanUseIPv6(), disabled)
+		f.detachPair()
+	}
+	require.NoError(t, f.Create(1279))
+	require.False(t, f.CanUseIPv6())
+}
+
+func TestSkippedDefaultRouteNeedsASourceRule(t *testing.T) {
+	f := newFixture(t)
+	f.runInContainer("ip link set lo up; ip route add default dev lo")
+	f.attachPair(testAddresses[:1], Route{Destination: netip.MustParsePrefix("0.0.0.0/0"), IsOptional: true})
+	require.Contains(t, f.runInContainer("ip rule"), "from 198.51.100.9")
 }

@@ -231,3 +231,25 @@ func TestAwaitClaimsWaitsForTheLastClaim(t *testing.T) {
 	}
 	require.Empty(t, f.claimErrors, "ErrGated means that the ownership has moved")
 }
+
+func TestAwaitTeardownEndsWhenTheAddressIsUsableOrAtItsDeadline(t *testing.T) {
+	attached := Scan{Attached: []block.Offset{ownedOffset}}
+	for name, test := range map[string]struct {
+		scan               Scan
+		duration           time.Duration
+		isUsable, expected bool
+	}{
+		"passed": {expected: true}, "attached": {scan: attached}, "usable": {scan: attached, isUsable: true, expected: true},
+		"overdue": {scan: attached, duration: teardownTime / 4, expected: true},
+	} {
+		f, isDone := newFixture(t), false
+		f.finishScan(attached)
+		f.runFor(slowScanTime)
+		f.AwaitTeardown(ownedOffset, func() bool { return test.isUsable }, func() { isDone = true })
+		f.runFor(test.duration + time.Millisecond)
+		require.NoError(t, f.GetScanError(), "the scan is not overdue")
+		f.finishScan(test.scan)
+		f.runFor(time.Millisecond)
+		require.Equal(t, test.expected, isDone, name)
+	}
+}

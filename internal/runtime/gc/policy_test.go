@@ -1,6 +1,9 @@
 package gc
 
 import (
+	"context"
+	"encoding/json"
+	"net/netip"
 	"path/filepath"
 	"testing"
 	"time"
@@ -82,4 +85,60 @@ func TestRecentDockerHolderIsReplacedOnlyIfItCannotBeStarting(t *testing.T) {
 	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder may be on another host of the Swarm")
 	f.setAttributes("docker/a", allocator.Attributes{Namespace: sandbox})
 	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder had started, and its namespace is gone")
+}
+
+// fakeSource is a runtime that covers every CNI attachment, and lists all or none.
+type fakeSource struct {
+	listsAll  bool
+	err       error
+	readCount int
+}
+
+func (*fakeSource) Covers(candidate Candidate) bool { return candidate.Kind == allocator.KindCNI }
+
+func (s *fakeSource) ReadLiveSet(context.Context) (LiveSet, error) {
+	s.readCount++
+	return LiveSet{Contains: func(Candidate) bool { return s.listsAll }}, s.err
+}
+
+func TestObservedContainerIsLookedUpOnlyInItsRuntimeOncePerInterval(t *testing.T) {
+	f, owner, other := newCollectorFixture(t), &fakeSource{listsAll: true}, &fakeSource{}
+	f.sources = map[runtimeSocket]Source{"other": other, "owner": owner}
+	require.NoError(t, f.collectAfter(0))
+	f.host.MustAllocate(t, formatID(liveID))
+	for range 2 {
+		require.NoError(t, f.collectAfter(ObservationInterval))
+		require.Equal(t, 1, owner.readCount)
+	}
+	require.NoError(t, f.collectAfter(time.Minute))
+	require.Equal(t, []int{2, 1}, []int{owner.readCount, other.readCount})
+}
+
+func TestAbsenceRunsFromTheLastListingOfAStoppedRuntime(t *testing.T) {
+	f, source := newCollectorFixture(t, formatID(liveID)), &fakeSource{listsAll: true}
+	f.sources = map[runtimeSocket]Source{"owner": source}
+	f.setAttributes(formatID(liveID), allocator.Attributes{Namespace: sandbox})
+	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+	source.err = errDockerStopped
+	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	require.Zero(t, f.countHeldAfter(time.Minute))
+}
+
+func TestNamedRuntimeReleasesOnlyWhatItCovers(t *testing.T) {
+	f := newCollectorFixture(t, formatID(liveID), "docker/a")
+	f.config.Named = &fakeSource{}
+	f.restartDaemon()
+	require.NoError(t, f.collectAfter(time.Hour))
+	require.Equal(t, []string{"docker/a"}, f.host.ListIDs())
+}
+
+func TestEndpointsCountUnlessDockersOwnAllocatorAssignedThem(t *testing.T) {
+	const endpoints = `"Containers":{"a":{"IPv4Address":"10.32.0.2/24"}}`
+	for fields, count := range map[string]int{`"Scope":"swarm"`: 0, `"Scope":"swarm",` + endpoints: 1, `"IPAM":{"Driver":"default"},` + endpoints: 0} {
+		var network dockerNetwork
+		require.NoError(t, json.Unmarshal([]byte("{"+fields+"}"), &network))
+		names := map[netip.Addr]string{}
+		require.NoError(t, network.addAddresses(names))
+		require.Len(t, names, count, fields)
+	}
 }

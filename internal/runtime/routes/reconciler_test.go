@@ -114,3 +114,40 @@ func TestForwardingReturnsAfterEachKindOfEvent(t *testing.T) {
 	}
 	require.Equal(t, "1\n1\n", update(netwatch.Changes{}, append(parsePrefixes("fd00::/64"), f.blocks...)))
 }
+
+func TestOnlyAFailureOrUnknownOwnershipSchedulesARetry(t *testing.T) {
+	f := newFixture(t)
+	f.applyChanges(netwatch.Changes{})
+	require.False(t, f.reload.isDue())
+	requireRetry := func() {
+		f.reload = schedule{}
+		f.updateRoutes(netwatch.Changes{})
+		require.LessOrEqual(t, time.Until(f.reload.dueTime), auditInterval)
+	}
+	// After an update of this duration, an audit is due much later than any retry.
+	f.getOwnership = func(Query) Ownership {
+		time.Sleep(100 * time.Millisecond)
+		return f.ownership
+	}
+	f.ownership.IsKnown = false
+	requireRetry()
+	// The kernel refuses a prefix with host bits.
+	f.ownership.IsKnown, f.peer.CIDRs = true, parsePrefixes("10.32.2.1/24")
+	requireRetry()
+	require.Error(t, f.err)
+	f.reload = schedule{dueTime: time.Now().Add(time.Hour)}
+	f.updateRoutes(netwatch.Changes{})
+	require.False(t, f.reload.isDue(), "a repeated failure keeps the retry's delay")
+}
+
+func TestOnlyAnIPv4EndpointHasADerivedNextHop(t *testing.T) {
+	f := newFixture(t)
+	f.runScript("ip address add 2001:db8::1/64 dev uplink nodad")
+	local := &f.ownership.Hosts[0]
+	local.CIDRs, f.peer.CIDRs, f.peer.Endpoint = parsePrefixes("fd00::100/120"), parsePrefixes("fd00::200/120"), "[2001:db8::2]:6790"
+	for _, local.Endpoint = range []string{"[::1]:6790", "192.0.2.7:6790", "192.0.2.1:6790"} {
+		f.applyChanges(netwatch.Changes{})
+		require.Equal(t, local.Endpoint == "192.0.2.1:6790", f.hasNextHop, local.Endpoint)
+	}
+	require.Contains(t, f.runScript("ip -6 route"), "fd00::200/120 via 2001:db8::2")
+}
