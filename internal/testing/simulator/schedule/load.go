@@ -44,7 +44,11 @@ func (r *run) restoreUnderLoad() {
 	const downtime = 15 * time.Second
 	host, image := r.copyDiskUnderLoad()
 	// The history would keep a record that only this disk has, although the restore erases it.
-	r.RunUntil(convergenceTimeout, func() bool { return r.ExplainReplicaDifference() == "" })
+	r.RunUntil(convergenceTimeout, func() bool {
+		return slices.ContainsFunc(r.Hosts, func(peer *simulator.Host) bool {
+			return peer != host && peer.IsRunning() && peer.Node.Replica.Ring().Digest() == host.Node.Replica.Ring().Digest()
+		})
+	})
 	host.CutPower()
 	r.RunFor(downtime)
 	r.applyLoad(r.survivor)
