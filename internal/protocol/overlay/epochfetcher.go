@@ -137,13 +137,10 @@ func (f *epochFetcher) answerQuery(body *query) answer {
 func (f *epochFetcher) handleAnswer(l *link, body *answer) error {
 	l.hasEpochQuery = false
 	f.scheduleFetch()
-	if err := f.state.StoreGenesis(body.Genesis, l.id); err != nil {
+	if err := f.state.StoreGenesis(body.Genesis, l.id); err != nil || l.isClosed {
 		return err
 	}
-	if err := l.storePreamble(f.state); err != nil {
-		return err
-	}
-	if len(body.Epochs) == 0 && !l.isClosed && f.lacksEpochs(l) {
+	if len(body.Epochs) == 0 && f.lacksEpochs(l) {
 		return errors.New("the answer lacks the epochs that the peer announced")
 	}
 	for _, update := range body.Epochs {

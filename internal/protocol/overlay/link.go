@@ -319,9 +319,6 @@ func (t *linkTable) dispatchFrame(l *link, frame []byte) error {
 	if kind != frameClose && l.isEstablished == (kind == frameHello) {
 		return fmt.Errorf("unexpected frame type %d: a link starts with exactly one hello", kind)
 	}
-	if err := l.storePreamble(t.state); err != nil || l.isClosed {
-		return err
-	}
 	switch kind {
 	case framePreamble:
 		return decodeAndHandle(l, body, t.handlePreamble)

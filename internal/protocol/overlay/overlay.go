@@ -166,6 +166,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 	}
 	if change.Genesis != nil {
 		o.links.refuseForeignLinks()
+		o.links.storeDeferredPreambles()
 		o.tree.scheduleUpdate()
 	}
 	if change.Flags != 0 {

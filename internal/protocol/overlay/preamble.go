@@ -53,6 +53,18 @@ func (l *link) storePreamble(state *replica.Replica) error {
 	return state.StorePlan(received.Plan, l.id)
 }
 
+// storeDeferredPreambles runs when the genesis arrives, before any link's held messages are delivered.
+func (t *linkTable) storeDeferredPreambles() {
+	for _, l := range t.listAll() {
+		if l.isClosed {
+			continue
+		}
+		if err := l.storePreamble(t.state); err != nil {
+			t.refuseLink(l, err)
+		}
+	}
+}
+
 func (t *linkTable) handlePreamble(l *link, body *preamble) error {
 	if body.Cluster == 0 {
 		return fmt.Errorf("the preamble of cluster version %d has no cluster ID", body.Version)

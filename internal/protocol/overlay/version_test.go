@@ -125,3 +125,15 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 		require.Zero(t, f.counters["overlay.frames_rejected"])
 	}
 }
+
+func TestJoinerStoresAPreambleBeforeTheMessagesThatFollowedIt(t *testing.T) {
+	peer := newScriptedPeerWithoutCluster(t)
+	raised := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version3})
+	peer.writeFrames(encodeHello(t, func(*hello) {}), raised, emptySummary, causalMessage)
+	require.Zero(t, peer.deliveryCount)
+	// The genesis comes from elsewhere, and the link carries no further frame.
+	peer.storeGenesis(t)
+	peer.runFor(time.Second)
+	require.Equal(t, replica.Version3, peer.overlay.state.Version())
+	require.Equal(t, 1, peer.deliveryCount)
+}

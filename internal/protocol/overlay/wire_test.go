@@ -40,6 +40,16 @@ type scriptedPeer struct {
 }
 
 func newScriptedPeer(t testing.TB) *scriptedPeer {
+	p := newScriptedPeerWithoutCluster(t)
+	p.storeGenesis(t)
+	return p
+}
+
+func (p *scriptedPeer) storeGenesis(t testing.TB) {
+	require.NoError(t, p.overlay.state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: p.overlay.state.Block()}, replica.Local))
+}
+
+func newScriptedPeerWithoutCluster(t testing.TB) *scriptedPeer {
 	p := &scriptedPeer{lastID: scriptedLink}
 	environment := &env.Environment{
 		Loop: clock.NewLoop(&p.scheduler, 1, func() {}), Random: rand.New(rand.NewPCG(1, 1)),
@@ -52,7 +62,6 @@ func newScriptedPeer(t testing.TB) *scriptedPeer {
 		return nil
 	})
 	p.overlay.Start(messaging.Peer{Node: localNode, Name: "local", Site: "a", MaxVersion: replica.MaxVersion})
-	require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: state.Block()}, replica.Local))
 	p.overlay.HandleLinkUp(scriptedLink, true)
 	return p
 }
