@@ -4,7 +4,7 @@
 
 An earlier trial caught 23 of 34 planted bugs. `make mutations` shows only that the tests detect the bugs that their authors thought of. The target was that the tests catch 18 of 20 bugs chosen by a model reviewer that wrote none of the code.
 
-**The target is missed. The tests caught 12 of the first 20 bugs, and after more tests were added, 11 of 20 fresh ones.** Each of the 17 survivors now has a test that fails with it.
+**The tests caught 12, 11 and then 18 bugs in three sets of 20, so only the third set meets the target.** Tests were added after each set. Each of the 19 survivors now has a test that fails with it.
 
 ## Method
 
@@ -64,11 +64,55 @@ The gate and the route installer had no unit tests, so they got suites of their 
 | Deadlines | The probe stops during a long request. | A pause causes a refusal. | `test/cluster` |
 | Storage | An earlier directory sync covers a promise. | A restored copy goes undetected. | `storage` |
 
-## What it shows
+## What the first two sets show
 
-Tests for the first set's weak files did not raise the second count. Bugs in the data structures, storage and the agent were mostly caught. The survivors are error paths, second lines of defence and single operands of a guard, which no fault schedule isolates. A third set would probably score about the same.
+Tests for the first set's weak files did not raise the second count. Bugs in the data structures, storage and the agent were mostly caught. The survivors are error paths, second lines of defence and single operands of a guard, which no fault schedule isolates.
 
 So a script removed each operand of `&&` and `||` in turn, in 16 files of `gate`, `command`, `request`, `overlap` and `epoch`. It ran only the packages whose tests take under a second. They detected 72 of 126 mutants, and 89 after tests were added for the survivors with the worst consequences. Some of the other 37 change no behaviour; none was run against the slower packages.
+
+## Tests added before the third set
+
+Two other models added 183 tests, and found no product fault. Each mutated the code that is new since cc51cfe, and ran a mutant only against its own package.
+
+| Commits | Tests | Packages | Mutation | Detected afterwards |
+|---|---|---|---|---|
+| f746f94, 98bb537 | 118 | 11, among them `epoch`, `replica`, `ownership`, `membership`, `recovery` and `command` | Remove an operand, a condition, a call or an assignment, in 9 packages | 813 of 970 |
+| 710b773, f12d766 | 65 | 14, among them `veth`, `firewall`, `routes`, `gc`, `gate` and `request` | Remove an operand, in 14 files | 117 of 161 |
+
+Many of those tests were written against those mutants, so the figures do not predict the score on fresh bugs. `storage`, `transport`, `routetable` and `importer` got no tests.
+
+## Third set, on 7d88f77
+
+Another model reviewer wrote down 20 bugs before it read any test, any mutation or this page. Thirteen repeated a bug of the earlier sets. It replaced them before it read a test, but after it had read summaries of the added tests.
+
+One replacement changed no behaviour: it let a batched scan request delay an urgent one, and the allocator never posts them in that order. It was replaced in turn by the second gate bug below, after the reviewer had read some of the gate's tests. No test detected either, so the count is the same with each.
+
+| Area | Bug | Consequence | Caught by |
+|---|---|---|---|
+| Closure | A closed author does not lock a range. | A closed domain's late grant is adopted. | `epoch` |
+| Closure | The generation gap does not grow with the number of closures. | An unseen record can outrank a takeover. | `epoch` |
+| Closure | Earlier closures do not list a new domain as open. | A second recovery closes its own domain. | `recovery` |
+| Evidence | Truncation of a hook's output goes unnoticed. | A truncated `ID exists` means "destroyed". | `fencehook` |
+| Evidence | A sweep omits the verified hosts. | A mistaken report later fences a live host. | `membership` |
+| Guards | `leave` accepts a scan after its timeout. | The host leaves after a refusal. | `command` |
+| Guards | An IPv6 prefix tolerates overlaps. | A prefix that is in use is accepted. | `command` |
+| Vectors | A reset of the vector resets the sequence. | Peers never pull a record. | `replica` |
+| Vectors | A pull keeps naming a member table that the peer lacks. | The pull never ends. | `overlay` |
+| Size classes | Only urgent demand takes small CIDRs from another site. | A host is not refilled until its demand is urgent. | **Survived** |
+| Gate | `FinishScan` drops the releases between its batches. | Those addresses stay gated. | `allocator` |
+| Gate | `AwaitGate` accepts a scan that began before the call. | A claim of a released address is refused. | **Survived** |
+| `ringlet-veth` | The interface's MTU overrides the default route's. | Containers get too large an MTU. | `veth` |
+| `ringlet-veth` | A failed ADD deletes a pair that it did not create. | A repeated ADD disconnects a container. | `test/containers` |
+| Reconciler | Lost kernel events cause no reload. | Routes are missing until the next audit. | `routes` |
+| Reconciler | A new block does not update forwarding. | Its traffic is not masqueraded until the next audit. | `routes` |
+| Agent | An empty Secret replaces the keys. | The daemon's key file is empty. | `runtime/kubernetes` |
+| Agent | A pod stays ready after its daemon has failed. | A faulty rollout continues. | `runtime/kubernetes` |
+| Deadlines | The rollback omits an attempt that a pause interrupted. | A failed request leaks its address. | `request` |
+| Storage | A caller that shares a flush ignores its deadline. | Requests hang with the disk. | `storage` |
+
+Each bug ran alone against its own package, which caught 17. Every test that failed passes without the bug. The two survivors also passed `test/cluster`, `test/containers`, the daemon's tests and the simulator's scenarios and schedules. `test/kubernetes` did not run.
+
+Twenty bugs are a small sample: 18 is consistent with a detection rate from 68% to 99% (exact 95% interval). Each bug changes at most three lines, and the 13 repeats show that model reviewers choose similar bugs.
 
 ## Second reading of two protocol rules
 

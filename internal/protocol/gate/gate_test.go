@@ -253,3 +253,16 @@ func TestAwaitTeardownEndsWhenTheAddressIsUsableOrAtItsDeadline(t *testing.T) {
 		require.Equal(t, test.expected, isDone, name)
 	}
 }
+
+func TestWaiterOfAGatedAddressAwaitsAScanThatBeginsAfterIt(t *testing.T) {
+	f, isNotified := newFixture(t), false
+	f.local.AwaitGate(block.NewSet(block.NewSpan(ownedOffset, ownedOffset+1)), func() { isNotified = true })
+	scan := Scan{Configured: locateAddress(ownedOffset, containerNamespace)}
+	f.finishScan(scan)
+	f.runFor(0)
+	require.False(t, isNotified, "the scan began before AwaitGate")
+	f.finishNextScan(t, scan)
+	f.runFor(0)
+	require.True(t, isNotified)
+	require.True(t, f.isGated())
+}
