@@ -286,3 +286,70 @@ The mass failure caused no refusal for lack of space, and none on a machine with
 **Slow refusals.** 67 followed the power loss of every machine, and 9 came from one host while the block was full. The machines were about 90% busy, and the daemon's own deadline of 1.8 s left too little for scheduling delays. After the power loss, 21 hosts each rejected 300 to 1,041 links as over capacity; the median host rejected none. They used three times the CPU time of the others, took up to 3.1 s for a status request, and were 19 of the 25 daemons that then had over 40 MB. We infer that they were the first to start, so that every other host's search for a neighbor ended on them.
 
 **A false alarm of `ringlet check`.** It printed "3,893 more suspected", named no duplicate, and exited with 1. An address that moves between two hosts' reports is a suspect, which later passes clear. Suspects beyond the limit were never examined, and counted as findings. The check now [confirms them too](fleet-check.md).
+
+The product's authors then changed three things: `check` confirms the suspects beyond its limit (f5ff7ba), a request's waits end earlier (974b4f0), and only two inbound handshakes compute at a time (3114ede).
+
+### Second and third runs: 7d88f77
+
+The testbed used to poll every daemon's digest each 20 ms after a heal, and after a resume. We guessed that this caused the late starts after a heal, and e4f9f01 slowed it. The guess was mostly wrong: 21%, 6.1% and 16.5% became 12.5%, 2.9% and 15.0%. Because the change lightens a test that had failed, the third run kept the old polling. Both ran at once, on separate machines.
+
+| | Seed 4410927, no pause | Seed 8263311, old polling |
+|---|---|---|
+| Duplicates | 0 among 1,442,609 | 0 among 1,354,956 |
+| Largest clock offset needed | 9 ms | 38 ms |
+| Losses | 0 in 3,369,151 checks; 2,300 reboots | 0 in 3,251,036 checks; 2,301 reboots |
+| Leaked, invented or reserved addresses; crashes; changed identities | 0 | 0 |
+| Refusals | 33,815 | 82,072 |
+| Refusals over 2 s | **1, of 2.04 s** | **7, at most 2.48 s** |
+| Proven needless while demand exceeded the block, before the last power loss | 0 | 0 |
+| Proven needless after the last power loss | 0 | **40** |
+| Refusals in the mass failure: frozen disks, rebooting hosts, all others | 4,398, 92, 0 | 3,187, 90, 0 |
+| Earlier records reached every host after the three heals | 0.74, 0.44, **1.01** s | **1.11**, 0.57, 0.90 s |
+| `ringlet check` passed after the heals at 176 and 210 s | Within 7.3 and 10.0 s | Within 7.4 and 7.4 s |
+| After the last power loss: `check` passed; one digest on all hosts | Within 23 s; 33 s | Within 27 s; 37 s |
+| Late starts: all; worst 10 s | **12.0%; 97.7%** | **22.2%; 99.95%** |
+| Late starts in the second before and after each heal | **0.6, 12.5%; 0.6, 2.9%; 1.1, 15.0%** | No load after a heal |
+| Evidence to reclaim of the destroyed machines, sites a and b | **6.4**, 5.6 s | **6.1**, **7.5** s |
+| The same, from when the site's last rebooted host served | 3.4, 3.7 s | 2.7, 5.6 s |
+| Evidence to reclaim of single hosts | 3.8 to 4.8 s; **8.9** s on the full block | 3.4 to **7.0** s; **12.8** s on the full block |
+| Peak memory: mass failure; full block; after the last power loss | 34, **42**, **56** MB | 32, **45**, **59** MB |
+| Ranges at the end | 148,625 | 166,900 |
+| `block add` on the full block | 3.9 s | **Unfinished after 21 s**; 19.7 s when repeated after the power loss |
+
+Bold figures miss a promise or a target. All eight calls of `ringlet check` passed. The digests still changed at the end of both runs, but all of the 439 and 350 rings that were read had the same owners.
+
+**The refusal promise fails in both runs.** Five of the eight slow refusals came while the block was full, and three after the last power loss. The hosts that reject many links remain: one rejected 1,330, and 54 of the 64 daemons over 40 MB had rejected over 100.
+
+**Were the other refusals needless?** The testbed filed 23,880 and 71,940 under "without a proven donor". Nearly all came between 241 s and the arrival of the new block, or the power loss. For 57% and 43% of the refusals for lack of space, some reachable host had shown a free address in each sample of the preceding 2 s, so the strict definition may hold for some. But such addresses never numbered over 70 in the whole fleet, against about 3,000 refusals a second. The block was full, and we judge these refusals necessary. Two groups were avoidable:
+
+- In the third run, 355 starts were refused for lack of space from 272 to 282 s, while the reachable free addresses rose from 0 to 2,196. The 40 proven ones are among them. Most report an unresponsive event loop.
+- A rebooted host refuses until it has compared its state with its peers. That refused 823 and 887 starts when site c rebooted in a split, and 4,622 and 5,657 when all hosts did. The manual allows 5 s for this. From reboot to serving took a median of 5.7 and 6.4 s, and at most 9.0 and 16.4 s.
+
+**`block add` can wait 20 s for a dead host.** This cost about 48,000 refusals. `reserve` and `enable-ipv6` succeeded meanwhile, so rounds worked. The command first lists the reachable hosts, and then waits up to 20 s for each to inspect its network. A host was destroyed 3 s after the command began; we infer that this fell between the two steps.
+
+### A lost site: 7d88f77, seed 6019473
+
+285 of site c's 300 hosts are destroyed at 40 s, and `recover` starts at 50 s. From 35 to 91 s, a host of another site departs and one joins every 5 s, which is 14 times the stated rate. From 80 s, demand rises to 90% of the block. A rehearsal with 240 daemons and a departure every 10 s passed: `recover` took 12 s, and nothing was refused. At full size the preset **failed twice**. The first trace began 52 s late, because of the slow `init` below, so the figures are from the second, which began 4 s late.
+
+| Verdict | Result |
+|---|---|
+| Uniqueness | Pass: 0 duplicates among 1,037,388; in the first attempt, 0 among 1,001,028 |
+| Durability | Pass: 0 losses in 878,995 checks |
+| Convergence | Pass |
+| The space returns | **Failed**: `recover` closed the site at 65 s, but had not finished at 90 s, when the testbed ended it. 175,872 addresses stayed locked. |
+| Refusal | **Failed**: 67,606, from 102 s, when the rest of the block was full. The slowest took 1.84 s. The testbed proves all needless, because ten survivors had 1,770 free addresses and granted none. |
+| Survivors | The 15 survivors allocated 3,391 addresses after the loss, and refused nothing for 62 s. Five then refused 356 starts. |
+| Daemon health | **Failed**: the command failed, so the checker does not excuse the survivors' new identities |
+| Peak memory | 36 MB |
+
+The testbed's own `space_return` verdict passed, because it excuses a site without a quorum. Only the failed command shows that the space did not return.
+
+**Departures keep `recover` from finishing.** Each step polls the fleet and then reads the inventory, which takes about 5 s at this size. A host that answers the poll and departs before the inventory is read counts as a running host that the inventory lacks, and the step is repeated. That happened for each of the eight departures during the command. The testbed allows a command 40 s, and `recover` itself allows 2 minutes, so it might have finished once the departures ended. At 50 departures an hour, we estimate that 93% of the steps would meet none. Neither was tested.
+
+**`init` has become slow and unreliable at this size.** Three cold starts on 7d88f77 took 68 s, 12 s and 20 s. The first exceeded the command's timeout, so the testbed must have repeated it; the second left 18 hosts to join later. Three on cc51cfe took 9.1 to 9.3 s. In the third, every host received all three polls, but seeds missed proposals, and relays counted messages without a route. We infer that the rechecks of seed paths (20f6545) close links on which the answers return. Every seed must answer.
+
+**A false alarm of the second checker.** It first reported a duplicate here. All 43 overlaps were between two machines, and under 19 ms. Many involve a container that was released microseconds after its allocation, which the checker had sorted after the next holder. It now derives the clock offsets from the pairs whose order is certain, and then counts the overlaps that remain: none in any of the five histories. It still reports the planted duplicate.
+
+### Result
+
+No run had a duplicate or a lost allocation, and every heal converged. The check does **not** pass on 7d88f77: both runs of `release-check` break the refusal promise, and `lost-site` fails.
