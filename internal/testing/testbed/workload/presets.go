@@ -144,7 +144,7 @@ func ListPresets() []Preset {
 		p.StartHostShare, p.QuietAfterHeal = 0.2, 10*time.Second
 	})
 	addPreset("lost-site", "a site is destroyed, and its space returns while hosts leave and join", func(p *Parameters) {
-		p.script = (*Generator).scheduleLostSiteScript
+		p.script, p.DeparturesPerHour = (*Generator).scheduleLostSiteScript, 720
 	})
 	return presets
 }

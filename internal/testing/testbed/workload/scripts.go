@@ -80,7 +80,7 @@ func (g *Generator) scheduleLostSiteScript() {
 		g.removeHosts(destroyed...)
 		g.emitFaults(trace.Destroy, destroyed)
 	})
-	g.scheduleSeries(35*second, 60*second, g.parameters.scaleCount(8)+4, func(index int) {
+	g.scheduleSeries(35*second, 60*second, int(g.parameters.DeparturesPerHour/60), func(index int) {
 		g.replaceHost(g.reserveSiteHost(g.sites[index%max(1, len(g.sites)-1)]), index/2%2 == 0)
 	})
 	g.scheduleCommand(50*second, "recover", "--inventory-command", trace.InventoryCommand)
