@@ -337,7 +337,7 @@ Bold figures miss a promise or a target. All eight calls of `ringlet check` pass
 | Durability | Pass: 0 losses in 878,995 checks |
 | Convergence | Pass |
 | The space returns | **Failed**: `recover` closed the site at 65 s, but had not finished at 90 s, when the testbed ended it. 175,872 addresses stayed locked. |
-| Refusal | **Failed**: 67,606, from 102 s, when the rest of the block was full. The slowest took 1.84 s. The testbed proves all needless, because ten survivors had 1,770 free addresses and granted none. |
+| Refusal | **Failed**: 67,606, from 102 s, when the rest of the block was full. The slowest took 1.84 s. The testbed proves all needless, because ten survivors had 1,770 free addresses throughout; we did not find why no host obtained them. |
 | Survivors | The 15 survivors allocated 3,391 addresses after the loss, and refused nothing for 62 s. Five then refused 356 starts. |
 | Daemon health | **Failed**: the command failed, so the checker does not excuse the survivors' new identities |
 | Peak memory | 36 MB |
@@ -353,3 +353,5 @@ The testbed's own `space_return` verdict passed, because it excuses a site witho
 ### Result
 
 No run had a duplicate or a lost allocation, and every heal converged. The check does **not** pass on 7d88f77: both runs of `release-check` break the refusal promise, and `lost-site` fails.
+
+One product change followed: 132520d sends `init`'s proposal to each seed over a direct link. This check was not repeated on it.
