@@ -147,6 +147,8 @@ func TestPodmanWithoutItsSocketLeaksNothing(t *testing.T) {
 		host.runRinglet("allocate", "router")
 		require.Error(t, newCommand(run...).Run())
 		crashPodmanContainer(t, predecessor)
+		// An allocation is in use while its namespace exists, and the kernel destroys that in the background.
+		waitUntil(t, "the container's namespace has ended", func() bool { return runCommand(t, "ip", "netns", "list-id") == "" })
 		require.Contains(t, host.runRinglet("gc", "--dry-run", "--min-age", "0s"), "Would release 1 address.")
 		require.Contains(t, host.runRinglet("gc"), "Released 0 addresses.")
 		require.Len(t, host.listAllocations(), 2)
