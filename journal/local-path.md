@@ -115,3 +115,26 @@ One hundred unfinished 7 MB bodies made the daemon 843 MB resident, because fast
 - **64 callers** are limited by one socket read, write and wake-up per request, not by the disk. A single epoll loop that batches them was not built: a stalled fdatasync would then also block refusals and `status`.
 - **CNI** has a floor above its target; see [plugin-startup.md](plugin-startup.md).
 - **`gc`, `allocations` and `ranges`** are linear in their output, at 7 to 15 µs a row. They are the slowest commands.
+
+## Against commit cc51cfe
+
+Both builds ran alternately, by the method of [the manual](../docs/local-performance.md#method). Times are p50 in ms.
+
+| | 7d88f77 | cc51cfe |
+|---|---|---|
+| Socket | 0.34, 0.34, 0.37 | 0.34, 0.34, 0.40 |
+| 64 callers: µs of CPU per request | 33, 33, 35 | 37, 39, 44 |
+| 64 callers: thousand requests a second | 56, 54, 54 | 60, 60, 54 |
+| `ringlet-ipam`, suite `cni` | 2.75, 3.11, 3.07 | 2.70, 3.14, 2.98 |
+| `ringlet-ipam`, suite `interfaces` | 3.69, 3.65, 3.13 | 3.62, 3.32, 3.18 |
+| Docker driver | 0.62, 0.56, 0.57 | 0.59, 0.55, 0.53 |
+| `ringlet allocate` | 7.3, 6.7, 6.1 | 7.0, 6.5, 6.2 |
+| Idle, % of a core, while another suite ran on other cores | 0.13, 0.12, 0.14 | 0.08, 0.11, 0.14 |
+| 100,000 ranges: restart | 92, 80, 91 | 101, 98, 88 |
+| 100,000 ranges: peak MB | 36.6, 36.7, 37.7 | 37.4, 36.9, 37.5 |
+| 100,000 ranges: ranges that a stream of claims added | 658, 903, 824 | 2,286, 2,236, 2,283 |
+| 100,000 ranges: one caller's p99 beside that stream | 5.2, 4.4, 5.1 | 0.9, 1.3, 0.9 |
+
+On this machine cc51cfe also meets the target of 45 µs, which it missed on others.
+
+**The last two rows are a regression, and it is not fixed.** A host of a separate small cluster slowed equally, so the delay comes from the two hosts that trade the ranges on the same machine. In one profile of all daemons, `refill.listFreeCIDRs` took 24% of the CPU time, on the event loop, to build inventories, and garbage collection 37%. That run, on a shared machine, peaked at 38.9 MB.

@@ -10,12 +10,12 @@ The hard part is a namespace without a peer ID, as with macvlan. The kernel anno
 
 | Option | Result |
 |---|---|
-| Ask only the recorded namespace and the peer IDs | Its cost depends on the address alone. Rejected as the normal path: the old gate also found a released address in a new, unconnected namespace, and an API allocation may record none. At first kept as the *check*, for the time in which the old gate refused. That [gave a duplicate](new-user-trial.md#third-trial-ringlet-veth-and-the-namespace-index), so the check now skips only the mount tables. |
+| Ask only the recorded namespace and the peer IDs | Its cost depends on the address alone. Rejected as the normal path: the old gate also found a released address in a new, unconnected namespace, and an API allocation may record none. At first kept as the *check*, for the time in which the old gate refused. That [gave a duplicate](new-user-trial.md#third-trial-ringlet-veth-and-the-namespace-index), and the check was [later removed](#removing-the-check). |
 | `listns(2)` | Returned ENOSYS on the test kernel. Not built. |
 | Cache each process's namespace | Not built: `unshare` changes it without any event. |
 | An index fed by netlink announcements, and a search only for unknown namespaces | Chosen |
 
-So success no longer depends on other processes, but the cost of a scan still does. Reading one link per process is the floor of an exact search.
+So success no longer depends on other processes. A scan's cost still does, and a flood of mounts can still delay it. Reading one link per process is the floor of an exact search.
 
 ## What each change gains
 
@@ -35,7 +35,7 @@ A scan that is urgent at a quarter of the free addresses took 50% of a core ther
 
 ## Both designs on a busy host
 
-`benchmark-local --suites gate`, commit 36ba864 against cc51cfe: 97% full, 100 starts a second, 1,000 starts per cell, three virtual machines of 8 cores per size. [The internals](../docs/internals/gate.md#cost) have the rows with the gate off.
+`benchmark-local --suites gate`, commit 36ba864 against cc51cfe: 97% full, 100 starts a second, 1,000 starts per cell, three virtual machines of 8 cores per size.
 
 | Namespaces, fork loops | Design | Late %, recorded | Late %, unrecorded | Static restarts refused of 20, recorded | Static restart, ms | % of a core |
 |---|---|---|---|---|---|---|
@@ -62,7 +62,22 @@ Seven daemons of the testbed shared such a host with 600 namespaces, without for
 - With peer IDs for all namespaces, tests that deleted one and ran a command at once began to fail. A closed netlink socket keeps its namespace for a short time, apparently an RCU grace period, and the old scan could not see such a namespace. A scan for a command now waits up to 300 ms for one that has just lost its path, and a claim of a released address retries for 500 ms.
 - "Gated while the recorded namespace exists" was dropped on paper. It blocks `docker network disconnect` and every detached interface for the container's life. The rule asks for an interface without an IPv4 address. The bridge plugin creates just that before it asks for an address, so a namespace may claim its own former address.
 - A dump of links by peer ID makes the kernel give the host's namespace a peer ID in itself, which other listeners can see. Links are read from inside a namespace where possible, and only where the addresses leave a doubt.
-- 32 loops of `unshare --mount` beside 3,000 unseen mounts still block a search for seconds. Addresses without a recorded namespace wait, and the refusal names the scan. Following the mount table in the background was not built, because it would run during every burst.
+- 32 loops of `unshare --mount` beside 3,000 unseen mounts still block a search for seconds. Released addresses wait, and the refusal names the scan. Following the mount table in the background was not built, because it would run during every burst.
+
+## Removing the check
+
+After 100 ms of a slow scan, a check read the processes and the known mount directories in place of the mount tables. It missed a new namespace without a process or a peer ID that was mounted elsewhere. `TestSlowScanKeepsAnAddressThatHasMoved` reproduced that duplicate.
+
+| Source of new mounts | Result, from the kernel's source |
+|---|---|
+| `listmount`, `statmount` | Both take `namespace_sem`, the lock on all mounts. |
+| fanotify's mount events | They carry only a mount ID, whose path needs `statmount`. |
+
+So commit 09fdc27 removed the check, and with it the record of ended namespaces. [The busy host](../docs/internals/gate.md#cost) does not need it: none of 480 static restarts was refused. The price is that a flood of mounts again delays all reuse, as on cc51cfe.
+
+One `no_space` did not name the scan. A host without peers refuses after 850 ms, and a scan counted as overdue only after 1 s. A refusal now names a running or previous scan of 250 ms. A donor's slow scan is still not named on the host that asked it for space.
+
+Commit 36ba864 took 18, 18, 20 ms for a scan with 600 namespaces and 1,800 processes, and 232, 260, 253 ms for the first. Its daemon took 0.2% of a core when idle, and 1.0 to 1.1% with one release every 3 s (`--suites scan`).
 
 ## Docker's static addresses
 

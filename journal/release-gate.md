@@ -52,7 +52,7 @@ Deviations from the plan:
 
 The first design took 3.1% of a core at one release every 3 s on that machine. Caching each process's namespace would save the remaining reads, but a process can change namespace, so it was not built. Both caches are exact: the kernel announces the end of a peer ID before it reuses the inode, and a link always names the current namespace. Namespaces without a peer ID, as with macvlan, are still entered each time.
 
-On an idle machine the final design takes 20 to 25 ms; [the internals](../docs/internals/gate.md#cost) have the runs.
+On an idle machine the final design takes 20 to 25 ms. [The internals](../docs/internals/gate.md#cost) have the current figures.
 
 ## Allocations during a scan
 
