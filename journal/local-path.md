@@ -138,3 +138,15 @@ Both builds ran alternately, by the method of [the manual](../docs/local-perform
 On this machine cc51cfe also meets the target of 45 µs, which it missed on others.
 
 **The last two rows are a regression, and it is not fixed.** A host of a separate small cluster slowed equally, so the delay comes from the two hosts that trade the ranges on the same machine. In one profile of all daemons, `refill.listFreeCIDRs` took 24% of the CPU time, on the event loop, to build inventories, and garbage collection 37%. That run, on a shared machine, peaked at 38.9 MB.
+
+## Against commit 3a977ae
+
+The same method on another machine. The idle daemons ran on other cores during the socket suite.
+
+| | 7d88f77 | 3a977ae |
+|---|---|---|
+| Socket, p50 in ms | 0.41, 0.36, 0.42 | 0.50, 0.44, 0.46 |
+| 64 callers: µs of CPU per request | 40, 34, 43 | 43, 32, 42 |
+| 64 callers: p99 in ms | 3.9, 3.6, 4.7 | 2.7, 2.2, 2.7 |
+| Idle, % of a core | 0.11, 0.13, 0.11 | 0.05, 0.04, 0.05 |
+| Idle, MB | 23 | 17 |
