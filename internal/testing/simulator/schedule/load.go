@@ -43,10 +43,10 @@ func (r *run) cloneUnderLoad() {
 func (r *run) restoreUnderLoad() {
 	const downtime = 15 * time.Second
 	host, image := r.copyDiskUnderLoad()
-	// The history would keep a record that only this disk has, although the restore erases it.
+	// The history would keep a record or an epoch that only this disk has, although the restore erases it.
 	r.RunUntil(convergenceTimeout, func() bool {
 		return slices.ContainsFunc(r.Hosts, func(peer *simulator.Host) bool {
-			return peer != host && peer.IsRunning() && peer.Node.Replica.Ring().Digest() == host.Node.Replica.Ring().Digest()
+			return peer != host && peer.IsRunning() && hasReplicaOf(peer, host)
 		})
 	})
 	host.CutPower()
@@ -54,6 +54,17 @@ func (r *run) restoreUnderLoad() {
 	r.applyLoad(r.survivor)
 	host.RestoreDisk(image)
 	r.applyLoad(host)
+}
+
+// hasReplicaOf reports whether peer has the ring and every epoch of host.
+func hasReplicaOf(peer, host *simulator.Host) bool {
+	copied, original := peer.Node.Replica, host.Node.Replica
+	for _, newest := range original.AllEpochs() {
+		if known := copied.Epoch(newest.Domain); known == nil || known.Number < newest.Number {
+			return false
+		}
+	}
+	return copied.Ring().Digest() == original.Ring().Digest()
 }
 
 // restoreTogether boots a site or a random group from old images, with a running host in reach.

@@ -119,7 +119,7 @@ func (r *run) mayBlockReclaim(departed *host) bool {
 	slices.Sort(destructionTimes)
 	for index, at := range destructionTimes {
 		endIndex, _ := slices.BinarySearch(destructionTimes, at+voterReplacementTime)
-		if mayBeMajority(endIndex-index, memberCount) && !r.wasRecoveredAfter(at) && (departed == nil || r.mayHaveLostVoters(departed.Site, at)) {
+		if mayBeMajority(endIndex-index, memberCount) && !r.hasRecoveryAfter(at) && (departed == nil || r.mayHaveLostVoters(departed.Site, at)) {
 			return true
 		}
 	}
@@ -134,14 +134,14 @@ func (r *run) mayHaveLostVoters(site string, at history.Microseconds) bool {
 
 // isSurvivor reports whether the site of h may have lost its voters, and was then recovered.
 func (r *run) isSurvivor(h *host) bool {
-	return r.wasRecoveredAfter(-never) && slices.ContainsFunc(r.hosts, func(member *host) bool {
+	return r.hasRecoveryAfter(-never) && slices.ContainsFunc(r.hosts, func(member *host) bool {
 		at := member.getDestructionTime()
-		return member.Site == h.Site && r.wasRecoveredAfter(at) && r.mayHaveLostVoters(h.Site, at)
+		return member.Site == h.Site && r.hasRecoveryAfter(at) && r.mayHaveLostVoters(h.Site, at)
 	})
 }
 
-// wasRecoveredAfter reports whether a `ringlet recover` that began after at succeeded.
-func (r *run) wasRecoveredAfter(at history.Microseconds) bool {
+// hasRecoveryAfter reports whether a `ringlet recover` that began after at succeeded.
+func (r *run) hasRecoveryAfter(at history.Microseconds) bool {
 	return slices.ContainsFunc(r.commands, func(command history.Record) bool {
 		return command.Arguments[0] == "recover" && command.Message == "" && command.SentAt() > at
 	})
