@@ -222,17 +222,22 @@ func TestSilentMembersExcuseARefusalOnlyIfTheyVote(t *testing.T) {
 
 func TestDestroyedMembersExcuseStrandedSpaceOnlyIfTheyVoteAndUntilRecovery(t *testing.T) {
 	for _, c := range []struct {
-		firstVoterIndex int
-		isRecovered     bool
-		expected        string
-	}{{0, false, ""}, {1, false, "space_return/stranded"}, {0, true, "space_return/stranded"}} {
+		firstVoterIndex         int
+		isRecovered             bool
+		recoveryError, expected string
+	}{
+		{0, false, "", ""},
+		{1, false, "", "space_return/stranded"},
+		{0, true, "", "space_return/stranded"},
+		{0, true, "timed out", "space_return/stranded daemon_health/command"},
+	} {
 		b, others := newLargeSite(c.firstVoterIndex)
 		for _, name := range others[:11] {
 			b.addFault(trace.Destroy, name, 5)
 			delete(b.digests, name)
 		}
 		if c.isRecovered {
-			b.addRecord(trace.Command, "x", 20, history.Detail{Arguments: []string{"recover"}})
+			b.addRecord(trace.Command, "x", 20, history.Detail{Arguments: []string{"recover"}}).Message = c.recoveryError
 		}
 		b.addSample("x", 90, 0, 0)
 		b.finalRanges[0].Owner = "id-h0"

@@ -132,7 +132,7 @@ func (r *run) mayHaveLostVoters(site string, at history.Microseconds) bool {
 	return r.mayLackVoters(site, Interval{at, at}, func(voter *host) bool { return voter.getDestructionTime() < at+voterReplacementTime })
 }
 
-// isSurvivor reports whether the site of h may have lost its voters, and was then recovered.
+// isSurvivor reports whether the site of h may have lost its voters, and a recovery then began.
 func (r *run) isSurvivor(h *host) bool {
 	return r.hasRecoveryAfter(-never) && slices.ContainsFunc(r.hosts, func(member *host) bool {
 		at := member.getDestructionTime()
@@ -140,10 +140,10 @@ func (r *run) isSurvivor(h *host) bool {
 	})
 }
 
-// hasRecoveryAfter reports whether a `ringlet recover` that began after at succeeded.
+// hasRecoveryAfter reports whether a `ringlet recover` began after at. One that fails excuses no stranded space.
 func (r *run) hasRecoveryAfter(at history.Microseconds) bool {
 	return slices.ContainsFunc(r.commands, func(command history.Record) bool {
-		return command.Arguments[0] == "recover" && command.Message == "" && command.SentAt() > at
+		return command.Arguments[0] == "recover" && command.SentAt() > at
 	})
 }
 

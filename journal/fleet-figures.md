@@ -1,0 +1,68 @@
+# Checking and measuring cluster version 3
+
+[Fleet performance](../docs/performance.md) has the final figures. This page has the runs that led to them.
+
+## Checks that could not fail
+
+| Check | Fault | Change |
+|---|---|---|
+| Convergence | A heal passed if no common digest was seen, which under load is the normal case. | A heal needs proof: a common digest, or the arrival of every earlier record. |
+| Needless refusals | Any 11 silent members counted as a lost quorum. | The history names the voters. An excuse must hold under both the old and the new rule. |
+| The gate | The testbed turned it off. | It is on. |
+| Space return | A failed `recover` excused the stranded space. | Any `recover` ends that excuse. |
+
+Comparing whole rings after a heal was rejected. The API has no versions, and each reading of a large ring added about 10 MB to that daemon's peak memory. Timing records needs debug logs instead, which cost about 5% of the daemons' allocated bytes.
+
+The proof of a needless refusal is still weak. It needs a recipient that ran throughout the preceding 2 s, so it proved only 7 of 5,285 refusals on resumed machines at 88% full. All refusals are therefore reported.
+
+## The mass failure, step by step
+
+1,800 daemons, seed 11, one run each, not all on the same machines. Other work landed between the commits, so a row is not one isolated change.
+
+| Commit | Adds | Refusals | On hosts without a fault | Slowest, s | kB/s per host | Peak MB | Ranges |
+|---|---|---|---|---|---|---|---|
+| cc51cfe; 33 of 36 histories | | 9,295 | 5,902 | 2.80 | 37 | 54 | 80,000 |
+| 85e6927 | Epoch-only messages, receiving while suspended, the deadline from arrival | 5,285 | 0 | 1.81 | 16 | 56 | 60,000 |
+| 092b5f9 | Pause recognition, version vectors | 2,194 | 2 | 2.36 | 17 | 47 | 60,000 |
+| 4e07dc7 | One order for a long queue, deferred catching up, a memory limit | 775 | 35 | 2.17 | 26 | 42 | 80,000 |
+| 132520d; three new seeds | Shorter waits, smaller retries, limited handshakes | 142, 66, 15 | 110, 3, 13 | 1.59 | 18 to 25 | 38 to 43 | 65,000 to 74,000 |
+
+At 85e6927 a resumed machine was saturated for over 6 s, and its daemons spent 45% of their samples on frames that had queued during the pause. At 092b5f9 each of its bursting hosts had 350 waiting starts, and got 20 to 40 addresses per round trip. Larger orders fixed most of that, but they cost ranges and delay healthy hosts: [size classes](size-classes.md) has that trade-off.
+
+The needless refusals that remain are on healthy hosts. Those that were read say that the event loop did not respond for over a second. **The cause is not isolated.** `waves-75` has needless refusals too. One candidate is `listFreeCIDRs`, which runs on the event loop for each inventory and took 24% of the CPU time with 100,000 ranges.
+
+## The campaign
+
+| Commit | Schedules | Failures |
+|---|---|---|
+| 1009dc8 | 1 million | Four duplicates with [one cause](joiners.md), a restored sole voter. One `recover` that waited for a joiner of a defunct domain. All fixed. |
+| 7fbf15b | 1 million | A joiner handled a message before the preamble that preceded it. Fixed. |
+| 132520d | 3.87 million | Five, none a duplicate: see below. |
+
+- Seeds 939831162, 942823929 and 945443467 reported a second value for an epoch. A sole voter had decided the first, and a restore erased its only copy. The schedule now restores a disk only once one peer has its epochs, as it already did for its ring.
+- Seed 942245151: a host's version vector covers a record that its ring lacks.
+- Seed 948440354: a departed host is not retired.
+
+A scripted scenario for the defunct domain was tried in five forms. The guard against the last host's `leave` stopped each, so that fix has a unit test, and was confirmed on the failing seed.
+
+## A slow `init`
+
+Waiting hosts now recheck their paths to the seeds, which replaces links. The proposal of `init` followed the reverse path of a seed's answer, about a second old, and every seed must vote. On 1,800 daemons, `init` took 68, 12 and 20 s instead of 9 s.
+
+| 600 simulated hosts | Result |
+|---|---|
+| Before | 6 of 16 runs needed a second ballot. |
+| The proposal dials each seed (chosen) | 1 of 16. On real daemons, 13 cold starts took 9.3 to 12.9 s. |
+| Also keep a replaced link for 800 ms | Up to 15 hosts missed the founding, against 2 without it. |
+
+## Against earlier commits
+
+One machine of 8 cores, alternating: `herd-1s --hosts 45 --cidr 10.32.0.0/17 --fill 0.7 --duration 20s`. The runs differ more than the commits' latencies do.
+
+| | 3a977ae | cc51cfe | 132520d |
+|---|---|---|---|
+| Late, % | 0, 0.32, 3.0 | 0, 1.8, 0.53 | 0, 0, 0 |
+| p99 in the burst, ms | 3.4, 5.4, 13.7 | 2.3, 11.3, 9.0 | 2.4, 6.4, 5.7 |
+| Sent per host, kB/s | 0.5, 0.4, 0.9 | 1.3, 1.2, 0.9 | 1.0, 1.0, 0.9 |
+| CPU per daemon, % of a core | 0.8, 0.8, 1.3 | 1.5, 1.8, 1.5 | 1.2, 1.7, 1.7 |
+| Mean peak memory, MB | 16.9, 15.6, 15.9 | 21.4, 19.9, 19.9 | 21.4, 21.5, 21.5 |
