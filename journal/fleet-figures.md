@@ -40,8 +40,8 @@ The needless refusals that remain are on healthy hosts. Those that were read say
 | 132520d | 3.87 million | Five, none a duplicate: see below. |
 
 - Seeds 939831162, 942823929 and 945443467 reported a second value for an epoch. A sole voter had decided the first, and a restore erased its only copy. The schedule now restores a disk only once one peer has its epochs, as it already did for its ring.
-- Seed 942245151: a host's version vector covers a record that its ring lacks.
-- Seed 948440354: a departed host is not retired.
+- **Seed 942245151 still fails.** A restored host had forgotten two grants that later records had replaced, so nothing proved its state old. It reused a sequence number, and a peer's vector covered a record that its ring lacked for 18 ms. A duplicate would need a takeover from that ring before a push or the audit. Assumption 6 of the safety page states this.
+- **Seed 948440354 still fails.** A new site's first domain made a host its voter while that host was cut off. The host joined a second domain and left, so the first lost its quorum. It owns no address, and `recover` ends it, but the simulated operator does not run that after a `leave`.
 
 A scripted scenario for the defunct domain was tried in five forms. The guard against the last host's `leave` stopped each, so that fix has a unit test, and was confirmed on the failing seed.
 

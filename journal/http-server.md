@@ -22,7 +22,7 @@ fasthttp stays. The extra switches probably come from the goroutine that `net/ht
 
 ## CPU time
 
-The profile is flat: the kernel has 28%, and no function has over 5% by itself. Each row is a separate session with 64 callers, and includes the rows above it. Other work landed between the sessions.
+The profile is flat: the kernel has 28%, and no function has over 5% by itself. Each row is a separate benchmark with 64 callers, and includes the rows above it. Other work landed between the sessions.
 
 | Change | cc51cfe, µs | With it, µs |
 |---|---|---|
@@ -30,7 +30,7 @@ The profile is flat: the kernel has 28%, and no function has over 5% by itself. 
 | One timer for all callers that wait for a flush | 58, 53, 53 | 54, 50, 50 |
 | Three processors instead of four | 55, 56, 53 | 48, 48, 43 |
 
-**The target is met in only one run of three.** Another session of the last row, whose first two runs lost CPU time to other virtual machines, had 62, 51 and 40 against 71, 60 and 47.
+**The target is met in only one run of three.** Another benchmark of the last row, whose first two runs lost CPU time to other virtual machines, had 62, 51 and 40 against 71, 60 and 47.
 
 The last change is a trade-off. Measured by itself, it took the CPU time from 54, 50, 50 to 53, 45, 46 µs. But throughput fell from 46, 54, 52 to 38, 46, 46 thousand a second, and p99 at that load rose from 4.7, 3.7, 3.4 to 5.7, 4.6, 4.1 ms. We accepted that because a host's peak is 500 starts a second; `GOMAXPROCS=4` undoes it.
 
@@ -39,7 +39,7 @@ The last change is a trade-off. Measured by itself, it took the CPU time from 54
 | One caller, p50 µs | 342, 378, 300 | 359, 329, 290 |
 | Restart with 100,000 ranges, ms | 79, 86, 82 | 73, 75, 76 |
 | Idle CPU over 30 s, % | 0.06, 0.07, 0.11 | 0.10, 0.08, 0.10 |
-| Idle CPU over 10 s in the disturbed session, % | 0.09, 0.14, 0.07 | 0.18, 0.24, 0.15 |
+| Idle CPU over 10 s in the disturbed benchmark, % | 0.09, 0.14, 0.07 | 0.18, 0.24, 0.15 |
 
 Idle CPU time may have risen. Six daemons of each build on another machine showed no difference (0.019 to 0.021%), and we found no cause.
 
