@@ -125,3 +125,14 @@ func TestProxyDelaysTrafficBetweenSites(t *testing.T) {
 	require.NoError(t, transferByte(onB, onA, deliveryTimeout))
 	require.GreaterOrEqual(t, time.Since(start), siteDelay)
 }
+
+func TestTestbedsNeverShareALoopbackSubnet(t *testing.T) {
+	isReserved := map[byte]bool{}
+	for range 100 {
+		layout, reservation, err := ReserveLoopbackLayout()
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, reservation.Close()) })
+		require.False(t, isReserved[layout.LoopbackOctet], "127.%d.0.0/16 is reserved twice", layout.LoopbackOctet)
+		isReserved[layout.LoopbackOctet] = true
+	}
+}
