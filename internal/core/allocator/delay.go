@@ -15,12 +15,15 @@ type Delay struct {
 	Spans            []block.Span
 }
 
-// ListDelays returns the free addresses that are in their reuse delay, oldest first.
-func (a *Allocator) ListDelays() []Delay {
+// ListDelays returns those of selected that are free and in their reuse delay, oldest first.
+func (a *Allocator) ListDelays(selected *block.Set) []Delay {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.loop.Now()
 	a.free.expireDelays(now)
+	if !selected.Intersects(&a.free.delayed.Bitmap) {
+		return nil
+	}
 	countSeconds := func(address delayedAddress) uint32 {
 		return uint32((address.readyAt - now + time.Second - 1) / time.Second)
 	}
@@ -29,7 +32,7 @@ func (a *Allocator) ListDelays() []Delay {
 		seconds := countSeconds(queue[0])
 		var offsets block.Set
 		for ; len(queue) > 0 && countSeconds(queue[0]) == seconds; queue = queue[1:] {
-			if a.free.isCurrent(queue[0]) {
+			if selected.Contains(queue[0].offset) && a.free.isCurrent(queue[0]) {
 				offsets.Add(queue[0].offset)
 			}
 		}

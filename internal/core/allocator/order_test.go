@@ -30,7 +30,7 @@ func TestResumedDelaysAreOrderedByTheirRemainingTime(t *testing.T) {
 	require.Equal(t, []Delay{
 		{RemainingSeconds: 3, Spans: []block.Span{block.NewSpan(11, 12)}},
 		{RemainingSeconds: 24, Spans: []block.Span{block.NewSpan(10, 11)}},
-	}, f.ListDelays())
+	}, f.ListDelays(f.CopySpace().Owned))
 	require.Equal(t, []block.Offset{12, 13, 11, 10}, f.allocateOffsets(t, 4))
 }
 
@@ -52,7 +52,7 @@ func TestSecondReleaseRestartsTheReuseDelay(t *testing.T) {
 	require.Equal(t, []Delay{
 		{RemainingSeconds: 28, Spans: []block.Span{block.NewSpan(11, 12)}},
 		{RemainingSeconds: 29, Spans: []block.Span{block.NewSpan(10, 11)}},
-	}, f.ListDelays())
+	}, f.ListDelays(f.CopySpace().Owned))
 	require.Equal(t, 2, f.Counts().Free)
 	require.Equal(t, []block.Offset{11, 10}, f.allocateOffsets(t, 2))
 }

@@ -64,6 +64,10 @@ func (a *Allocator) CheckOwned(allocation Allocation) error {
 func (a *Allocator) ListUnowned() []Allocation {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	// This runs after every adoption, and AndNot copies containers even if its result is empty.
+	if a.held.AndCardinality(&a.owned.Bitmap) == a.held.GetCardinality() {
+		return nil
+	}
 	var allocations []Allocation
 	for offset := range roaring.Values(roaring.AndNot(&a.held.Bitmap, &a.owned.Bitmap)) {
 		allocations = append(allocations, *a.byOffset[offset])

@@ -86,12 +86,23 @@ func (a *Allocator) CopySpace() Space {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	held, gated := a.held.Copy(), a.gated.offsets.Copy()
-	gated.And(&a.owned.Bitmap)
+	held, gated := a.held.Copy(), a.gated.offsets.CopyIntersection(&a.owned)
 	held.Or(&gated.Bitmap)
-	static := a.static.Copy()
-	static.And(&a.owned.Bitmap)
-	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.pinned.Copy(), static}
+	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned)}
+}
+
+// FilterUnused returns those of offsets that are adopted, and neither allocated nor gated.
+func (a *Allocator) FilterUnused(offsets *block.Set) *block.Set {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	unused := offsets.CopyIntersection(&a.owned)
+	for _, used := range []*block.Set{&a.held, &a.gated.offsets} {
+		// AndNot copies containers even if it removes nothing.
+		if unused.Intersects(&used.Bitmap) {
+			unused.AndNot(&used.Bitmap)
+		}
+	}
+	return unused
 }
 
 // CountOwned returns how many addresses of span the host has adopted.

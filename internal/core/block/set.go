@@ -55,12 +55,44 @@ func (s *Set) CountInSpan(span Span) int {
 // Copy returns an independent copy.
 func (s *Set) Copy() *Set { return &Set{*s.Clone()} }
 
+// CopyIntersection returns the offsets that are in both the set and other.
+func (s *Set) CopyIntersection(other *Set) *Set { return &Set{*roaring.And(&s.Bitmap, &other.Bitmap)} }
+
 // ListAligned returns the fewest CIDRs that make up the set, in ascending order.
 func (s *Set) ListAligned() (parts []Span) {
 	for span := range s.Spans() {
-		parts = append(parts, span.SplitAligned()...)
+		parts = span.appendAligned(parts)
 	}
 	return parts
+}
+
+// wordSize is the number of bits in a Word.
+const wordSize = 64
+
+// Word describes a CIDR of 64 offsets, in which bit i stands for First+i. If all
+// bits are set, its Span can cover several such CIDRs.
+type Word struct {
+	Span
+	Bits uint64
+}
+
+// ListWords returns the words that have a member of the set, in ascending order.
+func (s *Set) ListWords() (words []Word) {
+	for span := range s.Spans() {
+		for !span.IsEmpty() {
+			index := span.First % wordSize
+			covered := NewSpan(span.First-index, span.First-index+wordSize)
+			if index == 0 {
+				covered.End = max(covered.End, span.End-span.End%wordSize)
+			}
+			if len(words) == 0 || words[len(words)-1].First != covered.First {
+				words = append(words, Word{Span: covered})
+			}
+			words[len(words)-1].Bits |= (1<<span.Count() - 1) << index
+			span.First = min(covered.End, span.End)
+		}
+	}
+	return words
 }
 
 // Spans iterates over the maximal spans of the set in ascending order. The set

@@ -32,9 +32,8 @@ func (s Span) Intersect(other Span) Span {
 	return NewSpan(max(s.First, other.First), min(s.End, other.End))
 }
 
-// SplitAligned divides the span into the fewest spans that are each one CIDR, in ascending order.
-func (s Span) SplitAligned() []Span {
-	var parts []Span
+// appendAligned appends the fewest CIDRs that make up the span, in ascending order.
+func (s Span) appendAligned(parts []Span) []Span {
 	for !s.IsEmpty() {
 		size := Offset(1) << min(bits.TrailingZeros32(s.First), bits.Len32(s.End-s.First)-1)
 		parts = append(parts, NewSpan(s.First, s.First+size))

@@ -20,12 +20,32 @@ const (
 // classCounts holds the number of addresses in each size class. Index 0 counts all.
 type classCounts [maxClass + 1]int
 
-// countByClass classifies the fewest CIDRs that make up free, which is a subset of owned.
-func countByClass(free, owned *block.Set) (counts classCounts) {
-	for _, cidr := range listFreeCIDRs(free, owned) {
-		for class := range cidr.classifyPart(cidr.Count()) + 1 {
-			counts[class] += cidr.Count()
+// alignedBits has, for each class, the bits of a block.Word at which its CIDRs begin.
+var alignedBits = [maxClass + 1]uint64{
+	0xffffffffffffffff, 0x5555555555555555, 0x1111111111111111, 0x0101010101010101, 0x0001000100010001, 0x0000000100000001, 1,
+}
+
+// countByClass classifies the fewest CIDRs that make up free, which is a subset of owned. It
+// handles a word at a time, so its cost does not depend on the number of CIDRs in the word.
+func countByClass(free *block.Set, owned []block.Word) (counts classCounts) {
+	for _, word := range free.ListWords() {
+		for owned[0].End <= word.First {
+			owned = owned[1:]
 		}
+		// These have the first bit of each CIDR of 1<<class addresses that is entirely free, or owned.
+		freeBits, ownedBits := word.Bits, owned[0].Bits
+		for class := 0; class < maxClass && freeBits != 0; class++ {
+			size := 1 << class
+			freeParents, ownedParents := freeBits&(freeBits>>size)&alignedBits[class+1], ownedBits&(ownedBits>>size)&alignedBits[class+1]
+			maximal, wholeRoutes := freeBits&^(freeParents|freeParents<<size), freeBits&^(ownedParents|ownedParents<<size)
+			counts[class] += size * bits.OnesCount64(maximal&^wholeRoutes)
+			counts[min(class+wholeRouteBonus, maxClass)] += size * bits.OnesCount64(wholeRoutes)
+			freeBits, ownedBits = freeParents, ownedParents
+		}
+		counts[maxClass] += int(freeBits) * word.Count()
+	}
+	for class := maxClass; class > 0; class-- {
+		counts[class-1] += counts[class]
 	}
 	return counts
 }

@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,8 +13,8 @@ import (
 func TestWholeRouteCountsAsALargerCIDR(t *testing.T) {
 	free := block.NewSet(block.NewSpan(3, 8), block.NewSpan(64, 128), block.NewSpan(512, 514))
 	owned := block.NewSet(block.NewSpan(0, 256), block.NewSpan(512, 514))
-	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, owned))
-	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, owned).limitTo(41))
+	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, owned.ListWords()))
+	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, owned.ListWords()).limitTo(41))
 }
 
 func TestSmallCIDRsFillOnlyTheRequiredCount(t *testing.T) {
@@ -43,4 +44,29 @@ func TestReportsAreCompatibleWithVersion2(t *testing.T) {
 	decoded, err := decodeInventory(received.Counts, received.Classes)
 	require.NoError(t, err)
 	require.Equal(t, classCounts{100, 100, 100, 96, 96, 96, 64}, decoded.Spare)
+}
+
+func TestClassCountsMatchTheListOfFreeCIDRs(t *testing.T) {
+	random, free, owned := rand.New(rand.NewPCG(1, 1)), block.NewSet(), block.NewSet()
+	for range 3000 {
+		first := random.Uint32N(1000)
+		span := block.NewSpan(first, first+1<<random.IntN(8))
+		switch random.IntN(3) {
+		case 0:
+			owned.AddSpan(span)
+			free.AddSpan(span)
+		case 1:
+			owned.RemoveSpan(span)
+			free.RemoveSpan(span)
+		default:
+			free.RemoveSpan(span)
+		}
+		var expected classCounts
+		for _, cidr := range listFreeCIDRs(free, owned) {
+			for class := range cidr.classifyPart(cidr.Count()) + 1 {
+				expected[class] += cidr.Count()
+			}
+		}
+		require.Equal(t, expected, countByClass(free, owned.ListWords()))
+	}
 }

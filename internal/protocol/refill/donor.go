@@ -58,8 +58,9 @@ func (d *donor) countSpace(space allocator.Space) inventory {
 		freeCount := counts.Free - d.sender.CollectQueued().Count()
 		spareCount, unpinned := freeCount-counts.Pinned-retainedCount, space.Ready.Copy()
 		unpinned.Or(&space.Delayed.Bitmap)
-		current.Ready = countByClass(space.Ready, space.Owned).limitTo(spareCount)
-		current.Spare = countByClass(unpinned, space.Owned).limitTo(spareCount)
+		owned := space.Owned.ListWords()
+		current.Ready = countByClass(space.Ready, owned).limitTo(spareCount)
+		current.Spare = countByClass(unpinned, owned).limitTo(spareCount)
 		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-d.demand.rates.predictCount(urgentLeadTime)))
 	}
 	return current
@@ -98,7 +99,7 @@ func (d *donor) fillOrder(received order, filter addressFilter, reply func(resul
 		return
 	}
 	part, _ := received.splitAtCount(count)
-	offsets := selectOffsets(space, d.host.Allocator.ListDelays(), part)
+	offsets := selectOffsets(space, d.host.Allocator.ListDelays(space.Delayed), part)
 	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()

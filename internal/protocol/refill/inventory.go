@@ -58,7 +58,7 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses) (inventory, er
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
-func (i inventory) addInventory(other inventory) inventory {
+func (i *inventory) addInventory(other *inventory) {
 	i.HostCount += other.HostCount
 	i.HeldCount += other.HeldCount
 	i.FreeCount += other.FreeCount
@@ -67,7 +67,6 @@ func (i inventory) addInventory(other inventory) inventory {
 		i.Spare[class] += other.Spare[class]
 		i.Ready[class] += other.Ready[class]
 	}
-	return i
 }
 
 // subtractAvailable subtracts count from what can be given. The statistics stay.
@@ -121,7 +120,7 @@ func (o siteTotals) findInventory(domain hostid.Domain) inventory {
 
 func (o siteTotals) sumInventories() (total inventory) {
 	for _, site := range o {
-		total = total.addInventory(site)
+		total.addInventory(&site)
 	}
 	return total
 }

@@ -131,7 +131,7 @@ func TestDonorGrantsItsOldestAddressesFirstWithTheirDelay(t *testing.T) {
 		require.False(t, newer.Contains(call.Result))
 	}
 	require.Zero(t, releaser.Node.Allocator.Counts().Ready)
-	next := releaser.Node.Allocator.ListDelays()[0]
+	next := releaser.Node.Allocator.ListDelays(releaser.Node.Allocator.CopySpace().Owned)[0]
 	require.InDelta(t, 11, next.RemainingSeconds, 1)
 }
 

@@ -1,11 +1,16 @@
 package refill_test
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
@@ -14,6 +19,36 @@ func BenchmarkOneHostAllocatesSlash16(b *testing.B) {
 	for b.Loop() {
 		cluster := refilltest.StartCluster(b, "10.32.0.0/16", 57, 38, 18)
 		refilltest.MeasureVirtualCost(b, cluster, func() { allocateRemainder(b, cluster, cluster.Hosts[60], 64) })
+	}
+}
+
+// BenchmarkFragmentedDonor measures one request to a donor whose free addresses form rangeCount ranges.
+func BenchmarkFragmentedDonor(b *testing.B) {
+	for _, rangeCount := range []int{5, 100, 2000, 50000} {
+		cluster := refilltest.StartCluster(b, "10.32.0.0/13", 2)
+		donor, claimant := cluster.Hosts[0], cluster.Hosts[1]
+		first := refilltest.FindLowestFree(donor)
+		var holes []block.Span
+		for index := range block.Offset(rangeCount) {
+			holes = append(holes, block.NewSpan(first+4*index+1, first+4*index+2))
+		}
+		donor.RunOnLoop("fragment", func() {
+			recipient, _ := claimant.Node.Ownership.DescribeSelf()
+			donor.Node.Ownership.Transfer(holes, recipient, func(ring.Records) {})
+		})
+		cluster.RunFor(time.Second)
+		for index, hole := range holes {
+			_, err := claimant.Node.Allocator.Claim(strconv.Itoa(index), hole.First)
+			require.NoError(b, err)
+		}
+		b.Run(fmt.Sprint("claim/ranges=", rangeCount), func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, claimant.Claim(first).Wait().Err)
+				claimant.ReleaseAll()
+				cluster.RunFor(time.Millisecond)
+				donor, claimant = claimant, donor
+			}
+		})
 	}
 }
 

@@ -26,7 +26,9 @@ func (t *sourceTables) getTable(described scope) *sourceTable {
 }
 
 func (t *sourceTables) sumSite() inventory {
-	return t.hosts.sumInventories().addInventory(t.groups.sumInventories())
+	total, others := t.hosts.sumInventories(), t.groups.sumInventories()
+	total.addInventory(&others)
+	return total
 }
 
 // buildSiteTotals takes each other site's inventory from its counterpart that knows the most hosts.
@@ -48,7 +50,7 @@ func (t *sourceTables) selectSource(requested order) (selected *source, count, c
 	if requested.Scope > scopeGroup {
 		others = t.groups.sumInventories()
 	}
-	if selected = t.selectRicherSite(requested, own.addInventory(others)); selected != nil {
+	if selected = t.selectRicherSite(requested, siteTotals{own, others}.sumInventories()); selected != nil {
 		return selected, selected.Spare[0] / linkCount, requested.MinClass
 	}
 	for _, current := range spareTiers {

@@ -47,19 +47,22 @@ func (t *sourceTable) removeSource(node hostid.Node) {
 	t.sources = slices.DeleteFunc(t.sources, func(known *source) bool { return known.node == node })
 }
 
-// getInventory returns nothing to give while known has left an order unanswered for too long.
-func (t *sourceTable) getInventory(known *source, now time.Duration) inventory {
-	if now-known.orderedAt >= max(minOrderTimeout*4/5, 3*t.latency) {
-		return known.stripOffer()
-	}
-	return known.inventory
+// isSilent reports whether known has left an order unanswered for too long. It then has nothing to give.
+func (t *sourceTable) isSilent(known *source, now time.Duration) bool {
+	return now-known.orderedAt >= max(minOrderTimeout*4/5, 3*t.latency)
 }
 
 func (t *sourceTable) sumInventories() inventory {
-	total, now := inventory{Domain: t.host.Member.Self().Domain}, t.host.Now()
+	total, silent, now := inventory{Domain: t.host.Member.Self().Domain}, inventory{}, t.host.Now()
 	for _, known := range t.sources {
-		total = total.addInventory(t.getInventory(known, now))
+		if t.isSilent(known, now) {
+			silent.addInventory(&known.inventory)
+		} else {
+			total.addInventory(&known.inventory)
+		}
 	}
+	silent = silent.stripOffer()
+	total.addInventory(&silent)
 	return total
 }
 
@@ -69,8 +72,8 @@ func (t *sourceTable) sumInventories() inventory {
 func (t *sourceTable) selectBest(excluded hostid.Node, computeScore func(inventory) int) (selected *source) {
 	bestScore, now := 0.0, t.host.Now()
 	for _, known := range t.sources {
-		score := float64(computeScore(t.getInventory(known, now)))
-		if score <= 0 || known.node == excluded {
+		score := float64(computeScore(known.inventory))
+		if score <= 0 || known.node == excluded || t.isSilent(known, now) {
 			continue
 		}
 		if score *= 1 + t.host.Random.Float64()/2; known.orderedAt < env.DistantFuture {
@@ -87,7 +90,7 @@ func (t *sourceTable) selectBest(excluded hostid.Node, computeScore func(invento
 func (t *sourceTable) drawSource(computeWeight func(inventory) int) (selected *source) {
 	totalWeight, now := 0, t.host.Now()
 	for _, known := range t.sources {
-		if weight := computeWeight(t.getInventory(known, now)); weight > 0 {
+		if weight := computeWeight(known.inventory); weight > 0 && !t.isSilent(known, now) {
 			if totalWeight += weight; t.host.Random.IntN(totalWeight) < weight {
 				selected = known
 			}

@@ -30,18 +30,16 @@ func selectOffsets(space allocator.Space, delays []allocator.Delay, requested or
 // ones as make up minCount in class. It adds whole age classes, each twice as wide as
 // the last, because the strictly oldest addresses are scattered.
 func collectOldest(space allocator.Space, delays []allocator.Delay, minCount, class int) *block.Set {
-	oldest := space.Ready.Copy()
+	oldest, owned := space.Ready.Copy(), space.Owned.ListWords()
 	classEnd := uint32(0)
 	for _, delay := range delays {
 		if delay.RemainingSeconds > classEnd {
-			if countByClass(oldest, space.Owned)[class] >= minCount {
+			if countByClass(oldest, owned)[class] >= minCount {
 				break
 			}
 			classEnd = delay.RemainingSeconds + max(minAgeClassSeconds, delay.RemainingSeconds-delays[0].RemainingSeconds)
 		}
-		delayed := block.NewSet(delay.Spans...)
-		delayed.And(&space.Delayed.Bitmap)
-		oldest.Or(&delayed.Bitmap)
+		oldest.Or(&block.NewSet(delay.Spans...).Bitmap)
 	}
 	return oldest
 }

@@ -158,16 +158,14 @@ func (s *Sender) AdoptGrant(grant Grant) error {
 
 // transferNow calls done once the records may be sent, or at once if there are none.
 func (s *Sender) transferNow(offsets *block.Set, recipient ownership.Recipient, done func(Grant)) {
-	space, delays := s.host.Allocator.CopySpace(), s.host.Allocator.ListDelays()
-	space.Owned.And(&offsets.Bitmap)
-	space.Owned.AndNot(&space.Held.Bitmap)
+	unused, delays := s.host.Allocator.FilterUnused(offsets), s.host.Allocator.ListDelays(offsets)
 	handleRecords := func(records ring.Records) {
 		s.host.Counters.Increment("refill.grants_sent")
 		grant := Grant{Records: records}
 		grant.Delays = intersectDelays(delays, grant.CollectOffsets())
 		done(grant)
 	}
-	if !s.CanGive() || s.host.Owner.Transfer(slices.Collect(space.Owned.Spans()), recipient, handleRecords) == 0 {
+	if !s.CanGive() || s.host.Owner.Transfer(slices.Collect(unused.Spans()), recipient, handleRecords) == 0 {
 		done(Grant{})
 	}
 }
