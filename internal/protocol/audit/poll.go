@@ -43,12 +43,12 @@ type poll struct {
 	done         func(unanswered hostSet)
 }
 
-func (a *Auditor) startPoll(p poll) {
+func (a *Auditor) startPoll(p poll) (id uint64) {
 	timeout := reportTimeout
 	if p.request.needsScan() {
 		timeout = ScanTimeout
 	}
-	a.queries.Start(query.Query[report]{
+	return a.queries.Start(query.Query[report]{
 		Targets: slices.Sorted(maps.Keys(p.targets)), IsBroadcast: p.isBroadcast,
 		Timeout: timeout, SpreadsAnswers: true, IsSufficient: p.isSufficient,
 		BuildRequest: func(id uint64, spread time.Duration) any {

@@ -60,6 +60,13 @@ func (s *Survey) CollectNodes() paxos.NodeSet {
 	return nodes
 }
 
+func (s *Survey) markUnreached(hosts hostSet) {
+	for node, host := range hosts {
+		delete(s.answers, node)
+		s.unreached[node] = host
+	}
+}
+
 func (s *Survey) collectReachable() hostSet {
 	hosts := make(hostSet, len(s.answers))
 	for node, answer := range s.answers {

@@ -90,6 +90,17 @@ func TestUnreserveWaitsForASlowScanAndNamesSilentHosts(t *testing.T) {
 	require.Empty(t, busy.Node.Replica.Plan().Reservations)
 }
 
+func TestPlanChangeProceedsWithoutAHostThatStopsDuringItsScan(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, stopping := sites[0][0], sites[0][4]
+	stopping.Kernel.ScanDuration = time.Hour
+	cluster.AfterFunc(3*time.Second, stopping.CutPower)
+	call := operator.AddBlock("10.48.0.0/28").Wait()
+	require.NoError(t, call.Err)
+	require.Equal(t, []string{stopping.String()}, listUncheckedNames(call.Result.Unchecked))
+	require.Less(t, call.Latency, 15*time.Second)
+}
+
 // findOwnedPrefix returns an address that host owns.
 func findOwnedPrefix(cluster *simulator.Cluster, host *simulator.Host) netip.Prefix {
 	return netip.PrefixFrom(cluster.Block.ToAddress(host.Node.Allocator.CopySpace().Ready.Minimum()), 32)

@@ -5,7 +5,6 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/recovery"
@@ -55,19 +54,17 @@ func (r *Runner) checkRelease(done func([]api.RecoverWait, error)) {
 		offset, isInside := state.Plan().ToOffset(address)
 		return isInside && state.Closures().IsLocked(state.Ring().Lookup(offset))
 	}
-	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
-		r.Auditor.InspectHosts(survey, block.Change{}, func(inspections []audit.Inspection) {
-			var awaited []api.RecoverWait
-			for _, inspection := range inspections {
-				if inspection.ScanError != "" {
-					awaited = append(awaited, api.RecoverWait{Reason: api.WaitScan, Host: inspection.Host})
-				}
+	r.Auditor.InspectMembers(func(inspections []audit.Inspection) {
+		var awaited []api.RecoverWait
+		for _, inspection := range inspections {
+			if inspection.ScanError != "" {
+				awaited = append(awaited, api.RecoverWait{Reason: api.WaitScan, Host: inspection.Host})
 			}
-			if len(awaited) > 0 {
-				done(awaited, nil)
-			} else {
-				done(nil, r.checkInterfaces(inspections, isLocked))
-			}
-		})
+		}
+		if len(awaited) > 0 {
+			done(awaited, nil)
+		} else {
+			done(nil, r.checkInterfaces(inspections, isLocked))
+		}
 	})
 }

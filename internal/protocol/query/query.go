@@ -122,6 +122,20 @@ func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answe
 	return nil
 }
 
+// RemoveTargets stops the query id from waiting for nodes, and ends it if it waits for no other host.
+func (c *Client[Answer]) RemoveTargets(id uint64, nodes []hostid.Node) {
+	e := c.running[id]
+	if e == nil {
+		return
+	}
+	for _, node := range nodes {
+		delete(e.pending, node)
+	}
+	if len(e.pending) == 0 {
+		e.finishQuery()
+	}
+}
+
 func (e *execution[Answer]) getFirstInterval() time.Duration {
 	return min(e.Timeout/minAttemptCount, maxFirstInterval)
 }
