@@ -155,7 +155,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
-		SaveProgress: i.saveProgress, IsMachineBusy: isMachineBusy,
+		SaveProgress: i.saveProgress, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
 			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed

@@ -26,7 +26,7 @@ func (i *instance) serveSnapshotRequests() {
 // no timeout, because the store makes no new request while a snapshot is open.
 func (i *instance) saveSnapshot() error {
 	captured := make(chan *storage.Snapshot, 1)
-	i.loop.Post(func() {
+	i.loop.PostBulk(func() {
 		var snapshot *storage.Snapshot
 		i.node.EmitSnapshot(
 			func() { snapshot = i.store.BeginSnapshot() },

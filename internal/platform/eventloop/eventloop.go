@@ -10,15 +10,16 @@ import (
 	"ringlet/internal/core/env"
 )
 
-// Loop runs callbacks one at a time, in the order in which they were posted.
+// Loop runs callbacks one at a time, from two FIFO queues. A callback of Post may overtake
+// those of PostBulk, but never the reverse. While both queues have a backlog, each gets half of the time.
 type Loop struct {
 	origin     time.Time
 	wake       chan struct{}
 	stopped    chan struct{}
 	isStopping atomic.Bool
 
-	mutex sync.Mutex
-	queue []func()
+	mutex                  sync.Mutex
+	urgentQueue, bulkQueue []func()
 }
 
 // Start returns a running loop.
@@ -46,21 +47,33 @@ func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
 func (l *Loop) ToSystemTime(loopTime time.Duration) time.Time { return l.origin.Add(loopTime) }
 
 // Post implements env.Loop.
-func (l *Loop) Post(callback func()) {
+func (l *Loop) Post(callback func()) { l.enqueueCallback(&l.urgentQueue, callback) }
+
+// PostBulk is Post for work that no local request waits for.
+func (l *Loop) PostBulk(callback func()) { l.enqueueCallback(&l.bulkQueue, callback) }
+
+// AfterFunc implements env.Loop. It uses PostBulk, so that no timeout overtakes a reply that arrived in time.
+func (l *Loop) AfterFunc(delay time.Duration, callback func()) env.Timer {
+	return startTimer(l.PostBulk, delay, callback)
+}
+
+// WithUrgentTimers returns the same loop with an AfterFunc that uses Post.
+func (l *Loop) WithUrgentTimers() env.Loop { return urgentLoop{l} }
+
+type urgentLoop struct{ *Loop }
+
+func (l urgentLoop) AfterFunc(delay time.Duration, callback func()) env.Timer {
+	return startTimer(l.Post, delay, callback)
+}
+
+func (l *Loop) enqueueCallback(queue *[]func(), callback func()) {
 	if l.isStopping.Load() {
 		return
 	}
 	l.mutex.Lock()
-	l.queue = append(l.queue, callback)
+	*queue = append(*queue, callback)
 	l.mutex.Unlock()
 	l.signalWake()
-}
-
-// AfterFunc implements env.Loop.
-func (l *Loop) AfterFunc(delay time.Duration, callback func()) env.Timer {
-	pending := &timer{callback: callback}
-	pending.system = time.AfterFunc(delay, func() { l.Post(pending.runCallback) })
-	return pending
 }
 
 func (l *Loop) signalWake() {
@@ -72,20 +85,36 @@ func (l *Loop) signalWake() {
 
 func (l *Loop) runCallbacks() {
 	defer close(l.stopped)
-	var batch []func()
-	for !l.isStopping.Load() {
-		<-l.wake
+	var urgent, bulk []func()
+	// bulkIndex is the first callback of bulk that has not run.
+	for bulkIndex := 0; !l.isStopping.Load(); {
+		isDrained := bulkIndex == len(bulk)
 		l.mutex.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		l.mutex.Unlock()
-		for index, callback := range batch {
-			if l.isStopping.Load() {
-				return
-			}
-			batch[index] = nil
-			callback()
+		urgent, l.urgentQueue = l.urgentQueue, urgent[:0]
+		if isDrained {
+			bulk, l.bulkQueue, bulkIndex = l.bulkQueue, bulk[:0], 0
 		}
+		l.mutex.Unlock()
+		if len(urgent)+len(bulk) == 0 {
+			<-l.wake
+			continue
+		}
+		startTime := l.Now()
+		l.runUntil(urgent, env.DistantFuture)
+		endTime := l.Now()
+		bulkIndex += l.runUntil(bulk[bulkIndex:], endTime+(endTime-startTime))
 	}
+}
+
+// runUntil runs callbacks until one ends at deadline or later, and returns how many have run.
+func (l *Loop) runUntil(callbacks []func(), deadline time.Duration) (count int) {
+	for count < len(callbacks) && !l.isStopping.Load() && (count == 0 || l.Now() < deadline) {
+		callback := callbacks[count]
+		callbacks[count] = nil
+		count++
+		callback()
+	}
+	return count
 }
 
 type timer struct {
@@ -94,8 +123,21 @@ type timer struct {
 	callback func()
 }
 
+// startTimer needs no system timer for a delay of 0, and so no second thread, which a saturated machine runs late.
+func startTimer(post func(func()), delay time.Duration, callback func()) *timer {
+	pending := &timer{callback: callback}
+	if delay <= 0 {
+		post(pending.runCallback)
+	} else {
+		pending.system = time.AfterFunc(delay, func() { post(pending.runCallback) })
+	}
+	return pending
+}
+
 func (t *timer) Stop() {
-	t.system.Stop()
+	if t.system != nil {
+		t.system.Stop()
+	}
 	t.callback = nil
 }
 

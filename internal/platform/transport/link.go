@@ -47,6 +47,8 @@ type link struct {
 	session atomic.Pointer[tls.Conn]
 	// isClosed records a call of Transport.Close. Only the event loop uses it.
 	isClosed bool
+	// bulkEventCount counts the link's events that wait in the event loop's bulk queue.
+	bulkEventCount atomic.Int32
 
 	mutex       sync.Mutex
 	queue       [][]byte
@@ -64,6 +66,21 @@ func newLink(transport *Transport, id env.LinkID) *link {
 
 func (l *link) acceptsEvents() bool { return !l.isClosed && l.transport.lifetime.Err() == nil }
 
+// postEvent runs callback on the event loop, after the link's earlier events and the
+// report of any pause before it. Only the link's reading goroutine may call it.
+func (l *link) postEvent(isBulk bool, callback func()) {
+	l.transport.detectPause(false)
+	if !isBulk && l.bulkEventCount.Load() == 0 {
+		l.transport.config.Loop.Post(callback)
+		return
+	}
+	l.bulkEventCount.Add(1)
+	l.transport.config.Loop.PostBulk(func() {
+		l.bulkEventCount.Add(-1)
+		callback()
+	})
+}
+
 // serveSocket authenticates the peer, passes the outcome to reportHandshake, and
 // then transfers frames until the link fails.
 func (l *link) serveSocket(socket net.Conn, inbound bool, reportHandshake func(error)) error {
@@ -78,7 +95,7 @@ func (l *link) serveSocket(socket net.Conn, inbound bool, reportHandshake func(e
 	} else if err != nil {
 		return err
 	}
-	l.transport.postEvent(func() {
+	l.postEvent(false, func() {
 		if l.acceptsEvents() {
 			l.transport.handler.HandleLinkUp(l.id, inbound)
 		}
@@ -129,7 +146,7 @@ func (l *link) readFrames(session *tls.Conn, counted *countedConn) error {
 		if _, err := io.ReadFull(reader, frame); err != nil {
 			return err
 		}
-		l.transport.postEvent(func() {
+		l.postEvent(l.transport.handler.IsBulkFrame(frame), func() {
 			defer unhandled.Release(weight)
 			if l.acceptsEvents() {
 				l.transport.handler.HandleFrame(l.id, frame)

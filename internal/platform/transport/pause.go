@@ -31,9 +31,3 @@ func (t *Transport) detectPause(isHeartbeat bool) {
 		})
 	}
 }
-
-// postEvent runs callback on the event loop, after the report of any pause before it.
-func (t *Transport) postEvent(callback func()) {
-	t.detectPause(false)
-	t.config.Loop.Post(callback)
-}

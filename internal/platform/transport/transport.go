@@ -20,13 +20,26 @@ import (
 	"ringlet/internal/platform/clusterkey"
 )
 
+// Loop is the part of *eventloop.Loop that this package uses.
+type Loop interface {
+	Post(callback func())
+	PostBulk(callback func())
+}
+
+// Handler receives a Transport's events.
+type Handler interface {
+	env.DialHandler
+	// IsBulkFrame reports whether the events of other links may overtake frame. It is called concurrently.
+	IsBulkFrame(frame []byte) bool
+}
+
 // Config holds a Transport's dependencies.
 type Config struct {
 	// ListenAddress is HOST:PORT. A specific HOST is also the source address of
 	// outgoing connections.
 	ListenAddress string
 	Keys          clusterkey.Keyring
-	Loop          env.Loop
+	Loop          Loop
 	// SyncLog blocks until the log is durable up to a barrier. It is called
 	// concurrently, before every write.
 	SyncLog func(barrier uint64) error
@@ -42,7 +55,7 @@ type Transport struct {
 	listener  net.Listener
 	dialer    net.Dialer
 	tlsConfig atomic.Pointer[tls.Config]
-	handler   env.DialHandler
+	handler   Handler
 	getSite   func(env.LinkID) string
 	traffic   trafficCounter
 	pauses    pauseDetector
@@ -77,7 +90,7 @@ func (t *Transport) Address() net.Addr { return t.listener.Addr() }
 
 // Start begins to accept connections, and must precede Dial. getSite runs on the
 // event loop and returns the site of a link's peer, or "" while that is unknown.
-func (t *Transport) Start(handler env.DialHandler, getSite func(env.LinkID) string) {
+func (t *Transport) Start(handler Handler, getSite func(env.LinkID) string) {
 	t.handler, t.getSite, t.pauses.heartbeatAt = handler, getSite, time.Now()
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.sendHeartbeats)
@@ -118,7 +131,7 @@ func (t *Transport) Dial(endpoint string) env.LinkID {
 		if err != nil {
 			return err
 		}
-		t.postEvent(func() {
+		outbound.postEvent(false, func() {
 			if outbound.acceptsEvents() {
 				t.handler.HandleDialAccepted(outbound.id)
 			}
@@ -167,7 +180,7 @@ func (t *Transport) startLink(serve func(*link) error) *link {
 			t.removeLink(started.id) // The handler never saw this link.
 			return
 		}
-		t.postEvent(func() {
+		started.postEvent(false, func() {
 			t.removeLink(started.id)
 			if started.acceptsEvents() {
 				t.handler.HandleLinkDown(started.id, context.Cause(started.lifetime))

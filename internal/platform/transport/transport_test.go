@@ -31,15 +31,18 @@ type linkEvent struct {
 // testHost uses the test's goroutine as its event loop: posted callbacks run
 // inside receiveEvent.
 type testHost struct {
-	env.Loop
 	*Transport
-	t            *testing.T
-	callbacks    chan func()
-	events       []linkEvent
-	lastAccepted env.LinkID
+	t                        *testing.T
+	callbacks, bulkCallbacks chan func()
+	events                   []linkEvent
+	lastAccepted             env.LinkID
 }
 
 func (h *testHost) Post(callback func()) { h.callbacks <- callback }
+
+func (h *testHost) PostBulk(callback func()) { h.bulkCallbacks <- callback }
+
+func (h *testHost) IsBulkFrame(frame []byte) bool { return string(frame) == "push" }
 
 func (h *testHost) HandleDialAccepted(link env.LinkID) { h.lastAccepted = link }
 
@@ -75,7 +78,7 @@ func (h *testHost) receiveEvent() linkEvent {
 }
 
 func startHost(t *testing.T, address string, syncLog func(uint64) error, keys ...clusterkey.Key) *testHost {
-	host := &testHost{t: t, callbacks: make(chan func(), 4096)}
+	host := &testHost{t: t, callbacks: make(chan func(), 4096), bulkCallbacks: make(chan func(), 4096)}
 	var err error
 	host.Transport, err = Listen(Config{ListenAddress: address + ":0", Keys: keys, Loop: host, SyncLog: syncLog})
 	require.NoError(t, err)
@@ -114,6 +117,40 @@ func TestFramesArriveInOrderBeforeClose(t *testing.T) {
 	traffic := server.Traffic()
 	require.Greater(t, traffic.BytesReceived, uint64(env.MaxFrameBytes))
 	require.Equal(t, map[string]uint64{"east": traffic.BytesSent}, traffic.BytesSentBySite)
+}
+
+func TestOnlyTheEventsOfOtherLinksOvertakeABulkFrame(t *testing.T) {
+	client, server := startHost(t, "127.0.0.1", skipSync, oldKey), startHost(t, "127.0.0.1", skipSync, oldKey)
+	gossip, _ := connectHosts(t, client, server)
+	standing, _ := connectHosts(t, client, server)
+	requireBulkFrame := func(callback func(), expected string) {
+		callback()
+		require.Equal(t, expected, string(server.receiveEvent().frame))
+	}
+	takeBulkCallback := func() (callback func()) {
+		select {
+		case callback = <-server.bulkCallbacks:
+		case <-server.callbacks:
+			t.Fatal("an event overtook a bulk frame of its link")
+		}
+		return callback
+	}
+	client.Send(gossip, []byte("push"), 0)
+	client.Send(gossip, []byte("proposal"), 0)
+	push, proposal := takeBulkCallback(), takeBulkCallback()
+	client.Send(standing, []byte("grant"), 0)
+	require.Equal(t, "grant", string(server.receiveEvent().frame))
+	requireBulkFrame(push, "push")
+	requireBulkFrame(proposal, "proposal")
+
+	client.Send(gossip, []byte("poll"), 0)
+	require.Equal(t, "poll", string(server.receiveEvent().frame), "the link has no bulk frame left")
+	client.Send(gossip, []byte("push"), 0)
+	client.Close(gossip)
+	push, linkDown := takeBulkCallback(), takeBulkCallback()
+	requireBulkFrame(push, "push")
+	linkDown()
+	require.ErrorIs(t, server.receiveEvent().cause, io.EOF)
 }
 
 func TestFrameNeverLeavesIfItsBarrierFails(t *testing.T) {

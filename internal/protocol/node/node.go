@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"ringlet/internal/advice"
@@ -67,6 +68,8 @@ type Config struct {
 	SaveProgress func(verification.Progress)
 	// IsMachineBusy, if not nil, reports whether other processes need the processors.
 	IsMachineBusy func() bool
+	// UrgentLoop, if not nil, runs the timers that local requests wait for: those of the gate, refill and claims.
+	UrgentLoop env.Loop
 	// WrapNetwork, if not nil, decorates the network that membership and refill use.
 	WrapNetwork func(messaging.Network) messaging.Network
 }
@@ -100,8 +103,10 @@ type Node struct {
 // New returns a node with empty state that is idle until Start.
 func New(config Config, environment *env.Environment, transport env.Transport) *Node {
 	n := &Node{config: config, environment: environment, incarnation: environment.Random.Uint64() | 1}
+	urgent := *environment
+	urgent.Loop = cmp.Or(config.UrgentLoop, environment.Loop)
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
-	n.Gate = gate.New(environment, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
+	n.Gate = gate.New(&urgent, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
 	if n.Network = n.Overlay; config.WrapNetwork != nil {
@@ -123,7 +128,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership.LimitVoters(config.MaxVoterCount)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
-	host := &transfer.Host{Environment: environment, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
+	host := &transfer.Host{Environment: &urgent, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})

@@ -1,0 +1,7 @@
+package overlay
+
+// IsBulkFrame reports whether frame replicates state, at a cost that grows with the ring or its
+// rate of change. No order or grant needs such a frame. It is safe for concurrent use.
+func (*Overlay) IsBulkFrame(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] == framePush || frame[0] == frameQuery || frame[0] == frameAnswer)
+}
