@@ -27,6 +27,8 @@ const (
 	// slowScanTime is the duration from which a scan can cause a refusal: a request may have to
 	// wait for two scans and the pause between them, which is at most this long.
 	slowScanTime = 250 * time.Millisecond
+	// teardownPollInterval separates the scans of AwaitTeardown.
+	teardownPollInterval = 10 * time.Millisecond
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
@@ -139,7 +141,7 @@ func (g *Gate) AwaitTeardown(offset block.Offset, isUsable func() bool, done fun
 			if entry, _ := g.local.LookupGated(offset); entry.ReleasedID == "" || isUsable() || g.environment.Now() >= deadline {
 				done()
 			} else {
-				g.environment.AfterFunc(10*time.Millisecond, awaitGate)
+				g.environment.AfterFunc(teardownPollInterval, awaitGate)
 			}
 		})
 	}

@@ -38,8 +38,6 @@ var (
 	ErrSuperseded = errors.New("the ID was released while this request waited")
 	// ErrStale means that a peer has proved the host's state to be an old copy.
 	ErrStale = fmt.Errorf("%w: its state is an old copy, and it is rejoining under a new identity; retry shortly", allocator.ErrNotReady)
-	// errVerifying replaces the node's explanation if the event loop is late.
-	errVerifying = fmt.Errorf("%w: the host has rebooted and is comparing its state with its peers; retry shortly", allocator.ErrNotReady)
 	// ErrLoopTimeout is the error of a Driver.Await that reached its deadline.
 	ErrLoopTimeout = errors.New("the daemon's event loop did not respond in time; check the host's CPU load and retry")
 )
@@ -97,24 +95,19 @@ func (p *Path) awaitVerification(arrival time.Duration, done func(error)) {
 		done(nil)
 		return
 	}
-	var refusal error
 	deadline := arrival + verificationTimeout
 	p.driver.Await(deadline, func(finish func()) {
-		p.node.AwaitVerification(deadline-refill.DeadlineMargin, func(err error) {
-			refusal = err
-			finish()
-		})
+		p.node.AwaitVerification(deadline, func(error) { finish() })
 	}, func(err error) {
-		if err == nil {
-			err = refusal
-		} else if errors.Is(err, ErrLoopTimeout) {
-			err = nil
-			// The verification may have ended although the event loop has not resumed this request.
-			if p.node.IsVerifying() {
-				err = errVerifying
-			}
+		// The published state decides, whether or not the event loop has resumed this request.
+		switch {
+		case err != nil && !errors.Is(err, ErrLoopTimeout):
+			done(err)
+		case p.node.IsVerifying():
+			done(fmt.Errorf("%w: %w", allocator.ErrNotReady, verification.ErrPending))
+		default:
+			done(nil)
 		}
-		done(err)
 	})
 }
 

@@ -27,6 +27,9 @@ const (
 	WitnessTimeout = time.Second
 )
 
+// ErrPending explains the phase Pending.
+var ErrPending = fmt.Errorf("the host has rebooted and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
+
 // Phase is the stage of the verification. Values are stored in the runtime directory.
 type Phase string
 
@@ -152,7 +155,7 @@ func (v *Verifier) ExplainPhase() string {
 	case v.progress.Phase == Confirmed:
 		return ""
 	case v.progress.Phase == Pending:
-		return fmt.Sprintf("the host has rebooted and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
+		return ErrPending.Error()
 	case v.isProbing:
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
 	case v.progress.Phase == Blocked:
