@@ -13,11 +13,10 @@ import (
 const (
 	// primaryCallerCount is the number of a domain's voters that call the hook at once.
 	primaryCallerCount = 2
-	// A primary caller's calls are at least minHookDelay apart. It repeats a
-	// query with a back-off from initialHookDelay to maxHookDelay.
-	minHookDelay     = 250 * time.Millisecond
-	initialHookDelay = time.Second
-	maxHookDelay     = 8 * time.Second
+	// A primary caller's calls are at least minHookDelay apart. It repeats a query every
+	// hookRepeatInterval, which adds to the time from the inventory's report to the reclaim.
+	minHookDelay       = 250 * time.Millisecond
+	hookRepeatInterval = 2 * time.Second
 	// hookDelayPerMember sets the interval of every other member, so that together
 	// they call at a constant rate. They matter if only some hosts have a working hook.
 	hookDelayPerMember = 5 * time.Second
@@ -49,9 +48,9 @@ type hookCaller struct {
 	task      *env.Task
 	isCalling bool
 	calledAt  time.Duration
-	// asked holds the undecided hosts of the last callCount calls.
-	asked     HookQuery
-	callCount int
+	// asked holds the undecided hosts of the last call if isRepeat, or else of the next.
+	asked    HookQuery
+	isRepeat bool
 	// sweepAt is when a call next includes the verified members. It was drawn while isPrimary had its current value.
 	sweepAt   time.Duration
 	isPrimary bool
@@ -105,18 +104,18 @@ func (h *hookCaller) scheduleFenceHook() {
 	h.task.ScheduleWithin(max(0, h.sweepAt-now))
 	query := h.buildQuery(false)
 	if hasNewHost(query.Unreachable, h.asked.Unreachable) || hasNewHost(query.Active, h.asked.Active) {
-		h.callCount = 0
+		h.isRepeat = false
 	}
 	wasEmpty := len(h.asked.Unreachable)+len(h.asked.Active) == 0
 	switch h.asked = query; {
 	case len(query.Unreachable)+len(query.Active) == 0:
-	case h.isPrimary && h.callCount == 0:
+	case h.isPrimary && !h.isRepeat:
 		h.task.ScheduleWithin(max(0, h.calledAt+minHookDelay-now))
 	case h.isPrimary:
-		h.task.ScheduleWithin(h.environment.AddJitter(computeBackoff(initialHookDelay, h.callCount-1, maxHookDelay)))
+		h.task.ScheduleWithin(h.environment.AddJitter(hookRepeatInterval))
 	case wasEmpty:
 		// One draw for each epoch would raise the rate.
-		h.task.ScheduleWithin(initialHookDelay + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
+		h.task.ScheduleWithin(hookRepeatInterval + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 	}
 }
 
@@ -145,7 +144,7 @@ func (h *hookCaller) runFenceHook() {
 		return
 	}
 	h.isCalling = true
-	h.callCount++
+	h.isRepeat = true
 	h.countEvent("fence_hook_called")
 	(*h.fenceHook)(query, func(result HookResult) {
 		h.isCalling = false

@@ -71,6 +71,15 @@ func TestHostDestroyedAtItsAdmissionIsReclaimed(t *testing.T) {
 	require.True(t, getEpoch(cluster.Hosts[0]).IsRetired(id))
 }
 
+func TestSpaceReturnsSoonAfterALateReportOfTheInventory(t *testing.T) {
+	for delay := 20 * time.Second; delay < 30*time.Second; delay += time.Second {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true, EvidenceDelay: delay}, 5)
+		id := simulator.DestroyHosts(sites[0][4])[0]
+		cluster.RunFor(delay + 4500*time.Millisecond)
+		require.True(t, getEpoch(cluster.Hosts[0]).IsRetired(id), "with an EvidenceDelay of %s", delay)
+	}
+}
+
 // installHook gives hosts a fence hook, and causes an epoch, at which they first call it.
 func installHook(cluster *simulator.Cluster, hosts []*simulator.Host, hook membership.FenceHook) {
 	for _, host := range hosts {

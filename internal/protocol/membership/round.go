@@ -252,6 +252,8 @@ func (r *round) handleTimeout() {
 
 func (r *round) sendProposal() {
 	r.coordinator.countEvent("proposal_sent")
+	r.coordinator.environment.Logger.Debug("sending a proposal", "epoch", r.polled.Number+1,
+		"answered_count", len(r.answered), "silent_count", len(r.awaited), "last_answer_ms", r.latency.Milliseconds())
 	value := r.proposer.SelectValue(func() []byte {
 		r.coordinator.scheduler.completeResult(&r.result)
 		r.exports.addToPoll(&r.result)

@@ -181,6 +181,7 @@ func (s *scheduler) scheduleRound() {
 func (s *scheduler) startRoundIfNeeded() {
 	if reason := s.findRoundReason(); reason != "" && (s.coordinator.round == nil || s.coordinator.round.hasTimedOut()) {
 		s.countEvent("round_for_" + string(reason))
+		s.environment.Logger.Debug("starting a round", "epoch", s.getNewestEpoch().Number+1, "reason", reason)
 		s.coordinator.startRound()
 	}
 }
