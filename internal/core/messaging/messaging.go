@@ -74,6 +74,8 @@ type Observer struct {
 	// ReachabilityChanged reports that the result of Network.FindLinkedPeer or
 	// Network.IsUnreachable for node may have changed. It repeats while dials fail.
 	ReachabilityChanged func(node hostid.Node)
+	// Resumed reports that Network.IsResuming has become false.
+	Resumed func()
 }
 
 // UnreachableRetention is how long a failed dial counts. It exceeds the interval between redials.

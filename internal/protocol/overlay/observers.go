@@ -34,6 +34,14 @@ func (o *observerList) reportReachability(node hostid.Node) {
 	}
 }
 
+func (o *observerList) reportResumed() {
+	for _, observer := range o.all {
+		if observer.Resumed != nil {
+			observer.Resumed()
+		}
+	}
+}
+
 func (o *observerList) reportCompletedPull(l *link, completed *pull) {
 	isConnected, isSynchronized := l.purpose.isGossip() && !l.hasReportedConnected, completed.hasGenesis && !l.hasReportedSynchronized
 	l.hasReportedConnected, l.hasReportedSynchronized = true, l.hasReportedSynchronized || isSynchronized

@@ -76,6 +76,7 @@ func (o *Overlay) continueResume() {
 		o.resumeTask.Reschedule(resumeCheckInterval)
 	} else {
 		o.tree.scheduleUpdate()
+		o.observers.reportResumed()
 	}
 }
 

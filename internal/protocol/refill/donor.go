@@ -26,10 +26,6 @@ type donor struct {
 // buildInventory returns the inventory for the matchmakers.
 func (d *donor) buildInventory() inventory {
 	current := d.countSpace(d.copySpace(addressFilter{}))
-	if d.host.Network.IsResuming() {
-		// The host is busy, and probably suspended without knowing it. A search still finds it.
-		current = current.stripOffer()
-	}
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
 		d.availableSince = env.DistantFuture
 	}

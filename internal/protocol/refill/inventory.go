@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/refill/transfer"
 )
 
 // inventory describes the addresses of one host, of a matchmaker's hosts or of a
@@ -141,7 +142,7 @@ const lazyIntervalFactor = 20
 
 // publisher sends inventories when they change, at most once per interval.
 type publisher struct {
-	loop     env.Loop
+	host     *transfer.Host
 	interval time.Duration
 	build    func() []inventory
 	send     func([]inventory)
@@ -152,20 +153,32 @@ type publisher struct {
 	isOutdated bool
 }
 
-func newPublisher(loop env.Loop, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
-	p := &publisher{loop: loop, interval: interval, build: build, send: send, sentAt: env.DistantPast}
-	p.task = env.NewTask(loop, p.publishInventories)
+func newPublisher(host *transfer.Host, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
+	p := &publisher{host: host, interval: interval, build: build, send: send, sentAt: env.DistantPast}
+	p.task = env.NewTask(host, p.publishInventories)
 	return p
+}
+
+// buildInventories strips the offers of a resuming host, which is busy, has outdated tables,
+// and is probably suspended without knowing it. A search still finds its space.
+func (p *publisher) buildInventories() []inventory {
+	current := p.build()
+	if p.host.Network.IsResuming() {
+		for index := range current {
+			current[index] = current[index].stripOffer()
+		}
+	}
+	return current
 }
 
 // publishInventories must follow every change of the inventories.
 func (p *publisher) publishInventories() {
-	now := p.loop.Now()
+	now := p.host.Now()
 	if now < p.sentAt+p.interval {
 		p.task.ScheduleWithin(p.sentAt + p.interval - now)
 		return
 	}
-	current, lazyAt := p.build(), p.sentAt+lazyIntervalFactor*p.interval
+	current, lazyAt := p.buildInventories(), p.sentAt+lazyIntervalFactor*p.interval
 	switch {
 	case !p.isOutdated && slices.Equal(current, p.sent):
 	case !p.isOutdated && now < lazyAt && slices.EqualFunc(current, p.sent, inventory.isCloseTo):
@@ -178,10 +191,10 @@ func (p *publisher) publishInventories() {
 
 // buildForOne returns the current inventories, for a message to a single recipient.
 func (p *publisher) buildForOne() []inventory {
-	current := p.build()
+	current := p.buildInventories()
 	if !slices.EqualFunc(current, p.sent, inventory.isCloseTo) {
 		p.isOutdated = true
-		p.task.ScheduleWithin(max(0, p.sentAt+p.interval-p.loop.Now()))
+		p.task.ScheduleWithin(max(0, p.sentAt+p.interval-p.host.Now()))
 	}
 	return current
 }

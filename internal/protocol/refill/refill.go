@@ -48,9 +48,8 @@ type Refill struct {
 	matchmaker      *matchmaker
 	defragmenter    *handover.Defragmenter
 	scaledHostCount int
-	// updateDueAt is when update should run next, or env.DistantFuture.
+	// updateDueAt is when reconcileSpace should run next, or env.DistantFuture.
 	updateDueAt time.Duration
-	wasResuming bool
 }
 
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
@@ -77,7 +76,7 @@ func (r *Refill) Start(self hostid.Node) {
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)
 
 	r.registerHandlers(self)
-	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, ReachabilityChanged: r.handleLinkChange})
+	host.Network.Subscribe(messaging.Observer{Connected: r.handleConnected, ReachabilityChanged: r.handleLinkChange, Resumed: r.restoreOffers})
 	host.State.Subscribe(r.handleReplicaChange)
 	host.Member.Subscribe(r.scheduleUpdate)
 	host.Owner.Subscribe(func() {
@@ -107,7 +106,7 @@ func (r *Refill) MayLackReports(domain hostid.Domain) bool {
 	return r.demand.sites.findInventory(domain).HostCount < len(r.host.ListActiveNodes(domain))
 }
 
-// scheduleUpdate runs update after the events that are already queued, so that a
+// scheduleUpdate runs reconcileSpace after the events that are already queued, so that a
 // batch of requests causes one update.
 func (r *Refill) scheduleUpdate() { r.updateTask.ScheduleWithin(0) }
 
@@ -125,11 +124,6 @@ func (r *Refill) reconcileSpace() {
 		nextAt = min(nextAt, r.requester.requestSpace(need, timerDelay))
 	}
 	r.links.reporter.publishInventories()
-	if isResuming := r.host.Network.IsResuming(); isResuming || r.wasResuming {
-		// No event marks the end of a resumption, when the host offers space again.
-		nextAt, r.wasResuming = min(nextAt, r.host.Now()+siteTotalsInterval), isResuming
-		r.matchmaker.exchange.publishTotals()
-	}
 	r.defragmenter.ScheduleRound()
 	now := r.host.Now()
 	if r.updateDueAt = max(now, min(nextAt, r.demand.predictNextChange())); r.updateDueAt < env.DistantFuture {
@@ -175,6 +169,12 @@ func (r *Refill) handleLinkChange(node hostid.Node) {
 	if r.links.handleLinkChange(node) {
 		r.retryRequests()
 	}
+}
+
+// restoreOffers publishes the offers that the publishers have stripped while the host was resuming.
+func (r *Refill) restoreOffers() {
+	r.matchmaker.exchange.publishTotals()
+	r.scheduleUpdate()
 }
 
 // retryRequests follows an event that may have made space available.

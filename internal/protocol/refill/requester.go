@@ -29,17 +29,27 @@ const (
 	reserveRetryDelay = 10 * time.Second
 )
 
-// pendingOrder is an order that the host relies on.
-type pendingOrder struct {
+// orderState says on which unsettled parts of an order the host relies.
+type orderState uint8
+
+const (
+	awaitsAllParts orderState = iota
+	// awaitsExports means that the other parts have timed out.
+	awaitsExports
+	// hasEnded means that all parts are settled or have timed out. Those may still be filled.
+	hasEnded
+)
+
+// sentOrder is an order that the host has sent.
+type sentOrder struct {
+	state orderState
 	// matchmaker is 0 for a direct request.
 	matchmaker hostid.Node
 	sentAt     time.Duration
 	// extension is added to the timeout, once, if the host itself has run late.
 	extension time.Duration
-	// exportCount is the part of pendingCount that needs a quorum write.
-	pendingCount, exportCount int
-	// unsettledCount is the count that no result has settled. A timeout does not lower it.
-	unsettledCount                          int
+	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
+	unsettledCount, exportCount             int
 	isUrgent, isLocal, isAnswered, hasGrant bool
 	// isLastResort means that the matchmaker was already silent.
 	isLastResort bool
@@ -58,9 +68,8 @@ type requester struct {
 	// handleProgress runs after each result.
 	handleProgress func()
 
-	orders []*pendingOrder
-	// recentOrders are the orders for a long queue that may still be filled, also after their timeout.
-	recentOrders []*pendingOrder
+	// orders are those that may still be filled.
+	orders []*sentOrder
 	// failureCount counts the orders without a grant since the last one with.
 	failureCount int
 	// isMatchmakingFailing means that the last order to a matchmaker had no grant.
@@ -103,7 +112,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		r.resumeOrders()
 	}
 	r.expireOrders(timerDelay)
-	r.recentOrders = slices.DeleteFunc(r.recentOrders, r.isLostOrSettled)
+	r.orders = slices.DeleteFunc(r.orders, r.isLostOrSettled)
 	nextAt := env.DistantFuture
 	if need.missingCount > 0 {
 		nextAt = r.sendDueOrders(need)
@@ -117,28 +126,31 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	return nextAt
 }
 
-func (r *requester) computeExpiry(pending *pendingOrder) time.Duration {
-	return pending.sentAt + r.budget.computeTimeout(pending.exportCount == pending.pendingCount) + pending.extension
+func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
+	if pending.state == hasEnded {
+		return env.DistantFuture
+	}
+	return pending.sentAt + r.budget.computeTimeout(!pending.awaitsGrant()) + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders that match isCounted do not cover,
 // and how many of those wait for a grant. Its Count may be 0.
-func (r *requester) sizeOrder(need shortage, isCounted func(*pendingOrder) bool) (sized order, localOrderCount int) {
+func (r *requester) sizeOrder(need shortage, isCounted func(*sentOrder) bool) (sized order, localOrderCount int) {
 	missingCount, urgentCount, urgentExportCount, orderCount := need.missingCount, need.urgentCount, 0, 0
 	for _, pending := range r.orders {
-		if !isCounted(pending) {
+		if pending.state == hasEnded || !isCounted(pending) {
 			continue
 		}
 		orderCount++
-		missingCount -= pending.pendingCount
+		missingCount -= pending.countAwaited()
 		// Urgent demand does not wait for an export while the site has reserves.
-		if urgentCount -= pending.pendingCount; !pending.isUrgent {
+		if urgentCount -= pending.countAwaited(); !pending.isUrgent {
 			urgentCount += pending.exportCount
 		} else if r.host.IsEligible() && r.host.Now() >= r.localRetryAt {
 			urgentCount += pending.exportCount
 			urgentExportCount += pending.exportCount
 		}
-		if pending.pendingCount > pending.exportCount {
+		if pending.awaitsGrant() {
 			localOrderCount++
 		}
 	}
@@ -171,17 +183,17 @@ func (r *requester) limitOrder(sized order, need shortage) order {
 		return sized
 	}
 	limit := need.missingCount + need.extraCount
-	for _, recent := range r.recentOrders {
-		limit -= recent.unsettledCount
+	for _, sent := range r.orders {
+		limit -= sent.unsettledCount
 	}
 	limited, _ := sized.splitAtCount(max(limit, need.waiterCount, minRepeatCount))
 	return limited
 }
 
-// isLostOrSettled treats an order as lost if a later one has been filled before its first result.
-func (r *requester) isLostOrSettled(recent *pendingOrder) bool {
-	isOvertaken := !recent.isAnswered && recent.sentAt < r.filledOrderSentAt
-	return recent.unsettledCount <= 0 || isOvertaken || r.host.Now() >= recent.sentAt+RequestTimeout
+// isLostOrSettled treats an ended order as lost if a later one has been filled before its first result.
+func (r *requester) isLostOrSettled(sent *sentOrder) bool {
+	isOvertaken := !sent.isAnswered && sent.sentAt < r.filledOrderSentAt
+	return sent.state == hasEnded && (sent.unsettledCount == 0 || isOvertaken || r.host.Now() >= sent.sentAt+RequestTimeout)
 }
 
 // sendDueOrders orders from a matchmaker and, while that fails, also from donors directly.
@@ -211,7 +223,7 @@ func (r *requester) computeSendTime(sized order) time.Duration {
 
 // orderDirectly divides the required count among as many offers as it takes.
 func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time.Duration {
-	rest, _ := r.sizeOrder(need, func(pending *pendingOrder) bool {
+	rest, _ := r.sizeOrder(need, func(pending *sentOrder) bool {
 		isUnreliable := pending.isLastResort && !pending.isAnswered
 		return pending.matchmaker == 0 || (need.waiterCount == 0 && !isUnreliable)
 	})
@@ -241,7 +253,7 @@ func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time
 }
 
 func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, isHealthy bool) time.Duration {
-	sized, localOrderCount := r.sizeOrder(need, func(pending *pendingOrder) bool {
+	sized, localOrderCount := r.sizeOrder(need, func(pending *sentOrder) bool {
 		isSuperseded := pending.isLastResort && !pending.isAnswered && isHealthy
 		return (pending.matchmaker != 0 || need.urgentCount <= 0) && !isSuperseded
 	})
@@ -263,19 +275,16 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 	return env.DistantFuture
 }
 
-func (r *requester) addOrder(matchmaker hostid.Node, sized order) *pendingOrder {
+func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.host.Counters.Increment("refill.requests_sent")
-	pending := &pendingOrder{matchmaker: matchmaker, sentAt: r.host.Now(), pendingCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
+	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
-	if sized.UrgentCount >= minRepeatCount {
-		pending.unsettledCount, r.recentOrders = sized.Count, append(r.recentOrders, pending)
-	}
 	return pending
 }
 
 // expireOrders stops relying on the parts whose timeout has passed. A late grant still counts.
 func (r *requester) expireOrders(timerDelay time.Duration) {
-	for _, pending := range slices.Clone(r.orders) {
+	for _, pending := range r.orders {
 		overdue := r.host.Now() - r.computeExpiry(pending)
 		if overdue < 0 {
 			continue
@@ -287,29 +296,29 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 		}
 		r.host.Counters.Increment("refill.requests_timed_out")
 		r.timedOutAt = r.host.Now()
-		if pending.exportCount == pending.pendingCount {
-			pending.exportCount = 0
-		} else {
+		if pending.awaitsGrant() {
 			r.budget.recordTimeout(pending.isAnswered)
 			r.hasSilentDonors = pending.isAnswered
 		}
 		if !pending.isAnswered {
 			r.links.setState(pending.matchmaker, linkSilent)
 		}
-		if pending.pendingCount = pending.exportCount; pending.pendingCount == 0 {
+		if pending.awaitsGrant() && pending.exportCount > 0 {
+			pending.state = awaitsExports
+		} else {
 			r.endOrder(pending)
 		}
 	}
 }
 
-func (r *requester) handleResult(pending *pendingOrder, answer result) error {
+func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	if err := r.sender.AdoptGrant(answer.Grant); err != nil {
 		return err
 	}
 	pending.isAnswered = true
 	r.links.setState(pending.matchmaker, linkHealthy)
 	continuesDirectExport := pending.matchmaker == 0 && pending.exportCount > 0
-	wasPending, isExport := pending.pendingCount > 0, answer.IsExport || continuesDirectExport
+	wasPending, isExport := pending.state != hasEnded, answer.IsExport || continuesDirectExport
 	if !answer.Grant.IsEmpty() {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
@@ -326,7 +335,7 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 	}
 	pending.applyResult(answer)
 	switch {
-	case wasPending && pending.pendingCount == 0:
+	case wasPending && pending.countAwaited() == 0:
 		r.budget.recordTimelyAnswer()
 		r.hasSilentDonors = false
 		if r.endOrder(pending); !pending.hasGrant && pending.isLocal && answer.IsExhausted {
@@ -344,17 +353,24 @@ func (r *requester) handleResult(pending *pendingOrder, answer result) error {
 	return nil
 }
 
-func (p *pendingOrder) applyResult(answer result) {
-	p.unsettledCount -= answer.SettledCount
-	p.pendingCount = max(0, p.pendingCount-answer.SettledCount)
+// countAwaited returns the count that the host relies on.
+func (p *sentOrder) countAwaited() int {
+	return [...]int{awaitsAllParts: p.unsettledCount, awaitsExports: p.exportCount, hasEnded: 0}[p.state]
+}
+
+// awaitsGrant reports whether the host relies on a part that needs no quorum write.
+func (p *sentOrder) awaitsGrant() bool { return p.countAwaited() > p.exportCount }
+
+func (p *sentOrder) applyResult(answer result) {
+	p.unsettledCount = max(0, p.unsettledCount-answer.SettledCount)
 	if p.exportCount += answer.ExportCount; answer.IsExport {
 		p.exportCount = max(0, p.exportCount-answer.SettledCount)
 	}
-	p.exportCount = min(p.exportCount, p.pendingCount)
+	p.exportCount = min(p.exportCount, p.unsettledCount)
 }
 
-func (r *requester) endOrder(ended *pendingOrder) {
-	r.orders = slices.DeleteFunc(r.orders, func(pending *pendingOrder) bool { return pending == ended })
+func (r *requester) endOrder(ended *sentOrder) {
+	ended.state = hasEnded
 	if !ended.hasGrant {
 		r.isMatchmakingFailing = r.isMatchmakingFailing || ended.matchmaker != 0
 		if r.failureCount++; r.failureCount >= maxFailureCount {

@@ -30,13 +30,10 @@ type totalsExchange struct {
 func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
 	e := &totalsExchange{host: host, self: self, sources: sources}
 	e.group = newPublisher(host, groupInterval, func() []inventory {
-		if host.Network.IsResuming() {
-			return []inventory{sources.hosts.sumInventories().stripOffer()}
-		}
 		return []inventory{sources.hosts.sumInventories()}
 	}, func(current []inventory) { e.sendTotals(scopeGroup, current[0], e.listRecipients(scopeGroup)...) })
 	e.site = newPublisher(host, siteInterval, func() []inventory {
-		if !canExport() || host.Network.IsResuming() {
+		if !canExport() {
 			return []inventory{sources.sumSite().stripOffer()}
 		}
 		return []inventory{sources.sumSite()}
