@@ -2,6 +2,7 @@
  * Version vectors: internal/core/replica/vector.go and internal/protocol/overlay/vectorpull.go.
  * One author writes one record for each address, in any order. Each other host has one
  * link at a time, over which it pulls one address a page while pushes arrive.
+ * Entries are independent, so the model has only that of the author's second process.
  */
 
 #include "../check.pml"
@@ -10,7 +11,7 @@ mtype = { covered_record_missing };
 mtype = { pull_skipped_record };
 mtype = {
   stop_below_pending_export, /* The author's entry does not cover an export that is in no ring yet. */
-  log_sequence,              /* Its last sequence is durable with the write. */
+  draw_incarnation,          /* Each of its processes has its own entry. */
   use_first_page_vector,     /* A pull applies the entry that the peer had at the first page, */
   apply_after_last_page,     /* once it has the last. */
   hold_pushed_vector,        /* A pushed entry waits for the link's pull. */
@@ -21,6 +22,9 @@ mtype = {
 #define HOST_COUNT 3
 #define ADDRESS_COUNT 2
 #define SELF hosts[self]
+#define MODELED_PROCESS 1
+/* The sequence of a record by another process, which the entry never covers. */
+#define OTHER_WRITER 255
 
 typedef Host {
   byte ring;      /* The addresses whose records it has. */
@@ -35,8 +39,8 @@ typedef Host {
 Host hosts[HOST_COUNT];
 /* A sequence is 0 until the author writes that address. */
 byte sequences[ADDRESS_COUNT];
-/* The author's written addresses, and the part of its state that a crash keeps. Written ones outside its ring are pending exports. */
-byte written, durable_ring;
+/* The written addresses in the author's log, and the part of its ring that a crash keeps. Written ones outside its ring are pending exports. */
+byte written, durable_ring, process_index;
 hidden byte address, host, highest;
 
 inline check_vectors() {
@@ -53,7 +57,7 @@ inline check_vectors() {
 inline find_highest_sequence(addresses) {
   highest = hosts[AUTHOR].entry;
   for (address : 0 .. ADDRESS_COUNT - 1) {
-    WHEN(CONTAINS(addresses, address)) RAISE(highest, sequences[address]) END_WHEN
+    WHEN(CONTAINS(addresses, address) && sequences[address] != OTHER_WRITER) RAISE(highest, sequences[address]) END_WHEN
   }
   skip
 }
@@ -61,8 +65,8 @@ inline find_highest_sequence(addresses) {
 inline sync_log() { durable_ring = hosts[AUTHOR].ring }
 
 inline write_record(at, is_export) {
-  find_highest_sequence((hosts[AUTHOR].ring | written * IS_ENFORCED(log_sequence)));
-  sequences[at] = highest + 1;
+  find_highest_sequence(written);
+  sequences[at] = (process_index == MODELED_PROCESS || !IS_ENFORCED(draw_incarnation) -> highest + 1 : OTHER_WRITER);
   ADD(written, at);
   WHEN(!is_export) ADD(hosts[AUTHOR].ring, at) END_WHEN;
   sync_log();
@@ -81,8 +85,8 @@ inline open_link(target) { close_link(self); SELF.is_linked = true; SELF.peer = 
 
 proctype write_address(byte at) {
   do
-  :: d_step { !CONTAINS(written, at) -> write_record(at, false) }
-  :: d_step { !CONTAINS(written, at) -> write_record(at, true) }
+  :: d_step { sequences[at] == 0 -> write_record(at, false) }
+  :: d_step { sequences[at] == 0 -> write_record(at, true) }
   :: d_step { CONTAINS(written, at) -> ADD(hosts[AUTHOR].ring, at) } /* An export completes. */
   od
 }
@@ -139,11 +143,16 @@ init {
        RAISE(hosts[AUTHOR].entry, highest);
        check_vectors()
      }
-  :: d_step { /* It crashes, which closes its links. */
+  :: atomic { d_step { /* It crashes, which closes its links. Its disk may be restored from before all writes. */
+       process_index = (process_index > MODELED_PROCESS -> process_index : process_index + 1);
        hosts[AUTHOR].ring = durable_ring;
        hosts[AUTHOR].entry = 0;
        WHEN(hosts[1].peer == AUTHOR) close_link(1) END_WHEN;
        WHEN(hosts[2].peer == AUTHOR) close_link(2) END_WHEN
      }
+     if
+     :: skip
+     :: d_step { written = 0; durable_ring = 0; hosts[AUTHOR].ring = 0 }
+     fi }
   od
 }

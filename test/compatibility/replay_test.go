@@ -1,6 +1,7 @@
 package compatibility_test
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -22,7 +23,7 @@ import (
 // replayedState is what a host saves from cluster version 3 and the local API does not report.
 type replayedState struct {
 	AllocationKinds map[string]allocator.Kind `json:"allocation_kinds"`
-	// Vector is by identity, HookStatuses by host name, and ClosureProgress by open domain.
+	// Vector is by identity and incarnation, HookStatuses by host name, and ClosureProgress by open domain.
 	Vector          map[string]uint32                `json:"vector"`
 	HookStatuses    map[string]string                `json:"hook_statuses"`
 	ClosureProgress map[string]epoch.ClosureProgress `json:"closure_progress"`
@@ -31,7 +32,7 @@ type replayedState struct {
 }
 
 // comparedEntries names the entry kinds whose state has no complete accessor.
-var comparedEntries = map[env.EntryKind]string{0x36: "closures", 0x38: "publication", 0x40: "identity", 0x47: "unreported"}
+var comparedEntries = map[env.EntryKind]string{0x36: "closures", 0x40: "identity", 0x47: "unreported"}
 
 func parseLog(t *testing.T, dataDirectory string) logformat.Contents {
 	data, err := os.ReadFile(filepath.Join(dataDirectory, "state.log"))
@@ -58,8 +59,8 @@ func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
 	for _, allocation := range allocations {
 		state.AllocationKinds[allocation.ID] = allocation.Kind
 	}
-	for author, position := range restored.Replica.Vector() {
-		state.Vector[author.String()] = position
+	for writer, position := range restored.Replica.Vector() {
+		state.Vector[fmt.Sprintf("%s/%08x", writer.Author, writer.Incarnation)] = position
 	}
 	for _, newest := range restored.Replica.Epochs() {
 		state.ClosureProgress[newest.Domain.String()] = newest.Closure

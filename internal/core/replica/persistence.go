@@ -19,7 +19,6 @@ const (
 	entryPlan
 	entryClosures
 	entryVector
-	entrySequence
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -41,8 +40,6 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return r.restoreClosures(payload)
 	case entryVector:
 		return r.restoreVector(payload)
-	case entrySequence:
-		return codec.Decode(payload, &r.lastSequence)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}

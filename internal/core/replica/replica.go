@@ -236,11 +236,10 @@ func (r *Replica) commitEpoch(change Change) error {
 		r.log.RaiseBarrier()
 	}
 	change.MergeResult = r.applyEpoch(change.Epoch)
-	r.dropUnusedEntries(r.vector)
 	r.notifyObservers(change)
 	if change.Source == Local {
 		// This host has decided the epoch, so its checkpoint has all earlier takeovers of the domain.
-		r.AdvanceVector(ring.Vector{hostid.NewPoolID(change.Epoch.Domain): change.Epoch.Generation}, Local)
+		r.AdvanceVector(ring.Vector{{Author: hostid.NewPoolID(change.Epoch.Domain)}: change.Epoch.Generation}, Local)
 	}
 	return nil
 }

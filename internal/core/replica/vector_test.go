@@ -14,8 +14,11 @@ import (
 	"ringlet/internal/core/ring"
 )
 
+var firstWriter = ring.Writer{Author: firstID, Incarnation: 1}
+
 func createVersion3Replica(t *testing.T, log *env.Log) *replica.Replica {
 	state := createReplica(t, log)
+	state.SetIncarnation(firstWriter.Incarnation)
 	require.NoError(t, state.RaiseVersion(replica.Version3))
 	return state
 }
@@ -27,36 +30,35 @@ func numberGrant(state *replica.Replica, offset block.Offset) ring.Records {
 	return records
 }
 
+// The export is still pending after a restart. It holds back only the entry of its own process.
 func TestVectorDoesNotCoverAPendingExport(t *testing.T) {
-	state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
+	var log memoryLog
+	state := createVersion3Replica(t, env.NewLog(&log))
+	require.NoError(t, state.WriteRecords(numberGrant(state, 5)))
 	pending := numberGrant(state, 10)
 	require.NoError(t, state.WriteRecords(numberGrant(state, 20)))
 	state.PublishWrites(firstID, pending)
-	require.Less(t, state.Vector()[firstID], pending[0].Sequence)
+	require.EqualValues(t, 1, state.Vector()[firstWriter])
 
-	require.NoError(t, state.MergeRecords(pending, replica.Local))
-	state.PublishWrites(firstID, nil)
-	require.Equal(t, state.Ring().GetMaxPosition(firstID), state.Vector()[firstID])
-}
+	for _, restarted := range restoreCopies(t, state, log) {
+		restarted.SetIncarnation(2)
+		grant := numberGrant(restarted, 30)
+		require.Less(t, restarted.Vector()[grant[0].GetWriter()], grant[0].Sequence)
+		require.NoError(t, restarted.WriteRecords(slices.Concat(grant, numberGrant(restarted, 40))))
+		restarted.PublishWrites(firstID, pending)
+		require.EqualValues(t, 1, restarted.Vector()[firstWriter])
+		require.EqualValues(t, 2, restarted.Vector()[grant[0].GetWriter()])
 
-func TestPublishedSequenceIsNotReusedAfterACrash(t *testing.T) {
-	var entries memoryLog
-	log := env.NewLog(&entries)
-	state := createVersion3Replica(t, log)
-	export := numberGrant(state, 10)
-	log.RaiseBarrier() // As the log entry of a pending export does.
-	require.NoError(t, state.MergeRecords(export, replica.Local))
-	state.PublishWrites(firstID, nil)
-
-	restarted := replica.New(state.Block(), env.NewLog(new(memoryLog)))
-	for index := range log.Barrier() {
-		require.NoError(t, restarted.Restore(entries.kinds[index], entries.payloads[index]))
+		require.NoError(t, restarted.MergeRecords(pending, replica.Local))
+		restarted.PublishWrites(firstID, nil)
+		require.EqualValues(t, 3, restarted.Vector()[firstWriter])
 	}
-	require.Greater(t, numberGrant(restarted, 20)[0].Sequence, export[0].Sequence)
 }
 
 func TestDroppedRecordsResetTheVectorButNotTheSequence(t *testing.T) {
-	state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
+	var log memoryLog
+	state := createVersion3Replica(t, env.NewLog(&log))
+	require.NoError(t, state.WriteRecords(numberGrant(state, 10)))
 	original, extended := *state.Plan(), *state.Plan()
 	extended.Revision, extended.Domain = 1, 1
 	extended.Entries = append(slices.Clone(original.Entries), block.Entry{Base: original.Size(), Block: createBlock(t, "10.99.0.0/24")})
@@ -70,14 +72,10 @@ func TestDroppedRecordsResetTheVectorButNotTheSequence(t *testing.T) {
 	require.NoError(t, state.StorePlan(&original, 1))
 	require.Empty(t, state.Vector())
 	require.Greater(t, numberGrant(state, 20)[0].Sequence, dropped[0].Sequence)
-}
 
-func TestVectorForgetsOnlyRetiredAuthorsWithoutRecords(t *testing.T) {
-	state, retiredID := createVersion3Replica(t, env.NewLog(new(memoryLog))), hostid.ID{Domain: 1, Node: 9}
-	state.AdvanceVector(ring.Vector{firstID: 7, retiredID: 7}, 1)
-	require.NoError(t, state.StoreEpoch(computeNext(state, state.Epoch(1)), 1))
-	require.Equal(t, ring.Vector{firstID: 7}, state.Vector())
-	require.EqualValues(t, 8, numberGrant(state, 10)[0].Sequence, "a restored disk must skip the sequences that its peers cover")
+	logged := ring.Vector{{Author: hostid.NewPoolID(1)}: 500}
+	state.AdvanceVector(logged, 1)
+	require.Equal(t, logged, restoreCopies(t, state, log)[0].Vector())
 }
 
 func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
@@ -86,7 +84,7 @@ func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
 	require.Zero(t, records[0].Sequence)
 	require.NoError(t, state.WriteRecords(records))
 	state.PublishWrites(firstID, nil)
-	state.AdvanceVector(ring.Vector{secondID: 500}, 1)
+	state.AdvanceVector(ring.Vector{records[0].GetWriter(): 500}, 1)
 	require.Empty(t, state.Vector())
 	countEntries := func() (count int) {
 		state.EmitSnapshot(func(env.EntryKind, []byte) { count++ })
@@ -95,38 +93,25 @@ func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
 	require.NoError(t, state.RaiseVersion(replica.Version2))
 	version2Count := countEntries()
 	require.NoError(t, state.RaiseVersion(replica.Version3))
-	require.Equal(t, version2Count+2, countEntries(), "an older daemon cannot read the vector and the sequence")
+	require.Equal(t, version2Count+1, countEntries(), "an older daemon cannot read the vector")
 }
 
 func TestLoggedVectorLagsByAtMost128Writes(t *testing.T) {
 	var log memoryLog
 	state := createVersion3Replica(t, env.NewLog(&log))
-	state.NumberRecords(nil)
-	pending := numberGrant(state, 10)
+	require.NoError(t, state.MergeRecords(numberGrant(state, 10), 1))
 	for _, step := range []struct{ position, logged uint32 }{{128, 0}, {100, 0}, {129, 129}, {257, 129}, {258, 258}} {
-		state.AdvanceVector(ring.Vector{secondID: step.position}, 1)
+		state.AdvanceVector(ring.Vector{firstWriter: step.position}, 1)
 		copies := restoreCopies(t, state, log)
-		require.Equal(t, step.logged, copies[0].Vector()[secondID])
+		require.Equal(t, step.logged, copies[0].Vector()[firstWriter])
 		require.Equal(t, state.Vector(), copies[1].Vector())
-		require.Greater(t, numberGrant(copies[1], 20)[0].Sequence, pending[0].Sequence)
 	}
-}
-
-func TestRecordsKeepTheEntryAndTheSequenceOfTheirAuthor(t *testing.T) {
-	state, retiredID, unknownID := createVersion3Replica(t, env.NewLog(new(memoryLog))), hostid.ID{Domain: 1, Node: 9}, hostid.ID{Domain: 2, Node: 8}
-	require.NoError(t, state.StoreEpoch(computeNext(state, state.Epoch(1)), 1))
-	records := slices.Concat(numberGrant(state, 10), numberGrant(state, 20))
-	records[0].Sequence, records[1].Author = 50, retiredID
-	require.NoError(t, state.MergeRecords(records, 1))
-	state.AdvanceVector(ring.Vector{retiredID: 7, unknownID: 7, {Domain: 1, Node: 10}: 7}, 1)
-	require.Equal(t, ring.Vector{retiredID: 7, unknownID: 7}, state.Vector())
-	require.EqualValues(t, 51, numberGrant(state, 30)[0].Sequence)
 }
 
 func TestOnlyTheCoordinatorCoversTheTakeoversOfEarlierEpochs(t *testing.T) {
 	for source, expected := range map[env.LinkID]uint32{replica.Local: 7, 1: 0} {
 		state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
 		require.NoError(t, state.StoreEpoch(&epoch.Epoch{Domain: 1, Number: 2, Generation: 7}, source))
-		require.Equal(t, expected, state.Vector()[hostid.NewPoolID(1)])
+		require.Equal(t, expected, state.Vector()[ring.Writer{Author: hostid.NewPoolID(1)}])
 	}
 }

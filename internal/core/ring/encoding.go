@@ -24,7 +24,8 @@ import (
 //	record count uvarint
 //	columns      one uvarint per record in each of: zigzag gap from the previous
 //	             record's end, length, generation, counter, owner index, author
-//	             index, author epoch and, with hasSequences, sequence
+//	             index, author epoch and, with hasSequences, sequence and incarnation.
+//	             An incarnation is XORed with that of its author's previous record.
 //
 // Columns keep similar values together, which is what makes them compress.
 const (
@@ -32,7 +33,7 @@ const (
 	formatDeflate = 2
 	hasSequences  = 4
 
-	columnCount          = 8
+	columnCount          = 9
 	hostFixedBytes       = 12
 	minCompressibleBytes = 16 << 10
 	maxDecodedBytes      = 16 << 20
@@ -52,6 +53,8 @@ type encoder struct {
 	indexes map[hostid.ID]uint32
 	hosts   []byte
 	columns [columnCount][]byte
+	// incarnations holds, by host index, that of the latest record.
+	incarnations []uint32
 	// compressor is nil until a list is large enough.
 	compressor *flate.Writer
 }
@@ -63,7 +66,7 @@ func (records Records) Encode() []byte {
 	e, _ := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
 	clear(e.indexes)
-	e.hosts = e.hosts[:0]
+	e.hosts, e.incarnations = e.hosts[:0], e.incarnations[:0]
 	for column := range e.columns {
 		e.columns[column] = e.columns[column][:0]
 	}
@@ -75,13 +78,15 @@ func (records Records) Encode() []byte {
 		if record.Sequence != 0 {
 			flags = hasSequences
 		}
+		owner, author := e.internID(record.Owner), e.internID(record.Author)
 		for column, value := range [columnCount]uint32{
 			uint32(gap<<1 ^ gap>>31), record.End - record.First,
 			record.Version.Generation, record.Version.Counter,
-			e.internID(record.Owner), e.internID(record.Author), record.AuthorEpoch, record.Sequence,
+			owner, author, record.AuthorEpoch, record.Sequence, record.Incarnation ^ e.incarnations[author],
 		} {
 			e.columns[column] = binary.AppendUvarint(e.columns[column], uint64(value))
 		}
+		e.incarnations[author] = record.Incarnation
 	}
 	e.hosts = binary.AppendUvarint(e.hosts, uint64(len(records)))
 	sections := append([][]byte{{formatPlain | flags}, binary.AppendUvarint(nil, uint64(len(e.indexes))), e.hosts}, e.columns[:countColumns(flags)]...)
@@ -97,7 +102,7 @@ func (records Records) Encode() []byte {
 
 func countColumns(format byte) int {
 	if format&hasSequences == 0 {
-		return columnCount - 1
+		return columnCount - 2
 	}
 	return columnCount
 }
@@ -107,7 +112,7 @@ func (e *encoder) internID(id hostid.ID) uint32 {
 	if !found {
 		index = uint32(len(e.indexes))
 		e.indexes[id] = index
-		e.hosts = appendID(e.hosts, id)
+		e.hosts, e.incarnations = appendID(e.hosts, id), append(e.incarnations, 0)
 	}
 	return index
 }
@@ -142,9 +147,9 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 		return err
 	}
 	input := varintReader{data: body}
-	hosts := make([]hostid.ID, input.readCount(hostFixedBytes+1))
+	hosts := make([]Writer, input.readCount(hostFixedBytes+1))
 	for index := range hosts {
-		hosts[index] = input.readID()
+		hosts[index].Author = input.readID()
 	}
 	decoded := make(Records, input.readCount(countColumns(data[0])))
 	columns := make([]varintReader, countColumns(data[0]), columnCount)
@@ -169,7 +174,8 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 		record := &decoded[index]
 		record.First = previousEnd + (gap>>1 ^ -(gap & 1))
 		record.End = record.First + length
-		record.Register = Register{Version{row[2], row[3]}, hosts[owner], hosts[author], row[6], row[7]}
+		hosts[author].Incarnation ^= row[8]
+		record.Register = Register{Version{row[2], row[3]}, hosts[owner].Author, hosts[author].Author, row[6], hosts[author].Incarnation, row[7]}
 		previousEnd = record.End
 	}
 	*records = decoded

@@ -11,7 +11,7 @@ import (
 const minCompactionSize = 4096
 
 // hostTable interns identities, so that an entry takes 28 bytes. Index 0 is the
-// zero identity.
+// zero identity. indexes locates the slots of incarnation 0, which also stand for owners.
 type hostTable struct {
 	slots          []hostSlot
 	indexes        map[hostid.ID]uint32
@@ -21,11 +21,15 @@ type hostTable struct {
 type hostSlot struct {
 	id   hostid.ID
 	hash uint64
+	// incarnation is that of a Writer. nextIndex is the next slot with the same id, or 0.
+	incarnation, nextIndex uint32
 	// ownedCount and authoredCount are numbers of addresses.
 	ownedCount, authoredCount uint32
-	// maxPosition is the highest Register.GetPosition that this author's registers have had.
+	// maxPosition is the highest Register.GetPosition that this writer's registers have had.
 	maxPosition uint32
 }
+
+func (s *hostSlot) getWriter() Writer { return Writer{s.id, s.incarnation} }
 
 func newHostTable() hostTable {
 	return hostTable{
@@ -49,12 +53,38 @@ func (t *hostTable) internID(id hostid.ID) uint32 {
 	return index
 }
 
+// findWriter returns the index of writer's slot, or 0.
+func (t *hostTable) findWriter(writer Writer) uint32 {
+	index := t.indexes[writer.Author]
+	for index != 0 && t.slots[index].incarnation != writer.Incarnation {
+		index = t.slots[index].nextIndex
+	}
+	return index
+}
+
+func (t *hostTable) internWriter(writer Writer) uint32 {
+	if writer.Incarnation == 0 {
+		return t.internID(writer.Author)
+	}
+	index := t.findWriter(writer)
+	if index == 0 {
+		firstIndex := t.internID(writer.Author)
+		first := &t.slots[firstIndex]
+		added := hostSlot{id: writer.Author, hash: hashWords(first.hash, uint64(writer.Incarnation)), incarnation: writer.Incarnation, nextIndex: first.nextIndex}
+		index = uint32(len(t.slots))
+		first.nextIndex = index
+		t.slots = append(t.slots, added)
+	}
+	return index
+}
+
 func (t *hostTable) packRegister(register Register) packedRegister {
-	return packedRegister{register.Version, t.internID(register.Owner), t.internID(register.Author), register.AuthorEpoch, register.Sequence}
+	return packedRegister{register.Version, t.internID(register.Owner), t.internWriter(register.GetWriter()), register.AuthorEpoch, register.Sequence}
 }
 
 func (t *hostTable) unpackRegister(packed packedRegister) Register {
-	return Register{packed.version, t.slots[packed.owner].id, t.slots[packed.author].id, packed.authorEpoch, packed.sequence}
+	author := &t.slots[packed.author]
+	return Register{packed.version, t.slots[packed.owner].id, author.id, packed.authorEpoch, author.incarnation, packed.sequence}
 }
 
 func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compactionSize }
@@ -71,7 +101,9 @@ func (r *Ring) compactHosts() {
 		}
 	}
 	for index := range r.hosts.slots {
-		r.hosts.slots[index] = previous.slots[previous.indexes[r.hosts.slots[index].id]]
+		slot := &r.hosts.slots[index]
+		counts := previous.slots[previous.findWriter(slot.getWriter())]
+		slot.ownedCount, slot.authoredCount, slot.maxPosition = counts.ownedCount, counts.authoredCount, counts.maxPosition
 	}
 	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
 }

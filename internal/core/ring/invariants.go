@@ -26,6 +26,11 @@ func (r *Ring) CheckInvariants() error {
 				slot.id, slot.ownedCount, slot.authoredCount, expected.ownedCount, expected.authoredCount)
 		}
 	}
+	for writer := range r.vector {
+		if index := r.hosts.findWriter(writer); index == 0 || counts[index].authoredCount == 0 {
+			return fmt.Errorf("ring: the vector has an entry for %v, which wrote no register", writer)
+		}
+	}
 	return nil
 }
 
@@ -43,7 +48,7 @@ func (r *Ring) checkBucket(bucketIndex int, counts []hostSlot) error {
 		case checked.version.Generation > r.maxGeneration:
 			return fmt.Errorf("entry %d exceeds maxGeneration %d", index, r.maxGeneration)
 		case getPosition(checked.version, checked.sequence) > r.hosts.slots[checked.author].maxPosition:
-			return fmt.Errorf("entry %d exceeds its author's maxPosition", index)
+			return fmt.Errorf("entry %d exceeds its writer's maxPosition", index)
 		}
 		expectedFirst = span.End
 		hash += r.hosts.hashRegister(checked.packedRegister) * hashSpan(span)

@@ -35,9 +35,9 @@ type Register struct {
 	// AuthorEpoch is, for a grant, the author's highest eligible epoch. It is 0
 	// for every other kind.
 	AuthorEpoch uint32
-	// Sequence numbers the author's writes, for a Vector. It is 0 for a takeover,
-	// and for a write below cluster version 3.
-	Sequence uint32
+	// Incarnation identifies the author's process, and Sequence numbers the writes of that
+	// process from 1. Both are 0 for a takeover, and for a write below cluster version 3.
+	Incarnation, Sequence uint32
 }
 
 // Kind classifies a write.
@@ -81,6 +81,7 @@ func (r Register) Compare(other Register) int {
 		r.Owner.Compare(other.Owner),
 		r.Author.Compare(other.Author),
 		cmp.Compare(r.AuthorEpoch, other.AuthorEpoch),
+		cmp.Compare(r.Incarnation, other.Incarnation),
 		cmp.Compare(r.Sequence, other.Sequence),
 	)
 }

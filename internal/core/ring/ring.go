@@ -24,6 +24,7 @@ type Ring struct {
 	size          uint32
 	buckets       []bucket
 	hosts         hostTable
+	vector        Vector
 	digest        uint64
 	maxGeneration uint32
 }
@@ -90,10 +91,10 @@ func (r *Ring) Grow(size uint32) {
 	r.size = size
 }
 
-// Clone returns an independent copy.
+// Clone returns an independent copy, with an empty vector.
 func (r *Ring) Clone() *Ring {
 	clone := *r
-	clone.hosts = r.hosts.copyTable()
+	clone.hosts, clone.vector = r.hosts.copyTable(), nil
 	clone.buckets = slices.Clone(r.buckets)
 	for index := range clone.buckets {
 		clone.buckets[index].entries = slices.Clone(r.buckets[index].entries)
@@ -181,6 +182,9 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 	r.hosts.slots[previous.author].authoredCount -= uint32(span.Count())
 	author := &r.hosts.slots[packed.author]
 	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, register.GetPosition())
+	if replaced := &r.hosts.slots[previous.author]; replaced.authoredCount == 0 {
+		delete(r.vector, replaced.getWriter())
+	}
 	r.maxGeneration = max(r.maxGeneration, register.Version.Generation)
 
 	replacement := make([]entry, 0, 3)

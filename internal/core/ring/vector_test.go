@@ -1,17 +1,20 @@
 package ring
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
 )
 
 func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
 	records, vector := generateFragmentedRecords()[:20_000], Vector{}
 	for index := range records {
-		records[index].Sequence = uint32(index % 7)
-		vector[records[index].Author] = uint32(index % 8)
+		records[index].Incarnation, records[index].Sequence = uint32(index%3)<<30, uint32(index%7)
+		vector[records[index].GetWriter()] = uint32(index % 8)
 	}
 	var decoded, listed Records
 	require.NoError(t, decoded.UnmarshalBinary(records.Encode()))
@@ -26,7 +29,7 @@ func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
 		page, next = state.ListUncovered(decodedVector, next, 1000)
 		listed = append(listed, page...)
 	}
-	expected := slices.DeleteFunc(records, func(record Record) bool { return max(record.Sequence, 1) <= vector[record.Author] })
+	expected := slices.DeleteFunc(records, func(record Record) bool { return max(record.Sequence, 1) <= vector[record.GetWriter()] })
 	require.True(t, slices.Equal(expected, listed))
 }
 
@@ -35,4 +38,33 @@ func TestRecordsWithoutSequencesKeepTheirFormat(t *testing.T) {
 	records := generateFragmentedRecords()
 	require.EqualValues(t, formatPlain, records[:10].Encode()[0])
 	require.EqualValues(t, formatDeflate, records.Encode()[0])
+}
+
+// One host restarts often enough to make the ring compact its host table.
+func TestVectorHasOnlyTheWritersOfCurrentRegisters(t *testing.T) {
+	const keptCount = 3
+	state, author, expected := New(testSize), makeHost(1), Vector{}
+	for incarnation := uint32(1); incarnation <= 2*minCompactionSize; incarnation++ {
+		offset := incarnation % keptCount
+		record := Record{block.NewSpan(offset, offset+1), Register{Version{1, incarnation}, makeHost(2), author, 1, incarnation, 5}}
+		state.Merge(record)
+		state.AdvanceVector(Vector{record.GetWriter(): 5, {author, incarnation - keptCount}: 5})
+		expected[record.GetWriter()] = 5
+		delete(expected, Writer{author, incarnation - keptCount})
+		require.Equal(t, expected, state.Vector())
+		require.Equal(t, expected, Vector(maps.Collect(state.MaxPositions(author))))
+	}
+	require.NoError(t, state.CheckInvariants())
+	require.Less(t, len(state.hosts.slots), minCompactionSize)
+}
+
+func TestRegistersOfTwoIncarnationsDiffer(t *testing.T) {
+	first, second := New(testSize), New(testSize)
+	record := Record{block.NewSpan(0, 1), Register{Version{1, 1}, makeHost(2), makeHost(1), 1, 7, 1}}
+	first.Merge(record)
+	record.Incarnation++
+	second.Merge(record)
+	require.NotEqual(t, first.Digest(), second.Digest())
+	require.Len(t, first.Merge(record).Conflicts, 1)
+	require.Equal(t, first.Digest(), second.Digest())
 }

@@ -108,6 +108,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
 	n.Gate = gate.New(&urgent, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
+	n.Replica.SetIncarnation(max(1, uint32(n.incarnation>>32)))
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
 	if n.Network = n.Overlay; config.WrapNetwork != nil {
 		n.Network = config.WrapNetwork(n.Network)

@@ -7,8 +7,8 @@ import (
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
-// A pull by vector misses a record whose sequence its author has used twice, as after
-// a restore of its disk. So an audit follows, which compares the rings by hash.
+// A pull by vector misses a record that an entry covers wrongly, as when two processes of one
+// host draw the same incarnation. So an audit follows, which compares the rings by hash.
 //
 // Under load, rings always differ by the records in flight. An audit therefore
 // exchanges only hashes at first, and fetches the spans that keep differing.

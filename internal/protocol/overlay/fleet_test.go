@@ -63,14 +63,15 @@ type delivery struct {
 
 type host struct {
 	*Overlay
-	peer      messaging.Peer
-	block     block.Block
-	seedList  []string
-	machine   *network.Machine
-	loop      *clock.Loop
-	listener  *network.Transport
-	disk      disk.Disk
-	isRunning bool
+	startCount uint32
+	peer       messaging.Peer
+	block      block.Block
+	seedList   []string
+	machine    *network.Machine
+	loop       *clock.Loop
+	listener   *network.Transport
+	disk       disk.Disk
+	isRunning  bool
 
 	logOutput   strings.Builder
 	deliveries  []delivery
@@ -141,6 +142,8 @@ func (f *fleet) startHosts(hosts ...*host) {
 			Logger: slog.New(slog.NewTextHandler(&h.logOutput, nil)),
 		}
 		state := replica.New(h.block, environment.Log)
+		h.startCount++
+		state.SetIncarnation(h.getWriter().Incarnation)
 		h.listener = f.network.Listen(h.machine, h.loop, &h.disk)
 		h.Overlay = New(environment, h.listener, state, h.seedList)
 		h.listener.Handler = h.Overlay
@@ -179,6 +182,10 @@ func (f *fleet) killHosts(hosts ...*host) {
 
 func (h *host) getID() hostid.ID {
 	return hostid.ID{Domain: hostid.Domain([]rune(h.peer.Site)[0]) << 24, Epoch: 1, Node: h.peer.Node}
+}
+
+func (h *host) getWriter() ring.Writer {
+	return ring.Writer{Author: h.getID(), Incarnation: uint32(h.peer.Node)<<8 + h.startCount}
 }
 
 func (h *host) buildMember() *epoch.Member {

@@ -44,17 +44,18 @@ func TestUnrequestedAnswersAndMalformedQueriesAreErrors(t *testing.T) {
 
 func TestPushedVectorWaitsForTheLastPullOfAnOpenLink(t *testing.T) {
 	t.Parallel()
-	_, p, _ := startIdleLink(t)
-	author := hostid.ID{Domain: 99, Node: 1}
+	f, p, _ := startIdleLink(t)
+	writer := f.hosts[0].getWriter()
+	require.NoError(t, p.state.MergeRecords(f.generateRecords(f.hosts[0], 1), replica.Message))
 	for _, l := range []*link{{isClosed: true}, {pullState: pullState{activePull: &pull{}}}, {pullState: pullState{activePull: &pull{}, nextPull: &pull{}}}} {
-		p.acceptVector(l, ring.Vector{author: 5})
-		require.NotContains(t, p.state.Vector(), author)
+		p.acceptVector(l, ring.Vector{writer: 5})
+		require.NotContains(t, p.state.Vector(), writer)
 		if !l.isClosed {
-			require.Equal(t, l.nextPull == nil, l.activePull.pushedVector[author] == 5)
+			require.Equal(t, l.nextPull == nil, l.activePull.pushedVector[writer] == 5)
 		}
 	}
-	p.acceptVector(&link{}, ring.Vector{author: 5})
-	require.Contains(t, p.state.Vector(), author)
+	p.acceptVector(&link{}, ring.Vector{writer: 5})
+	require.Contains(t, p.state.Vector(), writer)
 }
 
 func TestLaterMessageDoesNotCancelTheNeedForHashes(t *testing.T) {

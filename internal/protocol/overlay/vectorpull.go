@@ -3,7 +3,6 @@ package overlay
 import (
 	"errors"
 	"fmt"
-	"maps"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
@@ -44,13 +43,7 @@ func newVectorSession(epochs *epochExchange, l *link) *vectorSession {
 }
 
 func (s *vectorSession) buildQuery() query {
-	vector := s.state.Vector()
-	if !s.boot.IsConfirmed() {
-		// Another copy of this disk may have used the same sequences. Its records prove the state stale.
-		vector = maps.Clone(vector)
-		maps.DeleteFunc(vector, func(author hostid.ID, _ uint32) bool { return author.Node == s.self.Node })
-	}
-	encoded := compact.Encode(nil, vector, func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
+	encoded := compact.Encode(nil, s.state.Vector(), func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
 	return query{Vector: &encoded, First: s.next, OmitsRecords: s.omitsRecords}
 }
 

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -117,16 +116,23 @@ func TestVectorWaitsForTheRecordsThatItCovers(t *testing.T) {
 	f.startHosts(reader)
 	f.runUntil(settleTime, "the vector covers the first write", func() bool {
 		f.writeRecords(writer, 1)
-		return reader.state.Vector()[writer.getID()] > 0
+		return reader.state.Vector()[writer.getWriter()] > 0
 	})
 	assert.Zero(t, len(reader.state.Ring().Clone().Merge(missed...).Changed))
 }
 
-func TestUnconfirmedHostPullsItsOwnRecordsWhateverTheirSequence(t *testing.T) {
+// The record stands for a write of a process that a restore has erased from the disk.
+func TestRebootedHostPullsARecordOfItsOtherProcess(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 2)
-	rebooted, witnessCount := f.hosts[0], 0
-	hidden := f.reuseSequence(rebooted, f.hosts[1])
+	rebooted, holder, witnessCount := f.hosts[0], f.hosts[1], 0
+	hidden := f.generateRecords(rebooted, 1)[0]
+	hidden.Incarnation++
+	f.writeRecords(rebooted, 1)
+	f.runFor(settleTime)
+	f.partitionHosts([]*host{holder})
+	f.runFor(settleTime)
+	require.NoError(t, holder.state.WriteRecords(ring.Records{hidden}))
 	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
 	rebooted.Subscribe(messaging.Observer{Connected: func(messaging.Peer) {
 		witnessCount++
@@ -179,18 +185,7 @@ func TestHostWithAnEqualRingStillLearnsTheVector(t *testing.T) {
 	writer.links.cancelLinks()
 	writer.state.PublishWrites(writer.getID(), nil)
 	f.runFor(settleTime)
-	assert.Contains(t, f.hosts[1].state.Vector(), writer.getID())
-}
-
-func TestQueryOfAnUnconfirmedHostLeavesItsVectorUnchanged(t *testing.T) {
-	t.Parallel()
-	f := startCluster(t, 1, fleetCIDR, 2)
-	f.fragmentRing(2)
-	rebooted := f.hosts[0]
-	expected := maps.Clone(rebooted.state.Vector())
-	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
-	newVectorSession(&epochExchange{localHost: rebooted.localHost}, &link{}).buildQuery()
-	assert.Equal(t, expected, rebooted.state.Vector())
+	assert.Contains(t, f.hosts[1].state.Vector(), writer.getWriter())
 }
 
 func TestVectorPullRejectsAnAnswerWithoutProgress(t *testing.T) {
@@ -202,11 +197,11 @@ func TestVectorPullRejectsAnAnswerWithoutProgress(t *testing.T) {
 
 func TestVectorPullKeepsTheVectorOfItsFirstPage(t *testing.T) {
 	t.Parallel()
-	author, session := hostid.ID{Domain: 1, Node: 1}, &vectorSession{}
+	writer, session := ring.Writer{Author: hostid.ID{Domain: 1, Node: 1}}, &vectorSession{}
 	for index, next := range []uint32{10, 20, 0} {
-		encoded := compact.Encode(nil, ring.Vector{author: uint32(5 + index)}, func(hostid.Domain) *epoch.Epoch { return nil })
+		encoded := compact.Encode(nil, ring.Vector{writer: uint32(5 + index)}, func(hostid.Domain) *epoch.Epoch { return nil })
 		require.NoError(t, session.recordAnswer(&answer{Vector: encoded, Next: next}))
 		require.Equal(t, next == 0, session.isComplete)
-		require.Equal(t, ring.Vector{author: 5}, session.peerVector)
+		require.Equal(t, ring.Vector{writer: 5}, session.peerVector)
 	}
 }

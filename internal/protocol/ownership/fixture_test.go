@@ -96,6 +96,7 @@ func startFixture(t *testing.T, member scriptedMembership, entries []logEntry) *
 	f.log = env.NewLog(f)
 	loop := clock.NewLoop(&f.scheduler, 1, func() {})
 	f.state, f.local = replica.New(addresses, f.log), allocator.New(addresses, time.Minute, loop, f)
+	f.state.SetIncarnation(1)
 	f.Ownership = ownership.New(&env.Environment{Loop: loop, Random: rand.New(rand.NewPCG(1, 1)), Log: f.log, Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}, f.state, f.member, f.local)
 	restorers := map[env.EntryKind]func(env.EntryKind, []byte) error{
 		env.AllocatorEntries: f.local.Restore, env.ReplicaEntries: f.state.Restore, env.OwnershipEntries: f.Restore,

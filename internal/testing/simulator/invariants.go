@@ -17,7 +17,7 @@ func (h *Host) checkReplica() {
 		c.ReportViolation(Agreement, "%s: %v", h, err)
 	}
 	for written := range c.history.ring.Ranges(local.Span()) {
-		if written.GetPosition() <= vector[written.Author] && !h.includesRecord(written) {
+		if written.GetPosition() <= vector[written.GetWriter()] && !h.includesRecord(written) {
 			c.ReportViolation(Causality, "the version vector of %s covers %s, which its ring lacks", h, c.formatValue(written))
 		}
 	}

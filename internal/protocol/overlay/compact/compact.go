@@ -13,8 +13,9 @@
 //	author epoch  if hasExplicitEpoch
 //
 // From cluster version 3, a second list has one number for each record: twice its
-// sequence, plus 1 if that is also its author's entry in the version vector. The
-// other entries follow, each as an author and a position.
+// sequence, plus 1 if that is also its writer's entry in the version vector. The
+// other entries follow, each as an author and a position. Each number and position is
+// doubled again, plus 1 if its incarnation differs from the previous one and follows in 4 bytes.
 package compact
 
 import (
@@ -144,17 +145,26 @@ func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, fin
 	if len(vector) == 0 && !slices.ContainsFunc(records, func(record ring.Record) bool { return record.Sequence != 0 }) {
 		return nil
 	}
-	data, remaining := make([]byte, 0, 2*len(records)), maps.Clone(vector)
+	data, remaining := make([]byte, 0, 6*len(records)), maps.Clone(vector)
+	var previousIncarnation uint32
+	appendValue := func(value uint64, incarnation uint32) {
+		if incarnation == previousIncarnation {
+			data = binary.AppendUvarint(data, value<<1)
+			return
+		}
+		data, previousIncarnation = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, value<<1|1), incarnation), incarnation
+	}
 	for _, record := range records {
 		value := uint64(record.Sequence) << 1
-		if position, found := remaining[record.Author]; found && position == record.Sequence {
+		if position, found := remaining[record.GetWriter()]; found && position == record.Sequence {
 			value++
-			delete(remaining, record.Author)
+			delete(remaining, record.GetWriter())
 		}
-		data = binary.AppendUvarint(data, value)
+		appendValue(value, record.Incarnation)
 	}
-	for _, author := range slices.SortedFunc(maps.Keys(remaining), hostid.ID.Compare) {
-		data = binary.AppendUvarint(h.appendID(data, author, findEpoch), uint64(remaining[author]))
+	for _, writer := range slices.SortedFunc(maps.Keys(remaining), ring.Writer.Compare) {
+		data = h.appendID(data, writer.Author, findEpoch)
+		appendValue(uint64(remaining[writer]), writer.Incarnation)
 	}
 	return data
 }
@@ -217,6 +227,8 @@ type decoder struct {
 	hostList
 	data []byte
 	err  error
+	// incarnation belongs to the last result of readWithIncarnation.
+	incarnation uint32
 }
 
 // readRecord replaces the previous record with the next.
@@ -252,16 +264,28 @@ func (d *decoder) readSequences(records ring.Records) ring.Vector {
 	}
 	vector := make(ring.Vector, min(len(d.data)/4, ring.BatchSize))
 	for index := range records {
-		value := d.readNumber(2*math.MaxUint32 + 1)
-		if records[index].Sequence = uint32(value >> 1); value&1 != 0 {
-			vector[records[index].Author] = records[index].Sequence
+		record, value := &records[index], d.readWithIncarnation(2*math.MaxUint32+1)
+		if record.Incarnation, record.Sequence = d.incarnation, uint32(value>>1); value&1 != 0 {
+			vector[record.GetWriter()] = record.Sequence
 		}
 	}
 	for len(d.data) > 0 && d.err == nil {
-		author := d.readID()
-		vector[author] = d.readUint32()
+		author, position := d.readID(), uint32(d.readWithIncarnation(math.MaxUint32))
+		vector[ring.Writer{Author: author, Incarnation: d.incarnation}] = position
 	}
 	return vector
+}
+
+func (d *decoder) readWithIncarnation(limit uint64) uint64 {
+	value := d.readNumber(2*limit + 1)
+	switch {
+	case value&1 == 0:
+	case len(d.data) < 4:
+		d.err = errMalformed
+	default:
+		d.incarnation, d.data = binary.LittleEndian.Uint32(d.data), d.data[4:]
+	}
+	return value >> 1
 }
 
 func (d *decoder) readID() (id hostid.ID) {

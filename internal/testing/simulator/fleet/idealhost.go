@@ -61,6 +61,7 @@ func (s *idealSite) addHost() *idealHost {
 	}
 	environment := &env.Environment{Loop: h.loop, Random: s.random, Log: env.NewLog(&h.disk), Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}
 	h.replica = replica.New(s.genesis.Block, environment.Log)
+	h.replica.SetIncarnation(1)
 	h.replica.Subscribe(h.publishChange)
 	h.allocator = allocator.New(s.genesis.Block, 0, h.loop, &h.disk)
 	h.allocator.SetMode(allocator.Open)

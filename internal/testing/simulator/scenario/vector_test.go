@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 
 	"ringlet/internal/core/replica"
@@ -40,5 +41,28 @@ func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
 		restored.RestoreDisk(image)
 		d.RunFor(settleTime)
 		d.Positive(restored.Counters["membership.stale_state_proved"])
+	})
+}
+
+// The image lacks a grant that a later record has replaced, so nothing proves it stale. Only hosts
+// that are cut off have that grant's entry. It must not cover the restored host's next grant.
+func TestVectorDoesNotCoverTheWritesAfterARestore(t *testing.T) {
+	runWithTransferDriver(t, 7, 0, func(d *transferDriver) {
+		restored, origin, recipient, witness := d.a[6], d.a[5], d.a[4], d.a[0]
+		image, forgotten, granted := restored.Disk.CopyImage(), selectSpan(origin, 0), selectSpan(restored, 1)
+		d.separateGroups(d.a[4:])
+		d.passSpan(forgotten, origin, restored, recipient)
+		restored.CutPower()
+		d.separateGroups(d.a[4:5], d.a[5:6])
+		d.passSpan(forgotten, recipient, witness)
+		reply := slices.Collect(recipient.Node.Replica.Ring().Ranges(forgotten))
+		witness.RunOnLoop("the donor's reply", func() { d.NoError(witness.Node.Ownership.ReceiveRecords(reply)) })
+
+		restored.RestoreDisk(image)
+		d.RunFor(settleTime)
+		d.True(d.transferSpan(restored, witness, granted))
+		d.RunFor(settleTime)
+		d.True(d.transferSpan(origin, recipient, selectSpan(origin, 1)))
+		d.Zero(restored.Counters["membership.stale_state_proved"])
 	})
 }
