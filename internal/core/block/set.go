@@ -53,7 +53,12 @@ func (s *Set) CountInSpan(span Span) int {
 }
 
 // Copy returns an independent copy.
-func (s *Set) Copy() *Set { return &Set{*s.Clone()} }
+func (s *Set) Copy() *Set {
+	// Bitmap.Clone would allocate two temporary headers, even for an empty set.
+	var copied Set
+	copied.Or(&s.Bitmap)
+	return &copied
+}
 
 // CopyIntersection returns the offsets that are in both the set and other.
 func (s *Set) CopyIntersection(other *Set) *Set { return &Set{*roaring.And(&s.Bitmap, &other.Bitmap)} }

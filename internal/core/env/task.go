@@ -4,14 +4,22 @@ import "time"
 
 // Task is a callback with at most one pending run.
 type Task struct {
-	loop     Loop
+	loop Loop
+	// callback also clears timer. It is built once, so that scheduling allocates no closure.
 	callback func()
 	timer    Timer
 	deadline time.Duration
 }
 
 // NewTask returns a task that is not scheduled.
-func NewTask(loop Loop, callback func()) *Task { return &Task{loop: loop, callback: callback} }
+func NewTask(loop Loop, callback func()) *Task {
+	t := &Task{loop: loop}
+	t.callback = func() {
+		t.timer = nil
+		callback()
+	}
+	return t
+}
 
 // ScheduleWithin runs the task after delay, unless it is already due sooner.
 func (t *Task) ScheduleWithin(delay time.Duration) {
@@ -24,10 +32,7 @@ func (t *Task) ScheduleWithin(delay time.Duration) {
 func (t *Task) Reschedule(delay time.Duration) {
 	t.Cancel()
 	t.deadline = t.loop.Now() + delay
-	t.timer = t.loop.AfterFunc(delay, func() {
-		t.timer = nil
-		t.callback()
-	})
+	t.timer = t.loop.AfterFunc(delay, t.callback)
 }
 
 // Cancel removes the pending run, if any.

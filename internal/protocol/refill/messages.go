@@ -230,7 +230,8 @@ func registerHandler[Body any](router messageRouter, kind messaging.Kind, handle
 
 func checkCounts(counts ...int) error {
 	if slices.Min(counts) < 0 || slices.Max(counts) > maxInventoryCount {
-		return fmt.Errorf("refill: one of the counts %v is negative or excessive", counts)
+		// The copy keeps counts on the caller's stack.
+		return fmt.Errorf("refill: one of the counts %v is negative or excessive", slices.Clone(counts))
 	}
 	return nil
 }
