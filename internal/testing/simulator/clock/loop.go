@@ -52,7 +52,7 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) env.Timer {
 
 // PostAfter runs callback after delay on the scheduler's clock.
 func (l *Loop) PostAfter(delay time.Duration, callback func()) *Event {
-	return l.scheduler.pushEvent(delay, &Event{callback: callback, loop: l})
+	return l.scheduler.pushEvent(delay, callback, l)
 }
 
 // Pause defers all events until Resume. The clock keeps running.
@@ -111,7 +111,7 @@ func (l *Loop) drainBacklog() {
 
 func (l *Loop) runEvent(event *Event) {
 	if event.callback != nil {
-		event.callback()
+		event.runCallback()
 		l.afterEvent()
 	}
 }
