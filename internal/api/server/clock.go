@@ -5,14 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ringlet/internal/api"
 )
 
-const (
-	// probeInterval is also the error of an arrival time on an idle machine.
-	probeInterval = 50 * time.Millisecond
-	// minPauseDuration exceeds the time for which a starved process gets no CPU at all.
-	minPauseDuration = time.Second
-)
+// probeInterval is also the error of an arrival time on an idle machine.
+const probeInterval = 50 * time.Millisecond
 
 // arrivalClock estimates when requests arrive, which a Unix stream socket does not record.
 //
@@ -20,8 +18,9 @@ const (
 // all runnable goroutines. Once it runs, the requests that had arrived when it was due have
 // been read. So a request that is read now arrived after the last probe was due.
 //
-// The clock stands still while the process is paused, which shows as a time in
-// which neither the probe nor any request has run.
+// The clock stands still while the process is paused, which shows as an api.RequestTimeout in
+// which neither the probe nor any request has run. A shorter gap counts toward the deadlines:
+// it may be starvation, and a request that arrived during it can still be answered in time.
 type arrivalClock struct {
 	// getSystemTime is monotonic, and includes pauses.
 	getSystemTime func() time.Duration
@@ -50,7 +49,7 @@ func newArrivalClock() *arrivalClock {
 
 func (c *arrivalClock) readTimeLocked() time.Duration {
 	now := c.getSystemTime() - c.pausedTime
-	if gap := now - c.lastReadingTime; c.isProbing && gap >= minPauseDuration {
+	if gap := now - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
 		c.pausedTime += gap
 	} else {
 		c.lastReadingTime = now

@@ -38,12 +38,12 @@ func TestTheClockOmitsAPauseButNotStarvation(t *testing.T) {
 	clock := newArrivalClock()
 	advance := controlTime(clock)
 	clock.beginRequest()
-	for _, gap := range []time.Duration{probeInterval, 700 * time.Millisecond, 10 * time.Second, 700 * time.Millisecond} {
+	for _, gap := range []time.Duration{probeInterval, 700 * time.Millisecond, 10 * time.Second, 1700 * time.Millisecond} {
 		advance(gap)
 		clock.completeProbe()
 	}
 	now, pausedTime := clock.readTime()
-	require.Equal(t, probeInterval+1400*time.Millisecond, now)
+	require.Equal(t, probeInterval+2400*time.Millisecond, now)
 	require.Equal(t, 10*time.Second, pausedTime)
 }
 
