@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -16,11 +16,7 @@ import (
 	"ringlet/internal/testing/simulator/schedule"
 )
 
-const (
-	progressInterval = 50_000
-	// campaignGCPercent is high because a schedule allocates much and retains little.
-	campaignGCPercent = 1000
-)
+const progressInterval = 50_000
 
 func newCampaignCommand() *cobra.Command {
 	var campaign schedule.Campaign
@@ -40,7 +36,8 @@ func runCampaign(campaign schedule.Campaign, showsCounters bool) error {
 	if campaign.SeedCount == 0 || campaign.MaxFailureCount <= 0 {
 		return errors.New("--count and --max-failures must be positive")
 	}
-	debug.SetGCPercent(campaignGCPercent)
+	pool := make(workerPool, runtime.GOMAXPROCS(0))
+	campaign.RunSchedule = pool.runSchedule
 	startedAt := time.Now()
 	campaign.HandleResult = func(result schedule.Result, summary *schedule.Summary) {
 		if result.Err != nil {
@@ -51,6 +48,7 @@ func runCampaign(campaign schedule.Campaign, showsCounters bool) error {
 		}
 	}
 	summary := campaign.Run()
+	stopErr := pool.stopWorkers()
 	if showsCounters {
 		for _, name := range slices.Sorted(maps.Keys(summary.ScheduleCounts)) {
 			fmt.Printf("%10d  %s\n", summary.ScheduleCounts[name], name)
@@ -61,7 +59,7 @@ func runCampaign(campaign schedule.Campaign, showsCounters bool) error {
 	if len(summary.Failures) > 0 {
 		return errors.New("some schedules failed; `go run ./tools/simulate trace SEED` replays one")
 	}
-	return nil
+	return stopErr
 }
 
 func newTraceCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "simulate", Short: "Run the protocol code on a virtual clock, network and disk", SilenceUsage: true}
-	root.AddCommand(newCampaignCommand(), newTraceCommand(), newMutateCommand(), newWeekCommand())
+	root.AddCommand(newCampaignCommand(), newWorkerCommand(), newTraceCommand(), newMutateCommand(), newWeekCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -15,6 +15,8 @@ type Campaign struct {
 	FirstSeed, SeedCount uint64
 	// MaxFailureCount ends the campaign early.
 	MaxFailureCount int
+	// RunSchedule, if not nil, replaces the function Run. It is called concurrently.
+	RunSchedule func(seed uint64) Result
 	// HandleResult, if not nil, is called after each schedule, one call at a time.
 	HandleResult func(Result, *Summary)
 }
@@ -32,6 +34,9 @@ type Summary struct {
 // Run runs the campaign on GOMAXPROCS goroutines.
 func (c Campaign) Run() Summary {
 	summary := Summary{ScheduleCounts: make(env.Counters)}
+	if c.RunSchedule == nil {
+		c.RunSchedule = func(seed uint64) Result { return Run(seed, nil) }
+	}
 	failures := make(map[uint64]error)
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
@@ -44,7 +49,7 @@ func (c Campaign) Run() Summary {
 				seed := c.FirstSeed + startedCount
 				startedCount++
 				mutex.Unlock()
-				result := Run(seed, nil)
+				result := c.RunSchedule(seed)
 				mutex.Lock()
 				summary.addResult(result)
 				if result.Err != nil {
