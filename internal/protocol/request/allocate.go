@@ -49,8 +49,7 @@ type allocationCall struct {
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
-	call := &allocationCall{Allocation: request, path: p, hasWaited: p.node.IsVerifying(), done: done}
-	call.setDeadlines()
+	call := &allocationCall{Allocation: request, path: p, callDeadlines: p.computeDeadlines(request.Caller), hasWaited: p.node.IsVerifying(), done: done}
 	call.number = p.rollback.beginRequest(request.ID)
 	if request.IsClaim && request.IsConfigured {
 		call.revokePermission = p.node.Allocator.PermitClaim(request.ID, request.Offset)
@@ -112,7 +111,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	}, func(err error) {
 		switch {
 		case errors.Is(err, ErrLoopTimeout):
-			c.finishCall(allocator.Allocation{}, fmt.Errorf("%w, and %w", localErr, err))
+			c.finishCall(allocator.Allocation{}, fmt.Errorf("%w, no grant has been received, and %w", localErr, err))
 		case err != nil:
 			c.finishCall(allocator.Allocation{}, err)
 		case refusal != nil:

@@ -24,18 +24,19 @@ func measureDelays(caller Caller) (latency, totalPausedTime time.Duration) {
 	return 0, 0
 }
 
-// callDeadlines holds the loop times of an allocationCall.
+// callDeadlines holds the loop times of a request of any kind.
 type callDeadlines struct {
 	arrival, syncDeadline time.Duration
 	// totalPausedTime is the caller's when the deadlines were set.
 	totalPausedTime time.Duration
 }
 
-func (c *allocationCall) setDeadlines() {
-	latency, totalPausedTime := measureDelays(c.Caller)
-	now := c.path.driver.Now()
-	c.arrival, c.totalPausedTime = now-latency, totalPausedTime
-	c.syncDeadline = max(c.arrival+Timeout, now+minSyncTimeout)
+// computeDeadlines accepts a nil caller, whose request arrives now.
+func (p *Path) computeDeadlines(caller Caller) callDeadlines {
+	latency, totalPausedTime := measureDelays(caller)
+	now := p.driver.Now()
+	arrival := now - latency
+	return callDeadlines{arrival: arrival, syncDeadline: max(arrival+Timeout, now+minSyncTimeout), totalPausedTime: totalPausedTime}
 }
 
 // retryAfterPause reports whether the host was paused during an attempt that has failed, and if
@@ -47,7 +48,7 @@ func (c *allocationCall) retryAfterPause(allocation allocator.Allocation) bool {
 	// The attempt counts as a failed request, so that the rollback knows its allocation.
 	c.path.rollback.beginRequest(c.ID)
 	c.path.rollback.endRequest(c.ID, allocation, false)
-	c.setDeadlines()
+	c.callDeadlines = c.path.computeDeadlines(c.Caller)
 	c.hasScanned = false
 	c.path.awaitVerification(c.arrival, c.checkNamespace)
 	return true

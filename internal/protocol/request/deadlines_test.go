@@ -76,6 +76,13 @@ func TestAQueuedRequestKeepsTimeForItsSync(t *testing.T) {
 	}
 }
 
+func TestTheDeadlineOfAReleaseRunsFromItsArrival(t *testing.T) {
+	f := newFixture(t)
+	origin := &timedCaller{fixture: f, arrival: f.Now() - request.Timeout/4}
+	f.startRelease("existing", origin)
+	require.Equal(t, origin.arrival+request.Timeout, f.syncs[0].deadline)
+}
+
 func TestASyncAfterAPauseGetsTheRemainingTimeOnce(t *testing.T) {
 	f := newFixture(t)
 	origin := &timedCaller{fixture: f, arrival: f.Now()}

@@ -39,14 +39,14 @@ func selectIfFound(allocation allocator.Allocation, found bool) ([]allocator.All
 // Lookup returns the selected allocations. They are durable, and no rollback ends them:
 // it omits an allocation whose request has not succeeded yet.
 func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error)) {
-	arrival := p.driver.Now()
-	p.awaitVerification(arrival, func(err error) {
+	deadlines := p.computeDeadlines(nil)
+	p.awaitVerification(deadlines.arrival, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		allocations, sequence := selector(p.node.Allocator)
-		p.syncResult(sequence, nil, arrival+Timeout, func(err error) {
+		p.syncResult(sequence, nil, deadlines.syncDeadline, func(err error) {
 			if err != nil {
 				done(nil, err)
 				return

@@ -39,7 +39,7 @@ var (
 	// ErrStale means that a peer has proved the host's state to be an old copy.
 	ErrStale = fmt.Errorf("%w: its state is an old copy, and it is rejoining under a new identity; retry shortly", allocator.ErrNotReady)
 	// ErrLoopTimeout is the error of a Driver.Await that reached its deadline.
-	ErrLoopTimeout = errors.New("the daemon's event loop did not respond in time; check the host's CPU load and retry")
+	ErrLoopTimeout = errors.New("the daemon's event loop is running late; check the host's CPU load and retry")
 )
 
 // Driver performs the two steps of a request that take time. Each calls done
@@ -82,7 +82,11 @@ func NewPath(host *node.Node, driver Driver) *Path {
 // calls done once that is durable. After an error the change remains in memory,
 // and is saved when the disk recovers.
 func (p *Path) Commit(change func(*allocator.Allocator) (sequence uint64, err error), done func(error)) {
-	deadline := p.driver.Now() + Timeout
+	p.commitForCaller(nil, change, done)
+}
+
+func (p *Path) commitForCaller(caller Caller, change func(*allocator.Allocator) (sequence uint64, err error), done func(error)) {
+	deadline := p.computeDeadlines(caller).syncDeadline
 	sequence, err := change(p.node.Allocator)
 	p.syncResult(sequence, err, deadline, done)
 }

@@ -6,7 +6,7 @@ import "ringlet/internal/core/allocator"
 // allocation requests for id that still wait. caller may be nil.
 func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err error)) {
 	var wasHeld bool
-	p.Commit(func(local *allocator.Allocator) (sequence uint64, err error) {
+	p.commitForCaller(caller, func(local *allocator.Allocator) (sequence uint64, err error) {
 		lastNumber := p.rollback.lastNumber.Load()
 		if isDisconnected(caller) {
 			return 0, ErrDisconnected

@@ -38,8 +38,13 @@ func (p *Path) awaitScan(arrival time.Duration, subscribe func(callback func()),
 	})
 }
 
-// explainShortage replaces a refusal for lack of space whose cause is the scan. It runs on the event loop.
+// explainShortage replaces a refusal for lack of space whose cause is an unconfirmed state or the scan. It runs on the event loop.
 func (p *Path) explainShortage(refusal error) error {
+	for _, shortage := range []error{allocator.ErrNoSpace, allocator.ErrNotOwned} {
+		if errors.Is(refusal, shortage) && p.node.CheckConfirmed() != nil {
+			return fmt.Errorf("%w, and %w", shortage, p.node.CheckConfirmed())
+		}
+	}
 	if !errors.Is(refusal, allocator.ErrNoSpace) {
 		return refusal
 	}
