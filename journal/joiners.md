@@ -28,6 +28,17 @@ The wait under one voter stays, because a joiner may receive its first addresses
 
 Temporary schedules then restored or cloned the host that had just founded a domain, stored a write, voted or decided, while hosts joined. They failed on 17 of 5,000 seeds on 1009dc8, and on none of 60,000 with both rules. A first attempt only made joins and restores more frequent, and found nothing in 1,000 seeds on 1009dc8.
 
+## A voter that did not know it
+
+In schedule 948440354, a joiner answered the first poll of a new domain and was cut off. The founder's epoch made it one of two voters. The joiner moved on to a second domain and left in order, so the first lost its quorum for good.
+
+| Option | Result |
+|---|---|
+| The answer counts as an offer to vote, which delays a `leave` until that round is decided. | Not built. The surviving voters of a lost domain keep polling, so every new host of that site could not leave before `recover`. |
+| A joiner becomes a voter only in a round that already lists it. | Chosen. By then it is admitted, and cannot turn to another domain. A round that adds a row always has a follow-up round. |
+
+That alone kept the quorum, but left a suspended row that needed `reclaim`, on all 8 seeds of `TestJoinerLeavesNothingInTheDomainThatItHasAbandoned`. So a host that leaves now passes its abandoned identities to its voters. The same reading showed that a host forgot its offers to vote when it took a new identity.
+
 ## Seeds
 
 In schedule 34400769 of commit cc51cfe, a seed still counted the links of two rebooted hosts, and redirected each to the other. Both then had a path and never dialed again. A redirected host now returns to the seed after 10 s, times 7 for each further redirect. Comparing process IDs after a redirect would have fixed only the reboot, not a link that is dead at one end.

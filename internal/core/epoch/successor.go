@@ -12,7 +12,7 @@ import (
 func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next := e.computeTable(poll)
 	next.removeRetired(e)
-	next.replaceVoters(next.selectVoters(poll))
+	next.replaceVoters(next.selectVoters(e, poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || poll.HasOmittedExport || !slices.Equal(e.Voters, next.Voters)
 	next.recordClosures(e, poll)
 	next.Records = next.computeRecords(e, poll)

@@ -120,8 +120,8 @@ func (e *Epoch) replaceVoters(voters Voters) {
 }
 
 // selectVoters returns the voters for e, whose Members are final and whose
-// Voters are still those of its predecessor.
-func (e *Epoch) selectVoters(poll *PollResult) Voters {
+// Voters are still those of its predecessor, polled.
+func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 	var voters Voters
 	var borrowable, silent, responding, spare []hostid.ID
 	candidates := slices.Concat(e.Voters, poll.listResponders())
@@ -136,6 +136,8 @@ func (e *Epoch) selectVoters(poll *PollResult) Voters {
 		case id.Domain != e.Domain:
 			borrowable = append(borrowable, id)
 		case !e.HasState(id, Active):
+		case polled.FindMember(id) == nil && !e.Voters.Contains(id.Node):
+			// A joiner that misses e may abandon its identity, and leave through another domain.
 		case len(voters) < cmp.Or(poll.MaxVoterCount, MaxVoterCount):
 			voters = append(voters, id)
 		default:

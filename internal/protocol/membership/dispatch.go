@@ -29,7 +29,12 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, messaging.KindSplitReport, m.handleSplitReport)
 	registerHandler(m, messaging.KindNotice, func(from hostid.Node, message *notice) error {
 		m.resumer.recordStall(message.IsStalled)
-		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.notices.handleNotice(from, message) })
+		return m.dispatchToDomain(message.Header, func(d *domain) error {
+			if d.notices.isVoter() && m.identity.inheritEvidence(message.Abandoned) {
+				m.domains.restartNotices()
+			}
+			return d.notices.handleNotice(from, message)
+		})
 	})
 	registerHandler(m, messaging.KindRelease, m.releases.handleRelease)
 	registerHandler(m, messaging.KindResume, m.resumer.handleResume)

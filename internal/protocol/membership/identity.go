@@ -8,6 +8,9 @@ import (
 	"ringlet/internal/core/messaging"
 )
 
+// maxInheritedCount limits identityRecord.Inherited. The rows of further identities need other evidence.
+const maxInheritedCount = 1024
+
 // phase is the stage of the host's latest identity. Values are part of the on-disk format.
 type phase uint8
 
@@ -40,6 +43,8 @@ type identityRecord struct {
 	OfferedEpochs map[hostid.Domain]uint32 `cbor:"8,keyasint,omitempty"`
 	// Closed lists the admitted identities that closures have ended since the host was last fenced.
 	Closed []closedIdentity `cbor:"16,keyasint,omitempty"`
+	// Inherited lists the abandoned identities of hosts that have left. This host publishes the evidence for them.
+	Inherited []hostid.ID `cbor:"17,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -102,7 +107,7 @@ func (k *identityKeeper) setPhase(next phase) {
 func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
-		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed,
+		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.
@@ -121,6 +126,29 @@ func (k *identityKeeper) abandonIdentity() {
 	k.setPhase(phaseEnded)
 }
 
+// inheritEvidence takes over the abandoned identities of a host that has left, and reports whether any is new.
+func (k *identityKeeper) inheritEvidence(abandoned []hostid.ID) (hasAdded bool) {
+	for _, id := range abandoned {
+		if len(k.Inherited) < maxInheritedCount && id.Node != k.self.Node && !k.isResolved(id) && !slices.Contains(k.Inherited, id) {
+			k.Inherited, hasAdded = append(k.Inherited, id), true
+		}
+	}
+	if hasAdded {
+		k.saveIdentity()
+	}
+	return hasAdded
+}
+
+// isResolved reports whether an inherited identity has ended, or is in use again, as by a restored disk.
+func (k *identityKeeper) isResolved(id hostid.ID) bool {
+	newest := k.replica.Epoch(id.Domain)
+	if newest == nil || k.hasEnded(id) {
+		return true
+	}
+	member := newest.FindMember(id)
+	return member != nil && newest.GetInterval(member).LastAnswered > id.Epoch
+}
+
 // updateIdentity applies the newest epoch of any domain to the identity.
 func (k *identityKeeper) updateIdentity(newest *epoch.Epoch) {
 	founder := hostid.ID{Domain: newest.Domain, Epoch: epoch.FounderEpoch, Node: k.self.Node}
@@ -136,6 +164,7 @@ func (k *identityKeeper) updateIdentity(newest *epoch.Epoch) {
 		return
 	}
 	k.Abandoned = slices.DeleteFunc(k.Abandoned, k.hasEnded)
+	k.Inherited = slices.DeleteFunc(k.Inherited, k.isResolved)
 	id := k.ID
 	if !k.hasIdentity() || id.Domain != newest.Domain {
 		return

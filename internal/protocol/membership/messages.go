@@ -196,6 +196,8 @@ type notice struct {
 	IsStalled  bool        `cbor:"4,keyasint,omitempty"`
 	// HookAnswers is sent once. The sender calls the hook again if no epoch records them.
 	HookAnswers []epoch.HookAnswer `cbor:"5,keyasint,omitempty"`
+	// Abandoned passes to the voters the evidence that a host which has left still owes other domains.
+	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
 }
 
 // splitReport says whether any voter of a remote domain answers.

@@ -62,17 +62,18 @@ func canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool {
 func (n *notifier) buildNotice() *notice {
 	newest, now, own := n.getNewestEpoch(), n.environment.Now(), n.identity.ID
 	maps.DeleteFunc(n.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
-	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned)
+	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned, n.identity.Inherited)
 	needsRound := (n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest)
+	var abandoned []hostid.ID
 	if own.Domain == n.id && n.identity.hasLeft() {
-		evidence = append(evidence, own)
+		evidence, abandoned = append(evidence, own), slices.Concat(n.identity.Abandoned, n.identity.Inherited)
 		needsRound = needsRound || (newest.FindMember(own) == nil && !newest.IsRetired(own))
 	}
 	evidence = slices.DeleteFunc(evidence, func(id hostid.ID) bool { return !isUnfencedMember(newest, id) })
 	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {
 		return nil
 	}
-	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, IsStalled: n.retry.isStalled()}
+	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, Abandoned: abandoned, IsStalled: n.retry.isStalled()}
 }
 
 func (n *notifier) sendNotice() {

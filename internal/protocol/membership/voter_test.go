@@ -90,3 +90,22 @@ func TestHostResumesAnIdentityThatItAbandonedUnderTheSameEpoch(t *testing.T) {
 	require.Equal(t, abandoned, h.identity.ID)
 	require.Empty(t, h.identity.Abandoned, "the host would publish evidence against itself")
 }
+
+func TestOfferToVoteOutlastsTheIdentity(t *testing.T) {
+	h, other := newMockHost(t), epoch.NewFirst(foreignID.Domain, "b", nil, []hostid.ID{foreignID})
+	h.identity.introduceSelf(other)
+	h.identity.createIdentity(h.replica.Epoch(1))
+	require.True(t, h.identity.mayBeVoter(other))
+}
+
+func TestInheritedEvidenceEndsOnceItsIdentityAnswersAgain(t *testing.T) {
+	h, inherited := newMockHost(t), hostid.ID{Domain: 1, Epoch: 1, Node: 9}
+	require.False(t, h.identity.inheritEvidence([]hostid.ID{{Domain: 1, Epoch: 1, Node: localID.Node}, fencedID, foreignID}))
+	require.True(t, h.identity.inheritEvidence([]hostid.ID{inherited, inherited}))
+	for _, expected := range [][]hostid.ID{{inherited}, {}} {
+		responders := map[hostid.ID]epoch.Responder{inherited: {Description: &epoch.Member{ID: inherited}}}
+		next := h.replica.Epoch(1).ComputeNext(&epoch.PollResult{Checkpoint: h.replica.Ring(), Responders: responders})
+		require.NoError(t, h.replica.StoreEpoch(next, 1))
+		require.Equal(t, expected, h.identity.Inherited)
+	}
+}

@@ -43,6 +43,10 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/membership/admission.go", "len(newest.Voters) == 1", "false"}),
 	removeTestedRule("retire-owner-without-row", Test{"internal/testing/simulator/scenario", "TestOwnerSurvivesTheLossOfItsAdmission"},
 		Edit{"core/epoch/successor.go", "owner.Epoch+1 == e.Number", "false"}),
+	removeTestedRule("joiner-votes-at-once", Test{"internal/testing/simulator/scenario", "TestJoinerLeavesNothing"},
+		Edit{"core/epoch/voters.go", "polled.FindMember(id) == nil", "false"}),
+	removeTestedRule("inherited-evidence-outlasts-an-answer", Test{"internal/protocol/membership", "TestInheritedEvidenceEnds"},
+		Edit{"protocol/membership/identity.go", "newest.GetInterval(member).LastAnswered > id.Epoch", "false"}),
 	removeTestedRule("frames-before-any-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
 		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: func(uint64) error { return nil }"}),
 }

@@ -196,3 +196,34 @@ func TestOwnerSurvivesTheLossOfItsAdmission(t *testing.T) {
 		})
 	}
 }
+
+// A joiner answers the first poll of its site's new domain, and is then cut off from the founder. It joins
+// a second domain and leaves, unaware of its row in the first. That one must neither need its vote nor keep the row.
+func TestJoinerLeavesNothingInTheDomainThatItHasAbandoned(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		a := s.AddHosts("a", 5)
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		var founder *host
+		joiner := s.AddHost("b")
+		s.InterceptMessage = func(message *simulator.Message) {
+			if founder == nil && message.Type == "answer" && message.From != message.To {
+				if message.From != joiner {
+					return // The founder borrows no voter.
+				}
+				founder = message.To
+				s.Isolate(founder)
+			}
+			message.Deliver()
+		}
+		s.waitUntil("the joiner serves", joiner.IsServing)
+		s.NoError(joiner.Leave().Wait().Err)
+		s.Positive(joiner.Counters["membership.stalled_domain_left"])
+		s.True(founder.Node.Replica.HasMember(joiner.Node.Peer().Node))
+		for _, restarted := range excludeHosts(a, founder) {
+			restarted.Crash()
+			restarted.Start()
+		}
+		s.requireRecovery()
+	})
+}
