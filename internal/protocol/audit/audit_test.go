@@ -154,7 +154,7 @@ func TestCheckReportsEachKindOfFault(t *testing.T) {
 		},
 		Disagreeing: []api.Host{hosts[4].self.Host}, Alarmed: []api.Host{hosts[5].self.Host}, Unreached: []api.Host{hosts[6].self.Host},
 	}, runOperation(fleet, hosts[0].Check))
-	require.Equal(t, api.CheckProgress{Pass: 1, AnsweredCount: 31, HostCount: 31}, progress)
+	require.Equal(t, api.CheckProgress{Pass: 1, AnsweredCount: 31, HostCount: 32}, progress)
 }
 
 func TestCheckIgnoresAnAddressThatMovesBetweenReports(t *testing.T) {

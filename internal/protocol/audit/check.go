@@ -66,13 +66,10 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 	}
 	a.checkCount++
 	c := &check{
-		Auditor: a, done: done, answered: hostSet{}, alarmed: hostSet{}, differences: map[hostid.Node][]uint32{},
+		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: map[hostid.Node][]uint32{},
 	}
 	a.latestCheck = c
-	a.SurveyFleet(func(survey *Survey) {
-		c.survey, c.unreached = survey, maps.Clone(survey.unreached)
-		c.startPass(survey.collectReachable())
-	})
+	c.startPass(a.listTargets(), c.survey)
 }
 
 // GetProgress describes the most recently started check.
@@ -83,7 +80,8 @@ func (a *Auditor) GetProgress() api.CheckProgress {
 	return a.latestCheck.progress
 }
 
-func (c *check) startPass(targets hostSet) {
+// startPass needs survey only for the first pass, in which the hosts scan.
+func (c *check) startPass(targets hostSet, survey *Survey) {
 	c.pass++
 	c.previousHolders, c.holders = c.holders, make(map[block.Offset][]api.Holder, len(c.suspects))
 	for _, offset := range c.suspects {
@@ -92,7 +90,7 @@ func (c *check) startPass(targets hostSet) {
 	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
 	c.startPoll(poll{
 		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects},
-		targets: targets, isBroadcast: true, receive: c.receiveReport, done: c.finishPass,
+		targets: targets, isBroadcast: true, survey: survey, receive: c.receiveReport, done: c.finishPass,
 	})
 }
 
@@ -108,7 +106,6 @@ func (c *check) receiveReport(from hostid.Node, answer *report) {
 		return
 	}
 	c.answered[from] = answer.describeHost()
-	delete(c.unreached, from)
 	if answer.HasConflicts {
 		c.alarmed[from] = answer.describeHost()
 	}
@@ -158,6 +155,7 @@ func (c *check) recordHolders(answer *report) {
 func (c *check) finishPass(unanswered hostSet) {
 	c.markUnreached(unanswered)
 	if c.pass == 1 {
+		maps.Copy(c.unreached, c.survey.unreached)
 		c.result.Scanning = unanswered.listHosts()
 		if c.claimedTwice.Count() > MaxSuspectCount {
 			c.environment.AfterFunc(passInterval, func() { c.filterSuspects(nil) })
@@ -221,7 +219,7 @@ func (c *check) filterSuspects(previousClaims map[hostid.Node]*block.Set) {
 // advancePass schedules the next pass, or ends the check if nothing remains to confirm.
 func (c *check) advancePass() {
 	if c.pass < lastPass && len(c.suspects)+len(c.differences) > 0 {
-		c.environment.AfterFunc(passInterval, func() { c.startPass(c.answered) })
+		c.environment.AfterFunc(passInterval, func() { c.startPass(c.answered, nil) })
 		return
 	}
 	c.checkCount--

@@ -33,18 +33,18 @@ type Inspection struct {
 	LacksIPv6   bool
 }
 
-// InspectHosts has each reachable host of survey scan its namespaces, and judge them under the
-// plan after change, which may be zero. It calls done once, with one element for each of those hosts.
-// A host that stops answering surveys before it has reported moves to the unreached hosts of survey.
-func (a *Auditor) InspectHosts(survey *Survey, change block.Change, done func([]Inspection)) {
-	byNode, targets := map[hostid.Node]Inspection{}, survey.collectReachable()
+// InspectFleet has every host scan its namespaces, and judge them under the plan after change, which may
+// be zero. It calls done once, with an Inspection for each host that has reported or still answers.
+// CheckReady must have succeeded.
+func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspection)) {
+	byNode, survey := map[hostid.Node]Inspection{}, newSurvey()
 	request := pollRequest{NeedsUnprotected: true, Change: change}
 	// An older daemon reports a failed scan only in the first pass of a check.
-	if len(survey.SelectHosts(func(answer SurveyAnswer) bool { return !answer.MaxVersion.Supports(replica.FeatureHostInspection) })) > 0 {
+	if !a.state.Supports(replica.FeatureHostInspection) {
 		request.NeedsSets, request.NeedsHashes = true, true
 	}
-	id := a.startPoll(poll{
-		request: request, targets: targets, isBroadcast: true, needsCompleteScan: true,
+	a.startPoll(poll{
+		request: request, targets: a.listTargets(), isBroadcast: true, needsCompleteScan: true, survey: survey,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
 			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {
@@ -59,36 +59,9 @@ func (a *Auditor) InspectHosts(survey *Survey, change block.Change, done func([]
 			for node, host := range unanswered {
 				byNode[node] = Inspection{Host: host, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
 			}
-			done(slices.SortedFunc(maps.Values(byNode), func(left, right Inspection) int { return view.CompareHosts(left.Host, right.Host) }))
+			done(survey, slices.SortedFunc(maps.Values(byNode), func(left, right Inspection) int { return view.CompareHosts(left.Host, right.Host) }))
 		},
 	})
-	a.surveyUnreported(id, survey, func(node hostid.Node, _ api.Host) bool { _, found := byNode[node]; return found })
-}
-
-// surveyUnreported repeats survey for the hosts that have not reported to the inspection id, which
-// then waits only for those that answer. That tells a slow scan from a host that has stopped.
-func (a *Auditor) surveyUnreported(id uint64, survey *Survey, hasReported func(hostid.Node, api.Host) bool) {
-	a.environment.AfterFunc(reportTimeout/3, func() {
-		unreported := survey.collectReachable()
-		if maps.DeleteFunc(unreported, hasReported); len(unreported) == 0 {
-			return
-		}
-		a.startPoll(poll{targets: unreported, receive: func(hostid.Node, *report) {}, done: func(silent hostSet) {
-			maps.DeleteFunc(silent, hasReported)
-			survey.markUnreached(silent)
-			a.queries.RemoveTargets(id, slices.Collect(maps.Keys(silent)))
-			a.surveyUnreported(id, survey, hasReported)
-		}})
-	})
-}
-
-// InspectMembers is InspectHosts for the hosts that may be allocating, without the delay of a survey before it.
-func (a *Auditor) InspectMembers(done func([]Inspection)) {
-	survey := &Survey{answers: map[hostid.Node]SurveyAnswer{}, unreached: hostSet{}}
-	for node, host := range a.listTargets() {
-		survey.answers[node] = SurveyAnswer{Host: host, MaxVersion: a.state.Version()}
-	}
-	a.InspectHosts(survey, block.Change{}, done)
 }
 
 // listUnprotected returns the local Inspection.Unprotected.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,20 +38,27 @@ type poll struct {
 	isBroadcast bool
 	// needsCompleteScan rejects a report whose scan failed, so that its host scans again.
 	needsCompleteScan bool
+	// survey is set if the request needs a scan, and is complete when done runs.
+	survey *Survey
 	// receive gets every report, also a rejected one.
 	receive      func(from hostid.Node, answer *report)
 	isSufficient func(answered paxos.NodeSet) bool
-	done         func(unanswered hostSet)
+	// done gets the hosts without an accepted report, except those that survey lists as unreached.
+	done func(unanswered hostSet)
 }
 
-func (a *Auditor) startPoll(p poll) (id uint64) {
+func (a *Auditor) startPoll(p poll) {
 	timeout := reportTimeout
-	if p.request.needsScan() {
-		timeout = ScanTimeout
+	var probe *query.Probe[report]
+	if p.survey != nil {
+		timeout, probe = ScanTimeout, &query.Probe[report]{
+			Timeout: reportTimeout, HandleAnswer: p.survey.recordAnswer,
+			BuildRequest: func(id uint64, spread time.Duration) any { return &pollRequest{ID: id, MaxDelay: spread} },
+		}
 	}
-	return a.queries.Start(query.Query[report]{
+	a.queries.Start(query.Query[report]{
 		Targets: slices.Sorted(maps.Keys(p.targets)), IsBroadcast: p.isBroadcast,
-		Timeout: timeout, SpreadsAnswers: true, IsSufficient: p.isSufficient,
+		Timeout: timeout, Probe: probe, SpreadsAnswers: true, IsSufficient: p.isSufficient,
 		BuildRequest: func(id uint64, spread time.Duration) any {
 			p.request.ID, p.request.MaxDelay = id, spread
 			return &p.request
@@ -65,7 +73,13 @@ func (a *Auditor) startPoll(p poll) (id uint64) {
 		Done: func(result query.Result) {
 			unanswered := hostSet{}
 			for _, node := range result.Unanswered {
-				unanswered[node] = p.targets[node]
+				if unanswered[node] = p.targets[node]; p.survey != nil {
+					unanswered[node] = cmp.Or(p.survey.answers[node].Host, p.targets[node])
+				}
+			}
+			for node := range result.Silent {
+				p.survey.markUnreached(node, unanswered[node])
+				delete(unanswered, node)
 			}
 			p.done(unanswered)
 		},

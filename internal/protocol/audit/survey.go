@@ -23,14 +23,13 @@ type SurveyAnswer struct {
 	MaxVersion  replica.Version
 }
 
+func newSurvey() *Survey { return &Survey{map[hostid.Node]SurveyAnswer{}, hostSet{}} }
+
 // SurveyFleet asks every host to answer, and calls done once. CheckReady must have succeeded.
 func (a *Auditor) SurveyFleet(done func(*Survey)) {
-	survey := &Survey{answers: map[hostid.Node]SurveyAnswer{}}
+	survey := newSurvey()
 	a.startPoll(poll{
-		targets: a.listTargets(), isBroadcast: true,
-		receive: func(from hostid.Node, answer *report) {
-			survey.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion}
-		},
+		targets: a.listTargets(), isBroadcast: true, receive: survey.recordAnswer,
 		done: func(unreached hostSet) {
 			survey.unreached = unreached
 			done(survey)
@@ -60,11 +59,13 @@ func (s *Survey) CollectNodes() paxos.NodeSet {
 	return nodes
 }
 
-func (s *Survey) markUnreached(hosts hostSet) {
-	for node, host := range hosts {
-		delete(s.answers, node)
-		s.unreached[node] = host
-	}
+func (s *Survey) recordAnswer(from hostid.Node, answer *report) {
+	s.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion}
+}
+
+func (s *Survey) markUnreached(node hostid.Node, host api.Host) {
+	delete(s.answers, node)
+	s.unreached[node] = host
 }
 
 func (s *Survey) collectReachable() hostSet {

@@ -98,7 +98,19 @@ func TestPlanChangeProceedsWithoutAHostThatStopsDuringItsScan(t *testing.T) {
 	call := operator.AddBlock("10.48.0.0/28").Wait()
 	require.NoError(t, call.Err)
 	require.Equal(t, []string{stopping.String()}, listUncheckedNames(call.Result.Unchecked))
-	require.Less(t, call.Latency, 15*time.Second)
+	require.Less(t, call.Latency, 8*time.Second)
+}
+
+func TestCheckDoesNotWaitForAHostThatStopsDuringItsScan(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, stopping, startedAt := sites[0][0], sites[0][4], cluster.Now()
+	stopping.Kernel.ScanDuration = time.Hour
+	cluster.AfterFunc(time.Second, stopping.CutPower)
+	result, err := runCommand(t, cluster, operator, func(_ api.Empty, done func(api.CheckResult, error)) { operator.Commands.Auditor.Check(done) }, api.Empty{})
+	require.NoError(t, err)
+	require.Len(t, result.Unreached, 1)
+	require.Empty(t, result.Scanning)
+	require.Less(t, cluster.Now()-startedAt, 5*time.Second)
 }
 
 // findOwnedPrefix returns an address that host owns.

@@ -64,13 +64,13 @@ func (c *planChange) startChange() {
 	case isRestriction:
 		c.requestChange()
 	default:
-		c.Auditor.SurveyFleet(func(survey *audit.Survey) { c.checkHosts(plan, survey) })
+		c.Auditor.InspectFleet(c.Change, func(survey *audit.Survey, inspections []audit.Inspection) { c.checkHosts(plan, survey, inspections) })
 	}
 }
 
 // checkHosts needs the deciding domain's voters in survey. Otherwise a host that is cut off
 // would check nobody, and its request would take effect on healing.
-func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
+func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspections []audit.Inspection) {
 	if deciding := c.node.Replica.FindDecidingEpoch(); deciding != nil && !deciding.Voters.IsMajority(survey.CollectNodes()) {
 		c.finishChange(c.refuseCommand(advice.CauseNoQuorum, "nothing was changed, because site %q decides the address plan, "+
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
@@ -80,23 +80,21 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey) {
 		_, wasUsable := plan.ToUsableOffset(address)
 		return !wasUsable
 	}
-	c.Auditor.InspectHosts(survey, c.Change, func(inspections []audit.Inspection) {
-		err := c.checkInterfaces(inspections, isAffected)
-		if err == nil {
-			err = c.checkOverlaps(inspections, c.getToleratedOverlap())
+	err := c.checkInterfaces(inspections, isAffected)
+	if err == nil {
+		err = c.checkOverlaps(inspections, c.getToleratedOverlap())
+	}
+	if err != nil {
+		c.finishChange(err)
+		return
+	}
+	for _, inspection := range inspections {
+		if inspection.LacksIPv6 && c.Change.IPv6Prefix.IsValid() {
+			c.result.WithoutIPv6 = append(c.result.WithoutIPv6, inspection.Host)
 		}
-		if err != nil {
-			c.finishChange(err)
-			return
-		}
-		for _, inspection := range inspections {
-			if inspection.LacksIPv6 && c.Change.IPv6Prefix.IsValid() {
-				c.result.WithoutIPv6 = append(c.result.WithoutIPv6, inspection.Host)
-			}
-		}
-		c.result.Unchecked = listUnchecked(survey, inspections)
-		c.requestChange()
-	})
+	}
+	c.result.Unchecked = listUnchecked(survey, inspections)
+	c.requestChange()
 }
 
 func (c *planChange) requestChange() {

@@ -66,10 +66,8 @@ func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, e
 		return isInside && isDeclared(view.DescribeHost(state, state.Ring().Lookup(offset).Owner))
 	}
 	// The wait for the declared hosts gives a successor, which no member table may list yet, the time to answer.
-	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
-		r.Auditor.InspectHosts(survey, block.Change{}, func(inspections []audit.Inspection) {
-			unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
-			done(unchecked, r.checkInterfaces(inspections, isAffected))
-		})
+	r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
+		unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
+		done(unchecked, r.checkInterfaces(inspections, isAffected))
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/recovery"
@@ -54,7 +55,7 @@ func (r *Runner) checkRelease(done func([]api.RecoverWait, error)) {
 		offset, isInside := state.Plan().ToOffset(address)
 		return isInside && state.Closures().IsLocked(state.Ring().Lookup(offset))
 	}
-	r.Auditor.InspectMembers(func(inspections []audit.Inspection) {
+	r.Auditor.InspectFleet(block.Change{}, func(_ *audit.Survey, inspections []audit.Inspection) {
 		var awaited []api.RecoverWait
 		for _, inspection := range inspections {
 			if inspection.ScanError != "" {

@@ -39,6 +39,18 @@ func BenchmarkFleet(b *testing.B) {
 			require.NoError(b, call.Err)
 			return call.Latency
 		}},
+		{"AddBlock", func(b *testing.B, f fleet) time.Duration { return f.addBlock(b) }},
+		{"AddBlockWithSuspendedHost", func(b *testing.B, f fleet) time.Duration {
+			listNonVoters(f.Cluster, f.site)[0].CutPower()
+			f.RunFor(20 * time.Second)
+			return f.addBlock(b)
+		}},
+		{"AddBlockWhileHostStops", func(b *testing.B, f fleet) time.Duration {
+			stopping := listNonVoters(f.Cluster, f.site)[0]
+			stopping.Kernel.ScanDuration = time.Hour
+			f.AfterFunc(time.Second, stopping.CutPower)
+			return f.addBlock(b)
+		}},
 		{"HealSiteCut", func(_ *testing.B, f fleet) time.Duration {
 			f.Isolate(listNonVoters(f.Cluster, f.site)[:400]...)
 			f.RunFor(20 * time.Second)
@@ -112,4 +124,10 @@ func (f fleet) destroyHost(b *testing.B, host *simulator.Host) time.Duration {
 	id, observer := host.ID(), f.Hosts[len(f.Hosts)-1]
 	host.Destroy()
 	return f.measureUntil(b, func() bool { return observer.Node.Replica.Epoch(id.Domain).IsRetired(id) })
+}
+
+func (f fleet) addBlock(b *testing.B) time.Duration {
+	call := listVoters(f.Cluster, f.site[0])[1].AddBlock("10.48.0.0/16").Wait()
+	require.NoError(b, call.Err)
+	return call.Latency
 }

@@ -44,6 +44,8 @@ type Query[Answer any] struct {
 	// HandleAnswer receives a host's answers until it has accepted one. A host
 	// without an accepted answer is asked again.
 	HandleAnswer func(from hostid.Node, answer *Answer) (isAccepted bool, err error)
+	// Probe, if not nil, ends the query once only silent hosts are left.
+	Probe *Probe[Answer]
 	// IsSufficient, if not nil, ends the query before all targets have answered.
 	IsSufficient func(answered paxos.NodeSet) bool
 	// Done is called once, in a later event than Client.Start.
@@ -54,8 +56,10 @@ type Query[Answer any] struct {
 type Result struct {
 	// Answered holds the hosts with an accepted answer, also those outside Query.Targets.
 	Answered paxos.NodeSet
-	// Unanswered lists the other targets, sorted.
+	// Unanswered lists the other targets, and the other hosts that have answered a probe, sorted.
 	Unanswered []hostid.Node
+	// Silent holds those of Unanswered that do not answer the Query.Probe either.
+	Silent paxos.NodeSet
 }
 
 // Client runs the queries of one message kind. It may be used only on the event loop.
@@ -75,6 +79,7 @@ type execution[Answer any] struct {
 	startedAt, answeredAt time.Duration
 	attemptCount          int
 	task                  *env.Task
+	probeState
 }
 
 // NewClient returns a client that sends requestKind. The caller passes the answers to HandleAnswer.
@@ -89,7 +94,7 @@ func (c *Client[Answer]) CountRunning() int { return len(c.running) }
 func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
 	now := c.environment.Now()
 	e := &execution[Answer]{
-		Query: query, client: c, id: c.environment.Random.Uint64(),
+		Query: query, client: c, id: c.environment.Random.Uint64() &^ probeBit,
 		pending: make(paxos.NodeSet, len(query.Targets)), answered: paxos.NodeSet{}, startedAt: now, answeredAt: now,
 	}
 	for _, node := range query.Targets {
@@ -99,6 +104,7 @@ func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
 	if len(e.pending) == 0 && !query.IsBroadcast {
 		c.environment.Post(e.finishQuery)
 	} else {
+		e.startProbes()
 		e.sendAttempt()
 	}
 	return e.id
@@ -106,8 +112,11 @@ func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
 
 // HandleAnswer passes answer to the query id, unless that has ended.
 func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answer) error {
-	e := c.running[id]
+	e := c.running[id&^probeBit]
 	if e == nil || e.answered[from] {
+		return nil
+	}
+	if e.recordContact(from, answer); id&probeBit != 0 {
 		return nil
 	}
 	if isAccepted, err := e.HandleAnswer(from, answer); err != nil || !isAccepted {
@@ -115,25 +124,11 @@ func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answe
 	}
 	e.answered[from], e.answeredAt = true, c.environment.Now()
 	delete(e.pending, from)
-	hasAllAnswers := len(e.Targets) > 0 && len(e.pending) == 0
+	hasAllAnswers := len(e.Targets) > 0 && len(e.pending) == len(e.silent)
 	if hasAllAnswers || (e.IsSufficient != nil && e.IsSufficient(e.answered)) {
 		e.finishQuery()
 	}
 	return nil
-}
-
-// RemoveTargets stops the query id from waiting for nodes, and ends it if it waits for no other host.
-func (c *Client[Answer]) RemoveTargets(id uint64, nodes []hostid.Node) {
-	e := c.running[id]
-	if e == nil {
-		return
-	}
-	for _, node := range nodes {
-		delete(e.pending, node)
-	}
-	if len(e.pending) == 0 {
-		e.finishQuery()
-	}
 }
 
 func (e *execution[Answer]) getFirstInterval() time.Duration {
@@ -153,19 +148,25 @@ func (e *execution[Answer]) handleTimer() {
 	}
 }
 
-func (e *execution[Answer]) sendAttempt() {
-	c := e.client
-	e.attemptCount++
-	var spread time.Duration
-	if e.SpreadsAnswers {
-		spread = min(time.Duration(len(e.pending))*spreadPerHost, MaxSpread)
+func (e *execution[Answer]) computeSpread() time.Duration {
+	if !e.SpreadsAnswers {
+		return 0
 	}
-	backoff := min((c.environment.Now()-e.startedAt)/4, e.getRemainingTime())
+	return min(time.Duration(len(e.pending))*spreadPerHost, MaxSpread)
+}
+
+func (e *execution[Answer]) sendAttempt() {
+	e.attemptCount++
+	spread, backoff := e.computeSpread(), min((e.client.environment.Now()-e.startedAt)/4, e.getRemainingTime())
 	e.task.Reschedule(spread + max(e.getFirstInterval(), backoff))
-	switch request := e.BuildRequest(e.id, spread); {
-	case e.IsBroadcast && (e.attemptCount == 1 || len(e.Targets) == 0):
+	e.sendToPending(e.BuildRequest(e.id, spread), e.attemptCount == 1)
+}
+
+func (e *execution[Answer]) sendToPending(request any, isFirst bool) {
+	switch c := e.client; {
+	case e.IsBroadcast && (isFirst || len(e.Targets) == 0):
 		c.network.Broadcast(messaging.Fleet, c.requestKind, request)
-	case e.attemptCount == 1 && len(e.pending) == 1:
+	case isFirst && len(e.pending) == 1:
 		c.network.Send(e.Targets[0], c.requestKind, request)
 	default:
 		c.network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(e.pending)), c.requestKind, request)
@@ -175,5 +176,5 @@ func (e *execution[Answer]) sendAttempt() {
 func (e *execution[Answer]) finishQuery() {
 	e.task.Cancel()
 	delete(e.client.running, e.id)
-	e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending))})
+	e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending)), Silent: e.stopProbes()})
 }

@@ -153,3 +153,28 @@ func TestSpreadGrowsWithTheTargetsAndCostsNoAttempt(t *testing.T) {
 		require.Equal(t, 3*(expected+maxFirstInterval), f.endedAt)
 	}
 }
+
+// Host 1 answers, host 2 never does, and host 9 is no target but answers the probes for a while.
+func TestQueryWaitsForAHostOnlyWhileItAnswersProbes(t *testing.T) {
+	const probeTimeout = 4 * maxFirstInterval
+	for name, test := range map[string]struct {
+		answeredProbeCount int
+		expectedEnd        time.Duration
+		expectedSilent     paxos.NodeSet
+	}{
+		"stops after one probe":  {1, probeTimeout, paxos.NodeSet{2: true, 9: true}},
+		"stops after two probes": {2, probeTimeout + maxFirstInterval, paxos.NodeSet{2: true, 9: true}},
+		"never stops":            {20, 2*time.Second + testTimeout, paxos.NodeSet{2: true}},
+	} {
+		f := startCustomQuery(Query[bool]{Targets: []hostid.Node{1, 2}, IsBroadcast: true, Probe: &Probe[bool]{
+			Timeout: probeTimeout, BuildRequest: func(uint64, time.Duration) any { return nil }, HandleAnswer: func(hostid.Node, *bool) {},
+		}})
+		require.NoError(t, f.client.HandleAnswer(f.id|probeBit, 1, nil))
+		f.scheduleAnswer(t, 2*time.Second, 1, true)
+		for index := range test.answeredProbeCount {
+			f.AfterFunc(time.Millisecond+time.Duration(index)*maxFirstInterval, func() { require.NoError(t, f.client.HandleAnswer(f.id|probeBit, 9, nil)) })
+		}
+		require.Equal(t, Result{paxos.NodeSet{1: true}, []hostid.Node{2, 9}, test.expectedSilent}, f.awaitResult(t), name)
+		require.InDelta(t, test.expectedEnd, f.endedAt, float64(maxFirstInterval/2), name)
+	}
+}
