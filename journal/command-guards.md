@@ -14,7 +14,7 @@ The same pattern was in three more places. `reserve` asked only the sites that o
 | A preliminary "still scanning" answer | Not built. A daemon of cc51cfe never sends it, and as the requester would take it for the final answer. A mixed fleet needs the next option anyway. |
 | A survey that needs no scan, then an inspection of the hosts that answered | Chosen. It needs no new message, and daemons of cc51cfe answer both. It costs one more flood. |
 
-The two queries run in sequence. Running them together would save the spread of one query (calculated: 0.9 s among 1,800 hosts), but the inspection could then end before the survey has found a host that no member table lists.
+The two queries first ran in sequence, so that the inspection could not end before the survey had found a host that no member table lists.
 
 One simulated run of 1,800 hosts in three sites, with scans that take no time, gave these virtual durations. No live host was listed as unchecked.
 
@@ -24,9 +24,18 @@ One simulated run of 1,800 hosts in three sites, with scans that take no time, g
 | `block add` | 2.3 s | 5.3 s |
 | `reclaim --destroyed`, until the host is retired | | 8.8 s |
 
+On real daemons, a host was then destroyed between the two queries, and `block add` waited 20 s for its scan while a full fleet refused starts. These are the virtual durations of `block add` among 1,800 simulated hosts, one run each (`BenchmarkFleet` in `protocol/membership`):
+
+| Design | Every host answers | One is suspended | One stops during its scan |
+|---|---|---|---|
+| Survey, inspect, and survey the slow hosts again (commit 4d4c75b) | 2.3 s | 5.3 s | 5.3 s |
+| One query, which repeats the survey's question as a probe beside the scan (chosen) | 1.3 s | 4.3 s | 5.5 s |
+
+An unlisted host that answers the probe becomes a target of that query, which removes the reason for the sequence. `check` uses the same query. Of the 4.3 s, 3 s are the wait that defines silence. A shorter wait for suspended hosts would save about 2 s (calculated). It was not built, because those are the hosts most likely to be running but slow.
+
 Two details were found by reading the old responder:
 
-- It reports a failed scan only in the first pass of `check`. While the survey shows such a daemon, the inspection therefore also asks for that pass's bitmaps.
+- It reports a failed scan only in the first pass of `check`. Below cluster version 3, the inspection therefore also asks for that pass's bitmaps.
 - Requests that waited for a scan shared one limit of 64 with all others. A hung scan filled it, after which the host dropped surveys too, and looked dead. They now have separate limits, and a repeated request takes no second slot. A daemon of cc51cfe still goes silent after about five refused commands, and is then listed as not checked.
 
 A first test made scans fail by leaving the daemon no descriptors. In 3 of 8 runs a daemon then did not answer at all. A host whose storage has failed sends no frame, so it is silent, and listed as not checked. The test now injects an error into the scan's system call.

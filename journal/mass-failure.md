@@ -44,7 +44,7 @@ After a split, all gateways fetch the same difference at once, and only the firs
 
 - **The sequence is a field of its own.** A prototype reused the version counter, which weakens the alarm for equal versions. The field costs 4 bytes per range.
 - **The audit waits instead of fetching.** A plain comparison under load fetches the leaf of every record in flight, which would undo the gain. Eight steps of hashes alone leave only lasting differences.
-- **Verification after a reboot uses no hashes.** It needs only the host's own lost records, so the host omits its own entry from the query.
+- **Verification after a reboot uses no hashes.** It needs only the host's own lost records, so the host omitted its own entry from the query. [Sequences per process](restored-sequences.md) later made that unnecessary.
 
 **Wrong guesses.**
 
