@@ -56,33 +56,34 @@ type plan struct {
 	member *epoch.Member
 	// local has one walk per cycle, from the host's own position.
 	local []*walk
-	// remote has the walks through other sites. Each is followed by the host that
-	// precedes its start on the local site's cycle of the same index.
+	// gateways has the walks through other sites from fixed positions. Each is followed only
+	// by the host that precedes its start on the local site's cycle of the same index.
+	gateways []*walk
+	// remote has the walks through other sites from the host's own position. All hosts
+	// may need them at once, as after a power loss, so they must not share a start.
 	remote []*walk
 }
 
 func buildPlan(epochs []*epoch.Epoch, self messaging.Peer) *plan {
-	result := &plan{}
-	localCount, remoteCount := 1, 1
-	if member := findMember(epochs, self.Node); member != nil && member.State != epoch.Fenced {
-		result.member, localCount, remoteCount = member, cycleCount, gatewayCount
-	}
 	newWalk := func(site string, cycleIndex int) *walk {
 		return &walk{epochs: epochs, site: site, cycleIndex: cycleIndex, start: computePosition(self.Node, cycleIndex), excluded: self.Node}
 	}
-	for cycleIndex := range localCount {
+	sites := listOtherSites(epochs, self.Site)
+	result := &plan{local: []*walk{newWalk(self.Site, 0)}, remote: planSiteWalks(sites, func(site string) *walk { return newWalk(site, 0) })}
+	member := findMember(epochs, self.Node)
+	if member == nil || member.State == epoch.Fenced {
+		return result
+	}
+	result.member = member
+	for cycleIndex := 1; cycleIndex < cycleCount; cycleIndex++ {
 		result.local = append(result.local, newWalk(self.Site, cycleIndex))
 	}
-	sites := listOtherSites(epochs, self.Site)
-	for cycleIndex := range remoteCount {
-		walks := make([]*walk, len(sites))
-		for index, site := range sites {
-			walks[index] = newWalk(site, cycleIndex)
-			if result.member != nil {
-				walks[index].start = xxh3.HashStringSeed(self.Site+"\x00"+site, uint64(cycleIndex))
-			}
-		}
-		result.addRemoteWalks(walks)
+	for cycleIndex := range gatewayCount {
+		result.gateways = append(result.gateways, planSiteWalks(sites, func(site string) *walk {
+			gateway := newWalk(site, cycleIndex)
+			gateway.start = xxh3.HashStringSeed(self.Site+"\x00"+site, uint64(cycleIndex))
+			return gateway
+		})...)
 	}
 	return result
 }
@@ -99,19 +100,19 @@ func listOtherSites(epochs []*epoch.Epoch, ownSite string) []string {
 	return slices.Concat(sites[index+1:], sites[:index])
 }
 
-// addRemoteWalks plans walks, one per other site, or those at siteDistances if there are more.
-func (p *plan) addRemoteWalks(walks []*walk) {
-	if len(walks) <= len(siteDistances) {
-		p.remote = append(p.remote, walks...)
-		return
-	}
-	for index, current := range walks {
-		if slices.Contains(siteDistances[:], index+1) {
-			p.remote = append(p.remote, current)
+// planSiteWalks returns one walk for each of sites, or for those at siteDistances if there are more.
+func planSiteWalks(sites []string, newWalk func(site string) *walk) (planned []*walk) {
+	var previous *walk
+	for index, site := range sites {
+		current := newWalk(site)
+		if len(sites) <= len(siteDistances) || slices.Contains(siteDistances[:], index+1) {
+			planned = append(planned, current)
 		} else {
-			current.firstRank, walks[index-1].fallback = priorityRankCount, current
+			current.firstRank, previous.fallback = priorityRankCount, current
 		}
+		previous = current
 	}
+	return planned
 }
 
 // computePosition is part of the wire format: all hosts must agree on the cycles.

@@ -49,6 +49,9 @@ const (
 	// surplusLinkDelay is how long a link outlives the need for it, so that its
 	// replacement is synchronized and replies on their reverse path get through.
 	surplusLinkDelay = 2 * time.Second
+	// A member turns to the seeds after a random delay of up to seedDelayPerMember for each
+	// member. If all need them at once, as after a power loss, at most 100 a second do.
+	seedDelayPerMember = 10 * time.Millisecond
 )
 
 // topology dials the gossip links that the member tables prescribe.
@@ -65,6 +68,9 @@ type topology struct {
 	contacts map[hostid.Node]*contact
 	// scanCredit is the number of scan dials that may start now.
 	scanCredit float64
+	// needsSeeds means that the member tables did not connect the host at the last maintenance.
+	needsSeeds bool
+	seedsDueAt time.Duration
 }
 
 // maintenanceTimer schedules topology.maintainTopology.
@@ -136,13 +142,16 @@ func (t *topology) maintainTopology() {
 	silentCount := t.followWalks(current)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == t.self.Endpoint
-	if !isDialable || (len(current.required) == 0 && !t.isResuming()) {
-		t.seeds.maintainSeedLinks(current)
-	}
-	// During a split, a site may have replaced every member that this host knows.
-	// A link to one of its seeds lasts long enough to learn the new ones.
-	if current.hasUnreachableSite {
-		t.seeds.dialSeeds(current, seedLinkCount, seedRecheckInterval)
+	isUnconnected := len(current.required) == 0 && !t.isResuming()
+	if t.areSeedsDue(isUnconnected || current.hasUnreachableSite) || !isDialable {
+		if !isDialable || isUnconnected {
+			t.seeds.maintainSeedLinks(current)
+		}
+		// During a split, a site may have replaced every member that this host knows.
+		// A link to one of its seeds lasts long enough to learn the new ones.
+		if current.hasUnreachableSite {
+			t.seeds.dialSeeds(current, seedLinkCount, seedRecheckInterval)
+		}
 	}
 	if len(t.links.gossip) == 0 && silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
 		t.sweepContacts(current)
@@ -151,6 +160,18 @@ func (t *topology) maintainTopology() {
 	t.releaseSurplusLinks(current)
 	t.cancelSurplusDials(current)
 	t.contacts = current.contacts
+}
+
+// areSeedsDue reports whether areNeeded has been true for this host's random delay.
+func (t *topology) areSeedsDue(areNeeded bool) bool {
+	now := t.environment.Now()
+	if areNeeded && !t.needsSeeds {
+		t.seedsDueAt = now + t.environment.DrawDelay(seedDelayPerMember*time.Duration(t.state.CountMembers()))
+	}
+	if t.needsSeeds = areNeeded; areNeeded && now < t.seedsDueAt {
+		t.maintenance.scheduleRunAt(t.seedsDueAt)
+	}
+	return areNeeded && now >= t.seedsDueAt
 }
 
 // followWalks returns the number of silent members on the local walks.
@@ -166,10 +187,13 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	}
 	// An isolated host tries the other sites before it has scanned all of its own.
 	isIsolated := hasLostAllLinks || (!hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64))
-	for _, remote := range walks.remote {
-		index := remote.cycleIndex
-		isGateway := walks.member != nil && remote.start-walks.local[index].start <= results[index].distance
-		if isGateway || isIsolated || t.needsEverySite() {
+	for _, gateway := range walks.gateways {
+		if index := gateway.cycleIndex; gateway.start-walks.local[index].start <= results[index].distance {
+			t.followSites(current, gateway, hasLostAllLinks)
+		}
+	}
+	if isIsolated || t.needsEverySite() {
+		for _, remote := range walks.remote {
 			t.followSites(current, remote, hasLostAllLinks)
 		}
 	}

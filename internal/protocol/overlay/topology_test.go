@@ -428,3 +428,29 @@ func TestJoinersDoNotScanTheMembersThatTheyHaveReplaced(t *testing.T) {
 	assert.Less(t, int(traffic.Dials)/len(replaced)/seconds, 5, "dials per host and second")
 	assert.True(t, f.isConverged())
 }
+
+// Until its state is confirmed, each host needs a link to every site. On busy machines, handshakes outlast hedgeDelay.
+func TestRebootOfTheFleetOverloadsNoHost(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 300, 200, 100)
+	f.killHosts(f.hosts...)
+	clear(f.counters)
+	for batch := range slices.Chunk(f.shuffleHosts(), 100) {
+		f.startHosts(batch...)
+		for _, current := range batch {
+			current.SetBoot(messaging.Boot{IsUnverified: true})
+		}
+		f.pauseHosts(batch...)
+		f.runFor(2 * hedgeDelay)
+		f.healFaults()
+	}
+	f.runFor(settleTime)
+	for _, current := range f.hosts {
+		sites := map[string]bool{}
+		for _, neighbor := range current.Neighbors() {
+			sites[neighbor.Site] = true
+		}
+		require.Len(t, sites, 3)
+	}
+	assert.Less(t, int(f.counters["overlay.links_over_capacity"]), len(f.hosts)/10)
+}
