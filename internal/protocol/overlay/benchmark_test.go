@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator/network"
@@ -202,4 +203,24 @@ func BenchmarkCatchUp(b *testing.B) {
 			})
 		}
 	}
+}
+
+// discardingLog keeps the cost of the simulated disk out of a benchmark.
+type discardingLog struct{}
+
+func (discardingLog) Append(env.EntryKind, []byte) uint64 { return 1 }
+
+// BenchmarkLearnedRecord reports the real time that a host needs to receive, merge, log and relay
+// one record, among 300 hosts with a ring of about 50,000 ranges.
+func BenchmarkLearnedRecord(b *testing.B) {
+	const grantsPerSecond = 2000
+	f := startCluster(b, 1, fleetCIDR, 150, 100, 50)
+	for _, current := range f.hosts {
+		*current.environment.Log = *env.NewLog(discardingLog{})
+	}
+	f.fragmentRing(30_000)
+	for b.Loop() {
+		f.runGrants(grantsPerSecond, time.Second)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*grantsPerSecond*len(f.hosts)), "ns/record")
 }

@@ -345,6 +345,9 @@ func (t *linkTable) removeLink(l *link, cause error) {
 	}
 	t.events.handleLinkRemoved(l, wasNeighbor, cause)
 	if cause != nil {
+		if l.isAccepted || l.isUp {
+			t.environment.Logger.Debug("link failed", "endpoint", l.endpoint, "purpose", l.purpose, "established", l.isEstablished, "reason", cause)
+		}
 		l.reportDialResult(nil, cause)
 	}
 }
