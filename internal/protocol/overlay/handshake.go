@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 )
 
 const (
@@ -46,7 +47,7 @@ type handshaker struct {
 
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
-	request.Purpose, request.ExpectedNode, request.DialID = l.purpose, l.peer.Node, l.dialID
+	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -169,7 +170,9 @@ func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string
 	}
 	h.countEvent("overlay.links_over_capacity")
 	if request.Purpose == purposeSeed {
-		redirect = accepted[h.environment.Random.IntN(len(accepted))].endpoint
+		key := cmp.Or(request.RedirectKey, h.environment.Random.Uint64())
+		computeRank := func(l *link) uint64 { return computePosition(l.peer.Node^hostid.Node(key), 0) }
+		redirect = slices.MinFunc(accepted, func(a, b *link) int { return cmp.Compare(computeRank(a), computeRank(b)) }).endpoint
 	}
 	return true, redirect
 }

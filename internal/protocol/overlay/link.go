@@ -36,6 +36,8 @@ type link struct {
 	endpoint string
 	// dialID is the dialer's id of the link.
 	dialID env.LinkID
+	// redirectKey is that of a dial's hello.
+	redirectKey uint64
 	// peer has only the expected Node, if any, before the handshake.
 	peer        messaging.Peer
 	peerCluster replica.ClusterID

@@ -230,9 +230,7 @@ func (r *router) selectNextHop(source *link, m *message) *link {
 	if adjacent != nil && adjacent.isUp && (!m.needsRing() || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
 		return adjacent
 	}
-	// Waiting hosts keep replacing their links, so a reverse path to a seed may have broken.
-	prefersDial := source == nil && r.state.Genesis() == nil && r.direct.findSeedEndpoint(target) != ""
-	if l := r.followRoute(source, m); l != nil && l != source && !prefersDial {
+	if l := r.followRoute(source, m); l != nil && l != source {
 		return l
 	}
 	// A relay never dials: a broken path would turn each flood into a dial from every host.

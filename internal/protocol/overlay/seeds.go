@@ -32,6 +32,8 @@ type seed struct {
 	// parent is the neighbor that the last successful dial reached, after redirectCount redirects.
 	parent        hostid.Node
 	redirectCount int
+	// redirectKey selects the same redirects again while the hosts on the path keep their links.
+	redirectKey uint64
 	// failureCount dials in a row have cost the seed a handshake and opened no link.
 	failureCount int
 	// isDialing is true from dialedAt until the last redirect has been followed.
@@ -56,6 +58,8 @@ type seedDial struct {
 	reply         *hello
 	err           error
 	redirectCount int
+	// neighbor, unless 0, is the target of the last redirect, which needed no dial. reply is then nil.
+	neighbor hostid.Node
 	// isAccepted means that the seed's machine accepted the connection.
 	isAccepted bool
 }
@@ -102,7 +106,8 @@ func (s *seedLinks) maintainSeedLinks(current *maintenanceRun) {
 	s.dialSeeds(current, missingCount, 0)
 }
 
-// recheckPath follows a path with redirects from its seed again, and keeps its link meanwhile.
+// recheckPath follows the redirects of path again. They lead to a neighbor if the path is intact, and
+// then no link changes: messages may be returning over it.
 func (s *seedLinks) recheckPath(path *seed) {
 	switch {
 	case path.redirectCount == 0 || path.isDialing:
@@ -113,7 +118,7 @@ func (s *seedLinks) recheckPath(path *seed) {
 		s.maintenance.scheduleRunAt(path.recheckAt)
 	default:
 		s.countEvent("overlay.seed_paths_rechecked")
-		s.openPath(path)
+		s.followPath(path)
 	}
 }
 
@@ -145,7 +150,6 @@ func (s *seedLinks) dialSeeds(current *maintenanceRun, dialCount int, recheckInt
 			s.maintenance.scheduleRunAt(getDueTime(candidate))
 			continue
 		}
-		candidate.parent = 0
 		s.openPath(candidate)
 		s.maintenance.scheduleRunAt(current.now + env.DialTimeout)
 	}
@@ -166,14 +170,22 @@ func (s *seedLinks) joinOnContact(request *hello) {
 	}
 }
 
+// openPath draws new redirects, because the previous ones may lead to an unreachable host.
 func (s *seedLinks) openPath(path *seed) {
+	path.parent, path.redirectKey = 0, s.environment.Random.Uint64()
+	s.followPath(path)
+}
+
+func (s *seedLinks) followPath(path *seed) {
 	path.isDialing, path.dialedAt = true, s.environment.Now()
 	path.retryAt = path.dialedAt + s.environment.AddJitter(redialInterval)
-	s.dialSeed(path.endpoint, purposeSeed, func(result seedDial) {
+	s.dialSeed(path.endpoint, purposeSeed, path.redirectKey, func(result seedDial) {
 		switch {
+		case result.neighbor != 0 && s.links.findGossipLink(path.parent) != nil:
+		case result.neighbor != 0:
+			path.parent, path.redirectCount = result.neighbor, result.redirectCount
 		case result.err == nil:
-			s.replaceParent(path, result.reply.Peer.Node)
-			path.redirectCount, path.failureCount = result.redirectCount, 0
+			path.parent, path.redirectCount, path.failureCount = result.reply.Peer.Node, result.redirectCount, 0
 		case errors.Is(result.err, errSelfDial) && result.redirectCount == 0:
 			path.isSelf = true
 		case result.isAccepted:
@@ -188,16 +200,6 @@ func (s *seedLinks) openPath(path *seed) {
 	})
 }
 
-// replaceParent closes the link to the previous parent of path, unless anything else uses it.
-func (s *seedLinks) replaceParent(path *seed, parent hostid.Node) {
-	previous := s.links.findGossipLink(path.parent)
-	path.parent = parent
-	if previous != nil && previous.purpose == purposeSeed && !previous.isInbound &&
-		!slices.ContainsFunc(s.paths, func(other *seed) bool { return other.parent == previous.peer.Node }) {
-		s.links.releaseLink(previous)
-	}
-}
-
 // computeRedialInterval backs off on a host that is no member. A whole fleet may be waiting for
 // the same few seeds, and an overloaded seed fails the handshakes that it has paid for.
 func (s *seedLinks) computeRedialInterval(failureCount int) time.Duration {
@@ -208,22 +210,27 @@ func (s *seedLinks) computeRedialInterval(failureCount int) time.Duration {
 }
 
 // dialSeed dials endpoint, follows its redirects, and calls done once.
-func (s *seedLinks) dialSeed(endpoint string, reason purpose, done func(seedDial)) {
-	var dial *link
-	var handleResult func(reply *hello, err error)
-	redirectCount := 0
-	handleResult = func(reply *hello, err error) {
-		if errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
-			s.countEvent("overlay.redirects")
-			redirectCount++
-			dial = s.links.dialLink(reply.Redirect, 0, reason, handleResult)
-			return
-		}
-		if err != nil && redirectCount > 0 {
-			s.countEvent("overlay.redirects_failed")
-			err = fmt.Errorf("the seed is full and redirected this host to %s: %w", dial.endpoint, err)
-		}
-		done(seedDial{reply, err, redirectCount, dial.isAccepted || redirectCount > 0})
+func (s *seedLinks) dialSeed(endpoint string, reason purpose, redirectKey uint64, done func(seedDial)) {
+	var dialEndpoint func(endpoint string, redirectCount int)
+	dialEndpoint = func(endpoint string, redirectCount int) {
+		var dial *link
+		dial = s.links.dialLink(endpoint, 0, reason, func(reply *hello, err error) {
+			if errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
+				s.countEvent("overlay.redirects")
+				if index := slices.IndexFunc(s.links.gossip, func(l *link) bool { return l.peer.Endpoint == reply.Redirect }); index >= 0 {
+					done(seedDial{neighbor: s.links.gossip[index].peer.Node, redirectCount: redirectCount + 1})
+				} else {
+					dialEndpoint(reply.Redirect, redirectCount+1)
+				}
+				return
+			}
+			if err != nil && redirectCount > 0 {
+				s.countEvent("overlay.redirects_failed")
+				err = fmt.Errorf("the seed is full and redirected this host to %s: %w", endpoint, err)
+			}
+			done(seedDial{reply: reply, err: err, redirectCount: redirectCount, isAccepted: dial.isAccepted || redirectCount > 0})
+		})
+		dial.redirectKey = redirectKey
 	}
-	dial = s.links.dialLink(endpoint, 0, reason, handleResult)
+	dialEndpoint(endpoint, 0)
 }

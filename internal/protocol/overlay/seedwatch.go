@@ -50,7 +50,7 @@ func (s *seedLinks) probeWatchedSeeds() {
 	for _, name := range s.listWatchedSeeds() {
 		s.watchCount++
 		s.countEvent("overlay.seed_probes")
-		s.dialSeed(name.endpoint, purposeProbe, func(result seedDial) {
+		s.dialSeed(name.endpoint, purposeProbe, 0, func(result seedDial) {
 			if name.node = 0; result.err == nil || errors.Is(result.err, errSelfDial) {
 				name.node = result.reply.Peer.Node
 			} else if isRefusal(result.err) {

@@ -348,6 +348,20 @@ func TestWaitingHostsFormBoundedOverlay(t *testing.T) {
 	}
 }
 
+func TestRecheckOfAnIntactSeedPathKeepsEveryLink(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, smallCIDR, 600)
+	f.startHosts(f.hosts...)
+	f.runFor(settleTime)
+	var links []*link
+	for _, current := range f.hosts {
+		links = append(links, current.links.gossip...)
+	}
+	f.runFor(10 * seedRecheckInterval)
+	assert.Greater(t, int(f.counters["overlay.seed_paths_rechecked"]), len(f.hosts))
+	assert.Zero(t, len(filterLinks(links, func(l *link) bool { return l.isClosed })))
+}
+
 func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, smallCIDR, 150, 100, 50)

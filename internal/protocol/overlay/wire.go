@@ -73,6 +73,8 @@ type hello struct {
 	Boot messaging.Boot `cbor:"11,keyasint,omitzero"`
 	// Clone, with IsFull, is a process that has precedence over the dialer.
 	Clone *cloneProcess `cbor:"12,keyasint,omitempty"`
+	// RedirectKey, unless 0, makes a full acceptor repeat its Redirect for the same key.
+	RedirectKey uint64 `cbor:"13,keyasint,omitempty"`
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
