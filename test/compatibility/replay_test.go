@@ -59,8 +59,8 @@ func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
 	for _, allocation := range allocations {
 		state.AllocationKinds[allocation.ID] = allocation.Kind
 	}
-	for writer, position := range restored.Replica.Vector() {
-		state.Vector[fmt.Sprintf("%s/%08x", writer.Author, writer.Incarnation)] = position
+	for _, entry := range restored.Replica.Ring().CopyVector() {
+		state.Vector[fmt.Sprintf("%s/%08x", entry.Writer.Author, entry.Writer.Incarnation)] = entry.Position
 	}
 	for _, newest := range restored.Replica.Epochs() {
 		state.ClosureProgress[newest.Domain.String()] = newest.Closure

@@ -239,7 +239,7 @@ func (r *Replica) commitEpoch(change Change) error {
 	r.notifyObservers(change)
 	if change.Source == Local {
 		// This host has decided the epoch, so its checkpoint has all earlier takeovers of the domain.
-		r.AdvanceVector(ring.Vector{{Author: hostid.NewPoolID(change.Epoch.Domain)}: change.Epoch.Generation}, Local)
+		r.AdvanceVector(ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(change.Epoch.Domain)}, Position: change.Epoch.Generation}}, Local)
 	}
 	return nil
 }

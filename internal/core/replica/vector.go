@@ -12,8 +12,8 @@ const maxUnloggedWriteCount = 128
 
 // vectorState numbers this host's writes and logs the ring's version vector, which is empty without FeatureVersionVectors.
 type vectorState struct {
-	// unlogged holds the entries that the log lacks, which cover unloggedWriteCount writes.
-	unlogged           ring.Vector
+	// unlogged holds the encoded entries that the log lacks, which cover unloggedWriteCount writes.
+	unlogged           []byte
 	unloggedWriteCount uint32
 	// incarnation and lastSequence are those of this process. Neither is saved, so no
 	// restored disk or clone can repeat a pair of them.
@@ -22,9 +22,6 @@ type vectorState struct {
 
 // SetIncarnation must precede NumberRecords. incarnation must be random, and not 0.
 func (r *Replica) SetIncarnation(incarnation uint32) { r.incarnation = incarnation }
-
-// Vector returns the ring's version vector. The caller must not modify it.
-func (r *Replica) Vector() ring.Vector { return r.ring.Vector() }
 
 // NumberRecords gives the records of one write by this process a Sequence that no vector covers.
 func (r *Replica) NumberRecords(records ring.Records) {
@@ -52,14 +49,14 @@ func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
 				position = min(position, record.GetPosition()-1)
 			}
 		}
-		if position > r.Vector()[writer] {
-			r.AdvanceVector(ring.Vector{writer: position}, Local)
+		if position > r.ring.GetCoveredPosition(writer) {
+			r.AdvanceVector(ring.Vector{{Writer: writer, Position: position}}, Local)
 		}
 	}
 }
 
 // AdvanceVector joins entries into the vector. The ring must already include what they
-// cover. Only the recorder sees the change.
+// cover. It takes ownership of entries. Only the recorder sees the change.
 func (r *Replica) AdvanceVector(entries ring.Vector, source env.LinkID) {
 	if len(entries) == 0 || !r.Supports(FeatureVersionVectors) {
 		return
@@ -68,9 +65,9 @@ func (r *Replica) AdvanceVector(entries ring.Vector, source env.LinkID) {
 	if len(raised) == 0 {
 		return
 	}
-	r.unlogged, r.unloggedWriteCount = r.unlogged.Join(raised), r.unloggedWriteCount+writeCount
+	r.unlogged, r.unloggedWriteCount = append(r.unlogged, raised.Encode()...), r.unloggedWriteCount+writeCount
 	if r.unloggedWriteCount > maxUnloggedWriteCount {
-		r.log.Append(entryVector, r.unlogged.Encode())
+		r.log.Append(entryVector, r.unlogged)
 		r.clearUnlogged()
 	}
 	if record := r.dispatcher.record; record != nil {
@@ -89,6 +86,6 @@ func (r *Replica) restoreVector(payload []byte) error {
 // emitVector follows the records in a snapshot.
 func (r *Replica) emitVector(emit env.Emit) {
 	if r.Supports(FeatureVersionVectors) {
-		emit(entryVector, r.Vector().Encode())
+		emit(entryVector, r.ring.CopyVector().Encode())
 	}
 }

@@ -38,20 +38,20 @@ func TestVectorDoesNotCoverAPendingExport(t *testing.T) {
 	pending := numberGrant(state, 10)
 	require.NoError(t, state.WriteRecords(numberGrant(state, 20)))
 	state.PublishWrites(firstID, pending)
-	require.EqualValues(t, 1, state.Vector()[firstWriter])
+	require.EqualValues(t, 1, state.Ring().GetCoveredPosition(firstWriter))
 
 	for _, restarted := range restoreCopies(t, state, log) {
 		restarted.SetIncarnation(2)
 		grant := numberGrant(restarted, 30)
-		require.Less(t, restarted.Vector()[grant[0].GetWriter()], grant[0].Sequence)
+		require.Less(t, restarted.Ring().GetCoveredPosition(grant[0].GetWriter()), grant[0].Sequence)
 		require.NoError(t, restarted.WriteRecords(slices.Concat(grant, numberGrant(restarted, 40))))
 		restarted.PublishWrites(firstID, pending)
-		require.EqualValues(t, 1, restarted.Vector()[firstWriter])
-		require.EqualValues(t, 2, restarted.Vector()[grant[0].GetWriter()])
+		require.EqualValues(t, 1, restarted.Ring().GetCoveredPosition(firstWriter))
+		require.EqualValues(t, 2, restarted.Ring().GetCoveredPosition(grant[0].GetWriter()))
 
 		require.NoError(t, restarted.MergeRecords(pending, replica.Local))
 		restarted.PublishWrites(firstID, nil)
-		require.EqualValues(t, 3, restarted.Vector()[firstWriter])
+		require.EqualValues(t, 3, restarted.Ring().GetCoveredPosition(firstWriter))
 	}
 }
 
@@ -70,12 +70,12 @@ func TestDroppedRecordsResetTheVectorButNotTheSequence(t *testing.T) {
 	require.NoError(t, state.StoreClosures(&epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{2}, Candidate: 2}}}, 1))
 	original.Revision, original.Domain = 2, 2
 	require.NoError(t, state.StorePlan(&original, 1))
-	require.Empty(t, state.Vector())
+	require.Empty(t, state.Ring().CopyVector())
 	require.Greater(t, numberGrant(state, 20)[0].Sequence, dropped[0].Sequence)
 
-	logged := ring.Vector{{Author: hostid.NewPoolID(1)}: 500}
+	logged := ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1)}, Position: 500}}
 	state.AdvanceVector(logged, 1)
-	require.Equal(t, logged, restoreCopies(t, state, log)[0].Vector())
+	require.Equal(t, logged, restoreCopies(t, state, log)[0].Ring().CopyVector())
 }
 
 func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
@@ -84,8 +84,8 @@ func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
 	require.Zero(t, records[0].Sequence)
 	require.NoError(t, state.WriteRecords(records))
 	state.PublishWrites(firstID, nil)
-	state.AdvanceVector(ring.Vector{records[0].GetWriter(): 500}, 1)
-	require.Empty(t, state.Vector())
+	state.AdvanceVector(ring.Vector{{Writer: records[0].GetWriter(), Position: 500}}, 1)
+	require.Empty(t, state.Ring().CopyVector())
 	countEntries := func() (count int) {
 		state.EmitSnapshot(func(env.EntryKind, []byte) { count++ })
 		return count
@@ -101,10 +101,10 @@ func TestLoggedVectorLagsByAtMost128Writes(t *testing.T) {
 	state := createVersion3Replica(t, env.NewLog(&log))
 	require.NoError(t, state.MergeRecords(numberGrant(state, 10), 1))
 	for _, step := range []struct{ position, logged uint32 }{{128, 0}, {100, 0}, {129, 129}, {257, 129}, {258, 258}} {
-		state.AdvanceVector(ring.Vector{firstWriter: step.position}, 1)
+		state.AdvanceVector(ring.Vector{{Writer: firstWriter, Position: step.position}}, 1)
 		copies := restoreCopies(t, state, log)
-		require.Equal(t, step.logged, copies[0].Vector()[firstWriter])
-		require.Equal(t, state.Vector(), copies[1].Vector())
+		require.Equal(t, step.logged, copies[0].Ring().GetCoveredPosition(firstWriter))
+		require.ElementsMatch(t, state.Ring().CopyVector(), copies[1].Ring().CopyVector())
 	}
 }
 
@@ -112,6 +112,6 @@ func TestOnlyTheCoordinatorCoversTheTakeoversOfEarlierEpochs(t *testing.T) {
 	for source, expected := range map[env.LinkID]uint32{replica.Local: 7, 1: 0} {
 		state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
 		require.NoError(t, state.StoreEpoch(&epoch.Epoch{Domain: 1, Number: 2, Generation: 7}, source))
-		require.Equal(t, expected, state.Vector()[ring.Writer{Author: hostid.NewPoolID(1)}])
+		require.Equal(t, expected, state.Ring().GetCoveredPosition(ring.Writer{Author: hostid.NewPoolID(1)}))
 	}
 }

@@ -27,6 +27,8 @@ type hostSlot struct {
 	ownedCount, authoredCount uint32
 	// maxPosition is the highest Register.GetPosition that this writer's registers have had.
 	maxPosition uint32
+	// coveredPosition is the writer's entry in the version vector.
+	coveredPosition uint32
 }
 
 func (s *hostSlot) getWriter() Writer { return Writer{s.id, s.incarnation} }
@@ -103,7 +105,8 @@ func (r *Ring) compactHosts() {
 	for index := range r.hosts.slots {
 		slot := &r.hosts.slots[index]
 		counts := previous.slots[previous.findWriter(slot.getWriter())]
-		slot.ownedCount, slot.authoredCount, slot.maxPosition = counts.ownedCount, counts.authoredCount, counts.maxPosition
+		slot.ownedCount, slot.authoredCount = counts.ownedCount, counts.authoredCount
+		slot.maxPosition, slot.coveredPosition = counts.maxPosition, counts.coveredPosition
 	}
 	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
 }

@@ -25,10 +25,8 @@ func (r *Ring) CheckInvariants() error {
 			return fmt.Errorf("ring: host %s has ownedCount %d and authoredCount %d, expected %d and %d",
 				slot.id, slot.ownedCount, slot.authoredCount, expected.ownedCount, expected.authoredCount)
 		}
-	}
-	for writer := range r.vector {
-		if index := r.hosts.findWriter(writer); index == 0 || counts[index].authoredCount == 0 {
-			return fmt.Errorf("ring: the vector has an entry for %v, which wrote no register", writer)
+		if slot.coveredPosition > 0 && slot.authoredCount == 0 {
+			return fmt.Errorf("ring: the vector has an entry for %v, which wrote no register", slot.getWriter())
 		}
 	}
 	return nil

@@ -27,7 +27,7 @@ func (r *Ring) Lookup(offset block.Offset) Register {
 // clipped to span and to the ring. It skips addresses that no record has
 // covered. The ring must not change during the iteration.
 func (r *Ring) Ranges(span block.Span) iter.Seq[Record] {
-	return r.filterRanges(span.Intersect(r.Span()), func(packed packedRegister) bool { return packed.owner != 0 })
+	return r.filterRanges(span.Intersect(r.Span()), func(packed *packedRegister) bool { return packed.owner != 0 })
 }
 
 // ListOwnedRanges returns the maximal ranges that owner owns, in ascending order.
@@ -37,44 +37,47 @@ func (r *Ring) ListOwnedRanges(owner hostid.ID) Records {
 		return nil
 	}
 	ownerIndex := r.hosts.indexes[owner]
-	return slices.Collect(r.filterRanges(r.Span(), func(packed packedRegister) bool { return packed.owner == ownerIndex }))
+	return slices.Collect(r.filterRanges(r.Span(), func(packed *packedRegister) bool { return packed.owner == ownerIndex }))
 }
 
 // ListNodeRanges returns the maximal ranges whose owner or author is an identity of
 // node, in ascending order. It scans the whole ring.
 func (r *Ring) ListNodeRanges(node hostid.Node) Records {
 	slots := r.hosts.slots
-	return slices.Collect(r.filterRanges(r.Span(), func(packed packedRegister) bool {
+	return slices.Collect(r.filterRanges(r.Span(), func(packed *packedRegister) bool {
 		return slots[packed.owner].id.Node == node || slots[packed.author].id.Node == node
 	}))
 }
 
-func (r *Ring) filterRanges(span block.Span, isIncluded func(packedRegister) bool) iter.Seq[Record] {
+func (r *Ring) filterRanges(span block.Span, isIncluded func(*packedRegister) bool) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		if span.IsEmpty() {
 			return
 		}
-		firstBucket, firstIndex := r.findEntry(span.First)
-		pending := entry{span.First, firstBucket.entries[firstIndex].packedRegister}
+		// pending is the first entry of an included range whose end is still unknown, or nil.
+		var pending *entry
 		yieldPending := func(end block.Offset) bool {
-			return !isIncluded(pending.packedRegister) ||
-				yield(Record{block.NewSpan(pending.first, end), r.hosts.unpackRegister(pending.packedRegister)})
+			return yield(Record{block.NewSpan(max(pending.first, span.First), end), r.hosts.unpackRegister(pending.packedRegister)})
 		}
+		_, index := r.findEntry(span.First)
 		for _, current := range r.buckets[span.First/BucketSize : (span.End-1)/BucketSize+1] {
-			for _, next := range current.entries[firstIndex:] {
-				if next.first >= span.End {
-					break
+			for ; index < len(current.entries) && current.entries[index].first < span.End; index++ {
+				next := &current.entries[index]
+				if pending != nil && next.packedRegister == pending.packedRegister {
+					continue
 				}
-				if next.packedRegister != pending.packedRegister {
-					if !yieldPending(next.first) {
-						return
-					}
+				if pending != nil && !yieldPending(next.first) {
+					return
+				}
+				if pending = nil; isIncluded(&next.packedRegister) {
 					pending = next
 				}
 			}
-			firstIndex = 0
+			index = 0
 		}
-		yieldPending(span.End)
+		if pending != nil {
+			yieldPending(span.End)
+		}
 	}
 }
 

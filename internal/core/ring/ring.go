@@ -24,7 +24,6 @@ type Ring struct {
 	size          uint32
 	buckets       []bucket
 	hosts         hostTable
-	vector        Vector
 	digest        uint64
 	maxGeneration uint32
 }
@@ -91,10 +90,10 @@ func (r *Ring) Grow(size uint32) {
 	r.size = size
 }
 
-// Clone returns an independent copy, with an empty vector.
+// Clone returns an independent copy.
 func (r *Ring) Clone() *Ring {
 	clone := *r
-	clone.hosts, clone.vector = r.hosts.copyTable(), nil
+	clone.hosts = r.hosts.copyTable()
 	clone.buckets = slices.Clone(r.buckets)
 	for index := range clone.buckets {
 		clone.buckets[index].entries = slices.Clone(r.buckets[index].entries)
@@ -183,7 +182,7 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 	author := &r.hosts.slots[packed.author]
 	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, register.GetPosition())
 	if replaced := &r.hosts.slots[previous.author]; replaced.authoredCount == 0 {
-		delete(r.vector, replaced.getWriter())
+		replaced.coveredPosition = 0
 	}
 	r.maxGeneration = max(r.maxGeneration, register.Version.Generation)
 

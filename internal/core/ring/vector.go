@@ -1,9 +1,9 @@
 package ring
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
@@ -16,15 +16,17 @@ type Writer struct {
 	Incarnation uint32
 }
 
-// Compare orders writers by Author, then Incarnation.
-func (w Writer) Compare(other Writer) int {
-	return cmp.Or(w.Author.Compare(other.Author), cmp.Compare(w.Incarnation, other.Incarnation))
-}
-
 // Vector is a version vector. An entry states that a ring includes or supersedes
 // every record of that writer whose Register.GetPosition is at most the entry.
 // Such a record is covered. A missing entry is 0, so dropping one is always safe.
-type Vector map[Writer]uint32
+// Of several entries for one writer the highest counts, so append joins two vectors.
+type Vector []VectorEntry
+
+// VectorEntry is one entry of a Vector.
+type VectorEntry struct {
+	Writer   Writer
+	Position uint32
+}
 
 // unnumberedPosition is the position of all of an author's writes without a Sequence.
 const unnumberedPosition = 1
@@ -43,74 +45,72 @@ func getPosition(version Version, sequence uint32) uint32 {
 	return max(sequence, unnumberedPosition)
 }
 
-// Join raises the entries of v, which may be nil, to those of other, and returns the result.
-func (v Vector) Join(other Vector) Vector {
-	if v == nil && len(other) > 0 {
-		v = make(Vector, len(other))
-	}
-	for writer, position := range other {
-		v[writer] = max(v[writer], position)
-	}
-	return v
-}
-
-// SelectAbove returns the entries of v that exceed those of other.
-func (v Vector) SelectAbove(other Vector) Vector {
-	selected := make(Vector)
-	for writer, position := range v {
-		if position > other[writer] {
-			selected[writer] = position
-		}
-	}
-	return selected
-}
-
-// SumEntries returns a number that grows with every entry.
-func (v Vector) SumEntries() (sum uint64) {
-	for _, position := range v {
-		sum += uint64(position)
-	}
-	return sum
-}
-
-// Encode returns the entries in any order, each as a host of Records.Encode and two uvarints.
+// Encode returns each entry as a host of Records.Encode and two uvarints.
 func (v Vector) Encode() []byte {
 	data := make([]byte, 0, (hostFixedBytes+9)*len(v))
-	for writer, position := range v {
-		data = binary.AppendUvarint(appendID(data, writer.Author), uint64(writer.Incarnation))
-		data = binary.AppendUvarint(data, uint64(position))
+	for _, current := range v {
+		data = binary.AppendUvarint(appendID(data, current.Writer.Author), uint64(current.Writer.Incarnation))
+		data = binary.AppendUvarint(data, uint64(current.Position))
 	}
 	return data
 }
 
 // DecodeVector is the inverse of Vector.Encode.
-func DecodeVector(data []byte) (Vector, error) {
-	vector, input := make(Vector), varintReader{data: data}
-	for len(input.data) > 0 {
-		writer := Writer{input.readID(), input.readUint32()}
-		if vector[writer] = input.readUint32(); input.failed {
+func DecodeVector(data []byte) (vector Vector, err error) {
+	for input := (varintReader{data: data}); len(input.data) > 0; {
+		if vector = append(vector, VectorEntry{Writer{input.readID(), input.readUint32()}, input.readUint32()}); input.failed {
 			return nil, errMalformed
 		}
 	}
 	return vector, nil
 }
 
-// Vector returns the ring's version vector. The caller must not modify it. It has
-// entries only for the writers of current registers, so ended processes do not accumulate.
-func (r *Ring) Vector() Vector { return r.vector }
-
-// AdvanceVector joins entries into the vector, and returns those that have raised it, with
-// the number of writes that they newly cover. The ring must already include what they cover.
-func (r *Ring) AdvanceVector(entries Vector) (raised Vector, writeCount uint32) {
-	raised = entries.SelectAbove(r.vector)
-	for writer, position := range raised {
-		if index := r.hosts.findWriter(writer); index == 0 || r.hosts.slots[index].authoredCount == 0 {
-			delete(raised, writer)
-		} else {
-			writeCount += position - r.vector[writer]
+// CopyVector returns the ring's version vector. It has one entry at most for
+// each writer of a current register, so ended processes do not accumulate.
+func (r *Ring) CopyVector() Vector {
+	vector := make(Vector, 0, len(r.hosts.indexes))
+	for index := range r.hosts.slots {
+		if slot := &r.hosts.slots[index]; slot.coveredPosition > 0 {
+			vector = append(vector, VectorEntry{slot.getWriter(), slot.coveredPosition})
 		}
 	}
-	r.vector = r.vector.Join(raised)
+	return vector
+}
+
+// GetCoveredPosition returns the entry of writer in the ring's vector.
+func (r *Ring) GetCoveredPosition(writer Writer) uint32 {
+	return r.hosts.slots[r.hosts.findWriter(writer)].coveredPosition
+}
+
+// SumVector returns a number that grows with every entry of the ring's vector.
+func (r *Ring) SumVector() (sum uint64) {
+	for index := range r.hosts.slots {
+		sum += uint64(r.hosts.slots[index].coveredPosition)
+	}
+	return sum
+}
+
+// SelectEntriesAbove returns the entries of the ring's vector that exceed those of other.
+func (r *Ring) SelectEntriesAbove(other Vector) (selected Vector) {
+	for index, position := range r.indexPositions(other) {
+		if slot := &r.hosts.slots[index]; slot.coveredPosition > position {
+			selected = append(selected, VectorEntry{slot.getWriter(), slot.coveredPosition})
+		}
+	}
+	return selected
+}
+
+// AdvanceVector joins entries into the vector. The ring must already include what they cover. It returns
+// those that have raised the vector, in the array of entries, and the number of writes that they newly cover.
+func (r *Ring) AdvanceVector(entries Vector) (raised Vector, writeCount uint32) {
+	raised = entries[:0]
+	for _, current := range entries {
+		index := r.hosts.findWriter(current.Writer)
+		if slot := &r.hosts.slots[index]; index != 0 && slot.authoredCount > 0 && current.Position > slot.coveredPosition {
+			raised, writeCount = append(raised, current), writeCount+current.Position-slot.coveredPosition
+			slot.coveredPosition = current.Position
+		}
+	}
 	return raised, writeCount
 }
 
@@ -126,47 +126,48 @@ func (r *Ring) MaxPositions(author hostid.ID) iter.Seq2[Writer, uint32] {
 	}
 }
 
-// buildUncoveredFilter returns a predicate for the registers that vector does not cover.
-func (r *Ring) buildUncoveredFilter(vector Vector) func(packedRegister) bool {
+// indexPositions returns the entries of vector by the index of their writer's slot.
+func (r *Ring) indexPositions(vector Vector) []uint32 {
 	positions := make([]uint32, len(r.hosts.slots))
-	for index, slot := range r.hosts.slots {
-		positions[index] = vector[slot.getWriter()]
+	for _, current := range vector {
+		index := r.hosts.findWriter(current.Writer)
+		positions[index] = max(positions[index], current.Position)
 	}
-	return func(packed packedRegister) bool {
-		return getPosition(packed.version, packed.sequence) > positions[packed.author]
-	}
+	return positions
 }
 
 // ListUncovered returns up to maxCount of the ranges from first on that vector does
 // not cover, in ascending order. next is where the following one starts, or 0.
 func (r *Ring) ListUncovered(vector Vector, first block.Offset, maxCount int) (records Records, next block.Offset) {
-	span, isUncovered := block.NewSpan(min(first, r.size), r.size), r.buildUncoveredFilter(vector)
-	records = make(Records, 0, min(maxCount, r.countIncluded(span.First, isUncovered)))
-	for record := range r.filterRanges(span, isUncovered) {
+	positions := r.indexPositions(vector)
+	isUncovered := func(packed *packedRegister) bool {
+		return getPosition(packed.version, packed.sequence) > positions[packed.author]
+	}
+	for record := range r.filterRanges(block.NewSpan(min(first, r.size), r.size), isUncovered) {
 		if len(records) == maxCount {
 			return records, record.First
+		}
+		if len(records) == cap(records) {
+			// Growth by append would allocate five times the final size.
+			records = slices.Grow(records, min(3*len(records), maxCount-len(records)))
 		}
 		records = append(records, record)
 	}
 	return records, 0
 }
 
-// CountUnnumbered returns the number of ranges without a Sequence that vector does not cover.
-func (r *Ring) CountUnnumbered(vector Vector) int {
-	isUncovered := r.buildUncoveredFilter(vector)
-	return r.countIncluded(0, func(packed packedRegister) bool { return packed.sequence == 0 && isUncovered(packed) })
-}
-
-// countIncluded returns the number of included ranges from the bucket of first on.
-func (r *Ring) countIncluded(first block.Offset, isIncluded func(packedRegister) bool) (count int) {
-	var previous packedRegister
-	for _, current := range r.buckets[first/BucketSize:] {
-		for _, next := range current.entries {
-			if isIncluded(next.packedRegister) && next.packedRegister != previous {
-				count++
-			}
-			previous = next.packedRegister
-		}
+// CountUnnumbered returns the number of ranges without a Sequence that the ring's vector does not cover.
+func (r *Ring) CountUnnumbered() (count int) {
+	slots := r.hosts.slots
+	if !slices.ContainsFunc(slots, func(slot hostSlot) bool {
+		return slot.incarnation == 0 && slot.authoredCount > 0 && slot.maxPosition > slot.coveredPosition
+	}) {
+		return 0
+	}
+	for range r.filterRanges(r.Span(), func(packed *packedRegister) bool {
+		return packed.sequence == 0 && getPosition(packed.version, 0) > slots[packed.author].coveredPosition
+	}) {
+		count++
 	}
 	return count
 }

@@ -11,10 +11,11 @@ import (
 )
 
 func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
-	records, vector := generateFragmentedRecords()[:20_000], Vector{}
+	records, vector, positions := generateFragmentedRecords()[:20_000], Vector{}, map[Writer]uint32{}
 	for index := range records {
 		records[index].Incarnation, records[index].Sequence = uint32(index%3)<<30, uint32(index%7)
-		vector[records[index].GetWriter()] = uint32(index % 8)
+		writer, position := records[index].GetWriter(), uint32(index%5)
+		vector, positions[writer] = append(vector, VectorEntry{writer, position}), max(positions[writer], position)
 	}
 	var decoded, listed Records
 	require.NoError(t, decoded.UnmarshalBinary(records.Encode()))
@@ -29,7 +30,7 @@ func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
 		page, next = state.ListUncovered(decodedVector, next, 1000)
 		listed = append(listed, page...)
 	}
-	expected := slices.DeleteFunc(records, func(record Record) bool { return max(record.Sequence, 1) <= vector[record.GetWriter()] })
+	expected := slices.DeleteFunc(records, func(record Record) bool { return max(record.Sequence, 1) <= positions[record.GetWriter()] })
 	require.True(t, slices.Equal(expected, listed))
 }
 
@@ -43,16 +44,19 @@ func TestRecordsWithoutSequencesKeepTheirFormat(t *testing.T) {
 // One host restarts often enough to make the ring compact its host table.
 func TestVectorHasOnlyTheWritersOfCurrentRegisters(t *testing.T) {
 	const keptCount = 3
-	state, author, expected := New(testSize), makeHost(1), Vector{}
+	state, author, expected := New(testSize), makeHost(1), map[Writer]uint32{}
 	for incarnation := uint32(1); incarnation <= 2*minCompactionSize; incarnation++ {
 		offset := incarnation % keptCount
 		record := Record{block.NewSpan(offset, offset+1), Register{Version{1, incarnation}, makeHost(2), author, 1, incarnation, 5}}
 		state.Merge(record)
-		state.AdvanceVector(Vector{record.GetWriter(): 5, {author, incarnation - keptCount}: 5})
+		state.AdvanceVector(Vector{{record.GetWriter(), 5}, {Writer{author, incarnation - keptCount}, 5}})
 		expected[record.GetWriter()] = 5
 		delete(expected, Writer{author, incarnation - keptCount})
-		require.Equal(t, expected, state.Vector())
-		require.Equal(t, expected, Vector(maps.Collect(state.MaxPositions(author))))
+		require.Len(t, state.CopyVector(), len(expected))
+		for _, actual := range state.CopyVector() {
+			require.Equal(t, expected[actual.Writer], actual.Position)
+		}
+		require.Equal(t, expected, maps.Collect(state.MaxPositions(author)))
 	}
 	require.NoError(t, state.CheckInvariants())
 	require.Less(t, len(state.hosts.slots), minCompactionSize)

@@ -74,7 +74,7 @@ func (j *journal) listChanges(firstIndex int, holder linkSet) (deltas []epochUpd
 		case change.delta != nil:
 			deltas = append(deltas, *change.delta)
 		case change.vector != nil:
-			vector = vector.Join(change.vector)
+			vector = append(vector, change.vector...)
 		default:
 			records = append(slices.Grow(records, len(changes)-index), change.record)
 		}

@@ -206,7 +206,7 @@ func (p *puller) needsVectorQuery(target *pull) bool {
 	if !p.state.Supports(replica.FeatureVersionVectors) || target.session != nil {
 		return false
 	}
-	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Vector().SumEntries())
+	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Ring().SumVector())
 }
 
 // needsHashQuery applies if needsVectorQuery is false.
@@ -280,7 +280,7 @@ func (p *puller) advancePull(l *link) error {
 // acceptVector applies the entries of a push, once the ring includes all that l has described.
 func (p *puller) acceptVector(l *link, vector ring.Vector) {
 	if incomplete := cmp.Or(l.nextPull, l.activePull); incomplete != nil {
-		incomplete.pushedVector = incomplete.pushedVector.Join(vector)
+		incomplete.pushedVector = append(incomplete.pushedVector, vector...)
 	} else if !l.isClosed {
 		p.state.AdvanceVector(vector, l.id)
 	}

@@ -48,14 +48,14 @@ func TestPushedVectorWaitsForTheLastPullOfAnOpenLink(t *testing.T) {
 	writer := f.hosts[0].getWriter()
 	require.NoError(t, p.state.MergeRecords(f.generateRecords(f.hosts[0], 1), replica.Message))
 	for _, l := range []*link{{isClosed: true}, {pullState: pullState{activePull: &pull{}}}, {pullState: pullState{activePull: &pull{}, nextPull: &pull{}}}} {
-		p.acceptVector(l, ring.Vector{writer: 5})
-		require.NotContains(t, p.state.Vector(), writer)
+		p.acceptVector(l, ring.Vector{{Writer: writer, Position: 5}})
+		require.Zero(t, p.state.Ring().GetCoveredPosition(writer))
 		if !l.isClosed {
-			require.Equal(t, l.nextPull == nil, l.activePull.pushedVector[writer] == 5)
+			require.Equal(t, l.nextPull == nil, len(l.activePull.pushedVector) == 1)
 		}
 	}
-	p.acceptVector(&link{}, ring.Vector{writer: 5})
-	require.Contains(t, p.state.Vector(), writer)
+	p.acceptVector(&link{}, ring.Vector{{Writer: writer, Position: 5}})
+	require.Positive(t, p.state.Ring().GetCoveredPosition(writer))
 }
 
 func TestLaterMessageDoesNotCancelTheNeedForHashes(t *testing.T) {

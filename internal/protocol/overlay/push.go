@@ -204,7 +204,7 @@ func (p *pusher) sendSummary(l *link) {
 	l.announcedCluster = p.getCluster()
 	var vectorSum uint64
 	if l.purpose.isGossip() && !l.isLazy {
-		vectorSum = p.state.Vector().SumEntries()
+		vectorSum = p.state.Ring().SumVector()
 	}
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
 		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,

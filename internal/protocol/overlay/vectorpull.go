@@ -35,7 +35,7 @@ type vectorSession struct {
 
 func newVectorSession(epochs *epochExchange, l *link) *vectorSession {
 	s := &vectorSession{epochExchange: epochs, tables: make(map[hostid.Domain]*epoch.Epoch)}
-	s.omitsRecords = s.state.Ring().CountUnnumbered(s.state.Vector()) > maxUnnumberedCount
+	s.omitsRecords = s.state.Ring().CountUnnumbered() > maxUnnumberedCount
 	for domain, number := range l.peerEpochs {
 		s.tables[domain] = s.findRecentEpoch(compact.Table{Domain: domain, Number: number})
 	}
@@ -43,7 +43,7 @@ func newVectorSession(epochs *epochExchange, l *link) *vectorSession {
 }
 
 func (s *vectorSession) buildQuery() query {
-	encoded := compact.Encode(nil, s.state.Vector(), func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
+	encoded := compact.Encode(nil, s.state.Ring().CopyVector(), func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
 	return query{Vector: &encoded, First: s.next, OmitsRecords: s.omitsRecords}
 }
 
@@ -76,7 +76,7 @@ func answerVectorQuery(epochs *epochExchange, body *query) (reply answer, err er
 		return reply, err
 	}
 	if body.First == 0 {
-		reply.Vector = compact.Encode(nil, epochs.state.Vector().SelectAbove(vector), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
+		reply.Vector = compact.Encode(nil, epochs.state.Ring().SelectEntriesAbove(vector), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
 	}
 	if !body.OmitsRecords {
 		reply.Ring.Records, reply.Next = epochs.state.Ring().ListUncovered(vector, body.First, vectorPageSize)

@@ -116,7 +116,7 @@ func TestVectorWaitsForTheRecordsThatItCovers(t *testing.T) {
 	f.startHosts(reader)
 	f.runUntil(settleTime, "the vector covers the first write", func() bool {
 		f.writeRecords(writer, 1)
-		return reader.state.Vector()[writer.getWriter()] > 0
+		return reader.state.Ring().GetCoveredPosition(writer.getWriter()) > 0
 	})
 	assert.Zero(t, len(reader.state.Ring().Clone().Merge(missed...).Changed))
 }
@@ -157,7 +157,7 @@ func TestRingOfAnUpgradedClusterIsNotFetchedAgain(t *testing.T) {
 	f.runFor(2 * settleTime)
 	assert.True(t, f.isConverged())
 	assert.Less(t, int(f.counters["overlay.records_pulled"]), 1000)
-	assert.Equal(t, f.hosts[0].state.Vector(), f.hosts[2].state.Vector())
+	assert.ElementsMatch(t, f.hosts[0].state.Ring().CopyVector(), f.hosts[2].state.Ring().CopyVector())
 }
 
 func TestPullSucceedsAlthoughThePeerHasForgottenTheMemberTable(t *testing.T) {
@@ -185,7 +185,7 @@ func TestHostWithAnEqualRingStillLearnsTheVector(t *testing.T) {
 	writer.links.cancelLinks()
 	writer.state.PublishWrites(writer.getID(), nil)
 	f.runFor(settleTime)
-	assert.Contains(t, f.hosts[1].state.Vector(), writer.getWriter())
+	assert.Positive(t, f.hosts[1].state.Ring().GetCoveredPosition(writer.getWriter()))
 }
 
 func TestVectorPullRejectsAnAnswerWithoutProgress(t *testing.T) {
@@ -199,9 +199,9 @@ func TestVectorPullKeepsTheVectorOfItsFirstPage(t *testing.T) {
 	t.Parallel()
 	writer, session := ring.Writer{Author: hostid.ID{Domain: 1, Node: 1}}, &vectorSession{}
 	for index, next := range []uint32{10, 20, 0} {
-		encoded := compact.Encode(nil, ring.Vector{writer: uint32(5 + index)}, func(hostid.Domain) *epoch.Epoch { return nil })
+		encoded := compact.Encode(nil, ring.Vector{{Writer: writer, Position: uint32(5 + index)}}, func(hostid.Domain) *epoch.Epoch { return nil })
 		require.NoError(t, session.recordAnswer(&answer{Vector: encoded, Next: next}))
 		require.Equal(t, next == 0, session.isComplete)
-		require.Equal(t, ring.Vector{writer: 5}, session.peerVector)
+		require.Equal(t, ring.Vector{{Writer: writer, Position: 5}}, session.peerVector)
 	}
 }

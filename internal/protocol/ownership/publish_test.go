@@ -31,10 +31,10 @@ func TestVectorCoversNeitherAPendingExportNorTheRecordsOfAStaleHost(t *testing.T
 		f.transferSpan(10, 12, ownership.Recipient{ID: remoteID})
 		grants, exports := *f.transferSpan(20, 22, ownership.Recipient{ID: peerID}), f.member.exports
 		require.Greater(t, grants[0].Sequence, exports[0].Sequence)
-		require.Less(t, f.state.Vector()[grants[0].GetWriter()], exports[0].Sequence)
+		require.Less(t, f.state.Ring().GetCoveredPosition(grants[0].GetWriter()), exports[0].Sequence)
 		f.member.exports, f.member.staleReason = nil, staleReason
 		f.receiveGossip(exports...)
-		require.Equal(t, staleReason == "", f.state.Vector()[grants[0].GetWriter()] == grants[0].Sequence)
+		require.Equal(t, staleReason == "", f.state.Ring().GetCoveredPosition(grants[0].GetWriter()) == grants[0].Sequence)
 		require.Equal(t, staleReason == "", f.CanReceive())
 	}
 }

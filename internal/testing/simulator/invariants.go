@@ -8,16 +8,16 @@ import (
 
 // checkReplica checks the ring and its version vector, if either has changed.
 func (h *Host) checkReplica() {
-	c, local, vector := h.cluster, h.Node.Replica.Ring(), h.Node.Replica.Vector()
-	if c.Options.IsLarge || h.checkedReplicaHash == local.Digest()+vector.SumEntries() {
+	c, local := h.cluster, h.Node.Replica.Ring()
+	if c.Options.IsLarge || h.checkedReplicaHash == local.Digest()+local.SumVector() {
 		return
 	}
-	h.checkedReplicaHash = local.Digest() + vector.SumEntries()
+	h.checkedReplicaHash = local.Digest() + local.SumVector()
 	if err := local.CheckInvariants(); err != nil {
 		c.ReportViolation(Agreement, "%s: %v", h, err)
 	}
 	for written := range c.history.ring.Ranges(local.Span()) {
-		if written.GetPosition() <= vector[written.GetWriter()] && !h.includesRecord(written) {
+		if written.GetPosition() <= local.GetCoveredPosition(written.GetWriter()) && !h.includesRecord(written) {
 			c.ReportViolation(Causality, "the version vector of %s covers %s, which its ring lacks", h, c.formatValue(written))
 		}
 	}

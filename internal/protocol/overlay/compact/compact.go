@@ -21,7 +21,6 @@ package compact
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 
@@ -145,7 +144,15 @@ func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, fin
 	if len(vector) == 0 && !slices.ContainsFunc(records, func(record ring.Record) bool { return record.Sequence != 0 }) {
 		return nil
 	}
-	data, remaining := make([]byte, 0, 6*len(records)), maps.Clone(vector)
+	data, isEncoded := make([]byte, 0, 7*max(len(records), len(vector))), make([]bool, len(vector))
+	// The key omits the author, which would make the map several times slower. A collision only costs bytes.
+	var indexes map[uint64]int32
+	if len(records) > 0 {
+		indexes = make(map[uint64]int32, len(vector))
+		for index, entry := range vector {
+			indexes[uint64(entry.Writer.Incarnation)<<32|uint64(entry.Position)] = int32(index)
+		}
+	}
 	var previousIncarnation uint32
 	appendValue := func(value uint64, incarnation uint32) {
 		if incarnation == previousIncarnation {
@@ -156,15 +163,17 @@ func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, fin
 	}
 	for _, record := range records {
 		value := uint64(record.Sequence) << 1
-		if position, found := remaining[record.GetWriter()]; found && position == record.Sequence {
-			value++
-			delete(remaining, record.GetWriter())
+		index, found := indexes[uint64(record.Incarnation)<<32|uint64(record.Sequence)]
+		if found && !isEncoded[index] && vector[index].Writer.Author == record.Author {
+			value, isEncoded[index] = value+1, true
 		}
 		appendValue(value, record.Incarnation)
 	}
-	for _, writer := range slices.SortedFunc(maps.Keys(remaining), ring.Writer.Compare) {
-		data = h.appendID(data, writer.Author, findEpoch)
-		appendValue(uint64(remaining[writer]), writer.Incarnation)
+	for index, entry := range vector {
+		if !isEncoded[index] {
+			data = h.appendID(data, entry.Writer.Author, findEpoch)
+			appendValue(uint64(entry.Position), entry.Writer.Incarnation)
+		}
 	}
 	return data
 }
@@ -262,16 +271,16 @@ func (d *decoder) readSequences(records ring.Records) ring.Vector {
 	if len(d.data) == 0 {
 		return nil
 	}
-	vector := make(ring.Vector, min(len(d.data)/4, ring.BatchSize))
+	vector := make(ring.Vector, 0, min(len(d.data)/5, ring.BatchSize))
 	for index := range records {
 		record, value := &records[index], d.readWithIncarnation(2*math.MaxUint32+1)
 		if record.Incarnation, record.Sequence = d.incarnation, uint32(value>>1); value&1 != 0 {
-			vector[record.GetWriter()] = record.Sequence
+			vector = append(vector, ring.VectorEntry{Writer: record.GetWriter(), Position: record.Sequence})
 		}
 	}
 	for len(d.data) > 0 && d.err == nil {
 		author, position := d.readID(), uint32(d.readWithIncarnation(math.MaxUint32))
-		vector[ring.Writer{Author: author, Incarnation: d.incarnation}] = position
+		vector = append(vector, ring.VectorEntry{Writer: ring.Writer{Author: author, Incarnation: d.incarnation}, Position: position})
 	}
 	return vector
 }

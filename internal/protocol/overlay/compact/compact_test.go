@@ -90,23 +90,23 @@ func TestTruncatedBatchIsRejected(t *testing.T) {
 
 func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
 	random, tables := rand.New(rand.NewPCG(1, 1)), createTables()
-	records, vector := generateRecords(random, 300, memberCount+20, 7), ring.Vector{{Author: hostid.NewPoolID(1)}: 1<<32 - 1}
+	records, vector := generateRecords(random, 300, memberCount+20, 7), ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1)}, Position: 1<<32 - 1}}
 	for index := range records {
 		records[index].Sequence = random.Uint32() >> random.IntN(33)
 		records[index].Incarnation = random.Uint32N(3) * 0x7654_3210
-		vector[records[index].GetWriter()] = records[index].Sequence >> random.IntN(2)
+		vector = append(vector, ring.VectorEntry{Writer: records[index].GetWriter(), Position: records[index].Sequence >> random.IntN(2)})
 	}
 	for _, expected := range []ring.Records{records, {}} {
 		update := Encode(expected, vector, func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
 		actual, actualVector, err := update.Decode(func(name Table) *epoch.Epoch { return tables[name.Domain] })
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
-		require.Equal(t, vector, actualVector)
+		require.ElementsMatch(t, vector, actualVector)
 	}
 }
 
 func TestTruncatedIncarnationIsRejected(t *testing.T) {
-	update := Encode(nil, ring.Vector{{Author: hostid.NewPoolID(1), Incarnation: 7}: 1}, func(hostid.Domain) *epoch.Epoch { return nil })
+	update := Encode(nil, ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1), Incarnation: 7}, Position: 1}}, func(hostid.Domain) *epoch.Epoch { return nil })
 	update.Sequences = update.Sequences[:len(update.Sequences)-1]
 	_, _, err := update.Decode(nil)
 	require.ErrorIs(t, err, errMalformed)
