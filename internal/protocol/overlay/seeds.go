@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
 
@@ -34,6 +35,8 @@ type seed struct {
 	redirectCount int
 	// redirectKey selects the same redirects again while the hosts on the path keep their links.
 	redirectKey uint64
+	// isConfirmed means that no dead link has led to parent.
+	isConfirmed bool
 	// failureCount dials in a row have cost the seed a handshake and opened no link.
 	failureCount int
 	// isDialing is true from dialedAt until the last redirect has been followed.
@@ -41,10 +44,10 @@ type seed struct {
 	dialedAt, retryAt, recheckAt time.Duration
 }
 
-// computeRecheckInterval returns how long a path with redirects is trusted. A host that counts
-// a dead link may redirect to a subtree that is cut off from the seed. Each level of the tree is
-// wider than the one above and waits longer by the same factor, so all levels cost the seed the same.
-func computeRecheckInterval(redirectCount int) time.Duration {
+// computeRecheckDelay returns when a new path with redirects is checked. A host that counts a dead link
+// may redirect to a subtree that is cut off from the seed, and has closed that link by then. Each level of
+// the tree is wider than the one above and waits longer by the same factor, so all levels cost the seed the same.
+func computeRecheckDelay(redirectCount int) time.Duration {
 	const maxDepth = 5
 	interval := seedRecheckInterval
 	for range min(redirectCount, maxDepth) - 1 {
@@ -58,8 +61,8 @@ type seedDial struct {
 	reply         *hello
 	err           error
 	redirectCount int
-	// neighbor, unless 0, is the target of the last redirect, which needed no dial. reply is then nil.
-	neighbor hostid.Node
+	// wasNeighbor means that the last endpoint needed no dial. reply then has only its Peer.
+	wasNeighbor bool
 	// isAccepted means that the seed's machine accepted the connection.
 	isAccepted bool
 }
@@ -107,12 +110,13 @@ func (s *seedLinks) maintainSeedLinks(current *maintenanceRun) {
 }
 
 // recheckPath follows the redirects of path again. They lead to a neighbor if the path is intact, and
-// then no link changes: messages may be returning over it.
+// then no link changes: messages may be returning over it. One such check suffices, because a
+// host on the path that loses its link later starts again at a seed.
 func (s *seedLinks) recheckPath(path *seed) {
 	switch {
-	case path.redirectCount == 0 || path.isDialing:
+	case path.isConfirmed || path.isDialing:
 	case path.recheckAt == 0:
-		path.recheckAt = s.environment.Now() + s.environment.AddJitter(computeRecheckInterval(path.redirectCount))
+		path.recheckAt = s.environment.Now() + s.environment.AddJitter(computeRecheckDelay(path.redirectCount))
 		fallthrough
 	case s.environment.Now() < path.recheckAt:
 		s.maintenance.scheduleRunAt(path.recheckAt)
@@ -181,11 +185,11 @@ func (s *seedLinks) followPath(path *seed) {
 	path.retryAt = path.dialedAt + s.environment.AddJitter(redialInterval)
 	s.dialSeed(path.endpoint, purposeSeed, path.redirectKey, func(result seedDial) {
 		switch {
-		case result.neighbor != 0 && s.links.findGossipLink(path.parent) != nil:
-		case result.neighbor != 0:
-			path.parent, path.redirectCount = result.neighbor, result.redirectCount
+		case result.wasNeighbor && s.links.findGossipLink(path.parent) != nil:
+			path.isConfirmed = true
 		case result.err == nil:
 			path.parent, path.redirectCount, path.failureCount = result.reply.Peer.Node, result.redirectCount, 0
+			path.isConfirmed = result.redirectCount == 0
 		case errors.Is(result.err, errSelfDial) && result.redirectCount == 0:
 			path.isSelf = true
 		case result.isAccepted:
@@ -213,15 +217,16 @@ func (s *seedLinks) computeRedialInterval(failureCount int) time.Duration {
 func (s *seedLinks) dialSeed(endpoint string, reason purpose, redirectKey uint64, done func(seedDial)) {
 	var dialEndpoint func(endpoint string, redirectCount int)
 	dialEndpoint = func(endpoint string, redirectCount int) {
+		index := slices.IndexFunc(s.links.neighbors, func(peer messaging.Peer) bool { return peer.Endpoint == endpoint })
+		if index >= 0 && reason == purposeSeed {
+			done(seedDial{reply: &hello{Peer: s.links.neighbors[index]}, redirectCount: redirectCount, wasNeighbor: true})
+			return
+		}
 		var dial *link
 		dial = s.links.dialLink(endpoint, 0, reason, func(reply *hello, err error) {
 			if errors.Is(err, errPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
 				s.countEvent("overlay.redirects")
-				if index := slices.IndexFunc(s.links.gossip, func(l *link) bool { return l.peer.Endpoint == reply.Redirect }); index >= 0 {
-					done(seedDial{neighbor: s.links.gossip[index].peer.Node, redirectCount: redirectCount + 1})
-				} else {
-					dialEndpoint(reply.Redirect, redirectCount+1)
-				}
+				dialEndpoint(reply.Redirect, redirectCount+1)
 				return
 			}
 			if err != nil && redirectCount > 0 {
