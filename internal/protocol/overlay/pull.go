@@ -131,10 +131,8 @@ func (p *puller) holdMessage(l *link, m *message) bool {
 		incomplete.heldAt = p.environment.Now()
 	}
 	p.queues.queueMessage(&incomplete.held, m)
-	if incomplete.isLazy {
-		incomplete.isLazy = m.Scope != 0
-		p.task.ScheduleWithin(0)
-	}
+	incomplete.isLazy = incomplete.isLazy && m.Scope != 0
+	p.schedulePulls()
 	return true
 }
 

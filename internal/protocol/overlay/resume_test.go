@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,9 @@ func TestResumedHostOnABusyMachinePullsOnlyForAMessage(t *testing.T) {
 	f.runFor(time.Second)
 	assert.Zero(t, paused.state.Ring().Digest())
 	assert.Equal(t, dialCount, paused.machine.Sent.Dials)
-	writer.Send(paused.peer.Node, causalKind, 0)
+	// The pull from a neighbor has already been deferred when its message arrives.
+	neighbor := f.hosts[slices.IndexFunc(f.hosts, func(other *host) bool { return other.peer == paused.Neighbors()[0] })]
+	neighbor.Send(paused.peer.Node, causalKind, 0)
 	f.runFor(100 * time.Millisecond)
 	assert.Len(t, paused.deliveries, 1)
 }

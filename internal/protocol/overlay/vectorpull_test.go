@@ -56,17 +56,25 @@ func TestPullFetchesLittleMoreThanWhatWasMissed(t *testing.T) {
 	}
 }
 
+// Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.
 func TestRestartedHostPullsOnlyWhatItMissed(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, 1, fleetCIDR, 10)
-	f.runGrants(1000, 5*time.Second)
-	f.writeRecords(f.hosts[5], 1)
-	f.runFor(time.Second)
-	f.killHosts(f.hosts[5])
-	f.writeRecords(f.hosts[0], 100)
-	f.startHosts(f.hosts[5])
-	f.runUntil(time.Second, "convergence", f.isConverged)
-	assert.Less(t, int(f.counters["overlay.records_pulled"]), 1000, "the ring has about 5,000 records")
+	// Its logged vector may lag by 128 writes, and a later record may split a missed one.
+	const missedCount, maxRepeatedCount = 100, 128 + 10
+	for randomSeed := range uint64(10) {
+		f := startCluster(t, randomSeed, fleetCIDR, 10)
+		f.runGrants(1000, 2*time.Second)
+		f.runFor(time.Second)
+		f.writeRecords(f.hosts[5], 1)
+		f.runFor(time.Second)
+		f.killHosts(f.hosts[5])
+		f.writeRecords(f.hosts[0], missedCount)
+		f.runFor(time.Second)
+		clear(f.counters)
+		f.startHosts(f.hosts[5])
+		f.runUntil(time.Second, "convergence", f.isConverged)
+		assert.LessOrEqual(t, int(f.counters["overlay.records_pulled"]), missedCount+maxRepeatedCount, "seed %d", randomSeed)
+	}
 }
 
 func TestAuditSpreadsARecordWithAReusedSequenceUnderLoad(t *testing.T) {
