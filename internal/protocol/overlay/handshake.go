@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxGossipLinkCount is the number of bits in a linkSet. The topology needs far fewer.
+	// maxGossipLinkCount limits the links that a host pushes to. The topology needs far fewer.
 	maxGossipLinkCount = 64
 	// maxInboundMemberCount limits the inbound links of purposeMember, and
 	// maxInboundJoinerCount those of purposeJoiner and of purposeSeed, each.

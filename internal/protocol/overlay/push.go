@@ -3,10 +3,12 @@ package overlay
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/overlay/compact"
 )
 
@@ -57,8 +59,6 @@ type pusher struct {
 
 // pushState is what one link has been told about the local replica.
 type pushState struct {
-	// bit is 0 unless the link is a gossip link.
-	bit              linkSet
 	announcedCluster replica.ClusterID
 	// hasSummary is false if the link's next description must be a summary.
 	hasSummary bool
@@ -75,13 +75,9 @@ type pushState struct {
 
 func (l *link) isPushing() bool { return l.hasSummary && !l.isLazy }
 
-// startPushing assigns a free bit to a new gossip link and sends its first summary.
+// startPushing sends the first summary of a new gossip link.
 func (p *pusher) startPushing(l *link) {
-	var used linkSet
-	for _, other := range p.links.gossip {
-		used |= other.bit
-	}
-	l.bit, l.flushedAt, l.flushAt = ^used&(used+1), env.DistantPast, env.DistantFuture
+	l.flushedAt, l.flushAt = env.DistantPast, env.DistantFuture
 	p.sendSummary(l)
 }
 
@@ -107,12 +103,12 @@ func (p *pusher) queueChange(change replica.Change) {
 	isLargePull := source != nil && change.Epoch == nil && len(change.Changed) > pushBatchSize
 	isWave := source != nil && source == p.tree.parent
 	p.replayLinks = slices.DeleteFunc(p.replayLinks, func(l *link) bool {
-		l.hasSummary = isPushable && !hasLargeDelta && !l.isClosed && p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
+		l.hasSummary = isPushable && !hasLargeDelta && !l.isClosed && p.journal.endIndex-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
 		return !l.hasSummary
 	})
-	isNeeded, isIndexed := len(p.replayLinks) > 0, false
+	isNeeded := len(p.replayLinks) > 0
 	for _, l := range p.links.gossip {
-		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.getEndIndex()-l.nextChangeIndex+len(change.Changed)
+		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.endIndex-l.nextChangeIndex+len(change.Changed)
 		isTooLarge := !isTreeLink && (hasLargeDelta || pendingCount > maxPushRecordCount)
 		// A peer whose own summary is still to be pulled probably has what another pull has fetched.
 		isRedundant := isLargePull && l != source && l.nextPull != nil
@@ -120,7 +116,7 @@ func (p *pusher) queueChange(change replica.Change) {
 			p.countEvent("overlay.changes_summarized")
 			l.hasSummary = false
 		}
-		isNeeded, isIndexed = isNeeded || l.isPushing(), isIndexed || (l.isPushing() && !isTreeLink)
+		isNeeded = isNeeded || l.isPushing()
 		switch {
 		case !isPushable || delta != nil || !l.hasSummary:
 			p.scheduleFlush(l, urgentPushInterval)
@@ -131,14 +127,9 @@ func (p *pusher) queueChange(change replica.Change) {
 		}
 	}
 	if isNeeded {
-		var holders linkSet
-		if source != nil {
-			holders = source.bit
-		}
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
-		p.journal.addChanges(delta, change.Changed, holders, isIndexed)
-		p.journal.addVector(change.Vector, holders)
+		p.journal.addChange(queuedChange{delta: delta, records: change.Changed, vector: change.Vector, source: change.Source})
 		// Without a gossip link, nothing else would discard the journal.
 		p.task.ScheduleWithin(lazySummaryInterval)
 	}
@@ -163,7 +154,7 @@ func (p *pusher) scheduleFlush(l *link, interval time.Duration) {
 }
 
 func (p *pusher) flushDueLinks() {
-	now, neededIndex, scale := p.environment.Now(), p.journal.getEndIndex(), 0.5+p.environment.Random.Float64()
+	now, neededIndex, scale := p.environment.Now(), p.journal.endIndex, 0.5+p.environment.Random.Float64()
 	for _, l := range p.links.gossip {
 		if l.flushAt <= now {
 			l.flushAt = env.DistantFuture
@@ -200,7 +191,7 @@ func (p *pusher) sendSummary(l *link) {
 	if !l.purpose.isGossip() {
 		p.replayLinks = append(p.replayLinks, l)
 	}
-	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.getEndIndex()
+	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.endIndex
 	l.announcedCluster = p.getCluster()
 	var vectorSum uint64
 	if l.purpose.isGossip() && !l.isLazy {
@@ -212,20 +203,50 @@ func (p *pusher) sendSummary(l *link) {
 	}))
 }
 
+// pushBuffer holds the content of one push. Allocating it for each would cause most of a daemon's garbage.
+type pushBuffer struct {
+	records ring.Records
+	vector  ring.Vector
+}
+
+var pushBuffers = sync.Pool{New: func() any { return new(pushBuffer) }}
+
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
-	deltas, records, vector := p.journal.listChanges(l.nextChangeIndex, l.bit)
-	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.getEndIndex()
-	hasChanges := len(deltas)+len(records)+len(vector) > 0
+	buffer, _ := pushBuffers.Get().(*pushBuffer)
+	defer pushBuffers.Put(buffer)
+	var deltas []epochUpdate
+	sendPush := func() {
+		p.environment.Counters["overlay.records_pushed"] += uint64(len(buffer.records))
+		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(buffer.records, buffer.vector, p.state.Epoch)}))
+		deltas, buffer.records, buffer.vector = nil, buffer.records[:0], buffer.vector[:0]
+	}
+	changes := p.journal.listChanges(l.nextChangeIndex)
+	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.endIndex
+	// The deltas are in the first frame, because every frame names hosts by the newest member tables.
+	for _, change := range changes {
+		if change.source != l.id && change.delta != nil {
+			deltas = append(deltas, *change.delta)
+		}
+	}
+	for _, change := range changes {
+		if change.source == l.id {
+			continue
+		}
+		for _, record := range change.records {
+			if len(buffer.records) == pushBatchSize {
+				sendPush()
+			}
+			buffer.records = append(buffer.records, record)
+		}
+		// These entries cover only the records of earlier changes.
+		buffer.vector = append(buffer.vector, change.vector...)
+	}
+	hasChanges := len(deltas)+len(buffer.records)+len(buffer.vector) > 0
 	if !hasChanges && !l.owesAcknowledgement {
 		return false
 	}
 	l.owesAcknowledgement = false
-	p.environment.Counters["overlay.records_pushed"] += uint64(len(records))
-	for ; len(records) > pushBatchSize; records, deltas = records[pushBatchSize:], nil {
-		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(records[:pushBatchSize], nil, p.state.Epoch)}))
-	}
-	// The vector covers all of the records, so it is in the last frame.
-	p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(records, vector, p.state.Epoch)}))
+	sendPush()
 	if hasChanges && l == p.tree.parent {
 		p.tree.expectAcknowledgement()
 	}
@@ -262,7 +283,7 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	case err != nil:
 		return err
 	default:
-		if err = p.state.MergeRecords(p.journal.markHeld(records, l.bit), l.id); err == nil {
+		if err = p.state.MergeRecords(records, l.id); err == nil {
 			p.pulls.acceptVector(l, vector)
 		}
 		return err
