@@ -18,6 +18,9 @@ const BucketSize = 256
 // minReservedChangeCount is the number of changes after which a merge expects all its other records to be new too.
 const minReservedChangeCount = 16
 
+// prefetchCount is the number of records whose cache misses a merge overlaps.
+const prefetchCount = 32
+
 // Ring is one replica of the ownership map. It is not safe for concurrent use.
 // An address that no record has covered has the zero Register.
 type Ring struct {
@@ -117,6 +120,9 @@ func (r *Ring) mergeRecords(records Records, result *MergeResult) {
 		if bucketIndex := records[index].First / BucketSize; result == nil && (index == 0 || records[index-1].First/BucketSize != bucketIndex) {
 			r.reserveEntries(bucketIndex, records[index:])
 		}
+		if index%prefetchCount == 0 {
+			r.prefetchEntries(records[index:min(index+prefetchCount, len(records))])
+		}
 		r.mergeRecord(&records[index], result)
 		// Growth by append would allocate five times the final size.
 		if result != nil && len(result.Changed) == minReservedChangeCount {
@@ -126,6 +132,21 @@ func (r *Ring) mergeRecords(records Records, result *MergeResult) {
 	if r.hosts.needsCompaction() {
 		r.compactHosts()
 	}
+}
+
+// prefetchEntries reads the entries that a merge of records will search and move. These loads are
+// independent, so the processor overlaps their cache misses. The result only keeps them in the compiled code.
+//
+//go:noinline
+func (r *Ring) prefetchEntries(records Records) (sum uint32) {
+	for index := range records {
+		entries := r.buckets[min(records[index].First, r.size-1)/BucketSize].entries
+		// Two entries fit into one cache line.
+		for entryIndex := len(entries) - 1; entryIndex >= 0; entryIndex -= 2 {
+			sum += entries[entryIndex].first
+		}
+	}
+	return sum
 }
 
 // reserveEntries sizes a nearly empty bucket for the leading records that start in
