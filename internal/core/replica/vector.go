@@ -65,7 +65,7 @@ func (r *Replica) AdvanceVector(entries ring.Vector, source env.LinkID) {
 	if len(raised) == 0 {
 		return
 	}
-	r.unlogged, r.unloggedWriteCount = append(r.unlogged, raised.Encode()...), r.unloggedWriteCount+writeCount
+	r.unlogged, r.unloggedWriteCount = raised.AppendTo(r.unlogged), r.unloggedWriteCount+writeCount
 	if r.unloggedWriteCount > maxUnloggedWriteCount {
 		r.log.Append(entryVector, r.unlogged)
 		r.clearUnlogged()
@@ -86,6 +86,6 @@ func (r *Replica) restoreVector(payload []byte) error {
 // emitVector follows the records in a snapshot.
 func (r *Replica) emitVector(emit env.Emit) {
 	if r.Supports(FeatureVersionVectors) {
-		emit(entryVector, r.ring.CopyVector().Encode())
+		emit(entryVector, r.ring.CopyVector().AppendTo(nil))
 	}
 }

@@ -162,6 +162,8 @@ func (r *Ring) reserveEntries(bucketIndex uint32, records Records) {
 }
 
 func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
+	// packed is zero until the record replaces a register, so an outdated record adds no host.
+	var packed packedRegister
 	for offset := record.First; offset < record.End; {
 		current, index := r.findEntry(offset)
 		span := block.NewSpan(offset, min(record.End, r.getEntryEnd(current, index)))
@@ -181,7 +183,10 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 			}
 		}
 		if order > 0 {
-			r.overwriteSpan(current, index, span, record.Register)
+			if packed.owner == 0 {
+				packed = r.hosts.packRegister(record.Register)
+			}
+			r.overwriteSpan(current, index, span, packed)
 			if result != nil {
 				result.Changed = result.Changed.appendJoined(Record{span, record.Register})
 			}
@@ -190,10 +195,8 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 }
 
 // overwriteSpan sets the register of span, which lies inside target.entries[index].
-func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, register Register) {
+func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, packed packedRegister) {
 	previous := target.entries[index]
-	packed := r.hosts.packRegister(register)
-
 	hashDelta := (r.hosts.hashRegister(packed) - r.hosts.hashRegister(previous.packedRegister)) * hashSpan(span)
 	target.hash += hashDelta
 	r.digest += hashDelta
@@ -201,11 +204,11 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, registe
 	r.hosts.slots[packed.owner].ownedCount += uint32(span.Count())
 	r.hosts.slots[previous.author].authoredCount -= uint32(span.Count())
 	author := &r.hosts.slots[packed.author]
-	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, register.GetPosition())
+	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, getPosition(packed.version, packed.sequence))
 	if replaced := &r.hosts.slots[previous.author]; replaced.authoredCount == 0 {
 		replaced.coveredPosition = 0
 	}
-	r.maxGeneration = max(r.maxGeneration, register.Version.Generation)
+	r.maxGeneration = max(r.maxGeneration, packed.version.Generation)
 
 	replacement := make([]entry, 0, 3)
 	if previous.first < span.First {

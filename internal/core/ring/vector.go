@@ -45,9 +45,9 @@ func getPosition(version Version, sequence uint32) uint32 {
 	return max(sequence, unnumberedPosition)
 }
 
-// Encode returns each entry as a host of Records.Encode and two uvarints.
-func (v Vector) Encode() []byte {
-	data := make([]byte, 0, (hostFixedBytes+9)*len(v))
+// AppendTo appends each entry to data, as a host of Records.Encode and two uvarints.
+func (v Vector) AppendTo(data []byte) []byte {
+	data = slices.Grow(data, (hostFixedBytes+9)*len(v))
 	for _, current := range v {
 		data = binary.AppendUvarint(appendID(data, current.Writer.Author), uint64(current.Writer.Incarnation))
 		data = binary.AppendUvarint(data, uint64(current.Position))
@@ -55,7 +55,7 @@ func (v Vector) Encode() []byte {
 	return data
 }
 
-// DecodeVector is the inverse of Vector.Encode.
+// DecodeVector is the inverse of Vector.AppendTo.
 func DecodeVector(data []byte) (vector Vector, err error) {
 	for input := (varintReader{data: data}); len(input.data) > 0; {
 		if vector = append(vector, VectorEntry{Writer{input.readID(), input.readUint32()}, input.readUint32()}); input.failed {

@@ -19,7 +19,7 @@ func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
 	}
 	var decoded, listed Records
 	require.NoError(t, decoded.UnmarshalBinary(records.Encode()))
-	decodedVector, err := DecodeVector(vector.Encode())
+	decodedVector, err := DecodeVector(vector.AppendTo(nil))
 	require.NoError(t, err)
 	state := New(1 << 20)
 	state.Load(decoded)

@@ -209,7 +209,7 @@ type pushBuffer struct {
 	vector  ring.Vector
 }
 
-var pushBuffers = sync.Pool{New: func() any { return new(pushBuffer) }}
+var pushBuffers = sync.Pool{New: func() any { return &pushBuffer{records: make(ring.Records, 0, pushBatchSize)} }}
 
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
 	buffer, _ := pushBuffers.Get().(*pushBuffer)
@@ -274,7 +274,9 @@ func (p *pusher) handlePush(l *link, body *push) error {
 			return err
 		}
 	}
-	records, vector, err := body.Decode(p.epochs.findRecentEpoch)
+	buffer, _ := pushBuffers.Get().(*pushBuffer)
+	defer pushBuffers.Put(buffer)
+	records, vector, err := body.Decode(buffer.records, p.epochs.findRecentEpoch)
 	switch {
 	case p.state.Genesis() == nil:
 		p.countEvent("overlay.pushes_before_genesis")

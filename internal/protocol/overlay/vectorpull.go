@@ -57,7 +57,7 @@ func (s *vectorSession) recordAnswer(body *answer) (err error) {
 	case body.LacksTable || (body.Next != 0 && body.Next <= s.next):
 		return fmt.Errorf("the answer to a query from offset %d makes no progress", s.next)
 	case s.next == 0:
-		_, s.peerVector, err = body.Vector.Decode(func(name compact.Table) *epoch.Epoch { return s.tables[name.Domain] })
+		_, s.peerVector, err = body.Vector.Decode(nil, func(name compact.Table) *epoch.Epoch { return s.tables[name.Domain] })
 	}
 	s.next, s.isComplete = body.Next, body.Next == 0
 	return err
@@ -66,7 +66,7 @@ func (s *vectorSession) recordAnswer(body *answer) (err error) {
 // answerVectorQuery names hosts only by the member tables of the query.
 func answerVectorQuery(epochs *epochExchange, body *query) (reply answer, err error) {
 	tables := make(map[hostid.Domain]*epoch.Epoch)
-	_, vector, err := body.Vector.Decode(func(name compact.Table) *epoch.Epoch {
+	_, vector, err := body.Vector.Decode(nil, func(name compact.Table) *epoch.Epoch {
 		tables[name.Domain] = epochs.findRecentEpoch(name)
 		return tables[name.Domain]
 	})

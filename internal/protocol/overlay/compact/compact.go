@@ -19,6 +19,7 @@
 package compact
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -41,6 +42,8 @@ const (
 
 	lengthShift     = 4
 	maxHeaderLength = 15
+	// maxInterpolationCount is the number of steps after which a search among members bisects.
+	maxInterpolationCount = 8
 )
 
 var (
@@ -187,8 +190,7 @@ func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Dom
 		}
 	}
 	if table != nil {
-		index, found := slices.BinarySearchFunc(table.Members, id, func(member *epoch.Member, id hostid.ID) int { return member.ID.Compare(id) })
-		if found {
+		if index, found := findMemberIndex(table.Members, id); found {
 			return binary.AppendUvarint(rows, uint64(firstReference+index))
 		}
 	}
@@ -199,9 +201,32 @@ func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Dom
 	return rows
 }
 
-// Decode returns the records, which the caller must validate, and the vector.
-// findEpoch returns nil for an epoch that it lacks.
-func (u Update) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
+// findMemberIndex searches by interpolation, because node IDs are uniformly random.
+// Among 1,000 members it reads about three rows, each a cache miss, and a binary search ten.
+func findMemberIndex(members []*epoch.Member, id hostid.ID) (index int, found bool) {
+	estimateIndex := func(node hostid.Node) int { return int(uint64(node) >> 32 * uint64(len(members)) >> 32) }
+	index = estimateIndex(id.Node)
+	for first, end, stepCount := 0, len(members), 0; first < end; stepCount++ {
+		if index = min(max(index, first), end-1); stepCount >= maxInterpolationCount {
+			index = (first + end) / 2
+		}
+		candidate := members[index].ID
+		switch order := candidate.Compare(id); {
+		case order == 0:
+			return index, true
+		case order < 0:
+			first = index + 1
+		default:
+			end = index
+		}
+		index += estimateIndex(id.Node) - estimateIndex(candidate.Node)
+	}
+	return 0, false
+}
+
+// Decode returns the records, which the caller must validate, and the vector. The records
+// use the array of buffer, which may be nil. findEpoch returns nil for an epoch that it lacks.
+func (u Update) Decode(buffer ring.Records, findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
 	b := u.Batch
 	if b == nil {
 		return nil, nil, nil
@@ -214,7 +239,7 @@ func (u Update) Decode(findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.V
 		}
 		input.tables = append(input.tables, table)
 	}
-	records := make(ring.Records, 0, min(len(b.Rows)/8, ring.BatchSize))
+	records := buffer[:0]
 	var record ring.Record
 	for len(input.data) > 0 && input.err == nil {
 		if len(records) == ring.BatchSize {
@@ -271,7 +296,7 @@ func (d *decoder) readSequences(records ring.Records) ring.Vector {
 	if len(d.data) == 0 {
 		return nil
 	}
-	vector := make(ring.Vector, 0, min(len(d.data)/5, ring.BatchSize))
+	vector := make(ring.Vector, 0, min(len(d.data)/5, cmp.Or(len(records), ring.BatchSize)))
 	for index := range records {
 		record, value := &records[index], d.readWithIncarnation(2*math.MaxUint32+1)
 		if record.Incarnation, record.Sequence = d.incarnation, uint32(value>>1); value&1 != 0 {

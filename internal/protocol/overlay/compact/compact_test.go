@@ -33,7 +33,7 @@ func (s tableSet) encodeRecords(records ring.Records) Update {
 }
 
 func (s tableSet) decodeRecords(batch Update) (ring.Records, error) {
-	records, _, err := batch.Decode(func(name Table) *epoch.Epoch { return s[name.Domain] })
+	records, _, err := batch.Decode(ring.Records{}, func(name Table) *epoch.Epoch { return s[name.Domain] })
 	return records, err
 }
 
@@ -98,7 +98,7 @@ func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
 	}
 	for _, expected := range []ring.Records{records, {}} {
 		update := Encode(expected, vector, func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
-		actual, actualVector, err := update.Decode(func(name Table) *epoch.Epoch { return tables[name.Domain] })
+		actual, actualVector, err := update.Decode(ring.Records{}, func(name Table) *epoch.Epoch { return tables[name.Domain] })
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 		require.ElementsMatch(t, vector, actualVector)
@@ -108,6 +108,6 @@ func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
 func TestTruncatedIncarnationIsRejected(t *testing.T) {
 	update := Encode(nil, ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1), Incarnation: 7}, Position: 1}}, func(hostid.Domain) *epoch.Epoch { return nil })
 	update.Sequences = update.Sequences[:len(update.Sequences)-1]
-	_, _, err := update.Decode(nil)
+	_, _, err := update.Decode(ring.Records{}, nil)
 	require.ErrorIs(t, err, errMalformed)
 }
