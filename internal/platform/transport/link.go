@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/platform/storage"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	bufferBytes        = 2048
 	// maxRecordBytes is the largest payload of one TLS record.
 	maxRecordBytes = 16 << 10
+	// stallRetryDelay is the time between two syncs of a stalled log, which fail at once.
+	stallRetryDelay = 250 * time.Millisecond
 )
 
 var errClosed = errors.New("link closed locally")
@@ -206,7 +209,7 @@ func (l *link) writeFrames(session *tls.Conn) error {
 		l.queue, l.queuedBytes = nil, 0
 		l.mutex.Unlock()
 
-		if err := l.transport.config.SyncLog(barrier); err != nil {
+		if err := l.awaitBarrier(barrier); err != nil {
 			return fmt.Errorf("sync the log before sending: %w", err)
 		}
 		if err := writeBatch(session, frames); err != nil {
@@ -214,6 +217,22 @@ func (l *link) writeFrames(session *tls.Conn) error {
 		}
 		if isDraining {
 			return l.awaitPeerClose(session)
+		}
+	}
+}
+
+// awaitBarrier outlasts a stall of the log, until the peer misses the heartbeats and closes the link.
+// A lack of processor time also stalls the log, and replacing every link would prolong that.
+func (l *link) awaitBarrier(barrier uint64) error {
+	for {
+		err := l.transport.config.SyncLog(barrier)
+		if !errors.Is(err, storage.ErrStalled) {
+			return err
+		}
+		select {
+		case <-l.lifetime.Done():
+			return err
+		case <-time.After(stallRetryDelay):
 		}
 	}
 }

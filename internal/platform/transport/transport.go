@@ -41,7 +41,7 @@ type Config struct {
 	Keys          clusterkey.Keyring
 	Loop          Loop
 	// SyncLog blocks until the log is durable up to a barrier. It is called
-	// concurrently, before every write.
+	// concurrently, before every write. Any error but storage.ErrStalled fails the link.
 	SyncLog func(barrier uint64) error
 	// ReportRejection, if not nil, is called concurrently for each inbound
 	// connection that fails its handshake.

@@ -11,7 +11,7 @@ var daemonMutations = []Mutation{
 	removeTestedRule("batch-uses-first-barrier", Test{"internal/platform/transport", "TestBatchWaits"},
 		Edit{"platform/transport/link.go", "l.barrier = max(l.barrier, barrier)", "if len(l.queue) == 1 { l.barrier = max(l.barrier, barrier) }"}),
 	removeTestedRule("close-ignores-failed-sync", Test{"internal/platform/transport", "TestCloseFlushes"},
-		Edit{"platform/transport/link.go", "SyncLog(barrier); err != nil {", "SyncLog(barrier); err != nil && !isDraining {"}),
+		Edit{"platform/transport/link.go", "awaitBarrier(barrier); err != nil {", "awaitBarrier(barrier); err != nil && !isDraining {"}),
 	removeDaemonRule("blocked-host-records-last-alive", "TestSecondReboot", "verification.go",
 		"if progress.Phase != verification.Confirmed {",
 		"i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) }); if progress.Phase != verification.Confirmed {"),
