@@ -15,6 +15,9 @@ import (
 const (
 	// pullStallTimeout is how long an unanswered query delays the pulls on other links.
 	pullStallTimeout = 300 * time.Millisecond
+	// backgroundStallTimeout applies instead to a pull for which no message waits. On busy
+	// hosts a large answer outlasts pullStallTimeout, and each further pull would fetch it again.
+	backgroundStallTimeout = 2 * time.Second
 	// digestHistorySize is the number of past ring digests that a host remembers.
 	digestHistorySize = 256
 )
@@ -239,7 +242,11 @@ func (p *puller) startPulls() {
 			l.nextPull.isLazy = false
 		}
 		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
-			if delay := latest.queriedAt + pullStallTimeout - p.environment.Now(); delay > 0 {
+			timeout := backgroundStallTimeout
+			if len(l.nextPull.held) > 0 {
+				timeout = pullStallTimeout
+			}
+			if delay := latest.queriedAt + timeout - p.environment.Now(); delay > 0 {
 				p.task.ScheduleWithin(delay)
 				continue
 			}

@@ -19,7 +19,7 @@ const (
 	seedLinkCount = 3
 	// seedRecheckInterval is how often a host that cannot reach a site revisits the seeds that it can reach.
 	seedRecheckInterval = 10 * time.Second
-	// maxSeedRedialInterval limits the back-off of a host that is no member yet.
+	// maxSeedRedialInterval limits the back-off from a seed.
 	maxSeedRedialInterval = 20 * time.Second
 	// maxRedirectCount is far above the depth of a tree of 10,000 hosts.
 	maxRedirectCount = 16
@@ -193,7 +193,8 @@ func (s *seedLinks) followPath(path *seed) {
 		case errors.Is(result.err, errSelfDial) && result.redirectCount == 0:
 			path.isSelf = true
 		case result.isAccepted:
-			path.retryAt = path.dialedAt + s.environment.AddJitter(s.computeRedialInterval(path.failureCount))
+			// A whole fleet may be dialing the same few seeds, and an overloaded seed fails the handshakes that it has paid for.
+			path.retryAt = path.dialedAt + s.environment.AddJitter(min(handshakeRedialInterval<<min(path.failureCount, 16), maxSeedRedialInterval))
 			path.failureCount++
 			fallthrough
 		default:
@@ -202,15 +203,6 @@ func (s *seedLinks) followPath(path *seed) {
 		path.isDialing, path.recheckAt = false, 0
 		s.maintenance.scheduleRun()
 	})
-}
-
-// computeRedialInterval backs off on a host that is no member. A whole fleet may be waiting for
-// the same few seeds, and an overloaded seed fails the handshakes that it has paid for.
-func (s *seedLinks) computeRedialInterval(failureCount int) time.Duration {
-	if s.state.HasPeer(s.self.Node) {
-		return handshakeRedialInterval
-	}
-	return min(handshakeRedialInterval<<min(failureCount, 16), maxSeedRedialInterval)
 }
 
 // dialSeed dials endpoint, follows its redirects, and calls done once.
