@@ -27,6 +27,8 @@ const (
 	// IdleTimeout is when a link or a handshake fails if nothing arrives from
 	// the peer, as when its process is paused.
 	IdleTimeout = 7 * time.Second
+	// StallRetryDelay is the time between a link's attempts to sync a stalled log.
+	StallRetryDelay = 250 * time.Millisecond
 	// MinPauseDuration is the time between two heartbeats that shows that this process was paused.
 	MinPauseDuration = 2 * HeartbeatInterval
 )
@@ -40,7 +42,8 @@ type Transport interface {
 	Dial(endpoint string) LinkID
 	// Send queues frame, which must not be modified afterwards. The frame leaves
 	// once the log is durable up to the sequence number barrier. A link whose
-	// queue overflows or whose barrier cannot be synced fails.
+	// queue overflows or whose barrier cannot be synced fails. A stalled log
+	// looks to the peer like a pause.
 	Send(link LinkID, frame []byte, barrier uint64)
 	// Close sends the queued frames and ends the link or the dial. The local
 	// LinkHandler receives no further event for it.

@@ -31,8 +31,6 @@ const (
 	bufferBytes        = 2048
 	// maxRecordBytes is the largest payload of one TLS record.
 	maxRecordBytes = 16 << 10
-	// stallRetryDelay is the time between two syncs of a stalled log, which fail at once.
-	stallRetryDelay = 250 * time.Millisecond
 )
 
 var errClosed = errors.New("link closed locally")
@@ -232,7 +230,7 @@ func (l *link) awaitBarrier(barrier uint64) error {
 		select {
 		case <-l.lifetime.Done():
 			return err
-		case <-time.After(stallRetryDelay):
+		case <-time.After(env.StallRetryDelay):
 		}
 	}
 }

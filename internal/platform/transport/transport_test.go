@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/storage"
 )
 
 const eventTimeout = 30 * time.Second
@@ -167,6 +169,21 @@ func TestFrameNeverLeavesIfItsBarrierFails(t *testing.T) {
 	client.Send(outbound, []byte("later"), 0)
 	require.ErrorIs(t, client.receiveEvent().cause, errDisk)
 	require.Error(t, server.receiveEvent().cause)
+}
+
+func TestFrameOutlastsAStallOfTheLog(t *testing.T) {
+	var syncCount atomic.Int32
+	client := startHost(t, "127.0.0.1", func(barrier uint64) error {
+		if barrier > 0 && syncCount.Add(1) == 1 {
+			return storage.ErrStalled
+		}
+		return nil
+	}, oldKey)
+	server := startHost(t, "127.0.0.1", skipSync, oldKey)
+	outbound, _ := connectHosts(t, client, server)
+	client.Send(outbound, []byte("grant"), 5)
+	require.Equal(t, "grant", string(server.receiveEvent().frame))
+	require.Greater(t, int(syncCount.Load()), 1)
 }
 
 func TestCloseFlushesNoFrameWhoseBarrierFails(t *testing.T) {

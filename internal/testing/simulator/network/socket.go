@@ -1,11 +1,13 @@
 package network
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/testing/simulator/clock"
+	"ringlet/internal/testing/simulator/disk"
 )
 
 // maxRetransmissionDelay is how long stalled packets may wait after a cut heals.
@@ -45,6 +47,9 @@ type socket struct {
 	peer *socket
 	// isHidden means that the handler does not know the link yet, or has closed it.
 	isHidden, isEstablished, isTerminated, isSyncing bool
+	// syncBarrier and syncDeadline belong to the running sync.
+	syncBarrier  uint64
+	syncDeadline time.Duration
 
 	// An outgoing packet waits in held for its barrier, in stalled for a cut to
 	// heal, and in the peer's incoming for its delay.
@@ -70,7 +75,7 @@ func (s *socket) flushHeld() {
 		next := s.held[0]
 		switch {
 		case !s.transport.disk.IsDurable(next.barrier):
-			s.isSyncing = true
+			s.isSyncing, s.syncBarrier, s.syncDeadline = true, next.barrier, s.transport.network.scheduler.Now()+env.IdleTimeout
 			s.transport.disk.Sync(next.barrier, s.finishSync)
 		case next.kind == reset:
 			s.terminateLink()
@@ -81,7 +86,12 @@ func (s *socket) flushHeld() {
 	}
 }
 
+// finishSync repeats a stalled sync until the peer would have missed the heartbeats behind it.
 func (s *socket) finishSync(err error) {
+	if errors.Is(err, disk.ErrTimeout) && s.health != failing && s.transport.network.scheduler.Now() < s.syncDeadline {
+		s.transport.loop.PostAfter(env.StallRetryDelay, func() { s.transport.disk.Sync(s.syncBarrier, s.finishSync) })
+		return
+	}
 	s.isSyncing = false
 	if err != nil {
 		s.abortLink(err)
