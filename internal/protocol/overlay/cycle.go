@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,6 +40,8 @@ type walk struct {
 	fallback *walk
 	// firstRank is the rank of the first member. It subjects a fallback to the scan rate.
 	firstRank int
+	// linkedAt is when a redial on this walk last opened a link.
+	linkedAt time.Duration
 	// successors holds the members within radius of start. A walk rarely passes
 	// its first member, so it sorts more of the site only on demand.
 	successors []successor

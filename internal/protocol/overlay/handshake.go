@@ -131,7 +131,7 @@ func (h *handshaker) completeDial(l *link, reply *hello) error {
 	}
 	h.problems.removeEntry(l.endpoint)
 	l.reportDialResult(reply, outcome)
-	if outcome != nil || l.purpose == purposeProbe {
+	if outcome != nil || l.purpose == purposeProbe || l.isClosed {
 		h.links.closeLink(l, nil)
 	} else {
 		h.establishLink(l, reply)

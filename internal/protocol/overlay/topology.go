@@ -92,8 +92,9 @@ func (m *maintenanceTimer) scheduleRunAt(deadline time.Duration) {
 // contact is the dial state of one member.
 type contact struct {
 	member *epoch.Member
-	// rank is the member's least index in any walk.
+	// rank is the member's least index in any walk, and walk is that walk.
 	rank int
+	walk *walk
 	// dial is the dial in progress, or nil.
 	dial    *link
 	retryAt time.Duration
@@ -220,6 +221,9 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 	untriedCount, slowCount := 0, 0
 	for rank, next := range path.iterateSuccessors() {
 		visited := t.visitMember(current, next.Member, rank)
+		if visited.rank == rank {
+			visited.walk = path
+		}
 		l := t.links.findGossipLink(next.ID.Node)
 		if l != nil {
 			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
@@ -326,6 +330,17 @@ func (t *topology) dialContact(target *contact) {
 	target.retryAt = t.environment.Now() + t.environment.AddJitter(redialInterval)
 	var dial *link
 	dial = t.links.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+		if err == nil && target.failure != nil {
+			if dial.openedAt < target.walk.linkedAt {
+				// A heal completes all redials of a walk at once, and both ends of each would pull the same records.
+				t.countEvent("overlay.concurrent_links_closed")
+				t.links.releaseLink(dial)
+				target.dial = nil
+				t.maintenance.scheduleRun()
+				return
+			}
+			target.walk.linkedAt = t.environment.Now()
+		}
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}

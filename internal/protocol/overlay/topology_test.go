@@ -468,3 +468,22 @@ func TestRebootOfTheFleetOverloadsNoHost(t *testing.T) {
 	}
 	assert.Less(t, int(f.counters["overlay.links_over_capacity"]), len(f.hosts)/10)
 }
+
+// Each gateway has about 32 dials in progress at the heal.
+func TestHealOpensOneLinkPerGatewayAtFirst(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 100, 100)
+	f.partitionHosts(f.listSite("a"))
+	f.runFor(2 * settleTime)
+	f.healNetwork()
+	f.runUntil(time.Second, "the first link", func() bool { return len(f.listInterSiteEdges()) > 0 })
+	f.runFor(3 * interSiteDelay)
+	dialedCount := 0
+	for _, current := range f.hosts {
+		dialedCount += len(filterLinks(current.links.gossip, func(l *link) bool {
+			return !l.isInbound && l.purpose == purposeMember && l.peer.Site != current.peer.Site
+		}))
+	}
+	assert.Positive(t, dialedCount)
+	assert.LessOrEqual(t, dialedCount, 2*gatewayCount)
+}
