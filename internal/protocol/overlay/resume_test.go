@@ -64,3 +64,42 @@ func TestResumedHostOnABusyMachinePullsOnlyForAMessage(t *testing.T) {
 	f.runFor(100 * time.Millisecond)
 	assert.Len(t, paused.deliveries, 1)
 }
+
+// A saturated machine stalls the logs of all its daemons.
+func TestStalledLogsCostNoLink(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 10, 10)
+	traffic := f.measureTraffic(func() {
+		for _, current := range f.hosts {
+			current.disk.SetHung(true)
+			f.writeRecords(current, 1)
+		}
+		f.runFor(4 * time.Second)
+		for _, current := range f.hosts {
+			current.disk.SetHung(false)
+		}
+		f.runUntil(2*time.Second, "convergence", f.isConverged)
+	})
+	assert.Zero(t, traffic.Dials)
+}
+
+func TestSlowAnswerStartsNoSecondPull(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 10)
+	restarted := f.hosts[9]
+	f.killHosts(restarted)
+	f.writeRecords(f.hosts[0], 1000)
+	f.runFor(time.Second)
+	f.startHosts(restarted)
+	restarted.pulls.isDeferred = true
+	f.runFor(time.Second)
+	for _, current := range f.hosts[:9] {
+		current.disk.SyncLatency = time.Second
+		f.writeRecords(current, 1)
+	}
+	clear(f.counters)
+	restarted.pulls.isDeferred = false
+	restarted.pulls.schedulePulls()
+	f.runUntil(settleTime, "convergence", f.isConverged)
+	assert.Less(t, f.computePullRatio(), 1.5)
+}
