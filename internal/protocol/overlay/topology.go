@@ -229,7 +229,8 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
 			current.required = append(current.required, l)
 		}
-		isLast := l != nil || errors.Is(visited.failure, errPeerFull)
+		// A joiner has its seeds. Passing every full member would let a large site scan a small one.
+		isLast := l != nil || (errors.Is(visited.failure, errPeerFull) && (t.plan.member == nil || rank >= priorityRankCount))
 		hasSlowDial := visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay
 		switch {
 		case isLast:

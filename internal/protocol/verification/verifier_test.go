@@ -239,3 +239,18 @@ func TestClockThatRunsBackwardsIsNoShortDowntime(t *testing.T) {
 	}
 	require.False(t, verification.BeginBoot(now, time.Time{}, "").IsRecent)
 }
+
+// A provisional host serves, but can neither order nor donate, so its refusals are needless.
+func TestNoHostOfALargeFleetServesUnconfirmedAfterAPowerLoss(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16", IsLarge: true}, 210, 140, 70)
+	for _, host := range cluster.Hosts {
+		host.CutPower()
+	}
+	for _, host := range cluster.Hosts {
+		host.Start()
+	}
+	cluster.RunFor(verification.PeerTimeout - time.Second)
+	for _, host := range cluster.Hosts {
+		require.NoError(t, host.Node.CheckConfirmed(), host)
+	}
+}
