@@ -20,7 +20,7 @@ type vectorState struct {
 	incarnation, lastSequence uint32
 }
 
-// SetIncarnation must precede NumberRecords. incarnation must be random, and not 0.
+// SetIncarnation must precede NumberRecords. incarnation is ring.FirstIncarnation, or else random and higher.
 func (r *Replica) SetIncarnation(incarnation uint32) { r.incarnation = incarnation }
 
 // NumberRecords gives the records of one write by this process a Sequence that no vector covers.

@@ -16,6 +16,10 @@ type Writer struct {
 	Incarnation uint32
 }
 
+// FirstIncarnation is that of the process which has created the author's node. Only one process
+// can have done that, so it needs no random number, and its records are shorter on a link.
+const FirstIncarnation = 1
+
 // Vector is a version vector. An entry states that a ring includes or supersedes
 // every record of that writer whose Register.GetPosition is at most the entry.
 // Such a record is covered. A missing entry is 0, so dropping one is always safe.

@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/claims"
 	"ringlet/internal/protocol/gate"
@@ -108,7 +109,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
 	n.Gate = gate.New(&urgent, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
-	n.Replica.SetIncarnation(max(1, uint32(n.incarnation>>32)))
+	n.Replica.SetIncarnation(max(ring.FirstIncarnation+1, uint32(n.incarnation>>32)))
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)
 	if n.Network = n.Overlay; config.WrapNetwork != nil {
 		n.Network = config.WrapNetwork(n.Network)
@@ -150,6 +151,7 @@ func (n *Node) Start(progress verification.Progress) error {
 	}
 	if n.stored.Node == 0 || n.mayBeClone(progress) {
 		n.stored.Node, progress.Phase = 0, verification.Confirmed
+		n.Replica.SetIncarnation(ring.FirstIncarnation)
 	}
 	if n.stored.Node == 0 || n.stored.Site != n.config.Site {
 		for n.stored.Node == 0 {

@@ -185,7 +185,7 @@ func (h *host) getID() hostid.ID {
 }
 
 func (h *host) getWriter() ring.Writer {
-	return ring.Writer{Author: h.getID(), Incarnation: uint32(h.peer.Node)<<8 + h.startCount}
+	return ring.Writer{Author: h.getID(), Incarnation: h.startCount}
 }
 
 func (h *host) buildMember() *epoch.Member {

@@ -15,7 +15,8 @@
 // From cluster version 3, a second list has one number for each record: twice its
 // sequence, plus 1 if that is also its writer's entry in the version vector. The
 // other entries follow, each as an author and a position. Each number and position is
-// doubled again, plus 1 if its incarnation differs from the previous one and follows in 4 bytes.
+// doubled again, plus 1 if its incarnation follows in 4 bytes. Otherwise that is the
+// previous incarnation for the same author, and ring.FirstIncarnation for another author.
 package compact
 
 import (
@@ -148,37 +149,50 @@ func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, fin
 		return nil
 	}
 	data, isEncoded := make([]byte, 0, 7*max(len(records), len(vector))), make([]bool, len(vector))
-	// The key omits the author, which would make the map several times slower. A collision only costs bytes.
+	// A whole entry as the key would make the map several times slower. A collision only costs bytes.
 	var indexes map[uint64]int32
 	if len(records) > 0 {
 		indexes = make(map[uint64]int32, len(vector))
 		for index, entry := range vector {
-			indexes[uint64(entry.Writer.Incarnation)<<32|uint64(entry.Position)] = int32(index)
+			indexes[hashEntry(entry)] = int32(index)
 		}
 	}
-	var previousIncarnation uint32
-	appendValue := func(value uint64, incarnation uint32) {
-		if incarnation == previousIncarnation {
+	var previous ring.Writer
+	appendValue := func(value uint64, writer ring.Writer) {
+		if writer == getImpliedWriter(previous, writer.Author) {
 			data = binary.AppendUvarint(data, value<<1)
-			return
+		} else {
+			data = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, value<<1|1), writer.Incarnation)
 		}
-		data, previousIncarnation = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, value<<1|1), incarnation), incarnation
+		previous = writer
 	}
 	for _, record := range records {
 		value := uint64(record.Sequence) << 1
-		index, found := indexes[uint64(record.Incarnation)<<32|uint64(record.Sequence)]
-		if found && !isEncoded[index] && vector[index].Writer.Author == record.Author {
+		entry := ring.VectorEntry{Writer: record.GetWriter(), Position: record.Sequence}
+		if index, found := indexes[hashEntry(entry)]; found && !isEncoded[index] && vector[index] == entry {
 			value, isEncoded[index] = value+1, true
 		}
-		appendValue(value, record.Incarnation)
+		appendValue(value, entry.Writer)
 	}
 	for index, entry := range vector {
 		if !isEncoded[index] {
 			data = h.appendID(data, entry.Writer.Author, findEpoch)
-			appendValue(uint64(entry.Position), entry.Writer.Incarnation)
+			appendValue(uint64(entry.Position), entry.Writer)
 		}
 	}
 	return data
+}
+
+func hashEntry(entry ring.VectorEntry) uint64 {
+	return (uint64(entry.Writer.Author.Node)+uint64(entry.Writer.Incarnation))<<32 | uint64(entry.Position)
+}
+
+// getImpliedWriter returns the writer of author that needs no bytes after previous.
+func getImpliedWriter(previous ring.Writer, author hostid.ID) ring.Writer {
+	if author == previous.Author {
+		return previous
+	}
+	return ring.Writer{Author: author, Incarnation: ring.FirstIncarnation}
 }
 
 func (h *hostList) appendID(rows []byte, id hostid.ID, findEpoch func(hostid.Domain) *epoch.Epoch) []byte {
@@ -261,8 +275,8 @@ type decoder struct {
 	hostList
 	data []byte
 	err  error
-	// incarnation belongs to the last result of readWithIncarnation.
-	incarnation uint32
+	// writer belongs to the last result of readWithIncarnation.
+	writer ring.Writer
 }
 
 // readRecord replaces the previous record with the next.
@@ -296,28 +310,29 @@ func (d *decoder) readSequences(records ring.Records) ring.Vector {
 	if len(d.data) == 0 {
 		return nil
 	}
-	vector := make(ring.Vector, 0, min(len(d.data)/5, cmp.Or(len(records), ring.BatchSize)))
+	vector := make(ring.Vector, 0, cmp.Or(len(records), min(len(d.data)/3, ring.BatchSize)))
 	for index := range records {
-		record, value := &records[index], d.readWithIncarnation(2*math.MaxUint32+1)
-		if record.Incarnation, record.Sequence = d.incarnation, uint32(value>>1); value&1 != 0 {
+		record, value := &records[index], d.readWithIncarnation(records[index].Author, 2*math.MaxUint32+1)
+		if record.Incarnation, record.Sequence = d.writer.Incarnation, uint32(value>>1); value&1 != 0 {
 			vector = append(vector, ring.VectorEntry{Writer: record.GetWriter(), Position: record.Sequence})
 		}
 	}
 	for len(d.data) > 0 && d.err == nil {
-		author, position := d.readID(), uint32(d.readWithIncarnation(math.MaxUint32))
-		vector = append(vector, ring.VectorEntry{Writer: ring.Writer{Author: author, Incarnation: d.incarnation}, Position: position})
+		position := uint32(d.readWithIncarnation(d.readID(), math.MaxUint32))
+		vector = append(vector, ring.VectorEntry{Writer: d.writer, Position: position})
 	}
 	return vector
 }
 
-func (d *decoder) readWithIncarnation(limit uint64) uint64 {
+func (d *decoder) readWithIncarnation(author hostid.ID, limit uint64) uint64 {
+	d.writer = getImpliedWriter(d.writer, author)
 	value := d.readNumber(2*limit + 1)
 	switch {
 	case value&1 == 0:
 	case len(d.data) < 4:
 		d.err = errMalformed
 	default:
-		d.incarnation, d.data = binary.LittleEndian.Uint32(d.data), d.data[4:]
+		d.writer.Incarnation, d.data = binary.LittleEndian.Uint32(d.data), d.data[4:]
 	}
 	return value >> 1
 }

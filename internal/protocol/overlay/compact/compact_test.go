@@ -93,7 +93,7 @@ func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
 	records, vector := generateRecords(random, 300, memberCount+20, 7), ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1)}, Position: 1<<32 - 1}}
 	for index := range records {
 		records[index].Sequence = random.Uint32() >> random.IntN(33)
-		records[index].Incarnation = random.Uint32N(3) * 0x7654_3210
+		records[index].Incarnation = []uint32{0, ring.FirstIncarnation, 0xf654_3210}[random.IntN(3)]
 		vector = append(vector, ring.VectorEntry{Writer: records[index].GetWriter(), Position: records[index].Sequence >> random.IntN(2)})
 	}
 	for _, expected := range []ring.Records{records, {}} {
@@ -110,4 +110,13 @@ func TestTruncatedIncarnationIsRejected(t *testing.T) {
 	update.Sequences = update.Sequences[:len(update.Sequences)-1]
 	_, _, err := update.Decode(ring.Records{}, nil)
 	require.ErrorIs(t, err, errMalformed)
+}
+
+func TestFirstIncarnationTakesNoBytes(t *testing.T) {
+	countBytes := func(incarnation uint32) int {
+		record := ring.Record{Register: ring.Register{Author: hostid.ID{Domain: 1, Node: 1}, Incarnation: incarnation, Sequence: 1}}
+		return len(Encode(ring.Records{record, record}, nil, func(hostid.Domain) *epoch.Epoch { return nil }).Sequences)
+	}
+	require.Equal(t, 2, countBytes(ring.FirstIncarnation))
+	require.Equal(t, 2+4, countBytes(0xf654_3210))
 }

@@ -25,7 +25,7 @@ var gossipMutations = []Mutation{
 	removeRule("export-without-sequence",
 		Edit{"protocol/ownership/write.go", "o.state.NumberRecords(records)\n\t\to.member", "o.member"}),
 	removeRule("processes-share-their-sequences",
-		Edit{"protocol/node/node.go", "max(1, uint32(n.incarnation>>32))", "1"}),
+		Edit{"protocol/node/node.go", "uint32(n.incarnation>>32)", "0"}),
 	removeTestedRule("vector-outlasts-dropped-records", Test{"internal/core/replica", "TestDroppedRecordsReset"},
 		Edit{"core/replica/plan.go", "r.clearUnlogged()", ""}),
 	removeTestedRule("pushed-vector-precedes-pull", Test{"internal/protocol/overlay", "TestVectorWaitsFor"},

@@ -49,6 +49,8 @@ func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
 func TestVectorDoesNotCoverTheWritesAfterARestore(t *testing.T) {
 	runWithTransferDriver(t, 7, 0, func(d *transferDriver) {
 		restored, origin, recipient, witness := d.a[6], d.a[5], d.a[4], d.a[0]
+		restored.Reboot() // Only a later process draws its incarnation.
+		d.RunFor(settleTime)
 		image, forgotten, granted := restored.Disk.CopyImage(), selectSpan(origin, 0), selectSpan(restored, 1)
 		d.separateGroups(d.a[4:])
 		d.passSpan(forgotten, origin, restored, recipient)
