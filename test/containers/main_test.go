@@ -56,8 +56,8 @@ func createBinaryDirectory() (err error) {
 }
 
 // runIsolated runs body in a copy of the test process that has its own
-// namespaces, a copy-on-write /etc, empty state directories, and the CNI plugins
-// in /opt/cni/bin. All its processes end with it.
+// namespaces, a copy-on-write /etc, empty state and temporary directories in memory,
+// and the CNI plugins in /opt/cni/bin. All its processes end with it.
 func runIsolated(t testing.TB, programs []string, body func()) {
 	if os.Getenv(binaryDirectoryVariable) != "" {
 		require.Equal(t, 1, os.Getppid(), "%s is set outside a private PID namespace", binaryDirectoryVariable)
@@ -79,7 +79,7 @@ func runIsolated(t testing.TB, programs []string, body func()) {
 	command.Args = append(command.Args, selection...)
 	command.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	command.Env = []string{
-		"PATH=" + systemPath, "HOME=/run/home",
+		"PATH=" + systemPath, "HOME=/run/home", "TMPDIR=/run/tmp",
 		binaryDirectoryVariable + "=" + binaryDirectory, pluginDirectoryVariable + "=" + findPluginDirectory(t),
 	}
 	output, err := command.CombinedOutput()
@@ -102,7 +102,7 @@ func findPluginDirectory(t testing.TB) string {
 func prepareNamespaces(t testing.TB) {
 	mountEmpty := func(directory string) { require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755")) }
 	mountEmpty("/run")
-	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/etc-upper", "/run/etc-work")
+	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/tmp", "/run/etc-upper", "/run/etc-work")
 	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local", "portmap", "bandwidth"} {
 		runCommand(t, "cp", filepath.Join(os.Getenv(pluginDirectoryVariable), name), "/run/plugins")
 	}
