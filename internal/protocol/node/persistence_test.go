@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,16 @@ func TestSnapshotHasEntriesOfEveryComponent(t *testing.T) {
 	})
 	require.Contains(t, kinds, bootstrap.EntryInitVote)
 	require.Subset(t, components, []env.EntryKind{env.NodeEntries, env.AllocatorEntries, env.ReplicaEntries, env.MembershipEntries, env.OwnershipEntries})
+}
+
+// CaptureSnapshot excludes allocations while it runs. Only a race shows the effect of a
+// cut outside it, so this checks the caller instead.
+func TestSnapshotCutIsMarkedWithinTheAllocatorsCapture(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHosts("a", 1)[0]
+	cluster.Bootstrap()
+	var stacks []string
+	host.Node.EmitSnapshot(func() { stacks = append(stacks, string(debug.Stack())) }, func(env.EntryKind, []byte) {})
+	require.Len(t, stacks, 1)
+	require.Contains(t, stacks[0], "(*Allocator).CaptureSnapshot(")
 }

@@ -15,7 +15,7 @@ var storageMutations = []Mutation{
 		Edit{"platform/storage/filesystem/os.go", "directory.Sync(), ", ""}),
 	removeTestedRule("snapshot-cut-before-lock", Test{"internal/core/allocator", "TestSnapshotCut"},
 		Edit{"core/allocator/persistence.go", "\ta.mutex.Lock()\n\tdefer a.mutex.Unlock()\n\tmarkCut()", "markCut(); a.mutex.Lock(); defer a.mutex.Unlock()"}),
-	removeTestedRule("snapshot-cut-after-copy", Test{"internal/daemon", "TestSnapshotsUnderLoad"},
+	removeTestedRule("snapshot-cut-after-copy", Test{"internal/protocol/node", "TestSnapshotCut"},
 		Edit{"protocol/node/persistence.go", "CaptureSnapshot(markCut)", "CaptureSnapshot(func() {}); markCut()"}),
 	removeTestedRule("frames-before-marker-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
 		Edit{"daemon/instance.go", "SyncLog: i.store.SyncPromise", "SyncLog: i.store.Sync"}),
