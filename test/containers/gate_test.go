@@ -1,15 +1,18 @@
 package containers
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 
 	"ringlet/internal/platform/netns/netnstest"
 )
@@ -32,6 +35,22 @@ func (h *host) getCounter(name string) int {
 func (h *host) awaitCollections() {
 	expected := h.getCounter("gate.scans") + 6
 	waitUntil(h.t, "the daemon has scanned six times", func() bool { return h.getCounter("gate.scans") >= expected })
+}
+
+// destroyNamespace unmounts a namespace to which a scan has given a peer ID, and waits until
+// the kernel has ended it. A busy kernel can take longer than the daemon waits.
+func destroyNamespace(t *testing.T, namespace netnstest.Namespace) {
+	t.Helper()
+	file, err := os.Open(namespace.Path)
+	require.NoError(t, err)
+	peerID, err := netlink.GetNetNsIdByFd(int(file.Fd()))
+	require.NoError(t, errors.Join(err, file.Close()))
+	hasEnded := func() bool {
+		return !slices.Contains(strings.Fields(runCommand(t, "ip", "netns", "list-id")), strconv.Itoa(peerID))
+	}
+	require.False(t, hasEnded(), "%s has no peer ID", namespace.Path)
+	namespace.Unmount()
+	waitUntil(t, namespace.Path+" has ended", hasEnded)
 }
 
 func (h *host) readSocket(path string) string {
@@ -93,7 +112,7 @@ func TestRepeatedAddInAnotherNamespace(t *testing.T) {
 		host.deleteContainer(call)
 		require.Len(t, host.listAllocations(), 1)
 
-		first.Unmount()
+		destroyNamespace(t, first)
 		require.Equal(t, address, host.addContainer(call))
 		host.runRinglet("check")
 	})

@@ -67,7 +67,7 @@ func TestPlanChangeIsRefusedWhileAnotherHostHasOneOfItsAddresses(t *testing.T) {
 		router.AddInterface("10.8.0.10")
 		require.Contains(t, remote.failRinglet("unreserve", "10.8.0.8/29"), `has: 10.8.0.10 on host "a-002";`)
 		require.Contains(t, remote.failRinglet("reserve", "--static", "10.8.0.8/29"), `has: 10.8.0.10 on host "a-002";`)
-		router.Unmount()
+		destroyNamespace(t, router)
 		remote.runRinglet("unreserve", "10.8.0.8/29")
 	})
 }

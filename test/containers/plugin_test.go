@@ -65,7 +65,7 @@ func TestRequestsToAPausedDaemonKeepTheirOrder(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, fleetBlock)
 	host.addContainer(webContainer)
-	require.NoError(t, host.Signal(syscall.SIGSTOP))
+	host.pauseDaemon()
 	var group errgroup.Group
 	for index := range 20 {
 		group.Go(func() error {

@@ -226,7 +226,9 @@ func TestBridgeLearnsThatAStaticAddressHasMoved(t *testing.T) {
 		static.containerID, static.namespacePath = "server", hosts[0].addNamespace("server", static).Path
 		client.Run(formatPing(address)...)
 		waitUntil(t, "the host routes its CIDRs to the bridge", func() bool {
-			return strings.Contains(hosts[0].namespace.Run("ip", "route", "get", "fibmatch", address), "dev cni0 proto 82")
+			// The lookup fails while the route is still a blackhole.
+			output, _ := hosts[0].namespace.Command("ip", "route", "get", "fibmatch", address).Output()
+			return strings.Contains(string(output), "dev cni0 proto 82")
 		})
 
 		hosts[0].runPlugin("DEL", static)

@@ -28,7 +28,7 @@ func TestReleasedAddressOfASandboxStaysUnused(t *testing.T) {
 			output, _ := newCommand(host.formatCommand("check")...).Output()
 			return strings.Contains(string(output), sandbox.Path)
 		})
-		sandbox.Unmount()
+		destroyNamespace(t, sandbox)
 		host.runRinglet("allocate", "next")
 	})
 }

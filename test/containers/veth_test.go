@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
 )
@@ -304,7 +303,7 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 		require.Equal(t, address, host.addContainer(call))
 
 		t.Log("a repetition times out")
-		require.NoError(t, host.Signal(unix.SIGSTOP))
+		host.pauseDaemon()
 		require.Equal(t, 11, host.runPluginCommand("ADD", call).Code)
 		host.restartDaemon()
 		require.Len(t, host.listAllocations(), 1)

@@ -89,12 +89,14 @@ func scrapeMetrics(t *testing.T, runtimeDirectory string) string {
 // checkMainJob allocates and releases through CNI, with the example files in exampleDirectory.
 func checkMainJob(t *testing.T, ringlet, pluginDirectory, exampleDirectory string) {
 	require.Contains(t, runCommand(t, "", "env", "CNI_COMMAND=VERSION", pluginDirectory+"/ringlet-ipam"), "supportedVersions")
+	netnstest.IsolateThread(t)
+	runCommand(t, "", "ip", "link", "set", "lo", "up")
 	runtimeDirectory := startCluster(t, ringlet, "RINGLET_CONFIG="+exampleDirectory+"/ringlet.toml")
 	config := runCommand(t, "", "jq", "--arg", "directory", runtimeDirectory,
 		"{cniVersion, name} + .plugins[0] | .runtimeDir = $directory", exampleDirectory+"/10-pods.conflist")
-	host, container := netnstest.Create(t, t.TempDir(), "host"), netnstest.Create(t, t.TempDir(), "container")
+	container := netnstest.Create(t, t.TempDir(), "container")
 	callPlugin := func(command string) string {
-		return runCommand(t, config, host.Command("env", "CNI_COMMAND="+command, "CNI_CONTAINERID=web", "CNI_IFNAME=eth0", "CNI_NETNS="+container.Path, pluginDirectory+"/ringlet-veth").Args...)
+		return runCommand(t, config, "env", "CNI_COMMAND="+command, "CNI_CONTAINERID=web", "CNI_IFNAME=eth0", "CNI_NETNS="+container.Path, pluginDirectory+"/ringlet-veth")
 	}
 	require.Contains(t, callPlugin("ADD"), `"address":"10.32.0.2/32"`)
 	require.Contains(t, runCommand(t, "", ringlet, "allocations", "--runtime-dir", runtimeDirectory), "cni/pods/web/eth0")

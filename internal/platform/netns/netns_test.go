@@ -166,6 +166,7 @@ func TestScanFindsMorePeersThanOneDumpLists(t *testing.T) {
 }
 
 func TestRemoveAddress(t *testing.T) {
+	netnstest.IsolateThread(t)
 	namespace := netnstest.Create(t, t.TempDir(), "container")
 	namespace.AddInterface("192.0.2.2/24")
 	namespace.Run("ip", "address", "add", "198.51.100.1", "dev", "peer0")
