@@ -4,8 +4,11 @@ FIRST_SEED ?= 1
 SEED_COUNT ?= 1000000
 
 # Runs random fault schedules on all cores. Give each machine its own FIRST_SEED to shard it.
+# The profile of 300 schedules guides the compiler; see journal/campaign-speed.md.
 campaign:
-	go run ./tools/simulate campaign --counters --first-seed $(FIRST_SEED) --count $(SEED_COUNT)
+	mkdir -p tmp
+	GOGC=1600 go test -run '^$$' -bench Schedule -benchtime 300x -o tmp/schedule.test -cpuprofile tmp/schedule.pprof ./internal/testing/simulator/schedule
+	go run -pgo tmp/schedule.pprof ./tools/simulate campaign --counters --first-seed $(FIRST_SEED) --count $(SEED_COUNT)
 
 # Removes each safety rule in turn, and fails unless the simulator reports a violation.
 mutations:
