@@ -129,8 +129,10 @@ func (t *linkTable) setGossipLinks(links []*link) {
 
 // listAll returns every link, sorted by id.
 func (t *linkTable) listAll() []*link {
-	return slices.SortedFunc(maps.Values(t.byID), func(a, b *link) int { return cmp.Compare(a.id, b.id) })
+	return slices.SortedFunc(maps.Values(t.byID), compareLinkIDs)
 }
+
+func compareLinkIDs(a, b *link) int { return cmp.Compare(a.id, b.id) }
 
 // dialLink connects to endpoint, where it expects node, or any host if node is 0.
 func (t *linkTable) dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link {

@@ -297,6 +297,9 @@ func (t *topology) visitMember(current *maintenanceRun, member *epoch.Member, ra
 // dialContacts dials the due contacts, longest overdue first, within scanRate.
 func (t *topology) dialContacts(current *maintenanceRun, scanRate float64) {
 	t.scanCredit = min(t.scanCredit+scanRate*current.elapsed.Seconds(), scanRate*scanBurst.Seconds())
+	if len(current.due) == 0 {
+		return
+	}
 	slices.SortStableFunc(current.due, func(a, b *contact) int {
 		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank))
 	})
@@ -317,9 +320,7 @@ func (t *topology) dialContacts(current *maintenanceRun, scanRate float64) {
 			t.dialContact(due)
 		}
 	}
-	if len(current.due) > 0 {
-		t.maintenance.scheduleRunAt(current.now + hedgeDelay)
-	}
+	t.maintenance.scheduleRunAt(current.now + hedgeDelay)
 }
 
 func (t *topology) dialContact(target *contact) {
@@ -389,12 +390,15 @@ func (t *topology) releaseSurplusLinks(current *maintenanceRun) {
 // cancelSurplusDials ends the dials to members that no walk reaches any more. It keeps a dial to a neighbor:
 // two hosts that have just accepted each other's dials would otherwise close both links.
 func (t *topology) cancelSurplusDials(current *maintenanceRun) {
-	for _, l := range t.links.listAll() {
-		previous := t.contacts[l.peer.Node]
-		isSurplus := previous != nil && previous.dial == l && current.contacts[l.peer.Node] != previous
-		if isSurplus && t.links.findGossipLink(l.peer.Node) == nil {
-			t.links.releaseLink(l)
+	var surplus []*link
+	for node, previous := range t.contacts {
+		if previous.dial != nil && current.contacts[node] != previous && t.links.findGossipLink(node) == nil {
+			surplus = append(surplus, previous.dial)
 		}
+	}
+	slices.SortFunc(surplus, compareLinkIDs)
+	for _, l := range surplus {
+		t.links.releaseLink(l)
 	}
 }
 
