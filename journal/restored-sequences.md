@@ -26,7 +26,10 @@ That also removed the logged sequence, the omission of a rebooted host's own ent
 | | 100 grants a second | 1,000 grants a second |
 |---|---|---|
 | One entry per host | 2,140 | 12,219 |
-| Every process draws an incarnation | 2,552 | 16,258 |
+| Every process draws an incarnation (commit c2e9e52) | 2,552 | 16,258 |
+| The process that creates a node uses a constant, which is not sent (chosen) | 2,121 | 12,193 |
+
+No daemon restarts in that benchmark. So the last row is the best case, and a fleet in which every daemon has restarted, as after an upgrade, sends what the middle row shows. A rebooted host's earlier entry also stays in the vector while its records do. Listing each member's incarnation in the member table would remove that cost, but would rewrite a row for each restart. It was not built.
 
 ## What remains
 
