@@ -9,6 +9,8 @@ type RecoverPoll struct {
 // RecoverRequest is the body of RecoverPath, which takes the next step of a recovery.
 type RecoverRequest struct {
 	PollID string `json:"poll_id"`
+	// PreviousPollID is the PollID of the same command's previous step, whose progress this step continues.
+	PreviousPollID string `json:"previous_poll_id,omitempty"`
 	// Inventory has one element per machine of the cluster: its host name, or its identity if it
 	// has not been reinstalled. It must be read after the reply of RecoverPollPath.
 	Inventory []string `json:"inventory"`

@@ -38,6 +38,7 @@ type recoverCommand struct {
 	inventoryProgram string
 	isForced         bool
 	timeout          time.Duration
+	previousPollID   string
 }
 
 func (app *application) newRecoverCommand() *cobra.Command {
@@ -51,6 +52,7 @@ func (app *application) newRecoverCommand() *cobra.Command {
 			"off or cut off. You assert that every other machine will never run again and that\n" +
 			"its containers are gone: a false assertion can give one address to two containers.\n" +
 			"Never derive the list from `ringlet members` or from Kubernetes Nodes.\n\n" +
+			"Each listed machine must answer once while the command runs, not all at the same time.\n" +
 			"For a machine that must stay off and has not been reinstalled, PROGRAM may print its\n" +
 			"identity (`host_id` in `ringlet status --json`) instead of its name. If the command\n" +
 			"also names that machine as a silent member, it must run once first.\n\n" +
@@ -104,7 +106,9 @@ func (c *recoverCommand) takeStep(ctx context.Context, diagnostics io.Writer) (a
 	if err != nil {
 		return api.RecoverResult{}, fmt.Errorf("--inventory-command %q: %w", c.inventoryProgram, err)
 	}
-	return client.Post[api.RecoverResult](ctx, c.app.newClient(), api.RecoverPath, api.RecoverRequest{PollID: poll.PollID, Inventory: inventory, IsForced: c.isForced})
+	request := api.RecoverRequest{PollID: poll.PollID, PreviousPollID: c.previousPollID, Inventory: inventory, IsForced: c.isForced}
+	c.previousPollID = poll.PollID
+	return client.Post[api.RecoverResult](ctx, c.app.newClient(), api.RecoverPath, request)
 }
 
 func describeProgress(result api.RecoverResult) string {

@@ -57,9 +57,9 @@ func (m *model) listCommandSteps(s *state, index uint8, apply applyFunc) {
 	}
 }
 
-// acceptsStatement compares a true inventory with the rows that the command has collected.
+// acceptsStatement compares a true inventory, which predates the hosts in later, with the rows that the command has collected.
 // The command need not know a domain that was founded after all its closures.
-func (m *model) acceptsStatement(s *state, closures bitSet) bool {
+func (m *model) acceptsStatement(s *state, closures, later bitSet) bool {
 	run := s.getCommand(closures)
 	if run.polled == 0 || run.hasStatement {
 		return false
@@ -72,7 +72,7 @@ func (m *model) acceptsStatement(s *state, closures bitSet) bool {
 			}
 		}
 	}
-	inventory := s.collectHosts(installed)
+	inventory := s.collectHosts(installed) &^ later
 	if m.lacksRule("inventory_last") {
 		inventory &= s.earlyInventory
 	}

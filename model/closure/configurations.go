@@ -30,6 +30,7 @@ type model struct {
 	domainCount       uint8
 	recordCount       int
 	hasBorrowedOwners bool
+	hasBaseline       bool
 
 	initialDomains bitSet
 	removedRule    string
@@ -94,6 +95,40 @@ var configurations = map[string]*model{
 			{domain: noDomain, joinable: setB | setC | setD, isDestructible: true}},
 		closureOptions: [][]closure{{{open: setA, candidate: domainA}, {open: setA | setC, candidate: domainA}}},
 		firstOwner:     identity{1, domainB}, domainCount: 4, hasBorrowedOwners: true,
+	},
+	// The same, and the command collects the answers to an inventory that it read before the installation.
+	"churn-hidden": {
+		hosts: []hostOptions{{domain: domainA, runsCommands: true}, {domain: domainB, joinable: setD, isDestructible: true},
+			{domain: noDomain, joinable: setA | setB | setC | setD, isDestructible: true}},
+		closureOptions: [][]closure{{{open: setA, candidate: domainA}}},
+		firstOwner:     identity{1, domainB}, domainCount: 4, hasBorrowedOwners: true, hasBaseline: true,
+	},
+	// The same without further domains.
+	"churn": {
+		hosts: []hostOptions{{domain: domainA, runsCommands: true}, {domain: domainB, joinable: setA, isDestructible: true},
+			{domain: noDomain, joinable: setA | setB}},
+		closureOptions: [][]closure{{{open: setA, candidate: domainA}}},
+		firstOwner:     identity{1, domainB}, domainCount: 2, hasBaseline: true,
+	},
+	// A member of an open or a closed domain exports to a domain that a new machine founds.
+	"churn-export": {
+		hosts:          []hostOptions{{domain: domainA, runsCommands: true}, {domain: domainB, joinable: setA, isDestructible: true}, {domain: noDomain, joinable: setC}},
+		closureOptions: [][]closure{{{open: setA, candidate: domainA}, {open: setA | setB, candidate: domainA}}},
+		firstOwner:     identity{1, domainB}, domainCount: 3, hasBaseline: true,
+	},
+	// Two machines are installed after the inventory, and one passes the address to the other.
+	"churn-chain": {
+		hosts: []hostOptions{{domain: domainA, runsCommands: true}, {domain: domainB, joinable: setA},
+			{domain: noDomain, joinable: setB, isDestructible: true}, {domain: noDomain, joinable: setB | setC}},
+		closureOptions: [][]closure{{{open: setA, candidate: domainA}}},
+		firstOwner:     identity{1, domainB}, domainCount: 3, hasBaseline: true,
+	},
+	// Each side of a split closes the other, and a machine joins either after one of them has read the inventory.
+	"churn-split": {
+		hosts: []hostOptions{{domain: domainA, joinable: setB, runsCommands: true}, {domain: domainB, joinable: setA, runsCommands: true},
+			{domain: noDomain, joinable: setA | setB, runsCommands: true, isDestructible: true}},
+		closureOptions: [][]closure{{{open: setA, candidate: domainA}}, {{open: setB, candidate: domainB}, {open: setA, candidate: domainA}}},
+		firstOwner:     identity{1, domainB}, domainCount: 2, hasBaseline: true,
 	},
 	// One site. Both hosts may close it at once, each with a domain of its own.
 	"two-hosts": {

@@ -43,6 +43,7 @@ func (m *model) createClosure(s *state, node uint8, option closure) {
 	m.storeClosures(s, node, 1<<(s.closureCount-1))
 	if !founded.hasIndex(option.candidate) {
 		s.foundDomain(option.candidate, s.hosts[node].closures)
+		s.advanceDomain(node, option.candidate)
 	}
 	if m.lacksRule("inventory_last") {
 		s.earlyInventory = s.collectHosts(installed)
@@ -87,6 +88,7 @@ func (m *model) listMembershipSteps(s *state, node uint8, apply applyFunc) {
 				apply("join", node, index, func(n *state) {
 					if !target.isFounded {
 						n.foundDomain(index, current.closures)
+						n.advanceDomain(node, index)
 						n.domains[index].isReleased = current.closures != 0
 					}
 					n.hosts[node].domain = index

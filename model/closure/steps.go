@@ -22,15 +22,17 @@ func (m *model) listSuccessors(s *state, emit emitFunc) {
 	for node := range uint8(len(m.hosts)) {
 		m.listMembershipSteps(s, node, apply)
 		m.listOwnershipSteps(s, node, apply)
+		m.listBaselineSteps(s, node, apply)
 	}
+	m.listBaselineStatements(s, apply)
 	for domain := range m.domainCount {
-		if s.hasQuorum(domain) {
+		if s.hasQuorum(domain) && !s.hasBaselineVoters(domain) {
 			m.listRoundSteps(s, domain, apply)
 			m.listCommandSteps(s, domain, apply)
 		}
 	}
 	for closures := bitSet(1); closures < 1<<s.closureCount; closures++ {
-		if (closures < 4 || closures == 7) && m.acceptsStatement(s, closures) {
+		if (closures < 4 || closures == 7) && m.acceptsStatement(s, closures, 0) {
 			apply("accept_inventory", none, none, func(n *state) { n.getCommand(closures).hasStatement = true })
 		}
 	}

@@ -55,6 +55,17 @@ func (k *identityKeeper) listClosedIdentities() (ids []hostid.ID) {
 	return ids
 }
 
+// ListDroppedExportRecipients returns the recipients of the exports that were pending when a closure ended
+// the host's identity. Such an export may have completed before a crash, although the ring lacks it.
+func (m *Membership) ListDroppedExportRecipients() (recipients []hostid.ID) {
+	for _, closed := range m.identity.Closed {
+		for _, export := range closed.Exports {
+			recipients = append(recipients, export.Owner)
+		}
+	}
+	return slices.Compact(recipients)
+}
+
 // GetNewestOwnerID returns Self, or the last of ListClosedIdentities while the host joins another domain.
 func (m *Membership) GetNewestOwnerID() hostid.ID { return m.identity.getNewestOwnerID() }
 

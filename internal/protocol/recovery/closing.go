@@ -18,24 +18,23 @@ import (
 // resolveSilentLines sets existing and silentNames.
 func (s *step) resolveSilentLines() {
 	s.existing = maps.Clone(s.poll.answered)
-	descriptions := make(map[string]api.Host)
-	for _, listed := range s.machines {
-		if listed.node == 0 {
-			descriptions[listed.line] = api.Host{Name: listed.line}
-		} else {
-			s.existing[listed.node] = true
+	s.silentNames = make(map[string]api.Host)
+	for line, machines := range s.machines {
+		for _, listed := range machines {
+			if listed.node == 0 {
+				s.silentNames[line] = api.Host{Name: line}
+			} else {
+				s.existing[listed.node] = true
+			}
 		}
 	}
 	for _, newest := range s.replica.ListPeerEpochs() {
 		for _, member := range newest.Members {
 			name := normalizeLine(member.Name)
-			if _, isSilent := descriptions[name]; isSilent && member.State != epoch.Fenced && !s.poll.answered[member.ID.Node] {
-				s.existing[member.ID.Node], descriptions[name] = true, describeMember(newest, member)
+			if _, isSilent := s.silentNames[name]; isSilent && member.State != epoch.Fenced && !s.poll.answered[member.ID.Node] {
+				s.existing[member.ID.Node], s.silentNames[name] = true, describeMember(newest, member)
 			}
 		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(descriptions)) {
-		s.silentNames = append(s.silentNames, api.RecoverWait{Reason: api.WaitSilentMachine, Host: descriptions[name]})
 	}
 }
 
@@ -93,7 +92,7 @@ func (s *step) closeDomains(lost []hostid.Domain, isForced bool) error {
 			closure.Candidate, largestCount = newest.Domain, count
 		}
 	}
-	hasSilentMachine := slices.ContainsFunc(s.machines, func(listed *machine) bool { return listed.answer == nil })
+	hasSilentMachine := len(s.silentNames) > 0 || len(s.existing) > len(s.poll.answered)
 	switch needsNewDomain := closure.Candidate == 0; {
 	case s.poll.closures.Count() >= epoch.MaxClosureCount:
 		return fmt.Errorf("the cluster has reached the limit of %d closures", epoch.MaxClosureCount)
@@ -102,7 +101,9 @@ func (s *step) closeDomains(lost []hostid.Domain, isForced bool) error {
 	case needsNewDomain && hasSilentMachine && !isForced:
 		// All space would stay locked until that machine answers.
 		s.awaitSite(api.WaitForce, s.self.Site)
-		s.result.Awaited = append(s.result.Awaited, s.silentNames...)
+		for _, name := range slices.Sorted(maps.Keys(s.silentNames)) {
+			s.awaitHost(api.WaitSilentMachine, s.silentNames[name])
+		}
 		return nil
 	}
 	s.environment.Counters.Increment("recovery.closures_added")

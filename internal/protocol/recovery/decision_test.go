@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -36,20 +38,25 @@ type mockHost struct {
 	hasLeft      bool
 	staleReason  string
 	failedNode   hostid.Node
+	departed     []hostid.Node
 	releaseCount int
+	pollCount    int
 	checkRelease func() ([]api.RecoverWait, error)
 }
 
-func (h *mockHost) SetHandler(messaging.Kind, messaging.Handler)                  {}
-func (h *mockHost) Broadcast(messaging.Scope, messaging.Kind, any)                {}
-func (h *mockHost) Multicast(messaging.Scope, []hostid.Node, messaging.Kind, any) {}
-func (h *mockHost) Send(_ hostid.Node, _ messaging.Kind, body any)                { h.sent = append(h.sent, body) }
-func (h *mockHost) Append(env.EntryKind, []byte) uint64                           { return 1 }
-func (h *mockHost) HasLeft() bool                                                 { return h.hasLeft }
-func (h *mockHost) StaleReason() string                                           { return h.staleReason }
-func (h *mockHost) HasFailedStorage(node hostid.Node) bool                        { return node == h.failedNode }
-func (h *mockHost) ListFrozenDomains() []hostid.Domain                            { return []hostid.Domain{7} }
-func (h *mockHost) ReleaseTakeoverDomain()                                        { h.releaseCount++ }
+func (h *mockHost) SetHandler(messaging.Kind, messaging.Handler)   {}
+func (h *mockHost) Broadcast(messaging.Scope, messaging.Kind, any) {}
+func (h *mockHost) Multicast(_ messaging.Scope, _ []hostid.Node, kind messaging.Kind, body any) {
+	h.Send(0, kind, body)
+}
+func (h *mockHost) Send(_ hostid.Node, _ messaging.Kind, body any) { h.sent = append(h.sent, body) }
+func (h *mockHost) Append(env.EntryKind, []byte) uint64            { return 1 }
+func (h *mockHost) HasLeft() bool                                  { return h.hasLeft }
+func (h *mockHost) StaleReason() string                            { return h.staleReason }
+func (h *mockHost) HasFailedStorage(node hostid.Node) bool         { return node == h.failedNode }
+func (h *mockHost) ListFrozenDomains() []hostid.Domain             { return []hostid.Domain{7} }
+func (h *mockHost) ListDroppedExportRecipients() []hostid.ID       { return []hostid.ID{createID(4)} }
+func (h *mockHost) ReleaseTakeoverDomain()                         { h.releaseCount++ }
 
 func createID(node hostid.Node) hostid.ID {
 	return hostid.ID{Domain: hostid.Domain((node + 2) / 3), Node: node}
@@ -109,18 +116,37 @@ func (h *mockHost) setState(node hostid.Node, state epoch.State) {
 }
 
 func (h *mockHost) finishPoll(answered ...hostid.Node) *fleetPoll {
-	poll := &fleetPoll{closures: h.replica.Closures(), epochs: h.replica.Epochs(), answers: map[hostid.Node]*recoveryAnswer{}, answered: paxos.NodeSet{}}
+	h.pollCount++
+	poll := &fleetPoll{id: strconv.Itoa(h.pollCount), closures: h.replica.Closures(), epochs: h.replica.Epochs(), answers: map[hostid.Node]*recoveryAnswer{}, answered: paxos.NodeSet{}}
 	for _, node := range answered {
 		poll.answered[node], poll.answers[node] = true, &recoveryAnswer{Name: formatName(node), Site: formatSite(createID(node).Domain)}
 	}
+	poll.peerEpochs, poll.closed, poll.finishedAt = h.replica.ListPeerEpochs(), collectClosedState(h.replica, nil), h.environment.Now()
 	h.finishedPolls = []*fleetPoll{poll}
 	return poll
 }
 
 func (h *mockHost) runStep(inventory ...string) (result api.RecoverResult, err error) {
-	request := Request{api.RecoverRequest{Inventory: inventory}, func(done func([]api.RecoverWait, error)) { done(h.checkRelease()) }}
+	request := Request{api.RecoverRequest{PollID: strconv.Itoa(h.pollCount), PreviousPollID: strconv.Itoa(h.pollCount - 1), Inventory: inventory}, func(done func([]api.RecoverWait, error)) { done(h.checkRelease()) }}
+	poll := h.finishedPolls[0]
+	h.sent = nil
 	h.TakeStep(request, func(value api.RecoverResult, failure error) { result, err = value, failure })
+	if len(h.sent) > 0 {
+		for node, answer := range poll.answers {
+			if !slices.Contains(h.departed, node) {
+				require.NoError(h.t, h.queries.HandleAnswer(h.sent[0].(recoveryPoll).ID, node, answer))
+			}
+		}
+		h.runFor(pollTimeout)
+	}
 	return result, err
+}
+
+func (h *mockHost) runFor(duration time.Duration) {
+	h.environment.AfterFunc(duration, func() {})
+	for deadline := h.scheduler.Now() + duration; h.scheduler.RunNext(deadline); {
+		continue
+	}
 }
 
 // requireWaits runs a step that must close nothing.
@@ -378,9 +404,7 @@ func TestRunningAndFinishedPollsAreLimited(t *testing.T) {
 				}
 			})
 		}
-		for deadline := h.scheduler.Now() + 2*pollTimeout; h.scheduler.RunNext(deadline); {
-			continue
-		}
+		h.runFor(2 * pollTimeout)
 	}
 	require.Equal(t, 1, refusedCount)
 	require.Len(t, ids, maxPollCount+1)
@@ -402,7 +426,7 @@ func TestPollAwaitsRecentVotersAndUnfencedMembersOfClosedDomains(t *testing.T) {
 }
 
 func TestHostAnswersWithinMaxSpreadUnlessItIsStale(t *testing.T) {
-	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}}}, "restored": nil} {
+	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}, []hostid.ID{createID(4)}}}, "restored": nil} {
 		h := newMockHost(t)
 		require.NoError(t, h.handlePoll(2, &recoveryPoll{ID: 5, Spread: time.Hour}))
 		h.hasLeft, h.staleReason = true, staleReason

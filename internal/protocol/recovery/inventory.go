@@ -12,7 +12,8 @@ import (
 // machine is one line of the inventory.
 type machine struct {
 	// line is a host name or an identity, in lower case.
-	line string
+	line       string
+	isIdentity bool
 	// node is that of the identity, or of the answer. It is 0 for a silent name,
 	// whose machine may have been reinstalled.
 	node hostid.Node
@@ -25,8 +26,9 @@ func normalizeLine(line string) string {
 }
 
 // pairInventory gives each host that has answered a line of its own: that of its identity, or
-// else one with its name. It also returns the hosts that get none, except those that have left.
-func pairInventory(lines []string, answers map[hostid.Node]*recoveryAnswer) (machines []*machine, unlisted []api.RecoverWait) {
+// else one with its name. It returns the machines by line, and the hosts that get none, except those that have left.
+func pairInventory(lines []string, answers map[hostid.Node]*recoveryAnswer) (machines map[string][]*machine, unlisted []api.RecoverWait) {
+	machines = make(map[string][]*machine, len(lines))
 	unpaired, byName := maps.Clone(answers), make(map[string][]*machine)
 	for _, line := range lines {
 		listed := &machine{line: normalizeLine(line)}
@@ -34,12 +36,12 @@ func pairInventory(lines []string, answers map[hostid.Node]*recoveryAnswer) (mac
 			continue
 		}
 		if id, err := hostid.Parse(listed.line); err == nil {
-			listed.node, listed.answer = id.Node, answers[id.Node]
+			listed.isIdentity, listed.node, listed.answer = true, id.Node, answers[id.Node]
 			delete(unpaired, id.Node)
 		} else {
 			byName[listed.line] = append(byName[listed.line], listed)
 		}
-		machines = append(machines, listed)
+		machines[listed.line] = append(machines[listed.line], listed)
 	}
 	for _, node := range slices.Sorted(maps.Keys(unpaired)) {
 		answer := unpaired[node]

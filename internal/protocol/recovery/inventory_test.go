@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,11 +27,11 @@ func TestEachAnswerNeedsALineOfItsOwn(t *testing.T) {
 	} {
 		machines, unlisted := pairInventory(test.lines, answers)
 		var nodes []hostid.Node
-		for _, listed := range machines {
+		for _, listed := range slices.Concat(slices.Collect(maps.Values(machines))...) {
 			nodes = append(nodes, listed.node)
 			require.Same(t, answers[listed.node], listed.answer, name)
 		}
-		require.Equal(t, test.expectedNodes, nodes, name)
+		require.ElementsMatch(t, test.expectedNodes, nodes, name)
 		require.Len(t, unlisted, test.expectedUnlistedCount, name)
 	}
 }

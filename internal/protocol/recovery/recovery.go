@@ -3,8 +3,8 @@
 // The operator's command repeats one step until the recovery is complete: it polls the
 // fleet (poll.go), then reads an inventory of all machines (inventory.go), and compares
 // the two (step.go). A step closes the lost domains, or releases their space once every
-// listed machine has acknowledged the closures. No state lasts from one step to the next,
-// so commands may be interrupted, repeated and concurrent.
+// machine of one inventory has acknowledged the closures (baseline.go). A command's only state is
+// that baseline, which any step can replace, so commands may be interrupted, repeated and concurrent.
 //
 // Packages epoch, membership and ownership hold the rules that each host follows
 // after a closure. docs/internals/closure.md describes the protocol.
@@ -24,6 +24,7 @@ type Membership interface {
 	StaleReason() string
 	HasFailedStorage(node hostid.Node) bool
 	ListFrozenDomains() []hostid.Domain
+	ListDroppedExportRecipients() []hostid.ID
 	ReleaseTakeoverDomain()
 }
 
@@ -38,6 +39,8 @@ type Recovery struct {
 	queries *query.Client[recoveryAnswer]
 	// finishedPolls holds the polls that wait for their inventory, oldest first.
 	finishedPolls []*fleetPoll
+	// baselines holds those that wait for the next step of their command, oldest first.
+	baselines []*baseline
 }
 
 // New returns a component that is idle until Start.

@@ -455,23 +455,6 @@ func TestInventoryMustListAHostWhoseDiskHasFailed(t *testing.T) {
 	requireWait(t, recoverWithOnly(a[0], append(a, survivors[1])...), api.WaitUnlistedHost, survivors[0].String())
 }
 
-// BenchmarkLostSite measures, in simulated time, the recovery of a site of 600 hosts that has lost all its voters and half of its hosts.
-func BenchmarkLostSite(b *testing.B) {
-	for seed := uint64(1); b.Loop(); seed++ {
-		cluster, sites := simulator.NewBootstrapped(b, simulator.Options{Seed: seed, CIDR: "10.32.0.0/12", IsLarge: true}, 600, 600, 600)
-		newest := sites[2][0].Node.Replica.Epoch(sites[2][0].ID().Domain)
-		for index, member := range sites[2] {
-			if index%2 == 0 || newest.IsRecentVoter(member.ID().Node) {
-				member.Destroy()
-			}
-		}
-		cluster.RunFor(time.Minute)
-		call := sites[0][0].Recover().Wait()
-		require.NoError(b, call.Err, "%+v", call.Result.Awaited)
-		b.Logf("seed %d: recover took %v, and all space was adopted %v later", seed, call.Latency, cluster.RequireWithin(5*time.Minute, cluster.ExplainStrandedSpace))
-	}
-}
-
 func TestReleaseWaitsForTheScanOfEveryReachableHost(t *testing.T) {
 	cluster, a, survivors, _ := createLostQuorum(t, 1)
 	survivors[0].Kernel.FailsScans = true

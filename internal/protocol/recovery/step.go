@@ -18,12 +18,13 @@ type Request struct {
 // step compares one poll with the inventory that was read after it.
 type step struct {
 	*Recovery
-	poll     *fleetPoll
-	machines []*machine
+	poll *fleetPoll
+	// machines holds the inventory's machines by line.
+	machines map[string][]*machine
 	// existing holds the hosts that have answered, and the members that a silent line names.
 	existing paxos.NodeSet
 	// silentNames describes the lines that are names without an answer.
-	silentNames []api.RecoverWait
+	silentNames map[string]api.Host
 	result      api.RecoverResult
 }
 
@@ -35,34 +36,42 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 		return
 	}
 	s := &step{Recovery: r, poll: poll, result: api.RecoverResult{ClosedSites: []string{}, Awaited: []api.RecoverWait{}}}
-	finishStep := func(err error) {
-		s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
-		done(s.result, err)
-	}
+	r.removeDepartedHosts(poll, request.Inventory, func() {
+		s.compareInventory(request, func(err error) {
+			s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
+			done(s.result, err)
+		})
+	})
+}
+
+func (s *step) compareInventory(request Request, done func(error)) {
+	// Only a step that waits for acknowledgements passes the baseline on.
+	previous := s.takeBaseline(request.PreviousPollID)
 	var unlisted []api.RecoverWait
-	s.machines, unlisted = pairInventory(request.Inventory, poll.answers)
+	s.machines, unlisted = pairInventory(request.Inventory, s.poll.answers)
 	s.resolveSilentLines()
 	unlisted = append(unlisted, s.listUnlistedStorageFailures()...)
+	var err error
 	switch lost := s.listLostDomains(); {
 	case len(unlisted) > 0:
 		s.result.Awaited = unlisted
 	case s.hasNewClosure():
-		s.awaitSite(api.WaitRound, r.self.Site)
+		s.awaitSite(api.WaitRound, s.self.Site)
 	case len(lost) > 0 || s.lacksTakeoverDomain():
 		err = s.closeDomains(lost, request.IsForced)
 	case !s.isTakeoverDomainUnreleased():
 		s.awaitTakeovers()
-	case s.checkAcknowledgements():
+	case s.checkAcknowledgements(previous):
 		request.CheckRelease(func(awaited []api.RecoverWait, err error) {
 			if s.result.Awaited = awaited; len(awaited) == 0 && err == nil && !s.hasNewClosure() {
-				r.member.ReleaseTakeoverDomain()
+				s.member.ReleaseTakeoverDomain()
 			}
 			s.awaitSite(api.WaitRound, s.getTakeoverEpoch().Site)
-			finishStep(err)
+			done(err)
 		})
 		return
 	}
-	finishStep(err)
+	done(err)
 }
 
 // hasNewClosure reports whether the replica has a closure that the poll did not bring to the hosts.
@@ -118,9 +127,11 @@ func (s *step) awaitTakeovers() {
 	}
 }
 
-// checkAcknowledgements reports whether every existing machine has stored the closures and
+// checkAcknowledgements reports whether every machine of a baseline has stored the closures and
 // then reported its records, and the local ring includes them. It notes what is missing.
-func (s *step) checkAcknowledgements() bool {
+func (s *step) checkAcknowledgements(previous *baseline) bool {
+	current := s.updateBaseline(previous)
+	s.storeBaseline(s.poll.id, current)
 	for _, polled := range s.poll.epochs {
 		s.checkSettled(polled)
 	}
@@ -128,10 +139,12 @@ func (s *step) checkAcknowledgements() bool {
 		// The epoch of an open domain arrived only during the poll.
 		s.awaitSite(api.WaitRound, s.self.Site)
 	}
-	s.result.Awaited = append(s.result.Awaited, s.silentNames...)
-	for _, listed := range s.machines {
-		s.checkConfirmed(listed)
+	s.awaitLines(current.pending)
+	if len(s.result.Awaited) == 0 && len(current.updateAdditions(s)) > 0 {
+		s.awaitLines(current.additions)
+		return false
 	}
+	current.additions = nil
 	return len(s.result.Awaited) == 0
 }
 
@@ -152,13 +165,39 @@ func (s *step) checkSettled(polled *epoch.Epoch) {
 	}
 }
 
-func (s *step) checkConfirmed(listed *machine) {
-	switch {
-	case listed.node == 0 || epoch.FindConfirmedMember(s.poll.epochs, listed.node) != nil:
-	case listed.answer == nil:
-		s.awaitHost(api.WaitJoiningHost, api.Host{ID: listed.line})
-	case !listed.answer.HasLeft:
-		s.awaitHost(api.WaitJoiningHost, api.Host{Name: listed.answer.Name, Site: listed.answer.Site})
+// isLineAcknowledged is also true for a line that the inventory lacks.
+func (s *step) isLineAcknowledged(line string) bool {
+	return !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return !s.isAcknowledged(listed) })
+}
+
+// isAcknowledged reports whether listed has stored the closures and then reported its
+// replica, and either has left or has an identity to which a takeover can give its ranges.
+func (s *step) isAcknowledged(listed *machine) bool {
+	member := epoch.FindConfirmedMember(s.poll.epochs, listed.node)
+	if listed.answer != nil {
+		return member != nil || listed.answer.HasLeft
+	}
+	// A silent identity has reported to its domain.
+	return member != nil && slices.ContainsFunc(s.poll.epochs, func(polled *epoch.Epoch) bool {
+		return polled.Domain == member.ID.Domain && polled.Closure.Count == s.poll.closures.Count() && polled.IsSettled()
+	})
+}
+
+// awaitLines omits the confirmed identities, which wait only for their domains to settle.
+func (s *step) awaitLines(lines []string) {
+	for _, line := range lines {
+		if host, isSilent := s.silentNames[line]; isSilent {
+			s.awaitHost(api.WaitSilentMachine, host)
+		}
+		for _, listed := range s.machines[line] {
+			switch {
+			case listed.node == 0 || epoch.FindConfirmedMember(s.poll.epochs, listed.node) != nil:
+			case listed.answer == nil:
+				s.awaitHost(api.WaitJoiningHost, api.Host{ID: line})
+			case !listed.answer.HasLeft:
+				s.awaitHost(api.WaitJoiningHost, api.Host{Name: listed.answer.Name, Site: listed.answer.Site})
+			}
+		}
 	}
 }
 

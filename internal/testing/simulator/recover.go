@@ -54,10 +54,10 @@ func (h *Host) Recover() *Call[api.RecoverResult] {
 
 // RecoverWith runs `ringlet recover`. Its result is that of the last step.
 func (h *Host) RecoverWith(options RecoverOptions) *Call[api.RecoverResult] {
-	return startCall(h, "recover", func(call *Call[api.RecoverResult]) { h.repeatRecoverySteps(call, options) })
+	return startCall(h, "recover", func(call *Call[api.RecoverResult]) { h.repeatRecoverySteps(call, options, "") })
 }
 
-func (h *Host) repeatRecoverySteps(call *Call[api.RecoverResult], options RecoverOptions) {
+func (h *Host) repeatRecoverySteps(call *Call[api.RecoverResult], options RecoverOptions, previousPollID string) {
 	handleResult := func(result api.RecoverResult, err error) {
 		switch {
 		case err != nil || result.IsComplete:
@@ -66,7 +66,7 @@ func (h *Host) repeatRecoverySteps(call *Call[api.RecoverResult], options Recove
 			call.sendDurableReply(result, ErrRecoveryIncomplete)
 		default:
 			h.Tracef("recover waits for %s", h.cluster.formatValue(result.Awaited))
-			h.loop.PostAfter(recoveryStepInterval, func() { h.repeatRecoverySteps(call, options) })
+			h.loop.PostAfter(recoveryStepInterval, func() { h.repeatRecoverySteps(call, options, previousPollID) })
 		}
 	}
 	h.Commands.PollForRecovery(func(poll api.RecoverPoll, err error) {
@@ -74,7 +74,8 @@ func (h *Host) repeatRecoverySteps(call *Call[api.RecoverResult], options Recove
 			handleResult(api.RecoverResult{}, err)
 			return
 		}
-		request := api.RecoverRequest{PollID: poll.PollID, Inventory: options.ListMachines(), IsForced: options.IsForced}
+		request := api.RecoverRequest{PollID: poll.PollID, PreviousPollID: previousPollID, Inventory: options.ListMachines(), IsForced: options.IsForced}
+		previousPollID = poll.PollID
 		h.loop.PostAfter(inventoryLatency, func() { h.Commands.TakeRecoveryStep(request, handleResult) })
 	})
 }

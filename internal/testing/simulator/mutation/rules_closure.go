@@ -7,6 +7,7 @@ var (
 	takeoverTests  = Test{"internal/core/epoch", "TestDomainSettles|TestRowIsConfirmed|TestReleaseLeaves|TestOtherDomain|TestAbsence"}
 	voterTests     = Test{"internal/protocol/membership", "TestRelease|TestHostTakesNoPart|TestStoredPromise"}
 	inventoryTests = Test{"internal/protocol/recovery", "TestRecoveryAwaits|TestSilentName|TestReleaseIsRefused|TestOldImage|TestRecoverClosesNothing"}
+	baselineTests  = Test{"internal/protocol/recovery", "TestBaseline"}
 	handoverTests  = Test{"internal/protocol/recovery", "TestPlanIsHandedOver|TestLatePlan|TestHostWithAContainer"}
 )
 
@@ -35,9 +36,33 @@ var closureMutations = []Mutation{
 	removeTestedRule("unconfirmed-row-counts", takeoverTests,
 		Edit{"core/epoch/release.go", ".LastAnswered > member.ID.Epoch", ".LastAnswered >= member.ID.Epoch"}),
 	removeTestedRule("release-ignores-silent-names", inventoryTests,
-		Edit{"protocol/recovery/step.go", "s.result.Awaited = append(s.result.Awaited, s.silentNames...)", ""}),
+		Edit{"protocol/recovery/step.go", "s.silentNames[line]; isSilent {", "s.silentNames[line]; isSilent && false {"}),
 	removeTestedRule("release-ignores-joiners", inventoryTests,
-		returnEarly("protocol/recovery/step.go", "checkConfirmed(listed *machine)", "")),
+		Edit{"protocol/recovery/step.go", "case listed.node == 0 || ", "case true || "}),
+	removeTestedRule("unsettled-identity-acknowledges", baselineTests,
+		Edit{"protocol/recovery/step.go", " && polled.Closure.Count == s.poll.closures.Count() && polled.IsSettled()", ""}),
+	removeTestedRule("baseline-is-never-replaced", Test{"internal/protocol/recovery", "TestMachineThatJoinsAClosedSite"},
+		returnEarly("protocol/recovery/baseline.go", "isValid(s *step) bool", "true")),
+	removeTestedRule("baseline-outlasts-a-new-closure", baselineTests,
+		Edit{"protocol/recovery/baseline.go", " || b.closureCount != s.poll.closures.Count()", ""}),
+	removeTestedRule("baseline-outlasts-a-new-owner", baselineTests,
+		Edit{"protocol/recovery/baseline.go", "if !c.owners[owner] {", "if !c.owners[owner] && false {"}),
+	removeTestedRule("baseline-outlasts-a-new-epoch", baselineTests,
+		Edit{"protocol/recovery/baseline.go", "return maps.Equal(c.epochNumbers, later.epochNumbers)", "return true"}),
+	removeTestedRule("baseline-ignores-dropped-exports", baselineTests,
+		Edit{"protocol/recovery/baseline.go", "answer.Recipients...", "answer.Recipients[:0]..."}),
+	removeTestedRule("answer-omits-dropped-exports", Test{"internal/protocol/recovery", "TestSurvivorReports"},
+		returnEarly("protocol/membership/survivor.go", "ListDroppedExportRecipients() (recipients []hostid.ID)", "nil")),
+	removeTestedRule("baseline-accepts-a-later-row", baselineTests,
+		Edit{"protocol/recovery/baseline.go", "case listed.answer == nil && s.isAcknowledged(listed):", "case false:"}),
+	removeTestedRule("baseline-excuses-every-departure", baselineTests,
+		returnEarly("protocol/recovery/baseline.go", "hasDepartedUnreported(line string, s *step) bool", "false")),
+	removeTestedRule("baseline-accepts-an-old-answer", baselineTests,
+		Edit{"protocol/recovery/baseline.go", " && last.polledAt+MaxPollAge >= b.receivedAt", ""}),
+	removeTestedRule("baseline-accepts-a-reinstallation", baselineTests,
+		returnEarly("protocol/recovery/baseline.go", "identifyAnswers(line string, s *step) bool", "true")),
+	removeTestedRule("baseline-ignores-corrections", baselineTests,
+		returnEarly("protocol/recovery/baseline.go", "updateAdditions(s *step) []string", "nil")),
 	removeTestedRule("release-outlasts-a-new-closure", voterTests,
 		returnEarly("protocol/membership/release.go", "holdsRelease() bool", "s.releasedCount > 0")),
 	removeTestedRule("every-domain-takes-over", takeoverTests,

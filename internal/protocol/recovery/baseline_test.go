@@ -1,0 +1,180 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
+)
+
+// addMember gives node a confirmed row in site a.
+func (h *mockHost) addMember(node hostid.Node) {
+	h.updateEpoch(1, func(next *epoch.Epoch) {
+		next.Members = append(next.Members, &epoch.Member{ID: hostid.ID{Domain: 1, Node: node}, Name: formatName(node)})
+	})
+}
+
+// requireAwaited runs a step that waits for the hosts with expectedNames, or that releases if there is none.
+func (h *mockHost) requireAwaited(inventory []string, expectedNames ...string) {
+	h.t.Helper()
+	result, err := h.runStep(inventory...)
+	require.NoError(h.t, err)
+	var names []string
+	for _, wait := range result.Awaited {
+		if wait.Name != "" {
+			names = append(names, wait.Name)
+		}
+	}
+	require.Equal(h.t, expectedNames, names)
+	require.Equal(h.t, len(expectedNames) == 0, h.releaseCount > 0)
+}
+
+// newWaitingHost returns a host whose baseline lists h1 to h3, and waits for h3.
+func newWaitingHost(t *testing.T) *mockHost {
+	h := newSettledHost(t)
+	h.finishPoll(1, 2)
+	h.requireAwaited(listNames(1, 2, 3), "h3")
+	return h
+}
+
+func TestBaselineCollectsAnswersOfDifferentPolls(t *testing.T) {
+	h := newWaitingHost(t)
+	h.runFor(time.Hour)
+	h.finishPoll(1, 3)
+	h.requireAwaited(listNames(1, 2, 3))
+}
+
+func TestBaselineEndsAtEachCauseAlone(t *testing.T) {
+	for name, endBaseline := range map[string]func(h *mockHost){
+		"new epoch of a closed domain": func(h *mockHost) { h.setState(4, epoch.Active) },
+		"new closed domain":            func(h *mockHost) { require.NoError(h.t, h.replica.StoreEpoch(createEpoch(7), 1)) },
+		"new owner in a closed domain": func(h *mockHost) {
+			register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: createID(4), Owner: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}
+			require.NoError(h.t, h.replica.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
+		},
+		"new closure": func(h *mockHost) {
+			h.addClosure(1)
+			h.updateEpoch(1, func(next *epoch.Epoch) { next.Closure.Count = 2 })
+		},
+		"another command": func(h *mockHost) { h.pollCount++ },
+		"false inventory": func(h *mockHost) {
+			h.finishPoll(1, 2)
+			h.requireAwaited(listNames(1, 3), "h2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newWaitingHost(t)
+			endBaseline(h)
+			h.finishPoll(1, 3)
+			h.requireAwaited(listNames(1, 2, 3), "h2")
+		})
+	}
+}
+
+func TestBaselineEndsAtANewRecipientOfADroppedExport(t *testing.T) {
+	h := newWaitingHost(t)
+	h.finishPoll(1, 3).answers[3].Recipients = []hostid.ID{{Domain: 2, Epoch: 1, Node: 9}}
+	h.requireAwaited(listNames(1, 2, 3), "h2")
+}
+
+func TestBaselineEndsIfAMachineReportsOnlyToItsDomain(t *testing.T) {
+	h := newMockHost(t)
+	h.addClosure(1)
+	h.addMember(9)
+	inventory := append(listNames(1, 2, 9), createID(3).String())
+	h.finishPoll(1, 2, 9)
+	h.requireWaits(inventory, api.WaitRound)
+	h.updateEpoch(1, func(next *epoch.Epoch) { next.Closure = epoch.ClosureProgress{Count: 1, Since: 1} })
+	h.finishPoll(1, 2)
+	h.requireAwaited(inventory, "h9")
+}
+
+func TestBaselineEndsIfAMachineDepartsUnreported(t *testing.T) {
+	h := newSettledHost(t)
+	h.finishPoll(1, 2, 3)
+	h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+	h.finishPoll(1, 2)
+	h.requireAwaited(listNames(1, 2, 3), "h3")
+}
+
+func TestBaselineExcusesOnlyADepartureThatFollowsARecentAnswer(t *testing.T) {
+	for age, expectedNames := range map[time.Duration][]string{MaxPollAge: nil, MaxPollAge + time.Second: {"h3"}} {
+		h := newSettledHost(t)
+		h.finishPoll(1, 2, 3, 9)
+		h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+		h.runFor(age)
+		h.setState(4, epoch.Active)
+		h.finishPoll(1, 2, 3)
+		h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+		h.finishPoll(1, 2)
+		h.requireAwaited(listNames(1, 2, 3), expectedNames...)
+	}
+}
+
+func TestBaselineTakesAnUnknownHostOnlyForANewMachine(t *testing.T) {
+	for name, test := range map[string]struct {
+		line          string
+		delay         time.Duration
+		lineCount     int
+		expectedNames []string
+	}{
+		"new machine":             {"h9", MaxPollAge, 1, nil},
+		"late answer":             {"h9", MaxPollAge + time.Second, 1, []string{"h3"}},
+		"name of a closed member": {"h4", 0, 1, []string{"h3"}},
+		"second machine":          {"h9", 0, 2, []string{"h3", "h9"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSettledHost(t)
+			h.finishPoll(1, 2, 3)
+			h.requireAwaited(append(listNames(1, 2, 3), test.line), test.line)
+			h.runFor(test.delay)
+			h.addMember(9)
+			h.finishPoll(1, 2, 9).answers[9].Name = test.line
+			h.requireAwaited(append(listNames(1, 2, 3), slices.Repeat([]string{test.line}, test.lineCount)...), test.expectedNames...)
+		})
+	}
+}
+
+func TestBaselineNeedsASettledRowOfASilentIdentity(t *testing.T) {
+	h := newMockHost(t)
+	h.addClosure(1)
+	h.addMember(9)
+	h.finishPoll(1, 2, 9)
+	h.requireWaits(append(listNames(1, 2, 9), createID(3).String()), api.WaitRound)
+	h.updateEpoch(1, func(next *epoch.Epoch) {
+		next.Closure, next.Members = epoch.ClosureProgress{Count: 1, Since: 1}, slices.Delete(next.Members, 2, 3)
+	})
+	h.finishPoll(1, 2)
+	h.requireAwaited(listNames(1, 2, 9), "h9")
+}
+
+func TestBaselineAwaitsTheLinesAddedUntilItsCompletion(t *testing.T) {
+	h := newWaitingHost(t)
+	h.finishPoll(1, 2, 3)
+	h.requireAwaited(listNames(1, 2, 3, 7, 8), "h7", "h8")
+	h.finishPoll(1, 2, 3, 7)
+	h.requireAwaited(listNames(1, 2, 3, 7, 9), "h7")
+	h.addMember(7)
+	h.finishPoll(1, 2, 3, 7)
+	h.requireAwaited(listNames(1, 2, 3, 7, 9))
+}
+
+func TestHostThatDepartsBeforeTheInventoryVoidsNoStep(t *testing.T) {
+	h := newMockHost(t)
+	h.departed = []hostid.Node{3}
+	h.finishPoll(1, 2, 3)
+	h.requireClosure(listNames(1, 2), "b")
+
+	// The line goes to the departed one of two hosts with one name.
+	h = newSettledHost(t)
+	h.departed = []hostid.Node{2}
+	h.finishPoll(1, 2, 3).answers[2].Name = "h3"
+	h.requireAwaited(listNames(1, 3))
+}
