@@ -26,15 +26,28 @@ func NewFirst(domain hostid.Domain, site string, founders []*Member, borrowable 
 	return first
 }
 
+const (
+	// A share's boundaries are multiples of the largest power of two that is at most
+	// the mean share divided by evenShareDivisor, so that a few CIDRs route it.
+	evenShareDivisor = 8
+	// From minCoarseFounderCount founders on, routes matter more than even shares. The divisor
+	// is then 1, and most shares are a single CIDR.
+	minCoarseFounderCount = 100
+)
+
 // DivideBlock sets the Records of the first epochs of a cluster, before they are
-// proposed. Each founder gets one range with a nearly even share of the usable
-// addresses, and the ranges of a domain are contiguous.
+// proposed. Each founder gets one range with between half and twice an even share of the
+// block, and the ranges of a domain are contiguous.
 func DivideBlock(addresses block.Block, epochs []*Epoch) {
 	founderCount := 0
 	for _, first := range epochs {
 		founderCount += len(first.Members)
 	}
-	spans := divideEvenly(addresses, founderCount)
+	divisor := uint64(evenShareDivisor)
+	if founderCount >= minCoarseFounderCount {
+		divisor = 1
+	}
+	spans := divideEvenly(addresses, founderCount, divisor)
 	for _, first := range epochs {
 		for _, founder := range first.Members {
 			if !spans[0].IsEmpty() {
@@ -46,26 +59,20 @@ func DivideBlock(addresses block.Block, epochs []*Epoch) {
 }
 
 // divideEvenly tiles addresses with shareCount spans, of which some may be empty.
-func divideEvenly(addresses block.Block, shareCount int) []block.Span {
+func divideEvenly(addresses block.Block, shareCount int, divisor uint64) []block.Span {
 	usableCount := uint64(addresses.Size())
 	for _, span := range addresses.Reserved {
 		usableCount -= uint64(span.Count())
 	}
 	spans := make([]block.Span, shareCount)
+	alignment := uint32(1) << bits.Len64(usableCount/uint64(max(shareCount, 1))/divisor/2)
 	var span block.Span
 	for index := range spans {
 		end := findUsableOffset(addresses, uint32(usableCount*uint64(index+1)/uint64(shareCount)))
-		span = block.NewSpan(span.End, alignBoundary(end, uint32(usableCount/uint64(shareCount))))
+		span = block.NewSpan(span.End, (end+alignment/2)/alignment*alignment)
 		spans[index] = span
 	}
 	return spans
-}
-
-// alignBoundary rounds offset to a multiple of the largest power of two that is
-// at most an eighth of shareSize, so that a few prefixes route each share.
-func alignBoundary(offset block.Offset, shareSize uint32) block.Offset {
-	alignment := uint32(1) << bits.Len32(shareSize/16)
-	return (offset + alignment/2) / alignment * alignment
 }
 
 // findUsableOffset returns the offset of the usable address with the given

@@ -38,16 +38,40 @@ func TestDivideBlockGivesContiguousEvenShares(t *testing.T) {
 			usable.RemoveSpan(span)
 		}
 		evenShare := float64(usable.Count()) / float64(founderCount)
+		tolerance := evenShare / 8
+		if founderCount >= 100 {
+			tolerance = evenShare
+		}
 		var end block.Offset
 		for _, first := range epochs {
 			require.NoError(t, first.Validate(addresses.Size()))
 			for _, record := range first.Records {
 				require.Equal(t, end, record.First)
 				require.NotNil(t, first.FindMember(record.Owner))
-				require.InDelta(t, evenShare, usable.CountInSpan(record.Span), evenShare/8+1)
+				require.InDelta(t, evenShare, usable.CountInSpan(record.Span), tolerance+1)
 				end = record.End
 			}
 		}
 		require.Equal(t, addresses.Size(), end)
 	})
+}
+
+func TestFoundersOfALargeClusterGetAboutOneCIDREach(t *testing.T) {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/12"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	var founders []*epoch.Member
+	for index := range 1800 {
+		founders = append(founders, createMember(createForeignID(1, index+1)))
+	}
+	first := epoch.NewFirst(1, "site", founders, nil)
+	epoch.DivideBlock(addresses, []*epoch.Epoch{first})
+	require.Len(t, first.Records, 1800)
+	cidrCount, end := 0, block.Offset(0)
+	for _, record := range first.Records {
+		require.Equal(t, end, record.First)
+		require.Contains(t, []int{512, 1024}, record.Count())
+		cidrCount, end = cidrCount+len(block.NewSet(record.Span).ListAligned()), record.End
+	}
+	require.Equal(t, addresses.Size(), end)
+	require.Less(t, cidrCount, 2000)
 }

@@ -59,7 +59,7 @@ func (e *Epoch) takesOver(offset block.Offset) bool {
 // divideBlock gives each owner a nearly even share of entry's usable addresses. It
 // omits what checkpoint or e assigns: a grant can outlive the epoch that added its block.
 func (e *Epoch) divideBlock(entry block.Entry, owners []hostid.ID, checkpoint *ring.Ring) (records ring.Records) {
-	for index, share := range divideEvenly(entry.Block, len(owners)) {
+	for index, share := range divideEvenly(entry.Block, len(owners), evenShareDivisor) {
 		if share.IsEmpty() {
 			continue
 		}
