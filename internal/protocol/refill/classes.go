@@ -12,9 +12,11 @@ const (
 	// wholeRouteBonus is the number of classes that a CIDR gains by being a route of its
 	// own already, which can move without adding one.
 	wholeRouteBonus = 4
-	// scarceMeanFree is the mean of free addresses per host below which optional
-	// transfers take CIDRs of any size, because large ones no longer exist.
-	scarceMeanFree = 32
+	// Below scarceMeanFree free addresses per host, large CIDRs no longer exist, and optional
+	// transfers take those of scarceClass. Below exhaustedMeanFree they take single addresses.
+	scarceMeanFree    = 32
+	scarceClass       = 2
+	exhaustedMeanFree = 6
 )
 
 // classCounts holds the number of addresses in each size class. Index 0 counts all.
@@ -81,8 +83,11 @@ func roundUpToClass(count, class int) int { return roundDownToClass(count+1<<cla
 
 // selectMinClass returns the MinClass of an order from a site with meanFree free addresses per host.
 func selectMinClass(meanFree float64) int {
-	if meanFree < scarceMeanFree {
+	switch {
+	case meanFree < exhaustedMeanFree:
 		return 0
+	case meanFree < scarceMeanFree:
+		return scarceClass
 	}
 	return maxClass
 }

@@ -14,6 +14,8 @@ const (
 	maxReserve = 64
 	// maxActiveReserve is the least low watermark of a host with recent starts, also in a nearly full block.
 	maxActiveReserve = 2
+	// maxWithheldCount is what one urgent order leaves to an idle donor.
+	maxWithheldCount = 4
 	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
 	maxBurstWatermark = 96
 	burstLeadTime     = 400 * time.Millisecond
@@ -30,6 +32,8 @@ const (
 	sustainedWindow = 5 * time.Second
 	// maxBacklogRatio limits the estimate of unread requests, as a multiple of the site's mean free count.
 	maxBacklogRatio = 5
+	// minExtraRequiredCount keeps a host with a small low watermark from ordering at each start.
+	minExtraRequiredCount = 8
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
 )
@@ -145,6 +149,12 @@ func (d *demand) CountRetained() int {
 	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
 }
 
+// countWithheld returns the part of freeCount that not even an urgent order can take, so that the
+// host's next starts do not wait. Repeated orders can still take all addresses of an idle host.
+func (d *demand) countWithheld(freeCount int) int {
+	return max(d.rates.predictCount(urgentLeadTime), min(freeCount/2, int(d.estimateMeanFree()/4), maxWithheldCount))
+}
+
 // computeExtraCount returns how far above the low watermark an order aims. Few
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
@@ -165,7 +175,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 	return shortage{
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
-		extraRequiredCount: lowWatermark / 2, minClass: selectMinClass(d.estimateMeanFree()),
+		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
 		urgentCount: queuedCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
 	}
 }

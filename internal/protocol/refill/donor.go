@@ -57,7 +57,7 @@ func (d *donor) countSpace(space allocator.Space) inventory {
 		owned := space.Owned.ListWords()
 		current.Ready = countByClass(space.Ready, owned).limitTo(spareCount)
 		current.Spare = countByClass(unpinned, owned).limitTo(spareCount)
-		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-d.demand.rates.predictCount(urgentLeadTime)))
+		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
 	}
 	return current
 }
@@ -85,10 +85,7 @@ func (d *donor) buildOffer(domain hostid.Domain, spans []block.Span) offer {
 func (d *donor) fillOrder(received order, filter addressFilter, reply func(result)) {
 	space := d.copySpace(filter)
 	current := d.countSpace(space)
-	count := min(received.Count, current.Spare[0])
-	if received.UrgentCount > 0 {
-		count = min(received.Count, current.AvailableCount)
-	}
+	count := max(min(received.Count, current.Spare[0]), min(received.UrgentCount, current.AvailableCount))
 	if count == 0 || !d.sender.CanGiveTo(received.Recipient) {
 		d.host.Counters.Increment("refill.refusals_sent")
 		reply(result{SettledCount: received.Count})
@@ -103,18 +100,15 @@ func (d *donor) fillOrder(received order, filter addressFilter, reply func(resul
 	isExport := d.host.IsOwnDomain(received.Recipient.ID.Domain) && d.host.Owner.NeedsExport(received.Recipient)
 	if isExport {
 		// Neither the recipient nor its matchmaker need know yet that it is suspended.
-		reply(result{ExportCount: received.Count})
+		reply(result{ExportCount: received.Count, IsSuspended: true})
 	}
-	d.transferOffsets(offsets, received.Recipient, received.Count, func(answer result) {
-		answer.IsExport = isExport
-		reply(answer)
-	})
+	d.transferOffsets(offsets, received.Recipient, received.Count, isExport, reply)
 }
 
 // transferOffsets transfers offsets, and settles settledCount with its last result.
-func (d *donor) transferOffsets(offsets *block.Set, recipient ownership.Recipient, settledCount int, reply func(result)) {
+func (d *donor) transferOffsets(offsets *block.Set, recipient ownership.Recipient, settledCount int, isExport bool, reply func(result)) {
 	d.sender.WriteGrants(offsets, recipient, func(grant transfer.Grant, isLast bool) {
-		answer := result{Donor: d.host.Member.Self().Node, Grant: grant}
+		answer := result{IsExport: isExport, Donor: d.host.Member.Self().Node, Grant: grant}
 		if isLast {
 			answer.SettledCount = settledCount
 			d.handleTransferEnd()

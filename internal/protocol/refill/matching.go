@@ -1,6 +1,11 @@
 package refill
 
-import "time"
+import (
+	"time"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/ownership"
+)
 
 const (
 	// maxPartCount limits the sources of an order without an urgent count, and
@@ -16,25 +21,27 @@ type matching struct {
 	*matchmaker
 	reply     func(result)
 	partCount int
+	// excluded holds the recipient, and the donors that have refused a part.
+	excluded []hostid.Node
 	// retriesUntil is when the recipient has stopped relying on the order, at the latest.
 	retriesUntil time.Duration
 }
 
 // matchOrder forwards parts of received until they cover its urgent count and half
-// of its count. It returns the rest, and the count that has gone to another site.
-func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exportCount int) {
-	current := &matching{matchmaker: m, reply: reply, retriesUntil: m.host.Now() + exportTimeout}
+// of its count. It returns the rest, and the result that announces the exports.
+func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
+	current := &matching{matchmaker: m, reply: reply, excluded: []hostid.Node{received.Recipient.ID.Node}, retriesUntil: m.host.Now() + exportTimeout}
 	return current.forwardParts(received)
 }
 
-func (m *matching) forwardParts(requested order) (rest order, exportCount int) {
+func (m *matching) forwardParts(requested order) (rest order, exports result) {
 	rest = requested
 	for index := range min(maxUrgentSourceCount, maxTotalPartCount-m.partCount) {
 		isMostlyMatched := 2*rest.Count <= requested.Count && requested.MaxPartSize == 0
 		if rest.Count == 0 || (rest.UrgentCount == 0 && (isMostlyMatched || index >= maxPartCount)) {
 			break
 		}
-		selected, count, class := m.sources.selectSource(rest)
+		selected, count, class := m.sources.selectSource(rest, m.excluded)
 		if selected == nil {
 			break
 		}
@@ -48,11 +55,14 @@ func (m *matching) forwardParts(requested order) (rest order, exportCount int) {
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
 			part.MinClass, part.RequiredCount = class, part.UrgentCount
 		case scopeSite:
-			exportCount += part.Count
+			exports.ExportCount += part.Count
+		}
+		if m.isCollected(selected, part) && m.host.IsOwnDomain(part.Recipient.ID.Domain) {
+			exports.ExportCount, exports.IsSuspended = exports.ExportCount+part.Count, true
 		}
 		m.forwardPart(selected, part)
 	}
-	return rest, exportCount
+	return rest, exports
 }
 
 // forwardPart orders from other sources what selected lacks of the urgent count of part.
@@ -61,19 +71,52 @@ func (m *matching) forwardPart(selected *source, part order) {
 	m.partCount++
 	// missingCount is the urgent count that can no longer come, once it is positive.
 	missingCount := part.UrgentCount - part.Count
-	m.forwardOrder(selected, part, func(answer result) error {
+	handleResult := func(answer result) error {
 		missingCount += answer.SettledCount - answer.Grant.CountAddresses()
 		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil {
+			if selected.scope == scopeHost && answer.Grant.IsEmpty() {
+				m.excluded = append(m.excluded, selected.node)
+			}
 			retry := part
 			retry.Count, retry.RequiredCount, retry.UrgentCount = count, count, count
-			rest, exportCount := m.forwardParts(retry)
+			rest, exports := m.forwardParts(retry)
 			missingCount -= count
 			answer.SettledCount -= count - rest.Count
-			answer.ExportCount += exportCount
+			if !answer.IsExport {
+				answer.ExportCount += exports.ExportCount
+			}
 		}
 		if answer.hasProgress() {
 			m.reply(answer)
 		}
+		return nil
+	}
+	if m.isCollected(selected, part) {
+		m.collectPart(selected, part, handleResult)
+	} else {
+		m.forwardOrder(selected, part, handleResult)
+	}
+}
+
+// canCollectFor reports whether recipient needs exports, and this host can take addresses and export them.
+func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
+	return m.host.Owner.NeedsExport(recipient) && m.sender.CanTrade() && m.sender.CanGiveTo(recipient)
+}
+
+func (m *matchmaker) isCollected(selected *source, part order) bool {
+	return selected.scope != scopeSite && selected.node != m.host.Member.Self().Node && m.canCollectFor(part.Recipient)
+}
+
+// collectPart orders part for this host, and exports each grant to the recipient. The
+// exports of many donors thereby share quorum writes, and no donor has to dial the voters.
+func (m *matchmaker) collectPart(selected *source, part order, handle func(result) error) {
+	recipient := part.Recipient
+	part.Recipient, _ = m.host.Owner.DescribeSelf()
+	m.forwardOrder(selected, part, func(collected result) error {
+		if collected.Grant.IsEmpty() || m.sender.AdoptGrant(collected.Grant) != nil {
+			return handle(result{SettledCount: collected.SettledCount, IsExport: true})
+		}
+		m.local.transferOffsets(collected.Grant.CollectOffsets(), recipient, collected.SettledCount, true, func(answer result) { _ = handle(answer) })
 		return nil
 	})
 }

@@ -20,7 +20,8 @@ type matchmaker struct {
 	calls    *callTable
 	sources  *sourceTables
 	exchange *totalsExchange
-	exporter *exporter
+	sender   *transfer.Sender
+	local    *donor
 	balancer *balancer
 	// queue holds at most one order per recipient, oldest first.
 	queue []queuedOrder
@@ -33,9 +34,8 @@ type queuedOrder struct {
 }
 
 func newMatchmaker(host *transfer.Host, self hostid.Node, sender *transfer.Sender, calls *callTable, local *donor) *matchmaker {
-	m := &matchmaker{host: host, calls: calls, sources: newSourceTables(host)}
+	m := &matchmaker{host: host, sender: sender, local: local, calls: calls, sources: newSourceTables(host)}
 	m.exchange = newTotalsExchange(host, self, m.sources, sender.CanExport)
-	m.exporter = &exporter{host: host, sender: sender, local: local, match: m.matchOrder}
 	m.balancer = newBalancer(host, sender, m.sources, m.forwardOrder)
 	return m
 }
@@ -68,7 +68,11 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 	case scopeGroup:
 		m.matchAndAnswer(received, m.exchange.group.attachInventory(reply))
 	case scopeSite:
-		m.exporter.fillOrder(received, m.exchange.site.attachInventory(reply))
+		if reply = m.exchange.site.attachInventory(reply); m.canCollectFor(received.Recipient) {
+			m.matchAndAnswer(received, reply)
+		} else {
+			reply(result{SettledCount: received.Count})
+		}
 	default:
 		m.queueOrder(m.matchAndAnswer(received, reply), reply)
 	}
@@ -77,8 +81,9 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 
 // matchAndAnswer returns the part of received that has no source.
 func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
-	rest, exportCount := m.matchOrder(received, reply)
-	reply(result{SettledCount: rest.Count, ExportCount: exportCount, IsExhausted: rest.Count == received.Count})
+	rest, answer := m.matchOrder(received, reply)
+	answer.SettledCount, answer.IsExhausted = rest.Count, rest.Count == received.Count
+	reply(answer)
 	if rest.Count < received.Count {
 		// The recipient orders again as soon as the other parts are settled.
 		rest.UrgentCount = 0
@@ -108,7 +113,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 			// One outdated total does not show that there is no source.
 			err = handle(result{
 				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || sent.Scope == scopeSite,
-				Donor: answer.Donor, Grant: answer.Grant,
+				IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,
 			})
 		}
 		if table.findSource(selected.node) != nil {

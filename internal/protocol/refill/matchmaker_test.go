@@ -144,3 +144,39 @@ func TestRetriesDoNotRepeatTheOrderForUnreadRequests(t *testing.T) {
 	require.GreaterOrEqual(t, refilltest.CountFree(host), 350)
 	require.Less(t, refilltest.CountFree(host), 800)
 }
+
+func TestRetriesDoNotRepeatTheOrderForALongQueue(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/19", 25)
+	host := others[0]
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.To == host {
+			cluster.AfterFunc(300*time.Millisecond, message.Deliver)
+		} else {
+			message.Deliver()
+		}
+	}
+	const startCount = 2000
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	cluster.RunFor(250 * time.Millisecond)
+	require.Less(t, refilltest.CountFree(host), startCount)
+}
+
+// Each host that exports has to dial the voters.
+func TestOnlyMatchmakersExportToASuspendedHost(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/21", 25)
+	suspendHost(cluster, others[0])
+	require.Equal(t, 600, others[0].AllocateMany(600))
+	for _, donor := range others {
+		require.Zero(t, donor.Counters["ownership.exports_written"], "%s", donor)
+	}
+}
+
+func TestUrgentOrderLeavesEachDonorAnAddress(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/22", 9)
+	// The spare addresses alone do not cover these starts.
+	require.Equal(t, 870, others[0].AllocateMany(870))
+	require.Positive(t, cluster.SumCounters()["refill.reserves_given_up"])
+	for _, donor := range cluster.FilterHosts(func(host *simulator.Host) bool { return host != others[0] }) {
+		require.Positive(t, refilltest.CountFree(donor), "%s", donor)
+	}
+}

@@ -73,6 +73,8 @@ type result struct {
 	// IsExport marks the results for that part.
 	ExportCount int  `cbor:"3,keyasint,omitempty"`
 	IsExport    bool `cbor:"8,keyasint,omitempty"`
+	// IsSuspended means that the recipient needs exports from its own site too.
+	IsSuspended bool `cbor:"10,keyasint,omitempty"`
 	// IsExhausted means that the matchmaker knows no source for any part.
 	IsExhausted bool           `cbor:"4,keyasint,omitempty"`
 	Donor       hostid.Node    `cbor:"5,keyasint,omitempty"`

@@ -6,7 +6,7 @@
 // matchmakers (links.go). When it runs low (demand.go), it sends one of them an
 // order (requester.go). The matchmaker splits the order among donors and other
 // matchmakers (matchmaker.go, sources.go), large CIDRs first (classes.go, tiers.go),
-// and trades with other sites (exporter.go, balancer.go). A donor chooses the
+// and trades with other sites (matching.go, balancer.go). A donor chooses the
 // addresses (donor.go, spans.go). If matchmaking fails, or a request needs one
 // subnet (subnets.go), the host finds donors itself (search.go, direct.go).
 //

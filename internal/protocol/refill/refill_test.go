@@ -39,6 +39,14 @@ func TestBurstHedgesPausedDonors(t *testing.T) {
 	for _, host := range cluster.Hosts[6:] {
 		host.Pause()
 	}
+	// The burst must meet a paused host, whichever donors its matchmaker prefers.
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindOrder && message.To != cluster.Hosts[0] {
+			cluster.InterceptMessage = nil
+			message.To.Pause()
+		}
+		message.Deliver()
+	}
 	require.Less(t, startBurst(t, cluster, cluster.Hosts[0]), 10*time.Millisecond)
 	require.Positive(t, cluster.SumCounters()["refill.requests_timed_out"])
 }
@@ -219,10 +227,8 @@ func TestSlowDisksCauseNoRefusal(t *testing.T) {
 	}
 }
 
-// The host's own readmission is lost, so only the donors' quorum writes can serve it.
-func TestSuspendedHostGetsSpaceBeforeItsReadmission(t *testing.T) {
-	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/21", 16)
-	host, peer := others[0], others[1]
+// suspendHost drops the messages for the readmission of host, so only quorum writes can serve it.
+func suspendHost(cluster *simulator.Cluster, host *simulator.Host) {
 	cluster.Isolate(host)
 	cluster.RunFor(time.Minute)
 	dropMessages(cluster, func(message *simulator.Message) bool {
@@ -230,6 +236,12 @@ func TestSuspendedHostGetsSpaceBeforeItsReadmission(t *testing.T) {
 	})
 	cluster.Heal()
 	cluster.RunFor(refilltest.SettleTime)
+}
+
+func TestSuspendedHostGetsSpaceBeforeItsReadmission(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/21", 16)
+	host, peer := others[0], others[1]
+	suspendHost(cluster, host)
 	require.NoError(t, host.Claim(refilltest.FindLowestFree(peer)).Wait().Err)
 	startCount := refilltest.CountFree(host) + 300
 	require.Equal(t, startCount, host.AllocateMany(startCount))

@@ -25,6 +25,8 @@ const (
 	maxHalvingCount = 3
 	// minRepeatCount is the count to which limitOrder can reduce an urgent order.
 	minRepeatCount = 32
+	// maxAttemptCount limits the orders for all of a long queue within RequestTimeout.
+	maxAttemptCount = 3
 	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
 	reserveRetryDelay = 10 * time.Second
 )
@@ -176,17 +178,20 @@ func (r *requester) sizeOrder(need shortage, isCounted func(*sentOrder) bool) (s
 	return r.limitOrder(sized, need), localOrderCount
 }
 
-// limitOrder reduces a large urgent order to need.waiterCount if unsettled orders already cover
-// need. Under overload they are filled after their timeout, so a retry must not repeat the reserve.
+// limitOrder reduces a large urgent order by the unsettled orders, which under overload are filled
+// after their timeout. It orders for the same waiters at most maxAttemptCount times before their deadline.
 func (r *requester) limitOrder(sized order, need shortage) order {
 	if sized.UrgentCount <= minRepeatCount {
 		return sized
 	}
-	limit := need.missingCount + need.extraCount
+	uncoveredCount, uncoveredWaiterCount := need.missingCount+need.extraCount, need.waiterCount
 	for _, sent := range r.orders {
-		limit -= sent.unsettledCount
+		uncoveredCount -= sent.unsettledCount
+		if r.host.Now()-sent.sentAt <= min(need.longestWait, RequestTimeout/maxAttemptCount) {
+			uncoveredWaiterCount -= sent.unsettledCount
+		}
 	}
-	limited, _ := sized.splitAtCount(max(limit, need.waiterCount, minRepeatCount))
+	limited, _ := sized.splitAtCount(max(uncoveredCount, uncoveredWaiterCount, minRepeatCount))
 	return limited
 }
 
@@ -329,11 +334,15 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
 		}
 	}
-	if pending.isLocal && answer.ExportCount > 0 {
-		// The host is suspended, so a further order inside the site would be no faster.
+	if answer.IsSuspended {
+		// A further order inside the site would be no faster.
 		r.localRetryAt = r.host.Now() + RequestTimeout
 	}
 	pending.applyResult(answer)
+	if !wasPending && answer.ExportCount > 0 && pending.exportCount > 0 && r.host.Now() < pending.sentAt+exportTimeout {
+		// The order has had the timeout of a grant, although it needs that of an export.
+		pending.state, r.isMatchmakingFailing = awaitsExports, false
+	}
 	switch {
 	case wasPending && pending.countAwaited() == 0:
 		r.budget.recordTimelyAnswer()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -45,7 +46,7 @@ func (t *sourceTables) buildSiteTotals() siteTotals {
 
 // selectSource returns the preferred source for requested, or nil, and the count and
 // size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
-func (t *sourceTables) selectSource(requested order) (selected *source, count, class int) {
+func (t *sourceTables) selectSource(requested order, excludedHosts []hostid.Node) (selected *source, count, class int) {
 	own, others := t.hosts.sumInventories(), inventory{}
 	if requested.Scope > scopeGroup {
 		others = t.groups.sumInventories()
@@ -59,14 +60,14 @@ func (t *sourceTables) selectSource(requested order) (selected *source, count, c
 		if limit == 0 || (current.countIn(own) == 0 && !includesGroups) {
 			continue
 		}
-		if selected = t.selectInSite(requested, includesGroups, current.countIn); selected != nil {
+		if selected = t.selectInSite(requested, excludedHosts, includesGroups, current.countIn); selected != nil {
 			urgentCount := min(selected.AvailableCount, requested.UrgentCount)
 			return selected, max(min(current.countIn(selected.inventory), limit), urgentCount), current.class
 		}
 	}
 	if requested.UrgentCount > 0 {
 		countAvailable := func(current inventory) int { return current.AvailableCount }
-		if selected = t.selectInSite(requested, others.AvailableCount > 0, countAvailable); selected != nil {
+		if selected = t.selectInSite(requested, excludedHosts, others.AvailableCount > 0, countAvailable); selected != nil {
 			return selected, selected.AvailableCount, requested.MinClass
 		}
 	}
@@ -75,8 +76,8 @@ func (t *sourceTables) selectSource(requested order) (selected *source, count, c
 }
 
 // selectInSite prefers the own hosts to the other groups.
-func (t *sourceTables) selectInSite(requested order, includesGroups bool, countUsable func(inventory) int) *source {
-	selected := t.hosts.selectBest(requested.Recipient.ID.Node, func(current inventory) int {
+func (t *sourceTables) selectInSite(requested order, excludedHosts []hostid.Node, includesGroups bool, countUsable func(inventory) int) *source {
+	selected := t.hosts.selectBest(excludedHosts, func(current inventory) int {
 		if count := countUsable(current); count > 0 {
 			return 8*(min(count, requested.Count)+min(current.Ready[0], requested.Count)) + count
 		}

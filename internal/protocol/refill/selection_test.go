@@ -32,7 +32,7 @@ func TestFragmentedSiteIsSelectedOnlyForARequiredCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			selected, count, _ := tables.selectSource(order{
 				Scope: scopeFleet, Count: 1 << maxClass, MinClass: maxClass, RequiredCount: test.requiredCount, UrgentCount: test.urgentCount,
-			})
+			}, nil)
 			require.Equal(t, test.expectedCount, count)
 			require.Equal(t, test.expectedCount > 0, selected != nil)
 		})
