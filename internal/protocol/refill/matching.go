@@ -73,7 +73,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 	missingCount := part.UrgentCount - part.Count
 	handleResult := func(answer result) error {
 		missingCount += answer.SettledCount - answer.Grant.CountAddresses()
-		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil {
+		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil && m.canMatchFor(part.Recipient) {
 			if selected.scope == scopeHost && answer.Grant.IsEmpty() {
 				m.excluded = append(m.excluded, selected.node)
 			}
@@ -96,6 +96,11 @@ func (m *matching) forwardPart(selected *source, part order) {
 	} else {
 		m.forwardOrder(selected, part, handleResult)
 	}
+}
+
+// canMatchFor is false for another site's host while exports stall. Each donor would lock a batch for it.
+func (m *matchmaker) canMatchFor(recipient ownership.Recipient) bool {
+	return m.host.IsOwnDomain(recipient.ID.Domain) || m.canCollectFor(recipient)
 }
 
 // canCollectFor reports whether recipient needs exports, and this host can take addresses and export them.

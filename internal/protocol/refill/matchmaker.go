@@ -68,7 +68,7 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 	case scopeGroup:
 		m.matchAndAnswer(received, m.exchange.group.attachInventory(reply))
 	case scopeSite:
-		if reply = m.exchange.site.attachInventory(reply); m.canCollectFor(received.Recipient) {
+		if reply = m.exchange.site.attachInventory(reply); m.canMatchFor(received.Recipient) {
 			m.matchAndAnswer(received, reply)
 		} else {
 			reply(result{SettledCount: received.Count})
