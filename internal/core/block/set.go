@@ -81,23 +81,28 @@ type Word struct {
 	Bits uint64
 }
 
-// ListWords returns the words that have a member of the set, in ascending order.
-func (s *Set) ListWords() (words []Word) {
-	for span := range s.Spans() {
-		for !span.IsEmpty() {
-			index := span.First % wordSize
-			covered := NewSpan(span.First-index, span.First-index+wordSize)
-			if index == 0 {
-				covered.End = max(covered.End, span.End-span.End%wordSize)
+// Words iterates over the words that have a member of the set, in ascending order.
+func (s *Set) Words() iter.Seq[Word] {
+	return func(yield func(Word) bool) {
+		var word Word
+		for span := range s.Spans() {
+			for ; !span.IsEmpty(); span.First = min(word.End, span.End) {
+				index := span.First % wordSize
+				if span.First >= word.End {
+					if word.Bits != 0 && !yield(word) {
+						return
+					}
+					if word = (Word{Span: NewSpan(span.First-index, span.First-index+wordSize)}); index == 0 {
+						word.End = max(word.End, span.End-span.End%wordSize)
+					}
+				}
+				word.Bits |= (1<<span.Count() - 1) << index
 			}
-			if len(words) == 0 || words[len(words)-1].First != covered.First {
-				words = append(words, Word{Span: covered})
-			}
-			words[len(words)-1].Bits |= (1<<span.Count() - 1) << index
-			span.First = min(covered.End, span.End)
+		}
+		if word.Bits != 0 {
+			yield(word)
 		}
 	}
-	return words
 }
 
 // Spans iterates over the maximal spans of the set in ascending order. The set

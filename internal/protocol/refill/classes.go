@@ -30,7 +30,7 @@ var alignedBits = [maxClass + 1]uint64{
 // countByClass classifies the fewest CIDRs that make up free, which is a subset of owned. It
 // handles a word at a time, so its cost does not depend on the number of CIDRs in the word.
 func countByClass(free *block.Set, owned []block.Word) (counts classCounts) {
-	for _, word := range free.ListWords() {
+	for word := range free.Words() {
 		for owned[0].End <= word.First {
 			owned = owned[1:]
 		}

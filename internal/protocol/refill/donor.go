@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -21,6 +22,8 @@ type donor struct {
 	handleTransferEnd func()
 	// availableSince is since when every inventory has had available addresses, or env.DistantFuture.
 	availableSince time.Duration
+	// ownedWords is a buffer for countSpace.
+	ownedWords []block.Word
 }
 
 // buildInventory returns the inventory for the matchmakers.
@@ -54,9 +57,9 @@ func (d *donor) countSpace(space allocator.Space) inventory {
 		freeCount := counts.Free - d.sender.CollectQueued().Count()
 		spareCount, unpinned := freeCount-counts.Pinned-retainedCount, space.Ready.Copy()
 		unpinned.Or(&space.Delayed.Bitmap)
-		owned := space.Owned.ListWords()
-		current.Ready = countByClass(space.Ready, owned).limitTo(spareCount)
-		current.Spare = countByClass(unpinned, owned).limitTo(spareCount)
+		d.ownedWords = slices.AppendSeq(d.ownedWords[:0], space.Owned.Words())
+		current.Ready = countByClass(space.Ready, d.ownedWords).limitTo(spareCount)
+		current.Spare = countByClass(unpinned, d.ownedWords).limitTo(spareCount)
 		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
 	}
 	return current

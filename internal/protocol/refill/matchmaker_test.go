@@ -173,10 +173,16 @@ func TestOnlyMatchmakersExportToASuspendedHost(t *testing.T) {
 
 func TestUrgentOrderLeavesEachDonorAnAddress(t *testing.T) {
 	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/22", 9)
-	// The spare addresses alone do not cover these starts.
-	require.Equal(t, 870, others[0].AllocateMany(870))
-	require.Positive(t, cluster.SumCounters()["refill.reserves_given_up"])
-	for _, donor := range cluster.FilterHosts(func(host *simulator.Host) bool { return host != others[0] }) {
-		require.Positive(t, refilltest.CountFree(donor), "%s", donor)
+	freeCounts := map[*simulator.Host]int{}
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if donor := message.From; donor != others[0] && message.Kind == messaging.KindOrderResult {
+			previousCount, hasDonated := freeCounts[donor]
+			if freeCounts[donor] = refilltest.CountFree(donor); !hasDonated || previousCount > 4 {
+				require.Positive(t, freeCounts[donor], "%s", donor)
+			}
+		}
+		message.Deliver()
 	}
+	allocateRemainder(t, cluster, others[0], cluster.CountUnusedAddresses())
+	require.Len(t, freeCounts, len(cluster.Hosts)-1)
 }

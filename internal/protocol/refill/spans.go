@@ -30,7 +30,7 @@ func selectOffsets(space allocator.Space, delays []allocator.Delay, requested or
 // ones as make up minCount in class. It adds whole age classes, each twice as wide as
 // the last, because the strictly oldest addresses are scattered.
 func collectOldest(space allocator.Space, delays []allocator.Delay, minCount, class int) *block.Set {
-	oldest, owned := space.Ready.Copy(), space.Owned.ListWords()
+	oldest, owned := space.Ready.Copy(), slices.Collect(space.Owned.Words())
 	classEnd := uint32(0)
 	for _, delay := range delays {
 		if delay.RemainingSeconds > classEnd {
