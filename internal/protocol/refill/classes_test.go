@@ -2,6 +2,7 @@ package refill
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,8 @@ import (
 func TestWholeRouteCountsAsALargerCIDR(t *testing.T) {
 	free := block.NewSet(block.NewSpan(3, 8), block.NewSpan(64, 128), block.NewSpan(512, 514))
 	owned := block.NewSet(block.NewSpan(0, 256), block.NewSpan(512, 514))
-	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, owned.ListWords()))
-	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, owned.ListWords()).limitTo(41))
+	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, slices.Collect(owned.Words())))
+	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, slices.Collect(owned.Words())).limitTo(41))
 }
 
 func TestSmallCIDRsFillOnlyTheRequiredCount(t *testing.T) {
@@ -67,6 +68,6 @@ func TestClassCountsMatchTheListOfFreeCIDRs(t *testing.T) {
 				expected[class] += cidr.Count()
 			}
 		}
-		require.Equal(t, expected, countByClass(free, owned.ListWords()))
+		require.Equal(t, expected, countByClass(free, slices.Collect(owned.Words())))
 	}
 }

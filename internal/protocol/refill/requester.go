@@ -320,6 +320,10 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	if err := r.sender.AdoptGrant(answer.Grant); err != nil {
 		return err
 	}
+	if !pending.isAnswered && r.host.Now()-pending.sentAt < minOrderTimeout {
+		// The earlier timeouts were those of paused hosts, and not of an overload.
+		r.budget.recordTimelyAnswer()
+	}
 	pending.isAnswered = true
 	r.links.setState(pending.matchmaker, linkHealthy)
 	continuesDirectExport := pending.matchmaker == 0 && pending.exportCount > 0
