@@ -11,9 +11,14 @@ import (
 
 func TestBurstDuringSplitWaitsForNoPeer(t *testing.T) {
 	var output strings.Builder
-	require.NoError(t, runCommand(strings.Fields("-preset herd-1s-split -hosts 28"), &output))
-	require.Contains(t, output.String(), "burst: hosts=4 hosts_below_free_limit=4 ")
-	require.Contains(t, output.String(), " waited=0 refused=0 ")
+	// The starts that drain a host can cause a refill just before its burst. Such a run tests too little.
+	const precondition = "burst: hosts=4 hosts_below_free_limit=4 "
+	for seed := 1; seed <= 8 && !strings.Contains(output.String(), precondition); seed++ {
+		output.Reset()
+		require.NoError(t, runCommand(strings.Fields("-preset herd-1s-split -hosts 28 -seed "+strconv.Itoa(seed)), &output))
+		require.Contains(t, output.String(), " waited=0 refused=0 ")
+	}
+	require.Contains(t, output.String(), precondition)
 }
 
 func TestFullBlockHasNoNeedlessRefusal(t *testing.T) {
