@@ -22,7 +22,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("namespace-check-trusts-partial-scan", "scan.go", "if scan.Err != nil {", "if scan.Err != nil && len(scan.Namespaces) == 0 {"),
 	removeRequestRule("allocate-before-verification", "allocate.go", "p.awaitVerification(call.arrival,", "func(_ any, next func(error)) { next(nil) }(call.arrival,"),
 	removeRequestRule("lookup-before-verification", "lookup.go",
-		"p.awaitVerification(arrival, func", "func(_ any, next func(error)) { next(nil) }(arrival, func"),
+		"p.awaitVerification(deadlines.arrival,", "func(_ any, next func(error)) { next(nil) }(deadlines.arrival,"),
 	removeRequestRule("stale-state-answers", "path.go", "case p.node.IsStale():", "case false:"),
 	removeRequestRule("change-without-stale-guard", "path.go",
 		"p.syncResult(sequence, err, deadline, done)", "p.driver.Sync(sequence, deadline, func(syncErr error) { done(errors.Join(syncErr, err)) })"),
