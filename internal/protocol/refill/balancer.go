@@ -66,7 +66,7 @@ func (b *balancer) rebalanceSpace() {
 	countSurplus := func(site inventory) int {
 		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
 	}
-	selected := b.sources.sites.drawSource(countSurplus)
+	selected := b.sources.sites.drawSource(nil, countSurplus)
 	if selected == nil {
 		return
 	}

@@ -3,7 +3,6 @@ package refill
 import (
 	"time"
 
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
 )
 
@@ -21,8 +20,8 @@ type matching struct {
 	*matchmaker
 	reply     func(result)
 	partCount int
-	// excluded holds the recipient, and the donors that have refused a part.
-	excluded []hostid.Node
+	// excluded holds the recipient, and the sources that have refused a part.
+	excluded []*source
 	// retriesUntil is when the recipient has stopped relying on the order, at the latest.
 	retriesUntil time.Duration
 }
@@ -30,7 +29,7 @@ type matching struct {
 // matchOrder forwards parts of received until they cover its urgent count and half
 // of its count. It returns the rest, and the result that announces the exports.
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
-	current := &matching{matchmaker: m, reply: reply, excluded: []hostid.Node{received.Recipient.ID.Node}, retriesUntil: m.host.Now() + exportTimeout}
+	current := &matching{matchmaker: m, reply: reply, excluded: []*source{m.sources.hosts.findSource(received.Recipient.ID.Node)}, retriesUntil: m.host.Now() + exportTimeout}
 	return current.forwardParts(received)
 }
 
@@ -74,8 +73,8 @@ func (m *matching) forwardPart(selected *source, part order) {
 	handleResult := func(answer result) error {
 		missingCount += answer.SettledCount - answer.Grant.CountAddresses()
 		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil && m.canMatchFor(part.Recipient) {
-			if selected.scope == scopeHost && answer.Grant.IsEmpty() {
-				m.excluded = append(m.excluded, selected.node)
+			if answer.Grant.IsEmpty() {
+				m.excluded = append(m.excluded, selected)
 			}
 			retry := part
 			retry.Count, retry.RequiredCount, retry.UrgentCount = count, count, count

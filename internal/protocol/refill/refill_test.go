@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,20 @@ func TestFindsTheOnlyReachableDonorJustAfterACut(t *testing.T) {
 		expectedCount := refilltest.CountFree(host) + refilltest.CountFree(donor)
 		require.Equal(t, expectedCount, host.AllocateMany(expectedCount+1))
 	}
+}
+
+// The timeouts of its orders wake the host between the rounds of probes.
+func TestIsolatedHostProbesItsWholeSiteBeforeItRefuses(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/22", 40)
+	host, probed := others[0], map[*simulator.Host]bool{}
+	dropMessages(cluster, func(message *simulator.Message) bool {
+		if message.From == host && message.Kind == messaging.KindSpaceRequest {
+			probed[message.To] = true
+		}
+		return message.From == host || message.To == host
+	})
+	host.AllocateMany(refilltest.CountFree(host) + 1)
+	require.Len(t, slices.Collect(maps.Values(probed)), len(cluster.Hosts)-1)
 }
 
 func TestFloodedQueryFindsSpaceThatNoMatchmakerKnows(t *testing.T) {

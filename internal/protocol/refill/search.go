@@ -166,7 +166,11 @@ func (s *search) searchFleet(longestWait time.Duration, hasRecentTimeout bool) t
 		s.membersProbedAt = now
 		s.probeMembers(min(1<<min(silence/probeInterval-1, 8), maxDialedProbeCount))
 	}
-	return min(now+probeInterval, s.flood.sendIfDue(longestWait, s.broadcastQuery))
+	nextAt := s.membersProbedAt + probeInterval
+	if nextAt <= now {
+		nextAt = now + probeInterval
+	}
+	return min(nextAt, s.flood.sendIfDue(longestWait, s.broadcastQuery))
 }
 
 func (s *search) broadcastQuery(samplingPeriod uint32) {

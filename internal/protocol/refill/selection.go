@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -46,7 +45,7 @@ func (t *sourceTables) buildSiteTotals() siteTotals {
 
 // selectSource returns the preferred source for requested, or nil, and the count and
 // size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
-func (t *sourceTables) selectSource(requested order, excludedHosts []hostid.Node) (selected *source, count, class int) {
+func (t *sourceTables) selectSource(requested order, excluded []*source) (selected *source, count, class int) {
 	own, others := t.hosts.sumInventories(), inventory{}
 	if requested.Scope > scopeGroup {
 		others = t.groups.sumInventories()
@@ -60,14 +59,14 @@ func (t *sourceTables) selectSource(requested order, excludedHosts []hostid.Node
 		if limit == 0 || (current.countIn(own) == 0 && !includesGroups) {
 			continue
 		}
-		if selected = t.selectInSite(requested, excludedHosts, includesGroups, current.countIn); selected != nil {
+		if selected = t.selectInSite(requested, excluded, includesGroups, current.countIn); selected != nil {
 			urgentCount := min(selected.AvailableCount, requested.UrgentCount)
 			return selected, max(min(current.countIn(selected.inventory), limit), urgentCount), current.class
 		}
 	}
 	if requested.UrgentCount > 0 {
 		countAvailable := func(current inventory) int { return current.AvailableCount }
-		if selected = t.selectInSite(requested, excludedHosts, others.AvailableCount > 0, countAvailable); selected != nil {
+		if selected = t.selectInSite(requested, excluded, others.AvailableCount > 0, countAvailable); selected != nil {
 			return selected, selected.AvailableCount, requested.MinClass
 		}
 	}
@@ -76,15 +75,15 @@ func (t *sourceTables) selectSource(requested order, excludedHosts []hostid.Node
 }
 
 // selectInSite prefers the own hosts to the other groups.
-func (t *sourceTables) selectInSite(requested order, excludedHosts []hostid.Node, includesGroups bool, countUsable func(inventory) int) *source {
-	selected := t.hosts.selectBest(excludedHosts, func(current inventory) int {
+func (t *sourceTables) selectInSite(requested order, excluded []*source, includesGroups bool, countUsable func(inventory) int) *source {
+	selected := t.hosts.selectBest(excluded, func(current inventory) int {
 		if count := countUsable(current); count > 0 {
 			return 8*(min(count, requested.Count)+min(current.Ready[0], requested.Count)) + count
 		}
 		return 0
 	})
 	if selected == nil && includesGroups {
-		return t.groups.drawSource(countUsable)
+		return t.groups.drawSource(excluded, countUsable)
 	}
 	return selected
 }
@@ -96,7 +95,7 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 		requested.UrgentCount <= maxUrgentSourceCount {
 		return nil
 	}
-	return t.sites.drawSource(func(current inventory) int {
+	return t.sites.drawSource(nil, func(current inventory) int {
 		if current.computeMeanFree() <= 2*own.computeMeanFree() {
 			return 0
 		}
@@ -121,7 +120,7 @@ func (t *sourceTables) selectSite(requested order) (*source, int) {
 		return 0
 	}
 	if requested.Scope == scopeFleet && !requested.IsLocal && requested.Count >= 1<<class {
-		if selected := t.sites.drawSource(countUsable); selected != nil {
+		if selected := t.sites.drawSource(nil, countUsable); selected != nil {
 			return selected, countUsable(selected.inventory)
 		}
 	}

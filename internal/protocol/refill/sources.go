@@ -69,11 +69,11 @@ func (t *sourceTable) sumInventories() inventory {
 // selectBest returns a source with about the highest positive score, or nil. Noise
 // keeps two matchmakers from ordering from the same donor, and a source with an
 // unanswered order comes last.
-func (t *sourceTable) selectBest(excluded []hostid.Node, computeScore func(inventory) int) (selected *source) {
+func (t *sourceTable) selectBest(excluded []*source, computeScore func(inventory) int) (selected *source) {
 	bestScore, now := 0.0, t.host.Now()
 	for _, known := range t.sources {
 		score := float64(computeScore(known.inventory))
-		if score <= 0 || slices.Contains(excluded, known.node) || t.isSilent(known, now) {
+		if score <= 0 || slices.Contains(excluded, known) || t.isSilent(known, now) {
 			continue
 		}
 		if score *= 1 + t.host.Random.Float64()/2; known.orderedAt < env.DistantFuture {
@@ -87,10 +87,10 @@ func (t *sourceTable) selectBest(excluded []hostid.Node, computeScore func(inven
 }
 
 // drawSource returns a source with a probability proportional to its weight, or nil.
-func (t *sourceTable) drawSource(computeWeight func(inventory) int) (selected *source) {
+func (t *sourceTable) drawSource(excluded []*source, computeWeight func(inventory) int) (selected *source) {
 	totalWeight, now := 0, t.host.Now()
 	for _, known := range t.sources {
-		if weight := computeWeight(known.inventory); weight > 0 && !t.isSilent(known, now) {
+		if weight := computeWeight(known.inventory); weight > 0 && !slices.Contains(excluded, known) && !t.isSilent(known, now) {
 			if totalWeight += weight; t.host.Random.IntN(totalWeight) < weight {
 				selected = known
 			}
