@@ -66,7 +66,7 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 }
 
 // StartCluster founds a cluster on the first host, lets the others join, and
-// waits until all are serving and list each other as members.
+// waits until all are serving and list each other as voters.
 func StartCluster(t testing.TB, cidr string, names ...string) []*Host {
 	t.Helper()
 	hosts := []*Host{NewHost(t, names[0], cidr).Start().InitCluster()}
@@ -75,10 +75,22 @@ func StartCluster(t testing.TB, cidr string, names ...string) []*Host {
 	}
 	for _, host := range hosts {
 		host.WaitUntil("serving with all members", func(overview api.Overview) bool {
-			return overview.State == string(node.Serving) && overview.MemberCount == len(names) && overview.FreeCount > 0
+			return overview.State == string(node.Serving) && overview.FreeCount > 0 && host.countVoters() == len(names)
 		})
 	}
 	return hosts
+}
+
+func (h *Host) countVoters() (count int) {
+	h.t.Helper()
+	list, err := client.Get[api.MemberList](h.t.Context(), h.Client, api.MembersPath)
+	require.NoError(h.t, err)
+	for _, member := range list.Members {
+		if member.IsVoter {
+			count++
+		}
+	}
+	return count
 }
 
 // Start starts the daemon.
