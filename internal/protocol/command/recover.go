@@ -1,11 +1,14 @@
 package command
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/recovery"
@@ -48,15 +51,21 @@ func (r *Runner) checkRecovery() error {
 
 // checkRelease refuses if a running container has a locked address without an allocation. That
 // happens after a host of a closed domain has lost its state, and has rejoined under its old name.
-// It waits for each reachable host without a complete scan.
-func (r *Runner) checkRelease(done func([]api.RecoverWait, error)) {
+// It waits for each reachable host without a complete scan, and for each unreached host of required.
+func (r *Runner) checkRelease(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) {
 	state := r.node.Replica
 	isLocked := func(address netip.Addr) bool {
 		offset, isInside := state.Plan().ToOffset(address)
 		return isInside && state.Closures().IsLocked(state.Ring().Lookup(offset))
 	}
-	r.Auditor.InspectFleet(block.Change{}, func(_ *audit.Survey, inspections []audit.Inspection) {
+	r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		var awaited []api.RecoverWait
+		reached := survey.CollectNodes()
+		for _, node := range slices.Sorted(maps.Keys(required)) {
+			if !reached[node] {
+				awaited = append(awaited, api.RecoverWait{Reason: api.WaitScan, Host: required[node]})
+			}
+		}
 		for _, inspection := range inspections {
 			if inspection.ScanError != "" {
 				awaited = append(awaited, api.RecoverWait{Reason: api.WaitScan, Host: inspection.Host})

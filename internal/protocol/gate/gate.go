@@ -78,8 +78,9 @@ type Gate struct {
 	isScanning bool
 	nextDelay  time.Duration
 	// restUntil delays urgent scans, which thus take at most half of one processor unless they are slow.
-	restUntil time.Duration
-	latest    Scan
+	restUntil  time.Duration
+	latest     Scan
+	hasScanned bool
 	// beganAt is the start of the newest scan, and scannedAt that of latest, which took latestDuration.
 	beganAt, scannedAt time.Duration
 	latestDuration     time.Duration
@@ -111,6 +112,17 @@ func (g *Gate) Start() { g.beginScan() }
 
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
+
+// MayHaveUnprotectedAddress is false if the latest scan is complete, and found no gated address without an allocation.
+func (g *Gate) MayHaveUnprotectedAddress() bool {
+	for offset := range g.latest.Configured {
+		_, isGated := g.local.LookupGated(offset)
+		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld {
+			return true
+		}
+	}
+	return !g.hasScanned || g.latest.Err != nil
+}
 
 // GetScanError returns an error if the running scan is overdue, or else that of the latest scan.
 func (g *Gate) GetScanError() error { return cmp.Or(g.checkRunningTime(batchDelay), g.latest.Err) }
@@ -193,7 +205,7 @@ func (g *Gate) recordScan(scan Scan) {
 			g.environment.Logger.Warn("the namespace scan is incomplete, so released addresses stay gated", "error", scan.Err)
 		}
 	}
-	g.latest = scan
+	g.latest, g.hasScanned = scan, true
 }
 
 // computeRetryDelay backs off while an address stays on its interface.

@@ -119,7 +119,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handleVerificationChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
-	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership)
+	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,

@@ -80,7 +80,7 @@ func newMockHost(t *testing.T) *mockHost {
 		Loop: clock.NewLoop(&h.scheduler, 1, func() {}), Random: rand.New(rand.NewPCG(1, 1)), Log: env.NewLog(h),
 		Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
 	}
-	h.Recovery = New(environment, h, replica.New(addresses, environment.Log), h)
+	h.Recovery = New(environment, h, replica.New(addresses, environment.Log), h, func() bool { return true })
 	h.Start(messaging.Peer{Node: 1, Name: "h1", Site: "a"})
 	require.NoError(t, h.replica.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))
 	require.NoError(t, errors.Join(h.replica.StoreEpoch(createEpoch(1, 2, 3), 1), h.replica.StoreEpoch(createEpoch(4, 5, 6), 1)))
@@ -127,7 +127,7 @@ func (h *mockHost) finishPoll(answered ...hostid.Node) *fleetPoll {
 }
 
 func (h *mockHost) runStep(inventory ...string) (result api.RecoverResult, err error) {
-	request := Request{api.RecoverRequest{PollID: strconv.Itoa(h.pollCount), PreviousPollID: strconv.Itoa(h.pollCount - 1), Inventory: inventory}, func(done func([]api.RecoverWait, error)) { done(h.checkRelease()) }}
+	request := Request{api.RecoverRequest{PollID: strconv.Itoa(h.pollCount), PreviousPollID: strconv.Itoa(h.pollCount - 1), Inventory: inventory}, func(_ map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) { done(h.checkRelease()) }}
 	poll := h.finishedPolls[0]
 	h.sent = nil
 	h.TakeStep(request, func(value api.RecoverResult, failure error) { result, err = value, failure })
@@ -426,7 +426,7 @@ func TestPollAwaitsRecentVotersAndUnfencedMembersOfClosedDomains(t *testing.T) {
 }
 
 func TestHostAnswersWithinMaxSpreadUnlessItIsStale(t *testing.T) {
-	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}, []hostid.ID{createID(4)}}}, "restored": nil} {
+	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}, []hostid.ID{createID(4)}, true}}, "restored": nil} {
 		h := newMockHost(t)
 		require.NoError(t, h.handlePoll(2, &recoveryPoll{ID: 5, Spread: time.Hour}))
 		h.hasLeft, h.staleReason = true, staleReason

@@ -47,6 +47,8 @@ type recoveryAnswer struct {
 	Frozen []hostid.Domain `cbor:"5,keyasint,omitempty"`
 	// Recipients may own ranges of this host that its ring does not give them.
 	Recipients []hostid.ID `cbor:"6,keyasint,omitempty"`
+	// NeedsInspection means that the host may have lost its data directory while its containers kept running.
+	NeedsInspection bool `cbor:"7,keyasint,omitempty"`
 }
 
 // fleetPoll holds the answers to one poll, and the state before it.
@@ -159,7 +161,7 @@ func (r *Recovery) handlePoll(from hostid.Node, message *recoveryPoll) error {
 	r.environment.AfterFunc(r.environment.DrawDelay(spread), func() {
 		if r.member.StaleReason() == "" {
 			r.network.Send(from, messaging.KindRecoveryAnswer, recoveryAnswer{
-				message.ID, r.self.Name, r.self.Site, r.member.HasLeft(), r.member.ListFrozenDomains(), r.member.ListDroppedExportRecipients(),
+				message.ID, r.self.Name, r.self.Site, r.member.HasLeft(), r.member.ListFrozenDomains(), r.member.ListDroppedExportRecipients(), r.needsInspection(),
 			})
 		}
 	})

@@ -30,11 +30,12 @@ type Membership interface {
 
 // Recovery is one host's part in recoveries.
 type Recovery struct {
-	environment *env.Environment
-	network     messaging.Network
-	replica     *replica.Replica
-	member      Membership
-	self        messaging.Peer
+	environment     *env.Environment
+	network         messaging.Network
+	replica         *replica.Replica
+	member          Membership
+	self            messaging.Peer
+	needsInspection func() bool
 
 	queries *query.Client[recoveryAnswer]
 	// finishedPolls holds the polls that wait for their inventory, oldest first.
@@ -43,9 +44,10 @@ type Recovery struct {
 	baselines []*baseline
 }
 
-// New returns a component that is idle until Start.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica, member Membership) *Recovery {
-	r := &Recovery{environment: environment, network: network, replica: state, member: member}
+// New returns a component that is idle until Start. needsInspection reports
+// whether an interface of the host may have an address without an allocation.
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, member Membership, needsInspection func() bool) *Recovery {
+	r := &Recovery{environment: environment, network: network, replica: state, member: member, needsInspection: needsInspection}
 	r.queries = query.NewClient[recoveryAnswer](environment, network, messaging.KindRecoveryPoll)
 	messaging.Register(network, messaging.KindRecoveryPoll, r.handlePoll)
 	messaging.Register(network, messaging.KindRecoveryAnswer, func(from hostid.Node, answer *recoveryAnswer) error {

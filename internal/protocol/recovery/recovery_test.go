@@ -378,6 +378,31 @@ func TestReleaseIsRefusedWhileAnInterfaceHasALockedAddress(t *testing.T) {
 	require.NoError(t, a[0].Recover().Wait().Err)
 }
 
+// That host answers the command's first polls, and is cut off before the last listed machine answers, or during the inspection.
+func TestReleaseWaitsForASilentHostWhoseInterfaceMayHaveALockedAddress(t *testing.T) {
+	for _, failsScans := range []bool{false, true} {
+		for _, isCutOffEarly := range []bool{false, true} {
+			cluster, a, survivors, _ := createLostQuorum(t, 1)
+			offset := survivors[0].AllocateNext().Wait().Result
+			successor := survivors[0].WipeDisk()
+			successor.Kernel.Configured.Add(offset)
+			successor.Kernel.FailsScans = failsScans
+			survivors[1].CutPower()
+			cluster.RunFor(10 * time.Second)
+			call := recoverWithOnly(a[0], append(a, survivors...)...)
+			cluster.RunFor(20 * time.Second)
+			if successor.Kernel.ScanDuration = time.Hour; isCutOffEarly {
+				cluster.Isolate(successor)
+			} else {
+				cluster.AfterFunc(15*time.Second, func() { cluster.Isolate(successor) })
+			}
+			survivors[1].Start()
+			requireWait(t, call, api.WaitSilentMachine, successor.Config.Name)
+			require.True(t, a[0].Node.Replica.HasUnreleasedClosure())
+		}
+	}
+}
+
 // The image predates a grant. Its host's closed identity wrote the last record of those addresses.
 func TestOldImageOfASurvivorIsDetected(t *testing.T) {
 	cluster, a, survivors, _ := createLostQuorum(t, 1)

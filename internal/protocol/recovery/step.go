@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
 )
 
@@ -12,7 +13,8 @@ import (
 type Request struct {
 	api.RecoverRequest
 	// CheckRelease runs before a release, and prevents it by passing a wait or an error to done.
-	CheckRelease func(done func([]api.RecoverWait, error))
+	// It must wait for each host of required that it cannot inspect.
+	CheckRelease func(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error))
 }
 
 // step compares one poll with the inventory that was read after it.
@@ -62,7 +64,7 @@ func (s *step) compareInventory(request Request, done func(error)) {
 	case !s.isTakeoverDomainUnreleased():
 		s.awaitTakeovers()
 	case s.checkAcknowledgements(previous):
-		request.CheckRelease(func(awaited []api.RecoverWait, err error) {
+		request.CheckRelease(s.collectUninspectedHosts(), func(awaited []api.RecoverWait, err error) {
 			if s.result.Awaited = awaited; len(awaited) == 0 && err == nil && !s.hasNewClosure() {
 				s.member.ReleaseTakeoverDomain()
 			}
@@ -72,6 +74,16 @@ func (s *step) compareInventory(request Request, done func(error)) {
 		return
 	}
 	done(err)
+}
+
+func (s *step) collectUninspectedHosts() map[hostid.Node]api.Host {
+	hosts := make(map[hostid.Node]api.Host)
+	for node, answer := range s.poll.answers {
+		if answer.NeedsInspection {
+			hosts[node] = api.Host{Name: answer.Name, Site: answer.Site}
+		}
+	}
+	return hosts
 }
 
 // hasNewClosure reports whether the replica has a closure that the poll did not bring to the hosts.
@@ -140,9 +152,10 @@ func (s *step) checkAcknowledgements(previous *baseline) bool {
 		s.awaitSite(api.WaitRound, s.self.Site)
 	}
 	s.awaitLines(current.pending)
-	if len(s.result.Awaited) == 0 && len(current.updateAdditions(s)) > 0 {
-		s.awaitLines(current.additions)
-		return false
+	if len(s.result.Awaited) == 0 {
+		if s.awaitLines(current.updateAdditions(s)); len(s.result.Awaited) > 0 {
+			return false
+		}
 	}
 	current.additions = nil
 	return len(s.result.Awaited) == 0
@@ -175,7 +188,8 @@ func (s *step) isLineAcknowledged(line string) bool {
 func (s *step) isAcknowledged(listed *machine) bool {
 	member := epoch.FindConfirmedMember(s.poll.epochs, listed.node)
 	if listed.answer != nil {
-		return member != nil || listed.answer.HasLeft
+		// A host that needs an inspection stays pending, so it must answer the step that releases.
+		return !listed.answer.NeedsInspection && (member != nil || listed.answer.HasLeft)
 	}
 	// A silent identity has reported to its domain.
 	return member != nil && slices.ContainsFunc(s.poll.epochs, func(polled *epoch.Epoch) bool {
@@ -183,7 +197,7 @@ func (s *step) isAcknowledged(listed *machine) bool {
 	})
 }
 
-// awaitLines omits the confirmed identities, which wait only for their domains to settle.
+// awaitLines omits the confirmed identities, which wait only for their domains to settle, and the hosts that wait only for an inspection.
 func (s *step) awaitLines(lines []string) {
 	for _, line := range lines {
 		if host, isSilent := s.silentNames[line]; isSilent {

@@ -89,7 +89,9 @@ func (h *Host) CloseUnreachableDomains() *Call[api.RecoverResult] {
 				done(api.RecoverResult{}, err)
 				return
 			}
-			interrupt := func(done func([]api.RecoverWait, error)) { done(nil, ErrRecoveryIncomplete) }
+			interrupt := func(_ map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) {
+				done(nil, ErrRecoveryIncomplete)
+			}
 			h.Node.Recovery.TakeStep(recovery.Request{RecoverRequest: api.RecoverRequest{PollID: poll.PollID, Inventory: inventory}, CheckRelease: interrupt}, done)
 		})
 	}

@@ -3,12 +3,13 @@ package mutation
 func init() { Mutations = append(Mutations, closureMutations...) }
 
 var (
-	lockTests      = Test{"internal/protocol/ownership", "TestLockedRange|TestSurvivor"}
-	takeoverTests  = Test{"internal/core/epoch", "TestDomainSettles|TestRowIsConfirmed|TestReleaseLeaves|TestOtherDomain|TestAbsence"}
-	voterTests     = Test{"internal/protocol/membership", "TestRelease|TestHostTakesNoPart|TestStoredPromise"}
-	inventoryTests = Test{"internal/protocol/recovery", "TestRecoveryAwaits|TestSilentName|TestReleaseIsRefused|TestOldImage|TestRecoverClosesNothing"}
-	baselineTests  = Test{"internal/protocol/recovery", "TestBaseline"}
-	handoverTests  = Test{"internal/protocol/recovery", "TestPlanIsHandedOver|TestLatePlan|TestHostWithAContainer"}
+	lockTests       = Test{"internal/protocol/ownership", "TestLockedRange|TestSurvivor"}
+	takeoverTests   = Test{"internal/core/epoch", "TestDomainSettles|TestRowIsConfirmed|TestReleaseLeaves|TestOtherDomain|TestAbsence"}
+	voterTests      = Test{"internal/protocol/membership", "TestRelease|TestHostTakesNoPart|TestStoredPromise"}
+	inventoryTests  = Test{"internal/protocol/recovery", "TestRecoveryAwaits|TestSilentName|TestReleaseIsRefused|TestOldImage|TestRecoverClosesNothing"}
+	baselineTests   = Test{"internal/protocol/recovery", "TestBaseline"}
+	inspectionTests = Test{"internal/protocol/recovery", "TestReleaseWaitsForASilentHost"}
+	handoverTests   = Test{"internal/protocol/recovery", "TestPlanIsHandedOver|TestLatePlan|TestHostWithAContainer"}
 )
 
 // closureMutations remove the rules of docs/internals/closure.md.
@@ -81,6 +82,10 @@ var closureMutations = []Mutation{
 		Edit{"protocol/recovery/step.go", "case len(unlisted) > 0:", "case false:"}),
 	removeTestedRule("release-ignores-interfaces", inventoryTests,
 		Edit{"protocol/command/recover.go", "return isInside && ", "return false && isInside && "}),
+	removeTestedRule("uninspected-host-acknowledges", inspectionTests,
+		Edit{"protocol/recovery/step.go", "!listed.answer.NeedsInspection && ", ""}),
+	removeTestedRule("release-skips-a-required-inspection", inspectionTests,
+		returnEarly("protocol/recovery/step.go", "collectUninspectedHosts() map[hostid.Node]api.Host", "nil")),
 	removeTestedRule("closed-identity-proves-nothing", inventoryTests,
 		Edit{"protocol/membership/stale.go", "return !coversRecord(closed.Exports, record)", "return false"}),
 	removeTestedRule("plan-handover-before-release", handoverTests,
