@@ -58,7 +58,7 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	require.Equal(t, hosts[1].ListAddresses()["web/1"].String(), address)
 	for command, expected := range map[string]string{
 		"init": `already belongs to cluster \w+, which has 3 hosts`, "status": `(?s)b-1 in site b: serving.*\(all\) +3 +0 +4,096 +100.0%`,
-		"members": `a-2 +a +active`, "ranges": `10.32.0.0 +10.32.\S+ +[ab]-\d`, "routes --all": `/\d+ +127.0.0.1:\d+ +a-2`,
+		"members": `a-2 +a +active`, "ranges": `10.32.0.0 +10.32.\S+ +[ab]-\d`, "routes --all": `/\d+ +` + hosts[1].Daemon.Endpoint() + ` +a-2`,
 		"lookup " + address + "/20": "web/1", "lookup " + address: `(?s)Held by +web/1.*a-2`, "check": "1 allocation on 3 of 3 hosts", "map": `(?s)▁.*A +a +1 allocated`,
 		"reclaim a-2": `a-2 \(site a.*: active`, "allocations": `^ADDRESS +ID +NAME\n$`, "clear-conflicts": "Cleared 0",
 	} {

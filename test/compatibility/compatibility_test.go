@@ -133,7 +133,7 @@ func TestDaemonOpensSavedDataDirectories(t *testing.T) {
 				host.Start()
 			}
 			// An admission needs the saved voters, and a donation the saved record versions.
-			joiner := newHost(t, "a-joiner", "127.0.0.1:0", hosts[0]).Start()
+			joiner := newHost(t, "a-joiner", "127.203.1.1:0", hosts[0]).Start()
 			joiner.WaitUntilServing()
 			finishEarlierRecovery(t, append(hosts, joiner))
 			requireWholePlanUsable(t, plan, joiner, hosts)

@@ -4,7 +4,9 @@ package daemontest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -47,7 +49,7 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	require.NoError(t, err)
 	site, _, _ := strings.Cut(name, "-")
 	host := &Host{t: t, Config: daemon.Config{
-		Name: name, Site: site, MachineID: directory, Listen: "127.0.0.1:0", KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
+		Name: name, Site: site, MachineID: directory, Listen: drawListenAddress(), KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
 		InitListenDuration: time.Millisecond,
 		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run")},
 	}}
@@ -63,6 +65,12 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 		host.Config.Seeds = append(host.Config.Seeds, seed.Daemon.Endpoint())
 	}
 	return host
+}
+
+// drawListenAddress gives each host its own loopback address. Peers keep dialing a stopped host,
+// and a host of another test that got its endpoint would join their cluster.
+func drawListenAddress() string {
+	return fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(254), rand.N(256), rand.N(256))
 }
 
 // StartCluster founds a cluster on the first host, lets the others join, and
