@@ -78,9 +78,10 @@ type Gate struct {
 	isScanning bool
 	nextDelay  time.Duration
 	// restUntil delays urgent scans, which thus take at most half of one processor unless they are slow.
-	restUntil  time.Duration
-	latest     Scan
-	hasScanned bool
+	restUntil time.Duration
+	latest    Scan
+	// scannedSize is the plan's size when latest began, or 0 before the first scan.
+	scannedSize uint32
 	// beganAt is the start of the newest scan, and scannedAt that of latest, which took latestDuration.
 	beganAt, scannedAt time.Duration
 	latestDuration     time.Duration
@@ -113,7 +114,7 @@ func (g *Gate) Start() { g.beginScan() }
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
 
-// MayHaveUnprotectedAddress is false if the latest scan is complete, and found no gated address without an allocation.
+// MayHaveUnprotectedAddress is false if the latest scan is complete, covers every block, and found no gated address without an allocation.
 func (g *Gate) MayHaveUnprotectedAddress() bool {
 	for offset := range g.latest.Configured {
 		_, isGated := g.local.LookupGated(offset)
@@ -121,7 +122,7 @@ func (g *Gate) MayHaveUnprotectedAddress() bool {
 			return true
 		}
 	}
-	return !g.hasScanned || g.latest.Err != nil
+	return g.scannedSize < g.local.Plan().Size() || g.latest.Err != nil
 }
 
 // GetScanError returns an error if the running scan is overdue, or else that of the latest scan.
@@ -180,11 +181,11 @@ func (g *Gate) requestScan(isUrgent bool) {
 
 func (g *Gate) beginScan() {
 	g.isScanning, g.nextDelay = true, idleInterval
-	ticket, beganAt := g.local.BeginScan(), g.environment.Now()
+	ticket, beganAt, planSize := g.local.BeginScan(), g.environment.Now(), g.local.Plan().Size()
 	g.beganAt = beganAt
 	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
-		g.scannedAt = beganAt
+		g.scannedAt, g.scannedSize = beganAt, planSize
 		configured := g.selectConfigured(scan)
 		g.addStarting(configured)
 		configured.AddMany(scan.Attached)
@@ -205,7 +206,7 @@ func (g *Gate) recordScan(scan Scan) {
 			g.environment.Logger.Warn("the namespace scan is incomplete, so released addresses stay gated", "error", scan.Err)
 		}
 	}
-	g.latest, g.hasScanned = scan, true
+	g.latest = scan
 }
 
 // computeRetryDelay backs off while an address stays on its interface.

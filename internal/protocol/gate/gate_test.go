@@ -266,3 +266,18 @@ func TestWaiterOfAGatedAddressAwaitsAScanThatBeginsAfterIt(t *testing.T) {
 	require.True(t, isNotified)
 	require.True(t, f.isGated())
 }
+
+// A host without a data directory scans before it learns of the added blocks.
+func TestScanUnderASmallerPlanMayHaveMissedAnUnprotectedAddress(t *testing.T) {
+	f := newFixture(t)
+	added, err := block.New(netip.MustParsePrefix("10.48.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	extended, err := f.local.Plan().Apply(block.Change{AddedBlock: &added})
+	require.NoError(t, err)
+	f.local.SetPlan(extended)
+	f.finishScan(Scan{})
+	require.True(t, f.MayHaveUnprotectedAddress())
+	f.runFor(idleInterval)
+	f.finishScan(Scan{})
+	require.False(t, f.MayHaveUnprotectedAddress())
+}
