@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -18,9 +19,30 @@ type stubMembership struct{ ownership.Membership }
 
 func (stubMembership) Self() hostid.ID { return hostid.ID{Domain: 1, Node: 1} }
 
-func TestFragmentedSiteIsSelectedOnlyForARequiredCount(t *testing.T) {
+func newStubTables() *sourceTables {
 	environment := &env.Environment{Loop: clock.NewLoop(&clock.Scheduler{}, 1, func() {}), Random: rand.New(rand.NewPCG(1, 1))}
-	tables := newSourceTables(&transfer.Host{Environment: environment, Member: stubMembership{}})
+	return newSourceTables(&transfer.Host{Environment: environment, Member: stubMembership{}})
+}
+
+// BenchmarkSelectSource measures one part of an order, on a matchmaker of a site with hostCount hosts.
+func BenchmarkSelectSource(b *testing.B) {
+	for _, matchmakerCount := range []int{10, 30, 100} {
+		tables := newStubTables()
+		current := inventory{Domain: 1, HostCount: 1, FreeCount: 60, AvailableCount: 60, sizeClasses: sizeClasses{Spare: classCounts{50}}}
+		for node := range hostid.Node(matchmakerCount * linkCount) {
+			tables.hosts.storeInventory(node, current)
+			tables.groups.storeInventory(node/linkCount, current)
+		}
+		b.Run(fmt.Sprint("hostCount=", matchmakerCount*matchmakerCount), func(b *testing.B) {
+			for b.Loop() {
+				tables.selectSource(order{Scope: scopeFleet, Count: 64, RequiredCount: 64}, nil)
+			}
+		})
+	}
+}
+
+func TestFragmentedSiteIsSelectedOnlyForARequiredCount(t *testing.T) {
+	tables := newStubTables()
 	singleAddresses := sizeClasses{Spare: classCounts{500}, Ready: classCounts{500}}
 	tables.sites.storeInventory(2, inventory{Domain: 2, HostCount: 4, FreeCount: 600, AvailableCount: 600, sizeClasses: singleAddresses})
 

@@ -1,7 +1,8 @@
 package refill
 
 import (
-	"cmp"
+	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -76,16 +77,31 @@ func (f freeCIDR) computeScore(count int) float64 {
 	return float64(size) / (cost + 1)
 }
 
+// rankCIDRs iterates over cidrs by descending score for count, and then from the last. Scores have
+// few distinct values, and an order needs only the best, so one pass per value costs less than a sort.
+func rankCIDRs(cidrs []freeCIDR, count int) iter.Seq[freeCIDR] {
+	return func(yield func(freeCIDR) bool) {
+		for currentScore := math.Inf(1); currentScore > 0; {
+			nextScore := 0.0
+			for _, candidate := range slices.Backward(cidrs) {
+				if score := candidate.computeScore(count); score < currentScore {
+					nextScore = max(nextScore, score)
+				} else if score == currentScore && !yield(candidate) {
+					return
+				}
+			}
+			currentScore = nextScore
+		}
+	}
+}
+
 // selectParts takes the best parts of cidrs until it has the UrgentCount and two thirds
 // of the Count of requested. Parts below its MinClass only make up its RequiredCount.
 func selectParts(cidrs []freeCIDR, requested order) *block.Set {
 	maxCount, minCount := requested.Count, requested.UrgentCount
-	slices.SortFunc(cidrs, func(first, second freeCIDR) int {
-		return cmp.Or(cmp.Compare(second.computeScore(maxCount), first.computeScore(maxCount)), cmp.Compare(second.First, first.First))
-	})
 	var selected block.Set
 	selectedCount, partCount := 0, 0
-	for _, candidate := range cidrs {
+	for candidate := range rankCIDRs(cidrs, maxCount) {
 		for !candidate.IsEmpty() {
 			isEnough := selectedCount >= minCount && (3*selectedCount >= 2*maxCount || partCount >= maxBackgroundPartCount)
 			if isEnough || partCount >= maxUrgentPartCount {

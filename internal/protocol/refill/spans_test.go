@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -35,6 +36,20 @@ func TestDonorPrefersAWholeCIDRToSplittingOne(t *testing.T) {
 	owned := block.NewSet(block.NewSpan(128, 256), block.NewSpan(1024, 2048))
 	require.Equal(t, []block.Span{block.NewSpan(128, 256)}, selectFrom(owned, owned, 150, 0).ListAligned())
 	require.Equal(t, []block.Span{block.NewSpan(1536, 2048)}, selectFrom(owned, owned, 600, 0).ListAligned())
+}
+
+func BenchmarkSelectParts(b *testing.B) {
+	for _, rangeCount := range []block.Offset{100, 2000, 50000} {
+		free := block.NewSet()
+		for index := range rangeCount {
+			free.AddSpan(block.NewSpan(8*index+1, 8*index+2+index%5))
+		}
+		b.Run(fmt.Sprint("ranges=", rangeCount), func(b *testing.B) {
+			for b.Loop() {
+				selectFrom(free, free, 64, 0)
+			}
+		})
+	}
 }
 
 func TestStartRatesDoNotDependOnTheSamplingInterval(t *testing.T) {
