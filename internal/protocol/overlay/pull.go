@@ -331,7 +331,7 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 	case body.NeedsEpochs:
 		reply = p.fetcher.answerQuery(body)
 	case body.Vector != nil:
-		reply, err = answerVectorQuery(p.fetcher.epochs, body)
+		reply, err = answerVectorQuery(p.fetcher.epochs, l, body)
 	case body.OmitsRecords:
 		reply.Ring, err = ringdiff.AnswerWithHashes(p.state.Ring(), body.Ring)
 	default:

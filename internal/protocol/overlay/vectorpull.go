@@ -13,7 +13,8 @@ import (
 
 const (
 	// vectorPageSize limits the records in one answer, and so the memory and the time on the event loop.
-	vectorPageSize = 16384
+	// Inside a site, round trips are short enough for localPageSize.
+	vectorPageSize, localPageSize = 16384, 4096
 	// maxUnnumberedCount is the number of ranges that every pull by vector would fetch again, from
 	// which hashes cost less. They are by authors that ended before cluster version 3.
 	maxUnnumberedCount = 4096
@@ -64,7 +65,7 @@ func (s *vectorSession) recordAnswer(body *answer) (err error) {
 }
 
 // answerVectorQuery names hosts only by the member tables of the query.
-func answerVectorQuery(epochs *epochExchange, body *query) (reply answer, err error) {
+func answerVectorQuery(epochs *epochExchange, l *link, body *query) (reply answer, err error) {
 	tables := make(map[hostid.Domain]*epoch.Epoch)
 	_, vector, err := body.Vector.Decode(nil, func(name compact.Table) *epoch.Epoch {
 		tables[name.Domain] = epochs.findRecentEpoch(name)
@@ -78,8 +79,12 @@ func answerVectorQuery(epochs *epochExchange, body *query) (reply answer, err er
 	if body.First == 0 {
 		reply.Vector = compact.Encode(nil, epochs.state.Ring().SelectEntriesAbove(vector), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
 	}
+	pageSize := vectorPageSize
+	if l.peer.Site == epochs.self.Site {
+		pageSize = localPageSize
+	}
 	if !body.OmitsRecords {
-		reply.Ring.Records, reply.Next = epochs.state.Ring().ListUncovered(vector, body.First, vectorPageSize)
+		reply.Ring.Records, reply.Next = epochs.state.Ring().ListUncovered(vector, body.First, pageSize)
 	}
 	return reply, nil
 }
