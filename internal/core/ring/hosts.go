@@ -96,7 +96,9 @@ func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compaction
 func (r *Ring) compactHosts() {
 	previous := r.hosts
 	r.hosts = newHostTable()
-	for _, current := range r.buckets {
+	for bucketIndex := range r.buckets {
+		current := &r.buckets[bucketIndex]
+		current.prepareWrite(len(current.entries))
 		for index := range current.entries {
 			packed := &current.entries[index].packedRegister
 			*packed = r.hosts.packRegister(previous.unpackRegister(*packed))

@@ -36,6 +36,16 @@ type Ring struct {
 type bucket struct {
 	entries []entry
 	hash    uint64
+	// isShared means that a clone may have the same array, which must then not change.
+	isShared bool
+}
+
+// prepareWrite gives the bucket an array of its own, with a capacity of at least length.
+func (b *bucket) prepareWrite(length int) {
+	if b.isShared || length > cap(b.entries) {
+		// append would double the capacity, and entries are most of a daemon's heap.
+		b.entries, b.isShared = append(slices.Grow([]entry(nil), length+len(b.entries)/4), b.entries...), false
+	}
 }
 
 // entry covers the addresses from first to the next entry or the bucket's end.
@@ -80,6 +90,7 @@ func (r *Ring) Grow(size uint32) {
 	}
 	if r.size%BucketSize != 0 && r.Lookup(r.size-1) != (Register{}) {
 		last := &r.buckets[len(r.buckets)-1]
+		last.prepareWrite(len(last.entries) + 1)
 		last.entries = append(last.entries, entry{first: r.size})
 	}
 	entries := make([]entry, int((size+BucketSize-1)/BucketSize)-len(r.buckets))
@@ -93,14 +104,14 @@ func (r *Ring) Grow(size uint32) {
 	r.size = size
 }
 
-// Clone returns an independent copy.
+// Clone returns an independent copy, which another goroutine may use. Both rings share
+// each bucket's entries until they write to it.
 func (r *Ring) Clone() *Ring {
-	clone := *r
-	clone.hosts = r.hosts.copyTable()
-	clone.buckets = slices.Clone(r.buckets)
-	for index := range clone.buckets {
-		clone.buckets[index].entries = slices.Clone(r.buckets[index].entries)
+	for index := range r.buckets {
+		r.buckets[index].isShared = true
 	}
+	clone := *r
+	clone.hosts, clone.buckets = r.hosts.copyTable(), slices.Clone(r.buckets)
 	return &clone
 }
 
@@ -157,7 +168,7 @@ func (r *Ring) reserveEntries(bucketIndex uint32, records Records) {
 		count++
 	}
 	if len(target.entries) <= 2 {
-		target.entries = slices.Grow(target.entries, min(count+1, BucketSize))
+		target.prepareWrite(min(len(target.entries)+count+1, BucketSize))
 	}
 }
 
@@ -222,10 +233,7 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, packed 
 	} else if replacedEnd < len(target.entries) && target.entries[replacedEnd].packedRegister == packed {
 		replacedEnd++
 	}
-	if length := len(target.entries) + len(replacement) - (replacedEnd - index); length > cap(target.entries) {
-		// slices.Replace would double the capacity, and entries are most of a daemon's heap.
-		target.entries = append(slices.Grow([]entry(nil), length+length/4), target.entries...)
-	}
+	target.prepareWrite(len(target.entries) + len(replacement) - (replacedEnd - index))
 	target.entries = slices.Replace(target.entries, index, replacedEnd, replacement...)
 }
 

@@ -215,3 +215,20 @@ func TestGrownRingEqualsOneOfTheFinalSize(t *testing.T) {
 		requireEqualRings(t, buildRing(early, late), grown)
 	})
 }
+
+// The writes also compact the host table, which renumbers the entries of every bucket.
+func TestWritesToARingOrItsCloneLeaveTheOtherUnchanged(t *testing.T) {
+	for writtenIndex := range 2 {
+		original := New(1 << 20)
+		original.Load(generateFragmentedRecords()[:2000])
+		expected := slices.Collect(original.Ranges(original.Span()))
+		rings := []*Ring{original, original.Clone()}
+		written, unchanged := rings[writtenIndex], rings[1-writtenIndex]
+		for counter := range uint32(minCompactionSize) {
+			written.Merge(Record{block.NewSpan(0, 100), Register{Version{1 << 30, counter}, makeHost(2), makeHost(1), 1, counter, 1}})
+		}
+		require.Less(t, len(written.hosts.slots), minCompactionSize)
+		require.NoError(t, written.CheckInvariants())
+		require.True(t, slices.Equal(expected, slices.Collect(unchanged.Ranges(unchanged.Span()))))
+	}
+}
