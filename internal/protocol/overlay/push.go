@@ -209,7 +209,7 @@ type pushBuffer struct {
 	vector  ring.Vector
 }
 
-var pushBuffers = sync.Pool{New: func() any { return &pushBuffer{records: make(ring.Records, 0, pushBatchSize)} }}
+var pushBuffers = sync.Pool{New: func() any { return new(pushBuffer) }}
 
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
 	buffer, _ := pushBuffers.Get().(*pushBuffer)
@@ -277,6 +277,7 @@ func (p *pusher) handlePush(l *link, body *push) error {
 	buffer, _ := pushBuffers.Get().(*pushBuffer)
 	defer pushBuffers.Put(buffer)
 	records, vector, err := body.Decode(buffer.records, p.epochs.findRecentEpoch)
+	buffer.records = records[:0]
 	switch {
 	case p.state.Genesis() == nil:
 		p.countEvent("overlay.pushes_before_genesis")

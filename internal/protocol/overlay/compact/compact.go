@@ -243,7 +243,7 @@ func findMemberIndex(members []*epoch.Member, id hostid.ID) (index int, found bo
 func (u Update) Decode(buffer ring.Records, findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
 	b := u.Batch
 	if b == nil {
-		return nil, nil, nil
+		return buffer[:0], nil, nil
 	}
 	input := decoder{data: b.Rows}
 	for _, name := range b.Tables {
