@@ -10,6 +10,8 @@ func removeDaemonRule(name, testPattern, file, oldText, newText string) Mutation
 var daemonMutations = []Mutation{
 	removeTestedRule("batch-uses-first-barrier", Test{"internal/platform/transport", "TestBatchWaits"},
 		Edit{"platform/transport/link.go", "l.barrier = max(l.barrier, barrier)", "if len(l.queue) == 1 { l.barrier = max(l.barrier, barrier) }"}),
+	removeTestedRule("frame-ignores-stalled-sync", Test{"internal/platform/transport", "TestFrameOutlastsAStall"},
+		Edit{"platform/transport/link.go", "case <-time.After(env.StallRetryDelay):", "case <-time.After(env.StallRetryDelay): return nil"}),
 	removeTestedRule("close-ignores-failed-sync", Test{"internal/platform/transport", "TestCloseFlushes"},
 		Edit{"platform/transport/link.go", "awaitBarrier(barrier); err != nil {", "awaitBarrier(barrier); err != nil && !isDraining {"}),
 	removeDaemonRule("blocked-host-records-last-alive", "TestSecondReboot", "verification.go",

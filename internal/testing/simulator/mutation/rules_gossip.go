@@ -28,6 +28,8 @@ var gossipMutations = []Mutation{
 		Edit{"protocol/node/node.go", "uint32(n.incarnation>>32)", "0"}),
 	removeTestedRule("vector-outlasts-dropped-records", Test{"internal/core/replica", "TestDroppedRecordsReset"},
 		Edit{"core/replica/plan.go", "r.clearUnlogged()", ""}),
+	removeTestedRule("clone-writes-shared-entries", Test{"internal/core/ring", "TestWritesToARingOrItsClone"},
+		Edit{"core/ring/ring.go", "b.isShared || ", ""}),
 	removeTestedRule("pushed-vector-precedes-pull", Test{"internal/protocol/overlay", "TestVectorWaitsFor"},
 		Edit{"protocol/overlay/pull.go", "l.activePull); incomplete != nil {", "l.activePull); false {"}),
 	removeTestedRule("vector-precedes-last-page", Test{"internal/protocol/overlay", "TestVectorWaitsFor"},
