@@ -40,6 +40,8 @@ type walk struct {
 	fallback *walk
 	// firstRank is the rank of the first member. It subjects a fallback to the scan rate.
 	firstRank int
+	// isLazy means that the host needs this walk's link only for one pull.
+	isLazy bool
 	// linkedAt is when a redial on this walk last opened a link.
 	linkedAt time.Duration
 	// successors holds the members within radius of start. A walk rarely passes

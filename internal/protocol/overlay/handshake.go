@@ -48,6 +48,7 @@ type handshaker struct {
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
+	request.IsLazy = l.isLazy
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -109,6 +110,8 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 		l.purpose = purposeStanding
 	}
 	h.establishLink(l, request)
+	// The first summary has not been lazy, so the dialer pulls at once.
+	l.isLazy = request.IsLazy && l.purpose == purposeMember
 	return nil
 }
 

@@ -102,7 +102,7 @@ func (o *Overlay) assembleGossip() {
 	o.pulls = &puller{localHost: o.localHost, links: o.links, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
 	o.pulls.audits = &auditor{localHost: o.localHost, links: o.links}
 	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs, pulls: o.pulls}
-	o.tree.handleLazinessChange = o.pushes.handleLazinessChange
+	o.tree.handleLazinessChange, o.topology.endRemoteLaziness = o.pushes.handleLazinessChange, o.pushes.endRemoteLaziness
 	o.tree.task, o.tree.timeoutTask = env.NewTask(o.environment, o.tree.updateTree), env.NewTask(o.environment, o.tree.checkAcknowledgement)
 	o.fetcher.task = env.NewTask(o.environment, o.fetcher.fetchEpochs)
 	o.pulls.task = env.NewTask(o.environment, o.pulls.startPulls)
@@ -205,7 +205,7 @@ func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
 	case frameHello:
 		return decodeAndHandle(l, body, o.handshakes.handleHello)
 	case frameSummary:
-		return decodeAndHandle(l, body, o.pulls.handleSummary)
+		return decodeAndHandle(l, body, o.pushes.handleSummary)
 	case frameTreeNotice:
 		return decodeAndHandle(l, body, o.tree.handleNotice)
 	case framePush:

@@ -90,6 +90,21 @@ func (p *pusher) handleLazinessChange(l *link) {
 	}
 }
 
+// endRemoteLaziness makes a link to another site push. Only the tree decides on those inside the site.
+func (p *pusher) endRemoteLaziness(l *link) {
+	if l.isLazy && l.peer.Site != p.self.Site {
+		l.isLazy = false
+		p.handleLazinessChange(l)
+	}
+}
+
+func (p *pusher) handleSummary(l *link, body *summary) error {
+	if l.isInbound && !body.IsLazy {
+		p.endRemoteLaziness(l)
+	}
+	return p.pulls.handleSummary(l, body)
+}
+
 func (p *pusher) queueChange(change replica.Change) {
 	p.changeCount++
 	var delta *epochUpdate

@@ -61,6 +61,8 @@ type topology struct {
 	seeds       *seedLinks
 	observers   *observerList
 	maintenance *maintenanceTimer
+	// endRemoteLaziness makes a link to another site push.
+	endRemoteLaziness func(l *link)
 
 	// plan is nil after the epochs have changed.
 	plan *plan
@@ -195,6 +197,7 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	}
 	if isIsolated || t.needsEverySite() {
 		for _, remote := range walks.remote {
+			remote.isLazy = walks.member != nil && !isIsolated
 			t.followSites(current, remote, hasLostAllLinks)
 		}
 	}
@@ -228,6 +231,9 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 		if l != nil {
 			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
 			current.required = append(current.required, l)
+			if !path.isLazy {
+				t.endRemoteLaziness(l)
+			}
 		}
 		// A joiner has its seeds. Passing every full member would let a large site scan a small one.
 		isLast := l != nil || (errors.Is(visited.failure, errPeerFull) && (t.plan.member == nil || rank >= priorityRankCount))
@@ -361,7 +367,7 @@ func (t *topology) dialContact(target *contact) {
 			t.observers.reportUnreachable(node)
 		}
 	})
-	target.dial = dial
+	target.dial, dial.isLazy = dial, target.walk.isLazy
 	if target.failure != nil && len(t.contacts) <= maxSparseContactCount {
 		t.maintenance.scheduleRunAt(dial.openedAt + overlapInterval)
 	}

@@ -487,3 +487,30 @@ func TestHealOpensOneLinkPerGatewayAtFirst(t *testing.T) {
 	assert.Positive(t, dialedCount)
 	assert.LessOrEqual(t, dialedCount, 2*gatewayCount)
 }
+
+func TestLinksOfUnconfirmedHostsToOtherSitesPushOnlyIfGatewaysNeedThem(t *testing.T) {
+	t.Parallel()
+	for _, siteSize := range []int{2, 3, 50} {
+		f := startCluster(t, 1, fleetCIDR, siteSize, siteSize)
+		f.killHosts(f.hosts...)
+		f.startHosts(f.hosts...)
+		for _, current := range f.hosts {
+			current.SetBoot(messaging.Boot{IsUnverified: true})
+		}
+		f.runFor(settleTime)
+		clear(f.counters)
+		for _, author := range []*host{f.hosts[0], f.hosts[siteSize]} {
+			f.writeRecords(author, 1)
+			f.runUntil(lazySummaryInterval/2, "convergence by pushes", f.isConverged)
+		}
+		assert.LessOrEqual(t, int(f.counters["overlay.records_pushed"])/2, len(f.hosts)+4*gatewayCount)
+
+		isolated := f.hosts[1]
+		f.network.SetFilter(func(from, to *network.Machine) bool { return from == isolated.machine && to.Site == "a" })
+		f.runFor(2 * settleTime)
+		for _, author := range []*host{isolated, f.hosts[siteSize]} {
+			f.writeRecords(author, 1)
+			f.runUntil(lazySummaryInterval, "pushes to and from the isolated host", f.isConverged)
+		}
+	}
+}

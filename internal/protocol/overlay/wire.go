@@ -75,6 +75,8 @@ type hello struct {
 	Clone *cloneProcess `cbor:"12,keyasint,omitempty"`
 	// RedirectKey, unless 0, makes a full acceptor repeat its Redirect for the same key.
 	RedirectKey uint64 `cbor:"13,keyasint,omitempty"`
+	// IsLazy asks the acceptor for no pushes until a summary of the dialer is not lazy.
+	IsLazy bool `cbor:"14,keyasint,omitempty"`
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
