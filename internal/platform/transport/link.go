@@ -25,7 +25,7 @@ const (
 	maxQueuedBytes = 16 << 20
 	// maxUnhandledBytes limits the frames that a link has read and the event loop
 	// has not yet handled, apart from one frame of any size.
-	maxUnhandledBytes = 128 << 10
+	maxUnhandledBytes = 32 << 10
 	// frameOverheadBytes is charged per frame against both limits.
 	frameOverheadBytes = 64
 	bufferBytes        = 2048
