@@ -39,8 +39,6 @@ const (
 	maxReplayCount = 1024
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
-	// A backlog leaves in steps of about pacedRecordCount, every urgentPushInterval.
-	pacedRecordCount = 384
 )
 
 // pusher describes the local replica's changes to the peers.
@@ -67,9 +65,9 @@ type pushState struct {
 	// nextChangeIndex is the journal's first change that a link which isPushing has not carried.
 	nextChangeIndex int
 	// describedCount is the pusher.changeCount that the frames so far describe.
-	describedCount                 uint64
-	owesAcknowledgement            bool
-	flushedAt, flushAt, pacedUntil time.Duration
+	describedCount      uint64
+	owesAcknowledgement bool
+	flushedAt, flushAt  time.Duration
 	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
 	// all hosts would flush in phase, and every hop would cost a whole interval.
 	intervalScale float64
@@ -146,9 +144,6 @@ func (p *pusher) queueChange(change replica.Change) {
 	if isNeeded {
 		// An epoch's records are queued as well as its delta, because a peer that
 		// has skipped to a later epoch ignores the delta.
-		for ; delta == nil && len(change.Changed) > pacedRecordCount; change.Changed = change.Changed[pacedRecordCount:] {
-			p.journal.addChange(queuedChange{records: change.Changed[:pacedRecordCount], source: change.Source})
-		}
 		p.journal.addChange(queuedChange{delta: delta, records: change.Changed, vector: change.Vector, source: change.Source})
 		// Without a gossip link, nothing else would discard the journal.
 		p.task.ScheduleWithin(lazySummaryInterval)
@@ -178,19 +173,7 @@ func (p *pusher) flushDueLinks() {
 	for _, l := range p.links.gossip {
 		if l.flushAt <= now {
 			l.flushAt = env.DistantFuture
-			if changes := p.journal.listChanges(l.nextChangeIndex); l.isPushing() && p.journal.endIndex-l.nextChangeIndex > 2*pacedRecordCount &&
-				!slices.ContainsFunc(changes, func(change queuedChange) bool { return change.delta != nil }) {
-				endIndex := p.journal.endIndex
-				if rest := p.journal.listChanges(l.nextChangeIndex + pacedRecordCount); len(rest) > 0 {
-					endIndex = rest[0].index
-				}
-				if now >= l.pacedUntil {
-					p.sendPushes(l, endIndex)
-					l.pacedUntil = now + urgentPushInterval
-				}
-				l.flushAt = l.pacedUntil
-				p.task.ScheduleWithin(l.flushAt - now)
-			} else if p.flushLink(l) {
+			if p.flushLink(l) {
 				l.flushedAt, l.intervalScale = now, scale
 			}
 		} else if l.flushAt != env.DistantFuture {
@@ -210,7 +193,7 @@ func (p *pusher) flushDueLinks() {
 func (p *pusher) flushLink(l *link) (hasSent bool) {
 	switch {
 	case l.isPushing():
-		return p.sendPushes(l, p.journal.endIndex)
+		return p.sendPushes(l)
 	case l.hasSummary && l.describedCount == p.changeCount:
 		return false
 	default:
@@ -243,7 +226,7 @@ type pushBuffer struct {
 
 var pushBuffers = sync.Pool{New: func() any { return new(pushBuffer) }}
 
-func (p *pusher) sendPushes(l *link, endIndex int) (hasSent bool) {
+func (p *pusher) sendPushes(l *link) (hasSent bool) {
 	buffer, _ := pushBuffers.Get().(*pushBuffer)
 	defer pushBuffers.Put(buffer)
 	var deltas []epochUpdate
@@ -253,10 +236,7 @@ func (p *pusher) sendPushes(l *link, endIndex int) (hasSent bool) {
 		deltas, buffer.records, buffer.vector = nil, buffer.records[:0], buffer.vector[:0]
 	}
 	changes := p.journal.listChanges(l.nextChangeIndex)
-	changes, l.nextChangeIndex = changes[:len(changes)-len(p.journal.listChanges(endIndex))], endIndex
-	if endIndex == p.journal.endIndex {
-		l.describedCount = p.changeCount
-	}
+	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.endIndex
 	// The deltas are in the first frame, because every frame names hosts by the newest member tables.
 	for _, change := range changes {
 		if change.source != l.id && change.delta != nil {
