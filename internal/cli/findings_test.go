@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,8 @@ import (
 func TestDeadSiteIsAFinding(t *testing.T) {
 	t.Parallel()
 	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "b-1", "b-2", "b-3")
-	for _, host := range hosts[1:] {
+	// The site can suspend the host that stops first, but not the last one.
+	for _, host := range slices.Backward(hosts[1:]) {
 		host.Stop()
 	}
 	require.Regexp(t, `(?s)Sites without a quorum.*\n +site b`, runOnHost(t, hosts[0], 1, "check"))

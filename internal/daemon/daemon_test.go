@@ -152,7 +152,8 @@ func TestOverviewReportsAFailedFenceHookUntilARunSucceeds(t *testing.T) {
 	host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24"), filepath.Join(t.TempDir(), "hook")
 	require.NoError(t, os.Symlink("/bin/false", path))
 	host.Config.FenceHook.Path, host.Config.FenceHook.Timeout = path, time.Minute
-	host.Start().InitCluster().Daemon.RunFenceHook()
+	// A member of a cluster would also run the hook by itself, at any time.
+	host.Start().Daemon.RunFenceHook()
 	require.Contains(t, host.GetOverview().FenceHook.Error, "exit status")
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Symlink("/bin/true", path))

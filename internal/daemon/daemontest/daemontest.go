@@ -83,7 +83,7 @@ func StartCluster(t testing.TB, cidr string, names ...string) []*Host {
 	}
 	for _, host := range hosts {
 		host.WaitUntil("serving with all members", func(overview api.Overview) bool {
-			return overview.State == string(node.Serving) && overview.FreeCount > 0 && host.countVoters() == len(names)
+			return overview.State == string(node.Serving) && overview.FreeCount > 0 && overview.MemberCount == len(names) && host.countVoters() == len(names)
 		})
 	}
 	return hosts
