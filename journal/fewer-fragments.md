@@ -79,7 +79,7 @@ The refill tests ran on 40 to 60 other seeds, before and after the changes.
 | `TestBurstIsRefilledBeforeAnyStartWaits` | One run in 16 takes 11 or 12 grants instead of 10. No start waits. |
 | `TestSlowDisksCauseNoRefusal` | 1 of 120 seeds fails 4 starts, whose grant took 1.7 s with fsyncs of 0.8 s. |
 
-`deploys` starved no start on 8 seeds with 450 hosts. With 113 hosts, 1 of 40 seeds exceeded 0.1% in its worst window (none before): a whole site ran out of addresses, and an export took 260 ms.
+`deploys` starved no start on 8 seeds with 450 hosts, and none in one run of 450 real daemons (seed 33, data in memory). With 113 hosts, 1 of 40 seeds exceeded 0.1% in its worst window (none before): a whole site ran out of addresses, and an export took 260 ms.
 
 ## Processor time
 
