@@ -45,10 +45,14 @@ func TestDivideBlockGivesContiguousEvenShares(t *testing.T) {
 		var end block.Offset
 		for _, first := range epochs {
 			require.NoError(t, first.Validate(addresses.Size()))
+			if evenShare >= 1 {
+				require.Len(t, first.Records, len(first.Members))
+			}
 			for _, record := range first.Records {
 				require.Equal(t, end, record.First)
 				require.NotNil(t, first.FindMember(record.Owner))
 				require.InDelta(t, evenShare, usable.CountInSpan(record.Span), tolerance+1)
+				require.GreaterOrEqual(t, float64(record.Count()), evenShare/2)
 				end = record.End
 			}
 		}
