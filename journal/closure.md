@@ -44,7 +44,7 @@ A closure locks every range that a closed host wrote, so owners rewrite their im
 
 ## Measurements
 
-Simulated, with `go test ./internal/protocol/recovery -run '^$' -bench LostSite -benchtime 3x`: of 1,800 hosts, one site of 600 loses all its voters and half of its other hosts. The command took 17.7, 17.4 and 17.7 s, and all space was adopted when it ended.
+[recovery-under-churn.md](recovery-under-churn.md) has later figures. Simulated without churn, with the first version of `BenchmarkLostSite`: of 1,800 hosts, one site of 600 loses all its voters and half of its other hosts. The command took 17.7, 17.4 and 17.7 s, and all space was adopted when it ended.
 
 In `TestLostSiteReturnsItsSpaceUnderConstantChurn`, the space returns with the first command after the return of the host that was in repair at the closure. Destructions and other repairs go on meanwhile.
 
