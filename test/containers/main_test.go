@@ -103,7 +103,7 @@ func prepareNamespaces(t testing.TB) {
 	mountEmpty := func(directory string) { require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755")) }
 	mountEmpty("/run")
 	runCommand(t, "mkdir", "/run/plugins", "/run/home", "/run/tmp", "/run/etc-upper", "/run/etc-work")
-	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local", "portmap", "bandwidth"} {
+	for _, name := range []string{"bridge", "ptp", "macvlan", "loopback", "host-local", "portmap", "bandwidth", "tuning", "sbr"} {
 		runCommand(t, "cp", filepath.Join(os.Getenv(pluginDirectoryVariable), name), "/run/plugins")
 	}
 	runCommand(t, "cp", filepath.Join(binaryDirectory, "ringlet-ipam"), filepath.Join(binaryDirectory, vethPlugin), "/run/plugins")

@@ -53,6 +53,8 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 		return err
 	}
 	hostEnd, _ := getLink(p.host, 0, p.HostName)
+	// See SetMAC.
+	needsNeighborEntry := containerEnd.usesARP || containerEnd.mac != hostEnd.mac
 	for _, address := range addresses {
 		if !slices.Contains(configured, address) {
 			return fmt.Errorf("it lacks the address %s", address)
@@ -60,7 +62,7 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 		if lookUpRoute(p.host, address).FindUint32(unix.RTA_OIF) != containerEnd.peerIndex {
 			return fmt.Errorf("the host does not route %s to it", address)
 		}
-		if hostEnd.index == containerEnd.peerIndex {
+		if hostEnd.index == containerEnd.peerIndex && needsNeighborEntry {
 			if err := p.checkGateway(containerEnd.index, GetGateway(address)); err != nil {
 				return err
 			}

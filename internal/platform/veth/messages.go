@@ -44,7 +44,7 @@ func (m MAC) String() string {
 type link struct {
 	index, peerIndex, mtu      uint32
 	mac                        MAC
-	isUp, isVeth               bool
+	isUp, isVeth, usesARP      bool
 	forwardsIPv4, forwardsIPv6 bool
 	// supportsIPv6 is false if the kernel has no IPv6, or if mtu is below 1280.
 	supportsIPv6, isIPv6Disabled, acceptsRouterAdvertisements bool
@@ -71,6 +71,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 	parsed := link{
 		index: reply.GetUint32(1), peerIndex: attributes.FindUint32(unix.IFLA_LINK), mtu: attributes.FindUint32(unix.IFLA_MTU),
 		isUp:         reply.GetUint32(2)&unix.IFF_UP != 0,
+		usesARP:      reply.GetUint32(2)&unix.IFF_NOARP == 0,
 		isVeth:       bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND), []byte("veth\x00")),
 		forwardsIPv4: ipv4.GetUint32(forwardingIndex) != 0, forwardsIPv6: ipv6.GetUint32(forwardingIndex) != 0,
 		supportsIPv6: ipv6 != nil, isIPv6Disabled: ipv6.GetUint32(disableIPv6Index) != 0,

@@ -27,6 +27,7 @@ const fallbackMTU = 1500
 type Pair struct {
 	HostName, ContainerName string
 	HostMAC, ContainerMAC   MAC
+	containerFlags          uint32
 	// Namespace is nil if the container's namespace is not visible.
 	Namespace *netns.Handle
 	host      rtnetlink.Socket
@@ -74,6 +75,13 @@ func (p *Pair) IsHostNamespace() bool {
 	return own.Inode == p.Namespace.Inode
 }
 
+// SetMAC makes Create give mac to the container's end. A later plugin, such as tuning, may set
+// it again, which deletes the gateway's neighbor entry. So the host's end gets mac too, and the
+// container's end gets IFF_NOARP, with which it addresses frames to its own MAC address.
+func (p *Pair) SetMAC(mac MAC) {
+	p.HostMAC, p.ContainerMAC, p.containerFlags = mac, mac, unix.IFF_NOARP
+}
+
 // IsCreated reports whether this Pair has created the interfaces, and not deleted them since.
 func (p *Pair) IsCreated() bool { return p.hostEnd.index != 0 }
 
@@ -83,14 +91,14 @@ func (p *Pair) Create(mtu uint32) (err error) {
 	if mtu == 0 {
 		mtu = p.findUplinkMTU()
 	}
-	describeEnd := func(name string, mac MAC) rtnetlink.Attributes {
+	describeEnd := func(name string, mac MAC, flags uint32) rtnetlink.Attributes {
 		// By default the kernel creates queues for every CPU, and then removes all but one.
-		return newLinkHeader(0, 0).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
+		return newLinkHeader(0, flags).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
 			AddUint32(unix.IFLA_NUM_TX_QUEUES, 1).AddUint32(unix.IFLA_NUM_RX_QUEUES, 1)
 	}
-	peer := describeEnd(p.ContainerName, p.ContainerMAC).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
+	peer := describeEnd(p.ContainerName, p.ContainerMAC, p.containerFlags).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
 	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
-	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC).Add(unix.IFLA_LINKINFO, information)})
+	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC, 0).Add(unix.IFLA_LINKINFO, information)})
 	if err == nil {
 		if err = p.activateEnds(); err != nil {
 			_, _ = p.Delete() // The first error is the cause.

@@ -80,7 +80,7 @@ func parseArguments(arguments string) (addresses []string, err error) {
 		key, value, hasValue := strings.Cut(pair, "=")
 		key, value = strings.TrimSpace(key), strings.TrimSpace(value)
 		switch {
-		case key == "" && !hasValue:
+		case key == "" && !hasValue, key == macArgument && hasValue:
 		case !hasValue:
 			return nil, newError(codeInvalidEnvironment, "CNI_ARGS contains %q, expected KEY=VALUE", pair)
 		case strings.EqualFold(key, "IgnoreUnknown"):

@@ -24,6 +24,10 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	if err != nil {
 		return err
 	}
+	mac, err := d.getRequestedMAC()
+	if err != nil {
+		return err
+	}
 	if err := d.copyPreviousResult(result); err != nil {
 		return err
 	}
@@ -32,6 +36,9 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 		return err
 	}
 	defer pair.Close()
+	if mac != (veth.MAC{}) {
+		pair.SetMAC(mac)
+	}
 	request.namespace = pair.Namespace.Reference
 	return d.runAllocation(request, func() error {
 		err := d.connectPair(pair, mtu, request, result)
