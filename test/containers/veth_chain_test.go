@@ -43,3 +43,27 @@ func TestVethAppliesARequestedMAC(t *testing.T) {
 		requireNoAttachment(t, host)
 	})
 }
+
+func TestVethAsSecondInterfaceWithSBR(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createUplink(t)
+		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.conf.all.rp_filter=1")
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		client, clientCall := newVethContainer(t, "client")
+		host.attachContainer(clientCall)
+		_, call := newVethContainer(t, "server")
+		_, addresses := host.attachContainer(call)
+		for _, call.interfaceName = range []string{"net1", "net2"} {
+			attached, added := host.attachContainer(call)
+			addresses = append(addresses, added...)
+			sbr := attached
+			sbr.mainPlugin = "sbr"
+			host.attachContainer(sbr)
+			require.Zero(t, host.runPluginCommand("CHECK", attached))
+		}
+		for _, address := range addresses {
+			client.Run(formatPing(address)...)
+		}
+	})
+}

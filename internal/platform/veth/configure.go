@@ -119,7 +119,13 @@ func (r *Route) isDefaultFor(address netip.Addr) bool {
 func (p *Pair) addSourceRule(index uint32, address netip.Addr) error {
 	route := Route{Destination: netip.PrefixFrom(address, 0), Table: sourceTableBase + index}
 	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), route.Table).Add(unix.FRA_SRC, address.AsSlice())
-	return p.Namespace.Socket.Send(route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule))
+	requests := []rtnetlink.Request{route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule)}
+	if address.Is4() {
+		// The plugin sbr adds such an interface's routes again without RTNH_F_ONLINK, which needs a route to the gateway.
+		gatewayRoute := newRouteHeader(ToHostPrefix(GetGateway(address)), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index).AddUint32(unix.RTA_PRIORITY, sourceTableBase+index)
+		requests = append(requests, newRequest("add the route to the gateway", unix.RTM_NEWROUTE, createFlags, gatewayRoute))
+	}
+	return p.Namespace.Socket.Send(requests...)
 }
 
 func (p *Pair) deleteSourceRules(index uint32) error {
