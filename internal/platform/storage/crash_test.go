@@ -282,11 +282,20 @@ func (w *crashWorkload) failOperations(isVolatile bool, operations ...crashfs.Op
 	})
 }
 
+// Only the mirror shows that the second entry was never acknowledged.
 func TestCrashDuringRestartAfterFailedSync(t *testing.T) {
+	require.EqualValues(t, 1, restartAfterFailedSync(t, true))
+	require.EqualValues(t, 2, restartAfterFailedSync(t, false))
+}
+
+func restartAfterFailedSync(t *testing.T, hasMirror bool) (recoveredSequence uint64) {
 	workload := startMemoryWorkload(t)
 	workload.failOperations(false, crashfs.SyncData)
 	require.ErrorIs(t, workload.saveEntry(memoryPaddingSize/2, false), syscall.ENOSPC)
 	killStore(workload.store)
+	if !hasMirror {
+		require.NoError(t, workload.fileSystem.Remove(workload.store.writer.mirrorPath))
+	}
 	seed := uint64(0)
 	workload.fileSystem.SetInterceptor(func(crashfs.Operation, string) error {
 		for range 4 {
@@ -295,8 +304,9 @@ func TestCrashDuringRestartAfterFailedSync(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := workload.checkRecovery(workload.fileSystem, 2)
+	recoveredSequence, err := workload.checkRecovery(workload.fileSystem, workload.acknowledgedSequence)
 	require.NoError(t, err)
+	return recoveredSequence
 }
 
 func TestKillDuringRestoreFromMirror(t *testing.T) {

@@ -98,6 +98,11 @@ func (w *writer) recoverState() (state logformat.Frame, recovery Recovery, err e
 
 	recovery = Recovery{Cause: data.cause, Reason: data.reason}
 	switch {
+	case data.cause == "" && hasMirror && data.contents.State.Sequence > mirror.State.Sequence:
+		// Neither the mirror nor the marker has the last frame, so it was never acknowledged.
+		// Its callers may have got ErrStalled, and their rollbacks ended with the process.
+		recovery.Outcome = Intact
+		return mirror.State, recovery, w.rewriteState(mirror.Header.StateID, mirror.State)
 	case data.cause == "":
 		recovery.Outcome = IntactWithoutMirror
 		if hasMirror {

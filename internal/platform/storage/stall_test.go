@@ -112,3 +112,27 @@ func TestEntryDuringASyncNeedsAnotherSync(t *testing.T) {
 		})
 	}
 }
+
+// A process that is killed while its disk hangs cannot save the rollback of a refused entry.
+func TestEntryOfAStalledSyncIsDroppedAfterAKill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workload := startMemoryWorkload(t)
+		defer workload.blockOperations(crashfs.SyncData)()
+		require.ErrorIs(t, workload.saveEntry(80, false), ErrStalled)
+		recoveredSequence, err := workload.checkRecovery(workload.fileSystem.CloneAfterKill(1), workload.acknowledgedSequence)
+		require.NoError(t, err)
+		require.Equal(t, workload.acknowledgedSequence, recoveredSequence)
+	})
+}
+
+func TestMirrorOfAnEarlierRuntimeDirectoryDropsNoEntry(t *testing.T) {
+	host := startHost(t)
+	earlierDirectory := host.options.RuntimeDirectory
+	killStore(host.store)
+	host.options.RuntimeDirectory = t.TempDir()
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	killStore(host.store)
+	host.options.RuntimeDirectory = earlierDirectory
+	host.openStore(IntactWithoutMirror)
+}
