@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 )
@@ -48,7 +49,7 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, diagn
 	if nextStep := failure.Cause.NextStep(); nextStep != "" {
 		_, _ = fmt.Fprintln(diagnostics, nextStep)
 	}
-	if errors.As(err, new(missingAnswersError)) {
+	if errors.As(err, new(missingAnswersError)) || failure.Cause == advice.CausePlanUnconfirmed {
 		return 2
 	}
 	return 1
