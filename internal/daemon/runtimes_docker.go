@@ -97,7 +97,7 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 // isHeldByContainer is false for no holder, and for an --aux-address that cluster version 1 has
 // allocated. Collection names each of Docker's other allocations a second after it.
 func isHeldByContainer(allocationID, name string) bool {
-	return allocationID != "" && (name != "" || !strings.HasPrefix(allocationID, docker.IDPrefix))
+	return allocationID != "" && (name != "" || !allocator.IsDockerID(allocationID))
 }
 
 func (h dockerHost) ListNetworkIDs() ([]string, error) {

@@ -58,7 +58,7 @@ func getDefaultKind(id string) Kind {
 	switch {
 	case prefix == "cni" && strings.Count(rest, "/") == 2:
 		return KindCNI
-	case prefix == "docker" && dockerIDPattern.MatchString(id):
+	case prefix == "docker" && IsDockerID(id):
 		return KindDocker
 	case prefix == "imported" && isAddress(rest):
 		return KindImportedAnonymous
@@ -70,6 +70,10 @@ func getDefaultKind(id string) Kind {
 		return KindPlain
 	}
 }
+
+// IsDockerID reports whether id has the exact form that the Docker driver generates.
+// It is for allocations of other hosts, whose replies do not include the Kind.
+func IsDockerID(id string) bool { return dockerIDPattern.MatchString(id) }
 
 func isAddress(text string) bool {
 	_, err := netip.ParseAddr(text)
