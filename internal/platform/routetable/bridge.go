@@ -13,8 +13,9 @@ import (
 	"ringlet/internal/platform/sysctl"
 )
 
-// An announcement reaches every container of a bridge. So only small CIDRs, such as a
-// static address, are announced, and at most maxAnnouncementCount addresses at a time.
+// An announcement reaches every container of a bridge. So only small CIDRs, such as a static
+// address, are announced whole, up to maxAnnouncementCount addresses at a time. Any other
+// address is announced only if the bridge has a neighbor entry for it, which shows recent use.
 const (
 	minAnnouncedPrefixLength = 30
 	maxAnnouncementCount     = 16
@@ -46,9 +47,11 @@ func (t *Table) announceMovedAddresses(previous, current []Route) {
 		return route.DeviceIndex != 0 && !route.Gateway.IsValid() && route.Prefix.Addr().Is4()
 	}
 	var builder netipx.IPSetBuilder
+	deviceIndexes := map[int]bool{}
 	for _, route := range previous {
 		if isBridged(route) {
 			builder.AddPrefix(route.Prefix)
+			deviceIndexes[route.DeviceIndex] = true
 		}
 	}
 	for _, route := range current {
@@ -57,17 +60,34 @@ func (t *Table) announceMovedAddresses(previous, current []Route) {
 		}
 	}
 	moved, _ := builder.IPSet() // The prefixes are valid.
-	announcementCount := 0
-	for _, prefix := range moved.Prefixes() {
-		if prefix.Bits() < minAnnouncedPrefixLength {
-			continue
-		}
-		bridge := t.findBridge(t.FindConnectedDevice(prefix))
-		for address := prefix.Addr(); bridge != nil && prefix.Contains(address) && announcementCount < maxAnnouncementCount; address = address.Next() {
-			announcementCount++
-			_ = sendGratuitousARP(bridge, address) // Without it the caches expire.
+	if len(moved.Ranges()) == 0 {
+		return
+	}
+	for deviceIndex := range deviceIndexes {
+		if bridge := t.findBridge(deviceIndex); bridge != nil {
+			for _, address := range t.selectAnnouncedAddresses(deviceIndex, moved) {
+				_ = sendGratuitousARP(bridge, address) // Without it the caches expire.
+			}
 		}
 	}
+}
+
+func (t *Table) selectAnnouncedAddresses(bridgeIndex int, moved *netipx.IPSet) (addresses []netip.Addr) {
+	for _, prefix := range moved.Prefixes() {
+		if prefix.Bits() < minAnnouncedPrefixLength || t.FindConnectedDevice(prefix) != bridgeIndex {
+			continue
+		}
+		for address := prefix.Addr(); prefix.Contains(address) && len(addresses) < maxAnnouncementCount; address = address.Next() {
+			addresses = append(addresses, address)
+		}
+	}
+	neighbors, _ := t.handle.NeighList(bridgeIndex, netlink.FAMILY_V4) // A partial list is still useful.
+	for _, neighbor := range neighbors {
+		if address, _ := netipx.FromStdIP(neighbor.IP); moved.Contains(address) && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 func sendGratuitousARP(device *netlink.LinkAttrs, address netip.Addr) error {
