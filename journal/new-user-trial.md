@@ -136,3 +136,27 @@ The same reading found a race. The search listed the mounts after it had applied
 - A late DEL whose namespace is gone detaches a newer namespace of the same container ID. The specification forbids that order.
 - The reconciler does not notice a dormant `ringlet` table, or forwarding that is turned off on one interface. A deleted `fe80::82:` address is not restored at once.
 - After `storage_failed` and a kill, an allocation of the API can remain until its caller deletes it.
+
+## Fourth trial: upgrades under churn, and chained plugins
+
+Four hosts shared a /27: two with Podman, one with containerd and one with a Docker bridge. Sixteen workers started containers, and each container pinged a permanent one on every host.
+
+| Run | Starts | Duplicates, losses, leaks | Starts without traffic to the bridge |
+|---|---|---|---|
+| Upgrade from cc51cfe, rollback, upgrade, `raise`, then 24 kills of daemons | 491 | 0 | 7, on 3 addresses that had left the bridge, probably while it ran cc51cfe |
+| Only new daemons, 36 kills | 552 | 0 | 0 |
+
+| Finding | Change | Other options |
+|---|---|---|
+| A bridge's containers kept stale ARP entries after a CIDR of more than four addresses moved. | The daemon also announces each moved address that is in the bridge's neighbour table. | Announcing every address costs a broadcast for each. |
+| Podman's `--mac-address` was ignored, and with `tuning` it stopped all traffic. | `ringlet-veth` gives the requested address to both ends, and sets `NOARP` in the container, which then needs no neighbour entry. | Dynamic ARP would survive any change, but needs a gateway address on every host end, so more netlink requests in every ADD. Not built. |
+| `sbr` failed, because it drops the `onlink` flag. | An interface without the default route gets a route to the gateway. | For every interface, that would add a request to each ADD. |
+| After `storage_failed` and a kill, an allocation of the API remained. | A start drops a frame that both the mirror and the marker lack. | Wrong guess: that `fsfreeze` shows the fault. With it, 0 of 4 refused allocations remained even before the change. The test blocks the sync instead. |
+| `--aux-address` took an address that the API's ID `docker/web` held. | Only the driver's exact ID form counts as its own. | Sending the allocation's kind would change the peer protocol. |
+| A plan change in a split exited with 1, like a refused one. | It exits with 2. | 0 would promise that the change lasts. |
+
+Not fixed:
+
+- `tuning` still stops traffic if it sets a MAC address that `ringlet-veth` was not given.
+- A moved address in a large CIDR is not announced if the host has no neighbour entry for it.
+- A refused allocation can remain after a reboot, or if the disk hung at the marker's rename.
