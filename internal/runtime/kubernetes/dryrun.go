@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,7 +34,9 @@ func (a *agent) performDryRun(ctx context.Context) error {
 		runtime.LockOSThread()
 		result <- a.performDryRunOnThread(ctx)
 	}()
-	if err := <-result; err != nil {
+	if err := <-result; err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("dry run: timeout after %s: %w", a.options.dryRunTimeout, err)
+	} else if err != nil {
 		return fmt.Errorf("dry run: %w", err)
 	}
 	return nil

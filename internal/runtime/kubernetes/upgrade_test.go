@@ -153,7 +153,7 @@ func TestAFailedUpgradeLeavesThePreviousPodServing(t *testing.T) {
 	}{
 		"invalid setting":           {podSpec{ringletScript: "export RINGLET_REUSE_DELAY=60"}, "RINGLET_REUSE_DELAY", false},
 		"daemon crashes":            {podSpec{ringletScript: "exit 9"}, "exit status 9", false},
-		"daemon hangs":              {podSpec{ringletScript: "exec sleep 600", configure: func(o *options) { o.dryRunTimeout = time.Second }}, "killed", false},
+		"daemon hangs":              {podSpec{ringletScript: "exec sleep 600", configure: func(o *options) { o.dryRunTimeout = time.Second }}, "timeout after 1s", false},
 		"plugin crashes":            {podSpec{pluginScript: "exit 9"}, "exit status 9", false},
 		"unknown plugin field":      {podSpec{configure: editNetworkConfig(`"runtimeDir"`, `"subnet": "", "runtimeDir"`)}, "unsupported field", false},
 		"invalid MTU":               {podSpec{configure: editNetworkConfig(`"runtimeDir"`, `"mtu": 15, "runtimeDir"`)}, "mtu", false},
