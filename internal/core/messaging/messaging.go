@@ -108,6 +108,8 @@ type Network interface {
 	// cheapest means: a link, the reverse path of a recent message from that
 	// host, or a new connection.
 	Send(to hostid.Node, kind Kind, body any)
+	// ExpireRoute keeps Send from using the known reverse path to node, which a cut may have broken.
+	ExpireRoute(node hostid.Node)
 	// SendUnsynced delivers a message of a non-causal kind to another member
 	// without waiting for the local log, so body must promise nothing. Each call
 	// costs a connection. It is for a host whose storage has failed or hangs.

@@ -118,3 +118,6 @@ func (o *Overlay) OnSuperseded(handle func(by messaging.Peer)) {
 func (o *Overlay) ProbeClone(endpoint string, done func(isUndecided bool)) {
 	o.incarnations.ProbeClone(endpoint, done)
 }
+
+// ExpireRoute implements messaging.Network.
+func (o *Overlay) ExpireRoute(node hostid.Node) { o.router.expireRoute(node) }

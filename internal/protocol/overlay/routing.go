@@ -82,6 +82,14 @@ func (r *router) learnRoute(source *link, m *message) {
 	r.routes.putEntry(m.Origin, learned)
 }
 
+// expireRoute ends the route to node for this host's own messages. Relayed ones still follow it.
+func (r *router) expireRoute(node hostid.Node) {
+	if latest, found := r.routes.getEntry(node); found && latest.learnedAt != env.DistantPast {
+		latest.learnedAt = env.DistantPast
+		r.routes.putEntry(node, latest)
+	}
+}
+
 // followRoute returns the link to the next hop on the reverse path to the target of m, or nil.
 func (r *router) followRoute(source *link, m *message) *link {
 	latest, found := r.routes.getEntry(m.Targets[0])

@@ -98,6 +98,20 @@ func TestFindsTheOnlyReachableDonorJustAfterACut(t *testing.T) {
 	}
 }
 
+// The donor's flood leaves a reverse path, which leads through the other side of the cut.
+func TestProbesAvoidAReversePathAcrossACut(t *testing.T) {
+	const unknownKind = 0xff
+	for _, donorIndex := range []int{7, 10, 13, 16} {
+		cluster := refilltest.StartCluster(t, "10.32.0.0/22", 20, 3)
+		host, donor := cluster.Hosts[19], cluster.Hosts[donorIndex]
+		donor.Node.Overlay.Broadcast(messaging.Fleet, unknownKind, struct{}{})
+		cluster.RunFor(100 * time.Millisecond)
+		cluster.Isolate(host, donor)
+		expectedCount := refilltest.CountFree(host) + 1
+		require.Equal(t, expectedCount, host.AllocateMany(expectedCount))
+	}
+}
+
 // The timeouts of its orders wake the host between the rounds of probes.
 func TestIsolatedHostProbesItsWholeSiteBeforeItRefuses(t *testing.T) {
 	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/22", 40)

@@ -193,6 +193,7 @@ func (s *search) probeMembers(count int) {
 	}
 	count = min(count, len(s.unprobed))
 	for _, node := range s.unprobed[:count] {
+		s.host.Network.ExpireRoute(node)
 		s.sendProbe(node, 0)
 	}
 	s.unprobed = s.unprobed[count:]
