@@ -120,10 +120,33 @@ func (s *step) updateBaseline(previous *baseline) *baseline {
 		s.environment.Counters.Increment("recovery.baselines_replaced")
 		b = newBaseline(s)
 		b.answers = previous.answers
+	case slices.ContainsFunc(b.pending, func(line string) bool { return s.machines[line] == nil }):
+		b.addNewLines(s)
 	}
 	b.pending = slices.DeleteFunc(b.pending, s.isLineAcknowledged)
 	b.recordAnswers(s)
 	return b
+}
+
+// addNewLines follows the disappearance of a pending line. Its machine may still exist under any
+// line that was added since, such as its identity in place of its name, so all of those become pending.
+func (b *baseline) addNewLines(s *step) {
+	for _, line := range b.listNewLines(s) {
+		b.pending, b.lineCounts[line] = append(b.pending, line), len(s.machines[line])
+	}
+	slices.Sort(b.pending)
+	maps.DeleteFunc(b.lineCounts, func(line string, _ int) bool { return s.machines[line] == nil })
+}
+
+// listNewLines returns, sorted and never nil, the lines that the step's inventory has more often than lineCounts.
+func (b *baseline) listNewLines(s *step) []string {
+	lines := []string{}
+	for _, line := range slices.Sorted(maps.Keys(s.machines)) {
+		if len(s.machines[line]) > b.lineCounts[line] {
+			lines = append(lines, line)
+		}
+	}
+	return lines
 }
 
 // isValid requires that each pending machine has reported, or still can. One that
@@ -172,12 +195,7 @@ func (b *baseline) recordAnswers(s *step) {
 // of them, but the operator may have corrected an omission while the command was waiting.
 func (b *baseline) updateAdditions(s *step) []string {
 	if b.additions == nil {
-		b.additions = []string{}
-		for _, line := range slices.Sorted(maps.Keys(s.machines)) {
-			if len(s.machines[line]) > b.lineCounts[line] {
-				b.additions = append(b.additions, line)
-			}
-		}
+		b.additions = b.listNewLines(s)
 	}
 	b.additions = slices.DeleteFunc(b.additions, s.isLineAcknowledged)
 	return b.additions
