@@ -38,10 +38,12 @@ The needless refusals that remain are on healthy hosts. Those that were read say
 | 1009dc8 | 1 million | Four duplicates with [one cause](joiners.md), a restored sole voter. One `recover` that waited for a joiner of a defunct domain. All fixed. |
 | 7fbf15b | 1 million | A joiner handled a message before the preamble that preceded it. Fixed. |
 | 132520d | 3.87 million | Five, none a duplicate: see below. |
+| f4c7173 | 200,000 | None |
+| c490add; 25b041b | 250,000; 1 million | One duplicate each (seeds 1110205840 and 1120716290), from [the baseline of `recover`](recovery-under-churn.md#mistakes). b126b70 fixes both. |
 
 - Seeds 939831162, 942823929 and 945443467 reported a second value for an epoch. A sole voter had decided the first, and a restore erased its only copy. The schedule now restores a disk only once one peer has its epochs, as it already did for its ring.
-- **Seed 942245151 still fails.** A restored host had forgotten two grants that later records had replaced, so nothing proved its state old. It reused a sequence number, and a peer's vector covered a record that its ring lacked for 18 ms. A duplicate would need a takeover from that ring before a push or the audit. Assumption 6 of the safety page states this.
-- **Seed 948440354 still fails.** A new site's first domain made a host its voter while that host was cut off. The host joined a second domain and left, so the first lost its quorum. It owns no address, and `recover` ends it, but the simulated operator does not run that after a `leave`.
+- Seed 942245151 led to [a sequence for each process](restored-sequences.md). A restored host had forgotten two grants that later records had replaced, so nothing proved its state old. It reused a sequence number, and a peer's vector covered a record that its ring lacked for 18 ms. A duplicate would need a takeover from that ring before a push or the audit.
+- Seed 948440354 led to [new rules for joiners](joiners.md). A new site's first domain made a host its voter while that host was cut off. The host joined a second domain and left, so the first lost its quorum. It owns no address, and `recover` ends it, but the simulated operator does not run that after a `leave`.
 
 A scripted scenario for the defunct domain was tried in five forms. The guard against the last host's `leave` stopped each, so that fix has a unit test, and was confirmed on the failing seed.
 
@@ -54,6 +56,21 @@ Waiting hosts now recheck their paths to the seeds, which replaces links. The pr
 | Before | 6 of 16 runs needed a second ballot. |
 | The proposal dials each seed (chosen) | 1 of 16. On real daemons, 13 cold starts took 9.3 to 12.9 s. |
 | Also keep a replaced link for 800 ms | Up to 15 hosts missed the founding, against 2 without it. |
+
+## Many daemons on one machine
+
+1,800 daemons fit on 32 cores while the ring changes slowly, as in `lost-site`, `split-surge` and `waves`. Their data must be on tmpfs: on one shared disk, a sync took up to 15 s. The first such run exposed [a collapse that outlived its load](overload.md).
+
+`mass-failure` does not fit. Every host learns every record, so that work grows with the square of the fleet. One run each, on different seeds:
+
+| Commit; data on | Refusals | Needless | Slowest, s | Dials per grant | Duplicates or losses |
+|---|---|---|---|---|---|
+| b295d05; disk | 85,666 | 20,637 | 5.0 | 569 | 0 |
+| c490add; tmpfs | 17,302 | 14,021 | 6.4 | 3.3 | 0 |
+
+In the second run the processors had no idle time for over a minute, and the fleet then recovered by itself.
+
+Two parallel tests once drew the same loopback subnet with different ports. A partition drops packets by address, so one test cut off the other's hosts. A testbed now reserves its whole subnet.
 
 ## Against earlier commits
 
