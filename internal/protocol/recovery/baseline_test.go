@@ -166,6 +166,39 @@ func TestBaselineAwaitsTheLinesAddedUntilItsCompletion(t *testing.T) {
 	h.requireAwaited(listNames(1, 2, 3, 7, 9))
 }
 
+func TestBaselineAwaitsASurvivorWhoseLineChanges(t *testing.T) {
+	oldIdentity, newIdentity := createID(4).String(), hostid.ID{Domain: 1, Node: 4}.String()
+	for name, test := range map[string]struct {
+		// lines holds the line of node 4 in each step. It answers the first answerCount polls.
+		lines       []string
+		answerCount int
+	}{
+		"name again":             {[]string{"h4", oldIdentity, "h4"}, 1},
+		"name after two answers": {[]string{"h4", oldIdentity, "h4"}, 2},
+		"another identity":       {[]string{"h4", oldIdentity, newIdentity}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSettledHost(t)
+			var inventory []string
+			for index, line := range test.lines {
+				answered, expected := []hostid.Node{1, 2, 3}, api.WaitJoiningHost
+				if index < test.answerCount {
+					answered = append(answered, 4)
+				} else if line == "h4" {
+					expected = api.WaitSilentMachine
+				}
+				inventory = append(listNames(1, 2, 3), line)
+				h.finishPoll(answered...)
+				h.requireWaits(inventory, expected)
+				require.Zero(t, h.releaseCount)
+			}
+			h.addMember(4)
+			h.finishPoll(1, 2, 3, 4)
+			h.requireAwaited(inventory)
+		})
+	}
+}
+
 func TestHostThatDepartsBeforeTheInventoryVoidsNoStep(t *testing.T) {
 	h := newMockHost(t)
 	h.departed = []hostid.Node{3}
