@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type baseline struct {
 type lineAnswer struct {
 	machineCount int
 	polledAt     time.Duration
+	hostName     string
 }
 
 // closedState is what a replica and the answers to a poll hold of the closed domains.
@@ -153,7 +155,22 @@ func (b *baseline) listNewLines(s *step) []string {
 // is destroyed or reinstalled before it answers never reports what it has done since the reading.
 func (b *baseline) isValid(s *step) bool {
 	hasLostReport := func(line string) bool { return b.hasDepartedUnreported(line, s) || !b.identifyAnswers(line, s) }
-	return b.closed.covers(collectClosedState(s.replica, s.poll.answers)) && !slices.ContainsFunc(b.pending, hasLostReport)
+	return b.closed.covers(collectClosedState(s.replica, s.poll.answers)) && !slices.ContainsFunc(b.pending, hasLostReport) &&
+		!b.hasAmbiguousName(s)
+}
+
+// hasAmbiguousName reports whether an identity has disappeared while its host's name is still a line of
+// the baseline. Hosts can share a name, so that line may now stand for another machine than in the reading.
+func (b *baseline) hasAmbiguousName(s *step) bool {
+	for line := range b.lineCounts {
+		if id, err := hostid.Parse(line); err == nil && s.machines[line] == nil {
+			name := cmp.Or(b.answers[line].hostName, b.names[id.Node])
+			if b.lineCounts[name] > 0 && s.machines[name] != nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasDepartedUnreported excuses a machine that answered shortly before the reading, because an inventory lists a destroyed one for a while.
@@ -186,7 +203,7 @@ func (b *baseline) recordAnswers(s *step) {
 	maps.DeleteFunc(b.answers, func(line string, _ lineAnswer) bool { return s.machines[line] == nil })
 	for line, machines := range s.machines {
 		if !slices.ContainsFunc(machines, func(listed *machine) bool { return listed.answer == nil }) {
-			b.answers[line] = lineAnswer{len(machines), s.poll.finishedAt}
+			b.answers[line] = lineAnswer{len(machines), s.poll.finishedAt, normalizeLine(machines[0].answer.Name)}
 		}
 	}
 }

@@ -176,6 +176,7 @@ func TestBaselineAwaitsASurvivorWhoseLineChanges(t *testing.T) {
 		"name again":             {[]string{"h4", oldIdentity, "h4"}, 1},
 		"name after two answers": {[]string{"h4", oldIdentity, "h4"}, 2},
 		"another identity":       {[]string{"h4", oldIdentity, newIdentity}, 1},
+		"identity again":         {[]string{oldIdentity, newIdentity, oldIdentity}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newSettledHost(t)
@@ -210,4 +211,38 @@ func TestHostThatDepartsBeforeTheInventoryVoidsNoStep(t *testing.T) {
 	h.departed = []hostid.Node{2}
 	h.finishPoll(1, 2, 3).answers[2].Name = "h3"
 	h.requireAwaited(listNames(1, 3))
+}
+
+func TestBaselineEndsIfAnIdentityChangesToASharedName(t *testing.T) {
+	member, survivor := createID(3).String(), createID(4).String()
+	// Nodes 3 and 4 both have the name h3. Node 4 has no row, and answers only the first poll.
+	startRecovery := func(t *testing.T, identity string) *mockHost {
+		h := newSettledHost(t)
+		h.finishPoll(1, 2, 3, 4).answers[4].Name = "h3"
+		h.requireWaits(append(listNames(1, 2, 3), identity), api.WaitJoiningHost)
+		return h
+	}
+	t.Run("survivor takes an acknowledged line", func(t *testing.T) {
+		h := startRecovery(t, survivor)
+		// Node 3 is destroyed.
+		h.finishPoll(1, 2)
+		h.requireAwaited(listNames(1, 2, 3), "h3")
+	})
+	t.Run("member takes the pending line", func(t *testing.T) {
+		h := startRecovery(t, member)
+		h.finishPoll(1, 2, 3)
+		h.requireWaits(append(listNames(1, 2, 3), survivor), api.WaitJoiningHost)
+		h.finishPoll(1, 2, 3)
+		h.requireAwaited(append(listNames(1, 2, 3), member), "h3")
+	})
+	t.Run("survivor is unknown at the reading", func(t *testing.T) {
+		h := newSettledHost(t)
+		inventory := append(listNames(1, 2, 3), createID(9).String())
+		h.finishPoll(1, 2, 3)
+		h.requireWaits(inventory, api.WaitJoiningHost)
+		h.finishPoll(1, 2, 3, 9).answers[9].Name = "h3"
+		h.requireWaits(inventory, api.WaitJoiningHost)
+		h.finishPoll(1, 2)
+		h.requireAwaited(listNames(1, 2, 3), "h3")
+	})
 }

@@ -66,6 +66,8 @@ var closureMutations = []Mutation{
 		Edit{"protocol/recovery/baseline.go", "b.addNewLines(s)", ""}),
 	removeTestedRule("baseline-ignores-a-returning-line", baselineTests,
 		Edit{"protocol/recovery/baseline.go", "_ int) bool { return s.machines[line] == nil }", "_ int) bool { return false }"}),
+	removeTestedRule("baseline-accepts-an-ambiguous-name", baselineTests,
+		returnEarly("protocol/recovery/baseline.go", "hasAmbiguousName(s *step) bool", "false")),
 	removeTestedRule("baseline-ignores-corrections", baselineTests,
 		returnEarly("protocol/recovery/baseline.go", "updateAdditions(s *step) []string", "nil")),
 	removeTestedRule("release-outlasts-a-new-closure", voterTests,
