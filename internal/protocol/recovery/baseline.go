@@ -28,6 +28,9 @@ type baseline struct {
 	lineCounts  map[string]int
 	// answers has the listed lines whose machines have all answered one poll. It passes to the next baseline.
 	answers map[string]lineAnswer
+	// survivorLines has the line of each host that may hold locked addresses, and has answered
+	// without acknowledging the closures. It passes to the next baseline together with answers.
+	survivorLines map[hostid.Node]string
 	// pending lists, sorted, the lines whose machines have yet to acknowledge the closures.
 	pending []string
 	// additions is the same for the lines that were added up to the first step without another wait. It is nil before that step.
@@ -79,7 +82,7 @@ func newBaseline(s *step) *baseline {
 	b := &baseline{
 		closureCount: s.poll.closures.Count(), closed: s.poll.closed, polledAt: s.poll.finishedAt, receivedAt: s.environment.Now(),
 		names: map[hostid.Node]string{}, closedNames: map[string]bool{}, lineCounts: map[string]int{}, answers: map[string]lineAnswer{},
-		pending: slices.Sorted(maps.Keys(s.machines)),
+		survivorLines: map[hostid.Node]string{}, pending: slices.Sorted(maps.Keys(s.machines)),
 	}
 	for line, machines := range s.machines {
 		b.lineCounts[line] = len(machines)
@@ -116,39 +119,47 @@ func (r *Recovery) storeBaseline(pollID string, b *baseline) {
 func (s *step) updateBaseline(previous *baseline) *baseline {
 	b := previous
 	switch {
-	case b == nil || b.closureCount != s.poll.closures.Count():
+	case b == nil || b.closureCount != s.poll.closures.Count() || b.hasLostSurvivor(s):
 		b = newBaseline(s)
 	case !b.isValid(s):
 		s.environment.Counters.Increment("recovery.baselines_replaced")
 		b = newBaseline(s)
-		b.answers = previous.answers
-	case slices.ContainsFunc(b.pending, func(line string) bool { return s.machines[line] == nil }):
-		b.addNewLines(s)
+		b.answers, b.survivorLines = previous.answers, previous.survivorLines
 	}
 	b.pending = slices.DeleteFunc(b.pending, s.isLineAcknowledged)
 	b.recordAnswers(s)
+	b.recordSurvivors(s)
 	return b
 }
 
-// addNewLines follows the disappearance of a pending line. Its machine may still exist under any
-// line that was added since, such as its identity in place of its name, so all of those become pending.
-func (b *baseline) addNewLines(s *step) {
-	for _, line := range b.listNewLines(s) {
-		b.pending, b.lineCounts[line] = append(b.pending, line), len(s.machines[line])
-	}
-	slices.Sort(b.pending)
-	maps.DeleteFunc(b.lineCounts, func(line string, _ int) bool { return s.machines[line] == nil })
-}
-
-// listNewLines returns, sorted and never nil, the lines that the step's inventory has more often than lineCounts.
-func (b *baseline) listNewLines(s *step) []string {
-	lines := []string{}
-	for _, line := range slices.Sorted(maps.Keys(s.machines)) {
-		if len(s.machines[line]) > b.lineCounts[line] {
-			lines = append(lines, line)
+// hasLostSurvivor reports whether a line of survivorLines can no longer stand for its host.
+// That host may still exist under any other line, such as its identity in place of its name.
+func (b *baseline) hasLostSurvivor(s *step) bool {
+	for node, line := range b.survivorLines {
+		if !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || listed.node == 0 }) {
+			return true
 		}
 	}
-	return lines
+	return false
+}
+
+func (b *baseline) recordSurvivors(s *step) {
+	isOwner := map[hostid.Node]bool{}
+	for owner := range b.closed.owners {
+		isOwner[owner.Node] = true
+	}
+	for line, machines := range s.machines {
+		for _, listed := range machines {
+			switch {
+			case listed.answer == nil:
+			case s.isAcknowledged(listed):
+				delete(b.survivorLines, listed.node)
+			case isOwner[listed.node] || b.closedNames[normalizeLine(listed.answer.Name)] || listed.answer.NeedsInspection:
+				// An inventory can list several identities of one host. The choice must not depend on the map's order.
+				b.survivorLines[listed.node] = max(b.survivorLines[listed.node], line)
+			}
+		}
+	}
 }
 
 // isValid requires that each pending machine has reported, or still can. One that
@@ -212,7 +223,12 @@ func (b *baseline) recordAnswers(s *step) {
 // of them, but the operator may have corrected an omission while the command was waiting.
 func (b *baseline) updateAdditions(s *step) []string {
 	if b.additions == nil {
-		b.additions = b.listNewLines(s)
+		b.additions = []string{}
+		for _, line := range slices.Sorted(maps.Keys(s.machines)) {
+			if len(s.machines[line]) > b.lineCounts[line] {
+				b.additions = append(b.additions, line)
+			}
+		}
 	}
 	b.additions = slices.DeleteFunc(b.additions, s.isLineAcknowledged)
 	return b.additions

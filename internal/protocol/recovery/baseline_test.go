@@ -246,3 +246,35 @@ func TestBaselineEndsIfAnIdentityChangesToASharedName(t *testing.T) {
 		h.requireAwaited(listNames(1, 2, 3), "h3")
 	})
 }
+
+func TestBaselineEndsIfASurvivorLosesItsLine(t *testing.T) {
+	for name, answerPoll := range map[string]func(h *mockHost) hostid.Node{
+		"member of a closed domain": func(h *mockHost) hostid.Node {
+			h.finishPoll(1, 2, 3, 4)
+			return 4
+		},
+		"owner without a row": func(h *mockHost) hostid.Node {
+			register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: createID(4), Owner: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}
+			require.NoError(h.t, h.replica.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
+			h.finishPoll(1, 2, 3, 9)
+			return 9
+		},
+		"host that needs an inspection": func(h *mockHost) hostid.Node {
+			h.finishPoll(1, 2, 3, 9).answers[9].NeedsInspection = true
+			return 9
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSettledHost(t)
+			survivor := answerPoll(h)
+			h.requireAwaited(listNames(1, 2, 3, survivor), formatName(survivor))
+			// A new epoch replaces the baseline while the survivor is silent.
+			h.setState(4, epoch.Active)
+			h.finishPoll(1, 2, 3)
+			h.requireAwaited(listNames(1, 2, 3, survivor), formatName(survivor))
+			// Node 3 is destroyed, and the survivor is renamed to h3.
+			h.finishPoll(1, 2)
+			h.requireAwaited(listNames(1, 2, 3), "h3")
+		})
+	}
+}
