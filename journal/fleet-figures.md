@@ -70,6 +70,17 @@ Waiting hosts now recheck their paths to the seeds, which replaces links. The pr
 
 In the second run the processors had no idle time for over a minute, and the fleet then recovered by itself.
 
+The fragmentation presets ran alternately on two commits, with three workloads that were chosen before any result ([method](../docs/performance.md#method)):
+
+| | b295d05 | 703e2fe |
+|---|---|---|
+| `waves`, CIDRs per host | 11.5, 13.0, 13.0 | 9.5, 7.4, 10.4 |
+| `waves`, refusals | 3,223, 1,653, 2,034 | 370, 2, 163 |
+| `leak`, CIDRs per host | 18.6, 24.5, 26.0 | 12.9, 18.3, 17.2 |
+| `leak`, refusals | 6,892, 6,396, 15,462 | 192, 2,765, 4,049 |
+
+`waves` still misses its target of 9 in the two workloads with larger bursts. There are two likely causes, which were not separated. Most founders own 512 addresses, so a burst of 560 or 660 needs more urgent transfers. And overload makes more transfers urgent: on several machines, and with the presets' defaults, 132520d had 8.99 and 9.00 in `waves`, 12.2 and 12.8 in `leak`, 3.75 and 3.76 in `split-surge`, and 69,352 and 67,878 ranges in `waves-75`.
+
 Two parallel tests once drew the same loopback subnet with different ports. A partition drops packets by address, so one test cut off the other's hosts. A testbed now reserves its whole subnet.
 
 ## Against earlier commits
