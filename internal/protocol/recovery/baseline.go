@@ -119,12 +119,14 @@ func (r *Recovery) storeBaseline(pollID string, b *baseline) {
 func (s *step) updateBaseline(previous *baseline) *baseline {
 	b := previous
 	switch {
-	case b == nil || b.closureCount != s.poll.closures.Count() || b.hasLostSurvivor(s):
+	case b == nil || b.closureCount != s.poll.closures.Count() || b.hasLostSurvivor(s) || b.hasAmbiguousName(s):
 		b = newBaseline(s)
 	case !b.isValid(s):
 		s.environment.Counters.Increment("recovery.baselines_replaced")
 		b = newBaseline(s)
 		b.answers, b.survivorLines = previous.answers, previous.survivorLines
+	case slices.ContainsFunc(b.pending, func(line string) bool { return s.machines[line] == nil }):
+		b.addNewLines(s)
 	}
 	b.pending = slices.DeleteFunc(b.pending, s.isLineAcknowledged)
 	b.recordAnswers(s)
@@ -132,11 +134,33 @@ func (s *step) updateBaseline(previous *baseline) *baseline {
 	return b
 }
 
+// addNewLines follows the disappearance of a pending line. Its machine may still exist under any
+// line that was added since, such as its identity in place of its name, so all of those become pending.
+func (b *baseline) addNewLines(s *step) {
+	for _, line := range b.listNewLines(s) {
+		b.pending, b.lineCounts[line] = append(b.pending, line), len(s.machines[line])
+	}
+	slices.Sort(b.pending)
+	maps.DeleteFunc(b.lineCounts, func(line string, _ int) bool { return s.machines[line] == nil })
+}
+
+// listNewLines returns, sorted and never nil, the lines that the step's inventory has more often than lineCounts.
+func (b *baseline) listNewLines(s *step) []string {
+	lines := []string{}
+	for _, line := range slices.Sorted(maps.Keys(s.machines)) {
+		if len(s.machines[line]) > b.lineCounts[line] {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
 // hasLostSurvivor reports whether a line of survivorLines can no longer stand for its host.
 // That host may still exist under any other line, such as its identity in place of its name.
 func (b *baseline) hasLostSurvivor(s *step) bool {
 	for node, line := range b.survivorLines {
-		if !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || listed.node == 0 }) {
+		isSilent := s.poll.answers[node] == nil
+		if !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || (isSilent && listed.node == 0) }) {
 			return true
 		}
 	}
@@ -166,8 +190,7 @@ func (b *baseline) recordSurvivors(s *step) {
 // is destroyed or reinstalled before it answers never reports what it has done since the reading.
 func (b *baseline) isValid(s *step) bool {
 	hasLostReport := func(line string) bool { return b.hasDepartedUnreported(line, s) || !b.identifyAnswers(line, s) }
-	return b.closed.covers(collectClosedState(s.replica, s.poll.answers)) && !slices.ContainsFunc(b.pending, hasLostReport) &&
-		!b.hasAmbiguousName(s)
+	return b.closed.covers(collectClosedState(s.replica, s.poll.answers)) && !slices.ContainsFunc(b.pending, hasLostReport)
 }
 
 // hasAmbiguousName reports whether an identity has disappeared while its host's name is still a line of
@@ -223,12 +246,7 @@ func (b *baseline) recordAnswers(s *step) {
 // of them, but the operator may have corrected an omission while the command was waiting.
 func (b *baseline) updateAdditions(s *step) []string {
 	if b.additions == nil {
-		b.additions = []string{}
-		for _, line := range slices.Sorted(maps.Keys(s.machines)) {
-			if len(s.machines[line]) > b.lineCounts[line] {
-				b.additions = append(b.additions, line)
-			}
-		}
+		b.additions = b.listNewLines(s)
 	}
 	b.additions = slices.DeleteFunc(b.additions, s.isLineAcknowledged)
 	return b.additions

@@ -278,3 +278,41 @@ func TestBaselineEndsIfASurvivorLosesItsLine(t *testing.T) {
 		})
 	}
 }
+
+func (h *mockHost) requireNoRelease(inventory ...string) {
+	h.t.Helper()
+	_, err := h.runStep(inventory...)
+	require.NoError(h.t, err)
+	require.Zero(h.t, h.releaseCount)
+}
+
+// Node 4 is a survivor that never answers. It has the name h3 from the start, or gets it once node 3 is destroyed.
+func TestBaselineExcusesNoSurvivorByAnotherHostsAnswer(t *testing.T) {
+	identity := createID(4).String()
+	for memberName, firstLine := range map[string]string{"h3": identity, "h4": "h4"} {
+		t.Run(memberName, func(t *testing.T) {
+			h := newSettledHost(t)
+			h.updateEpoch(2, func(next *epoch.Epoch) { next.Members[0].Name = memberName })
+			h.finishPoll(1, 2, 3)
+			h.requireNoRelease("h1", "h2", "h3", firstLine)
+			for _, line := range []string{"h3", identity, "h3"} {
+				h.finishPoll(1, 2)
+				h.requireNoRelease("h1", "h2", line)
+			}
+		})
+	}
+}
+
+// Node 9 is destroyed, and node 4 is renamed to h9. The inventory keeps h4 for one more step.
+func TestBaselineEndsIfASurvivorAnswersForAnotherLine(t *testing.T) {
+	h := newSettledHost(t)
+	h.addMember(9)
+	register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: createID(4), Owner: createID(4)}
+	require.NoError(t, h.replica.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
+	h.finishPoll(1, 2, 3, 4, 9)
+	h.requireNoRelease(listNames(1, 2, 3, 4, 9)...)
+	h.finishPoll(1, 2, 3, 4).answers[4].Name = "h9"
+	h.requireNoRelease(listNames(1, 2, 3, 4, 9)...)
+	h.finishPoll(1, 2, 3)
+	h.requireNoRelease(listNames(1, 2, 3, 9)...)
+}

@@ -62,6 +62,8 @@ var closureMutations = []Mutation{
 		Edit{"protocol/recovery/baseline.go", " && last.polledAt+MaxPollAge >= b.receivedAt", ""}),
 	removeTestedRule("baseline-accepts-a-reinstallation", baselineTests,
 		returnEarly("protocol/recovery/baseline.go", "identifyAnswers(line string, s *step) bool", "true")),
+	removeTestedRule("baseline-ignores-a-changed-line", baselineTests,
+		Edit{"protocol/recovery/baseline.go", "b.addNewLines(s)", ""}),
 	removeTestedRule("baseline-loses-a-survivor", baselineTests,
 		returnEarly("protocol/recovery/baseline.go", "hasLostSurvivor(s *step) bool", "false")),
 	removeTestedRule("next-baseline-forgets-the-survivors", baselineTests,
