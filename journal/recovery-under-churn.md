@@ -35,7 +35,7 @@ Suppose that a silent line later disappears, or answers from a new installation.
 - **The guard relied on the last poll.** A host that had lost its data directory could acknowledge early, and be cut off before the inspection of its interfaces. Another model found that duplicate in review, minutes after `6111b29`. Such a host must now answer the step that releases.
 - **The first design ignored the inventory's lag.** The testbed drops a destroyed machine at once, but a cloud does not. Every baseline would have had a line that was about to disappear.
 - **A line that disappeared counted as a destroyed machine.** The campaign found a duplicate with seed 1110205840 on `c490add`. Survivor `b-1` answered while it was still joining, and was then powered off. The next inventory listed it by its identity, so its name was excused. The third listed it by name again, and nothing awaited it, so its addresses were taken over. The first fix, `b126b70`, made all lines added since the reading pending. That missed a survivor that changes to a line which is already listed, for example by a rename. The baseline now also follows each survivor that has answered by its node ID, and is replaced if that survivor's line no longer fits. So is one whose identity line changes to a name that is already listed.
-- **Following node IDs did not replace the first fix.** `b90cf40` deleted it, and a review then found a duplicate: a survivor that had never answered took a destroyed host's name, and was excused by that host's answer. All three rules are now in force. They exist because a disappeared line can be excused at all; an inventory with stable machine IDs would need none of them.
+- **Following node IDs did not replace the first fix.** `b90cf40` deleted it, and a review then found a duplicate: a survivor that had never answered took a destroyed host's name, and was excused by that host's answer. All three rules are now in force. A further review found that replacing the baseline for one host forgot the other survivors; they now always pass on. They exist because a disappeared line can be excused at all; an inventory with stable machine IDs would need none of them.
 
 ## Measurements
 

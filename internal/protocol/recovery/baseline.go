@@ -29,7 +29,7 @@ type baseline struct {
 	// answers has the listed lines whose machines have all answered one poll. It passes to the next baseline.
 	answers map[string]lineAnswer
 	// survivorLines has the line of each host that may hold locked addresses, and has answered
-	// without acknowledging the closures. It passes to the next baseline together with answers.
+	// without acknowledging the closures. It passes to the next baseline.
 	survivorLines map[hostid.Node]string
 	// pending lists, sorted, the lines whose machines have yet to acknowledge the closures.
 	pending []string
@@ -124,9 +124,12 @@ func (s *step) updateBaseline(previous *baseline) *baseline {
 	case !b.isValid(s):
 		s.environment.Counters.Increment("recovery.baselines_replaced")
 		b = newBaseline(s)
-		b.answers, b.survivorLines = previous.answers, previous.survivorLines
+		b.answers = previous.answers
 	case slices.ContainsFunc(b.pending, func(line string) bool { return s.machines[line] == nil }):
 		b.addNewLines(s)
+	}
+	if previous != nil {
+		b.survivorLines = previous.selectListedSurvivors(s)
 	}
 	b.pending = slices.DeleteFunc(b.pending, s.isLineAcknowledged)
 	b.recordAnswers(s)
@@ -158,13 +161,19 @@ func (b *baseline) listNewLines(s *step) []string {
 // hasLostSurvivor reports whether a line of survivorLines can no longer stand for its host.
 // That host may still exist under any other line, such as its identity in place of its name.
 func (b *baseline) hasLostSurvivor(s *step) bool {
+	return len(b.selectListedSurvivors(s)) < len(b.survivorLines)
+}
+
+// selectListedSurvivors returns the entries of survivorLines whose lines can still stand for their hosts.
+func (b *baseline) selectListedSurvivors(s *step) map[hostid.Node]string {
+	lines := map[hostid.Node]string{}
 	for node, line := range b.survivorLines {
 		isSilent := s.poll.answers[node] == nil
-		if !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || (isSilent && listed.node == 0) }) {
-			return true
+		if slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || (isSilent && listed.node == 0) }) {
+			lines[node] = line
 		}
 	}
-	return false
+	return lines
 }
 
 func (b *baseline) recordSurvivors(s *step) {

@@ -316,3 +316,19 @@ func TestBaselineEndsIfASurvivorAnswersForAnotherLine(t *testing.T) {
 	h.finishPoll(1, 2, 3)
 	h.requireNoRelease(listNames(1, 2, 3, 9)...)
 }
+
+// Node 4 is a survivor with the name h9. A new machine takes that name after an unrelated line has ended the baseline.
+func TestBaselinePassesOnTheSurvivorsWhoseLinesRemain(t *testing.T) {
+	h := newSettledHost(t)
+	register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: createID(4), Owner: createID(4)}
+	require.NoError(t, h.replica.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
+	h.finishPoll(1, 2, 3, 4).answers[4].Name = "h9"
+	h.requireNoRelease("h1", "h2", "h3", createID(3).String(), "h9")
+	h.finishPoll(1, 2, 3)
+	h.requireNoRelease("h1", "h2", "h3", "h9")
+	h.addMember(9)
+	for _, line := range []string{createID(4).String(), "h9"} {
+		h.finishPoll(1, 2, 3, 9)
+		h.requireNoRelease("h1", "h2", "h3", "h9", line)
+	}
+}

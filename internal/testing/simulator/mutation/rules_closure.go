@@ -67,7 +67,7 @@ var closureMutations = []Mutation{
 	removeTestedRule("baseline-loses-a-survivor", baselineTests,
 		returnEarly("protocol/recovery/baseline.go", "hasLostSurvivor(s *step) bool", "false")),
 	removeTestedRule("next-baseline-forgets-the-survivors", baselineTests,
-		Edit{"protocol/recovery/baseline.go", "previous.survivorLines", "b.survivorLines"}),
+		Edit{"protocol/recovery/baseline.go", "previous.selectListedSurvivors(s)", "b.survivorLines"}),
 	removeTestedRule("baseline-accepts-an-ambiguous-name", baselineTests,
 		returnEarly("protocol/recovery/baseline.go", "hasAmbiguousName(s *step) bool", "false")),
 	removeTestedRule("baseline-ignores-corrections", baselineTests,
