@@ -78,6 +78,8 @@ The fragmentation presets ran alternately on two commits, with three workloads t
 | `waves`, refusals | 3,223, 1,653, 2,034 | 370, 2, 163 |
 | `leak`, CIDRs per host | 18.6, 24.5, 26.0 | 12.9, 18.3, 17.2 |
 | `leak`, refusals | 6,892, 6,396, 15,462 | 192, 2,765, 4,049 |
+| `waves-75`, ranges; the newer commit is 80953b1 | 90,672, no result, 112,522 | 86,481, 125,153, 115,569 |
+| `waves-75`, refusals | 79,448, no result, 67,609 | 38,182, 43,147, 71,021 |
 
 `waves` still misses its target of 9 in the two workloads with larger bursts. There are two likely causes, which were not separated. Most founders own 512 addresses, so a burst of 560 or 660 needs more urgent transfers. And overload makes more transfers urgent: on several machines, and with the presets' defaults, 132520d had 8.99 and 9.00 in `waves`, 12.2 and 12.8 in `leak`, 3.75 and 3.76 in `split-surge`, and 69,352 and 67,878 ranges in `waves-75`.
 
