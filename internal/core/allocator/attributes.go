@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
@@ -54,6 +56,8 @@ type storedAttributes struct {
 	Boot Boot `cbor:"3,keyasint,omitempty"`
 	// IsImported is what a daemon that stores no Kind reads and writes instead.
 	IsImported bool `cbor:"4,keyasint,omitempty"`
+	// RawPath replaces a Namespace.Path that is not UTF-8, which earlier releases refuse to replay.
+	RawPath []byte `cbor:"15,keyasint,omitempty"`
 }
 
 // SetBoot sets the current boot, after Restore. Allocations of an unknown boot count as its own.
@@ -148,6 +152,9 @@ func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error 
 		return nil
 	}
 	if kind == entryAttributes && len(payload) > offsetBytes {
+		if a.isOffsetDropped(binary.LittleEndian.Uint32(payload)) {
+			return nil
+		}
 		if existing := a.byOffset[binary.LittleEndian.Uint32(payload)]; existing != nil {
 			var stored storedAttributes
 			err := codec.Decode(payload[offsetBytes:], &stored)
@@ -155,6 +162,7 @@ func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error 
 				stored.Kind = SelectAPIKind(existing.ID, true)
 			}
 			stored.Kind = cmp.Or(stored.Kind, existing.Kind)
+			stored.Namespace.Path = cmp.Or(string(stored.RawPath), stored.Namespace.Path)
 			existing.Attributes, existing.Boot = stored.Attributes, stored.Boot
 			return err
 		}
@@ -174,7 +182,12 @@ func encodeBoot(buffer []byte, boot Boot) []byte {
 }
 
 func encodeAttributes(buffer []byte, allocation *Allocation) []byte {
-	return append(encodeOffset(buffer, allocation.Offset), codec.Encode(storedAttributes{allocation.Attributes, allocation.Boot, allocation.Kind.IsImported()})...)
+	stored := storedAttributes{Attributes: allocation.Attributes, Boot: allocation.Boot, IsImported: allocation.Kind.IsImported()}
+	stored.Name = strings.ToValidUTF8(stored.Name, string(utf8.RuneError))
+	if !utf8.ValidString(stored.Namespace.Path) {
+		stored.RawPath, stored.Namespace.Path = []byte(stored.Namespace.Path), ""
+	}
+	return append(encodeOffset(buffer, allocation.Offset), codec.Encode(stored)...)
 }
 
 // emitAttributes emits the entries that follow the assignments of allocations.

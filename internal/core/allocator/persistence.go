@@ -45,11 +45,12 @@ func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
 func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= a.Plan().Size() {
+	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= block.MaxPlanSize {
 		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.Plan().FormatPrefixes())
 	}
 	offset, rest := binary.LittleEndian.Uint32(payload), payload[offsetBytes:]
 	switch {
+	case (kind == entryAssign || kind == entryRelease) && a.isOffsetDropped(offset):
 	case kind == entryAssign && a.byID[string(rest)] == nil:
 		a.applyAssign(string(rest), offset)
 	case kind == entryRelease && len(rest) == 0:
@@ -69,6 +70,10 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	}
 	return nil
 }
+
+// isOffsetDropped reports whether offset belongs to a block that the plan has dropped.
+// No ID holds such an offset, but a snapshot can list it as gated.
+func (a *Allocator) isOffsetDropped(offset block.Offset) bool { return offset >= a.Plan().Size() }
 
 // Snapshot is a copy of the allocator's durable state.
 type Snapshot struct {

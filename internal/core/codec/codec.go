@@ -5,19 +5,20 @@ package codec
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-// MaxElementCount limits the length of each decoded array and map.
-const MaxElementCount = 1 << 17
-
 var (
 	encoder = mustBuild(cbor.CoreDetEncOptions().EncMode())
+	// decoder accepts every string and every length that encoder writes, because a
+	// log entry that it refuses prevents the daemon's start. The input's size bounds the lengths.
 	decoder = mustBuild(cbor.DecOptions{
 		MaxNestedLevels:  16,
-		MaxArrayElements: MaxElementCount,
-		MaxMapPairs:      MaxElementCount,
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		UTF8:             cbor.UTF8DecodeInvalid,
 		IndefLength:      cbor.IndefLengthForbidden,
 		TagsMd:           cbor.TagsForbidden,
 	}.DecMode())

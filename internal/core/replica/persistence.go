@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
@@ -84,7 +85,8 @@ func (r *Replica) restoreEpoch(payload []byte) error {
 	if err := codec.Decode(payload, &next); err != nil {
 		return err
 	}
-	if err := next.Validate(r.getOffsetLimit(next.Domain)); err != nil {
+	// In a snapshot, an epoch can be older than the plan, and have records of a dropped block.
+	if err := next.Validate(block.MaxPlanSize); err != nil {
 		return err
 	}
 	r.applyEpoch(&next)

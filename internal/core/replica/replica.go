@@ -253,7 +253,7 @@ func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
 		r.epochs = slices.Insert(r.epochs, index, next)
 	}
 	r.selectOpenEpochs()
-	if r.IsClosed(next.Domain) && next.Records.Validate(r.plan.Size()) != nil {
+	if next.Records.Validate(r.plan.Size()) != nil {
 		return ring.MergeResult{}
 	}
 	return r.ring.Merge(next.Records...)

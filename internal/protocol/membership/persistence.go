@@ -3,6 +3,7 @@ package membership
 import (
 	"fmt"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 )
@@ -53,7 +54,8 @@ func (m *Membership) restoreWrite(kind env.EntryKind, payload []byte) error {
 	if err := codec.Decode(payload, &stored); err != nil {
 		return err
 	}
-	if err := validateWrites([]storedWrite{stored}, m.replica.Plan().Size()); err != nil {
+	// The plan may have dropped the block of an export since it was stored.
+	if err := validateWrites([]storedWrite{stored}, block.MaxPlanSize); err != nil {
 		return fmt.Errorf("membership: %w", err)
 	}
 	if kind == entryExport {

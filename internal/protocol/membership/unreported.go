@@ -15,6 +15,9 @@ import (
 // maxReportedRecordCount limits the records in one answer. With more, the answer is causal.
 const maxReportedRecordCount = 8192
 
+// maxLoggedSpanCount is the length of the longest array that earlier releases replay.
+const maxLoggedSpanCount = 1 << 17
+
 // unreportedAddresses holds the addresses that this host has received or written
 // since its last answer in a decided round. Their current records are all that a
 // takeover needs from a host that is no voter: the checkpoint has the earlier ones.
@@ -112,8 +115,12 @@ func (u *unreportedAddresses) listRecords() (records ring.Records, isSufficient 
 }
 
 func (u *unreportedAddresses) emitSet(emit env.Emit) {
-	if u.isLogged {
-		emit(entryUnreported, codec.Encode(unreportedEntry{Spans: u.listSpans(), IsWholeSet: true}))
+	if !u.isLogged {
+		return
+	}
+	// A restarted host without the set gives causal answers, as does one with so many spans.
+	if spans := u.listSpans(); len(spans) <= maxLoggedSpanCount {
+		emit(entryUnreported, codec.Encode(unreportedEntry{Spans: spans, IsWholeSet: true}))
 	}
 }
 

@@ -81,7 +81,7 @@ func (o *Ownership) Restore(kind env.EntryKind, payload []byte) error {
 			return err
 		}
 		o.quarantines = append(o.quarantines, restored)
-		return restored.Span.Validate(o.state.Plan().Size())
+		return restored.Span.Validate(block.MaxPlanSize) // The plan may have dropped its block.
 	case entryClearQuarantine:
 		o.quarantines = nil
 		return nil
