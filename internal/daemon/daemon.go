@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,6 +135,17 @@ func (d *Daemon) ReloadKeys() (clusterkey.Keyring, error) {
 	return keys, nil
 }
 
+// reloadChangedKeys runs once the socket exists. A `ringlet key` command that found no socket had already written the file.
+func (d *Daemon) reloadChangedKeys() {
+	keys, _ := clusterkey.ReadFile(d.config.KeyFile)
+	d.keyMutex.Lock()
+	isChanged := !slices.Equal(keys, d.keys)
+	d.keyMutex.Unlock()
+	if isChanged {
+		_, _ = d.ReloadKeys() // It logs its result.
+	}
+}
+
 // ListFingerprints returns the fingerprint of each key, in order.
 func ListFingerprints(keys clusterkey.Keyring) []string {
 	fingerprints := make([]string, len(keys))
@@ -175,6 +187,7 @@ func (d *Daemon) startServers() error {
 	if err != nil {
 		return err
 	}
+	d.reloadChangedKeys()
 	d.stopServers = append(d.stopServers, d.newLocalServer().Start(listener))
 	if d.config.MetricsListen != "" {
 		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", d.config.MetricsListen)

@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -48,7 +49,7 @@ func (k Key) Fingerprint() string {
 type Keyring []Key
 
 // ReadFile parses a key file. It ignores blank lines, comments that start with
-// "#", letter case, surrounding white space and a byte order mark.
+// "#", letter case, surrounding white space, a byte order mark and repeated keys.
 func ReadFile(path string) (Keyring, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -62,7 +63,7 @@ func ReadFile(path string) (Keyring, error) {
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("key file %s exceeds %d bytes", path, maxFileBytes)
 	}
-	var keys Keyring
+	var keys, distinct Keyring
 	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
@@ -72,9 +73,11 @@ func ReadFile(path string) (Keyring, error) {
 		if err != nil || len(secret) != len(Key{}) {
 			return nil, fmt.Errorf("key file %s, line %d: expected 64 hexadecimal digits in ASCII or UTF-8, as written by `ringlet keygen FILE`", path, index+1)
 		}
-		keys = append(keys, Key(secret))
+		if keys = append(keys, Key(secret)); !slices.Contains(distinct, Key(secret)) {
+			distinct = append(distinct, Key(secret))
+		}
 	}
-	return keys, keys.validateCount(path)
+	return distinct, keys.validateCount(path)
 }
 
 // CreateFile writes a key file that only its owner can read. It refuses to
