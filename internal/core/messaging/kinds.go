@@ -86,6 +86,8 @@ const (
 const (
 	KindChallenge       Kind = 0x80
 	KindChallengeAnswer Kind = 0x81
+	KindGatewayRequest  Kind = 0x82
+	KindGatewayAnswer   Kind = 0x83
 )
 
 // Liveness kinds, which a host with a failed disk can send and handle.

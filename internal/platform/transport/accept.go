@@ -27,6 +27,15 @@ var (
 	errEvicted  = fmt.Errorf("evicted by the limit of %d concurrent handshakes", maxHandshakeCount)
 )
 
+type waitingDialerError struct{ error }
+
+func (e waitingDialerError) Unwrap() error { return e.error }
+
+// IsDialerWaiting reports whether the dialer of a rejected connection has declared that it has no cluster.
+func IsDialerWaiting(rejectionCause error) bool {
+	return errors.As(rejectionCause, new(waitingDialerError))
+}
+
 type handshakeSlot struct {
 	abort     func(cause error)
 	startedAt time.Time
@@ -58,9 +67,13 @@ func (t *Transport) acceptConnections() {
 		accepted := t.startLink(func(inbound *link) error {
 			return inbound.serveSocket(socket, true, func(err error) {
 				close(finished)
-				if err != nil && t.config.ReportRejection != nil && t.lifetime.Err() == nil {
-					t.config.ReportRejection(socket.RemoteAddr(), explainFailure(err))
+				if err == nil || t.config.ReportRejection == nil || t.lifetime.Err() != nil {
+					return
 				}
+				if err = explainFailure(err); inbound.isDialerWaiting {
+					err = waitingDialerError{err}
+				}
+				t.config.ReportRejection(socket.RemoteAddr(), err)
 			})
 		})
 		slots[index] = handshakeSlot{accepted.fail, time.Now(), finished}

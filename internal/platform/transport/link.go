@@ -31,6 +31,9 @@ const (
 	bufferBytes        = 2048
 	// maxRecordBytes is the largest payload of one TLS record.
 	maxRecordBytes = 16 << 10
+	// waitingServerName is the TLS server name in the dials of a host without a cluster.
+	// A peer can read it even if the keys differ.
+	waitingServerName = "waiting.ringlet.invalid"
 )
 
 var errClosed = errors.New("link closed locally")
@@ -48,6 +51,8 @@ type link struct {
 	session atomic.Pointer[tls.Conn]
 	// isClosed records a call of Transport.Close. Only the event loop uses it.
 	isClosed bool
+	// isDialerWaiting means that the dialer has no cluster. Only the link's reading goroutine uses it.
+	isDialerWaiting bool
 	// bulkEventCount counts the link's events that wait in the event loop's bulk queue.
 	bulkEventCount atomic.Int32
 
@@ -114,8 +119,14 @@ func (l *link) authenticatePeer(socket net.Conn, inbound bool) (session *tls.Con
 		limited := &limitedConn{Conn: socket}
 		session = tls.Server(limited, l.transport.tlsConfig.Load())
 		err = limited.runHandshake(l.transport.handshakeLimit, session.Handshake)
+		l.isDialerWaiting = session.ConnectionState().ServerName == waitingServerName
 	} else {
-		session = tls.Client(socket, l.transport.tlsConfig.Load())
+		config := l.transport.tlsConfig.Load()
+		if l.isDialerWaiting {
+			config = config.Clone()
+			config.ServerName = waitingServerName
+		}
+		session = tls.Client(socket, config)
 		err = session.Handshake()
 	}
 	if err != nil {

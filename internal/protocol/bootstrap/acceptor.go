@@ -19,10 +19,10 @@ func (f *Founder) handleInitPoll(from hostid.Node, message *initPoll) error {
 	case f.replica.Genesis() != nil:
 	case !message.Block.Equal(f.replica.Block()):
 		reply.OtherBlock = f.replica.Block().String()
-	case !isAcceptor && (refusal != nil || !isHighest):
-		return nil
 	case refusal != nil:
 		reply.Refusal = refusal.Error()
+	case !isAcceptor && !isHighest:
+		return nil
 	default:
 		// A host that is no seed saves its promise too, for HasVoted.
 		f.vote.Prepare(message.Ballot)

@@ -158,9 +158,8 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 	switch {
 	case run == nil || run.value != nil:
 	case message.Refusal != "":
-		if endpoint, isAcceptor := run.acceptors[from]; isAcceptor {
-			f.finishInit(fmt.Errorf("seed %s refuses to found a cluster: %.512s", endpoint, message.Refusal))
-		}
+		// A host that is no seed may be the only one that knows of the existing cluster.
+		f.finishInit(fmt.Errorf("the host at %s refuses to found a cluster: %.1024s", message.Peer.Endpoint, message.Refusal))
 	case message.OtherBlock != "":
 		if endpoint, isAcceptor := run.acceptors[from]; isAcceptor {
 			f.finishInit(fmt.Errorf("seed %s is configured with [%s], but this host with [%s]; correct --cidr, --gateway and --exclude",

@@ -24,7 +24,7 @@ type initAnswer struct {
 	Vote   *paxos.Acceptor `cbor:"3,keyasint,omitempty"`
 	// OtherBlock describes the host's block if it differs from the polled one.
 	OtherBlock string `cbor:"4,keyasint,omitempty"`
-	// Refusal is why a seed does not vote.
+	// Refusal is why the host takes no part in founding a cluster.
 	Refusal string `cbor:"5,keyasint,omitempty"`
 	// Overlaps lists the host's other uses of the block.
 	Overlaps overlap.Findings `cbor:"6,keyasint,omitempty"`

@@ -11,10 +11,12 @@ import (
 // clusterGuard keeps a block from getting a second cluster, and reports one that exists.
 type clusterGuard struct {
 	*localHost
-	seeds *seedLinks
 
 	foreignMessage   string
 	foreignContactAt time.Duration
+	// foundingRefusal describes the last sign that a cluster exists, which appeared at foundingRefusedAt.
+	foundingRefusal   error
+	foundingRefusedAt time.Duration
 }
 
 // CheckFounding returns the reason why this host must not take part in founding a cluster, or nil.
@@ -23,11 +25,34 @@ func (g *clusterGuard) CheckFounding() error {
 	case g.expectedCluster != 0:
 		return fmt.Errorf("host %q has --cluster-id %s, so it joins that cluster and never founds one; check that a member can reach it, or add one to --join",
 			g.self.Name, g.expectedCluster)
-	case g.seeds.contactCluster != 0 && g.environment.Now()-g.seeds.contactedAt < problemLifetime:
-		return fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
-			g.seeds.contactCluster, g.seeds.contact.endpoint, g.self.Name)
+	case g.environment.Now()-g.foundingRefusedAt < problemLifetime:
+		return g.foundingRefusal
 	}
 	return nil
+}
+
+// recordExistingCluster runs for every hello, also one that is refused. The blocks
+// are not compared, because a hello omits those that its cluster has added.
+func (g *clusterGuard) recordExistingCluster(remote *hello, incompatibility error) {
+	switch {
+	case remote.Cluster == 0:
+	case incompatibility == nil:
+		g.refuseFounding(fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
+			remote.Cluster, remote.Peer.Endpoint, g.self.Name))
+	default:
+		g.refuseFounding(fmt.Errorf("cluster %s exists: its member at %s has been in contact with host %q within the last minute, but %w",
+			remote.Cluster, remote.Peer.Endpoint, g.self.Name, incompatibility))
+	}
+}
+
+// RecordUnknownKey runs when a dialer that may belong to a cluster has failed to authenticate.
+func (g *clusterGuard) RecordUnknownKey(address string) {
+	g.refuseFounding(fmt.Errorf("a cluster may exist: a host at %s has contacted host %q with a different cluster key; "+
+		"copy that cluster's key file to join it, or stop that host and wait a minute to found a new one", address, g.self.Name))
+}
+
+func (g *clusterGuard) refuseFounding(reason error) {
+	g.foundingRefusal, g.foundingRefusedAt = reason, g.environment.Now()
 }
 
 // ExplainForeignCluster describes another cluster with an overlapping block, or a conflicting

@@ -39,6 +39,7 @@ type handshaker struct {
 	links        *linkTable
 	problems     *problemLog
 	direct       *directLinks
+	seeds        *seedLinks
 	clusters     *clusterGuard
 	incarnations *incarnationGuard
 	// handleEstablished runs after a link has entered the table.
@@ -61,6 +62,9 @@ func (h *handshaker) handleHello(l *link, remote *hello) error {
 		return err
 	}
 	h.clusters.recordForeignCluster(remote)
+	if h.getCluster() == 0 {
+		h.clusters.recordExistingCluster(remote, h.checkCompatibility(remote))
+	}
 	if l.isInbound {
 		return h.acceptLink(l, remote)
 	}
@@ -103,7 +107,7 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	isMisdirected := request.Peer.Node == h.self.Node || (request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node)
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
 		h.links.closeLink(l, nil)
-		h.clusters.seeds.joinOnContact(request)
+		h.seeds.joinOnContact(request)
 		return nil
 	}
 	if l.purpose = request.Purpose; request.IsStanding {

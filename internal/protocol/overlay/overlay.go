@@ -4,7 +4,7 @@
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
 //	gossip    pusher, pushTree, puller, auditor, epochFetcher, epochExchange, packages compact and ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
-//	topology  topology, seedLinks
+//	topology  topology, seedLinks, substituteGateways
 //
 // Overlay only connects these components (this file) and forwards calls (api.go).
 //
@@ -78,13 +78,14 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.assembleGossip()
 	o.assembleMessages()
 	o.assembleHandshakes()
+	o.assembleSubstitutes()
 	state.SetRecorder(o.handleChange)
 	return o
 }
 
 func (o *Overlay) assembleTopology(names []*seedName) {
 	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: env.DistantPast}
-	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names}
+	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names, replacementRetryAt: env.DistantPast}
 	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
 	o.maintenance.task = env.NewTask(o.environment, o.maintainTopologyUnlessDeferred)
 	o.seeds.watchTask = env.NewTask(o.environment, o.seeds.probeWatchedSeeds)
@@ -131,15 +132,24 @@ func (o *Overlay) assembleMessages() {
 }
 
 func (o *Overlay) assembleHandshakes() {
-	o.clusters = &clusterGuard{localHost: o.localHost, seeds: o.seeds}
+	o.clusters = &clusterGuard{localHost: o.localHost}
 	o.incarnations = &incarnationGuard{localHost: o.localHost, links: o.links, router: o.router}
 	o.handshakes = &handshaker{
 		localHost: o.localHost, links: o.links, problems: o.problems, direct: o.router.direct,
-		clusters: o.clusters, incarnations: o.incarnations, handleEstablished: o.handleEstablished,
+		seeds: o.seeds, clusters: o.clusters, incarnations: o.incarnations, handleEstablished: o.handleEstablished,
 	}
 	o.incarnations.acceptLink = o.handshakes.acceptLink
 	messaging.Register(o, messaging.KindChallenge, o.incarnations.handleChallenge)
 	messaging.Register(o, messaging.KindChallengeAnswer, o.incarnations.handleChallengeAnswer)
+}
+
+func (o *Overlay) assembleSubstitutes() {
+	o.topology.substitutes = &substituteGateways{
+		localHost: o.localHost, seeds: o.seeds, sendMessage: o.router.sendUnicast, requestAt: env.DistantPast,
+		substitutes: make(map[string]leasedPeer), remotePeers: make(map[string]leasedPeer),
+	}
+	messaging.Register(o, messaging.KindGatewayRequest, o.topology.substitutes.handleRequest)
+	messaging.Register(o, messaging.KindGatewayAnswer, o.topology.substitutes.handleAnswer)
 }
 
 // Start begins to dial, as self.

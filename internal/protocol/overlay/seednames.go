@@ -22,8 +22,9 @@ type seedName struct {
 	addresses   []string
 	isResolving bool
 	resolvedAt  time.Duration
-	// node answered the last probe of the seed watch.
-	node hostid.Node
+	// node answered the last probe of the seed watch, and lastNode the last one that succeeded.
+	node, lastNode hostid.Node
+	isProbing      bool
 }
 
 func newSeedNames(transport env.Transport, endpoints []string) []*seedName {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 )
 
 const (
@@ -77,13 +77,13 @@ type seedLinks struct {
 
 	names []*seedName
 	paths []*seed
-	// contact is the path to the last member that dialed this host before it knew any member.
-	contact        seed
-	contactCluster replica.ClusterID
-	contactedAt    time.Duration
-	// watchTask starts the probes of seedwatch.go, of which watchCount are running.
-	watchTask  *env.Task
-	watchCount int
+	// contact is the path to the last member that dialed this host before it knew any member,
+	// or to the last host of linkToReplacement, which dials again at replacementRetryAt.
+	contact            seed
+	replacementRetryAt time.Duration
+	// watchTask starts the probes of seedwatch.go.
+	watchTask *env.Task
+	outage    outage
 	// probedEndpoints holds the seeds that answered the last ProbeSeeds.
 	probedEndpoints map[hostid.Node]string
 }
@@ -166,12 +166,25 @@ func (s *seedLinks) joinOnContact(request *hello) {
 	if s.state.CountMembers() > 0 || request.Cluster == 0 {
 		return
 	}
-	s.contactCluster, s.contactedAt = request.Cluster, s.environment.Now()
 	if !s.contact.isDialing {
 		s.countEvent("overlay.contacts_followed")
 		s.contact = seed{endpoint: request.Peer.Endpoint}
 		s.openPath(&s.contact)
 	}
+}
+
+// linkToReplacement dials a host of this cluster that has answered at a member's endpoint, if
+// the member tables do not lead to it. They may be outdated after a split, and the link
+// lasts long enough to fetch newer ones.
+func (s *seedLinks) linkToReplacement(reply *hello) {
+	member := findMember(s.state.ListPeerEpochs(), reply.Peer.Node)
+	isListed := member != nil && member.State != epoch.Fenced && member.Endpoint == reply.Peer.Endpoint
+	if reply.Cluster == 0 || isListed || s.contact.isDialing || s.environment.Now() < s.replacementRetryAt {
+		return
+	}
+	s.countEvent("overlay.replacements_followed")
+	s.contact, s.replacementRetryAt = seed{endpoint: reply.Peer.Endpoint}, s.environment.Now()+s.environment.AddJitter(handshakeRedialInterval)
+	s.openPath(&s.contact)
 }
 
 // openPath draws new redirects, because the previous ones may lead to an unreachable host.

@@ -11,14 +11,27 @@ import (
 
 // A reinstalled seed knows nobody but the seeds, so the cluster has to find it
 // before `ringlet init` founds a second one. The topology redials the endpoints of
-// unfenced members. The seed watch probes every other seed, and thereby also
-// reveals a foreign cluster among them.
+// unfenced members, but slowly in a site that it cannot reach. The seed watch probes
+// the seeds of such a site and those that are no members, and thereby also reveals
+// a foreign cluster among them.
 const (
 	// A host probes after a random delay from minWatchDelay up to watchDelayPerMember
 	// for each member, so the fleet probes a seed at most about four times a second.
 	minWatchDelay       = 500 * time.Millisecond
 	watchDelayPerMember = 500 * time.Millisecond
+	// urgentWatchWindow limits the random delay on the few hosts that know of a seed's loss.
+	urgentWatchWindow = 1500 * time.Millisecond
 )
+
+// outage is what the walks of this host have found unreachable.
+type outage struct {
+	// sites lists those to which the host is a gateway and has no link.
+	sites []string
+	// hasLostSeed means that a walk has passed the member to which a seed's name led.
+	hasLostSeed bool
+	// silentCount is the number of silent members whose share of the probes falls to this host.
+	silentCount int
+}
 
 // listWatchedSeeds returns the entries of --join that may not lead to a member.
 func (s *seedLinks) listWatchedSeeds() []*seedName {
@@ -26,6 +39,9 @@ func (s *seedLinks) listWatchedSeeds() []*seedName {
 		return name.endpoint == s.self.Endpoint || name.node == s.self.Node
 	})
 	for _, newest := range s.state.ListPeerEpochs() {
+		if slices.Contains(s.outage.sites, newest.Site) {
+			continue
+		}
 		for _, member := range newest.Members {
 			if len(watched) == 0 {
 				return nil
@@ -40,23 +56,51 @@ func (s *seedLinks) listWatchedSeeds() []*seedName {
 
 // scheduleSeedWatch runs after the result of listWatchedSeeds may have changed.
 func (s *seedLinks) scheduleSeedWatch() {
-	if s.self.Node != 0 && s.watchCount == 0 && !s.watchTask.IsScheduled() && len(s.listWatchedSeeds()) > 0 {
-		window := watchDelayPerMember * time.Duration(max(1, s.state.CountMembers()))
-		s.watchTask.Reschedule(minWatchDelay + s.environment.DrawDelay(window))
+	if s.self.Node != 0 && !s.watchTask.IsScheduled() && len(s.listWatchedSeeds()) > 0 {
+		s.watchTask.Reschedule(s.drawWatchDelay())
+	}
+}
+
+func (s *seedLinks) drawWatchDelay() time.Duration {
+	return minWatchDelay + s.environment.DrawDelay(s.computeWatchWindow())
+}
+
+func (s *seedLinks) computeWatchWindow() time.Duration {
+	window := watchDelayPerMember * time.Duration(max(1, s.state.CountMembers()/(1+s.outage.silentCount)))
+	if s.outage.hasLostSeed || len(s.outage.sites) > 0 {
+		return min(window, urgentWatchWindow)
+	}
+	return window
+}
+
+// recordOutage runs in each maintenance. silentCount is the total of the local walks.
+func (s *seedLinks) recordOutage(current *maintenanceRun, silentCount int) {
+	previous, previousWindow := s.outage, s.computeWatchWindow()
+	s.outage = outage{sites: current.unreachableSites, silentCount: silentCount / cycleCount}
+	s.outage.hasLostSeed = slices.ContainsFunc(s.names, func(name *seedName) bool {
+		passed := current.contacts[name.lastNode]
+		return passed != nil && passed.failure != nil
+	})
+	hasGrown := s.computeWatchWindow() < previousWindow || !slices.Equal(s.outage.sites, previous.sites)
+	if hasGrown && len(s.listWatchedSeeds()) > 0 {
+		s.watchTask.ScheduleWithin(s.drawWatchDelay())
 	}
 }
 
 func (s *seedLinks) probeWatchedSeeds() {
 	for _, name := range s.listWatchedSeeds() {
-		s.watchCount++
+		if name.isProbing {
+			continue
+		}
+		name.isProbing = true
 		s.countEvent("overlay.seed_probes")
 		s.dialSeed(name.endpoint, purposeProbe, 0, func(result seedDial) {
 			if name.node = 0; result.err == nil || errors.Is(result.err, errSelfDial) {
-				name.node = result.reply.Peer.Node
+				name.node, name.lastNode = result.reply.Peer.Node, result.reply.Peer.Node
 			} else if isRefusal(result.err) {
 				s.problems.recordProblem(name.endpoint, result.err)
 			}
-			s.watchCount--
+			name.isProbing = false
 			s.scheduleSeedWatch()
 		})
 	}

@@ -44,6 +44,9 @@ const (
 	// handshake, so an overloaded fleet must not answer timeouts with more dials.
 	minScanConcurrency = 4
 	maxScanConcurrency = 512
+	// unreachableSiteDialCount is what each request for a substitute gateway takes from the
+	// scan rate. It covers the dials of both hosts and a probe of a seed.
+	unreachableSiteDialCount = 3
 	// scanBurst is the time for which an unused scan rate accumulates.
 	scanBurst = 250 * time.Millisecond
 	// surplusLinkDelay is how long a link outlives the need for it, so that its
@@ -59,6 +62,7 @@ type topology struct {
 	*localHost
 	links       *linkTable
 	seeds       *seedLinks
+	substitutes *substituteGateways
 	observers   *observerList
 	maintenance *maintenanceTimer
 	// endRemoteLaziness makes a link to another site push.
@@ -109,6 +113,11 @@ type contact struct {
 // isSilent reports whether the machine of an unresponsive member accepts no connection.
 func (c *contact) isSilent() bool { return !c.wasAccepted && (c.dial == nil || !c.dial.isAccepted) }
 
+// isReplaced reports whether another host, or one that refuses links, has the member's endpoint.
+func (c *contact) isReplaced() bool {
+	return c.wasAccepted && (errors.Is(c.failure, errOtherNode) || isRefusal(c.failure))
+}
+
 // maintenanceRun is the working state of one maintenance.
 type maintenanceRun struct {
 	now time.Duration
@@ -121,6 +130,8 @@ type maintenanceRun struct {
 	required []*link
 	// hasUnreachableSite means that a walk has met failures and found no link.
 	hasUnreachableSite bool
+	// unreachableSites lists the sites of such gateway walks.
+	unreachableSites []string
 }
 
 // walkResult describes how far a walk went.
@@ -129,6 +140,8 @@ type walkResult struct {
 	silentCount int
 	// hasFailure means that the link or a dial to a silent member has failed.
 	hasFailure bool
+	// isUnreachable means that the walk has met failures and found no link.
+	isUnreachable bool
 	// distance is the length of the arc, from the start, that has no responsive member.
 	distance uint64
 }
@@ -143,6 +156,7 @@ func (t *topology) maintainTopology() {
 	current := &maintenanceRun{now: now, elapsed: now - t.maintenance.lastRunAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
 	t.maintenance.lastRunAt = now
 	silentCount := t.followWalks(current)
+	t.seeds.recordOutage(current, silentCount)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == t.self.Endpoint
 	isUnconnected := len(current.required) == 0 && !t.isResuming()
@@ -156,6 +170,7 @@ func (t *topology) maintainTopology() {
 			t.seeds.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 		}
 	}
+	t.scanCredit -= float64(min(unreachableSiteDialCount*t.substitutes.maintainSubstitutes(current), minScanRate))
 	if len(t.links.gossip) == 0 && silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
 		t.sweepContacts(current)
 	}
@@ -192,9 +207,11 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	isIsolated := hasLostAllLinks || (!hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64))
 	for _, gateway := range walks.gateways {
 		if index := gateway.cycleIndex; gateway.start-walks.local[index].start <= results[index].distance {
-			t.followSites(current, gateway, hasLostAllLinks)
+			current.unreachableSites = append(current.unreachableSites, t.followSites(current, gateway, hasLostAllLinks)...)
 		}
 	}
+	slices.Sort(current.unreachableSites)
+	current.unreachableSites = slices.Compact(current.unreachableSites)
 	if isIsolated || t.needsEverySite() {
 		for _, remote := range walks.remote {
 			remote.isLazy = walks.member != nil && !isIsolated
@@ -205,13 +222,17 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 }
 
 // followSites follows path, and its fallbacks up to the first site that is not unreachable.
-func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure bool) {
+func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure bool) (unreachableSites []string) {
 	for ; path != nil; path = path.fallback {
 		result := t.followWalk(current, path, hasFailure)
+		if result.isUnreachable {
+			unreachableSites = append(unreachableSites, path.site)
+		}
 		if mayConnect := !result.hasFailure && result.distance < math.MaxUint64; result.isConnected || mayConnect {
-			return
+			break
 		}
 	}
+	return unreachableSites
 }
 
 // followWalk visits members up to the first that has a link. Ahead of n silent
@@ -221,7 +242,7 @@ func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure b
 // makes such a failure on another walk count.
 func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bool) walkResult {
 	result := walkResult{distance: math.MaxUint64}
-	untriedCount, slowCount := 0, 0
+	untriedCount, slowCount, replacedCount := 0, 0, 0
 	for rank, next := range path.iterateSuccessors() {
 		visited := t.visitMember(current, next.Member, rank)
 		if visited.rank == rank {
@@ -245,6 +266,9 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 				result.silentCount++
 				hasFailure = hasFailure || visited.failure != nil
 			}
+			if visited.isReplaced() {
+				replacedCount++
+			}
 			if visited.failure == nil {
 				slowCount++
 				isLast = !hasFailure && slowCount > priorityRankCount
@@ -259,10 +283,9 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 			break
 		}
 	}
-	isWalkExhausted := result.silentCount > priorityRankCount || result.distance == math.MaxUint64
-	if hasFailure && !result.isConnected && isWalkExhausted {
-		current.hasUnreachableSite = true
-	}
+	isWalkExhausted := result.silentCount+replacedCount > priorityRankCount || result.distance == math.MaxUint64
+	result.isUnreachable = (hasFailure || replacedCount > 0) && !result.isConnected && isWalkExhausted
+	current.hasUnreachableSite = current.hasUnreachableSite || result.isUnreachable
 	result.hasFailure = hasFailure
 	return result
 }
@@ -337,7 +360,7 @@ func (t *topology) dialContact(target *contact) {
 	node := target.member.ID.Node
 	target.retryAt = t.environment.Now() + t.environment.AddJitter(redialInterval)
 	var dial *link
-	dial = t.links.dialLink(target.member.Endpoint, node, reason, func(_ *hello, err error) {
+	dial = t.links.dialLink(target.member.Endpoint, node, reason, func(reply *hello, err error) {
 		if err == nil && target.failure != nil {
 			if dial.openedAt < target.walk.linkedAt {
 				// A heal completes all redials of a walk at once, and both ends of each would pull the same records.
@@ -355,6 +378,8 @@ func (t *topology) dialContact(target *contact) {
 		if reason == purposeJoiner && errors.Is(err, errOtherNode) {
 			// Such a dial costs both hosts a handshake, and joiners may have replaced a whole site.
 			t.scanCredit -= minScanRate / 2
+		} else if errors.Is(err, errOtherNode) {
+			t.seeds.linkToReplacement(reply)
 		}
 		if target.dial == dial {
 			if target.wasAccepted = err != nil && dial.isAccepted; target.wasAccepted {

@@ -34,6 +34,8 @@ var gossipMutations = []Mutation{
 		Edit{"protocol/overlay/pull.go", "l.activePull); incomplete != nil {", "l.activePull); false {"}),
 	removeTestedRule("vector-precedes-last-page", Test{"internal/protocol/overlay", "TestVectorWaitsFor"},
 		Edit{"protocol/overlay/vectorpull.go", "body.Next, body.Next == 0", "body.Next, body.Next == 0; s.state.AdvanceVector(s.peerVector, 0)"}),
+	removeTestedRule("founding-ignores-members", Test{"internal/protocol/overlay", "TestMembersContactTheReinstalledSeed"},
+		returnEarly("protocol/overlay/clusters.go", "refuseFounding(reason error)", "")),
 	removeTestedRule("no-audit", Test{"internal/protocol/overlay", "TestAuditSpreads"},
 		returnEarly("protocol/overlay/audit.go", "scheduleAudit(l *link)", "")),
 	removeTestedRule("recovery-trusts-vector", Test{"internal/protocol/overlay", "TestRecoveryMessageBrings"},
