@@ -12,6 +12,7 @@ const (
 	CauseNoQuorum             Cause = "no_quorum"
 	CauseScanIncomplete       Cause = "scan_incomplete"
 	CauseAddressConfigured    Cause = "address_configured"
+	CauseSuccessorSilent      Cause = "successor_silent"
 	CauseOverlap              Cause = "overlap"
 	CauseRouteOverlap         Cause = "route_overlap"
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"

@@ -44,7 +44,9 @@ type CheckResult struct {
 	Mismatched         []HostKernelReport `json:"mismatched_hosts,omitempty"`
 	SuspectedLeakCount int                `json:"suspected_leak_count"`
 	// Alarmed lists the hosts whose status shows conflicts.
-	Alarmed   []Host `json:"alarmed_hosts"`
+	Alarmed []Host `json:"alarmed_hosts"`
+	// Cloned lists the hosts under whose identity two daemons run.
+	Cloned    []Host `json:"cloned_hosts"`
 	Unreached []Host `json:"unreached_hosts"`
 	// Scanning lists those of Unreached that had answered at first, but whose namespace scan did not end in time.
 	Scanning []Host `json:"scanning_hosts"`

@@ -74,7 +74,7 @@ func (app *application) printCheckProgress(ctx context.Context, output io.Writer
 func printCheckResult(text *printer, result api.CheckResult) {
 	text.printLinef("Checked %s on %s of %s.", formatQuantity(result.AllocationCount, "allocation"),
 		formatCount(result.AnsweredCount), formatQuantity(result.AnsweredCount+len(result.Unreached), "host"))
-	if len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(result.Disagreeing) == 0 {
+	if len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(result.Disagreeing)+len(result.Cloned) == 0 {
 		text.printLinef("These hosts share no address and agree on the ring.")
 	}
 	printSection(text, "DUPLICATES: stop all containers but one for each address", result.Duplicates, func(duplicate api.Duplicate) {
@@ -97,6 +97,7 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	}
 	printHost := func(host api.Host) { text.printRow("", host, "site "+host.Site, host.ID) }
 	printSection(text, "Hosts whose ring persistently differs from this host's: run `ringlet status` on each", result.Disagreeing, printHost)
+	printSection(text, "Hosts that run twice, and may share addresses: stop the copy's containers and daemon, and run `ringlet reset` there", result.Cloned, printHost)
 	printSection(text, "Hosts with conflict alarms: run `ringlet status` on each", result.Alarmed, printHost)
 	printSection(text, "Sites without a quorum: bring back their voters, or run `ringlet recover --inventory-command PROGRAM` if most are gone for good", result.SitesWithoutQuorum,
 		func(site string) { text.printRow("", "site "+site) })

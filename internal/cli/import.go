@@ -14,7 +14,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/protocol/node"
 	"ringlet/internal/runtime/importer"
 )
 
@@ -34,7 +33,7 @@ func (app *application) newImportCommand() *cobra.Command {
 			"line, or a table such as that of `kubectl get pods -A -o wide`; \"-\" is standard input.\n" +
 			"Addresses of the block that are on this host's own interfaces, such as a bridge's\n" +
 			"gateway, are claimed too.",
-		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once, on a seed",
+		Example: "  ringlet import /var/lib/cni/networks/pods   # on every host\n  ringlet import --finish                     # then once",
 		RunE: func(command *cobra.Command, paths []string) error {
 			switch {
 			case values.isFinish && len(paths) > 0:
@@ -52,23 +51,14 @@ func (app *application) newImportCommand() *cobra.Command {
 	flags.BoolVar(&values.isDryRun, "dry-run", false, "print the allocations in each PATH, without contacting the daemon")
 	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
 	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
-	flags.BoolVar(&values.finish.IsForced, "force", false, "accept sandboxes whose addresses the input lacks; with --finish, do not check that every host has imported")
+	flags.BoolVar(&values.finish.IsForced, "force", false, "accept sandboxes and host-local records whose addresses the input lacks; with --finish, do not check that every host has imported")
 	command.MarkFlagsMutuallyExclusive("finish", "dry-run")
 	command.MarkFlagsMutuallyExclusive("finish", "empty")
 	return command
 }
 
-// finishImport also checks for refused hosts. They are not members, so the daemon does not wait for their imports.
 func (app *application) finishImport(ctx context.Context, request api.ImportFinishRequest) error {
-	overview, err := client.Get[api.Overview](ctx, app.newClient(), api.OverviewPath)
-	if err != nil {
-		return err
-	}
-	if refusals := listRefusals(&overview); len(refusals) > 0 && overview.State != string(node.Serving) && !request.IsForced {
-		return fmt.Errorf("the host at %s was refused in the last minute, so it may not have imported: %s. "+
-			"Let it join and import, or stop its daemon, and repeat this command a minute later", refusals[0].Endpoint, refusals[0].Message)
-	}
-	_, err = postAndPrint(ctx, app, api.ImportFinishPath, request, func(text *printer, _ api.Empty) {
+	_, err := postAndPrint(ctx, app, api.ImportFinishPath, request, func(text *printer, _ api.Empty) {
 		text.printLinef("The import is finished. Every host hands out addresses.")
 	})
 	return err
@@ -80,7 +70,7 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 		return err
 	}
 	var err error
-	if !values.isDryRun && len(paths) > 0 {
+	if !values.isDryRun {
 		// An older daemon lacks the path.
 		values.list.Kernel, err = client.Post[api.ImportScan](command.Context(), app.newClient(), api.ImportScanPath, nil)
 		if err != nil && api.ConvertError(err).Code != api.NotFound {
@@ -101,7 +91,7 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 		return err
 	}
 	if !values.isDryRun {
-		if err := app.beginImport(command.Context(), input); err != nil {
+		if err := app.beginImport(command.Context(), input, values); err != nil {
 			return err
 		}
 		input.ClaimEntries(command.Context(), app.newClient().Import)
@@ -132,7 +122,7 @@ func readImportPath(input *importer.Input, path string, standardInput io.Reader,
 // beginImport fails once, and not per entry, if the host cannot claim. It also
 // withdraws an earlier completion, in case this import is interrupted, and adds
 // the host's own addresses to input.
-func (app *application) beginImport(ctx context.Context, input *importer.Input) error {
+func (app *application) beginImport(ctx context.Context, input *importer.Input, values importFlags) error {
 	status, err := client.Get[api.Status](ctx, app.newClient(), api.StatusPath)
 	if err != nil {
 		return err
@@ -142,6 +132,9 @@ func (app *application) beginImport(ctx context.Context, input *importer.Input) 
 	}
 	if err := app.setImportState(ctx, api.ImportState{}); err != nil {
 		return err
+	}
+	if !values.finish.IsForced {
+		input.CheckHostLocalRecords(importer.HostLocalRoot, status.ListCIDRs(), values.list.Kernel)
 	}
 	interfaceAddresses, err := net.InterfaceAddrs()
 	if err != nil {

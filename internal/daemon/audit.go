@@ -3,13 +3,18 @@ package daemon
 import (
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/protocol/overlay"
 )
 
 // getDriverState runs on the event loop.
 func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.checkAbandonedAllocations(&abandoned)
-	return command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
+	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
+	if problem := i.getRecentRejection(); problem != nil {
+		state.Refusal = overlay.Problem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: true}.String()
+	}
+	return state
 }
 
 func (i *instance) checkFleet(api.Empty) (api.CheckResult, error) {

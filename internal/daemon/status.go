@@ -25,11 +25,19 @@ func (i *instance) buildStatus() api.Status {
 	return status
 }
 
+// getRecentRejection returns nil unless a peer has failed to authenticate within rejectionRetention.
+func (i *instance) getRecentRejection() *api.PeerProblem {
+	if last := i.lastRejection.Load(); last != nil && time.Since(last.time) < rejectionRetention {
+		return &last.PeerProblem
+	}
+	return nil
+}
+
 // buildOverview runs on the event loop.
 func (i *instance) buildOverview() api.Overview {
 	overview := view.BuildOverview(i.node, i.buildStatus())
-	if last := i.lastRejection.Load(); last != nil && time.Since(last.time) < rejectionRetention {
-		overview.PeerProblems = append(overview.PeerProblems, last.PeerProblem)
+	if problem := i.getRecentRejection(); problem != nil {
+		overview.PeerProblems = append(overview.PeerProblems, *problem)
 	}
 	if i.recovery.Outcome == storage.RestoredFromMirror {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(

@@ -27,8 +27,11 @@ var errNoCluster = &api.Error{Code: api.NotReady, Cause: advice.CauseNotJoined, 
 
 // Self is what a host reports about itself, beside its addresses.
 type Self struct {
-	Node hostid.Node
-	Host api.Host
+	Node        hostid.Node
+	Incarnation uint64
+	Host        api.Host
+	// Refusal, if not empty, describes a link that either side has refused in the last minute.
+	Refusal string
 	// HasImported means that the host has claimed all its existing allocations.
 	HasImported bool
 	// HasConflicts means that the host has a conflict alarm.

@@ -37,22 +37,35 @@ type testFleet struct {
 type testHost struct {
 	messaging.Network
 	*Auditor
-	fleet    *testFleet
-	id       hostid.ID
-	self     Self
-	isDown   bool
-	handlers map[messaging.Kind]messaging.Handler
+	fleet  *testFleet
+	id     hostid.ID
+	self   Self
+	isDown bool
+	// replyDelay postpones each message that the host sends.
+	replyDelay time.Duration
+	neighbors  []messaging.Peer
+	handlers   map[messaging.Kind]messaging.Handler
 }
 
 func (h *testHost) Append(env.EntryKind, []byte) uint64 { return 1 }
+
+func (h *testHost) Neighbors() []messaging.Peer { return h.neighbors }
 
 func (h *testHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	h.handlers[kind] = handler
 }
 
 func (h *testHost) Send(to hostid.Node, kind messaging.Kind, body any) {
-	if recipient, payload := h.fleet.hosts[to-1], codec.Encode(body); !recipient.isDown && h.fleet.random.IntN(100) >= h.fleet.lossPercent {
-		h.fleet.scheduler.AfterFunc(20*time.Millisecond, func() { require.NoError(h.fleet.t, recipient.handlers[kind](h.id.Node, payload)) })
+	for _, recipient := range h.fleet.hosts {
+		if recipient.id.Node == to {
+			h.sendToHost(recipient, kind, body)
+		}
+	}
+}
+
+func (h *testHost) sendToHost(recipient *testHost, kind messaging.Kind, body any) {
+	if payload := codec.Encode(body); !recipient.isDown && h.fleet.random.IntN(100) >= h.fleet.lossPercent {
+		h.fleet.scheduler.AfterFunc(20*time.Millisecond+h.replyDelay, func() { require.NoError(h.fleet.t, recipient.handlers[kind](h.id.Node, payload)) })
 	}
 }
 
@@ -64,7 +77,7 @@ func (h *testHost) Multicast(_ messaging.Scope, to []hostid.Node, kind messaging
 
 func (h *testHost) Broadcast(_ messaging.Scope, kind messaging.Kind, body any) {
 	for _, host := range h.fleet.hosts {
-		h.Send(host.id.Node, kind, body)
+		h.sendToHost(host, kind, body)
 	}
 }
 
@@ -147,7 +160,7 @@ func TestCheckReportsEachKindOfFault(t *testing.T) {
 	var progress api.CheckProgress
 	fleet.scheduler.AfterFunc(reportTimeout+time.Second, func() { progress = hosts[0].GetProgress() })
 	require.Equal(t, api.CheckResult{
-		HasFindings: true, SitesWithoutQuorum: []string{}, Scanning: []api.Host{}, AnsweredCount: 31, AllocationCount: 32,
+		HasFindings: true, SitesWithoutQuorum: []string{}, Scanning: []api.Host{}, Cloned: []api.Host{}, AnsweredCount: 31, AllocationCount: 32,
 		Duplicates: []api.Duplicate{
 			{Address: netip.MustParseAddr("10.32.8.5"), Holders: []api.Holder{{Host: hosts[1].self.Host, AllocationID: "container"}, {Host: hosts[2].self.Host, AllocationID: "duplicate"}}},
 			{Address: netip.MustParseAddr("10.32.0.9"), Holders: []api.Holder{{Host: hosts[0].self.Host}, {Host: hosts[3].self.Host}}},

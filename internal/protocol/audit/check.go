@@ -43,6 +43,7 @@ type check struct {
 	progress api.CheckProgress
 
 	answered, unreached, alarmed hostSet
+	processes                    processSet
 	// held and claimed are the unions of the first pass's sets. heldTwice and
 	// claimedTwice are the addresses that occur in more than one, minus those that filterSuspects clears.
 	held, claimed, heldTwice, claimedTwice block.Set
@@ -67,9 +68,12 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 	a.checkCount++
 	c := &check{
 		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: map[hostid.Node][]uint32{},
+		processes: processSet{},
 	}
 	a.latestCheck = c
-	c.startPass(a.listTargets(), c.survey)
+	first := c.beginPass(a.listTargets())
+	first.survey = c.survey
+	a.startFleetPoll(first)
 }
 
 // GetProgress describes the most recently started check.
@@ -80,18 +84,18 @@ func (a *Auditor) GetProgress() api.CheckProgress {
 	return a.latestCheck.progress
 }
 
-// startPass needs survey only for the first pass, in which the hosts scan.
-func (c *check) startPass(targets hostSet, survey *Survey) {
+// beginPass returns the poll of the next pass.
+func (c *check) beginPass(targets hostSet) poll {
 	c.pass++
 	c.previousHolders, c.holders = c.holders, make(map[block.Offset][]api.Holder, len(c.suspects))
 	for _, offset := range c.suspects {
 		c.holders[offset] = nil
 	}
 	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
-	c.startPoll(poll{
+	return poll{
 		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects},
-		targets: targets, isBroadcast: true, survey: survey, receive: c.receiveReport, done: c.finishPass,
-	})
+		targets: targets, isBroadcast: true, receive: c.receiveReport, done: c.finishPass,
+	}
 }
 
 func (c *check) countAnswer() {
@@ -106,6 +110,7 @@ func (c *check) receiveReport(from hostid.Node, answer *report) {
 		return
 	}
 	c.answered[from] = answer.describeHost()
+	c.processes.addReport(from, answer)
 	if answer.HasConflicts {
 		c.alarmed[from] = answer.describeHost()
 	}
@@ -219,14 +224,22 @@ func (c *check) filterSuspects(previousClaims map[hostid.Node]*block.Set) {
 // advancePass schedules the next pass, or ends the check if nothing remains to confirm.
 func (c *check) advancePass() {
 	if c.pass < lastPass && len(c.suspects)+len(c.differences) > 0 {
-		c.environment.AfterFunc(passInterval, func() { c.startPass(c.answered, nil) })
+		c.environment.AfterFunc(passInterval, func() { c.startPoll(c.beginPass(c.answered)) })
 		return
 	}
-	c.checkCount--
-	if c.latestCheck == c {
-		c.latestCheck = nil
+	// A process discards the messages of its own node, so a clone of the local host never answers.
+	if self := c.host.DescribeSelf(); len(c.processes[self.Node]) > 1 {
+		c.unreached[self.Node] = self.Host
+		delete(c.processes, self.Node)
 	}
-	c.done(c.buildResult(), nil)
+	c.findClones(c.processes, func(cloned hostSet) {
+		c.checkCount--
+		if c.latestCheck == c {
+			c.latestCheck = nil
+		}
+		c.result.Cloned = cloned.listHosts()
+		c.done(c.buildResult(), nil)
+	})
 }
 
 // selectSuspects prefers addresses that two containers hold to those that two hosts merely own.
@@ -252,7 +265,7 @@ func (c *check) buildResult() api.CheckResult {
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
 	result.SitesWithoutQuorum = c.listSitesWithoutQuorum()
-	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(result.SitesWithoutQuorum) > 0
+	result.HasFindings = len(result.Mismatched)+len(result.Duplicates)+result.UnexaminedCount+len(disagreeing)+len(c.alarmed)+len(result.Cloned)+len(result.SitesWithoutQuorum) > 0
 	if deciding := c.state.FindDecidingEpoch(); deciding != nil {
 		result.IsPlanBlocked = !deciding.IsPollQuorum(c.survey.CollectNodes())
 	}

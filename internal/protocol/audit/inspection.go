@@ -43,8 +43,8 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 	if !a.state.Supports(replica.FeatureHostInspection) {
 		request.NeedsSets, request.NeedsHashes = true, true
 	}
-	a.startPoll(poll{
-		request: request, targets: a.listTargets(), isBroadcast: true, needsCompleteScan: true, survey: survey,
+	a.startFleetPoll(poll{
+		request: request, needsCompleteScan: true, survey: survey,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
 			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {

@@ -23,7 +23,8 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 	owner := a.state.Ring().Lookup(offset).Owner
 	result := api.LookupResult{Address: a.state.Plan().ToAddress(offset), State: api.AddressUnknown, Owner: view.DescribeHost(a.state, owner)}
 	result.IPv6Address = a.state.Plan().ToIPv6Address(offset)
-	if a.state.Plan().IsReserved(offset) {
+	// A container keeps an address that is reserved later, so only the block's own reservations need no answer.
+	if entry := a.state.Plan().FindEntry(offset); entry.Block.IsReserved(offset - entry.Base) {
 		result.State = api.AddressReserved
 	}
 	if result.State == api.AddressReserved || owner.IsPool() {
@@ -37,6 +38,9 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 		result.Owner.Name, result.State, result.AllocationID = answer.Name, api.AddressFree, answer.Holdings[0].AllocationID
 		if result.AllocationID != "" {
 			result.State, result.Name = api.AddressAllocated, answer.Holdings[0].Name
+		}
+		if a.state.Plan().IsReserved(offset) {
+			result.State = api.AddressReserved
 		}
 	}
 	finishPoll := func(unreached hostSet) {

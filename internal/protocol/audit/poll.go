@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/protocol/query"
@@ -23,6 +22,11 @@ const (
 
 // hostSet describes a set of hosts.
 type hostSet map[hostid.Node]api.Host
+
+func (h hostSet) hasNode(node hostid.Node) bool {
+	_, isListed := h[node]
+	return isListed
+}
 
 func (h hostSet) listHosts() []api.Host {
 	hosts := slices.AppendSeq([]api.Host{}, maps.Values(h))
@@ -107,27 +111,4 @@ func (a *Auditor) checkRingComplete() error {
 		return errNoCluster
 	}
 	return a.CheckReady()
-}
-
-// listTargets returns the local host and every host that may be allocating:
-// the unfenced members, and the owners whose admission no epoch records yet.
-func (a *Auditor) listTargets() hostSet {
-	targets := hostSet{}
-	for _, newest := range a.state.Epochs() {
-		for _, member := range newest.Members {
-			if member.State != epoch.Fenced {
-				targets[member.ID.Node] = view.DescribeHost(a.state, member.ID)
-			}
-		}
-	}
-	for _, owner := range a.state.Ring().ListOwners() {
-		newest := a.state.Epoch(owner.Domain)
-		isUnrecorded := newest == nil || (newest.FindMember(owner) == nil && !newest.IsRetired(owner))
-		if !owner.IsPool() && isUnrecorded {
-			targets[owner.Node] = view.DescribeHost(a.state, owner)
-		}
-	}
-	self := a.host.DescribeSelf()
-	targets[self.Node] = self.Host
-	return targets
 }

@@ -37,6 +37,8 @@ type pollRequest struct {
 	// NeedsUnprotected asks for a scan, and for the addresses that are unprotected under the plan after Change.
 	NeedsUnprotected bool         `cbor:"30,keyasint,omitempty"`
 	Change           block.Change `cbor:"31,keyasint,omitzero"`
+	// NeedsFleetView asks for report.Fleet and report.Refusal.
+	NeedsFleetView bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
@@ -66,6 +68,9 @@ type report struct {
 	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
+	// Fleet and Refusal are zero in the report of a daemon up to commit a80d4a5.
+	Fleet   fleetView `cbor:"13,keyasint,omitzero"`
+	Refusal string    `cbor:"14,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -121,6 +126,9 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.needsScan() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0 || self.Kernel.Restriction != "") {
 		answer.Kernel = &self.Kernel
+	}
+	if request.NeedsFleetView {
+		answer.Fleet, answer.Refusal = a.buildFleetView(self), self.Refusal
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)

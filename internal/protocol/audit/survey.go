@@ -2,11 +2,13 @@ package audit
 
 import (
 	"maps"
+	"slices"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/view"
 )
 
 // Survey tells the reachable hosts from the unreached ones. Every daemon answers it
@@ -21,6 +23,8 @@ type SurveyAnswer struct {
 	api.Host
 	HasImported bool
 	MaxVersion  replica.Version
+	// Refusal is that of Self.
+	Refusal string
 }
 
 func newSurvey() *Survey { return &Survey{map[hostid.Node]SurveyAnswer{}, hostSet{}} }
@@ -28,8 +32,8 @@ func newSurvey() *Survey { return &Survey{map[hostid.Node]SurveyAnswer{}, hostSe
 // SurveyFleet asks every host to answer, and calls done once. CheckReady must have succeeded.
 func (a *Auditor) SurveyFleet(done func(*Survey)) {
 	survey := newSurvey()
-	a.startPoll(poll{
-		targets: a.listTargets(), isBroadcast: true, receive: survey.recordAnswer,
+	a.startFleetPoll(poll{
+		receive: survey.recordAnswer,
 		done: func(unreached hostSet) {
 			survey.unreached = unreached
 			done(survey)
@@ -50,6 +54,11 @@ func (s *Survey) SelectHosts(isSelected func(SurveyAnswer) bool) []api.Host {
 	return selected.listHosts()
 }
 
+// ListAnswers returns the answers, sorted by host.
+func (s *Survey) ListAnswers() []SurveyAnswer {
+	return slices.SortedFunc(maps.Values(s.answers), func(left, right SurveyAnswer) int { return view.CompareHosts(left.Host, right.Host) })
+}
+
 // CollectNodes returns the nodes that have answered.
 func (s *Survey) CollectNodes() paxos.NodeSet {
 	nodes := make(paxos.NodeSet, len(s.answers))
@@ -60,7 +69,7 @@ func (s *Survey) CollectNodes() paxos.NodeSet {
 }
 
 func (s *Survey) recordAnswer(from hostid.Node, answer *report) {
-	s.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion}
+	s.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion, answer.Refusal}
 }
 
 func (s *Survey) markUnreached(node hostid.Node, host api.Host) {

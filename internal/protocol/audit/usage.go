@@ -19,7 +19,7 @@ func (a *Auditor) MeasureUsage(done func(api.Usage, error)) {
 	}
 	var held, claimed block.Set
 	allocatedBySite := map[string]int{}
-	a.startPoll(poll{request: pollRequest{NeedsSets: true}, targets: a.listTargets(), isBroadcast: true, receive: func(_ hostid.Node, answer *report) {
+	a.startFleetPoll(poll{request: pollRequest{NeedsSets: true}, receive: func(_ hostid.Node, answer *report) {
 		held.Or(&answer.held.Bitmap)
 		claimed.Or(&answer.claimed.Bitmap)
 		allocatedBySite[answer.Site] += answer.held.Count()

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"fmt"
+
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
@@ -8,7 +10,7 @@ import (
 )
 
 // FinishImport declares, for the whole cluster, that the import is complete. Unless
-// request.IsForced, it refuses if any host has not imported or does not answer.
+// request.IsForced, it refuses if any host has not imported, does not answer, or was recently refused a link.
 func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Empty, error)) {
 	setComplete := func() { done(api.Empty{}, r.node.Replica.SetFlags(replica.ImportComplete, replica.Local)) }
 	if err := r.Auditor.CheckReady(); err != nil {
@@ -21,11 +23,25 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 	}
 	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
 		notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
-		if len(notImported)+len(unreached) == 0 {
+		switch refusals := listRefusals(survey); {
+		case len(notImported)+len(unreached) > 0:
+			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
+				formatList("%q", notImported), formatList("%q", unreached)))
+		case len(refusals) > 0:
+			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
+				"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals)))
+		default:
 			setComplete()
-			return
 		}
-		done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
-			formatList("%q", notImported), formatList("%q", unreached)))
 	})
+}
+
+// listRefusals describes the refused hosts, which no survey reaches.
+func listRefusals(survey *audit.Survey) (refusals []string) {
+	for _, answer := range survey.ListAnswers() {
+		if answer.Refusal != "" {
+			refusals = append(refusals, fmt.Sprintf("on host %q, %.300s", answer.Host, answer.Refusal))
+		}
+	}
+	return refusals
 }

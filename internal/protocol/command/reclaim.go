@@ -19,7 +19,8 @@ type ReclaimResult struct {
 }
 
 // ReclaimHosts reports what the return of each host's space needs, and records the evidence of
-// request.IsDestroyed. It proceeds without the hosts that do not answer, and names them.
+// request.IsDestroyed. It proceeds without the hosts that do not answer, and names them,
+// unless one of them may run on the machine of a declared host.
 func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResult, error)) {
 	reclaim := func(unchecked []api.UncheckedHost, err error) {
 		if err != nil {
@@ -68,6 +69,10 @@ func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, e
 	// The wait for the declared hosts gives a successor, which no member table may list yet, the time to answer.
 	r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
-		done(unchecked, r.checkInterfaces(inspections, isAffected))
+		err := r.checkInterfaces(inspections, isAffected)
+		if err == nil {
+			err = r.checkSuccessors(declared, survey)
+		}
+		done(unchecked, err)
 	})
 }

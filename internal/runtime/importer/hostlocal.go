@@ -4,13 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"ringlet/internal/api"
 	"ringlet/internal/runtime/cni"
 )
+
+// HostLocalRoot is the default directory in which host-local keeps one directory per network.
+const HostLocalRoot = "/var/lib/cni/networks"
 
 // maxReservationBytes exceeds any container ID and interface name that fit an allocation ID.
 const maxReservationBytes = 4096
@@ -53,6 +58,26 @@ func (input *Input) ReadHostLocal(directory string, options HostLocalOptions) er
 		}
 	}
 	return err
+}
+
+// CheckHostLocalRecords adds a failure for each address of cidrs that a network under root records and the
+// input lacks, unless kernel shows the address of every container. Call it after reading all input.
+func (input *Input) CheckHostLocalRecords(root string, cidrs []netip.Prefix, kernel api.ImportScan) {
+	if showsEveryAddress(kernel) {
+		return
+	}
+	_ = fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {
+		path := filepath.Join(root, name)
+		address, _ := netip.ParseAddr(filepath.Base(name))
+		switch _, isListed := input.byAddress[address]; {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			input.addFailure(path, fmt.Errorf("host-local may record a container here: %w; pass --force if it records none", err))
+		case !isListed && containsAddress(cidrs, address):
+			input.addFailure(path, fmt.Errorf("host-local records %s, which the input lacks; import %s, or pass --force if no container has the address", address, filepath.Dir(path)))
+		}
+		return nil
+	})
 }
 
 func (input *Input) addReservation(path string, address netip.Addr, options HostLocalOptions) {

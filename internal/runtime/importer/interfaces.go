@@ -18,6 +18,10 @@ const (
 // LookupFunc returns the state of address in the cluster.
 type LookupFunc func(address netip.Addr) (api.LookupResult, error)
 
+func containsAddress(cidrs []netip.Prefix, address netip.Addr) bool {
+	return slices.ContainsFunc(cidrs, func(cidr netip.Prefix) bool { return cidr.Contains(address) })
+}
+
 // AddInterfaceAddresses adds the IPv4 addresses of the host's own interfaces that are
 // in cidrs. The old allocator has no record of a per-host gateway, which would
 // otherwise be handed to a container. Call it after reading all other input.
@@ -25,7 +29,7 @@ func (input *Input) AddInterfaceAddresses(interfaceAddresses []net.Addr, cidrs [
 	for _, interfaceAddress := range interfaceAddresses {
 		prefix, err := netip.ParsePrefix(interfaceAddress.String())
 		address := prefix.Addr()
-		if _, isListed := input.byAddress[address]; err != nil || isListed || !address.Is4() || !slices.ContainsFunc(cidrs, func(cidr netip.Prefix) bool { return cidr.Contains(address) }) {
+		if _, isListed := input.byAddress[address]; err != nil || isListed || !address.Is4() || !containsAddress(cidrs, address) {
 			continue
 		}
 		id := InterfaceIDPrefix + address.String()

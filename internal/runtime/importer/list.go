@@ -35,9 +35,6 @@ const (
 var (
 	// addressFragment matches a mistyped address, so that its line is never taken for a header.
 	addressFragment = regexp.MustCompile(`\d\W+\d+\W+\d+\W+\d|\d\.\d`)
-	// endedStatuses mark a pod that is still listed with the address that it has released.
-	// They count only if the kernel cannot be asked. Error, for one, is also a live pod's status.
-	endedStatuses = []string{"Completed", "Succeeded", "Failed", "Evicted"}
 )
 
 // ListOptions selects this host's rows in a table that has a node column.
@@ -168,15 +165,32 @@ func (r *listReader) readLine(location, line string) {
 
 func (r row) isRunning() bool { return r.status == "" || strings.EqualFold(r.status, "Running") }
 
+// hasEnded reports whether the row alone shows that the pod has released its address. Error and
+// CrashLoopBackOff are also a live pod's status, and so is Completed if its containers are restarted.
+func (r row) hasEnded() bool {
+	switch strings.ToLower(r.status) {
+	case "succeeded", "failed", "evicted":
+		return true
+	case "completed":
+		return cmp.Or(r.restarts, "0") == "0" && strings.HasPrefix(cmp.Or(r.ready, "0/"), "0/")
+	default:
+		return false
+	}
+}
+
+func showsEveryAddress(kernel api.ImportScan) bool {
+	return kernel.IsComplete && len(kernel.Sandboxes) == 0
+}
+
 // explainEnd returns why a pod of this host counts as ended, or else "".
 func (r *listReader) explainEnd(pod row) string {
 	isConfigured := func(address netip.Addr) bool { return slices.Contains(r.Kernel.Addresses, address) }
-	switch mayBeSandbox := len(r.Kernel.Sandboxes) > 0 && pod.isRunning(); {
-	case mayBeSandbox || slices.ContainsFunc(pod.addresses, isConfigured):
+	switch {
+	case slices.ContainsFunc(pod.addresses, isConfigured):
 		return ""
-	case r.Kernel.IsComplete:
+	case showsEveryAddress(r.Kernel):
 		return "no interface of this host has " + pod.addresses[0].String()
-	case slices.ContainsFunc(endedStatuses, func(status string) bool { return strings.EqualFold(status, pod.status) }):
+	case pod.hasEnded():
 		return pod.status
 	default:
 		return ""

@@ -18,7 +18,9 @@ var emptyCells = []string{"", "-", "<none>", "<nil>"}
 // row is one line of a list.
 type row struct {
 	id, node, status string
-	addresses        []netip.Addr
+	// ready and restarts are the cells of kubectl, such as "1/2" and "3 (2d ago)".
+	ready, restarts string
+	addresses       []netip.Addr
 	// hasNoAddress means that the line is well formed, and its container has no address.
 	hasNoAddress bool
 }
@@ -69,6 +71,7 @@ func (h *header) parseRow(line string) (parsed row, err error) {
 		parsed.id = namespace + "/" + parsed.id
 	}
 	parsed.node, parsed.status = getCell("node"), getCell("status")
+	parsed.ready, parsed.restarts = getCell("ready"), getCell("restarts")
 	return parsed, err
 }
 

@@ -115,6 +115,6 @@ unseen      Running     10.32.0.5   a-1
 		require.NoError(t, input.ReadList("list", strings.NewReader(table), options))
 		require.Empty(t, input.Failures)
 		require.Equal(t, expected, mapAddressesToIDs(&input))
-		expected["10.32.0.5"] = "unseen"
+		expected["10.32.0.3"], expected["10.32.0.5"] = "killed", "unseen"
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/testing/simulator"
@@ -48,8 +49,8 @@ func (d *transferDriver) bootstrapSites(firstSiteSize, secondSiteSize int) {
 }
 
 func (d *transferDriver) filterMessage(message *simulator.Message) {
-	switch {
-	case !message.Kind.IsCausal(), d.shouldDrop != nil && d.shouldDrop(message):
+	switch isAudit := message.Kind == messaging.KindAuditPoll || message.Kind == messaging.KindAuditReport; {
+	case !message.Kind.IsCausal() && !isAudit, d.shouldDrop != nil && d.shouldDrop(message):
 	case message.Type == "acceptance" && getEpochNumber(message.To) >= d.epochLimit:
 		d.isStalled = true
 	default:

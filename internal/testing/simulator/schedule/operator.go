@@ -64,9 +64,13 @@ func (r *run) runOperatorCommands() {
 
 // reclaimUnidentifiable declares the destroyed hosts that the fence hook is not asked about.
 func (r *run) reclaimUnidentifiable(host *simulator.Host) {
+	var ids []hostid.ID
 	for _, report := range host.Node.Membership.ListUnreachableHosts() {
 		if report.IsUnidentifiable && r.HasEvidence(report.ID) {
-			host.Reclaim(true, report.ID)
+			ids = append(ids, report.ID)
 		}
+	}
+	if len(ids) > 0 {
+		host.Reclaim(true, ids...)
 	}
 }

@@ -1,0 +1,118 @@
+package command_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/command"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// newImportedCluster returns an importing cluster of two sites, all of whose hosts have imported.
+func newImportedCluster(t *testing.T) (*simulator.Cluster, []*simulator.Host) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := append(cluster.AddHosts("a", 3), cluster.AddHosts("b", 3)...)
+	cluster.RunFor(time.Second)
+	_, err := runCommand(t, cluster, hosts[0], hosts[0].Commands.InitCluster, command.InitRequest{InitRequest: api.InitRequest{NeedsImport: true}})
+	require.NoError(t, err)
+	for _, host := range hosts {
+		host.HasImported = true
+	}
+	cluster.RunFor(10 * time.Second)
+	cluster.SetSeeds(hosts[3])
+	return cluster, hosts
+}
+
+func finishImport(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) error {
+	_, err := runCommand(t, cluster, host, host.Commands.FinishImport, api.ImportFinishRequest{})
+	return err
+}
+
+func TestFinishImportWaitsForAHostThatHasNotJoined(t *testing.T) {
+	cluster, hosts := newImportedCluster(t)
+	joining := cluster.AddHost("b")
+	joining.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	cluster.RunFor(10 * time.Second)
+	require.Zero(t, joining.ID())
+	for range 30 {
+		requireRefusal(t, finishImport(t, cluster, hosts[0]), advice.CauseImportIncomplete, joining.String())
+	}
+}
+
+func TestFinishImportWaitsForAMemberThatAHealReveals(t *testing.T) {
+	cluster, hosts := newImportedCluster(t)
+	cluster.Isolate(hosts[0])
+	added := cluster.AddHost("b")
+	cluster.RunFor(time.Minute)
+	added.CutPower()
+	cluster.RunFor(time.Minute)
+	cluster.AfterFunc(100*time.Millisecond, cluster.Heal)
+	requireRefusal(t, finishImport(t, cluster, hosts[0]), advice.CauseImportIncomplete, added.String())
+}
+
+func TestFinishImportSeesAHostThatAnotherMemberRefuses(t *testing.T) {
+	cluster, hosts := newImportedCluster(t)
+	refused := cluster.AddHost("b")
+	refused.Config.ClusterID = hosts[0].Node.Replica.Genesis().Cluster + 1
+	cluster.RunFor(5 * time.Minute)
+	requireRefusal(t, finishImport(t, cluster, hosts[0]), advice.CauseImportIncomplete, refused.Config.Endpoint)
+
+	refused.CutPower()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, finishImport(t, cluster, hosts[0]))
+}
+
+func TestReclaimWaitsForTheSuccessorOnTheSameMachine(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+	operator, wiped := sites[0][0], sites[0][6]
+	offset, previousID := wiped.AllocateNext().Wait().Result, wiped.ID()
+	successor := wiped.WipeDisk()
+	successor.Kernel.Configured.Add(offset)
+	cluster.RunFor(30 * time.Second)
+	successor.Pause()
+	for range 2 {
+		requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseSuccessorSilent, successor.ID().String())
+		cluster.RunFor(time.Minute)
+	}
+
+	successor.Kernel = simulator.Kernel{}
+	wiped.Destroy()
+	require.NoError(t, operator.Reclaim(true, previousID, simulator.DestroyHosts(successor)[0]).Wait().Err)
+}
+
+func TestLookupNamesTheHolderOfAReservedAddress(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	operator, holder := sites[0][0], sites[0][1]
+	offset := holder.Allocate("web").Wait().Result
+	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(cluster.Block.ToAddress(offset), 32)}}).Wait().Err)
+	result, err := runCommand(t, cluster, operator, operator.Commands.Auditor.LookupOffset, offset)
+	require.NoError(t, err)
+	require.Equal(t, api.AddressReserved, result.State)
+	require.Equal(t, "web", result.AllocationID)
+}
+
+func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, silent := sites[0][0], sites[0][4]
+	prefix := findOwnedPrefix(cluster, operator)
+	offset, _ := cluster.Block.ToOffset(prefix.Addr())
+	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix}}).Wait().Err)
+	silent.Kernel.Configured.Add(offset)
+	silent.Pause()
+	operator.ChangePlan(block.Change{Unreserved: prefix}).Wait()
+	cluster.RunFor(time.Minute)
+	var violation error
+	if operator.Node.Allocator.CopySpace().Ready.Contains(offset) {
+		violation = fmt.Errorf("%s is allocatable, although a container on %s has it", prefix, silent)
+	}
+	knownbug.ExpectFailure(t, "K10", violation)
+}

@@ -1,0 +1,74 @@
+package command
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/protocol/audit"
+)
+
+// memberRow is a member with what its epoch says about it.
+type memberRow struct {
+	*epoch.Member
+	site     string
+	interval epoch.Interval
+}
+
+// checkSuccessors refuses if a host that has not answered survey may be the successor of a declared
+// identity: the daemon that has replaced it on the same machine. Only that host's scan shows its containers.
+func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey) error {
+	reached, hasRow := survey.CollectNodes(), map[string]bool{}
+	var destroyed, reachable, silent []memberRow
+	for _, newest := range r.node.Replica.Epochs() {
+		for _, member := range newest.Members {
+			hasRow[member.ID.String()] = true
+			switch row := (memberRow{member, newest.Site, newest.GetInterval(member)}); {
+			case member.State == epoch.Fenced:
+			case reached[member.ID.Node]:
+				reachable = append(reachable, row)
+			case declared[member.ID.String()]:
+				destroyed = append(destroyed, row)
+			default:
+				silent = append(silent, row)
+			}
+		}
+	}
+	unrecorded := slices.DeleteFunc(survey.ListUnreached(), func(host api.Host) bool { return hasRow[host.ID] || declared[host.ID] })
+	var successors []string
+	for _, predecessor := range destroyed {
+		for _, candidate := range silent {
+			if candidate.mayBeSuccessor(predecessor, reachable) {
+				successors = append(successors, fmt.Sprintf("%s may have replaced %s", candidate, predecessor))
+			}
+		}
+		// Until a round records a new host, even its name may be unknown.
+		for _, host := range unrecorded {
+			if host.Site == predecessor.site && (host.Name == "" || strings.EqualFold(host.Name, predecessor.Name)) {
+				successors = append(successors, fmt.Sprintf("the new host %q may have replaced %s", host, predecessor))
+			}
+		}
+	}
+	if len(successors) == 0 {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseSuccessorSilent, "nothing was changed, because a host that does not answer may run on the machine "+
+		"of a declared one, beside its containers: %s", formatList("%s", successors))
+}
+
+// mayBeSuccessor ignores a machine ID that a reachable host has too. Either that host
+// has scanned the machine, or the ID was copied with an image and identifies none.
+func (m memberRow) mayBeSuccessor(predecessor memberRow, reachable []memberRow) bool {
+	hasSameMachineID := func(other memberRow) bool { return m.MachineID != "" && m.MachineID == other.MachineID }
+	switch {
+	case m.ID.Domain == predecessor.ID.Domain && (m.ID.Epoch < predecessor.ID.Epoch || m.interval.LastEligible < predecessor.interval.LastAnswered):
+		return false
+	case strings.EqualFold(m.Name, predecessor.Name) || m.Endpoint == predecessor.Endpoint:
+		return true
+	default:
+		return m.site == predecessor.site && hasSameMachineID(predecessor) && !slices.ContainsFunc(reachable, hasSameMachineID)
+	}
+}

@@ -1,0 +1,55 @@
+package importer
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+)
+
+// partialScans cannot show the address of every container.
+var partialScans = []api.ImportScan{{}, {IsComplete: true, Sandboxes: []string{"/run/netns/sandbox"}}}
+
+func TestEveryPodThatMayBeLiveIsImportedAfterAPartialScan(t *testing.T) {
+	const table = `NAME       READY   STATUS             RESTARTS     IP          NODE
+crashing   1/2     CrashLoopBackOff   7            10.32.0.2   a-1
+starting   0/1     Init:0/1           0            10.32.0.3   a-1
+looping    0/1     Completed          3 (9s ago)   10.32.0.4   a-1
+sidecar    1/2     Completed          0            10.32.0.5   a-1
+job        0/1     Completed          0            10.32.0.6   a-1
+evicted    0/1     Evicted            2            10.32.0.7   a-1
+`
+	options := localHost
+	for _, options.Kernel = range partialScans {
+		var input Input
+		require.NoError(t, input.ReadList("list", strings.NewReader(table), options))
+		require.Equal(t, map[string]string{"10.32.0.2": "crashing", "10.32.0.3": "starting", "10.32.0.4": "looping", "10.32.0.5": "sidecar"}, mapAddressesToIDs(&input))
+	}
+}
+
+func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScan(t *testing.T) {
+	root, cidrs := t.TempDir(), []netip.Prefix{netip.MustParsePrefix("10.32.0.0/12")}
+	directory := filepath.Join(root, "pods")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	for _, name := range []string{"10.32.0.40", "10.88.0.2", "lock"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("container-"+name+"\r\neth0"), 0o600))
+	}
+	for _, scan := range partialScans {
+		var empty, complete Input
+		empty.CheckHostLocalRecords(filepath.Join(root, "missing"), cidrs, scan)
+		empty.CheckHostLocalRecords(root, cidrs, api.ImportScan{IsComplete: true})
+		require.Empty(t, empty.Failures)
+		empty.CheckHostLocalRecords(root, cidrs, scan)
+		require.Len(t, empty.Failures, 1)
+		require.Equal(t, filepath.Join(directory, "10.32.0.40"), empty.Failures[0].Location)
+
+		require.NoError(t, complete.ReadHostLocal(directory, HostLocalOptions{}))
+		complete.CheckHostLocalRecords(root, cidrs, scan)
+		require.Empty(t, complete.Failures)
+	}
+}
