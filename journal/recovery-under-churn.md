@@ -1,5 +1,7 @@
 # Finishing a recovery while hosts come and go
 
+The rules for names below were later replaced: see [bug-k1-name-matching.md](bug-k1-name-matching.md).
+
 ## Problem
 
 On 1,800 daemons with 720 replacements an hour, `ringlet recover` did not finish ([promise-check.md](promise-check.md)). With some host always in repair, an inventory of names never finished either. Both had one cause: a step kept no state, so it needed one moment at which the inventory and the running fleet were equal. Four things voided a step:

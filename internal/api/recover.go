@@ -20,7 +20,7 @@ type RecoverRequest struct {
 
 // RecoverResult is the reply of RecoverPath.
 type RecoverResult struct {
-	// IsComplete means that every open domain has a quorum, and that no address is locked.
+	// IsComplete means that every open domain's quorum has answered this command, and that no address is locked.
 	IsComplete bool `json:"complete"`
 	// ClosedSites lists the sites of the domains that this step has closed.
 	ClosedSites []string `json:"closed_sites"`

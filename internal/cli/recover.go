@@ -25,7 +25,7 @@ var waitSections = []struct {
 	{api.WaitForce, "No site has a quorum: start the silent machines, or pass --force, which admits new hosts but locks all space until they answer"},
 	{api.WaitQuorum, "Sites whose voters are in the inventory but silent: start or reconnect them, or remove the destroyed ones from the inventory"},
 	{api.WaitSilentMachine, "Listed machines that are silent: start each, remove it from the inventory if it is destroyed or has left, " +
-		"or list its identity instead of its name if it has not been reinstalled (one that is also a silent member must run once first)"},
+		"or list its identity, as that machine itself last showed it, instead of its name (one that is also a silent member must run once first)"},
 	{api.WaitUnsettledMember, "Silent members that may hold a record of the lost site: start each, or run `ringlet reclaim IDENTITY --destroyed` if it is gone for good"},
 	{api.WaitJoiningHost, "Listed machines that have not finished joining: `ringlet status` on each says why"},
 	{api.WaitScan, "Hosts without a complete scan of their interfaces: `ringlet status` on each says why"},
@@ -54,7 +54,8 @@ func (app *application) newRecoverCommand() *cobra.Command {
 			"Never derive the list from `ringlet members` or from Kubernetes Nodes.\n\n" +
 			"Each listed machine must answer once while the command runs, not all at the same time.\n" +
 			"For a machine that must stay off and has not been reinstalled, PROGRAM may print its\n" +
-			"identity (`host_id` in `ringlet status --json`) instead of its name. If the command\n" +
+			"identity (`host_id` in its own `ringlet status --json`) instead of its name. Never look\n" +
+			"an identity up by name: another machine may have had that name. If the command\n" +
 			"also names that machine as a silent member, it must run once first.\n\n" +
 			"The command is safe to interrupt and to repeat. After --timeout it names what it\nwaits for, and exits with 2.",
 		Example: "  ringlet recover --inventory-command /usr/local/bin/list-machines",
@@ -127,7 +128,7 @@ func (c *recoverCommand) reportResult(result api.RecoverResult) error {
 			text.printLinef("Site %s had lost its quorum, and was closed. Its surviving and new hosts join again by themselves.", site)
 		}
 		if result.IsComplete {
-			text.printLinef("Every site has a quorum, and no address waits for a recovery. Check that this address plan has your latest changes:")
+			text.printLinef("No site is lost, and no address waits for a recovery. Check that this address plan has your latest changes:")
 			printBlocks(text, result.Plan)
 			printSection(text, "Reservations", result.Plan.Reservations, func(reservation api.Reservation) { text.printRow("", reservation.CIDR) })
 			return

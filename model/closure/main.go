@@ -28,8 +28,11 @@ type check struct {
 
 // searchModel returns the name of the first violation, or else "safe" or "live".
 func (c check) searchModel(needsTrace bool) (result string, stateCount int) {
-	if c.configuration == "plan" {
-		return searchPlanStates(c.removedRule)
+	switch c.configuration {
+	case "plan":
+		return searchSmallModel(c.removedRule, planState.listSuccessors, planState.findViolation)
+	case "names":
+		return searchSmallModel(c.removedRule, nameState.listSuccessors, nameState.findViolation)
 	}
 	m := configurations[c.configuration]
 	if m == nil {

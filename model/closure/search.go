@@ -77,6 +77,23 @@ type searchNode struct {
 	violation string
 }
 
+// searchSmallModel searches a separate model, whose initial state is the zero value.
+func searchSmallModel[State comparable](removedRule string, listSuccessors func(State, string) []State, findViolation func(State, string) string) (result string, stateCount int) {
+	var initial State
+	pending, visited := []State{initial}, map[State]bool{initial: true}
+	for ; len(pending) > 0; pending = pending[1:] {
+		if violation := findViolation(pending[0], removedRule); violation != "" {
+			return violation, len(visited)
+		}
+		for _, next := range listSuccessors(pending[0], removedRule) {
+			if !visited[next] {
+				visited[next], pending = true, append(pending, next)
+			}
+		}
+	}
+	return "safe", len(visited)
+}
+
 // searchStates is a parallel breadth-first search. It ends at the first violation.
 func (m *model) searchStates(needsTrace, needsLiveness bool) (*searchNode, int) {
 	visited, frontier, stateCount := new(visitedSet), []*searchNode{{state: *m.createInitialState()}}, 0

@@ -114,11 +114,11 @@ func (g *Gate) Start() { g.beginScan() }
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
 
-// MayHaveUnprotectedAddress is false if the latest scan is complete, covers every block, and found no gated address without an allocation.
+// MayHaveUnprotectedAddress is false if the latest scan is complete, covers every block, and found no gated address that the host neither holds nor owns.
 func (g *Gate) MayHaveUnprotectedAddress() bool {
 	for offset := range g.latest.Configured {
 		_, isGated := g.local.LookupGated(offset)
-		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld {
+		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld && !g.isOwned(offset) {
 			return true
 		}
 	}

@@ -1,47 +1,35 @@
 package recovery
 
 import (
-	"cmp"
 	"maps"
 	"slices"
-	"time"
 
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
 
-// baseline is one reading of the inventory, whose machines acknowledge the closures over several
-// steps of one command. A machine that is installed later need not: it can get a locked address
-// only through a machine of the baseline, whose answer then fails closedState.covers.
+// baseline is one reading of the inventory, whose machines acknowledge the closures over several steps of one command.
+//
+// Each name of the reading needs a node of its own that existed at the reading: one that was known before
+// it, and that answers after it without having left. A true inventory has a line for each existing node,
+// so once every line has a node, no other node existed, whatever names the hosts have or had.
+//
+// A machine that is installed later need not acknowledge: it can get a locked address only
+// through a machine of the baseline, whose answer then fails closedState.covers.
 type baseline struct {
-	// pollID belongs to the last step that used the baseline.
-	pollID       string
-	closureCount uint32
-	// The reading is between polledAt, which is the time of closed, and receivedAt.
-	closed               closedState
-	polledAt, receivedAt time.Duration
-	// names holds the name of each installation that a line of the reading may stand for.
-	names map[hostid.Node]string
-	// closedNames holds the names of the closed domains' members.
-	closedNames map[string]bool
-	lineCounts  map[string]int
-	// answers has the listed lines whose machines have all answered one poll. It passes to the next baseline.
-	answers map[string]lineAnswer
-	// survivorLines has the line of each host that may hold locked addresses, and has answered
-	// without acknowledging the closures. It passes to the next baseline.
-	survivorLines map[hostid.Node]string
-	// pending lists, sorted, the lines whose machines have yet to acknowledge the closures.
-	pending []string
-	// additions is the same for the lines that were added up to the first step without another wait. It is nil before that step.
-	additions []string
+	// closed precedes the reading.
+	closed closedState
+	// nodes has an element for each occurrence of a line. It is 0 until a node is assigned to it.
+	nodes map[string][]hostid.Node
+	// unassigned holds the nodes that were known before the reading, and that nodes lacks.
+	unassigned paxos.NodeSet
+	// acknowledgements holds each node whose latest answer since the reading has acknowledged the closures.
+	acknowledgements map[hostid.Node]acknowledgement
+	additions        addedLines
 }
 
-type lineAnswer struct {
-	machineCount int
-	polledAt     time.Duration
-	hostName     string
-}
+type acknowledgement struct{ needsInspection bool }
 
 // closedState is what a replica and the answers to a poll hold of the closed domains.
 type closedState struct {
@@ -80,183 +68,70 @@ func (c closedState) covers(later closedState) bool {
 
 func newBaseline(s *step) *baseline {
 	b := &baseline{
-		closureCount: s.poll.closures.Count(), closed: s.poll.closed, polledAt: s.poll.finishedAt, receivedAt: s.environment.Now(),
-		names: map[hostid.Node]string{}, closedNames: map[string]bool{}, lineCounts: map[string]int{}, answers: map[string]lineAnswer{},
-		survivorLines: map[hostid.Node]string{}, pending: slices.Sorted(maps.Keys(s.machines)),
-	}
-	for line, machines := range s.machines {
-		b.lineCounts[line] = len(machines)
-	}
-	for _, known := range s.poll.peerEpochs {
-		b.addMembers(known, s.poll.closures.IsClosed(known.Domain))
-	}
-	for node, answer := range s.poll.answers {
-		b.names[node] = normalizeLine(answer.Name)
-	}
-	return b
-}
-
-func (b *baseline) addMembers(known *epoch.Epoch, isClosed bool) {
-	for _, member := range known.Members {
-		name := normalizeLine(member.Name)
-		if b.names[member.ID.Node] = name; isClosed {
-			b.closedNames[name] = true
-		}
-	}
-}
-
-// takeBaseline removes and returns the baseline of the step with pollID, or returns nil.
-func (r *Recovery) takeBaseline(pollID string) *baseline {
-	return removeElement(&r.baselines, func(stored *baseline) bool { return stored.pollID == pollID })
-}
-
-func (r *Recovery) storeBaseline(pollID string, b *baseline) {
-	b.pollID, r.baselines = pollID, appendWithinLimit(r.baselines, b)
-}
-
-// updateBaseline removes from previous, which may be nil, the lines that have acknowledged the
-// closures in this step. It takes this step's inventory instead if previous can no longer be completed.
-func (s *step) updateBaseline(previous *baseline) *baseline {
-	b := previous
-	switch {
-	case b == nil || b.closureCount != s.poll.closures.Count() || b.hasLostSurvivor(s) || b.hasAmbiguousName(s):
-		b = newBaseline(s)
-	case !b.isValid(s):
-		s.environment.Counters.Increment("recovery.baselines_replaced")
-		b = newBaseline(s)
-		b.answers = previous.answers
-	case slices.ContainsFunc(b.pending, func(line string) bool { return s.machines[line] == nil }):
-		b.addNewLines(s)
-	}
-	if previous != nil {
-		b.survivorLines = previous.selectListedSurvivors(s)
-	}
-	b.pending = slices.DeleteFunc(b.pending, s.isLineAcknowledged)
-	b.recordAnswers(s)
-	b.recordSurvivors(s)
-	return b
-}
-
-// addNewLines follows the disappearance of a pending line. Its machine may still exist under any
-// line that was added since, such as its identity in place of its name, so all of those become pending.
-func (b *baseline) addNewLines(s *step) {
-	for _, line := range b.listNewLines(s) {
-		b.pending, b.lineCounts[line] = append(b.pending, line), len(s.machines[line])
-	}
-	slices.Sort(b.pending)
-	maps.DeleteFunc(b.lineCounts, func(line string, _ int) bool { return s.machines[line] == nil })
-}
-
-// listNewLines returns, sorted and never nil, the lines that the step's inventory has more often than lineCounts.
-func (b *baseline) listNewLines(s *step) []string {
-	lines := []string{}
-	for _, line := range slices.Sorted(maps.Keys(s.machines)) {
-		if len(s.machines[line]) > b.lineCounts[line] {
-			lines = append(lines, line)
-		}
-	}
-	return lines
-}
-
-// hasLostSurvivor reports whether a line of survivorLines can no longer stand for its host.
-// That host may still exist under any other line, such as its identity in place of its name.
-func (b *baseline) hasLostSurvivor(s *step) bool {
-	return len(b.selectListedSurvivors(s)) < len(b.survivorLines)
-}
-
-// selectListedSurvivors returns the entries of survivorLines whose lines can still stand for their hosts.
-func (b *baseline) selectListedSurvivors(s *step) map[hostid.Node]string {
-	lines := map[hostid.Node]string{}
-	for node, line := range b.survivorLines {
-		isSilent := s.poll.answers[node] == nil
-		if slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == node || (isSilent && listed.node == 0) }) {
-			lines[node] = line
-		}
-	}
-	return lines
-}
-
-func (b *baseline) recordSurvivors(s *step) {
-	isOwner := map[hostid.Node]bool{}
-	for owner := range b.closed.owners {
-		isOwner[owner.Node] = true
+		closed: s.poll.closed, nodes: map[string][]hostid.Node{}, unassigned: maps.Clone(s.poll.known),
+		acknowledgements: map[hostid.Node]acknowledgement{}, additions: addedLines{acknowledgedCounts: map[string]int{}},
 	}
 	for line, machines := range s.machines {
 		for _, listed := range machines {
-			switch {
-			case listed.answer == nil:
-			case s.isAcknowledged(listed):
-				delete(b.survivorLines, listed.node)
-			case isOwner[listed.node] || b.closedNames[normalizeLine(listed.answer.Name)] || listed.answer.NeedsInspection:
-				// An inventory can list several identities of one host. The choice must not depend on the map's order.
-				b.survivorLines[listed.node] = max(b.survivorLines[listed.node], line)
+			b.nodes[line] = append(b.nodes[line], listed.node)
+			delete(b.unassigned, listed.node)
+			// A row has no closedState, so it replaces an answer only if it precedes the reading.
+			if listed.answer == nil && s.isAcknowledged(listed.node) {
+				b.acknowledgements[listed.node] = acknowledgement{}
 			}
 		}
 	}
+	return b
 }
 
-// isValid requires that each pending machine has reported, or still can. One that
-// is destroyed or reinstalled before it answers never reports what it has done since the reading.
-func (b *baseline) isValid(s *step) bool {
-	hasLostReport := func(line string) bool { return b.hasDepartedUnreported(line, s) || !b.identifyAnswers(line, s) }
-	return b.closed.covers(collectClosedState(s.replica, s.poll.answers)) && !slices.ContainsFunc(b.pending, hasLostReport)
+// updateBaseline adds the step's answers to previous, which may be nil. It takes the step's inventory
+// instead if previous cannot be completed, and returns nil if that reading is outdated too.
+func (s *step) updateBaseline(previous *baseline) *baseline {
+	if previous != nil {
+		if previous.recordAnswers(s) && !previous.awaitsAbsentMachine(s) {
+			return previous
+		}
+		s.environment.Counters.Increment("recovery.baselines_replaced")
+	}
+	if current := newBaseline(s); current.recordAnswers(s) {
+		return current
+	}
+	return nil
 }
 
-// hasAmbiguousName reports whether an identity has disappeared while its host's name is still a line of
-// the baseline. Hosts can share a name, so that line may now stand for another machine than in the reading.
-func (b *baseline) hasAmbiguousName(s *step) bool {
-	for line := range b.lineCounts {
-		if id, err := hostid.Parse(line); err == nil && s.machines[line] == nil {
-			name := cmp.Or(b.answers[line].hostName, b.names[id.Node])
-			if b.lineCounts[name] > 0 && s.machines[name] != nil {
-				return true
-			}
+// recordAnswers returns false if a machine that the reading lacks may have an address or a vote in a closed domain.
+func (b *baseline) recordAnswers(s *step) (isValid bool) {
+	for _, node := range slices.Sorted(maps.Keys(s.poll.answers)) {
+		answer := s.poll.answers[node]
+		namesakes := b.nodes[normalizeLine(answer.Name)]
+		if index := slices.Index(namesakes, 0); index >= 0 && b.unassigned[node] && !answer.HasLeft {
+			namesakes[index] = node
+			delete(b.unassigned, node)
+		}
+		if delete(b.acknowledgements, node); s.isAcknowledged(node) {
+			b.acknowledgements[node] = acknowledgement{answer.NeedsInspection}
 		}
 	}
-	return false
+	return b.closed.covers(collectClosedState(s.replica, s.poll.answers))
 }
 
-// hasDepartedUnreported excuses a machine that answered shortly before the reading, because an inventory lists a destroyed one for a while.
-func (b *baseline) hasDepartedUnreported(line string, s *step) bool {
-	last, count := b.answers[line], len(s.machines[line])
-	hasReported := last.machineCount == b.lineCounts[line] && last.polledAt+MaxPollAge >= b.receivedAt
-	return count != b.lineCounts[line] && (count > 0 || !hasReported)
-}
-
-// identifyAnswers reports whether the answers for line come from the installations that it stood for in the reading.
-func (b *baseline) identifyAnswers(line string, s *step) bool {
-	// A new machine is listed before its daemon answers.
-	mayBeNew := !b.closedNames[line] && s.poll.finishedAt <= b.polledAt+MaxPollAge
-	for _, listed := range s.machines[line] {
-		switch {
-		case listed.answer == nil && s.isAcknowledged(listed):
-			// A row has no closedState, so it suffices only for a later reading.
-			return false
-		case listed.answer == nil || listed.isIdentity || b.names[listed.node] == line:
-		case mayBeNew:
-			b.names[listed.node] = line
-		default:
-			return false
+// countPending returns the number of occurrences of line that the release waits for.
+// A host that needs an inspection must answer the step that releases.
+func (b *baseline) countPending(line string, s *step) (count int) {
+	for _, node := range b.nodes[line] {
+		if latest, found := b.acknowledgements[node]; !found || (latest.needsInspection && s.poll.answers[node] == nil) {
+			count++
 		}
 	}
-	return true
+	return count
 }
 
-func (b *baseline) recordAnswers(s *step) {
-	maps.DeleteFunc(b.answers, func(line string, _ lineAnswer) bool { return s.machines[line] == nil })
-	for line, machines := range s.machines {
-		if !slices.ContainsFunc(machines, func(listed *machine) bool { return listed.answer == nil }) {
-			b.answers[line] = lineAnswer{len(machines), s.poll.finishedAt, normalizeLine(machines[0].answer.Name)}
-		}
-	}
+func (b *baseline) listPendingLines(s *step) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.nodes)), func(line string) bool { return b.countPending(line, s) == 0 })
 }
 
-// updateAdditions returns the added lines that the release waits for. A true baseline needs none
-// of them, but the operator may have corrected an omission while the command was waiting.
-func (b *baseline) updateAdditions(s *step) []string {
-	if b.additions == nil {
-		b.additions = b.listNewLines(s)
-	}
-	b.additions = slices.DeleteFunc(b.additions, s.isLineAcknowledged)
-	return b.additions
+// awaitsAbsentMachine reports whether b waits for a machine that the step's own reading would not wait for.
+// That machine may have been destroyed or reinstalled, and then never answers.
+func (b *baseline) awaitsAbsentMachine(s *step) bool {
+	return slices.ContainsFunc(b.listPendingLines(s), func(line string) bool { return b.countPending(line, s) > s.countUnacknowledged(line) })
 }

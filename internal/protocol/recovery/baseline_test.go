@@ -81,6 +81,8 @@ func TestBaselineEndsAtEachCauseAlone(t *testing.T) {
 func TestBaselineEndsAtANewRecipientOfADroppedExport(t *testing.T) {
 	h := newWaitingHost(t)
 	h.finishPoll(1, 3).answers[3].Recipients = []hostid.ID{{Domain: 2, Epoch: 1, Node: 9}}
+	h.requireNoRelease(listNames(1, 2, 3)...)
+	h.finishPoll(1, 3)
 	h.requireAwaited(listNames(1, 2, 3), "h2")
 }
 
@@ -104,42 +106,15 @@ func TestBaselineEndsIfAMachineDepartsUnreported(t *testing.T) {
 	h.requireAwaited(listNames(1, 2, 3), "h3")
 }
 
-func TestBaselineExcusesOnlyADepartureThatFollowsARecentAnswer(t *testing.T) {
-	for age, expectedNames := range map[time.Duration][]string{MaxPollAge: nil, MaxPollAge + time.Second: {"h3"}} {
-		h := newSettledHost(t)
-		h.finishPoll(1, 2, 3, 9)
-		h.requireAwaited(listNames(1, 2, 3, 9), "h9")
-		h.runFor(age)
-		h.setState(4, epoch.Active)
-		h.finishPoll(1, 2, 3)
-		h.requireAwaited(listNames(1, 2, 3, 9), "h9")
-		h.finishPoll(1, 2)
-		h.requireAwaited(listNames(1, 2, 3), expectedNames...)
-	}
-}
-
-func TestBaselineTakesAnUnknownHostOnlyForANewMachine(t *testing.T) {
-	for name, test := range map[string]struct {
-		line          string
-		delay         time.Duration
-		lineCount     int
-		expectedNames []string
-	}{
-		"new machine":             {"h9", MaxPollAge, 1, nil},
-		"late answer":             {"h9", MaxPollAge + time.Second, 1, []string{"h3"}},
-		"name of a closed member": {"h4", 0, 1, []string{"h3"}},
-		"second machine":          {"h9", 0, 2, []string{"h3", "h9"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newSettledHost(t)
-			h.finishPoll(1, 2, 3)
-			h.requireAwaited(append(listNames(1, 2, 3), test.line), test.line)
-			h.runFor(test.delay)
-			h.addMember(9)
-			h.finishPoll(1, 2, 9).answers[9].Name = test.line
-			h.requireAwaited(append(listNames(1, 2, 3), slices.Repeat([]string{test.line}, test.lineCount)...), test.expectedNames...)
-		})
-	}
+func TestBaselineExcusesNoDepartureByAnAnswerBeforeTheReading(t *testing.T) {
+	h := newSettledHost(t)
+	h.finishPoll(1, 2, 3, 9)
+	h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+	h.setState(4, epoch.Active)
+	h.finishPoll(1, 2, 3)
+	h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+	h.finishPoll(1, 2)
+	h.requireAwaited(listNames(1, 2, 3), "h3")
 }
 
 func TestBaselineNeedsASettledRowOfASilentIdentity(t *testing.T) {

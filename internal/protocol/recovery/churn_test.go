@@ -80,15 +80,39 @@ func loseSiteUnderChurn(t testing.TB, options simulator.Options, hourlyCount int
 	return c
 }
 
-// Some listed machine is always booting or destroyed, so no poll has an answer for every line.
 func TestRecoveryFinishesWhileHostsAreReplaced(t *testing.T) {
-	for _, hourlyCount := range []int{720, 3600} {
-		c := loseSiteUnderChurn(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/22"}, hourlyCount, 8*time.Second, 14, 14, 20)
+	for hourlyCount, lag := range map[int]time.Duration{50: 20 * time.Second, 200: 8 * time.Second, 720: 0, 3600: 0} {
+		c := loseSiteUnderChurn(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/22"}, hourlyCount, lag, 14, 14, 20)
 		call := c.runRecovery()
 		require.NoError(t, call.Err, "%d an hour: %+v", hourlyCount, call.Result.Awaited)
 		c.isStopped = true
 		c.cluster.RunFor(time.Minute)
 		requireAllSpace(t, c.cluster, c.cluster.Hosts[0])
+	}
+}
+
+// Every reading lists a machine that never answers for it. Each could be a survivor that has passed its addresses on.
+func TestRecoveryWaitsWhileEveryReadingListsADestroyedMachine(t *testing.T) {
+	for _, hourlyCount := range []int{720, 3600} {
+		c := loseSiteUnderChurn(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/22"}, hourlyCount, 8*time.Second, 14, 14, 20)
+		require.ErrorIs(t, c.runRecovery().Err, simulator.ErrRecoveryIncomplete)
+		c.isStopped = true
+		c.cluster.RunFor(time.Minute)
+		requireAllSpace(t, c.cluster, c.cluster.Hosts[0])
+	}
+}
+
+// A replacement has the name of a survivor that is cut off, and leaves at each stage of a step.
+func TestDepartureOfANamesakeExcusesNoSurvivor(t *testing.T) {
+	for delay := 10 * time.Second; delay < 14*time.Second; delay += 500 * time.Millisecond {
+		cluster, a, survivors, _ := createLostQuorum(t, 1)
+		cluster.Isolate(survivors[0])
+		namesake := cluster.AddHost("a")
+		namesake.Config.Name = survivors[0].Config.Name
+		call := a[0].Recover()
+		cluster.RunFor(delay)
+		require.NoError(t, namesake.Leave().Wait().Err)
+		requireWait(t, call, api.WaitSilentMachine, survivors[0].Config.Name)
 	}
 }
 

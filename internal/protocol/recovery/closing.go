@@ -15,7 +15,8 @@ import (
 
 // A closure needs no evidence. A mistaken one costs availability, and never gives a duplicate.
 
-// resolveSilentLines sets existing and silentNames.
+// resolveSilentLines sets existing and silentNames. A silent name gets no identity: each row
+// with that name may be a destroyed namesake's, and an operator would list it instead of the name.
 func (s *step) resolveSilentLines() {
 	s.existing = maps.Clone(s.poll.answered)
 	s.silentNames = make(map[string]api.Host)
@@ -32,7 +33,7 @@ func (s *step) resolveSilentLines() {
 		for _, member := range newest.Members {
 			name := normalizeLine(member.Name)
 			if _, isSilent := s.silentNames[name]; isSilent && member.State != epoch.Fenced && !s.poll.answered[member.ID.Node] {
-				s.existing[member.ID.Node], s.silentNames[name] = true, describeMember(newest, member)
+				s.existing[member.ID.Node], s.silentNames[name] = true, api.Host{Name: member.Name, Site: newest.Site}
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -44,8 +45,8 @@ type mockHost struct {
 	checkRelease func() ([]api.RecoverWait, error)
 }
 
-func (h *mockHost) SetHandler(messaging.Kind, messaging.Handler)   {}
-func (h *mockHost) Broadcast(messaging.Scope, messaging.Kind, any) {}
+func (h *mockHost) SetHandler(messaging.Kind, messaging.Handler)               {}
+func (h *mockHost) Broadcast(_ messaging.Scope, kind messaging.Kind, body any) { h.Send(0, kind, body) }
 func (h *mockHost) Multicast(_ messaging.Scope, _ []hostid.Node, kind messaging.Kind, body any) {
 	h.Send(0, kind, body)
 }
@@ -121,24 +122,23 @@ func (h *mockHost) finishPoll(answered ...hostid.Node) *fleetPoll {
 	for _, node := range answered {
 		poll.answered[node], poll.answers[node] = true, &recoveryAnswer{Name: formatName(node), Site: formatSite(createID(node).Domain)}
 	}
-	poll.peerEpochs, poll.closed, poll.finishedAt = h.replica.ListPeerEpochs(), collectClosedState(h.replica, nil), h.environment.Now()
-	h.finishedPolls = []*fleetPoll{poll}
+	h.finishedPolls = nil
+	h.storeFinishedPoll(poll, poll.answered)
 	return poll
 }
 
 func (h *mockHost) runStep(inventory ...string) (result api.RecoverResult, err error) {
 	request := Request{api.RecoverRequest{PollID: strconv.Itoa(h.pollCount), PreviousPollID: strconv.Itoa(h.pollCount - 1), Inventory: inventory}, func(_ map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) { done(h.checkRelease()) }}
-	poll := h.finishedPolls[0]
+	answers := h.finishedPolls[0].answers
 	h.sent = nil
 	h.TakeStep(request, func(value api.RecoverResult, failure error) { result, err = value, failure })
-	if len(h.sent) > 0 {
-		for node, answer := range poll.answers {
-			if !slices.Contains(h.departed, node) {
-				require.NoError(h.t, h.queries.HandleAnswer(h.sent[0].(recoveryPoll).ID, node, answer))
-			}
+	// The query ends with its last target, so a node outside the first poll answers first.
+	for _, node := range slices.Backward(slices.Sorted(maps.Keys(answers))) {
+		if !slices.Contains(h.departed, node) {
+			require.NoError(h.t, h.queries.HandleAnswer(h.sent[0].(recoveryPoll).ID, node, answers[node]))
 		}
-		h.runFor(pollTimeout)
 	}
+	h.runFor(2 * pollTimeout)
 	return result, err
 }
 
@@ -267,7 +267,7 @@ func TestReleaseAwaitsNeitherADepartedHostNorAConfirmedOrFencedIdentity(t *testi
 		h.failedNode = failedNode
 		h.setState(5, epoch.Fenced)
 		h.finishPoll(1, 2, 4).answers[4].HasLeft = true
-		h.requireWaits(append(listNames(1, 2, 4), createID(3).String(), " "), api.WaitRound)
+		h.requireWaits(append(listNames(1, 2), createID(4).String(), createID(3).String(), " "), api.WaitRound)
 		require.Equal(t, 1, h.releaseCount)
 	}
 }

@@ -26,7 +26,8 @@ func normalizeLine(line string) string {
 }
 
 // pairInventory gives each host that has answered a line of its own: that of its identity, or
-// else one with its name. It returns the machines by line, and the hosts that get none, except those that have left.
+// else one with its name. It returns the machines by line, and the hosts that get none.
+// A host that has left needs no line, so a line with its name may be that of another machine.
 func pairInventory(lines []string, answers map[hostid.Node]*recoveryAnswer) (machines map[string][]*machine, unlisted []api.RecoverWait) {
 	machines = make(map[string][]*machine, len(lines))
 	unpaired, byName := maps.Clone(answers), make(map[string][]*machine)
@@ -45,10 +46,13 @@ func pairInventory(lines []string, answers map[hostid.Node]*recoveryAnswer) (mac
 	}
 	for _, node := range slices.Sorted(maps.Keys(unpaired)) {
 		answer := unpaired[node]
+		if answer.HasLeft {
+			continue
+		}
 		if name := normalizeLine(answer.Name); len(byName[name]) > 0 {
 			byName[name][0].node, byName[name][0].answer = node, answer
 			byName[name] = byName[name][1:]
-		} else if !answer.HasLeft {
+		} else {
 			unlisted = append(unlisted, api.RecoverWait{Reason: api.WaitUnlistedHost, Host: api.Host{Name: answer.Name, Site: answer.Site}})
 		}
 	}

@@ -22,7 +22,7 @@ func TestEachAnswerNeedsALineOfItsOwn(t *testing.T) {
 		"a line for each host":   {[]string{"\ufeffweb", "", " WEB\r"}, []hostid.Node{1, 2}, 0},
 		"a silent third host":    {[]string{"web", "web", "web"}, []hostid.Node{1, 2, 0}, 0},
 		"a name and an identity": {[]string{"web", hostid.ID{Domain: 1, Node: 1}.String()}, []hostid.Node{2, 1}, 0},
-		"a host that has left":   {[]string{"former"}, []hostid.Node{3}, 2},
+		"a host that has left":   {[]string{"former"}, []hostid.Node{0}, 2},
 		"a silent identity":      {[]string{hostid.ID{Domain: 1, Node: 4}.String()}, []hostid.Node{4}, 2},
 	} {
 		machines, unlisted := pairInventory(test.lines, answers)

@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	// MaxPollAge is how long after a poll its inventory may arrive, and how long after it a new machine
-	// may answer. A name stands for the installation that answered, so that time must be too short for a reinstallation.
+	// MaxPollAge is how long after a poll its inventory may arrive.
 	MaxPollAge = time.Minute
-	// maxPollCount limits the running polls, the finished ones, and the baselines.
+	// maxPollCount limits the running polls, the finished ones, and the commands whose progress is kept.
 	maxPollCount = 16
 	pollTimeout  = 2 * time.Second
 )
@@ -59,8 +58,8 @@ type fleetPoll struct {
 	epochs   []*epoch.Epoch
 	answers  map[hostid.Node]*recoveryAnswer
 	answered paxos.NodeSet
-	// peerEpochs and closed are the state at finishedAt, which precedes the inventory.
-	peerEpochs []*epoch.Epoch
+	// known and closed are the state at finishedAt, which precedes the inventory. known holds the nodes with an answer or a row.
+	known      paxos.NodeSet
 	closed     closedState
 	finishedAt time.Duration
 }
@@ -73,13 +72,22 @@ func (r *Recovery) PollFleet(done func(api.RecoverPoll, error)) {
 	}
 	poll := &fleetPoll{closures: r.replica.Closures(), epochs: r.replica.Epochs(), answers: make(map[hostid.Node]*recoveryAnswer)}
 	id := r.startQuery(poll, query.Query[recoveryAnswer]{Targets: r.listKnownNodes(), IsBroadcast: true, Timeout: pollTimeout, Done: func(result query.Result) {
-		poll.answered, poll.finishedAt = result.Answered, r.environment.Now()
-		poll.peerEpochs, poll.closed = r.replica.ListPeerEpochs(), collectClosedState(r.replica, poll.answers)
-		r.finishedPolls = appendWithinLimit(r.finishedPolls, poll)
 		// Commands that run in lockstep would close each other's candidates in every step.
-		r.environment.AfterFunc(r.environment.DrawDelay(pollTimeout/4), func() { done(api.RecoverPoll{PollID: poll.id}, nil) })
+		r.environment.AfterFunc(r.environment.DrawDelay(pollTimeout/4), func() {
+			r.storeFinishedPoll(poll, result.Answered)
+			done(api.RecoverPoll{PollID: poll.id}, nil)
+		})
 	}})
 	poll.id = strconv.FormatUint(id, 16)
+}
+
+func (r *Recovery) storeFinishedPoll(poll *fleetPoll, answered paxos.NodeSet) {
+	poll.answered, poll.finishedAt = answered, r.environment.Now()
+	poll.known, poll.closed = maps.Clone(answered), collectClosedState(r.replica, poll.answers)
+	for _, node := range r.listKnownNodes() {
+		poll.known[node] = true
+	}
+	r.finishedPolls = appendWithinLimit(r.finishedPolls, poll)
 }
 
 // startQuery completes question, so that it stores its answers in poll.
@@ -93,24 +101,14 @@ func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnsw
 	return r.queries.Start(question)
 }
 
-// removeDepartedHosts asks again each host whose name inventory has too few times. One that is
-// now silent may have departed between poll and inventory, so it counts as silent in poll too.
-func (r *Recovery) removeDepartedHosts(poll *fleetPoll, inventory []string, done func()) {
-	_, unlisted := pairInventory(inventory, poll.answers)
-	if len(unlisted) == 0 {
-		done()
-		return
-	}
-	isUnlisted := make(map[string]bool, len(unlisted))
-	for _, host := range unlisted {
-		isUnlisted[normalizeLine(host.Name)] = true
-	}
-	targets := slices.DeleteFunc(slices.Sorted(maps.Keys(poll.answers)), func(node hostid.Node) bool { return !isUnlisted[normalizeLine(poll.answers[node].Name)] })
-	r.startQuery(poll, query.Query[recoveryAnswer]{Targets: targets, Timeout: pollTimeout / 2, Done: func(result query.Result) {
-		for _, node := range result.Unanswered {
-			delete(poll.answers, node)
-			delete(poll.answered, node)
-		}
+// repeatPoll follows the inventory, and replaces the answers of poll with new ones from the nodes that were
+// known before it. Each host of poll.answers that has not left therefore existed when the inventory was read.
+func (r *Recovery) repeatPoll(poll *fleetPoll, done func()) {
+	targets := slices.Sorted(maps.Keys(poll.answered))
+	poll.answers = make(map[hostid.Node]*recoveryAnswer, len(targets))
+	r.startQuery(poll, query.Query[recoveryAnswer]{Targets: targets, IsBroadcast: true, Timeout: pollTimeout, Done: func(result query.Result) {
+		maps.DeleteFunc(poll.answers, func(node hostid.Node, _ *recoveryAnswer) bool { return !poll.known[node] })
+		poll.answered = result.Answered
 		done()
 	}})
 }

@@ -1,10 +1,10 @@
 // Package recovery returns the space of a domain that has lost its quorum for good.
 //
 // The operator's command repeats one step until the recovery is complete: it polls the
-// fleet (poll.go), then reads an inventory of all machines (inventory.go), and compares
+// fleet (poll.go) before and after it reads an inventory of all machines, and compares
 // the two (step.go). A step closes the lost domains, or releases their space once every
-// machine of one inventory has acknowledged the closures (baseline.go). A command's only state is
-// that baseline, which any step can replace, so commands may be interrupted, repeated and concurrent.
+// machine of one inventory has acknowledged the closures (baseline.go). A command's only state (progress.go)
+// can be discarded at any step, so commands may be interrupted, repeated and concurrent.
 //
 // Packages epoch, membership and ownership hold the rules that each host follows
 // after a closure. docs/internals/closure.md describes the protocol.
@@ -40,8 +40,8 @@ type Recovery struct {
 	queries *query.Client[recoveryAnswer]
 	// finishedPolls holds the polls that wait for their inventory, oldest first.
 	finishedPolls []*fleetPoll
-	// baselines holds those that wait for the next step of their command, oldest first.
-	baselines []*baseline
+	// commands holds the progress of the commands that may take another step, oldest first.
+	commands []*commandProgress
 }
 
 // New returns a component that is idle until Start. needsInspection reports

@@ -17,10 +17,11 @@ type Request struct {
 	CheckRelease func(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error))
 }
 
-// step compares one poll with the inventory that was read after it.
+// step compares an inventory with the answers that follow it.
 type step struct {
 	*Recovery
-	poll *fleetPoll
+	poll     *fleetPoll
+	progress *commandProgress
 	// machines holds the inventory's machines by line.
 	machines map[string][]*machine
 	// existing holds the hosts that have answered, and the members that a silent line names.
@@ -38,7 +39,8 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 		return
 	}
 	s := &step{Recovery: r, poll: poll, result: api.RecoverResult{ClosedSites: []string{}, Awaited: []api.RecoverWait{}}}
-	r.removeDepartedHosts(poll, request.Inventory, func() {
+	r.repeatPoll(poll, func() {
+		s.progress = r.continueProgress(request.PreviousPollID, poll)
 		s.compareInventory(request, func(err error) {
 			s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
 			done(s.result, err)
@@ -48,7 +50,8 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 
 func (s *step) compareInventory(request Request, done func(error)) {
 	// Only a step that waits for acknowledgements passes the baseline on.
-	previous := s.takeBaseline(request.PreviousPollID)
+	previous := s.progress.baseline
+	s.progress.baseline = nil
 	var unlisted []api.RecoverWait
 	s.machines, unlisted = pairInventory(request.Inventory, s.poll.answers)
 	s.resolveSilentLines()
@@ -129,7 +132,7 @@ func (s *step) awaitHost(reason api.WaitReason, host api.Host) {
 // awaitTakeovers follows the release, if there was a closure. A repeated release is forwarded again.
 func (s *step) awaitTakeovers() {
 	for _, polled := range s.poll.epochs {
-		if !s.hasQuorum(polled, s.poll.answered) {
+		if !s.hasQuorum(polled, s.poll.answered) && (!s.progress.hasSettled(polled.Domain) || !polled.IsReleased()) {
 			s.awaitSite(api.WaitQuorum, polled.Site)
 		}
 	}
@@ -142,8 +145,6 @@ func (s *step) awaitTakeovers() {
 // checkAcknowledgements reports whether every machine of a baseline has stored the closures and
 // then reported its records, and the local ring includes them. It notes what is missing.
 func (s *step) checkAcknowledgements(previous *baseline) bool {
-	current := s.updateBaseline(previous)
-	s.storeBaseline(s.poll.id, current)
 	for _, polled := range s.poll.epochs {
 		s.checkSettled(polled)
 	}
@@ -151,18 +152,26 @@ func (s *step) checkAcknowledgements(previous *baseline) bool {
 		// The epoch of an open domain arrived only during the poll.
 		s.awaitSite(api.WaitRound, s.self.Site)
 	}
-	s.awaitLines(current.pending)
+	current := s.updateBaseline(previous)
+	if s.progress.baseline = current; current == nil {
+		s.awaitSite(api.WaitRound, s.self.Site)
+		return false
+	}
+	current.additions.recordAnswers(s)
+	// A pending line has an unacknowledged machine in this step too, or else the baseline was replaced.
+	s.awaitLines(current.listPendingLines(s))
 	if len(s.result.Awaited) == 0 {
 		if s.awaitLines(current.updateAdditions(s)); len(s.result.Awaited) > 0 {
 			return false
 		}
 	}
-	current.additions = nil
+	current.additions.awaited = nil
 	return len(s.result.Awaited) == 0
 }
 
 func (s *step) checkSettled(polled *epoch.Epoch) {
 	switch {
+	case s.progress.hasSettled(polled.Domain):
 	case !polled.IsPollQuorum(s.poll.answered):
 		s.awaitSite(api.WaitQuorum, polled.Site)
 	case polled.Closure.Count != s.poll.closures.Count():
@@ -178,37 +187,39 @@ func (s *step) checkSettled(polled *epoch.Epoch) {
 	}
 }
 
-// isLineAcknowledged is also true for a line that the inventory lacks.
-func (s *step) isLineAcknowledged(line string) bool {
-	return !slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return !s.isAcknowledged(listed) })
+// countUnacknowledged returns 0 for a line that the inventory lacks.
+func (s *step) countUnacknowledged(line string) (count int) {
+	for _, listed := range s.machines[line] {
+		if !s.isAcknowledged(listed.node) {
+			count++
+		}
+	}
+	return count
 }
 
-// isAcknowledged reports whether listed has stored the closures and then reported its
+// isAcknowledged reports whether node has stored the closures and then reported its
 // replica, and either has left or has an identity to which a takeover can give its ranges.
-func (s *step) isAcknowledged(listed *machine) bool {
-	member := epoch.FindConfirmedMember(s.poll.epochs, listed.node)
-	if listed.answer != nil {
-		// A host that needs an inspection stays pending, so it must answer the step that releases.
-		return !listed.answer.NeedsInspection && (member != nil || listed.answer.HasLeft)
+func (s *step) isAcknowledged(node hostid.Node) bool {
+	if answer := s.poll.answers[node]; answer != nil {
+		return answer.HasLeft || epoch.FindConfirmedMember(s.poll.epochs, node) != nil
 	}
 	// A silent identity has reported to its domain.
-	return member != nil && slices.ContainsFunc(s.poll.epochs, func(polled *epoch.Epoch) bool {
-		return polled.Domain == member.ID.Domain && polled.Closure.Count == s.poll.closures.Count() && polled.IsSettled()
-	})
+	return epoch.FindConfirmedMember(s.progress.settledEpochs, node) != nil
 }
 
-// awaitLines omits the confirmed identities, which wait only for their domains to settle, and the hosts that wait only for an inspection.
+// awaitLines adds a wait for each unacknowledged machine of lines, unless checkSettled has added one for its domain.
 func (s *step) awaitLines(lines []string) {
 	for _, line := range lines {
 		if host, isSilent := s.silentNames[line]; isSilent {
 			s.awaitHost(api.WaitSilentMachine, host)
 		}
 		for _, listed := range s.machines[line] {
-			switch {
-			case listed.node == 0 || epoch.FindConfirmedMember(s.poll.epochs, listed.node) != nil:
+			switch member := epoch.FindConfirmedMember(s.poll.epochs, listed.node); {
+			case listed.node == 0 || s.isAcknowledged(listed.node):
+			case member != nil && !s.progress.hasSettled(member.ID.Domain):
 			case listed.answer == nil:
 				s.awaitHost(api.WaitJoiningHost, api.Host{ID: line})
-			case !listed.answer.HasLeft:
+			default:
 				s.awaitHost(api.WaitJoiningHost, api.Host{Name: listed.answer.Name, Site: listed.answer.Site})
 			}
 		}

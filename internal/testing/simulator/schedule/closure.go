@@ -77,9 +77,18 @@ func (r *run) loseSiteUnderChurn() {
 	}
 }
 
+// joinNamesake is joinHost, but the new host takes the name of a stopped one, if there is any.
+func (r *run) joinNamesake() {
+	stopped := r.FilterHosts(func(host *simulator.Host) bool { return host.IsAlive() && !host.IsRunning() })
+	hostCount := len(r.Hosts)
+	if r.joinHost(); len(r.Hosts) > hostCount && len(stopped) > 0 {
+		r.Hosts[hostCount].Config.Name = stopped[0].Config.Name
+	}
+}
+
 func (r *run) applyChurn(actionCount int) {
 	for range actionCount {
-		drawChoice(r.Random, r.allocateBurst, r.allocateBurst, r.allocateBurst, r.releaseContainers, r.joinHost, r.joinHost, r.leaveHost,
+		drawChoice(r.Random, r.allocateBurst, r.allocateBurst, r.allocateBurst, r.releaseContainers, r.joinHost, r.joinNamesake, r.leaveHost,
 			func() { r.interruptHost((*simulator.Host).CutPower, (*simulator.Host).Start) },
 			func() { r.destroyHost(r.drawHost()) })()
 		r.RunFor(r.drawDuration(20*time.Millisecond, 5*time.Second))
