@@ -6,11 +6,17 @@ import (
 )
 
 // GetLeftMarkerPath names an empty file that exists from the end of a leave until
-// `ringlet reset`. The daemon does not start while it exists.
+// `ringlet reset`. The daemon does not start while HasLeft is true.
 func GetLeftMarkerPath(dataDirectory string) string { return filepath.Join(dataDirectory, "left") }
 
-// HasLeft reports whether the file at GetLeftMarkerPath exists.
-func HasLeft(dataDirectory string) bool {
-	_, err := os.Stat(GetLeftMarkerPath(dataDirectory))
-	return err == nil
+// HasLeft reports whether the file at GetLeftMarkerPath exists, and no state does. A leave
+// archives the state and removes its mirror, so a file beside either comes from a backup
+// or from an interrupted leave, which the daemon resumes.
+func HasLeft(dataDirectory, runtimeDirectory string) bool {
+	isPresent := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	return isPresent(GetLeftMarkerPath(dataDirectory)) &&
+		!isPresent(filepath.Join(dataDirectory, "state.log")) && !isPresent(filepath.Join(runtimeDirectory, "mirror", "state.log"))
 }

@@ -20,7 +20,7 @@ func (app *application) newLeaveCommand() *cobra.Command {
 			for deadline := time.Now().Add(timeout); ; time.Sleep(leaveRetryInterval) {
 				_, err := client.Post[api.Empty](command.Context(), app.newClient(), api.LeavePath, nil)
 				// An earlier attempt may have completed after its reply, and a termination hook may run twice.
-				hasLeftEarlier := err != nil && timeout > 0 && isDaemonDown(err) && api.HasLeft(dataDirectory)
+				hasLeftEarlier := err != nil && timeout > 0 && isDaemonDown(err) && api.HasLeft(dataDirectory, app.runtimeDirectory)
 				if err == nil || hasLeftEarlier {
 					break
 				}

@@ -12,11 +12,17 @@ import (
 )
 
 func (app *application) newAdoptStateCommand() *cobra.Command {
-	return app.addOfflineAction(&cobra.Command{
+	var archiveName string
+	command := app.addOfflineAction(&cobra.Command{
 		Use: "adopt-state", Short: "Declare that the data directory was moved here deliberately",
 		Long: "Declare that the data directory was moved here deliberately, that it is the newest\n" +
 			"copy, and that no other copy will ever run. The host keeps its identity and its\nallocations. Stop the daemon first.",
-	}, daemon.AdoptState, "The state belongs to this machine. Start the daemon.")
+	}, func(options storage.Options) error {
+		options.ArchiveName = archiveName
+		return daemon.AdoptState(options)
+	}, "The state belongs to this machine. Start the daemon.")
+	command.Flags().StringVar(&archiveName, "set-aside", "", "the `name` of the set-aside directory whose state replaces the current one")
+	return command
 }
 
 func (app *application) newConfirmStateCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type Daemon struct {
 	metrics *requestMetrics
 	// stopServers holds one function per listener.
 	stopServers []func()
+	// isRuntimeRestorePending means that only the socket of a deleted runtime directory has been restored.
+	isRuntimeRestorePending bool
 
 	// keyMutex guards keys, and orders their reload with a change of instance.
 	keyMutex sync.Mutex
@@ -47,16 +50,16 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	if api.HasLeft(config.Storage.DataDirectory) {
+	if api.HasLeft(config.Storage.DataDirectory, config.Storage.RuntimeDirectory) {
 		return nil, ErrHasLeft
 	}
 	if config.Storage.Machine == (storage.MachineIdentity{}) {
-		if config.Storage.Machine, err = storage.ReadMachineIdentity(config.Storage.DataDirectory); err != nil {
+		if config.Storage.Machine, err = storage.ReadMachineIdentity(); err != nil {
 			return nil, err
 		}
 	}
 	tuning.TuneRuntime()
-	config.Storage.Logger = logger
+	config.Storage.Logger, config.Storage.CheckAbandon = logger, requireNoAllocations
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
 	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
@@ -65,6 +68,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err := d.replaceInstance(); err != nil {
 		return nil, err
 	}
+	_ = os.Remove(api.GetLeftMarkerPath(config.Storage.DataDirectory)) // It has no effect beside a state.
 	if err := d.startServers(); err != nil {
 		return nil, errors.Join(err, d.shutDown(""))
 	}
@@ -87,8 +91,9 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case <-current.left:
 		case <-current.stale:
 		case <-current.moved:
+		case <-current.store.Displaced():
 		case <-socketCheck.C:
-			if !d.isSocketDeleted() {
+			if !d.needsRuntimeRestore() {
 				continue
 			}
 		}
@@ -104,7 +109,12 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
 		case isClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
-			if err := errors.Join(current.shutDown(""), d.replaceInstance()); err != nil {
+			if err := d.restartInstance(); err != nil {
+				return errors.Join(err, d.shutDown(""))
+			}
+		case isClosed(current.store.Displaced()) && ctx.Err() == nil:
+			d.logger.Warn("the data directory now holds another state, and the running one has no allocation; changing to that state")
+			if err := d.restartInstance(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
 		case ctx.Err() == nil:
@@ -202,11 +212,15 @@ func (d *Daemon) startServers() error {
 // shutDown stops the servers and the instance. A non-empty archiveReason makes
 // the next start join as a new host.
 func (d *Daemon) shutDown(archiveReason string) error {
+	d.stopAllServers()
+	return d.current.Load().shutDown(archiveReason)
+}
+
+func (d *Daemon) stopAllServers() {
 	for _, stopServer := range d.stopServers {
 		stopServer()
 	}
 	d.stopServers = nil
-	return d.current.Load().shutDown(archiveReason)
 }
 
 func isClosed(signal <-chan struct{}) bool {

@@ -20,7 +20,7 @@ import (
 	"ringlet/internal/testing/crashfs"
 )
 
-// failingDisk fails every sync of a file while isFailing is true.
+// failingDisk fails every sync of a new file in the data directory while isFailing is true.
 type failingDisk struct {
 	filesystem.FileSystem
 	isFailing atomic.Bool
@@ -33,6 +33,9 @@ type failingFile struct {
 
 func (d *failingDisk) CreateFile(path string) (filesystem.File, error) {
 	file, err := d.FileSystem.CreateFile(path)
+	if filepath.Base(filepath.Dir(path)) == "mirror" {
+		return file, err
+	}
 	return failingFile{file, d}, err
 }
 
@@ -146,10 +149,13 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 
 	host.InitCluster().MustAllocate("web-2")
 	host.Stop()
-	require.ErrorContains(t, daemon.AdoptState(host.Config.Storage), "holds 1 allocations")
+	selecting := host.Config.Storage
+	selecting.ArchiveName = "set-aside-000001-moved"
+	require.ErrorContains(t, daemon.AdoptState(selecting), "holds 1 allocations")
 	require.NoError(t, host.Start().Release(t.Context(), "web-2"))
 	host.Stop()
-	require.NoError(t, daemon.AdoptState(host.Config.Storage))
+	require.ErrorIs(t, daemon.AdoptState(host.Config.Storage), storage.ErrAmbiguousAdoption)
+	require.NoError(t, daemon.AdoptState(selecting))
 	require.Equal(t, expected, host.Start().ListAddresses())
 	host.Stop() // The cleanup of t.TempDir runs before that of the host.
 }

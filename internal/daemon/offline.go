@@ -17,7 +17,7 @@ import (
 // AdoptState is storage.AdoptState. If the daemon has run since the move, it
 // refuses to discard a new identity that holds allocations.
 func AdoptState(options storage.Options) error {
-	options.CheckAbandon = requireNoAllocations
+	options.CheckAbandon, options.IsAllocationEntry = requireNoAllocations, allocator.IsAssignmentEntry
 	return storage.AdoptState(options)
 }
 

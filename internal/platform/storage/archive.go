@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+
+	"ringlet/internal/platform/storage/logformat"
 )
 
 const (
 	archiveNameFormat = "set-aside-%06d-%s"
 	reasonFileName    = "reason.txt"
+	// supersededFileName is the name of a state file that can no longer be adopted.
+	supersededFileName = stateFileName + ".superseded"
+	// bootFileName holds the ID of the boot in which the state was archived.
+	bootFileName = "boot-id"
 )
 
 // archive is a subdirectory of the data directory that holds a state that was
@@ -45,8 +51,8 @@ func (d *directories) abandonState(cause Cause, reason string) (string, error) {
 	return d.archiveState(cause, reason)
 }
 
-// archiveState moves the state to a new archive and returns its path.
-func (d *directories) archiveState(cause Cause, reason string) (string, error) {
+// createArchive creates an empty archive and returns its path.
+func (d *directories) createArchive(cause Cause) (string, error) {
 	archives, err := d.listArchives()
 	if err != nil {
 		return "", err
@@ -56,7 +62,31 @@ func (d *directories) archiveState(cause Cause, reason string) (string, error) {
 		number = archives[len(archives)-1].number + 1
 	}
 	path := filepath.Join(d.dataDirectory, fmt.Sprintf(archiveNameFormat, number, cause))
-	if err := d.fileSystem.CreateDirectory(path); err != nil {
+	return path, d.fileSystem.CreateDirectory(path)
+}
+
+// archiveMirror moves the state in mirror to a new archive.
+func (d *directories) archiveMirror(mirror *logformat.Contents, cause Cause, reason string) error {
+	log, err := d.createLogFile(mirror.Header, mirror.State, logformat.Frame{})
+	if err != nil {
+		return err
+	}
+	defer d.discardFile(log.frameFile)
+	path, err := d.createArchive(cause)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.fileSystem.Rename(log.temporaryPath, filepath.Join(path, stateFileName)), d.fileSystem.SyncDirectory(path)); err != nil {
+		return err
+	}
+	d.describeArchive(path, cause, reason)
+	return d.removeIfPresent(d.mirrorPath)
+}
+
+// archiveState moves the state to a new archive and returns its path.
+func (d *directories) archiveState(cause Cause, reason string) (string, error) {
+	path, err := d.createArchive(cause)
+	if err != nil {
 		return "", err
 	}
 	// The state file moves first. Without its markers, a stale state would look
@@ -73,10 +103,7 @@ func (d *directories) archiveState(cause Cause, reason string) (string, error) {
 			return "", err
 		}
 	}
-	d.logger.Warn("set the saved state aside", "path", path, "cause", cause, "reason", reason)
-	if err := d.writeReason(path, reason); err != nil {
-		d.logger.Warn("cannot save the reason beside the state", "error", err)
-	}
+	d.describeArchive(path, cause, reason)
 	return path, nil
 }
 
@@ -88,11 +115,10 @@ func (d *directories) moveFile(path, directory string) error {
 	return errors.Join(d.fileSystem.SyncDirectory(directory), d.fileSystem.SyncDirectory(filepath.Dir(path)))
 }
 
-func (d *directories) writeReason(directory, reason string) error {
-	file, err := d.fileSystem.CreateFile(filepath.Join(directory, reasonFileName))
+func (d *directories) describeArchive(path string, cause Cause, reason string) {
+	d.logger.Warn("set the saved state aside", "path", path, "cause", cause, "reason", reason)
+	err := errors.Join(d.writeFile(path, reasonFileName, []byte(reason+"\n")), d.writeFile(path, bootFileName, []byte(d.machine.BootID)))
 	if err != nil {
-		return err
+		d.logger.Warn("cannot save the reason beside the state", "error", err)
 	}
-	_, err = file.WriteAt([]byte(reason+"\n"), 0)
-	return errors.Join(err, file.Close())
 }

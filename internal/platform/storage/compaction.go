@@ -5,18 +5,18 @@ import "ringlet/internal/platform/storage/logformat"
 // compactLog replaces the state file of a healthy store with one that starts at
 // snapshot. It holds writerToken only to copy the tail: the snapshot's write, its
 // sync, the rename and the deletion of the old file all overlap with Sync.
-func (s *Store) compactLog(snapshot *Snapshot, predecessor *logFile) error {
+func (s *Store) compactLog(snapshot *Snapshot, predecessor *logFile, resolvedPath string) error {
 	w := s.writer
-	successor, err := w.createLogFile(predecessor.header, snapshot.state)
+	successor, err := w.createLogFile(predecessor.header, snapshot.state, logformat.Frame{})
 	if err != nil {
 		return err
 	}
-	mirror := w.createMirror(predecessor.header, snapshot.state)
+	mirror := w.createMirror(resolvedPath, predecessor.header, snapshot.state)
 	if err = s.attachSuccessor(snapshot, predecessor, successor, mirror); err == nil {
 		err = s.installSuccessor(successor)
 	}
 	if s.detachSuccessor(successor, err == nil) {
-		closeHandle(predecessor.file)
+		w.closeSuperseded(predecessor.file, predecessor.header.StateID)
 		return nil
 	}
 	w.discardFile(successor.frameFile)
@@ -75,6 +75,9 @@ func (s *Store) installSuccessor(successor *logFile) error {
 	// so the result of a running flush must be known before the rename.
 	s.acquireWriter()
 	err := s.getFailure()
+	if err == nil && !s.writer.areFilesLinked() {
+		err = errDataDirectoryChanged // The rename could replace another state.
+	}
 	s.releaseWriter()
 	if err != nil {
 		return err

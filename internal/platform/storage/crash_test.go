@@ -138,7 +138,7 @@ func (w *crashWorkload) checkMirror() error {
 	if err != nil {
 		return err
 	}
-	mirror, err := locked.readMirror()
+	mirror, _, err := locked.readMirror(location{ResolvedPath: locked.dataDirectory})
 	if mirror != nil && mirror.State.Sequence < w.acknowledgedSequence {
 		return fmt.Errorf("the mirror ends at sequence %d, expected %d", mirror.State.Sequence, w.acknowledgedSequence)
 	}

@@ -121,7 +121,9 @@ func TestCloneIsArchived(t *testing.T) {
 // the same state at the old path.
 func TestMovedDirectoryIsArchived(t *testing.T) {
 	host := startHost(t)
+	killStore(host.store)
 	host.runScript("mv data data2")
+	host.openStore(RestoredFromMirror)
 	host.saveEntries(1)
 	host.options.DataDirectory += "2"
 	host.options.RuntimeDirectory += "2"

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -26,17 +27,23 @@ const (
 
 // directories is the locked pair of data directory and mirror directory.
 type directories struct {
-	fileSystem      filesystem.FileSystem
-	machine         MachineIdentity
-	logger          *slog.Logger
-	paddingSize     int
-	lockTimeout     time.Duration
+	fileSystem   filesystem.FileSystem
+	machine      MachineIdentity
+	logger       *slog.Logger
+	paddingSize  int
+	lockTimeout  time.Duration
+	checkAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	// dataDirectory keeps its symbolic links, because the next start follows them anew.
 	dataDirectory   string
 	mirrorDirectory string
 	statePath       string
 	mirrorPath      string
 	dataLock        io.Closer
 	mirrorLock      io.Closer
+	// lockedDirectoryID identifies the directory of dataLock.
+	lockedDirectoryID filesystem.FileID
+	// location is where this boot last saved the state. It is zero if that is unknown.
+	location location
 }
 
 func lockDirectories(options Options) (*directories, error) {
@@ -50,18 +57,19 @@ func lockDirectories(options Options) (*directories, error) {
 		logger:          options.Logger,
 		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
 		lockTimeout:     cmp.Or(options.lockTimeout, defaultLockTimeout),
+		checkAbandon:    options.CheckAbandon,
+		dataDirectory:   options.DataDirectory,
 		mirrorDirectory: filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),
 	}
-	if d.dataLock, err = d.lockDirectory(options.DataDirectory); err != nil {
-		return nil, err
-	}
-	if d.mirrorLock, err = d.lockDirectory(d.mirrorDirectory); err == nil {
-		d.dataDirectory, err = d.fileSystem.ResolvePath(options.DataDirectory)
-	}
-	if err != nil {
+	if err := d.lockDataDirectory(); err != nil {
 		d.releaseLocks()
 		return nil, err
 	}
+	if d.mirrorLock, err = d.lockDirectory(d.mirrorDirectory); err != nil {
+		d.releaseLocks()
+		return nil, err
+	}
+	d.location = d.loadLocation()
 	d.statePath = filepath.Join(d.dataDirectory, stateFileName)
 	d.mirrorPath = filepath.Join(d.mirrorDirectory, stateFileName)
 	return d, nil
@@ -85,9 +93,26 @@ func (d *directories) lockDirectory(path string) (io.Closer, error) {
 }
 
 // relockDataDirectory locks the directory that is now at the configured path.
-func (d *directories) relockDataDirectory() (err error) {
+func (d *directories) relockDataDirectory() error {
+	current, err := d.readLocation()
+	if err != nil {
+		return err
+	}
+	if err := d.location.checkMounted(current); err != nil {
+		return err
+	}
+	// The configured path may be a symbolic link whose target was deleted.
+	if err := d.fileSystem.CreateDirectory(current.ResolvedPath); err != nil {
+		return err
+	}
 	closeHandle(d.dataLock)
-	d.dataLock, err = d.lockDirectory(d.dataDirectory)
+	return d.lockDataDirectory()
+}
+
+func (d *directories) lockDataDirectory() (err error) {
+	if d.dataLock, err = d.lockDirectory(d.dataDirectory); err == nil {
+		d.lockedDirectoryID, err = d.fileSystem.ReadFileID(d.dataDirectory)
+	}
 	return err
 }
 
@@ -128,6 +153,24 @@ func (d *directories) removeTemporaryFiles() error {
 		}
 	}
 	return nil
+}
+
+// writeFile atomically and durably replaces the file name in directory.
+func (d *directories) writeFile(directory, name string, content []byte) error {
+	temporaryPath := filepath.Join(directory, fmt.Sprintf(temporaryNameFormat, rand.Uint64()))
+	file, err := d.fileSystem.CreateFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	defer closeHandle(file)
+	_, err = file.WriteAt(content, 0)
+	if err = errors.Join(err, file.SyncData()); err == nil {
+		err = d.fileSystem.Rename(temporaryPath, filepath.Join(directory, name))
+	}
+	if err != nil {
+		return errors.Join(err, d.removeIfPresent(temporaryPath))
+	}
+	return d.fileSystem.SyncDirectory(directory)
 }
 
 func (d *directories) readFile(path string) ([]byte, error) {

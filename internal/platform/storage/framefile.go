@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"path/filepath"
 
@@ -25,7 +26,11 @@ type frameFile struct {
 	end             int
 	lastFrameOffset int
 	lastFrameHeader [logformat.FrameHeaderSize]byte
-	buffer          []byte
+	// writtenSequence is that of the last frame that this process has written.
+	writtenSequence uint64
+	// checksum is the CRC-32 of the bytes before end.
+	checksum uint32
+	buffer   []byte
 }
 
 // createFrameFile writes header, with a new salt, and snapshot to a temporary
@@ -40,7 +45,9 @@ func (d *directories) createFrameFile(directory string, base int, header logform
 	created := &frameFile{file: file, temporaryPath: path, header: header, base: base, end: logformat.HeaderSize}
 	created.fileID, err = d.fileSystem.ReadFileID(path)
 	if err == nil {
-		_, err = file.WriteAt(logformat.EncodeHeader(header), int64(base))
+		encoded := logformat.EncodeHeader(header)
+		created.checksum = crc32.ChecksumIEEE(encoded)
+		_, err = file.WriteAt(encoded, int64(base))
 	}
 	if err == nil {
 		err = created.writeFrame(snapshot)
@@ -66,9 +73,10 @@ func (f *frameFile) writeFrame(frame logformat.Frame) error {
 	if _, err := f.file.WriteAt(encoded, int64(f.base+f.end)); err != nil {
 		return err
 	}
-	f.lastFrameOffset = f.end
+	f.lastFrameOffset, f.writtenSequence = f.end, frame.Sequence
 	copy(f.lastFrameHeader[:], encoded)
 	f.end += len(encoded)
+	f.checksum = crc32.Update(f.checksum, crc32.IEEETable, encoded)
 	return nil
 }
 

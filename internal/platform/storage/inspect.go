@@ -24,7 +24,7 @@ const (
 	CauseMoved Cause = "moved"
 	// causeReplaced means that Reset or the mirror replaced the state.
 	causeReplaced Cause = "replaced"
-	// causeDisplaced means that AdoptState replaced the state with an archived one.
+	// causeDisplaced means that an archived state, or one on a newly mounted disk, replaced the state.
 	causeDisplaced Cause = "displaced"
 )
 
@@ -75,6 +75,10 @@ func (d *directories) inspectState(directory string) (result inspection, err err
 		result.cause = CauseStale
 		result.reason = fmt.Sprintf("the state file ends at sequence %d but sequence %d was acknowledged: "+
 			"it is an older copy or has lost its end", sequence, result.marker.sequence)
+		return result, nil
+	}
+	if result.contents.Header.Binding == logformat.SupersededBinding {
+		result.cause, result.reason = CauseStale, "the state file is an older copy: the daemon has since replaced it with another file"
 		return result, nil
 	}
 	binding, err := d.readBinding(result.marker)

@@ -51,10 +51,14 @@ func TestDataDirectoryIsDeletedAtEachStepOfASnapshot(t *testing.T) {
 	for deletionIndex := int64(1); ; deletionIndex++ {
 		workload := startMemoryWorkload(t)
 		var stepCount atomic.Int64
+		predecessor, expectedError := workload.store.writer.log, errDataDirectoryChanged
 		workload.fileSystem.SetInterceptor(func(operation crashfs.Operation, _ string) error {
 			// A repair waits for the installation, which is a rename and a directory sync.
 			isInstalling := operation == crashfs.Rename || operation == crashfs.SyncDirectory
 			if workload.shouldInterleave(operation) && !isInstalling && stepCount.Add(1) == deletionIndex {
+				if workload.store.writer.log != predecessor {
+					expectedError = nil // Only the marking of the predecessor remains.
+				}
 				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.marker.path))
 				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.statePath))
 				assert.NoError(t, workload.saveEntry(80, false))
@@ -68,7 +72,7 @@ func TestDataDirectoryIsDeletedAtEachStepOfASnapshot(t *testing.T) {
 			return
 		}
 		workload.requireAllDurable(t)
-		require.ErrorIs(t, err, errDataDirectoryChanged)
+		require.ErrorIs(t, err, expectedError)
 	}
 }
 

@@ -17,14 +17,16 @@ var zeroChunk [64 << 10]byte
 // logFile is a state file in the data directory.
 type logFile struct {
 	*frameFile
+	// changes is frameFile.file.
+	changes     *changeDetector
 	snapshotEnd int
 	// size is the file's length, including the zero padding.
 	size        int
 	paddingSize int
 }
 
-// createLogFile writes and syncs a temporary state file that holds snapshot.
-func (d *directories) createLogFile(header logformat.Header, snapshot logformat.Frame) (*logFile, error) {
+// createLogFile writes and syncs a temporary state file that holds snapshot and the entries of tail.
+func (d *directories) createLogFile(header logformat.Header, snapshot, tail logformat.Frame) (*logFile, error) {
 	// On ext4 without a journal, fdatasync also writes the file's inode block if
 	// that is dirty, and each commit dirties the marker's and the directory's inodes.
 	releaseInodes := d.fileSystem.ReserveInodes(d.dataDirectory)
@@ -33,8 +35,15 @@ func (d *directories) createLogFile(header logformat.Header, snapshot logformat.
 	if err != nil {
 		return nil, err
 	}
-	log := &logFile{frameFile: file, snapshotEnd: file.end, size: file.end, paddingSize: d.paddingSize}
-	if err := log.extendTo(log.end + log.paddingSize); err != nil {
+	log := &logFile{frameFile: file, snapshotEnd: file.end, paddingSize: d.paddingSize}
+	log.detectChanges()
+	if len(tail.Entries) > 0 {
+		err = log.writeFrame(tail)
+	}
+	if log.size = log.end; err == nil {
+		err = log.extendTo(log.end + log.paddingSize)
+	}
+	if err != nil {
 		d.discardFile(file)
 		return nil, err
 	}

@@ -72,11 +72,7 @@ func (d *directories) advanceMarker(current *marker, sequence uint64) error {
 
 // ensureMarker returns the newest marker of stateID, and creates one if there
 // is none. Reuse keeps the old state file valid until a new one replaces it.
-func (d *directories) ensureMarker(stateID uint64) (marker, error) {
-	markers, err := d.listMarkers(d.dataDirectory)
-	if err != nil {
-		return marker{}, err
-	}
+func (d *directories) ensureMarker(markers []marker, stateID uint64) (marker, error) {
 	if newest, found := findNewestMarker(markers, stateID); found {
 		return newest, nil
 	}
@@ -104,9 +100,8 @@ func (d *directories) syncMarker(current marker) error {
 	return d.fileSystem.SyncDirectory(d.dataDirectory)
 }
 
-// removeOtherMarkers deletes the markers that a restored copy added.
-func (d *directories) removeOtherMarkers(current marker) error {
-	markers, err := d.listMarkers(d.dataDirectory)
+// removeOtherMarkers deletes those of markers that are not current, which a restored copy added.
+func (d *directories) removeOtherMarkers(markers []marker, current marker) (err error) {
 	for _, other := range markers {
 		if err == nil && other.path != current.path {
 			err = d.removeIfPresent(other.path)
@@ -117,12 +112,12 @@ func (d *directories) removeOtherMarkers(current marker) error {
 
 // readBinding returns the binding of a state file written here with current.
 func (d *directories) readBinding(current marker) (logformat.Binding, error) {
-	directoryID, err := d.fileSystem.ReadFileID(d.dataDirectory)
+	directory, err := d.readLocation()
 	return logformat.Binding{
 		HardwareUUIDHash: hashIdentifier(d.machine.HardwareUUID),
 		MachineIDHash:    hashIdentifier(d.machine.MachineID),
-		PathHash:         hashIdentifier(d.dataDirectory),
-		DirectoryBirth:   directoryID.Birth,
+		PathHash:         hashIdentifier(directory.ResolvedPath),
+		DirectoryBirth:   directory.FileID.Birth,
 		MarkerInode:      current.fileID.Inode,
 		MarkerBirth:      current.fileID.Birth,
 	}, err
@@ -147,7 +142,8 @@ func describeMove(recorded, actual logformat.Binding) string {
 		return "the state was written on a machine with another machine ID"
 	case recorded.PathHash != actual.PathHash:
 		return "the state was written in a data directory with another path"
-	case recorded.MarkerInode != actual.MarkerInode || recorded.MarkerBirth != actual.MarkerBirth:
+	// Shrinking a filesystem renumbers inodes, and keeps their birth times.
+	case recorded.MarkerBirth != actual.MarkerBirth || (actual.MarkerBirth == 0 && recorded.MarkerInode != actual.MarkerInode):
 		return "the marker file is missing or is a copy"
 	case recorded.DirectoryBirth != actual.DirectoryBirth:
 		return "the data directory is a copy"

@@ -28,8 +28,8 @@ type mirrorFile struct {
 	seed uint64
 }
 
-func (d *directories) computeMirrorSeed(fileID filesystem.FileID) uint64 {
-	return xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d", d.machine.BootID, d.dataDirectory, fileID.Inode, fileID.Birth))
+func (d *directories) computeMirrorSeed(resolvedPath string, fileID filesystem.FileID) uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d", d.machine.BootID, resolvedPath, fileID.Inode, fileID.Birth))
 }
 
 func encodeMirrorPreamble(sequence, seed uint64) []byte {
@@ -39,13 +39,13 @@ func encodeMirrorPreamble(sequence, seed uint64) []byte {
 
 // createMirror writes a temporary mirror that holds snapshot. The store works
 // without a mirror, so a failure is logged and the result is nil.
-func (d *directories) createMirror(header logformat.Header, snapshot logformat.Frame) *mirrorFile {
+func (d *directories) createMirror(resolvedPath string, header logformat.Header, snapshot logformat.Frame) *mirrorFile {
 	file, err := d.createFrameFile(d.mirrorDirectory, mirrorPreambleSize, header, snapshot)
 	if err != nil {
 		d.logMirrorFailure(err)
 		return nil
 	}
-	return &mirrorFile{frameFile: file, seed: d.computeMirrorSeed(file.fileID)}
+	return &mirrorFile{frameFile: file, seed: d.computeMirrorSeed(resolvedPath, file.fileID)}
 }
 
 func (d *directories) logMirrorFailure(err error) {
@@ -80,7 +80,8 @@ func parseMirror(data []byte, seed uint64) (logformat.Contents, error) {
 }
 
 // readMirror returns the contents of the mirror, or nil if no valid one exists.
-func (d *directories) readMirror() (*logformat.Contents, error) {
+// isOwn is false if it was written for another data directory than the one at current.
+func (d *directories) readMirror(current location) (mirror *logformat.Contents, isOwn bool, err error) {
 	var data []byte
 	var contents logformat.Contents
 	fileID, err := d.fileSystem.ReadFileID(d.mirrorPath)
@@ -88,15 +89,18 @@ func (d *directories) readMirror() (*logformat.Contents, error) {
 		data, err = d.readFile(d.mirrorPath)
 	}
 	if err == nil {
-		contents, err = parseMirror(data, d.computeMirrorSeed(fileID))
+		if contents, err = parseMirror(data, d.computeMirrorSeed(current.ResolvedPath, fileID)); err == nil {
+			return &contents, true, nil
+		}
+		contents, err = parseMirror(data, d.computeMirrorSeed(d.location.ResolvedPath, fileID))
 	}
 	switch {
 	case err == nil:
-		return &contents, nil
+		return &contents, d.location.Path == current.Path, nil
 	case errors.Is(err, logformat.ErrCorrupt):
 		d.logger.Info("ignoring the mirror", "path", d.mirrorPath, "reason", err)
 	case !errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("read %s: %w", d.mirrorPath, err)
+		return nil, false, fmt.Errorf("read %s: %w", d.mirrorPath, err)
 	}
-	return nil, nil
+	return nil, false, nil
 }

@@ -2,26 +2,29 @@ package storage
 
 import (
 	"context"
+	"sync"
 	"time"
 
-	"ringlet/internal/platform/storage/logformat"
 	"ringlet/internal/platform/storage/watch"
 )
 
-// monitorPollInterval is the time between checks if inotify is unavailable.
+// monitorPollInterval is the time between checks for the changes that inotify does not report.
 const monitorPollInterval = 2 * time.Second
 
 // MonitorDataDirectory restores the data directory from the mirror soon after
 // another process deletes or rolls it back, until ctx ends. Without it, only the
 // next commit does, and a reboot before that commit loses the state.
 func (s *Store) MonitorDataDirectory(ctx context.Context) {
+	// inotify reports no mount, lazy unmount or change of a symbolic link.
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	polling.Go(func() { s.PollDataDirectory(ctx) })
 	watcher, err := watch.New(s.writer.statePath)
 	if err == nil {
-		err = watcher.Run(ctx, s.checkDataDirectory)
+		err = watcher.Run(ctx, func() { s.checkDataDirectory(true) })
 	}
 	if err != nil {
 		s.writer.logger.Info("cannot watch the data directory; polling it", "interval", monitorPollInterval, "error", err)
-		s.PollDataDirectory(ctx)
 	}
 }
 
@@ -34,19 +37,24 @@ func (s *Store) PollDataDirectory(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			s.checkDataDirectory()
+			s.checkDataDirectory(false)
 		}
 	}
 }
 
-// checkDataDirectory commits an empty frame, which writes to the disk only to repair it.
-func (s *Store) checkDataDirectory() {
+// checkDataDirectory writes to the disk only to repair it. readsContents makes it
+// check the state file even if its change time is as expected.
+func (s *Store) checkDataDirectory(readsContents bool) {
 	s.acquireWriter()
 	defer s.releaseWriter()
 	if s.getFailure() != nil {
 		return
 	}
-	if err := s.writer.commitFrame(logformat.Frame{Sequence: s.durableSequence.Load()}); err != nil {
-		s.writer.logger.Error("cannot restore the data directory", "error", s.recordFailure(err))
+	w := s.writer
+	if readsContents {
+		w.log.changes.isSuspect = true
+	}
+	if err := w.ensureIntact(); err != nil {
+		w.logger.Error("cannot restore the data directory", "error", s.recordFailure(err))
 	}
 }

@@ -9,32 +9,56 @@ import (
 	"ringlet/internal/platform/storage/logformat"
 )
 
+// ErrAmbiguousAdoption reports that AdoptState needs Options.ArchiveName.
+var ErrAmbiguousAdoption = errors.New("nothing was changed, because the data directory holds two states")
+
 // Reset archives the state and removes the mirror, so that the next Open
 // reports Fresh. It fails with ErrLocked while the daemon runs.
 func Reset(options Options) error {
 	return runOffline(options, func(w *writer) error {
 		_, err := w.abandonState(causeReplaced, "the operator reset the state")
-		return err
+		if err != nil {
+			return err
+		}
+		return w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName))
 	})
 }
 
 // AdoptState declares that the state was moved here deliberately and that no
 // other copy of it will run. If Open has already archived the state as moved,
-// AdoptState brings it back, subject to Options.CheckAbandon. It refuses a state
-// that is corrupt or provably stale, does nothing to a state that needs no
+// AdoptState brings it back, subject to Options.CheckAbandon; if the declaration
+// could also concern the current state, that takes Options.ArchiveName. It refuses a
+// state that is corrupt or provably stale, does nothing to a state that needs no
 // adoption, and fails with ErrLocked while the daemon runs.
 func AdoptState(options Options) error {
 	return runOffline(options, func(w *writer) error {
+		directory, err := w.readLocation()
+		if err != nil {
+			return err
+		}
+		if w.location.checkMounted(directory) != nil {
+			w.location.MountPoint = directory.MountPoint
+			recovered, err := w.recoverState()
+			return errors.Join(err, recovered.writeError)
+		}
 		current, err := w.inspectState(w.dataDirectory)
 		if err != nil {
 			return err
 		}
-		archivePath, err := w.findMovedArchive()
+		archivePath, err := w.selectArchive(options.ArchiveName)
 		if err != nil {
 			return err
 		}
-		if archivePath != "" && (current.cause == "" || current.isFileMissing) {
-			return w.adoptArchive(archivePath, current, options)
+		isEmpty := current.isFileMissing || ((current.cause == "" || current.cause == CauseMoved) && current.contents.State.Sequence == 0)
+		switch {
+		case archivePath == "":
+		case options.ArchiveName != "" || isEmpty:
+			return w.adoptArchive(archivePath, current)
+		case current.cause == "" && w.isFromCurrentBoot(archivePath) && !mayHaveAllocated(current.contents, options):
+			return w.adoptArchive(archivePath, current)
+		case current.cause == "":
+			return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
+				"is the one that you moved, and is no clone of another host, add `--set-aside %s`", ErrAmbiguousAdoption, archivePath, filepath.Base(archivePath))
 		}
 		if current.cause == "" {
 			return nil
@@ -45,7 +69,7 @@ func AdoptState(options Options) error {
 		// A repeated call must not go on to adopt an older archive.
 		if archivePath != "" {
 			statePath := filepath.Join(archivePath, stateFileName)
-			if err := errors.Join(w.fileSystem.Rename(statePath, statePath+".superseded"), w.fileSystem.SyncDirectory(archivePath)); err != nil {
+			if err := errors.Join(w.fileSystem.Rename(statePath, filepath.Join(archivePath, supersededFileName)), w.fileSystem.SyncDirectory(archivePath)); err != nil {
 				return err
 			}
 		}
@@ -64,6 +88,49 @@ func runOffline(options Options, operation func(*writer) error) error {
 		return fmt.Errorf("storage: %w", err)
 	}
 	return nil
+}
+
+// selectArchive returns the path of the archive name, or "" if it was already adopted.
+// For an empty name it returns the result of findMovedArchive.
+func (w *writer) selectArchive(name string) (string, error) {
+	if name == "" {
+		return w.findMovedArchive()
+	}
+	archives, err := w.listArchives()
+	if err != nil {
+		return "", err
+	}
+	index := slices.IndexFunc(archives, func(candidate archive) bool { return filepath.Base(candidate.path) == filepath.Base(name) })
+	if index < 0 {
+		return "", fmt.Errorf("%s has no set-aside directory %q", w.dataDirectory, name)
+	}
+	selected := archives[index]
+	if selected.cause != CauseMoved && selected.cause != causeDisplaced {
+		return "", fmt.Errorf("cannot adopt the state in %s: it was set aside as %s", selected.path, selected.cause)
+	}
+	names, err := w.fileSystem.ListDirectory(selected.path)
+	if slices.Contains(names, supersededFileName) {
+		return "", fmt.Errorf("cannot adopt the state in %s: a later state was adopted instead", selected.path)
+	}
+	if !slices.Contains(names, stateFileName) {
+		return "", err
+	}
+	return selected.path, nil
+}
+
+func (w *writer) isFromCurrentBoot(archivePath string) bool {
+	bootID, err := w.readFile(filepath.Join(archivePath, bootFileName))
+	return err == nil && string(bootID) == w.machine.BootID
+}
+
+// mayHaveAllocated is false only if contents holds the state's whole history, and no allocation is in it.
+func mayHaveAllocated(contents logformat.Contents, options Options) bool {
+	hasAllocated := contents.SnapshotSequence > 0
+	err := logformat.VisitEntries(contents.State.Entries, func(kind uint8, _ []byte) error {
+		hasAllocated = hasAllocated || (options.IsAllocationEntry != nil && options.IsAllocationEntry(kind))
+		return nil
+	})
+	return hasAllocated || err != nil
 }
 
 // findMovedArchive returns the archive of the last state that was archived if
@@ -97,7 +164,11 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 	if candidate.cause != "" && candidate.cause != CauseMoved {
 		return fmt.Errorf("cannot adopt the state in %s: %s", w.dataDirectory, candidate.reason)
 	}
-	mirror, err := w.readMirror()
+	current, err := w.readLocation()
+	if err != nil {
+		return err
+	}
+	mirror, _, err := w.readMirror(current)
 	if mirror != nil && mirror.Header.StateID == candidate.contents.Header.StateID &&
 		mirror.State.Sequence > candidate.contents.State.Sequence {
 		return fmt.Errorf("cannot adopt the state in %s: it is older than the mirror; start the daemon to restore it", w.dataDirectory)
@@ -106,7 +177,7 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 }
 
 // adoptArchive replaces current with the archived state in directory.
-func (w *writer) adoptArchive(directory string, current inspection, options Options) error {
+func (w *writer) adoptArchive(directory string, current inspection) error {
 	archived, err := w.inspectState(directory)
 	if err != nil {
 		return err
@@ -114,16 +185,8 @@ func (w *writer) adoptArchive(directory string, current inspection, options Opti
 	if err := w.checkAdoptable(archived); err != nil {
 		return err
 	}
-	if entries := current.contents.State.Entries; len(entries) > 0 {
-		err := errors.New("it is not empty")
-		if options.CheckAbandon != nil {
-			err = options.CheckAbandon(func(visit func(uint8, []byte) error) error {
-				return logformat.VisitEntries(entries, visit)
-			})
-		}
-		if err != nil {
-			return fmt.Errorf("cannot replace the current state with the one in %s: %w", directory, err)
-		}
+	if err := w.checkAbandon(stateFrames{snapshot: current.contents.State}.visitEntries); err != nil {
+		return fmt.Errorf("cannot replace the current state with the one in %s: %w", directory, err)
 	}
 	if _, err := w.abandonState(causeDisplaced, "the operator adopted the state in "+directory); err != nil {
 		return err
@@ -139,8 +202,8 @@ func (w *writer) adoptArchive(directory string, current inspection, options Opti
 // rebindState binds contents to this machine and directory. It leaves no mirror,
 // so the next Open reports IntactWithoutMirror and the daemon asks its peers.
 func (w *writer) rebindState(contents logformat.Contents) error {
-	if err := w.rewriteState(contents.Header.StateID, contents.State); err != nil {
+	if err := w.rewriteState(splitState(&contents)); err != nil {
 		return err
 	}
-	return errors.Join(w.recordDiskSerial(), w.removeMirror())
+	return w.removeMirror()
 }

@@ -40,23 +40,23 @@ type Recovery struct {
 }
 
 // Open locks the directories, validates the state, and repairs or archives
-// it if necessary. Every entry that Replay then yields is durable. Open fails,
-// and loses nothing, with ErrLocked, ErrUnknownVersion or an I/O error.
+// it if necessary. Every entry that Replay then yields has been synced. Open fails,
+// and loses nothing, with ErrLocked, ErrUnknownVersion or an I/O error. If it can
+// read an existing state but not write it, it returns a failed store instead.
 func Open(options Options) (*Store, Recovery, error) {
 	locked, err := lockDirectories(options)
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("storage: %w", err)
 	}
-	w := &writer{directories: locked}
-	state, recovery, err := w.recoverState()
-	if err == nil {
-		err = w.recordDiskSerial()
-	}
+	w := &writer{directories: locked, displaced: make(chan struct{})}
+	recovered, err := w.recoverState()
 	if err != nil {
 		w.closeFiles()
 		return nil, Recovery{}, fmt.Errorf("storage: %w", err)
 	}
+	state := recovered.contents.State
 	store := &Store{
+		stateID:          recovered.contents.Header.StateID,
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
 		stallTimeout:     cmp.Or(options.stallTimeout, StallTimeout),
@@ -65,77 +65,142 @@ func Open(options Options) (*Store, Recovery, error) {
 		snapshotRequests: make(chan struct{}, 1),
 		recovered:        state.Entries,
 		lastSequence:     state.Sequence,
-		needsCompaction:  w.log.needsCompaction(urgentThresholds),
+		needsCompaction:  w.log != nil && w.log.needsCompaction(urgentThresholds),
 		idleRequests:     make(chan struct{}, 1),
 	}
 	store.durableSequence.Store(state.Sequence)
 	store.promisedSequence.Store(state.Sequence)
+	if recovered.writeError != nil {
+		w.logger.Error("cannot write the state; changes fail until that succeeds", "error", store.recordFailure(recovered.writeError))
+	}
 	store.requestSnapshotLocked()
 	go store.serveFlushRequests()
-	return store, recovery, nil
+	return store, recovered.Recovery, nil
+}
+
+// recoveredState is the state with which a store starts.
+type recoveredState struct {
+	Recovery
+	contents logformat.Contents
+	// writeError is the reason why the writer cannot append to contents, or nil.
+	writeError error
 }
 
 // recoverState chooses between the data directory, the mirror and an empty state,
-// and leaves the writer ready to append to the choice.
-func (w *writer) recoverState() (state logformat.Frame, recovery Recovery, err error) {
+// and leaves the writer ready to append to the choice. It archives any other
+// state that the choice does not contain.
+func (w *writer) recoverState() (recovered recoveredState, err error) {
+	current, err := w.readLocation()
+	if err != nil {
+		return recovered, err
+	}
 	data, err := w.inspectState(w.dataDirectory)
 	if err != nil {
-		return state, recovery, err
+		return recovered, err
 	}
-	mirror, err := w.readMirror()
+	mirror, isOwnMirror, err := w.readMirror(current)
 	if err != nil {
-		return state, recovery, err
+		return recovered, err
 	}
 	if err := w.removeTemporaryFiles(); err != nil {
-		return state, recovery, err
+		return recovered, err
 	}
-	hasMirror := mirror != nil && data.isMirrorCurrent(mirror)
-	if hasMirror && data.cause == "" && data.contents.State.Sequence < mirror.State.Sequence {
+	if err := w.location.checkMounted(current); err != nil {
+		if !isOwnMirror {
+			return recovered, err
+		}
+		return recoveredState{Recovery{Outcome: RestoredFromMirror, Cause: CauseMissing, Reason: "its disk was unmounted"}, *mirror, err}, nil
+	}
+
+	hasOtherState := mirror != nil && w.isOtherState(data, current, splitState(mirror))
+	switch {
+	case isOwnMirror && hasOtherState && data.cause == "":
+		if w.location.isOtherDirectory(current) && w.checkAbandon(splitState(mirror).visitEntries) != nil {
+			return w.restoreFromMirror(mirror, Recovery{Cause: CauseMoved, Reason: lateStateReason}, CauseMoved), nil
+		}
+	case isOwnMirror && data.isMirrorCurrent(mirror):
+		return w.recoverWithMirror(data, mirror)
+	}
+	var unusedMirror *logformat.Contents
+	if mirror != nil && (hasOtherState || data.cause == CauseMissing || (!isOwnMirror && data.contents.State.Sequence < mirror.State.Sequence)) {
+		unusedMirror = mirror
+	}
+	return w.recoverWithoutMirror(data, unusedMirror)
+}
+
+// recoverWithMirror continues the state in mirror, which has every acknowledged entry.
+func (w *writer) recoverWithMirror(data inspection, mirror *logformat.Contents) (recoveredState, error) {
+	if data.cause == "" && data.contents.State.Sequence < mirror.State.Sequence {
 		data.cause = CauseStale
 		data.reason = fmt.Sprintf("the state file ends at sequence %d but the mirror ends at sequence %d",
 			data.contents.State.Sequence, mirror.State.Sequence)
 	}
-
-	recovery = Recovery{Cause: data.cause, Reason: data.reason}
-	switch {
-	case data.cause == "" && hasMirror && data.contents.State.Sequence > mirror.State.Sequence:
-		// Neither the mirror nor the marker has the last frame, so it was never acknowledged.
+	if data.cause == "" {
+		// A frame that neither the mirror nor the marker has was never acknowledged.
 		// Its callers may have got ErrStalled, and their rollbacks ended with the process.
-		recovery.Outcome = Intact
-		return mirror.State, recovery, w.rewriteState(mirror.Header.StateID, mirror.State)
-	case data.cause == "":
-		recovery.Outcome = IntactWithoutMirror
-		if hasMirror {
-			recovery.Outcome = Intact
+		contents := data.contents
+		if contents.State.Sequence > mirror.State.Sequence {
+			contents = *mirror
 		}
-		return data.contents.State, recovery, w.resumeState(data)
-	case hasMirror:
-		recovery.Outcome = RestoredFromMirror
-		// The mirror contains everything in a file of the same state. Any other
-		// file may be the only copy of its data.
-		if data.cause != CauseMissing && data.contents.Header.StateID != mirror.Header.StateID {
-			if recovery.Path, err = w.archiveState(causeReplaced, data.reason); err != nil {
-				return state, recovery, err
-			}
-		}
-		return mirror.State, recovery, w.rewriteState(mirror.Header.StateID, mirror.State)
-	case data.cause == CauseMissing:
-		recovery = Recovery{Outcome: Fresh}
-	default:
-		recovery.Outcome = StateArchived
-		if recovery.Path, err = w.abandonState(data.cause, data.reason); err != nil {
-			return state, recovery, err
-		}
+		return recoveredState{Recovery{Outcome: Intact}, contents, w.resumeState(data, splitState(&contents))}, nil
 	}
-	return state, recovery, w.rewriteState(rand.Uint64(), state)
+	// The mirror contains everything in a file of the same state. Any other
+	// file may be the only copy of its data.
+	var archiveCause Cause
+	if data.cause != CauseMissing && data.contents.Header.StateID != mirror.Header.StateID {
+		archiveCause = causeReplaced
+	}
+	return w.restoreFromMirror(mirror, Recovery{Cause: data.cause, Reason: data.reason}, archiveCause), nil
 }
 
-// resumeState continues a usable state. It reuses the state file only if the
-// marker proves that the last frame was synced: otherwise that frame may exist
-// only in the page cache, after a failed fsync.
-func (w *writer) resumeState(data inspection) error {
-	if data.contents.HasTornTail || data.marker.sequence != data.contents.State.Sequence {
-		return w.rewriteState(data.contents.Header.StateID, data.contents.State)
+// restoreFromMirror first archives the data directory's state, unless archiveCause is empty.
+func (w *writer) restoreFromMirror(mirror *logformat.Contents, recovery Recovery, archiveCause Cause) recoveredState {
+	var err error
+	recovery.Outcome = RestoredFromMirror
+	if archiveCause != "" {
+		recovery.Path, err = w.archiveState(archiveCause, recovery.Reason)
 	}
-	return w.reopenState(data.contents, data.marker)
+	if err == nil {
+		err = w.rewriteState(splitState(mirror))
+	}
+	return recoveredState{recovery, *mirror, err}
+}
+
+// recoverWithoutMirror continues the state in the data directory, or else an empty one.
+// It archives unusedMirror unless that is nil.
+func (w *writer) recoverWithoutMirror(data inspection, unusedMirror *logformat.Contents) (recovered recoveredState, err error) {
+	recovered.Outcome = Fresh
+	if data.cause != "" && data.cause != CauseMissing {
+		archiveData := w.abandonState
+		if unusedMirror != nil {
+			archiveData = w.archiveState
+		}
+		recovered.Recovery = Recovery{Outcome: StateArchived, Cause: data.cause, Reason: data.reason}
+		if recovered.Path, err = archiveData(data.cause, data.reason); err != nil {
+			return recovered, err
+		}
+	}
+	if unusedMirror != nil {
+		cause := causeDisplaced
+		if data.cause == CauseMissing || (data.cause != "" && data.contents.Header.StateID == unusedMirror.Header.StateID) {
+			cause = CauseMoved
+		}
+		if err := w.archiveMirror(unusedMirror, cause, "the mirror held this state, which was saved in another data directory"); err != nil {
+			return recovered, err
+		}
+	}
+	if data.cause != "" {
+		recovered.contents.Header.StateID = rand.Uint64()
+		return recovered, w.rewriteState(stateFrames{id: recovered.contents.Header.StateID})
+	}
+
+	state := splitState(&data.contents)
+	recovered = recoveredState{Recovery{Outcome: IntactWithoutMirror}, data.contents, w.resumeState(data, state)}
+	if recovered.writeError == nil {
+		return recovered, nil
+	}
+	if synced, err := w.inspectSyncedState(); err != nil || synced.contents.State.Sequence != state.tail.Sequence {
+		return recovered, recovered.writeError
+	}
+	return recovered, w.rewriteMirror(state)
 }

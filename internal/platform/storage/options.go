@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -24,11 +25,14 @@ type Options struct {
 	Machine MachineIdentity
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
-	// CheckAbandon is used only by AdoptState, before a state that was archived
-	// replaces the current one. It can replay the current state, and returns an
-	// error if that state is still needed. If CheckAbandon is nil, only a state
-	// without entries is replaced.
+	// CheckAbandon runs before another state replaces the current one. It can replay
+	// the current state, and returns an error if that state is still needed. If
+	// CheckAbandon is nil, only a state without entries is replaced.
 	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	// IsAllocationEntry lets AdoptState see that a state has been in use. It may be nil.
+	IsAllocationEntry func(kind uint8) bool
+	// ArchiveName selects the subdirectory whose state AdoptState brings back. It may be empty.
+	ArchiveName string
 
 	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
 	// they copy the files thousands of times.
@@ -46,13 +50,14 @@ type MachineIdentity struct {
 	// MachineID is the content of /etc/machine-id, or empty if it is unavailable.
 	MachineID string
 	// DiskSerial identifies the disk of the data directory, or is empty. A cloud volume that is restored from a snapshot gets a new one.
+	// If it is empty, the store reads it from the disk that holds the data directory at each use.
 	DiskSerial string
 	// BootID changes at every boot.
 	BootID string
 }
 
-// ReadMachineIdentity returns the identity of this machine, with the disk of dataDirectory.
-func ReadMachineIdentity(dataDirectory string) (MachineIdentity, error) {
+// ReadMachineIdentity returns the identity of this machine.
+func ReadMachineIdentity() (MachineIdentity, error) {
 	bootID, err := readIdentifier("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return MachineIdentity{}, fmt.Errorf("read the boot ID: %w", err)
@@ -61,7 +66,7 @@ func ReadMachineIdentity(dataDirectory string) (MachineIdentity, error) {
 	// none, and containers often have no machine ID.
 	hardwareUUID, _ := readIdentifier("/sys/class/dmi/id/product_uuid")
 	machineID, _ := readIdentifier("/etc/machine-id")
-	return MachineIdentity{HardwareUUID: hardwareUUID, MachineID: machineID, DiskSerial: readDiskSerial(dataDirectory), BootID: bootID}, nil
+	return MachineIdentity{HardwareUUID: hardwareUUID, MachineID: machineID, BootID: bootID}, nil
 }
 
 func readIdentifier(path string) (string, error) {
@@ -73,6 +78,14 @@ func (options *Options) applyDefaults() (err error) {
 	if options.DataDirectory == "" || options.RuntimeDirectory == "" {
 		return errors.New("the data directory and the runtime directory must both be set")
 	}
+	if options.DataDirectory, err = filepath.Abs(options.DataDirectory); err != nil {
+		return err
+	}
+	if options.CheckAbandon == nil {
+		options.CheckAbandon = func(replay func(func(uint8, []byte) error) error) error {
+			return replay(func(uint8, []byte) error { return errors.New("it is not empty") })
+		}
+	}
 	if options.FileSystem == nil {
 		options.FileSystem = filesystem.OS{}
 	}
@@ -80,7 +93,7 @@ func (options *Options) applyDefaults() (err error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Machine == (MachineIdentity{}) {
-		options.Machine, err = ReadMachineIdentity(options.DataDirectory)
+		options.Machine, err = ReadMachineIdentity()
 	}
 	return err
 }

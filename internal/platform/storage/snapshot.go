@@ -88,10 +88,10 @@ func (snapshot *Snapshot) Commit() error {
 		// Syncing the cut leaves only entries of the tail in Store.pending.
 		s.acquireWriter()
 		flushErr := s.flushPending() // Also repairs a data directory that changed while idle.
-		predecessor := s.writer.log
+		predecessor, resolvedPath := s.writer.log, s.writer.location.ResolvedPath
 		s.releaseWriter()
 		if flushErr == nil {
-			err = s.compactLog(snapshot, predecessor)
+			err = s.compactLog(snapshot, predecessor, resolvedPath)
 		} else {
 			err = s.recoverFromFailure(snapshot)
 		}
@@ -141,7 +141,7 @@ func (s *Store) recoverFromFailure(snapshot *Snapshot) error {
 	}
 
 	state := logformat.Frame{Sequence: sequence, Entries: append(snapshot.state.Entries, tail...)}
-	if err := s.writer.rewriteState(s.writer.log.header.StateID, state); err != nil {
+	if err := s.writer.restoreState(stateFrames{id: s.stateID, snapshot: state, tail: logformat.Frame{Sequence: sequence}}); err != nil {
 		return err
 	}
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"ringlet/internal/platform/storage/logformat"
@@ -46,6 +47,7 @@ type Store struct {
 	// writerToken is a semaphore that guards writer. It is held during I/O, so no caller of Sync waits for it.
 	writerToken chan struct{}
 	writer      *writer
+	stateID     uint64
 	// writerTimer runs while writerToken is held, and markerSyncTimer during syncMarkerName.
 	writerTimer, markerSyncTimer operationTimer
 	stallTimeout                 time.Duration
@@ -159,16 +161,39 @@ func (s *Store) recordFailureLocked(cause error) {
 	s.requestSnapshotLocked()
 }
 
+// IsReopenable reports whether Open would find exactly the acknowledged entries without the
+// mirror: the store is healthy, or its disk is merely full. It may wait for I/O.
+func (s *Store) IsReopenable() bool {
+	if err := s.Err(); !isDiskFull(err) {
+		return err == nil
+	}
+	s.acquireWriter()
+	defer s.releaseWriter()
+	return s.writer.log != nil && s.writer.log.writtenSequence <= s.durableSequence.Load() && s.writer.areFilesLinked()
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// Displaced returns a channel that is closed when the data directory turns out to hold
+// another usable state, and Options.CheckAbandon does not need the store's own. The
+// store has then failed for good. The next Open uses the other state.
+func (s *Store) Displaced() <-chan struct{} { return s.writer.displaced }
+
 // Close makes all appended entries durable and releases the directories. It
 // waits for a running Snapshot.Commit. Further calls return nil.
 func (s *Store) Close() error {
 	err := s.shutDown(func() error {
+		if log := s.writer.log; log != nil {
+			log.changes.isSuspect = true // The mirror may not outlive this process.
+		}
 		if err := s.flushPending(); err != nil {
 			return err
 		}
 		return s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
 	})
-	if errors.Is(err, ErrClosed) {
+	if errors.Is(err, ErrClosed) || errors.Is(err, errDisplaced) {
 		return nil
 	}
 	return err

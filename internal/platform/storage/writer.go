@@ -19,6 +19,8 @@ type writer struct {
 	log    *logFile
 	// mirror is nil after a failed mirror write.
 	mirror *mirrorFile
+	// displaced is the result of Store.Displaced.
+	displaced chan struct{}
 
 	// installMutex orders replacements of the state file. It is taken after
 	// Store.writerToken.
@@ -32,6 +34,10 @@ type writer struct {
 // commitFrame does everything that must precede the acknowledgement of frame.
 // For a frame without entries it only checks and repairs the data directory.
 func (w *writer) commitFrame(frame logformat.Frame) error {
+	// A frame must not reach a disk that is no longer mounted, or the mirror, if it is then refused.
+	if err := w.ensureIntact(); err != nil {
+		return err
+	}
 	isIntact := true
 	for _, log := range [...]*logFile{w.log, w.successor} {
 		if log == nil {
@@ -63,6 +69,14 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 	return w.repairDataDirectory()
 }
 
+// ensureIntact repairs the data directory if another process has changed it.
+func (w *writer) ensureIntact() error {
+	if w.areFilesLinked() && w.log.isUnchanged() {
+		return nil
+	}
+	return w.repairDataDirectory()
+}
+
 // areFilesLinked reports whether the paths of the state file and the marker
 // still lead to the inodes that the writer uses.
 func (w *writer) areFilesLinked() bool {
@@ -89,81 +103,11 @@ func (w *writer) repairDataDirectory() error {
 	// The deletion may still be in progress, and remove the new files too.
 	const attemptCount = 3
 	for range attemptCount {
-		if err = w.rewriteState(contents.Header.StateID, contents.State); err == nil {
+		if err = w.restoreState(splitState(&contents)); err == nil {
 			break
 		}
 	}
 	return err
-}
-
-// rewriteState replaces the state file and the mirror with verified new files
-// that hold state. It assumes nothing about the data directory's contents.
-func (w *writer) rewriteState(stateID uint64, state logformat.Frame) (err error) {
-	w.installMutex.Lock()
-	defer w.installMutex.Unlock()
-	w.successor = nil
-	if err := w.relockDataDirectory(); err != nil {
-		return err
-	}
-	current, err := w.ensureMarker(stateID)
-	if err != nil {
-		return err
-	}
-	binding, err := w.readBinding(current)
-	if err != nil {
-		return err
-	}
-	log, err := w.createLogFile(logformat.Header{StateID: stateID, Binding: binding}, state)
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(log.verifyContents(), w.syncMarker(current)); err == nil {
-		err = w.installLog(log)
-	}
-	if err != nil {
-		w.discardFile(log.frameFile)
-		return err
-	}
-	if w.log != nil {
-		closeHandle(w.log.file)
-	}
-	w.log, w.marker = log, current
-	if err := w.rewriteMirror(state); err != nil {
-		return err
-	}
-	if err := w.removeOtherMarkers(current); err != nil {
-		return err
-	}
-	if w.marker.sequence == state.Sequence {
-		return nil
-	}
-	if err := w.advanceMarker(&w.marker, state.Sequence); err != nil {
-		return err
-	}
-	return w.fileSystem.SyncDirectory(w.dataDirectory)
-}
-
-// reopenState continues the existing state file, which holds contents.
-func (w *writer) reopenState(contents logformat.Contents, current marker) error {
-	fileID, err := w.fileSystem.ReadFileID(w.statePath)
-	if err != nil {
-		return err
-	}
-	file, err := w.fileSystem.OpenFile(w.statePath)
-	if err != nil {
-		return err
-	}
-	size, err := file.Size()
-	w.marker = current
-	w.log = &logFile{snapshotEnd: contents.SnapshotEnd, size: int(size), paddingSize: w.paddingSize, frameFile: &frameFile{
-		file: file, fileID: fileID, header: contents.Header, end: contents.End,
-		lastFrameOffset: contents.LastFrameOffset, lastFrameHeader: contents.LastFrameHeader,
-	}}
-	// The previous process may have died before it synced padding or a rename.
-	if err := errors.Join(err, file.SyncData(), w.fileSystem.SyncDirectory(w.dataDirectory)); err != nil {
-		return err
-	}
-	return w.rewriteMirror(contents.State)
 }
 
 // installLog durably gives the synced log its final name.
@@ -174,8 +118,16 @@ func (w *writer) installLog(log *logFile) error {
 	return w.fileSystem.SyncDirectory(w.dataDirectory)
 }
 
-func (w *writer) rewriteMirror(state logformat.Frame) error {
-	return w.installMirror(w.createMirror(w.log.header, state), logformat.Frame{Sequence: state.Sequence})
+func (w *writer) rewriteMirror(state stateFrames) error {
+	current, err := w.readLocation()
+	if err != nil {
+		return err
+	}
+	if err := w.location.checkMounted(current); err != nil {
+		return err
+	}
+	w.location = current
+	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
 }
 
 // installMirror appends tail to replacement and makes it the mirror. If
@@ -187,6 +139,9 @@ func (w *writer) installMirror(replacement *mirrorFile, tail logformat.Frame) er
 	err := replacement.appendFrame(tail)
 	if err == nil {
 		err = w.fileSystem.Rename(replacement.temporaryPath, w.mirrorPath)
+	}
+	if err == nil {
+		err = w.saveLocation()
 	}
 	if err != nil {
 		w.logMirrorFailure(err)

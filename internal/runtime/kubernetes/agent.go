@@ -59,7 +59,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		switch {
 		case a.lock.isRequested():
 			a.yieldToSuccessor(ctx)
-		case api.HasLeft(a.options.dataDirectory):
+		case api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):
 			// Without a network configuration the node is not ready, and gets no more pods.
 			a.logWarning(errors.Join(errLeft, os.RemoveAll(a.options.networkConfigFile), a.options.setReadiness(false)))
 			sleepFor(ctx, tickInterval)

@@ -49,7 +49,7 @@ func (a *agent) acquireLock(ctx context.Context) {
 func (a *agent) yieldToSuccessor(ctx context.Context) {
 	a.logger.Info("another pod or command has taken over")
 	for answerTime := time.Now(); !a.lock.yieldLock(ctx, checkInterval) && ctx.Err() == nil; {
-		if _, err := a.getStatus(ctx); err == nil || api.HasLeft(a.options.dataDirectory) {
+		if _, err := a.getStatus(ctx); err == nil || api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory) {
 			answerTime = time.Now()
 		} else if time.Since(answerTime) > successorTimeout && a.lock.takeOver(ctx, checkInterval) == nil {
 			a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())

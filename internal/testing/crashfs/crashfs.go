@@ -219,13 +219,19 @@ func (l directoryLock) Close() error {
 // ResolvePath implements filesystem.FileSystem.
 func (*FileSystem) ResolvePath(path string) (string, error) { return path, nil }
 
+// FindMountPoint implements filesystem.FileSystem. The model has no mounts.
+func (*FileSystem) FindMountPoint(string) (string, error) { return "/", nil }
+
+// ReadDiskSerial implements filesystem.FileSystem.
+func (*FileSystem) ReadDiskSerial(string) string { return "" }
+
 // ReadFileID implements filesystem.FileSystem.
 func (s *FileSystem) ReadFileID(path string) (filesystem.FileID, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, paths := range []map[string]int{s.names, s.directories} {
 		if inodeNumber, exists := paths[path]; exists {
-			return filesystem.FileID{Inode: uint64(inodeNumber), Birth: 1}, nil
+			return filesystem.FileID{Inode: uint64(inodeNumber), Birth: uint64(inodeNumber) + 1}, nil
 		}
 	}
 	return filesystem.FileID{}, fs.ErrNotExist

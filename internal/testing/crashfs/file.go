@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
 )
 
@@ -77,6 +78,11 @@ func (f *file) Size() (int64, error) {
 	f.system.mutex.Lock()
 	defer f.system.mutex.Unlock()
 	return int64(len(f.inode.cached)), nil
+}
+
+// ReadStatus reports every file as linked, as if a backup held a hard link to it.
+func (*file) ReadStatus() (filesystem.FileStatus, error) {
+	return filesystem.FileStatus{IsLinked: true}, nil
 }
 
 func (f *file) SyncData() error {

@@ -7,11 +7,21 @@ import "io"
 // FileID identifies an inode. Renaming a file or changing its owner, mode or
 // contents preserves the FileID. A copy has a different one.
 type FileID struct {
-	Inode uint64
+	// Device distinguishes a block-level copy. It can change at a reboot.
+	Device uint64
+	Inode  uint64
 	// Birth distinguishes files that reuse an inode number. It is the birth
 	// time in nanoseconds, or the inode generation if the filesystem records no
 	// birth time.
 	Birth uint64
+}
+
+// FileStatus is the metadata through which changes by other processes show.
+type FileStatus struct {
+	// ChangeTime is that of the last write, link or rename, in nanoseconds.
+	ChangeTime int64
+	// IsLinked is false once the file has no name.
+	IsLinked bool
 }
 
 // File is an open regular file.
@@ -21,6 +31,8 @@ type File interface {
 	io.Closer
 	// Size returns the file's length in bytes.
 	Size() (int64, error)
+	// ReadStatus returns the file's metadata.
+	ReadStatus() (FileStatus, error)
 	// SyncData makes the contents and the length durable, like fdatasync.
 	SyncData() error
 	// DropCache evicts clean cached pages, so that reads reach the device.
@@ -49,6 +61,13 @@ type FileSystem interface {
 	LockDirectory(path string) (io.Closer, error)
 	// ResolvePath returns the absolute path without symbolic links.
 	ResolvePath(path string) (string, error)
+	// FindMountPoint returns the longest prefix of a resolved path that is a mount
+	// point. path need not exist.
+	FindMountPoint(path string) (string, error)
+	// ReadDiskSerial returns ATTRIBUTE=SERIAL for the disk that holds directory, or
+	// its nearest existing parent. It is empty for a device without a serial, such as
+	// a logical volume, whose disks can be replaced while it stays the same.
+	ReadDiskSerial(directory string) string
 	// ReadFileID returns the identity of a file or directory.
 	ReadFileID(path string) (FileID, error)
 	// Rename atomically moves a file, replacing newPath if it exists.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -100,13 +101,22 @@ func (OS) ResolvePath(path string) (string, error) {
 	return filepath.EvalSymlinks(absolutePath)
 }
 
+// FindMountPoint implements FileSystem.
+func (OS) FindMountPoint(path string) (string, error) {
+	for ; ; path = filepath.Dir(path) {
+		if isMounted, err := mountinfo.Mounted(path); isMounted || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
+			return path, err
+		}
+	}
+}
+
 // ReadFileID implements FileSystem.
 func (OS) ReadFileID(path string) (FileID, error) {
 	var status unix.Statx_t
 	err := runSyscall("statx", path, func() error {
 		return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
 	})
-	id := FileID{Inode: status.Ino}
+	id := FileID{Device: unix.Mkdev(status.Dev_major, status.Dev_minor), Inode: status.Ino}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		id.Birth = uint64(time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano())
 	} else if err == nil {
@@ -139,6 +149,12 @@ func (OS) Remove(path string) error { return os.Remove(path) }
 type osFile struct{ *os.File }
 
 func (file osFile) Size() (int64, error) { return file.Seek(0, io.SeekEnd) }
+
+func (file osFile) ReadStatus() (FileStatus, error) {
+	var status unix.Stat_t
+	err := runSyscall("fstat", file.Name(), func() error { return unix.Fstat(int(file.Fd()), &status) })
+	return FileStatus{ChangeTime: status.Ctim.Nano(), IsLinked: status.Nlink > 0}, err
+}
 
 func (file osFile) SyncData() error {
 	return runSyscall("fdatasync", file.Name(), func() error { return unix.Fdatasync(int(file.Fd())) })

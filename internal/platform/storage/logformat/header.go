@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 )
@@ -63,6 +64,9 @@ type Binding struct {
 	MarkerBirth      uint64
 }
 
+// SupersededBinding replaces the binding of a file whose state continues in another file.
+var SupersededBinding = Binding{PathHash: math.MaxUint64, MarkerInode: math.MaxUint64}
+
 // EncodePrefix returns the first bytes of a file of the given version.
 func EncodePrefix(version uint32) []byte {
 	prefix := binary.LittleEndian.AppendUint32([]byte(magic), version)
@@ -87,7 +91,8 @@ func EncodeHeader(header Header) []byte {
 	return binary.LittleEndian.AppendUint64(encoded, xxh3.Hash(encoded))
 }
 
-func parseHeader(data []byte) (Header, error) {
+// ParseHeader decodes the first HeaderSize bytes of a state file.
+func ParseHeader(data []byte) (Header, error) {
 	if len(data) < prefixSize {
 		return Header{}, fmt.Errorf("%w: truncated to %d bytes", ErrCorrupt, len(data))
 	}

@@ -19,6 +19,8 @@ type Contents struct {
 	State Frame
 	// SnapshotEnd is the offset after the snapshot frame.
 	SnapshotEnd int
+	// SnapshotSequence is that of the snapshot frame, and PreviousSequence that of the frame before the last.
+	SnapshotSequence, PreviousSequence uint64
 	// End is the offset after the last valid frame.
 	End int
 	// LastFrameOffset and LastFrameHeader identify the last valid frame.
@@ -28,11 +30,17 @@ type Contents struct {
 	HasTornTail bool
 }
 
+// SplitState divides State into the snapshot frame and one frame with the log after it.
+func (c *Contents) SplitState() (snapshot, tail Frame) {
+	size := c.SnapshotEnd - HeaderSize - FrameOverhead
+	return Frame{c.SnapshotSequence, c.State.Entries[:size]}, Frame{c.State.Sequence, c.State.Entries[size:]}
+}
+
 // ParsePrefix decodes the header, the snapshot frame and the valid frames that
 // follow it, and ignores the rest of data. The result does not alias data.
 // With ErrCorrupt it still returns the header, if that is valid.
 func ParsePrefix(data []byte) (Contents, error) {
-	header, err := parseHeader(data)
+	header, err := ParseHeader(data)
 	if err != nil {
 		return Contents{}, err
 	}
@@ -42,11 +50,12 @@ func ParsePrefix(data []byte) (Contents, error) {
 		if !valid {
 			break
 		}
+		contents.PreviousSequence = contents.State.Sequence
 		contents.State = Frame{Sequence: frame.Sequence, Entries: append(contents.State.Entries, frame.Entries...)}
 		contents.LastFrameOffset = contents.End
 		contents.End += FrameOverhead + len(frame.Entries)
 		if contents.SnapshotEnd == 0 {
-			contents.SnapshotEnd = contents.End
+			contents.SnapshotEnd, contents.SnapshotSequence = contents.End, frame.Sequence
 		}
 	}
 	if contents.SnapshotEnd == 0 {

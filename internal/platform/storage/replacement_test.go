@@ -1,0 +1,138 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/testing/crashfs"
+)
+
+func TestLiveDiskReplacementRecordsTheNewDiskSerial(t *testing.T) {
+	disk, host := &serialDisk{serial: "serial=old"}, &testHost{t: t, options: createOptions(t)}
+	host.options.FileSystem = disk
+	host.openStore(Fresh)
+	host.runScript("mv data old; cp -a old data")
+	disk.serial = "serial=new"
+	host.requireSurvivesReboot()
+}
+
+func TestKillDuringTheFirstStartOnAnotherDiskLeavesTheStateAdoptable(t *testing.T) {
+	fileSystem := crashfs.New(1)
+	host := &testHost{t: t, options: createMemoryOptions(fileSystem)}
+	host.options.Machine.DiskSerial = "serial=old"
+	host.openStore(Fresh)
+	host.saveEntries(3)
+	killStore(host.store)
+	host.options.Machine.DiskSerial, host.options.Machine.BootID = "serial=new", "boot-2"
+	killed := *host
+	fileSystem.SetInterceptor(func(crashfs.Operation, string) error {
+		killed.options.FileSystem = fileSystem.CloneAfterKill(1)
+		require.NoError(t, AdoptState(killed.options))
+		killed.openStore(IntactWithoutMirror)
+		return nil
+	})
+	host.openStore(StateArchived)
+}
+
+func TestOverwriteBeforeTheLastFrameIsRepaired(t *testing.T) {
+	host := startHost(t)
+	waitForClockTick(t)
+	editFile(t, host.getStatePath(), func(data []byte) []byte { data[logformat.HeaderSize] = 0; return data })
+	host.requireSurvivesReboot()
+}
+
+func TestOverwriteThatKeepsTheChangeTimeIsRepaired(t *testing.T) {
+	for name, check := range map[string]func(*Store){
+		"inotify": func(store *Store) { store.checkDataDirectory(true) },
+		"close":   func(store *Store) { require.NoError(t, store.Close()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := startHost(t)
+			editFile(t, host.getStatePath(), func(data []byte) []byte { data[logformat.HeaderSize] = 0; return data })
+			host.store.writer.log.changes.updateChangeTime()
+			check(host.store)
+			host.rebootMachine()
+			host.openStore(IntactWithoutMirror)
+		})
+	}
+}
+
+func TestReplacedStateFileIsNeverAcceptedAgain(t *testing.T) {
+	const linkScript, restoreLinksScript = "cp -al data backup", "rm data/*; cp -al backup/. data"
+	for name, replace := range map[string]func(*testHost) (restoreScript string){
+		"hard links and compaction": func(host *testHost) string {
+			host.runScript(linkScript)
+			require.NoError(host.t, beginSnapshotOf(host.store, host.expected).Commit())
+			return restoreLinksScript
+		},
+		"hard links and interrupted write": func(host *testHost) string {
+			host.runScript(linkScript)
+			killStore(host.store)
+			editFile(host.t, host.getStatePath(), func(data []byte) []byte { data[host.store.writer.log.end] = 1; return data })
+			host.openStore(Intact)
+			return restoreLinksScript
+		},
+		"renamed directory": func(host *testHost) string {
+			host.runScript("mv data backup")
+			return "rm -r data; mv backup data"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := startHost(t)
+			restoreScript := replace(host)
+			host.saveEntries(1)
+			host.rebootMachine()
+			host.runScript(restoreScript)
+			require.Equal(t, CauseStale, host.openStore(StateArchived).Cause)
+		})
+	}
+}
+
+// renumberedDisk is the real filesystem after a shrink that has changed every inode number.
+type renumberedDisk struct{ filesystem.OS }
+
+func (d renumberedDisk) ReadFileID(path string) (filesystem.FileID, error) {
+	id, err := d.OS.ReadFileID(path)
+	id.Inode++
+	return id, err
+}
+
+func TestRenumberedInodesKeepTheState(t *testing.T) {
+	host := startHost(t)
+	host.options.FileSystem = renumberedDisk{}
+	host.requireSurvivesReboot()
+}
+
+func TestAdoptStateNeedsTheNameOfAnArchiveThatMayBeUnrelated(t *testing.T) {
+	for name, age := range map[string]func(*testHost){
+		"reboot":     (*testHost).rebootMachine,
+		"allocation": func(host *testHost) { host.options.IsAllocationEntry = func(uint8) bool { return true } },
+		"compaction": func(host *testHost) { require.NoError(host.t, beginSnapshotOf(host.store, host.expected).Commit()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := startHost(t)
+			archivedEntries := host.expected
+			host.options.CheckAbandon = permitAbandon
+			host.moveToOtherMachine()
+			host.openStore(StateArchived)
+			host.saveEntries(1)
+			age(host)
+			killStore(host.store)
+			require.ErrorIs(t, AdoptState(host.options), ErrAmbiguousAdoption)
+			host.rebootMachine()
+			host.openStore(IntactWithoutMirror)
+			killStore(host.store)
+
+			host.options.ArchiveName = "set-aside-000009-moved"
+			require.ErrorContains(t, AdoptState(host.options), "no set-aside directory")
+			host.options.ArchiveName, host.expected = fmt.Sprintf(archiveNameFormat, 1, CauseMoved), archivedEntries
+			require.NoError(t, AdoptState(host.options))
+			require.NoError(t, AdoptState(host.options))
+			host.openStore(IntactWithoutMirror)
+		})
+	}
+}

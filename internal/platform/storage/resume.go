@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"ringlet/internal/platform/storage/logformat"
+)
+
+// resumeState continues state, which data holds with at most one further frame. It prefers
+// a new file unless the marker proves that the last frame was synced: that frame
+// may exist only in the page cache, after a failed fsync.
+func (w *writer) resumeState(data inspection, state stateFrames) error {
+	if !data.contents.HasTornTail && data.marker.sequence == data.contents.State.Sequence {
+		return w.reopenState(data)
+	}
+	err := w.rewriteState(state)
+	if w.log == nil && isDiskFull(err) {
+		inPlaceError := w.resumeInPlace(state.tail.Sequence)
+		if inPlaceError == nil {
+			return nil
+		}
+		w.logger.Warn("cannot reuse the state file", "error", inPlaceError)
+	}
+	return err
+}
+
+// inspectSyncedState inspects what the device holds of a usable state, and not the page cache.
+func (w *writer) inspectSyncedState() (inspection, error) {
+	file, err := w.fileSystem.OpenFile(w.statePath)
+	if err != nil {
+		return inspection{}, err
+	}
+	defer closeHandle(file)
+	if err := errors.Join(file.SyncData(), file.DropCache(), w.fileSystem.SyncDirectory(w.dataDirectory)); err != nil {
+		return inspection{}, err
+	}
+	data, err := w.inspectState(w.dataDirectory)
+	if err == nil && data.cause != "" {
+		err = errors.New(data.reason)
+	}
+	return data, err
+}
+
+// resumeInPlace continues the state file after sequence, without allocating disk space.
+func (w *writer) resumeInPlace(sequence uint64) error {
+	data, err := w.inspectSyncedState()
+	if err != nil {
+		return err
+	}
+	end := data.contents.End
+	if data.contents.State.Sequence != sequence {
+		if end == data.contents.SnapshotEnd || data.contents.PreviousSequence != sequence {
+			return fmt.Errorf("no frame ends at sequence %d", sequence)
+		}
+		end = data.contents.LastFrameOffset
+	}
+	if err := w.eraseFrame(end); err != nil {
+		return err
+	}
+	if data, err = w.inspectSyncedState(); err != nil {
+		return err
+	}
+	return w.reopenState(data)
+}
+
+// eraseFrame zeroes the state file from offset on. It erases the frame's last
+// byte, its entries, its header's last byte and its header, in that order, so
+// that an interruption leaves what an interrupted write of the frame can leave.
+func (w *writer) eraseFrame(offset int) error {
+	file, err := w.fileSystem.OpenFile(w.statePath)
+	if err != nil {
+		return err
+	}
+	defer closeHandle(file)
+	data, err := readContents(file)
+	if err != nil {
+		return err
+	}
+	end, headerEnd := len(bytes.TrimRight(data, "\x00")), offset+logformat.FrameHeaderSize
+	for _, start := range []int{max(offset, end-1), headerEnd, headerEnd - 1, offset} {
+		if start < end {
+			_, err := file.WriteAt(make([]byte, end-start), int64(start))
+			if err = errors.Join(err, file.SyncData()); err != nil {
+				return err
+			}
+			end = start
+		}
+	}
+	return nil
+}
+
+// reopenState continues the existing state file, all of whose frames are synced.
+func (w *writer) reopenState(data inspection) error {
+	contents := &data.contents
+	fileID, err := w.fileSystem.ReadFileID(w.statePath)
+	if err != nil {
+		return err
+	}
+	file, err := w.fileSystem.OpenFile(w.statePath)
+	if err != nil {
+		return err
+	}
+	size, sizeError := file.Size()
+	w.marker = data.marker
+	w.log = &logFile{snapshotEnd: contents.SnapshotEnd, size: int(size), paddingSize: w.paddingSize, frameFile: &frameFile{
+		file: file, fileID: fileID, header: contents.Header, end: contents.End,
+		lastFrameOffset: contents.LastFrameOffset, lastFrameHeader: contents.LastFrameHeader,
+	}}
+	w.log.detectChanges()
+	w.log.checksum, _, err = w.log.computeChecksum()
+	// The previous process may have died before it synced padding or a rename.
+	if err := errors.Join(sizeError, err, file.SyncData(), w.fileSystem.SyncDirectory(w.dataDirectory), w.recordDiskSerial()); err != nil {
+		return err
+	}
+	if err := w.rewriteMirror(splitState(contents)); err != nil {
+		return err
+	}
+	return w.advanceMarkerDurably(contents.State.Sequence)
+}
