@@ -20,6 +20,8 @@ const (
 	firstScanTimeout = time.Second
 	// maxUntrackedCount limits the namespaces that wait to be tracked. A search finds any others.
 	maxUntrackedCount = 1024
+	// exhaustiveSearchInterval is the pause between the searches of all threads, descriptors and mount tables.
+	exhaustiveSearchInterval = time.Minute
 )
 
 // namespaceScanner runs a netns.Scanner off the event loop.
@@ -61,9 +63,20 @@ func (s *namespaceScanner) runWorkers() {
 	stopped, runJob := s.instance.lifetime.Done(), func(job func()) { job() }
 	var workers sync.WaitGroup
 	workers.Go(func() { consumeQueue(stopped, s.scans, runJob) })
+	workers.Go(func() { s.searchPeriodically(stopped) })
 	consumeQueue(stopped, s.untracked, s.TrackNamespace)
 	workers.Wait()
 	s.Close()
+}
+
+// searchPeriodically lets the scans that are not exhaustive find every older namespace, and delays none of them.
+func (s *namespaceScanner) searchPeriodically(stopped <-chan struct{}) {
+	ticker := time.NewTicker(exhaustiveSearchInterval)
+	defer ticker.Stop()
+	consumeQueue(stopped, ticker.C, func(time.Time) {
+		_ = s.TrackHeldNamespaces() // A scan reports the same error.
+		ticker.Reset(exhaustiveSearchInterval)
+	})
 }
 
 func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle func(Item)) {
@@ -109,7 +122,18 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 		}
 	}
 	converted := netns.Request{
-		IncludesIPv6: plan.IPv6Prefix.IsValid(), IsThorough: ticket.IsAwaited,
+		// The guard of `block enable-ipv6` needs the IPv6 addresses before the plan has a prefix.
+		IncludesIPv6: plan.IPv6Prefix.IsValid() || len(ticket.Commands) > 0, IsThorough: ticket.IsAwaited, IsExhaustive: ticket.IsExhaustive,
+		IsInBlock: func(address netip.Addr) bool {
+			_, isInside := plan.ToOffset(address)
+			return isInside
+		},
+		GetNamespace: func(address netip.Addr) (recorded netns.Reference) {
+			if offset, isInside := plan.ToOffset(address); isInside && ticket.Assigned.Contains(offset) {
+				recorded = netns.Reference(s.instance.node.Allocator.LookupNamespace(offset))
+			}
+			return recorded
+		},
 		IsAssigned: newPredicate(ticket.Assigned), IsGated: newPredicate(ticket.Gated),
 	}
 	for _, entry := range ticket.Located {

@@ -29,5 +29,6 @@ func (i *instance) protectStartingContainer(id string) {
 	if isCNI {
 		timeout = cniConfigurationTimeout
 	}
+	i.node.Allocator.MarkStarting(id, allocation.RequestedAt+timeout-i.loop.Now())
 	i.loop.Post(func() { i.node.Gate.ExpectConfiguration(allocation.Offset, allocation.RequestedAt+timeout) })
 }

@@ -131,7 +131,7 @@ func (a *Allocator) SetMode(mode Mode) {
 func (a *Allocator) CloseIfEmpty() int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count := len(a.byID) + len(a.gated.entries)
+	count := len(a.byID) + a.gated.offsets.Count()
 	if count == 0 {
 		a.mode = Closed
 	}
@@ -297,6 +297,8 @@ func (a *Allocator) freeOffset(offset block.Offset) {
 }
 
 func (a *Allocator) markRequested(allocation *Allocation) Allocation {
+	a.gated.started.Remove(allocation.Offset)
+	a.gated.unrequested.Remove(allocation.Offset)
 	allocation.Revision = a.lastRevision.Add(1)
 	allocation.RequestedAt = a.loop.Now()
 	return *allocation

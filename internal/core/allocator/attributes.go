@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"ringlet/internal/core/block"
@@ -49,6 +50,8 @@ type Attributes struct {
 	Name      string    `cbor:"1,keyasint,omitempty"`
 	Namespace Namespace `cbor:"2,keyasint,omitempty"`
 	Kind      Kind      `cbor:"5,keyasint,omitempty"`
+	// ConfigurationTimeout is the argument of MarkStarting.
+	ConfigurationTimeout time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 type storedAttributes struct {

@@ -13,7 +13,7 @@ import (
 // ErrAddressInUse if the latest scan found the address, and else with ErrNotReady.
 var ErrGated = errors.New("it stays unused")
 
-var errUnscanned = fmt.Errorf("%w: %w until the first namespace scan has ended", ErrNotReady, ErrGated)
+var errUnscanned = fmt.Errorf("%w: %w until the first complete namespace scan has ended", ErrNotReady, ErrGated)
 
 // gatedSet holds the addresses that have no allocation but may be on an interface:
 // the released ones, and those that a scan has found. None can be allocated, claimed
@@ -21,22 +21,30 @@ var errUnscanned = fmt.Errorf("%w: %w until the first namespace scan has ended",
 type gatedSet struct {
 	offsets block.Set
 	entries map[block.Offset]gatedEntry
+	// unreserved holds the members of offsets that have no entry, because a reservation of any size can end.
+	// unreservedScanCount counts the scans that began too early for them.
+	unreserved          block.Set
+	unreservedScanCount uint64
 	// order lists the entries, oldest first, except those that a running FinishScan has taken.
 	// An element is obsolete unless the entry of its offset has its number.
 	order []gatedKey
 	// entryCount numbers the entries, and unscannedCount counts those that are newer than the latest scan.
 	entryCount     uint64
 	unscannedCount int
+	// started holds the addresses that a scan has found since their latest request, and
+	// unrequested the allocated ones without a request since the latest scan began.
+	started, unrequested block.Set
 	// claimants holds the IDs of PermitClaim.
 	claimants   map[block.Offset]string
 	requestScan func(isUrgent bool)
 	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
 	isRequested, isUrgent bool
-	scanWaiters           []func()
+	// scanWaiters holds the calls of AwaitFastScan, and commands those of AwaitScan.
+	scanWaiters, commands []func()
 	// gateWaiters holds the calls of AwaitGate, and scanCount counts the calls of BeginScan.
 	gateWaiters []gateWaiter
 	scanCount   uint64
-	// isUnscanned is true during the first scan, when any free address may be on an interface.
+	// isUnscanned is true from the first scan until a complete one has ended, when any free address may be on an interface.
 	isUnscanned bool
 }
 
@@ -53,6 +61,9 @@ type gatedEntry struct {
 	number uint64
 	// boot is the one in which Namespace was recorded.
 	boot Boot
+	// isUnlocated means that the holder may be in a namespace that only an exhaustive scan finds.
+	isUnlocated          bool
+	configurationTimeout time.Duration
 	GatedAddress
 }
 
@@ -96,8 +107,21 @@ func (a *Allocator) PermitClaim(id string, offset block.Offset) (revoke func()) 
 func (a *Allocator) LookupGated(offset block.Offset) (GatedAddress, bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	entry, found := a.gated.entries[offset]
-	return entry.GatedAddress, found
+	entry := a.gated.entries[offset]
+	entry.Offset = offset
+	return entry.GatedAddress, a.gated.offsets.Contains(offset)
+}
+
+// LookupNamespace returns the namespace that was recorded during this boot for an allocated or gated offset, if any.
+func (a *Allocator) LookupNamespace(offset block.Offset) Namespace {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if allocation := a.byOffset[offset]; allocation != nil && allocation.Boot == a.boot {
+		return allocation.Namespace
+	} else if entry := a.gated.entries[offset]; entry.boot == a.boot {
+		return entry.Namespace
+	}
+	return Namespace{}
 }
 
 // LookupHolder returns the ID that holds offset, or else a description of an
@@ -121,12 +145,12 @@ func (a *Allocator) CountUnconfigured() (count int) {
 			count++
 		}
 	}
-	return count
+	return count + int(a.gated.unreserved.AndCardinality(&a.owned.Bitmap))
 }
 
 // checkGate returns an error if offset is gated, and id has no permission to claim it.
 func (a *Allocator) checkGate(id string, offset block.Offset) error {
-	entry, found := a.gated.entries[offset]
+	entry, found := a.gated.entries[offset], a.gated.offsets.Contains(offset)
 	switch {
 	case a.gated.isUnscanned:
 		return errUnscanned
@@ -155,8 +179,11 @@ func (a *Allocator) addGated(released *Allocation) {
 	a.free.removeOffset(offset)
 	gated.entryCount++
 	gated.offsets.Add(offset)
+	gated.unreserved.Remove(offset)
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
-	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
+	// Docker moves each interface from the host, which gives its namespace a peer ID.
+	isUnlocated := released.ID != "" && !released.Namespace.IsKnown() && released.Kind != KindDocker
+	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
 }
 
 func (a *Allocator) requestScanIfNeeded() {
@@ -167,7 +194,7 @@ func (a *Allocator) requestScanIfNeeded() {
 
 // requestScanForShortage runs when no address is free. A gated one may have left its interface.
 func (a *Allocator) requestScanForShortage() {
-	if len(a.gated.entries) > 0 {
+	if !a.gated.offsets.IsEmpty() {
 		a.postScanRequest(true)
 	}
 }
@@ -183,5 +210,6 @@ func (a *Allocator) postScanRequest(isUrgent bool) {
 func (gated *gatedSet) removeOffset(offset block.Offset) {
 	if gated.offsets.CheckedRemove(offset) {
 		delete(gated.entries, offset)
+		gated.unreserved.Remove(offset)
 	}
 }

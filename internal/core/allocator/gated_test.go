@@ -105,8 +105,9 @@ func TestNamespaceOfAReleasedAddressSurvivesARestartButNoReboot(t *testing.T) {
 // requireGated checks that offset, the fixture's only address, becomes free only with a complete scan.
 func (f *fixture) requireGated(t *testing.T, offset int) {
 	f.FinishScan(f.BeginScan(), block.NewSet(), false)
+	require.Zero(t, f.Counts().Free)
 	_, err := f.Allocate("next")
-	require.ErrorIs(t, err, ErrNoSpace)
+	require.ErrorIs(t, err, ErrGated)
 	f.FinishScan(f.BeginScan(), block.NewSet(), true)
 	require.Equal(t, offset, f.allocateOffset(t, "next"))
 }

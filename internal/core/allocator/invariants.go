@@ -16,7 +16,7 @@ func (a *Allocator) CheckInvariants() error {
 	switch {
 	case len(a.byID) != len(a.byOffset) || len(a.byID) != a.held.Count():
 		return fmt.Errorf("allocator: %d IDs hold %d offsets, and %d offsets are marked as held", len(a.byID), len(a.byOffset), a.held.Count())
-	case len(a.gated.entries) != a.gated.offsets.Count():
+	case len(a.gated.entries)+a.gated.unreserved.Count() != a.gated.offsets.Count():
 		return fmt.Errorf("allocator: %d gated offsets have %d entries", a.gated.offsets.Count(), len(a.gated.entries))
 	case a.held.Intersects(&a.gated.offsets.Bitmap):
 		return fmt.Errorf("allocator: the offsets %s are both held and gated", roaring.And(&a.held.Bitmap, &a.gated.offsets.Bitmap))

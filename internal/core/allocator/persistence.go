@@ -93,11 +93,15 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	defer a.mutex.Unlock()
 	markCut()
 	a.free.expireDelays(a.loop.Now())
-	released := slices.Concat(a.free.delayed.ToArray(), a.free.pinned.ToArray(), a.gated.offsets.ToArray())
+	// The first scan after a restart covers the unreserved addresses.
+	gated := a.gated.offsets.Copy()
+	gated.AndNot(&a.gated.unreserved.Bitmap)
+	released := slices.Concat(a.free.delayed.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
 	var located []Allocation
 	for offset, entry := range a.gated.entries {
-		if entry.Namespace.IsKnown() && a.savesAttributes {
-			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: Attributes{Namespace: entry.Namespace}, Boot: entry.boot})
+		if (entry.Namespace.IsKnown() || entry.configurationTimeout > 0) && a.savesAttributes {
+			attributes := Attributes{Namespace: entry.Namespace, ConfigurationTimeout: entry.configurationTimeout}
+			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: attributes, Boot: entry.boot})
 		}
 	}
 	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes, located}

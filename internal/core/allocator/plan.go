@@ -25,8 +25,30 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	returned.AndNot(&unavailable.Bitmap)
 	returned.And(&a.owned.Bitmap)
 	returned.AndNot(&a.held.Bitmap)
-	for _, offset := range returned.ToArray() {
-		a.gateReleased(&Allocation{Offset: offset})
+	returned.AndNot(&a.gated.offsets.Bitmap)
+	if gated := &a.gated; gated.requestScan == nil {
+		a.freeOffsets(returned)
+	} else if !returned.IsEmpty() {
+		gated.offsets.Or(&returned.Bitmap)
+		gated.unreserved.Or(&returned.Bitmap)
+		gated.unreservedScanCount, gated.unscannedCount = gated.scanCount, gated.unscannedCount+returned.Count()
+		a.requestScanIfNeeded()
 	}
 	a.checkWatch()
+}
+
+// passUnreserved frees the addresses of ended reservations that have no entry.
+func (a *Allocator) passUnreserved() {
+	a.gated.offsets.AndNot(&a.gated.unreserved.Bitmap)
+	a.freeOffsets(&a.gated.unreserved)
+	a.gated.unreserved = block.Set{}
+}
+
+// freeOffsets is freeOffset for any number of addresses, without a reuse delay.
+func (a *Allocator) freeOffsets(offsets *block.Set) {
+	freed := offsets.CopyIntersection(&a.owned)
+	freed.AndNot(&a.unavailable.Bitmap)
+	a.free.pinned.Or(&freed.CopyIntersection(&a.pinned).Bitmap)
+	freed.AndNot(&a.pinned.Bitmap)
+	a.free.ready.Or(&freed.Bitmap)
 }

@@ -16,8 +16,12 @@ type ScanTicket struct {
 	Located []GatedAddress
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
 	Assigned, Gated *block.Set
-	// IsAwaited means that a caller of AwaitScan needs the state of the whole host.
+	// IsAwaited means that a caller of AwaitScan or AwaitFastScan needs the state of the whole host.
 	IsAwaited bool
+	// IsExhaustive means that the scan must also search every thread, descriptor and mount table.
+	IsExhaustive bool
+	// Commands holds the callbacks of AwaitScan, which the caller must run after FinishScan.
+	Commands []func()
 
 	entryCount, scanCount uint64
 	waiters               []func()
@@ -30,9 +34,14 @@ type gateWaiter struct {
 	callback  func()
 }
 
-// AwaitScan runs callback on the event loop after an urgent scan of the whole host that
+// AwaitScan runs callback on the event loop after an urgent, exhaustive scan of the whole host that
 // begins after this call, whether or not that scan is complete.
 func (a *Allocator) AwaitScan(callback func()) {
+	a.addScanWaiter(callback, func() { a.gated.commands = append(a.gated.commands, callback) })
+}
+
+// AwaitFastScan is AwaitScan for a request with a deadline. Its scan need not be exhaustive.
+func (a *Allocator) AwaitFastScan(callback func()) {
 	a.addScanWaiter(callback, func() { a.gated.scanWaiters = append(a.gated.scanWaiters, callback) })
 }
 
@@ -67,11 +76,14 @@ func (a *Allocator) BeginScan() ScanTicket {
 	gated.scanCount++
 	gated.isRequested, gated.isUrgent = false, false
 	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount}
-	ticket.waiters, ticket.IsAwaited = gated.scanWaiters, len(gated.scanWaiters) > 0
-	gated.scanWaiters, gated.unscannedCount, gated.isUnscanned = nil, 0, gated.scanCount == 1
+	ticket.waiters, ticket.Commands, ticket.IsAwaited = gated.scanWaiters, gated.commands, len(gated.scanWaiters)+len(gated.commands) > 0
+	gated.scanWaiters, gated.commands, gated.unscannedCount, gated.isUnscanned = nil, nil, 0, gated.isUnscanned || gated.scanCount == 1
+	gated.unrequested = *a.held.Copy()
+	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
 	for _, key := range gated.order {
 		if entry := gated.entries[key.offset]; entry.number == key.number && entry.ReleasedID != "" {
 			ticket.Assigned.Add(entry.Offset)
+			ticket.IsExhaustive = ticket.IsExhaustive || (entry.isUnlocated && !entry.IsConfigured)
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {
 				ticket.Located = append(ticket.Located, entry.GatedAddress)
 			}
@@ -87,16 +99,21 @@ func (a *Allocator) BeginScan() ScanTicket {
 func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.gated.started.Or(&configured.CopyIntersection(&a.gated.unrequested).Bitmap)
 	unallocated := configured.Copy()
 	unallocated.AndNot(&a.held.Bitmap)
 	unallocated.AndNot(&a.gated.offsets.Bitmap)
+	unallocated.Or(&configured.CopyIntersection(&a.gated.unreserved).Bitmap)
 	for _, offset := range unallocated.ToArray() {
 		if !a.Plan().IsReserved(offset) {
 			a.addGated(&Allocation{Offset: offset})
 		}
 	}
+	if isComplete && ticket.scanCount > a.gated.unreservedScanCount && !a.gated.unreserved.IsEmpty() {
+		a.passUnreserved()
+	}
 	keys := a.gated.order
-	a.gated.order, a.gated.isUnscanned = nil, false
+	a.gated.order, a.gated.isUnscanned = nil, a.gated.isUnscanned && !isComplete
 	var remainingKeys []gatedKey
 	for index, key := range keys {
 		if index%scanBatchSize == scanBatchSize-1 {

@@ -134,7 +134,7 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	return Counts{Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: len(a.gated.entries), Created: a.createdCount}
+	return Counts{Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: a.gated.offsets.Count(), Created: a.createdCount}
 }
 
 type watch struct {

@@ -37,6 +37,16 @@ func OpenHandle(path string, buffer []byte) (*Handle, error) {
 	return handle, nil
 }
 
+// readOwnerInode returns the inode of the user namespace that owns the namespace, or zero if the caller may not see it.
+func (h *Handle) readOwnerInode() uint64 {
+	var status unix.Stat_t
+	if owner, err := unix.IoctlRetInt(h.Descriptor, unix.NS_GET_USERNS); err == nil {
+		_ = unix.Fstat(owner, &status)
+		_ = unix.Close(owner)
+	}
+	return status.Ino
+}
+
 // Close releases the namespace.
 func (h *Handle) Close() {
 	h.Socket.Close()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,10 +14,13 @@ import (
 
 const (
 	// Newer kernels end a dump of peer IDs after its first datagram, without an error, so
-	// one of fullDumpCount IDs may be truncated. The kernel assigns the lowest free ID, so
-	// a new index then tries all IDs up to maxProbedPeerID, once.
-	fullDumpCount   = 800
-	maxProbedPeerID = 16384
+	// one of fullDumpCount IDs may be truncated: without free memory, a datagram is one page.
+	// The kernel assigns the lowest free ID, so a new index then tries the higher IDs, until
+	// maxPeerIDGap in a row are unused.
+	fullDumpCount = 100
+	maxPeerIDGap  = 16384
+	// heldPathPrefix starts the Path of a namespace that TrackHeldNamespaces has found. The rest names its holder.
+	heldPathPrefix = "held by "
 )
 
 var errOldKernel = fmt.Errorf("the kernel is older than Linux 4.20: %w", fs.ErrPermission)
@@ -27,9 +31,10 @@ type indexEntry struct {
 	Reference
 	id        peerID
 	addresses []interfaceAddress
-	// links is nil until a scan needs it. hasEnteredLinks means that it was read inside the namespace.
-	links           []link
-	hasEnteredLinks bool
+	// mayLackAddresses means that the addresses changed during each attempt to read them.
+	mayLackAddresses bool
+	// isUnprivileged means that the namespace belongs to another user namespace than the host's. Any process can create such a one.
+	isUnprivileged bool
 	// hasLostPath means that a thorough scan has found the namespace alive without its Path.
 	hasLostPath bool
 	// isCurrent means that no change of addresses has been announced since they were read.
@@ -41,7 +46,7 @@ type indexEntry struct {
 }
 
 // index caches the addresses of the caller's namespace and of each with a peer ID in it.
-// The kernel announces every change, so that only the changed namespaces are read again.
+// The kernel announces every change of an IPv4 address, so that only the changed namespaces are read again.
 // It also announces the end of a namespace before it reuses the inode.
 type index struct {
 	buffer []byte
@@ -72,7 +77,7 @@ func (x *index) closeIndex() {
 func (x *index) rebuildIndex() error {
 	x.closeIndex()
 	if x.buffer == nil {
-		x.buffer = make([]byte, rtnetlink.DatagramBytes)
+		x.buffer = make([]byte, linkBufferBytes)
 	}
 	descriptor, inode, err := openNamespace(currentThreadPath)
 	if err != nil {
@@ -95,10 +100,8 @@ func (x *index) rebuildIndex() error {
 		return err
 	}
 	ids, err := dumpObjects(socket, unix.RTM_GETNSID, make([]byte, peerHeaderBytes), parsePeerID)
-	if len(ids) >= fullDumpCount {
-		for id := ids[len(ids)-1] + 1; id <= maxProbedPeerID; id++ {
-			ids = append(ids, id)
-		}
+	if len(ids) >= fullDumpCount && x.canReadPeers {
+		ids = append(ids, socket.probePeerIDs(ids[len(ids)-1])...)
 	} else if err != nil {
 		return fmt.Errorf("list the peer IDs of network namespaces: %w", err)
 	}
@@ -154,7 +157,8 @@ func (x *index) addNamespace(handle *Handle) error {
 	if err = errors.Join(err, x.applyEvents()); err != nil {
 		return fmt.Errorf("assign a peer ID to the network namespace %q, which requires CAP_NET_ADMIN: %w", handle.Path, err)
 	}
-	entry := &indexEntry{Reference: handle.Reference, id: id, hasExisted: true}
+	entry := &indexEntry{Reference: handle.Reference, id: id, hasExisted: true, isUnprivileged: handle.readOwnerInode() != x.own.readOwnerInode()}
+	entry.hasLostPath = strings.HasPrefix(entry.Path, heldPathPrefix)
 	if previous := x.byID[id]; previous != nil {
 		isReplaced := previous.hasEnded || (previous.Inode != 0 && !previous.mayEqual(handle.Reference))
 		entry.isAmbiguous = previous.isAmbiguous || isReplaced
@@ -166,15 +170,12 @@ func (x *index) addNamespace(handle *Handle) error {
 
 // markChanged clears isCurrent of each namespace whose addresses of family may have changed, or of all.
 func (x *index) markChanged(family uint8, marksAll bool) {
-	if family != x.family || x.addressEvents == nil {
-		groups := uint32(unix.RTMGRP_IPV4_IFADDR)
-		if family != unix.AF_INET {
-			groups |= unix.RTMGRP_IPV6_IFADDR
-		}
-		x.addressEvents.closeSubscription()
+	// The kernel announces some IPv6 addresses only after duplicate address detection.
+	x.family, marksAll = family, marksAll || family != unix.AF_INET
+	if x.addressEvents == nil {
 		// Without the subscription, each scan reads all namespaces.
-		x.addressEvents, _ = subscribeToGroups(groups, true)
-		x.family, marksAll = family, true
+		x.addressEvents, _ = subscribeToGroups(unix.RTMGRP_IPV4_IFADDR, true)
+		marksAll = true
 	}
 	// A namespace can have a peer ID in itself.
 	ownID, err := x.getSocket().getPeerID(x.own.Descriptor)
@@ -202,7 +203,10 @@ func (x *index) readEntry(entry *indexEntry) error {
 	}
 	switch addresses, err := x.getSocket().listAddresses(x.family, entry.id); {
 	case err == nil:
-		entry.addresses, entry.links, entry.isCurrent, entry.hasExisted = addresses, nil, true, true
+		entry.addresses, entry.mayLackAddresses, entry.isCurrent, entry.hasExisted = addresses, false, true, true
+	case errors.Is(err, rtnetlink.ErrInterrupted):
+		entry.addresses, entry.isCurrent, entry.hasExisted = addresses, false, true
+		entry.completeAddresses(x.family, x.buffer)
 	case errors.Is(err, fs.ErrPermission):
 		return fmt.Errorf("it lacks CAP_NET_ADMIN: %w", err)
 	case !errors.Is(err, unix.EINVAL) || entry.id == noPeerID:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -79,22 +80,31 @@ func (t *mountTable) visitNamespaces(visit visitFunc) error {
 	if err := t.readContent(); err != nil {
 		return &fs.PathError{Op: "read", Path: "mountinfo", Err: err}
 	}
-	for line := range bytes.Lines(t.content) {
-		if !bytes.Contains(line, []byte(" - nsfs ")) {
-			continue
-		}
-		// The fourth field is the mount's root, and the fifth its mount point.
-		fields := strings.SplitN(string(line), " ", 6)
-		if inode, isNetwork := parseLink(fields[3]); isNetwork {
-			if err := visit(t.root+unescapeMountPoint(fields[4]), inode); errors.Is(err, ErrNotVisible) {
-				ids = t.visitedIDs // Another mount may cover this one for now.
-			} else if err != nil {
-				return err
-			}
+	for mountPoint, inode := range listMountedNamespaces(t.content) {
+		if err := visit(t.root+mountPoint, inode); errors.Is(err, ErrNotVisible) {
+			ids = t.visitedIDs // Another mount may cover this one for now.
+		} else if err != nil {
+			return err
 		}
 	}
 	t.isVisited, t.visitedIDs = true, ids
 	return nil
+}
+
+// listMountedNamespaces yields the mount point and the inode of each network namespace in the content of a mountinfo file.
+func listMountedNamespaces(content []byte) iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for line := range bytes.Lines(content) {
+			if !bytes.Contains(line, []byte(" - nsfs ")) {
+				continue
+			}
+			// The fourth field is the mount's root, and the fifth its mount point.
+			fields := strings.SplitN(string(line), " ", 6)
+			if inode, isNetwork := parseLink(fields[3]); isNetwork && !yield(unescapeMountPoint(fields[4]), inode) {
+				return
+			}
+		}
+	}
 }
 
 func (t *mountTable) readContent() error {

@@ -36,12 +36,13 @@ type interfaceAddress struct {
 }
 
 // dumpObjects returns the result of parse for each message of an uninterrupted dump.
+// With rtnetlink.ErrInterrupted, it returns those of all its attempts.
 func dumpObjects[Object any](socket routeSocket, kind uint16, payload []byte, parse func(message rtnetlink.Attributes) Object) (objects []Object, err error) {
 	for range maxDumpAttempts {
-		objects = nil
+		earlierCount := len(objects)
 		err = socket.Send(rtnetlink.Request{Kind: kind, Flags: unix.NLM_F_DUMP, Payload: payload, Visit: func(message []byte) { objects = append(objects, parse(message)) }})
 		if !errors.Is(err, rtnetlink.ErrInterrupted) {
-			break
+			return objects[earlierCount:], err
 		}
 	}
 	return objects, err
@@ -79,6 +80,18 @@ func (s routeSocket) queryPeerID(payload []byte) (peerID, error) {
 	id := noPeerID
 	err := s.Send(rtnetlink.Request{Kind: unix.RTM_GETNSID, Payload: payload, Visit: func(message []byte) { id = parsePeerID(message) }})
 	return id, err
+}
+
+// probePeerIDs returns the peer IDs above lastID, until maxPeerIDGap in a row are unused.
+func (s routeSocket) probePeerIDs(lastID peerID) (ids []peerID) {
+	for id := lastID + 1; id > 0 && id-lastID <= maxPeerIDGap; id++ {
+		if _, err := s.listAddresses(unix.AF_INET, id); !errors.Is(err, unix.EINVAL) {
+			if ids = append(ids, id); err == nil {
+				lastID = id
+			}
+		}
+	}
+	return ids
 }
 
 // getPeerID returns the peer ID of the namespace that descriptor refers to, or noPeerID.

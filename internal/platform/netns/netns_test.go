@@ -50,11 +50,17 @@ func countNamespaces(t *testing.T, scan Scan, address string) (count int) {
 	require.NoError(t, scan.Err)
 	require.Empty(t, scan.Restriction)
 	for _, namespace := range scan.Namespaces {
-		if slices.Contains(namespace.Addresses, netip.MustParseAddr(address)) {
+		if slices.Contains(slices.Concat(namespace.Addresses, namespace.PrivateAddresses), netip.MustParseAddr(address)) {
 			count++
 		}
 	}
 	return count
+}
+
+// addUnconnectedInterface gives namespace no peer ID, so that only a search finds it.
+func addUnconnectedInterface(namespace netnstest.Namespace, address string) {
+	namespace.Run("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "peer0")
+	namespace.Run("ip", "address", "add", address, "dev", "eth0")
 }
 
 // startScript starts a script in namespace, and waits for its first line.
@@ -70,12 +76,12 @@ func startScript(t *testing.T, namespace netnstest.Namespace, script string) {
 func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 	runIsolated(t, func() {
 		mounted := netnstest.Create(t, "/run", `name with \ and spaces`)
-		mounted.AddInterface("10.32.0.2/12")
+		addUnconnectedInterface(mounted, "10.32.0.2/12")
 		mounted.Run("ip", "address", "add", "fd00::2/64", "dev", "eth0")
 		mounted.Run("ip", "address", "add", "10.99.0.1", "peer", "10.99.0.2", "dev", "peer0")
 
 		withProcess := netnstest.Create(t, "/run", "process")
-		withProcess.AddInterface("10.32.0.3/12")
+		addUnconnectedInterface(withProcess, "10.32.0.3/12")
 		startScript(t, withProcess, "echo; exec sleep 600")
 		withProcess.Unmount()
 
@@ -122,7 +128,7 @@ func TestScanFindsANamespaceThatReusesAnInode(t *testing.T) {
 func TestScanFindsANamespaceWhoseProcessesKeepExiting(t *testing.T) {
 	runIsolated(t, func() {
 		namespace := netnstest.Create(t, "/run", "forking")
-		namespace.AddInterface("10.32.0.2/12")
+		addUnconnectedInterface(namespace, "10.32.0.2/12")
 		require.NoError(t, os.WriteFile("/run/fork", []byte("sh /run/fork &\n"), 0o600))
 		startIdleProcesses(t)
 		startScript(t, namespace, "echo; exec sh /run/fork")
@@ -168,7 +174,7 @@ func TestScanFindsMorePeersThanOneDumpLists(t *testing.T) {
 func TestRemoveAddress(t *testing.T) {
 	netnstest.IsolateThread(t)
 	namespace := netnstest.Create(t, t.TempDir(), "container")
-	namespace.AddInterface("192.0.2.2/24")
+	addUnconnectedInterface(namespace, "192.0.2.2/24")
 	namespace.Run("ip", "address", "add", "198.51.100.1", "dev", "peer0")
 	reference, err := Resolve(namespace.Path)
 	require.NoError(t, err)
@@ -234,7 +240,7 @@ func TestScanFollowsAddressChanges(t *testing.T) {
 func TestScanFollowsAReleaseInATrackedNamespace(t *testing.T) {
 	runIsolated(t, func() {
 		tracked := netnstest.Create(t, "/run", "tracked")
-		tracked.AddInterface("10.32.0.2")
+		addUnconnectedInterface(tracked, "10.32.0.2")
 		reference, err := Identify(tracked.Path)
 		require.NoError(t, err)
 		request := Request{Releases: []Release{{reference, netip.MustParseAddr("10.32.0.2")}}}
@@ -286,34 +292,10 @@ func TestScanVisitsAMountThatAppearsDuringASearchAgain(t *testing.T) {
 		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
 		netnstest.Create(t, "/run", "earlier")
 		require.NoError(t, scanner.prepareSearch())
-		netnstest.Create(t, "/run", "later").AddInterface("10.32.0.2")
+		addUnconnectedInterface(netnstest.Create(t, "/run", "later"), "10.32.0.2")
 		skipAsIndexed := func(string, uint64) error { return nil }
 		require.NoError(t, scanner.search.tables[0].visitNamespaces(skipAsIndexed))
 		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
-	})
-}
-
-func TestScanTellsPrivateNetworksFromTheHosts(t *testing.T) {
-	runIsolated(t, func() {
-		runScript(t, `connect() { ip netns add $2; ip $1 link add $2 up $4 type veth peer name eth0 netns $2; ip -n $2 link set eth0 up; [ -z "$3" ] || ip -n $2 address add $3 dev eth0; }
-			connect "" pod 10.32.0.2
-			ip -n pod link add cni0 up type bridge; ip -n pod address add 10.42.0.1/24 dev cni0; ip -n pod address add 10.32.0.3 dev lo
-			connect "-n pod" inner 10.42.0.2 "master cni0"
-			ip netns add pasta; ip -n pasta tuntap add eth0 mode tap; ip -n pasta address add 10.32.0.2 dev eth0; ip -n pasta address add 10.32.0.4 dev eth0
-			connect "" switch
-			ip -n switch link add lan up type bridge; ip -n switch link set eth0 master lan; ip -n switch address add 10.32.0.5 dev lan
-			connect "-n switch" switched 10.32.0.6 "master lan"
-			connect "" machine; ip -n machine link add guest up type bridge; ip -n machine link set eth0 master guest
-			connect "" sandbox`)
-		scan := scanner.ReadNamespaces(Request{IsThorough: true, IsAssigned: func(address netip.Addr) bool { return address.String() == "10.32.0.2" }})
-		actual := map[string]string{}
-		for _, namespace := range scan.Namespaces[1:] {
-			actual[filepath.Base(namespace.Path)] = fmt.Sprint(namespace.Addresses, namespace.PrivateAddresses, namespace.IsSandbox)
-		}
-		require.Equal(t, map[string]string{
-			"pod": "[10.32.0.3 10.32.0.2] [10.42.0.1] false", "inner": "[] [10.42.0.2] false", "pasta": "[10.32.0.4] [10.32.0.2] false",
-			"switch": "[10.32.0.5] [] false", "switched": "[10.32.0.6] [] false", "sandbox": "[] [] true", "machine": "[] [] true",
-		}, actual)
 	})
 }
 

@@ -20,9 +20,10 @@ const socketLingerTime = 300 * time.Millisecond
 // its peer ID has no Inode, and a description as its Path.
 type Namespace struct {
 	Reference
-	// Addresses omits loopback and link-local IPv6 addresses, and PrivateAddresses.
+	// Addresses holds the global addresses that reach the host's network, or were allocated for this namespace.
+	// Unless the scan is thorough, it may have others that are outside the blocks, or allocated and in no other namespace.
 	Addresses []netip.Addr
-	// PrivateAddresses belong to a network inside a container, which the host's network does not reach.
+	// PrivateAddresses holds the other global addresses, unless an unprivileged process may have created the namespace.
 	PrivateAddresses []netip.Addr
 	// IsSandbox means that the namespace is connected but shows no address, as under gVisor,
 	// whose own network stack has the address. Only a thorough scan sets it.
@@ -41,9 +42,14 @@ type Request struct {
 	// IsThorough reads every namespace again, and not only those that have announced a change.
 	// Otherwise the result may include a namespace that has just ended.
 	IsThorough bool
-	Releases   []Release
+	// IsExhaustive includes TrackHeldNamespaces.
+	IsExhaustive bool
+	Releases     []Release
+	// IsInBlock, unless nil, selects the addresses that the caller allocates.
+	IsInBlock func(netip.Addr) bool
+	// GetNamespace, unless nil, returns the namespace for which an address was allocated, or the zero value.
+	GetNamespace func(netip.Addr) Reference
 	// IsAssigned, unless nil, reports whether this host has given an address to a container.
-	// The only holder of such an address never has it among its PrivateAddresses.
 	IsAssigned func(netip.Addr) bool
 	// IsGated, unless nil, selects the addresses whose holders are read as in a thorough scan.
 	IsGated func(netip.Addr) bool
@@ -52,6 +58,15 @@ type Request struct {
 // isAllocated reports whether a container holds address, and has not released it.
 func (r Request) isAllocated(address netip.Addr) bool {
 	return r.IsAssigned != nil && r.IsGated != nil && r.IsAssigned(address) && !r.IsGated(address)
+}
+
+func (r Request) isInBlock(address netip.Addr) bool {
+	return r.IsInBlock == nil || r.IsInBlock(address)
+}
+
+// isRecorded reports whether address was allocated for namespace.
+func (r Request) isRecorded(address netip.Addr, namespace Reference) bool {
+	return r.GetNamespace != nil && namespace.Inode != 0 && namespace.mayEqual(r.GetNamespace(address))
 }
 
 // Scan is the result of Scanner.ReadNamespaces.
@@ -124,6 +139,9 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 		s.awaitClosedSockets()
 	}
 	search := s.searchNamespaces(family)
+	if request.IsExhaustive {
+		search.err = errors.Join(search.err, s.TrackHeldNamespaces())
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var scan Scan
@@ -132,13 +150,14 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 	}
 	s.index.markChanged(family, request.IsThorough)
 	entries, err := s.readChanged(request, &search)
+	links := newTopology(&s.index)
 	for _, release := range request.Releases {
-		if err == nil && s.isAttached(request, release, search.unindexed[release.Namespace.Inode]) {
+		if err == nil && links.isAttached(request, release, search.unindexed[release.Namespace.Inode]) {
 			scan.Attached = append(scan.Attached, release.Address)
 		}
 	}
-	scan.Namespaces = s.index.describeNamespaces(entries, request)
-	scan.Err, scan.Restriction = errors.Join(err, search.err), search.restriction
+	scan.Namespaces = links.describeNamespaces(entries, request)
+	scan.Err, scan.Restriction = errors.Join(err, search.err, links.err), search.restriction
 	return scan
 }
 
@@ -191,16 +210,15 @@ func (s *Scanner) readChanged(request Request, search *searchResult) (entries []
 }
 
 // isAttached takes the entry, if any, that the search has read outside the index.
-func (s *Scanner) isAttached(request Request, release Release, entry *indexEntry) bool {
+func (t *topology) isAttached(request Request, release Release, entry *indexEntry) bool {
 	if entry == nil || !entry.mayEqual(release.Namespace) {
-		entry = s.index.findEntry(release.Namespace)
+		entry = t.findEntry(release.Namespace)
 	}
 	switch {
-	case entry == nil || entry.hasEnded || entry.Inode == s.index.own.Inode:
+	case entry == nil || entry.hasEnded || entry.Inode == t.own.Inode:
 		return false
 	case slices.ContainsFunc(entry.addresses, func(address interfaceAddress) bool { return address.Addr == release.Address }):
 		return true
 	}
-	mayHideRelease := func(candidate link) bool { return entry.mayHideAddress(candidate, request) }
-	return s.index.readLinks(entry, true) != nil || slices.ContainsFunc(entry.links, mayHideRelease)
+	return t.getLinks(entry).hasLink(func(candidate link) bool { return entry.mayHideAddress(candidate, request) })
 }

@@ -110,15 +110,17 @@ func (s *Scanner) visitPath(reference Reference, family uint8, result *searchRes
 	if err := s.addToIndex(handle); !result.absorbPermissionError(err) {
 		return err
 	}
-	var addresses []interfaceAddress
-	err = handle.useSocket(make([]byte, rtnetlink.DatagramBytes), func(socket routeSocket) (err error) {
-		addresses, err = socket.listAddresses(family, noPeerID)
+	entry, buffer := &indexEntry{Reference: handle.Reference, id: noPeerID}, make([]byte, rtnetlink.DatagramBytes)
+	err = handle.useSocket(buffer, func(socket routeSocket) (err error) {
+		entry.addresses, err = socket.listAddresses(family, noPeerID)
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, rtnetlink.ErrInterrupted) {
+		entry.completeAddresses(family, buffer)
+	} else if err != nil {
 		return fmt.Errorf("list the addresses of the network namespace %q: %w", handle.Path, err)
 	}
-	result.unindexed[handle.Inode] = &indexEntry{Reference: handle.Reference, id: noPeerID, addresses: addresses}
+	result.unindexed[handle.Inode] = entry
 	return nil
 }
 
@@ -131,7 +133,7 @@ func (s *Scanner) updatePath(reference Reference) (isIndexed bool) {
 		return entry != nil
 	}
 	if isFirstMount := strings.HasSuffix(entry.Path, "/ns/net") && !strings.HasSuffix(reference.Path, "/ns/net"); isFirstMount || entry.hasLostPath {
-		entry.Path = reference.Path
+		entry.Path, entry.hasLostPath = reference.Path, entry.hasLostPath && !strings.HasPrefix(entry.Path, heldPathPrefix)
 	}
 	return true
 }

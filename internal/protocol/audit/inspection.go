@@ -76,7 +76,9 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		// The gate omits the usable addresses that hosts may share, such as a bridge's old gateway.
 		_, wasUsable := plan.ToUsableOffset(address)
 		_, isGated := a.local.LookupGated(offset)
-		if _, isHeld := a.local.LookupHolder(offset); !isHeld && (isGated || !wasUsable) {
+		// No allocation covers the IPv6 address of a new prefix.
+		_, wasInside := plan.ToOffset(address)
+		if _, isHeld := a.local.LookupHolder(offset); !wasInside || (!isHeld && (isGated || !wasUsable)) {
 			unprotected = append(unprotected, address)
 		}
 	}

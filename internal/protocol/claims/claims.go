@@ -200,7 +200,7 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	}
 	for _, pending := range c.queue {
 		if containerID, isHeld := holders[pending.Offset]; isHeld && pending.askedNode == from {
-			pending.failure = fmt.Errorf("%w: %q on host %q holds %s", allocator.ErrAddressInUse, containerID, hostName, c.host.State.Plan().ToAddress(pending.Offset))
+			pending.failure = &allocator.RemoteHolderError{ID: containerID, HostName: hostName, Address: c.host.State.Plan().ToAddress(pending.Offset)}
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			c.host.Counters.Increment("claims.redirected")
 			pending.redirect = moved

@@ -53,19 +53,19 @@ func (g *Gate) ListFindings() (findings []Finding) {
 	return findings
 }
 
-// selectConfigured omits the addresses on the host's own interfaces that other hosts may
-// share, such as a bridge's gateway. An import gives each to one host. A private address is never
-// claimed from another host, but its own host does not hand it out.
+// selectConfigured returns the addresses that reach the host's network. It omits those that hosts share,
+// and during an import all of the host's own. A private address only keeps an address gated
+// whose last holder has no recorded namespace, and so may be that container.
 func (g *Gate) selectConfigured(scan Scan) *block.Set {
 	var configured block.Set
-	for offset, namespaces := range scan.Configured {
-		isInContainer := len(namespaces) > 1 || !namespaces[0].Matches(scan.Host)
-		if isInContainer || (g.isOwned(offset) && !g.host.IsImporting()) {
+	for offset := range scan.Configured {
+		_, isShared := g.sharedSince[offset]
+		if isOmitted := g.host.IsImporting() || (isShared && !g.isOwned(offset)); !isOmitted || !scan.isOnlyOnHost(offset) {
 			configured.Add(offset)
 		}
 	}
 	for offset := range scan.Private {
-		if g.isOwned(offset) && !g.host.IsImporting() {
+		if entry, isGated := g.local.LookupGated(offset); isGated && !entry.Namespace.IsKnown() && g.isOwned(offset) && !g.host.IsImporting() {
 			configured.Add(offset)
 		}
 	}

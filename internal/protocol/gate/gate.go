@@ -7,7 +7,6 @@ package gate
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -29,6 +28,8 @@ const (
 	slowScanTime = 250 * time.Millisecond
 	// teardownPollInterval separates the scans of AwaitTeardown.
 	teardownPollInterval = 10 * time.Millisecond
+	// sharedClaimInterval is the least time between two claims of an address that hosts share.
+	sharedClaimInterval = 10 * time.Second
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
@@ -37,7 +38,7 @@ const (
 type Scan struct {
 	// Configured holds the namespaces that have each address of the block.
 	Configured map[block.Offset][]allocator.Namespace
-	// Private is Configured for the networks inside containers, which the host's network does not reach.
+	// Private is Configured for the addresses that do not reach the host's network, except in namespaces that any process can create.
 	Private map[block.Offset][]allocator.Namespace
 	// Addresses holds every address that was found, also outside the blocks, except the private ones.
 	Addresses []netip.Addr
@@ -92,6 +93,9 @@ type Gate struct {
 	claimErrors  map[block.Offset]error
 	isClaiming   map[block.Offset]bool
 	claimWaiters []func()
+	// sharedSince holds the time of the latest claim of each address that hosts share.
+	sharedSince     map[block.Offset]time.Duration
+	delayedCommands []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.
@@ -102,6 +106,7 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
 		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
+		sharedSince: map[block.Offset]time.Duration{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
 	local.EnableGate(g.requestScan)
@@ -109,7 +114,10 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 }
 
 // Start begins the first scan, which covers the releases in the restored log.
-func (g *Gate) Start() { g.beginScan() }
+func (g *Gate) Start() {
+	g.restoreStarting()
+	g.beginScan()
+}
 
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
@@ -195,6 +203,7 @@ func (g *Gate) beginScan() {
 		g.restUntil = now + min(g.latestDuration, slowScanTime)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
 		g.claimConfigured()
+		g.notifyCommands(ticket.Commands)
 	})
 }
 
@@ -212,6 +221,9 @@ func (g *Gate) recordScan(scan Scan) {
 // computeRetryDelay backs off while an address stays on its interface.
 func (g *Gate) computeRetryDelay() time.Duration {
 	now, delay := g.environment.Now(), idleInterval
+	if g.latest.Err != nil {
+		return batchDelay
+	}
 	for _, entry := range g.gated {
 		delay = min(delay, max(batchDelay, (now-entry.Since)/2))
 	}
@@ -225,20 +237,22 @@ func (g *Gate) claimConfigured() {
 		return
 	}
 	maps.DeleteFunc(g.claimErrors, func(offset block.Offset, _ error) bool { return g.latest.Configured[offset] == nil })
+	offsets := g.listDueShared()
 	for _, entry := range g.gated {
-		offset := entry.Offset
-		if !entry.IsConfigured || g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
+		if entry.IsConfigured {
+			offsets = append(offsets, entry.Offset)
+		}
+	}
+	for _, offset := range offsets {
+		if g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
 			continue
 		}
 		g.isClaiming[offset] = true
 		g.host.Claim(offset, func(err error) {
-			if errors.Is(err, allocator.ErrGated) {
-				g.environment.Counters.Increment("gate.addresses_claimed")
-			} else if err != nil {
-				g.claimErrors[offset] = err
-			}
+			g.recordClaim(offset, err)
 			delete(g.isClaiming, offset)
 			g.notifyClaimWaiters()
+			g.resumeCommands()
 		})
 	}
 }

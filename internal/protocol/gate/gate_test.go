@@ -93,12 +93,12 @@ func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
 		scan                       Scan
 		isStarting, passesComplete bool
 	}{
-		"not found":                  {passesComplete: true},
-		"hidden in a sandbox":        {scan: Scan{Attached: offsets}},
-		"moved to a container":       {scan: Scan{Configured: moved}},
-		"moved to a private network": {scan: Scan{Private: moved}},
-		"moved to the host":          {scan: Scan{Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
-		"not configured yet":         {isStarting: true},
+		"not found":                              {passesComplete: true},
+		"hidden in a sandbox":                    {scan: Scan{Attached: offsets}},
+		"moved to a container":                   {scan: Scan{Configured: moved}},
+		"in another container's private network": {scan: Scan{Private: moved}, passesComplete: true},
+		"moved to the host":                      {scan: Scan{Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
+		"not configured yet":                     {isStarting: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			complete, incomplete := newFixture(t), newFixture(t)
@@ -145,10 +145,9 @@ func TestOverdueScanPassesNothingAndIsReported(t *testing.T) {
 	require.NoError(t, f.ExplainDelay())
 }
 
-func TestOnlyAContainersAddressIsClaimedFromAnotherHost(t *testing.T) {
+func TestPrivateAddressIsNotClaimedFromAnotherHost(t *testing.T) {
 	f := newFixture(t)
-	f.finishScan(Scan{Host: hostNamespace, Configured: locateAddress(foreignOffset, hostNamespace)})
-	f.finishNextScan(t, Scan{Host: hostNamespace, Private: locateAddress(foreignOffset, containerNamespace)})
+	f.finishScan(Scan{Host: hostNamespace, Private: locateAddress(foreignOffset, containerNamespace)})
 	require.Empty(t, f.claimed)
 	shared := locateAddress(foreignOffset, hostNamespace, containerNamespace)
 	f.finishNextScan(t, Scan{Host: hostNamespace, Configured: shared})

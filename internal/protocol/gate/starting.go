@@ -13,6 +13,13 @@ func (g *Gate) ExpectConfiguration(offset block.Offset, deadline time.Duration) 
 	g.startDeadlines[offset] = deadline
 }
 
+// restoreStarting repeats the ExpectConfiguration of each replayed release. The log holds no times, so its timeout begins again.
+func (g *Gate) restoreStarting() {
+	for offset, timeout := range g.local.ListStarting() {
+		g.ExpectConfiguration(offset, g.environment.Now()+timeout)
+	}
+}
+
 // addStarting adds the addresses of ExpectConfiguration to configured, the result of the latest scan.
 func (g *Gate) addStarting(configured *block.Set) {
 	for offset, deadline := range g.startDeadlines {

@@ -68,9 +68,10 @@ func isDisconnected(caller Caller) bool { return caller != nil && caller.IsDisco
 
 // Path serves the requests of one node. It is safe for concurrent use.
 type Path struct {
-	node     *node.Node
-	driver   Driver
-	rollback rollbackTable
+	node       *node.Node
+	driver     Driver
+	rollback   rollbackTable
+	namespaces namespaceTable
 }
 
 // NewPath returns the path of host.

@@ -59,13 +59,17 @@ func (p *Path) explainShortage(refusal error) error {
 
 // Scan returns the result of a namespace scan that begins after the call.
 func (s *Service) Scan() (scan gate.Scan, err error) {
-	s.path.awaitScan(s.Now(), s.path.node.Allocator.AwaitScan, func(value gate.Scan, failure error) { scan, err = value, failure })
+	s.path.awaitScan(s.Now(), s.path.node.Allocator.AwaitFastScan, func(value gate.Scan, failure error) { scan, err = value, failure })
 	return scan, err
 }
 
 // checkNamespace precedes assignAddress. A repeated request from another namespace
-// gets the ID's address only if a scan finds it in no namespace but that one.
+// gets the ID's address only if a scan finds it in no namespace but that one. The recorded namespace
+// also counts if it is a sandbox, or if no scan has found the address yet: a paused plugin may still configure it.
 func (c *allocationCall) checkNamespace(err error) {
+	if err == nil && c.Namespace.IsKnown() {
+		err = c.path.namespaces.addCall(c)
+	}
 	if err != nil || !c.Namespace.IsKnown() {
 		c.assignAddress(err)
 		return
@@ -77,15 +81,18 @@ func (c *allocationCall) checkNamespace(err error) {
 		return
 	}
 	c.hasWaited = true
-	c.path.awaitScan(c.arrival, c.path.node.Allocator.AwaitScan, func(scan gate.Scan, err error) {
+	c.path.awaitScan(c.arrival, c.path.node.Allocator.AwaitFastScan, func(scan gate.Scan, err error) {
 		if scan.Err != nil {
 			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
 		}
-		holders := scan.Configured[existing.Offset]
-		if existing.Boot == c.path.node.Allocator.GetBoot() && slices.ContainsFunc(scan.Sandboxes, existing.Namespace.Matches) {
-			holders = []allocator.Namespace{existing.Namespace}
+		possibleHolders := scan.Namespaces
+		if c.path.node.Allocator.HasStarted(existing.Offset) {
+			possibleHolders = scan.Sandboxes
 		}
-		for _, other := range holders {
+		if existing.Boot == c.path.node.Allocator.GetBoot() && !existing.Namespace.Matches(scan.Host) && slices.ContainsFunc(possibleHolders, existing.Namespace.Matches) {
+			err = fmt.Errorf("%w: %q got its address for the network namespace %q, which still exists; release the ID first", allocator.ErrAddressInUse, c.ID, existing.Namespace.Path)
+		}
+		for _, other := range scan.Configured[existing.Offset] {
 			if !other.Matches(c.Namespace) {
 				err = fmt.Errorf("%w: the address of %q is still on an interface in the network namespace %q", allocator.ErrAddressInUse, c.ID, other.Path)
 			}

@@ -83,7 +83,7 @@ func (s *LocalStore) inspectAllocations(allocations []allocator.Allocation, now 
 		holders, hasRebooted := scan.Configured[allocation.Offset], allocation.Boot != s.boot
 		isAlive := !hasRebooted && !allocation.Namespace.Matches(scan.Host) && slices.ContainsFunc(scan.Namespaces, allocation.Namespace.Matches)
 		candidate := s.describeAllocation(allocation, now)
-		candidate.IsInUse = isAlive || len(holders) > 0
+		candidate.IsInUse = isAlive || len(holders) > 0 || (!allocation.Namespace.IsKnown() && scan.Private[allocation.Offset] != nil)
 		// Without a namespace, only a CNI allocation is known to be a container's. Another may
 		// be Docker's auxiliary address or an imported router, which no interface here ever has.
 		isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)

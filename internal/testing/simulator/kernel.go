@@ -35,7 +35,7 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 // scanKernel implements gate.Scanner.
 func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
-	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: []allocator.Namespace{own}, Host: own, Sandboxes: h.Kernel.Sandboxes}
+	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: append([]allocator.Namespace{own}, h.Kernel.Sandboxes...), Host: own, Sandboxes: h.Kernel.Sandboxes}
 	for _, entry := range ticket.Located {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)

@@ -61,10 +61,11 @@ func (n Namespace) Run(arguments ...string) string {
 	return string(output)
 }
 
-// AddInterface creates eth0 with address.
+// AddInterface creates eth0 with address. Its other end is in the caller's namespace.
 func (n Namespace) AddInterface(address string) {
 	n.t.Helper()
-	n.Run("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "peer0")
+	output, err := exec.Command("ip", "link", "add", "port%d", "type", "veth", "peer", "name", "eth0", "netns", n.Path).CombinedOutput()
+	require.NoError(n.t, err, "%s", output)
 	n.Run("ip", "address", "add", address, "dev", "eth0")
 }
 

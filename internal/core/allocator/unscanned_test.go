@@ -1,0 +1,91 @@
+package allocator
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+)
+
+func TestNothingIsAssignedOrGivenAwayUntilAScanIsComplete(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	for range 2 {
+		ticket := f.BeginScan()
+		require.True(t, ticket.IsExhaustive)
+		f.FinishScan(ticket, block.NewSet(), false)
+		_, err := f.Allocate("web")
+		require.ErrorIs(t, err, ErrGated)
+		require.False(t, f.Relinquish(block.NewSpan(10, 20)))
+	}
+	f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(10, 11)), true)
+	require.Equal(t, 11, f.allocateOffset(t, "web"))
+}
+
+func TestOnlyAReleaseWithoutANamespaceNeedsAnExhaustiveScan(t *testing.T) {
+	for attributes, expected := range map[Attributes]bool{{}: true, webAttributes: false, {Kind: KindDocker}: false} {
+		f := newFixture(t, block.NewSpan(10, 20))
+		f.EnableGate(func(bool) {})
+		f.FinishScan(f.BeginScan(), block.NewSet(), true)
+		f.allocateWithAttributes(t, "web", attributes)
+		f.Release("web")
+		require.Equal(t, expected, f.BeginScan().IsExhaustive, "%+v", attributes)
+	}
+}
+
+// reserveAndUnreserve ends a reservation of prefix at once.
+func (f *fixture) reserveAndUnreserve(t *testing.T, prefix netip.Prefix) {
+	unreserved := f.Plan()
+	reserved, err := unreserved.Apply(block.Change{Reserved: &block.Reservation{Prefix: prefix}})
+	require.NoError(t, err)
+	f.SetPlan(reserved)
+	f.SetPlan(unreserved)
+	require.NoError(t, f.CheckInvariants())
+}
+
+func TestUnreservedAddressKeepsItsRelease(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 11))
+	f.EnableGate(func(bool) {})
+	f.allocateWithAttributes(t, "web", webAttributes)
+	f.Release("web")
+	f.reserveAndUnreserve(t, netip.PrefixFrom(f.Plan().ToAddress(10), 32))
+	require.Equal(t, []GatedAddress{{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, f.BeginScan().Located)
+}
+
+// Work for each address would hold the mutex, and so every request, for most of a second.
+func TestUnreservedAddressesPassTogetherAfterALaterScan(t *testing.T) {
+	const count = 1 << 19
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/11"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	f := &fixture{}
+	f.Allocator = New(addresses, reuseDelay, f, f)
+	f.EnableGate(func(bool) {})
+	f.Adopt(block.NewSpan(count, 2*count))
+	earlier := f.BeginScan()
+	f.reserveAndUnreserve(t, netip.MustParsePrefix("10.40.0.0/13"))
+	require.Zero(t, len(f.gated.entries))
+	f.FinishScan(earlier, block.NewSet(), true)
+	require.Equal(t, Counts{Owned: count, Gated: count}, f.Counts())
+	remaining := f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(count, count+1)), true)
+	require.Equal(t, []GatedAddress{{Offset: count, IsConfigured: true}}, remaining)
+	require.Equal(t, Counts{Owned: count, Free: count - 1, Ready: count - 1, Gated: 1}, f.Counts())
+	require.NoError(t, f.CheckInvariants())
+}
+
+func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	f.SetBoot(1)
+	f.SaveAttributes()
+	f.allocateOffset(t, "web")
+	f.MarkStarting("web", time.Second)
+	f.Release("web")
+	for boot, expected := range map[Boot]map[block.Offset]time.Duration{1: {10: time.Second}, 2: {}} {
+		for _, restored := range f.restoreInBoot(t, boot) {
+			require.Equal(t, expected, restored.ListStarting())
+		}
+	}
+}
