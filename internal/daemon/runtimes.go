@@ -42,7 +42,7 @@ type runtimes struct {
 func (i *instance) startRuntimes() (err error) {
 	i.runtimes.dockerAllocated = make(chan struct{}, 1)
 	i.runtimes.gcStore = gc.NewLocalStore(i.requests, i.config.getBoot(), i.logger)
-	i.runtimes.releaser = release.Open(i.requests, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.logger)
+	i.runtimes.releaser = release.Open(i.requests, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.config.getBoot(), i.logger)
 	// A failing disk must not prevent the start: entries stay pending and are retried.
 	if err := errors.Join(i.runtimes.releaser.ApplyPending(), i.requests.Commit(releaseVersion1Holds)); err != nil {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
@@ -65,7 +65,7 @@ func (i *instance) stopRuntimes() {
 }
 
 func (d *Daemon) addRuntimesRoutes(server *server.Server) {
-	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, newOperationHandler(d, (*instance).applyPendingReleases))
+	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, d.serveAttachmentRelease)
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
@@ -73,8 +73,25 @@ func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AllowLargeBodies(gc.ReleasesPath)
 }
 
-func (i *instance) applyPendingReleases(api.Empty) (api.Empty, error) {
-	return api.Empty{}, convertRequestError(i.runtimes.releaser.ApplyPending())
+// serveAttachmentRelease applies the spool, or else the DEL in the body, which the plugin could not spool.
+func (d *Daemon) serveAttachmentRelease(exchange *fasthttp.RequestCtx) error {
+	var body struct {
+		ID        string        `json:"id"`
+		Namespace api.Namespace `json:"netns"`
+	}
+	err := server.ReadJSON(exchange, &body)
+	if err != nil {
+		return err
+	}
+	if i := d.current.Load(); body.ID == "" {
+		err = i.runtimes.releaser.ApplyPending()
+	} else {
+		err = i.requests.ReleaseAttachments([]request.Attachment{{ID: body.ID, Namespace: allocator.Namespace(body.Namespace), Caller: server.GetCaller(exchange)}})
+	}
+	if err != nil {
+		return convertRequestError(err)
+	}
+	return server.WriteJSON(exchange, api.Empty{})
 }
 
 type inspection struct {
@@ -108,6 +125,9 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 	}
 	if isImport := !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly; isImport {
 		allocation.IsConfigured = true
+	}
+	if allocation.Kind == allocator.KindCNI {
+		allocation.Uptime = spool.ReadUptime()
 	}
 	return i.requests.Allocate(allocation)
 }

@@ -51,9 +51,12 @@ func (h *host) newPluginCommand(call pluginCall) *exec.Cmd {
 	if call.mainPlugin != "" {
 		command = exec.Command(filepath.Join(pluginDirectory, call.mainPlugin))
 	}
+	if call.command != "DEL" {
+		call.namespacePath = cmp.Or(call.namespacePath, filepath.Join(h.runtimeDirectory, "absent"))
+	}
 	command.Env = []string{
 		"CNI_COMMAND=" + call.command, "CNI_CONTAINERID=" + call.containerID, "CNI_IFNAME=" + cmp.Or(call.interfaceName, "eth0"), "CNI_ARGS=" + call.arguments,
-		"CNI_NETNS=" + cmp.Or(call.namespacePath, filepath.Join(h.runtimeDirectory, "absent")), "CNI_PATH=" + pluginDirectory, "PATH=" + systemPath,
+		"CNI_NETNS=" + call.namespacePath, "CNI_PATH=" + pluginDirectory, "PATH=" + systemPath,
 	}
 	command.Stdin = strings.NewReader(fmt.Sprintf(`{"cniVersion": %q, "name": %q, "type": %q, %s %s}`,
 		cmp.Or(call.version, "1.0.0"), cmp.Or(call.network, "pods"), call.mainPlugin, call.fields, cmp.Or(call.ipamField, h.formatDaemonField(call.mainPlugin == vethPlugin))))

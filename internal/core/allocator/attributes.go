@@ -52,6 +52,8 @@ type Attributes struct {
 	Kind      Kind      `cbor:"5,keyasint,omitempty"`
 	// ConfigurationTimeout is the argument of MarkStarting.
 	ConfigurationTimeout time.Duration `cbor:"9,keyasint,omitempty"`
+	// Uptime is the machine's at the first request for a CNI allocation in its Boot.
+	Uptime time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
 type storedAttributes struct {
@@ -115,6 +117,7 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	}
 	if existing.Boot == a.boot {
 		attributes.Namespace = cmp.Or(attributes.Namespace, existing.Namespace)
+		attributes.Uptime = cmp.Or(existing.Uptime, attributes.Uptime)
 	}
 	if attributes != existing.Attributes || existing.Boot != a.boot {
 		existing.Attributes, existing.Boot = attributes, a.boot

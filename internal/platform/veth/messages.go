@@ -44,6 +44,7 @@ func (m MAC) String() string {
 type link struct {
 	index, peerIndex, mtu      uint32
 	mac                        MAC
+	alias                      string
 	isUp, isVeth, usesARP      bool
 	forwardsIPv4, forwardsIPv6 bool
 	// supportsIPv6 is false if the kernel has no IPv6, or if mtu is below 1280.
@@ -70,6 +71,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 	ipv6 := attributes.Find(unix.IFLA_AF_SPEC).Find(unix.AF_INET6).Find(unix.IFLA_INET6_CONF)
 	parsed := link{
 		index: reply.GetUint32(1), peerIndex: attributes.FindUint32(unix.IFLA_LINK), mtu: attributes.FindUint32(unix.IFLA_MTU),
+		alias:        unix.ByteSliceToString(attributes.Find(unix.IFLA_IFALIAS)),
 		isUp:         reply.GetUint32(2)&unix.IFF_UP != 0,
 		usesARP:      reply.GetUint32(2)&unix.IFF_NOARP == 0,
 		isVeth:       bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND), []byte("veth\x00")),

@@ -118,9 +118,11 @@ func (p *Pair) activateEnds() (err error) {
 	if err := p.prepareHostIPv6(p.hostEnd.forwardsIPv6); err != nil {
 		return err
 	}
+	hostRequest := newLinkUpRequest(p.hostEnd.index)
+	hostRequest.Payload = rtnetlink.Attributes(hostRequest.Payload).Add(unix.IFLA_IFALIAS, encodeAlias(p.Namespace.Reference))
 	// The host's end goes first, because getLink has made the kernel process its initial loss
 	// of carrier. Processing that for an interface that is up blocks all other ADDs for an RCU grace period.
-	if err := p.host.Send(newLinkUpRequest(p.hostEnd.index)); err != nil {
+	if err := p.host.Send(hostRequest); err != nil {
 		return err
 	}
 	if index := p.hostEnd.peerIndex; p.hostEnd.supportsIPv6 {
@@ -167,29 +169,30 @@ func (p *Pair) Detach() (hasExisted bool, _ error) {
 	if p.Namespace == nil {
 		return p.Delete()
 	}
-	containerEnd, err := getLink(p.Namespace.Socket, 0, p.ContainerName)
-	var hostEnd link
-	if err == nil {
-		hostEnd, err = getLink(p.host, 0, p.HostName)
-	}
-	switch {
-	case errors.Is(err, unix.ENODEV):
-		return false, nil
-	case err != nil || hostEnd.index != containerEnd.peerIndex:
+	if attached, err := p.FindNamespace(); err != nil || attached.Inode != p.Namespace.Inode {
 		return false, err
 	}
-	if err := p.deleteSourceRules(containerEnd.index); err != nil {
-		return true, err
+	if hostEnd, err := getLink(p.host, 0, p.HostName); err == nil {
+		if err := p.deleteSourceRules(hostEnd.peerIndex); err != nil {
+			return true, err
+		}
 	}
 	return p.Delete()
 }
 
-// DeleteForeignInterface removes the container's interface if it is an end of a veth pair of another plugin.
-func (p *Pair) DeleteForeignInterface() (err error) {
+// FindContainerMAC returns the MAC address of the container's interface, if it exists, whichever plugin made it.
+func (p *Pair) FindContainerMAC() (_ MAC, exists bool) {
 	if p.Namespace == nil {
-		return nil
+		return MAC{}, false
 	}
-	if containerEnd, _ := getLink(p.Namespace.Socket, 0, p.ContainerName); containerEnd.isVeth {
+	containerEnd, err := getLink(p.Namespace.Socket, 0, p.ContainerName)
+	return containerEnd.mac, err == nil
+}
+
+// DeleteForeignInterface removes the container's interface in a visible Namespace, if it is an end of a veth pair of another plugin.
+func (p *Pair) DeleteForeignInterface() (err error) {
+	containerEnd, _ := getLink(p.Namespace.Socket, 0, p.ContainerName)
+	if hostEnd, _ := getLink(p.host, containerEnd.peerIndex, ""); containerEnd.isVeth && decodeAlias(hostEnd.alias).Inode == 0 {
 		_, err = deleteLink(p.Namespace.Socket, p.ContainerName)
 	}
 	return err

@@ -356,7 +356,7 @@ func TestAttachmentOfAnotherNamespaceReleasesNothing(t *testing.T) {
 		id := fmt.Sprint("web-", inode)
 		f.startAllocation(request.Allocation{ID: id, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: 7}}})
 		f.endAllSyncs()
-		request.Attachment{ID: id, NamespaceInode: inode}.Apply(f.node.Allocator)
+		request.Attachment{ID: id, Namespace: allocator.Namespace{Inode: inode}}.Apply(f.node.Allocator)
 		require.Equal(t, isKept, f.isAllocated(id), id)
 	}
 }

@@ -4,12 +4,12 @@ package release
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
+	"slices"
 	"sync"
 	"time"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -28,14 +28,17 @@ type Releaser struct {
 	logger           *slog.Logger
 	mutex            sync.Mutex
 	pending, durable spool.Spool
+	// recovered holds the durable entries that have lost their pending ones, until they are
+	// applied. recoveredPaths holds their files, each directory after its content.
+	recovered      []request.Attachment
+	recoveredPaths []string
 }
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
 // ApplyPending before it serves.
-func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger) *Releaser {
+func Open(host Host, runtimeDirectory, dataDirectory string, boot allocator.Boot, logger *slog.Logger) *Releaser {
 	releaser := &Releaser{host: host, logger: logger, pending: spool.Locate(runtimeDirectory)}
-	_, linkErr := os.Lstat(string(spool.LocateDurable(runtimeDirectory)))
-	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory, errors.Is(linkErr, fs.ErrNotExist)); err != nil {
+	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory, boot); err != nil {
 		logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)
 	}
 	return releaser
@@ -45,16 +48,16 @@ func Open(host Host, runtimeDirectory, dataDirectory string, logger *slog.Logger
 func (r *Releaser) ApplyPending() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var attachments []request.Attachment
-	paths, spoolErr := r.visitEntries(r.pending, func(entry spool.Entry) error {
-		attachments = append(attachments, request.Attachment{ID: entry.ID, NamespaceInode: entry.Namespace.Inode})
-		return nil
+	attachments := slices.Clone(r.recovered)
+	paths, spoolErr := r.visitEntries(r.pending, func(entry spool.Entry) {
+		attachments = append(attachments, request.Attachment{ID: entry.ID, Namespace: allocator.Namespace(entry.Namespace)})
 	})
 	if len(attachments) > 0 {
 		if err := r.host.ReleaseAttachments(attachments); err != nil {
 			return err
 		}
 	}
+	r.removeRecovered()
 	return errors.Join(spoolErr, r.removeEntries(paths))
 }
 

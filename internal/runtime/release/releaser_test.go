@@ -31,7 +31,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) restartDaemon() {
-	f.Releaser = Open(f.host, f.runtimeDirectory, f.dataDirectory, slog.New(slog.DiscardHandler))
+	f.Releaser = Open(f.host, f.runtimeDirectory, f.dataDirectory, f.host.Allocator().GetBoot(), slog.New(slog.DiscardHandler))
 	require.NoError(f.t, f.ApplyPending())
 }
 

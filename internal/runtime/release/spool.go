@@ -6,41 +6,64 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 )
 
-// openDurableSpool links the durable spool into the runtime directory. Its
-// entries count only if that link is missing, as it is after a reboot. Within one
-// boot the pending spool is authoritative, so an old copy of the data directory
-// cannot release the address of a running container.
-func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string, isNewBoot bool) error {
-	directory, err := filepath.Abs(filepath.Join(dataDirectory, "releases"))
+// openDurableSpool links the durable spool of boot into the runtime directory, and recovers
+// the entries of the other spools. It recovers those of boot only if their link is missing,
+// since the pending spool is otherwise complete.
+func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string, boot allocator.Boot) error {
+	parent, err := filepath.Abs(filepath.Join(dataDirectory, "releases"))
 	if err != nil {
 		return err
 	}
+	directory, link := filepath.Join(parent, strconv.FormatUint(uint64(boot), 16)), string(spool.LocateDurable(runtimeDirectory))
 	r.durable = spool.Spool(directory)
-	link := string(spool.LocateDurable(runtimeDirectory))
-	if isNewBoot {
-		if _, err := r.visitEntries(r.durable, r.pending.Write); err != nil {
-			return err
+	target, _ := os.Readlink(link)
+	// Older releases have one spool for all boots.
+	err = r.recoverEntries(spool.Spool(parent), 0)
+	children, _ := os.ReadDir(parent) // recoverEntries has reported its error.
+	for _, child := range children {
+		path := filepath.Join(parent, child.Name())
+		if childBoot, parseErr := strconv.ParseUint(child.Name(), 16, 64); parseErr == nil && path != directory {
+			err = errors.Join(err, r.recoverEntries(spool.Spool(path), allocator.Boot(childBoot)))
+			r.recoveredPaths = append(r.recoveredPaths, path)
 		}
 	}
-	if target, _ := os.Readlink(link); target != directory {
-		if err := errors.Join(os.RemoveAll(link), os.Symlink(directory, link)); err != nil {
-			return err
-		}
+	if target == directory {
+		err = errors.Join(err, r.pruneDurableSpool(nil))
+	} else {
+		err = errors.Join(err, r.recoverEntries(r.durable, boot), os.RemoveAll(link), os.Symlink(directory, link))
 	}
-	return errors.Join(os.MkdirAll(directory, 0o700), r.pruneDurableSpool(nil))
+	return errors.Join(err, os.MkdirAll(directory, 0o700))
 }
 
-// visitEntries returns the paths of the entries that visit accepted or that are malformed.
-func (r *Releaser) visitEntries(directory spool.Spool, visit func(spool.Entry) error) (visited []string, err error) {
+func (r *Releaser) recoverEntries(directory spool.Spool, boot allocator.Boot) error {
+	paths, err := r.visitEntries(directory, func(entry spool.Entry) {
+		r.recovered = append(r.recovered, request.Attachment{ID: entry.ID, Namespace: allocator.Namespace(entry.Namespace), Origin: &request.Origin{Boot: boot, Uptime: entry.Uptime}})
+	})
+	r.recoveredPaths = append(r.recoveredPaths, paths...)
+	return err
+}
+
+func (r *Releaser) removeRecovered() {
+	for _, path := range r.recoveredPaths {
+		_ = os.Remove(path) // An entry that remains cannot release a later allocation.
+	}
+	r.recovered, r.recoveredPaths = nil, nil
+}
+
+// visitEntries returns the paths of the entries that it has visited or that are malformed.
+func (r *Releaser) visitEntries(directory spool.Spool, visit func(spool.Entry)) (visited []string, err error) {
 	paths, err := directory.ListPaths()
 	for _, path := range paths {
 		entry, entryErr := directory.ReadEntry(path)
 		if entryErr == nil {
-			entryErr = visit(entry)
+			visit(entry)
 		}
 		if errors.Is(entryErr, spool.ErrMalformed) {
 			r.logger.Error("discarding a pending release; garbage collection recovers its address", "error", entryErr)

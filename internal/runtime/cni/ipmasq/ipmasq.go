@@ -24,7 +24,8 @@ func RemoveRules(attachment cni.Attachment, deadline time.Time) error {
 // removeIPTablesRules removes each `-A POSTROUTING -s ADDRESS -m comment --comment COMMENT -j CHAIN`, and CHAIN.
 func removeIPTablesRules(ctx context.Context, program string, attachment cni.Attachment) error {
 	comment := fmt.Sprintf("name: %q id: %q", attachment.Network, attachment.ContainerID)
-	rules, _ := runProgram(ctx, program, "-w", "-t", "nat", "-S", "POSTROUTING")
+	// Unlike `iptables -S`, this does not wait for the xtables lock, which a container without rules does not need.
+	rules, _ := runProgram(ctx, program+"-save", "-t", "nat")
 	for rule := range strings.Lines(rules) {
 		var source, ruleComment, chain string
 		if _, err := fmt.Sscanf(rule, "-A POSTROUTING -s %s -m comment --comment %q -j %s", &source, &ruleComment, &chain); err != nil || ruleComment != comment {

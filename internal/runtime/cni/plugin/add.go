@@ -75,6 +75,9 @@ func (c *invocation) mayUseAddress(request *addRequest) bool {
 		return true
 	}
 	defer pair.Close()
+	if attached, err := pair.FindNamespace(); err != nil || !isNamedBy(attached, spool.Entry{Namespace: request.namespace}) {
+		return true
+	}
 	configured, err := pair.ListAddresses()
 	if err != nil || request.granted == nil {
 		return err != nil || len(configured) > 0

@@ -34,13 +34,22 @@ func (c *invocation) describeContainer(reference netns.Reference) *fastjson.Valu
 		attributes.Set("name", c.encodeString(name))
 	}
 	if reference.Path != "" {
-		namespace := c.arena.NewObject()
-		namespace.Set("path", c.arena.NewString(reference.Path))
-		namespace.Set("inode", c.arena.NewNumberString(strconv.FormatUint(reference.Inode, 10)))
-		namespace.Set("cookie", c.arena.NewNumberString(strconv.FormatUint(reference.Cookie, 10)))
-		attributes.Set("netns", namespace)
+		attributes.Set("netns", c.encodeNamespace(reference))
 	}
 	return attributes
+}
+
+// encodeNamespace returns an api.Namespace.
+func (c *invocation) encodeNamespace(reference netns.Reference) *fastjson.Value {
+	namespace := c.arena.NewObject()
+	namespace.Set("path", c.arena.NewString(reference.Path))
+	namespace.Set("inode", c.arena.NewNumberString(strconv.FormatUint(reference.Inode, 10)))
+	namespace.Set("cookie", c.arena.NewNumberString(strconv.FormatUint(reference.Cookie, 10)))
+	return namespace
+}
+
+func decodeNamespace(namespace *fastjson.Value) netns.Reference {
+	return netns.Reference{Path: string(namespace.GetStringBytes("path")), Inode: namespace.GetUint64("inode"), Cookie: namespace.GetUint64("cookie")}
 }
 
 // findContainerName returns the NAMESPACE/NAME in CNI_ARGS, or "". Podman and Nomad

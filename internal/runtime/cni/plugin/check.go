@@ -20,7 +20,8 @@ func (c *invocation) checkAttachment() error {
 	if err != nil {
 		return err
 	}
-	if spool.Locate(c.runtimeDirectory).Contains(id) {
+	namespace, _ := c.identifyNamespace() // An unknown namespace matches every DEL.
+	if slices.ContainsFunc(spool.Locate(c.runtimeDirectory).ListEntries(id), func(entry spool.Entry) bool { return isNamedBy(namespace, entry) }) {
 		return newError(codeCheckFailed, "%q has been deleted", id)
 	}
 	if err := c.driver.checkInterface(id, previousResult); err != nil {

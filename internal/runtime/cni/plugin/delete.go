@@ -3,15 +3,17 @@ package plugin
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 
+	"ringlet/internal/core/attachment"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/runtime/cni/spool"
 )
 
 // maxPendingReleases limits the spool while the daemon is down.
 const maxPendingReleases = 16384
+
+// errOtherNamespace means that a DEL must change nothing.
+var errOtherNamespace = errors.New("the container is attached in another network namespace")
 
 // deleteAttachment answers DEL. It succeeds once the release is in the spool or
 // in the daemon, whatever has happened to the other.
@@ -21,10 +23,8 @@ func (c *invocation) deleteAttachment() error {
 		return err
 	}
 	entry := spool.Entry{ID: id}
-	if path := c.getenv("CNI_NETNS"); filepath.IsAbs(path) {
-		if entry.Namespace, err = netns.Resolve(path); err != nil && !errors.Is(err, netns.ErrNotVisible) {
-			return err
-		}
+	if entry.Namespace, err = c.identifyNamespace(); err != nil {
+		return err
 	}
 	lock, err := c.lockAttachment(id)
 	if err != nil {
@@ -34,16 +34,18 @@ func (c *invocation) deleteAttachment() error {
 	if err := c.checkSpoolCapacity(id); err != nil {
 		return err
 	}
-	isDeleted, err := c.driver.detachContainer(id)
-	if err != nil {
+	isDeleted, err := c.driver.detachContainer(entry)
+	if errors.Is(err, errOtherNamespace) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	var daemonErr error
 	if !isDeleted {
-		daemonErr = c.removeUnobservableAddress(&entry)
+		daemonErr = c.removeUnobservableAddress(entry)
 	}
 	if err := c.spoolRelease(entry); err != nil {
-		return c.releaseWithoutSpool(id, err)
+		return c.releaseWithoutSpool(entry, err)
 	}
 	if daemonErr == nil {
 		daemonErr = c.notifyDaemon()
@@ -55,10 +57,26 @@ func (c *invocation) deleteAttachment() error {
 	return nil
 }
 
+// identifyNamespace returns the namespace at CNI_NETNS, or only that path if the namespace is gone.
+func (c *invocation) identifyNamespace() (netns.Reference, error) {
+	path := c.getenv("CNI_NETNS")
+	namespace, err := netns.Identify(path)
+	if errors.Is(err, netns.ErrNotVisible) {
+		return netns.Reference{Path: path}, nil
+	}
+	return namespace, err
+}
+
+// isNamedBy reports whether entry applies to an attachment in namespace.
+func isNamedBy(namespace netns.Reference, entry spool.Entry) bool {
+	return attachment.Namespace(namespace).IsNamedBy(attachment.Namespace(entry.Namespace))
+}
+
 // releaseWithoutSpool asks the daemon directly. After storage_failed the daemon has
 // the release in memory, and saves it when its disk recovers.
-func (c *invocation) releaseWithoutSpool(id string, spoolErr error) error {
-	if _, err := c.callDaemon("DELETE", formatAllocationPath(id), ""); err != nil && getErrorCode(err) != codeIOFailure {
+func (c *invocation) releaseWithoutSpool(entry spool.Entry, spoolErr error) error {
+	request := fmt.Sprintf(`{"id":%s,"netns":%s}`, c.encodeString(entry.ID), c.encodeNamespace(entry.Namespace))
+	if _, err := c.callDaemon("POST", spool.NotificationPath, request); err != nil && getErrorCode(err) != codeIOFailure {
 		return newError(codeTryAgainLater, "cannot record the release: %v, and %v", spoolErr, err)
 	}
 	return nil
@@ -75,11 +93,11 @@ func (c *invocation) checkSpoolCapacity(id string) error {
 }
 
 // removeUnobservableAddress takes the address off its interface if the daemon
-// cannot inspect the namespace, and then clears entry.Namespace. Otherwise the
-// address stays, because ptp reads it later to delete its masquerading rules.
+// cannot inspect the namespace. Otherwise the address stays,
+// because ptp reads it later to delete its masquerading rules.
 // An error means that the daemon did not reply.
-func (c *invocation) removeUnobservableAddress(entry *spool.Entry) error {
-	if entry.Namespace.Path == "" {
+func (c *invocation) removeUnobservableAddress(entry spool.Entry) error {
+	if entry.Namespace.Inode == 0 {
 		return nil
 	}
 	request := fmt.Sprintf(`{"path":%s,"inode":%d}`, c.encodeString(entry.Namespace.Path), entry.Namespace.Inode)
@@ -93,19 +111,13 @@ func (c *invocation) removeUnobservableAddress(entry *spool.Entry) error {
 		return err
 	}
 	assignments, err := decodeAssignments(allocation)
-	remains := func(assigned assignment) bool { return entry.Namespace.RemoveAddress(assigned.Addr()) != nil }
-	if err == nil && !slices.ContainsFunc(assignments, remains) {
-		entry.Namespace = netns.Reference{}
+	for _, assigned := range assignments {
+		_ = entry.Namespace.RemoveAddress(assigned.Addr()) // The main plugin deletes the interface next.
 	}
 	return err
 }
 
-// spoolRelease writes entry, unless it would replace one that names a namespace
-// with one that does not.
 func (c *invocation) spoolRelease(entry spool.Entry) error {
-	pending := spool.Locate(c.runtimeDirectory)
-	if entry.Namespace.Path == "" && pending.Contains(entry.ID) {
-		return nil
-	}
-	return pending.Write(entry)
+	entry.Uptime = spool.ReadUptime()
+	return spool.Locate(c.runtimeDirectory).Write(entry)
 }

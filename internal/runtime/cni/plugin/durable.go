@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -47,9 +48,9 @@ func (c *invocation) saveDurably(id string) {
 func (c *invocation) copyPendingRelease() error {
 	directory, id := c.getenv(saveDirectoryVariable), c.getenv(saveIDVariable)
 	pending, durable := spool.Locate(directory), spool.LocateDurable(directory)
-	entry, err := pending.ReadEntry(pending.GetEntryPath(id))
-	if err == nil {
-		err = durable.WriteDurably(entry)
+	var err error
+	for _, entry := range pending.ListEntries(id) {
+		err = errors.Join(err, durable.WriteDurably(entry))
 	}
 	if err == nil && !pending.Contains(id) {
 		// The daemon has applied the entry in the meantime.

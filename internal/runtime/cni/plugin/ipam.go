@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/platform/sysctl"
+	"ringlet/internal/runtime/cni/spool"
 )
 
 // RunIPAM is ringlet-ipam. It executes the command in CNI_COMMAND on the network configuration
@@ -38,7 +39,7 @@ func (d ipamDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	})
 }
 
-func (ipamDriver) detachContainer(string) (bool, error) { return false, nil }
+func (ipamDriver) detachContainer(spool.Entry) (bool, error) { return false, nil }
 
 func (ipamDriver) deleteStaleInterface(string) error { return nil }
 

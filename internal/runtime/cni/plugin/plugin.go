@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/cni/spool"
 )
 
 // supportedVersions is sorted from oldest to newest.
@@ -25,8 +26,9 @@ var supportedVersions = []string{"0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0", "1
 type interfaceDriver interface {
 	// attachContainer completes an ADD through runAllocation, and describes it in result.
 	attachContainer(request *addRequest, result *fastjson.Value) error
-	// detachContainer precedes the release of id by DEL, and reports whether it has deleted the interface that it made.
-	detachContainer(id string) (isDeleted bool, err error)
+	// detachContainer precedes the release of entry by DEL, and reports whether it has deleted the
+	// interface that it made. It may return errOtherNamespace.
+	detachContainer(entry spool.Entry) (isDeleted bool, err error)
 	// deleteStaleInterface precedes the release of id by GC.
 	deleteStaleInterface(id string) error
 	// checkInterface compares the kernel's state with previousResult, which may be nil.

@@ -7,9 +7,6 @@ import (
 	"github.com/valyala/fastjson"
 
 	"ringlet/internal/platform/veth"
-	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/cni/ipmasq"
-	"ringlet/internal/runtime/cni/spool"
 )
 
 // RunVeth is ringlet-veth. Its parameters and result are those of RunIPAM.
@@ -30,49 +27,6 @@ func (d vethDriver) openContainerPair(id string) (*veth.Pair, error) {
 		return nil, newError(codeInvalidEnvironment, "CNI_NETNS is %q, expected the path of a network namespace other than the host's", d.getenv("CNI_NETNS"))
 	}
 	return pair, err
-}
-
-func (d vethDriver) detachContainer(id string) (bool, error) {
-	// A failed ADD has removed its mappings, and the same failure must not block its DEL.
-	if err := d.delegatePortMappings("DEL", nil); err != nil && !d.isReleased(id) {
-		return false, err
-	}
-	pair, err := d.openPair(id)
-	if err != nil {
-		return false, err
-	}
-	defer pair.Close()
-	if pair.Namespace != nil && pair.IsHostNamespace() {
-		return false, nil
-	}
-	if hasExisted, err := pair.Detach(); hasExisted || err != nil || d.isReleased(id) {
-		return hasExisted, err
-	}
-	// A runtime deletes with the current configuration, so another plugin may have attached the container.
-	attachment, _ := cni.ParseAllocationID(id)
-	if err := ipmasq.RemoveRules(attachment, d.deadline); err != nil {
-		return false, newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", id, err)
-	}
-	return false, pair.DeleteForeignInterface()
-}
-
-// isReleased reports whether id is known to hold no address.
-func (d vethDriver) isReleased(id string) bool {
-	if spool.Locate(d.runtimeDirectory).Contains(id) {
-		return true
-	}
-	_, err := d.callDaemon("GET", formatAllocationPath(id), "")
-	return getErrorCode(err) == codeCheckFailed
-}
-
-func (vethDriver) deleteStaleInterface(id string) error {
-	pair, err := veth.Open(id, "", "")
-	if err != nil {
-		return err
-	}
-	defer pair.Close()
-	_, err = pair.Delete()
-	return err
 }
 
 func (d vethDriver) checkInterface(id string, previousResult *fastjson.Value) error {

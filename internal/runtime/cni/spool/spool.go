@@ -1,9 +1,9 @@
 // Package spool is the directory through which the CNI plugin passes releases
-// to the daemon, one file per allocation ID.
+// to the daemon, one file per DEL.
 //
 // The plugin writes an entry and then notifies the daemon. The daemon removes
 // the entry once the release is durable, and the plugin sends no ADD for an ID
-// while its entry exists. A notification names no ID, so one that arrives late
+// while it has an entry. A notification names no ID, so one that arrives late
 // cannot release a later allocation.
 package spool
 
@@ -16,14 +16,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns"
 )
 
 const (
 	// NotificationPath is the API path at which a POST makes the daemon apply the spool.
+	// With an "id" and a "netns" in its body, the daemon applies that DEL instead.
 	NotificationPath = "/v1/cni/releases"
 	// InspectionPath is the API path at which a POST of a netns.Reference asks
 	// whether the daemon can inspect that namespace.
@@ -31,6 +34,8 @@ const (
 	entrySuffix    = ".release"
 	// entryFormat holds the format version, the ID, and the namespace's inode and path.
 	entryFormat = "v1 %q %d %q\n"
+	// extensionFormat follows entryFormat, with the namespace's cookie and the uptime. Older releases omit and ignore it.
+	extensionFormat = "%d %d\n"
 )
 
 // ErrMalformed means that a file is not a spool entry.
@@ -39,9 +44,17 @@ var ErrMalformed = errors.New("malformed spool entry")
 // Entry is one pending release.
 type Entry struct {
 	ID string
-	// Namespace may still have the address on an interface. It is zero if the
-	// container's namespace is gone.
+	// Namespace is the DEL's. It has only a Path if it is gone, and is zero if the DEL names none.
 	Namespace netns.Reference
+	// Uptime is the result of ReadUptime during the DEL.
+	Uptime time.Duration
+}
+
+// ReadUptime returns the time since the boot, which orders an entry and an allocation.
+func ReadUptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
+	return time.Duration(uptime.Nano())
 }
 
 // Spool is the path of a spool directory.
@@ -58,8 +71,8 @@ func LocateDurable(runtimeDirectory string) Spool {
 	return Spool(filepath.Join(runtimeDirectory, "durable-releases"))
 }
 
-// Write atomically creates or replaces the entry for entry.ID, creating the
-// directory if necessary.
+// Write atomically adds entry, creating the directory if necessary. It replaces only
+// an entry of the same ID and namespace. Calls for one ID must not overlap.
 func (s Spool) Write(entry Entry) error {
 	if err := os.MkdirAll(string(s), 0o700); err != nil {
 		return err
@@ -77,7 +90,13 @@ func (s Spool) WriteDurably(entry Entry) error {
 
 func (s Spool) writeEntry(entry Entry) error {
 	content := fmt.Appendf(nil, entryFormat, entry.ID, entry.Namespace.Inode, entry.Namespace.Path)
-	return renameio.WriteFile(s.GetEntryPath(entry.ID), content, 0o600, renameio.WithTempDir(string(s)))
+	content = fmt.Appendf(content, extensionFormat, entry.Namespace.Cookie, entry.Uptime)
+	// A daemon of an older release reads only the first of these paths.
+	path := s.GetEntryPath(entry.ID)
+	if first, err := s.ReadEntry(path); err == nil && first.Namespace != entry.Namespace {
+		path = s.getAdditionalPath(entry)
+	}
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(string(s)))
 }
 
 // Sync makes earlier additions and removals durable.
@@ -91,22 +110,41 @@ func (s Spool) Sync() error {
 
 // Contains reports whether an entry for id may exist.
 func (s Spool) Contains(id string) bool {
-	_, err := os.Lstat(s.GetEntryPath(id))
-	return !errors.Is(err, fs.ErrNotExist)
+	paths, err := s.listPathsWithPrefix(hashText(id))
+	return err != nil || len(paths) > 0
 }
 
-// Remove deletes the entry for id, if there is one.
-func (s Spool) Remove(id string) error { return os.RemoveAll(s.GetEntryPath(id)) }
+// ListEntries returns the entries for id, without those that cannot be read.
+func (s Spool) ListEntries(id string) (entries []Entry) {
+	paths, _ := s.listPathsWithPrefix(hashText(id))
+	for _, path := range paths {
+		if entry, err := s.ReadEntry(path); err == nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// Remove deletes the entries for id.
+func (s Spool) Remove(id string) error {
+	paths, err := s.listPathsWithPrefix(hashText(id))
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
 
 // ListPaths returns the path of each entry. A missing directory has none.
-func (s Spool) ListPaths() ([]string, error) {
+func (s Spool) ListPaths() ([]string, error) { return s.listPathsWithPrefix("") }
+
+func (s Spool) listPathsWithPrefix(prefix string) ([]string, error) {
 	files, err := os.ReadDir(string(s))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var paths []string
 	for _, file := range files {
-		if strings.HasSuffix(file.Name(), entrySuffix) {
+		if strings.HasPrefix(file.Name(), prefix) && strings.HasSuffix(file.Name(), entrySuffix) {
 			paths = append(paths, filepath.Join(string(s), file.Name()))
 		}
 	}
@@ -122,15 +160,26 @@ func (s Spool) ReadEntry(path string) (Entry, error) {
 	}
 	var entry Entry
 	_, err = fmt.Sscanf(string(content), entryFormat, &entry.ID, &entry.Namespace.Inode, &entry.Namespace.Path)
-	if err != nil || s.GetEntryPath(entry.ID) != path {
+	if _, extension, _ := strings.Cut(string(content), "\n"); err == nil && extension != "" {
+		_, err = fmt.Sscanf(extension, extensionFormat, &entry.Namespace.Cookie, &entry.Uptime)
+	}
+	if err != nil || (s.GetEntryPath(entry.ID) != path && s.getAdditionalPath(entry) != path) {
 		return Entry{}, fmt.Errorf("%w: %s", ErrMalformed, path)
 	}
 	return entry, nil
 }
 
-// GetEntryPath returns the path of the entry for id. It hashes id, which may be longer than a file name.
+// GetEntryPath returns the path of the first entry for id. It hashes id, which may be longer than a file name.
 func (s Spool) GetEntryPath(id string) string {
+	return filepath.Join(string(s), hashText(id)+entrySuffix)
+}
+
+func (s Spool) getAdditionalPath(entry Entry) string {
+	return filepath.Join(string(s), hashText(entry.ID)+"-"+hashText(fmt.Sprint(entry.Namespace.Inode, entry.Namespace.Cookie, entry.Namespace.Path))+entrySuffix)
+}
+
+func hashText(text string) string {
 	hash := fnv.New128a()
-	hash.Write([]byte(id))
-	return filepath.Join(string(s), hex.EncodeToString(hash.Sum(nil))+entrySuffix)
+	hash.Write([]byte(text))
+	return hex.EncodeToString(hash.Sum(nil))
 }

@@ -1,0 +1,109 @@
+package plugin
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/platform/veth"
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/cni/ipmasq"
+	"ringlet/internal/runtime/cni/spool"
+)
+
+// detachContainer changes nothing until it knows that entry names the current attachment.
+// The veth pair shows that, even while the daemon is down.
+func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
+	pair, err := d.openPair(entry.ID)
+	if err != nil {
+		return false, err
+	}
+	defer pair.Close()
+	attached, err := pair.FindNamespace()
+	switch {
+	case err != nil:
+		return false, err
+	case attached.Inode == 0:
+		return d.detachByAllocation(pair, entry)
+	case !isNamedBy(attached, entry):
+		return false, errOtherNamespace
+	}
+	return d.deletePair(pair)
+}
+
+// deletePair removes the port mappings, and then the pair if it exists.
+func (d vethDriver) deletePair(pair *veth.Pair) (hasExisted bool, _ error) {
+	if err := d.delegatePortMappings("DEL", nil); err != nil {
+		return false, err
+	}
+	return pair.Detach()
+}
+
+// detachByAllocation handles a DEL for which no pair shows the attachment's namespace: the
+// pair is gone, or an older release or another plugin has attached the container.
+func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool, error) {
+	allocation, err := d.callDaemon("GET", formatAllocationPath(entry.ID), "")
+	mac, hasInterface := pair.FindContainerMAC()
+	switch {
+	case err == nil && !isNamedBy(decodeNamespace(allocation.Get("netns")), entry):
+		return false, errOtherNamespace
+	case pair.Namespace != nil && pair.IsHostNamespace():
+		return false, nil
+	case getErrorCode(err) == codeCheckFailed:
+		// A failed ADD has removed its mappings, and the same failure must not block its DEL.
+		_ = d.delegatePortMappings("DEL", nil)
+		return false, nil
+	case d.isSpooled(entry):
+		return false, nil
+	case err != nil && pair.Namespace != nil && !hasInterface:
+		// Nothing is attached here, so the container's rules are those of another namespace.
+		return false, nil
+	}
+	if hasExisted, err := d.deletePair(pair); hasExisted || err != nil {
+		return hasExisted, err
+	}
+	// A runtime deletes with the current configuration, so another plugin may have attached the container.
+	attachment, _ := cni.ParseAllocationID(entry.ID)
+	if err := ipmasq.RemoveRules(attachment, d.deadline); err != nil {
+		return false, newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", entry.ID, err)
+	}
+	// The path may have become that of another container.
+	configured, _ := pair.ListAddresses()
+	hasAddress := slices.ContainsFunc(listAllocatedAddresses(allocation), func(address netip.Addr) bool { return slices.Contains(configured, address) })
+	if hasInterface && (hasAddress || d.isInPreviousResult(mac)) {
+		return false, pair.DeleteForeignInterface()
+	}
+	return false, nil
+}
+
+// isSpooled reports whether entry repeats a release that is still pending.
+func (d vethDriver) isSpooled(entry spool.Entry) bool {
+	return slices.ContainsFunc(spool.Locate(d.runtimeDirectory).ListEntries(entry.ID), func(pending spool.Entry) bool { return pending.Namespace == entry.Namespace })
+}
+
+func (d vethDriver) isInPreviousResult(mac veth.MAC) bool {
+	return slices.ContainsFunc(findMember(d.config, "prevResult").GetArray("interfaces"), func(described *fastjson.Value) bool {
+		return strings.EqualFold(string(described.GetStringBytes("mac")), mac.String())
+	})
+}
+
+// listAllocatedAddresses returns nothing for an allocation that is nil or malformed.
+func listAllocatedAddresses(allocation *fastjson.Value) (addresses []netip.Addr) {
+	assignments, _ := decodeAssignments(allocation)
+	for _, assigned := range assignments {
+		addresses = append(addresses, assigned.Addr())
+	}
+	return addresses
+}
+
+func (vethDriver) deleteStaleInterface(id string) error {
+	pair, err := veth.Open(id, "", "")
+	if err != nil {
+		return err
+	}
+	defer pair.Close()
+	_, err = pair.Delete()
+	return err
+}

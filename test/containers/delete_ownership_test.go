@@ -1,0 +1,84 @@
+package containers
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func listNATRules(t *testing.T) string { return runCommand(t, "iptables", "-t", "nat", "-S") }
+
+func TestDeleteOfAnotherNamespaceChangesNothing(t *testing.T) {
+	for _, condition := range []string{"none", "restricted_scan", "full_runtime_directory", "stopped_daemon"} {
+		t.Run(condition, func(t *testing.T) {
+			runIsolated(t, []string{"mkfs.ext4"}, func() {
+				createUplink(t)
+				host := startHostOnSmallDisks(t)
+				running, call := newVethContainer(t, "web")
+				call.fields = portMappings
+				attached, _ := host.attachContainer(call)
+				other, _ := newVethContainer(t, "other")
+				switch condition {
+				case "restricted_scan":
+					host.arguments = append(host.arguments, "--scan", "peers")
+					host.restartDaemon()
+				case "full_runtime_directory":
+					fillFileSystem(t, "/run/disks/run")
+				case "stopped_daemon":
+					host.stopWithSignal(os.Kill)
+				}
+				for _, call.mainPlugin = range []string{vethPlugin, ""} {
+					for _, call.namespacePath = range []string{other.Path, "/run/gone"} {
+						host.deleteContainer(call)
+					}
+				}
+				require.Zero(t, host.runPluginCommand("CHECK", attached))
+				if condition == "stopped_daemon" {
+					host.restartDaemon()
+				}
+				require.Len(t, host.listAllocations(), 1)
+				require.Contains(t, listNATRules(t), "8080")
+				running.Run(formatPing(uplinkAddress)...)
+
+				host.deleteContainer(attached)
+				requireNoAttachment(t, host)
+				require.NotContains(t, listNATRules(t), "8080")
+			})
+		})
+	}
+}
+
+func TestDeleteWithoutTheDaemonRemovesOnlyItsOwnInterface(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		for _, plugin := range []string{vethPlugin, "ptp"} {
+			namespace, call := newVethContainer(t, plugin)
+			earlier := call
+			call.mainPlugin, earlier.containerID = plugin, "earlier"
+			attached, addresses := host.attachContainer(call)
+			host.stopWithSignal(os.Kill)
+			host.deleteContainer(earlier)
+			require.Contains(t, namespace.Run("ip", "address"), addresses[0])
+			attached.mainPlugin = vethPlugin
+			host.deleteContainer(attached)
+			host.restartDaemon()
+			requireNoAttachment(t, host)
+		}
+	})
+}
+
+func TestDeleteWithoutRulesNeedsNoXtablesLock(t *testing.T) {
+	runIsolated(t, []string{"iptables-legacy", "flock"}, func() {
+		runCommand(t, "sh", "-ec", `mount -t tmpfs tmpfs /usr/local/sbin
+			for name in iptables iptables-save; do ln -s "$(command -v iptables-legacy)" /usr/local/sbin/$name; done`)
+		host := startSingleHost(t, fleetBlock)
+		namespace, call := newVethContainer(t, "web")
+		host.attachContainer(call)
+		namespace.Run("ip", "link", "delete", "eth0")
+		startProcess(t, "flock", "--no-fork", "/run/xtables.lock", "sleep", "1000")
+		waitUntil(t, "the lock is held", func() bool { return newCommand("flock", "--nonblock", "/run/xtables.lock", "true").Run() != nil })
+		host.deleteContainer(call)
+		requireNoAttachment(t, host)
+	})
+}
