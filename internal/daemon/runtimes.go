@@ -3,6 +3,8 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 
@@ -13,6 +15,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
@@ -48,6 +51,7 @@ func (i *instance) startRuntimes() (err error) {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
+	i.goroutines.Go(func() { release.RunPortRemoval(i.lifetime, i.config.Storage.RuntimeDirectory, i.logger) })
 	if err := i.startGC(); err != nil {
 		return err
 	}
@@ -67,6 +71,7 @@ func (i *instance) stopRuntimes() {
 func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, d.serveAttachmentRelease)
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
+	server.AddRoute(fasthttp.MethodGet, portrecord.DaemonPortsPath, newOperationHandler(d, (*instance).listListeners))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.CollectionPath, newOperationHandler(d, (*instance).collectGarbage))
@@ -92,6 +97,23 @@ func (d *Daemon) serveAttachmentRelease(exchange *fasthttp.RequestCtx) error {
 		return convertRequestError(err)
 	}
 	return server.WriteJSON(exchange, api.Empty{})
+}
+
+type listenerList struct {
+	Listeners []string `json:"listeners"`
+}
+
+// listListeners reports a listener whose host is not an IP address as one on all addresses.
+func (i *instance) listListeners(api.Empty) (list listenerList, _ error) {
+	for _, listener := range []string{fmt.Sprint(i.transport.Address()), i.config.MetricsListen} {
+		if host, port, err := net.SplitHostPort(listener); err == nil {
+			if _, err := netip.ParseAddr(host); err != nil {
+				host = "::"
+			}
+			list.Listeners = append(list.Listeners, net.JoinHostPort(host, port))
+		}
+	}
+	return list, nil
 }
 
 type inspection struct {

@@ -25,8 +25,11 @@ type Socket struct {
 }
 
 // Open returns a socket that receives into buffer, which has DatagramBytes.
-func Open(buffer []byte) (Socket, error) {
-	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
+func Open(buffer []byte) (Socket, error) { return OpenProtocol(unix.NETLINK_ROUTE, buffer) }
+
+// OpenProtocol is Open for another netlink protocol that replies synchronously.
+func OpenProtocol(protocol int, buffer []byte) (Socket, error) {
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, protocol)
 	return Socket{descriptor, buffer}, err
 }
 

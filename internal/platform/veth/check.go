@@ -1,6 +1,7 @@
 package veth
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -36,6 +37,23 @@ func (p *Pair) ListAddresses() (addresses []netip.Addr, _ error) {
 		}
 	})
 	return addresses, err
+}
+
+// ListNeighbors returns the addresses that Configure gave to the pair, from the entries of the host's
+// end, which the container cannot change. It returns nothing if the pair does not exist.
+func (p *Pair) ListNeighbors() (addresses []netip.Addr) {
+	hostEnd, err := getLink(p.host, 0, p.HostName)
+	if err != nil {
+		return nil
+	}
+	const stateOffset = 8
+	query := make(rtnetlink.Attributes, unix.SizeofNdMsg).AddUint32(unix.NDA_IFINDEX, hostEnd.index)
+	_ = p.host.Send(rtnetlink.Request{Kind: unix.RTM_GETNEIGH, Flags: unix.NLM_F_DUMP, Payload: query, Visit: func(reply []byte) {
+		if rtnetlink.Attributes(reply).GetUint32(1) == hostEnd.index && binary.NativeEndian.Uint16(reply[stateOffset:]) == unix.NUD_PERMANENT {
+			addresses = append(addresses, rtnetlink.Attributes(reply[unix.SizeofNdMsg:]).FindAddress(unix.NDA_DST))
+		}
+	}})
+	return addresses
 }
 
 // Check fails unless the container's interface is up with addresses, the host routes them to

@@ -15,8 +15,8 @@ import (
 
 const (
 	defaultRuntimeDirectory = "/run/ringlet"
-	// maxConfigBytes allows a GC request with about 10,000 valid attachments.
-	maxConfigBytes = 1 << 20
+	// maxConfigBytes allows a pod's 256 KiB of annotations, of which JSON may escape each byte as six.
+	maxConfigBytes = 2 << 20
 	// maxConfigValueCount limits the parser, which needs about 100 bytes for each value.
 	maxConfigValueCount = 1 << 17
 	byteOrderMark       = "\ufeff"
@@ -92,7 +92,18 @@ func parseConfig(input io.Reader) (*fastjson.Value, error) {
 
 // countSeparators returns an upper bound of the number of values inside a JSON document.
 func countSeparators(content []byte) int {
-	return bytes.Count(content, []byte(",")) + bytes.Count(content, []byte("[")) + bytes.Count(content, []byte("{"))
+	count, isInString := 0, false
+	for index := 0; index < len(content); index++ {
+		switch character := content[index]; {
+		case character == '"':
+			isInString = !isInString
+		case isInString && character == '\\':
+			index++
+		case !isInString && (character == ',' || character == '[' || character == '{'):
+			count++
+		}
+	}
+	return count
 }
 
 // readText returns up to maxConfigBytes of input, without a byte order mark.

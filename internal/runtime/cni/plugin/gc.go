@@ -3,6 +3,8 @@ package plugin
 import (
 	"errors"
 
+	"github.com/valyala/fastjson"
+
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -22,7 +24,7 @@ func (c *invocation) collectGarbage() error {
 	for _, allocation := range reply.GetArray("allocations") {
 		id := string(allocation.GetStringBytes("id"))
 		if attachment, isAttachment := cni.ParseAllocationID(id); isAttachment && attachment.Network == c.network && !isValid[attachment] {
-			if err := c.spoolStaleAttachment(id); firstErr == nil {
+			if err := c.spoolStaleAttachment(id, allocation); firstErr == nil {
 				firstErr = err
 			}
 		}
@@ -30,13 +32,13 @@ func (c *invocation) collectGarbage() error {
 	return errors.Join(firstErr, c.notifyDaemon())
 }
 
-func (c *invocation) spoolStaleAttachment(id string) error {
+func (c *invocation) spoolStaleAttachment(id string, allocation *fastjson.Value) error {
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := c.driver.deleteStaleInterface(id); err != nil {
+	if err := c.driver.deleteStaleInterface(id, allocation); err != nil {
 		return err
 	}
 	return c.spoolRelease(spool.Entry{ID: id})

@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -30,7 +31,7 @@ type interfaceDriver interface {
 	// interface that it made. It may return errOtherNamespace.
 	detachContainer(entry spool.Entry) (isDeleted bool, err error)
 	// deleteStaleInterface precedes the release of id by GC.
-	deleteStaleInterface(id string) error
+	deleteStaleInterface(id string, allocation *fastjson.Value) error
 	// checkInterface compares the kernel's state with previousResult, which may be nil.
 	checkInterface(id string, previousResult *fastjson.Value) error
 }
@@ -88,6 +89,8 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		return c.listVersions(input), nil
 	case saveCommand:
 		return nil, c.copyPendingRelease()
+	case portrecord.RemovalCommand:
+		return nil, c.removeAbandonedMappings()
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }

@@ -3,20 +3,30 @@ package plugin
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 
 	"github.com/valyala/fastjson"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/runtime/cni"
 )
 
-// delegatePortMappings runs command of the standard plugin portmap, if the container has port
-// mappings. As an entry of the chain, portmap would cost every container a second process.
-// result is that of the ADD, or nil for a DEL.
-func (c *invocation) delegatePortMappings(command string, result *fastjson.Value) error {
-	runtimeConfig := findMember(c.config, "runtimeConfig")
-	if len(findMember(runtimeConfig, "portMappings").GetArray()) == 0 {
-		return nil
+// placeholderMappings makes a DEL of portmap remove all of a container's rules, whatever its mappings were.
+const placeholderMappings = `[{"hostPort": 1, "containerPort": 1, "protocol": "tcp"}]`
+
+func (c *invocation) getPortMappings() *fastjson.Value {
+	return findMember(findMember(c.config, "runtimeConfig"), "portMappings")
+}
+
+// runPortmap runs the standard plugin portmap for the attachment id. As an entry of the chain,
+// portmap would cost every container a second process. result is that of the ADD, or nil for a DEL.
+func (c *invocation) runPortmap(id string, result *fastjson.Value) error {
+	attachment, _ := cni.ParseAllocationID(id)
+	command, portMappings := "ADD", c.getPortMappings()
+	if result == nil {
+		command, portMappings = "DEL", fastjson.MustParse(placeholderMappings)
 	}
 	path := c.findPlugin("portmap")
 	if path == "" && result == nil {
@@ -27,9 +37,9 @@ func (c *invocation) delegatePortMappings(command string, result *fastjson.Value
 	// Older releases of portmap refuse 1.1.0, which changes nothing that they read.
 	version := c.arena.NewString(min(c.version, "1.0.0"))
 	config, mappings := c.arena.NewObject(), c.arena.NewObject()
-	mappings.Set("portMappings", findMember(runtimeConfig, "portMappings"))
+	mappings.Set("portMappings", portMappings)
 	config.Set("cniVersion", version)
-	config.Set("name", c.arena.NewString(c.network))
+	config.Set("name", c.arena.NewString(attachment.Network))
 	config.Set("type", c.arena.NewString("portmap"))
 	config.Set("runtimeConfig", mappings)
 	if result != nil {
@@ -37,9 +47,10 @@ func (c *invocation) delegatePortMappings(command string, result *fastjson.Value
 		config.Set("prevResult", result)
 	}
 	child := exec.Command(path)
-	child.Stdin, child.Env = bytes.NewReader(config.MarshalTo(nil)), []string{"CNI_COMMAND=" + command}
-	for _, name := range []string{"CNI_CONTAINERID", "CNI_NETNS", "CNI_IFNAME", "CNI_PATH", "PATH"} {
-		child.Env = append(child.Env, name+"="+c.getenv(name))
+	child.Stdin = bytes.NewReader(config.MarshalTo(nil))
+	child.Env = append(os.Environ(), "CNI_COMMAND="+command, "CNI_CONTAINERID="+attachment.ContainerID, "CNI_IFNAME="+attachment.Interface)
+	if result == nil {
+		child.Env = append(child.Env, "CNI_NETNS=")
 	}
 	// A runtime that abandons the command kills only this process.
 	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}

@@ -36,6 +36,9 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 		return err
 	}
 	defer pair.Close()
+	if err := d.checkPortMappings(); err != nil {
+		return err
+	}
 	if mac != (veth.MAC{}) {
 		pair.SetMAC(mac)
 	}
@@ -124,10 +127,7 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 		}
 	}
 	d.describePair(result, pair, assignments, routes)
-	if err := d.delegatePortMappings("ADD", result); err != nil {
-		return errors.Join(err, d.delegatePortMappings("DEL", nil))
-	}
-	return nil
+	return d.publishPorts(request.id, pair, addresses, result)
 }
 
 // ensurePair replaces the pair of an earlier ADD. That is safe once the daemon has

@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/ipmasq"
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -30,15 +32,32 @@ func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
 	case !isNamedBy(attached, entry):
 		return false, errOtherNamespace
 	}
-	return d.deletePair(pair)
+	return d.deletePair(entry.ID, pair, nil, d.hasPortMappings())
 }
 
-// deletePair removes the port mappings, and then the pair if it exists.
-func (d vethDriver) deletePair(pair *veth.Pair) (hasExisted bool, _ error) {
-	if err := d.delegatePortMappings("DEL", nil); err != nil {
-		return false, err
+func (d vethDriver) hasPortMappings() bool { return len(d.getPortMappings().GetArray()) > 0 }
+
+// deletePair removes the port mappings of id, the pair if it exists, and then the flows that
+// would reach the next holder. addresses, which may be nil, are those of the allocation.
+func (d vethDriver) deletePair(id string, pair *veth.Pair, addresses []netip.Addr, mayHaveMappings bool) (hasExisted bool, err error) {
+	records := slices.DeleteFunc(portrecord.ListRecords(d.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface != pair.HostName })
+	if mayHaveMappings || len(records) > 0 {
+		if err := d.runPortmap(id, nil); err != nil {
+			return false, err
+		}
 	}
-	return pair.Detach()
+	addresses = append(addresses, pair.ListNeighbors()...)
+	if hasExisted, err = pair.Detach(); err != nil {
+		return hasExisted, err
+	}
+	for _, record := range records {
+		addresses = append(addresses, record.Addresses...)
+	}
+	deleteFlows(addresses)
+	for _, record := range records {
+		err = errors.Join(err, record.RemoveFile(d.runtimeDirectory))
+	}
+	return hasExisted, err
 }
 
 // detachByAllocation handles a DEL for which no pair shows the attachment's namespace: the
@@ -53,15 +72,16 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		return false, nil
 	case getErrorCode(err) == codeCheckFailed:
 		// A failed ADD has removed its mappings, and the same failure must not block its DEL.
-		_ = d.delegatePortMappings("DEL", nil)
-		return false, nil
+		hasExisted, _ := d.deletePair(entry.ID, pair, nil, d.hasPortMappings())
+		return hasExisted, nil
 	case d.isSpooled(entry):
 		return false, nil
 	case err != nil && pair.Namespace != nil && !hasInterface:
 		// Nothing is attached here, so the container's rules are those of another namespace.
 		return false, nil
 	}
-	if hasExisted, err := d.deletePair(pair); hasExisted || err != nil {
+	addresses := listAllocatedAddresses(allocation)
+	if hasExisted, err := d.deletePair(entry.ID, pair, addresses, d.hasPortMappings()); hasExisted || err != nil {
 		return hasExisted, err
 	}
 	// A runtime deletes with the current configuration, so another plugin may have attached the container.
@@ -71,8 +91,7 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 	}
 	// The path may have become that of another container.
 	configured, _ := pair.ListAddresses()
-	hasAddress := slices.ContainsFunc(listAllocatedAddresses(allocation), func(address netip.Addr) bool { return slices.Contains(configured, address) })
-	if hasInterface && (hasAddress || d.isInPreviousResult(mac)) {
+	if hasInterface && (hasCommonAddress(addresses, configured) || d.isInPreviousResult(mac)) {
 		return false, pair.DeleteForeignInterface()
 	}
 	return false, nil
@@ -98,12 +117,12 @@ func listAllocatedAddresses(allocation *fastjson.Value) (addresses []netip.Addr)
 	return addresses
 }
 
-func (vethDriver) deleteStaleInterface(id string) error {
+func (d vethDriver) deleteStaleInterface(id string, allocation *fastjson.Value) error {
 	pair, err := veth.Open(id, "", "")
 	if err != nil {
 		return err
 	}
 	defer pair.Close()
-	_, err = pair.Delete()
+	_, err = d.deletePair(id, pair, listAllocatedAddresses(allocation), findMember(findMember(d.config, "capabilities"), "portMappings").GetBool())
 	return err
 }

@@ -1,0 +1,71 @@
+// Package conntrack deletes entries of the kernel's connection tracking table.
+package conntrack
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+)
+
+// Constants of linux/netfilter/nfnetlink_conntrack.h.
+const (
+	getMessage    = unix.NFNL_SUBSYS_CTNETLINK<<8 | 1
+	deleteMessage = unix.NFNL_SUBSYS_CTNETLINK<<8 | 2
+
+	originalTupleAttribute, replyTupleAttribute, idAttribute, zoneAttribute = 1, 2, 12, 18
+	tupleAddressesAttribute, ipv4SourceAttribute, ipv6SourceAttribute       = 1, 1, 3
+	// headerBytes is the size of an nfgenmsg.
+	headerBytes = 4
+)
+
+// countPath exists only while connection tracking is loaded. A request would load it.
+const countPath = "/proc/sys/net/netfilter/nf_conntrack_count"
+
+// DeleteFlows deletes the flows that have one of addresses as an endpoint. An entry keeps
+// translating a flow after the rule that created it is gone, for as long as packets arrive.
+func DeleteFlows(addresses []netip.Addr) error {
+	if len(addresses) == 0 || unix.Access(countPath, unix.F_OK) != nil {
+		return nil
+	}
+	socket, err := rtnetlink.OpenProtocol(unix.NETLINK_NETFILTER, make([]byte, rtnetlink.DatagramBytes))
+	if err != nil {
+		return fmt.Errorf("open a netfilter socket: %w", err)
+	}
+	defer socket.Close()
+	var deletions []rtnetlink.Request
+	err = socket.Send(rtnetlink.Request{Kind: getMessage, Flags: unix.NLM_F_DUMP, Payload: make([]byte, headerBytes), Visit: func(reply []byte) {
+		flow := rtnetlink.Attributes(reply[headerBytes:])
+		if slices.Contains(addresses, getSource(flow.Find(originalTupleAttribute))) || slices.Contains(addresses, getSource(flow.Find(replyTupleAttribute))) {
+			deletions = append(deletions, newDeletion(reply[:headerBytes], flow))
+		}
+	}})
+	for _, deletion := range deletions {
+		if deletionErr := socket.Send(deletion); err == nil && !errors.Is(deletionErr, unix.ENOENT) {
+			err = deletionErr
+		}
+	}
+	return err
+}
+
+func getSource(tuple rtnetlink.Attributes) netip.Addr {
+	addresses := tuple.Find(tupleAddressesAttribute)
+	if source := addresses.FindAddress(ipv4SourceAttribute); source.IsValid() {
+		return source
+	}
+	return addresses.FindAddress(ipv6SourceAttribute)
+}
+
+func newDeletion(header []byte, flow rtnetlink.Attributes) rtnetlink.Request {
+	payload := rtnetlink.Attributes(slices.Clone(header)).Add(unix.NLA_F_NESTED|originalTupleAttribute, flow.Find(originalTupleAttribute))
+	for _, kind := range []uint16{idAttribute, zoneAttribute} {
+		if value := flow.Find(kind); value != nil {
+			payload = payload.Add(kind, value)
+		}
+	}
+	return rtnetlink.Request{Kind: deleteMessage, Payload: payload}
+}

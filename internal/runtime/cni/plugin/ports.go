@@ -1,0 +1,122 @@
+package plugin
+
+import (
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"ringlet/internal/platform/conntrack"
+	"ringlet/internal/platform/veth"
+	"ringlet/internal/runtime/cni/portrecord"
+)
+
+// checkPortMappings refuses a mapping that would divert the connections to the daemon.
+func (d vethDriver) checkPortMappings() error {
+	mappings := d.getPortMappings().GetArray()
+	if len(mappings) == 0 {
+		return nil
+	}
+	reply, err := d.callDaemon("GET", portrecord.DaemonPortsPath, "")
+	if getErrorCode(err) == codeCheckFailed {
+		return nil // The daemon is of an older release.
+	}
+	for _, element := range reply.GetArray("listeners") {
+		listener, _ := netip.ParseAddrPort(string(element.GetStringBytes()))
+		if slices.ContainsFunc(mappings, func(mapping *fastjson.Value) bool { return divertsListener(mapping, listener) }) {
+			return newError(codeInvalidConfig, "hostPort %d cannot be published, because the ringlet daemon listens on %s; choose another port", listener.Port(), listener)
+		}
+	}
+	return err
+}
+
+func divertsListener(mapping *fastjson.Value, listener netip.AddrPort) bool {
+	protocol := strings.ToLower(string(findMember(mapping, "protocol").GetStringBytes()))
+	hostAddress, _ := netip.ParseAddr(string(findMember(mapping, "hostIP").GetStringBytes()))
+	hostAddress = hostAddress.Unmap()
+	hasOtherAddress := hostAddress.IsValid() && !hostAddress.IsUnspecified() && !listener.Addr().IsUnspecified() && hostAddress != listener.Addr().Unmap()
+	return findMember(mapping, "hostPort").GetInt() == int(listener.Port()) && protocol != "udp" && protocol != "sctp" && !hasOtherAddress
+}
+
+// publishPorts leaves only the attachment's own port mappings leading to addresses.
+func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.Addr, result *fastjson.Value) error {
+	for _, record := range portrecord.ListRecords(d.runtimeDirectory) {
+		if record.HostInterface == pair.HostName || hasCommonAddress(record.Addresses, addresses) {
+			if err := d.removeEarlierMappings(record, id); err != nil {
+				return err
+			}
+		}
+	}
+	if !d.hasPortMappings() {
+		return nil
+	}
+	record := portrecord.Record{HostInterface: pair.HostName, Addresses: addresses}
+	executable, _ := os.Executable()
+	// A full runtime directory must not fail a start. DEL and GC do not need the record.
+	_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable,
+		Environment: append(os.Environ(), saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id)})
+	err := d.runPortmap(id, result)
+	if err != nil {
+		// The record goes in any case, since a broken portmap must not fail the address's next holder.
+		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
+	}
+	return nil
+}
+
+// removeEarlierMappings removes the mappings of record during an ADD of lockedID.
+func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID string) error {
+	earlier, err := record.ReadFile(d.runtimeDirectory)
+	if err == nil && earlier.ID != lockedID {
+		lock, lockErr := d.lockAttachment(earlier.ID)
+		if lockErr != nil {
+			return lockErr
+		}
+		defer lock.Close()
+		_, err = record.ReadFile(d.runtimeDirectory)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := d.runPortmap(earlier.ID, nil); err != nil {
+		return err
+	}
+	deleteFlows(record.Addresses)
+	return record.RemoveFile(d.runtimeDirectory)
+}
+
+// removeAbandonedMappings answers portrecord.RemovalCommand, which the daemon runs in the recorded environment.
+func (c *invocation) removeAbandonedMappings() error {
+	id := c.getenv(saveIDVariable)
+	c.runtimeDirectory, c.deadline = c.getenv(saveDirectoryVariable), time.Now().Add(deleteTimeout)
+	// Every release of portmap accepts this version.
+	c.version = "0.3.1"
+	lock, err := c.lockAttachment(id)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	pair, err := veth.Open(id, "", "")
+	if err != nil {
+		return err
+	}
+	defer pair.Close()
+	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
+		return err
+	}
+	_, err = vethDriver{c}.deletePair(id, pair, nil, false)
+	return err
+}
+
+// deleteFlows ignores a failure, as on a kernel without ctnetlink, which would fail every retry too.
+func deleteFlows(addresses []netip.Addr) { _ = conntrack.DeleteFlows(addresses) }
+
+func hasCommonAddress(left, right []netip.Addr) bool {
+	return slices.ContainsFunc(left, func(address netip.Addr) bool { return slices.Contains(right, address) })
+}

@@ -1,0 +1,81 @@
+package release
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"ringlet/internal/platform/subprocess"
+	"ringlet/internal/runtime/cni/portrecord"
+)
+
+const (
+	portRemovalTimeout = time.Minute
+	// hostRoot is the root directory of the runtimes, which a daemon in a container does not share.
+	hostRoot = "/proc/1/root"
+)
+
+// RunPortRemoval removes the port mappings of containers that have ended without a DEL, until
+// ctx is done. They would lead to the next holder of the address, on whichever host.
+func RunPortRemoval(ctx context.Context, runtimeDirectory string, logger *slog.Logger) {
+	failureLog := rate.Sometimes{Interval: time.Minute}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pollInterval):
+		}
+		for _, record := range portrecord.ListRecords(runtimeDirectory) {
+			if err := removeMappingsIfAbandoned(ctx, runtimeDirectory, record); err != nil && ctx.Err() == nil {
+				failureLog.Do(func() {
+					logger.Warn("cannot remove the published ports of a container that is gone", "addresses", record.Addresses, "error", err)
+				})
+			}
+		}
+	}
+}
+
+// removeMappingsIfAbandoned runs the plugin as the runtime did, since only it can find portmap and iptables.
+func removeMappingsIfAbandoned(ctx context.Context, runtimeDirectory string, record portrecord.Record) error {
+	if err := checkInterfaceExists(record.HostInterface); !errors.Is(err, unix.ENODEV) {
+		return err
+	}
+	invocation, err := record.ReadFile(runtimeDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, portRemovalTimeout)
+	defer cancel()
+	command := subprocess.NewCommand(ctx, invocation.Executable)
+	command.Dir, command.Env = "/", append(invocation.Environment, "CNI_COMMAND="+portrecord.RemovalCommand)
+	if _, err := os.Stat(invocation.Executable); err != nil {
+		command.SysProcAttr.Chroot = hostRoot
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("run %s for %q: %w: %.1000s", invocation.Executable, invocation.ID, err, output)
+	}
+	return nil
+}
+
+// checkInterfaceExists replaces net.InterfaceByName, which lists all interfaces.
+func checkInterfaceExists(name string) error {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return err
+	}
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	return unix.IoctlIfreq(descriptor, unix.SIOCGIFINDEX, request)
+}
