@@ -78,6 +78,10 @@ func (p *Pair) Configure(addresses []netip.Addr, routes []Route) error {
 
 func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) error {
 	index := p.hostEnd.peerIndex
+	otherRoutes, err := p.listOtherRoutes()
+	if err != nil {
+		return err
+	}
 	requests := make([]rtnetlink.Request, 0, 10)
 	for _, address := range addresses {
 		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
@@ -86,27 +90,54 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 		}
 	}
 	for routeIndex := range routes {
-		requests = append(requests, routes[routeIndex].newRequest(index))
+		route := &routes[routeIndex]
+		otherPriority, isTaken := otherRoutes[route.Destination]
+		isConfigured := slices.ContainsFunc(routes[:routeIndex], func(earlier Route) bool {
+			return earlier.Destination.Masked() == route.Destination && earlier.isInMainTable()
+		})
+		switch route.IsSkipped = route.IsOptional && (isTaken || isConfigured); {
+		case !route.IsSkipped:
+			requests = append(requests, route.newRequest(index))
+		case !isConfigured && otherPriority < math.MaxUint32:
+			// A route with a higher metric takes over if the other interface is deleted.
+			fallback := Route{Destination: route.Destination, Priority: max(sourceTableBase+index, otherPriority+1)}
+			requests = append(requests, fallback.newRequest(index))
+		}
 	}
 	if err := p.Namespace.Socket.Send(requests...); err != nil {
 		return err
 	}
-	for _, route := range routes {
-		// A route with a high metric takes over if the other interface is deleted.
-		if fallback := (Route{Destination: route.Destination, Priority: sourceTableBase + index}); route.IsSkipped {
-			if err := p.Namespace.Socket.Send(fallback.newRequest(index)); err != nil {
-				return err
-			}
-		}
-	}
 	for _, address := range addresses {
-		if !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
+		if len(otherRoutes) > 0 || !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
 			if err := p.addSourceRule(index, address); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (r *Route) isInMainTable() bool { return r.Table == 0 || r.Table == unix.RT_TABLE_MAIN }
+
+// listOtherRoutes returns the highest metric of each destination in the container's main table,
+// before the pair has a route. It omits link-local destinations, and the fallback routes of other pairs.
+func (p *Pair) listOtherRoutes() (map[netip.Prefix]uint32, error) {
+	priorities := map[netip.Prefix]uint32{}
+	err := p.dumpContainer(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(header, attributes rtnetlink.Attributes) {
+		family, length, table, kind := header[0], int(header[1]), header[4], header[7]
+		destination, priority := attributes.FindAddress(unix.RTA_DST), attributes.FindUint32(unix.RTA_PRIORITY)
+		if length == 0 && family == unix.AF_INET {
+			destination = netip.IPv4Unspecified()
+		} else if length == 0 {
+			destination = netip.IPv6Unspecified()
+		}
+		isFallback := priority == sourceTableBase+attributes.FindUint32(unix.RTA_OIF)
+		if table == unix.RT_TABLE_MAIN && kind == unix.RTN_UNICAST && !isFallback && !destination.IsLinkLocalUnicast() {
+			prefix := netip.PrefixFrom(destination, length)
+			priorities[prefix] = max(priorities[prefix], priority)
+		}
+	})
+	return priorities, err
 }
 
 // isDefaultFor reports whether r is the container's preferred default route in the family of address.
@@ -170,7 +201,11 @@ func (p *Pair) EnsureHostSource(fallback netip.Addr) error {
 		return nil
 	}
 	request.Flags, request.Payload = unix.NLM_F_CREATE|unix.NLM_F_REPLACE, rtnetlink.Attributes(request.Payload).Add(unix.IFA_CACHEINFO, newPayload([4]byte{}, infiniteLifetime, 0, 0))
-	return p.host.Send(request)
+	if err := p.host.Send(request); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	// IPv6 is disabled on the loopback interface. Forwarding to the container does not need it.
+	return nil
 }
 
 // prepareHostIPv6 keeps the container from advertising itself as the host's router. If
