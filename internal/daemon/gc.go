@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/runtime/gc"
 )
 
@@ -17,6 +19,8 @@ const (
 	minGCInterval = time.Second
 	// dockerStartTime is how long Docker usually takes to configure an address.
 	dockerStartTime = time.Second
+	// claimedLeakTimeout limits the delay of the answer to another host's claim of an allocated address.
+	claimedLeakTimeout = 400 * time.Millisecond
 )
 
 // GCConfig configures periodic garbage collection.
@@ -43,12 +47,27 @@ func (i *instance) startGC() error {
 	i.runtimes.collector.Store(collector)
 	// Prometheus sees the first failure only if the counter starts at zero.
 	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
+	i.loop.Post(func() { i.node.Claims.SetLeakRelease(i.releaseClaimedLeaks) })
 	i.goroutines.Go(func() {
 		for i.awaitCollection(min(config.Interval, gc.ObservationInterval)) {
 			i.recordCollection(collector.CollectIfDue(i.lifetime))
 		}
 	})
 	return nil
+}
+
+// releaseClaimedLeaks lets a container of another host take the static address of one that is gone.
+func (i *instance) releaseClaimedLeaks(offsets []block.Offset, done func()) {
+	ctx, cancel := context.WithTimeout(i.lifetime, claimedLeakTimeout)
+	context.AfterFunc(ctx, func() { i.loop.Post(done) })
+	i.goroutines.Go(func() {
+		defer cancel()
+		var releases sync.WaitGroup
+		for _, offset := range offsets {
+			releases.Go(func() { i.runtimes.collector.Load().ReleaseIfGone(ctx, offset, allocator.KindPlain) })
+		}
+		releases.Wait()
+	})
 }
 
 func (c GCConfig) buildCollectorConfig() (config gc.CollectorConfig, err error) {

@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -14,6 +16,7 @@ import (
 	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/netns"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
@@ -137,19 +140,32 @@ func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error)
 }
 
 // allocateWithReplacement frees the static address of a container that is gone, if a
-// new container asks for it. During an import, any other claim is that of a running one.
+// new container asks for it.
 func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
 	isContainer := allocation.Namespace.IsKnown() || allocation.Kind == allocator.KindDocker
 	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
-		if holder, isHeld := i.node.Allocator.LookupOffset(allocation.Offset); isHeld && holder.ID != allocation.ID {
-			collector.ReleaseIfGone(i.lifetime, allocation.Offset, allocation.Kind)
-		}
-	}
-	if isImport := !isContainer && i.node.Allocator.Mode() == allocator.ClaimsOnly; isImport {
-		allocation.IsConfigured = true
+		allocation.Replacer = replacer{i, collector, allocation.Attributes}
 	}
 	if allocation.Kind == allocator.KindCNI {
 		allocation.Uptime = spool.ReadUptime()
 	}
 	return i.requests.Allocate(allocation)
+}
+
+// replacer implements request.Replacer for one claimant.
+type replacer struct {
+	instance  *instance
+	collector *gc.Collector
+	claimant  allocator.Attributes
+}
+
+func (r replacer) IsGone(holder allocator.Allocation, scan gate.Scan, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(r.instance.lifetime, timeout)
+	defer cancel()
+	return r.collector.IsReplaceable(ctx, holder, scan, r.claimant)
+}
+
+func (r replacer) RecordRelease(holder allocator.Allocation) {
+	r.instance.runtimes.gcStore.LogRelease(holder.ID, r.instance.requests.Plan().ToAddress(holder.Offset))
+	requestDriver{r.instance}.RecordRelease(holder.ID, nil)
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -23,6 +24,12 @@ import (
 
 // dockerListTimeout limits a query to dockerd, which waits for the driver's reply meanwhile.
 const dockerListTimeout = 5 * time.Second
+
+// dockerVerificationTimeout outlasts a verification that reaches no peer.
+const dockerVerificationTimeout = 15 * time.Second
+
+// ipv6OffsetPrefixLength is that of the part of the IPv6 prefix that a block.Offset can reach.
+const ipv6OffsetPrefixLength = 96
 
 // DockerConfig configures the Docker IPAM driver.
 type DockerConfig struct {
@@ -59,6 +66,9 @@ type dockerHost struct {
 }
 
 func (h dockerHost) Allocate(allocation request.Allocation) (request.Result, error) {
+	if callerID, engineID := getProcessID(allocation.Caller), gc.FindDockerProcessID(h.getEngineSocket()); callerID != 0 && engineID != 0 && callerID != engineID {
+		allocation.Name = gc.OtherEngineName
+	}
 	result, err := h.instance.allocateWithReplacement(allocation)
 	select {
 	case h.instance.runtimes.dockerAllocated <- struct{}{}:
@@ -70,6 +80,10 @@ func (h dockerHost) Allocate(allocation request.Allocation) (request.Result, err
 func (h dockerHost) ReserveAddress(address netip.Addr) error {
 	plan := h.Plan()
 	offset, isInside := plan.ToOffset(address)
+	if !isInside && (address.Is4() || netip.PrefixFrom(plan.IPv6Prefix.Addr(), ipv6OffsetPrefixLength).Contains(address)) {
+		return fmt.Errorf("--aux-address %s cannot be reserved, because only a later `ringlet block add` would make it allocatable; "+
+			"omit it, and exclude it from such a block", address)
+	}
 	if !isInside || plan.IsReserved(offset) {
 		return nil
 	}
@@ -83,21 +97,69 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 	case isHeldByContainer(current.AllocationID, current.Name):
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	case slices.ContainsFunc(plan.Reservations, func(static block.Reservation) bool { return static.Prefix != prefix && static.Prefix.Overlaps(prefix) }):
-		return nil // Only a request that names the address gets it.
+		return fmt.Errorf("--aux-address %s is inside a static reservation, where a container could request it; "+
+			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
 	}
 	result, err := h.instance.changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})
 	for _, holder := range result.Holders {
 		if isHeldByContainer(holder.AllocationID, holder.Name) {
-			return fmt.Errorf("%w: %q on %s holds %s, which is now reserved", allocator.ErrAddressInUse, holder.AllocationID, holder.Host, address)
+			// The reservation would let a repeated command succeed.
+			_, undoErr := h.instance.changePlan(api.PlanChange{Unreserved: prefix})
+			return errors.Join(fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, holder.AllocationID, holder.Host, address), undoErr)
 		}
 	}
 	return err
 }
 
-// isHeldByContainer is false for no holder, and for an --aux-address that cluster version 1 has
-// allocated. Collection names each of Docker's other allocations a second after it.
+// isHeldByContainer is false for no holder, and for an --aux-address that was allocated to one
+// network, as at cluster version 1. Collection names that a second after its allocation.
 func isHeldByContainer(allocationID, name string) bool {
-	return allocationID != "" && (name != "" || !allocator.IsDockerID(allocationID))
+	return allocationID != "" && (name != gc.AuxiliaryName || !allocator.IsDockerID(allocationID))
+}
+
+func (h dockerHost) AwaitVerification() (hasWaited bool) {
+	if !h.instance.node.IsVerifying() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(h.instance.lifetime, dockerVerificationTimeout)
+	defer cancel()
+	select {
+	case <-h.instance.verified:
+	case <-ctx.Done():
+	}
+	return true
+}
+
+func (h dockerHost) HasFreeAddress(offsets *block.Set) bool {
+	return h.instance.node.Allocator.CopySpace().Ready.Intersects(&offsets.Bitmap)
+}
+
+func (h dockerHost) IsConfigured(offset block.Offset) (bool, error) {
+	scan, err := h.Scan()
+	return len(scan.Configured[offset])+len(scan.Private[offset]) > 0, cmp.Or(err, scan.Err)
+}
+
+func (h dockerHost) IsKnownEngine(caller request.Caller) bool {
+	callerID := getProcessID(caller)
+	return callerID != 0 && callerID == gc.FindDockerProcessID(h.getEngineSocket())
+}
+
+// getProcessID returns 0 if the process of caller is unknown.
+func getProcessID(caller request.Caller) int {
+	switch caller := caller.(type) {
+	case server.Caller:
+		return caller.GetProcessID()
+	case docker.UntimedCaller:
+		return getProcessID(caller.Caller)
+	}
+	return 0
+}
+
+func (h dockerHost) LacksEndpoint(offset block.Offset) bool {
+	names, err := queryDocker(h, gc.ListSettledDockerAddresses)
+	_, hasIPv4 := names[h.Plan().ToAddress(offset)]
+	_, hasIPv6 := names[h.Plan().ToIPv6Address(offset)]
+	return err == nil && !hasIPv4 && !hasIPv6
 }
 
 func (h dockerHost) ListNetworkIDs() ([]string, error) {
@@ -111,13 +173,16 @@ func (h dockerHost) ListSubnets() ([][]netip.Prefix, error) {
 func queryDocker[Result any](h dockerHost, query func(ctx context.Context, socketPath string) (Result, error)) (Result, error) {
 	ctx, cancel := context.WithTimeout(h.instance.lifetime, dockerListTimeout)
 	defer cancel()
-	// RUN/docker/plugins/NAME.sock belongs to the engine at RUN/docker.sock.
+	return query(ctx, h.getEngineSocket())
+}
+
+func (h dockerHost) getEngineSocket() string {
 	config := h.instance.config.Runtimes
-	socketPath := filepath.Join(config.Docker.SocketPath, "../../../docker.sock")
 	if strings.EqualFold(config.GC.Runtime, "docker") {
-		socketPath = cmp.Or(config.GC.SocketPath, gc.DefaultDockerSocket)
+		return cmp.Or(strings.TrimPrefix(config.GC.SocketPath, "unix://"), gc.DefaultDockerSocket)
 	}
-	return query(ctx, socketPath)
+	// RUN/docker/plugins/NAME.sock belongs to the engine at RUN/docker.sock.
+	return filepath.Join(config.Docker.SocketPath, "../../../docker.sock")
 }
 
 // listenForDocker refuses a socket that is in use, since the lock on the runtime directory does not cover it.

@@ -195,6 +195,7 @@ func TestDockerStaticAddressReturnsAfterALostRelease(t *testing.T) {
 		runCommand(t, "docker", "load", "--input", imageArchive)
 		// At cluster version 1, an auxiliary address is such an allocation.
 		host.requestDockerAddress(fleetBlock, "10.40.0.1")
+		host.runRinglet("reserve", "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		run := []string{"docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName}
 		loseRelease := func(id string) {
@@ -294,6 +295,7 @@ func TestDockerCollectionIgnoresSwarmAndStartsNoDockerd(t *testing.T) {
 		waitForSuccess(t, "docker", "version")
 		// Collection needs an allocation that outlasts dockerd.
 		host.requestDockerAddress(fleetBlock, "10.40.0.1")
+		host.runRinglet("reserve", "10.40.0.1")
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.1", "pods")
 		runCommand(t, "docker", "swarm", "init", "--advertise-addr", "127.0.0.1", "--listen-addr", "127.0.0.1")
 		runCommand(t, "docker", "network", "create", "--driver", "overlay", "services")

@@ -21,6 +21,7 @@ func TestNewContainerCannotClaimAConfiguredAddressDuringAnImport(t *testing.T) {
 			command: "ADD", containerID: "started", namespacePath: started.Path, fields: `"runtimeConfig": {"ips": ["` + address + `"]},`,
 		})
 		require.Contains(t, result.Msg, "is on an interface of this host")
+		require.Contains(t, host.failRinglet("allocate", "plain", "--address", address), "is on an interface of this host")
 
 		host.runRinglet("import", "--empty")
 		host.runRinglet("import", "--finish")

@@ -231,6 +231,17 @@ func TestDockerUsesTheAddressPlan(t *testing.T) {
 		}
 		require.Contains(t, createNetwork("--subnet 10.32.0.0/27 --aux-address held=10.32.0.6"), "in use")
 
+		require.Contains(t, createNetwork("--subnet 10.32.0.0/27 --aux-address old=10.32.0.5"), "in use", "a holder without a name may be a container")
+		naming, err := http.NewRequest(http.MethodPut, "http://localhost/v1/allocations/docker%2F"+strings.Repeat("A", 26), strings.NewReader(`{"name": "(auxiliary address)"}`))
+		require.NoError(t, err)
+		named, err := newSocketClient(peer.newClient().SocketPath, nil).Do(naming)
+		require.NoError(t, err)
+		require.NoError(t, named.Body.Close())
+		require.Contains(t, createNetwork("--subnet 10.32.0.0/24 --aux-address router=10.32.0.200"), "cannot be reserved")
+		local.runRinglet("reserve", "--static", "10.32.0.12/30")
+		require.Contains(t, createNetwork("--subnet 10.32.0.0/27 --aux-address router=10.32.0.13"), "inside a static reservation")
+		local.runRinglet("unreserve", "10.32.0.12/30")
+
 		t.Log("the definition works where its reservations exist, as on a second host")
 		for range 2 {
 			require.Regexp(t, `^[0-9a-f]{64}\s`, createNetwork("--subnet 10.32.0.0/27 --aux-address old=10.32.0.5 --aux-address new=10.32.0.4 --aux-address excluded=10.32.0.17"))

@@ -17,6 +17,11 @@ type owner struct {
 	sender *transfer.Sender
 }
 
+// SetLeakRelease makes release precede the answer to another host's claim of allocated addresses.
+func (c *Claims) SetLeakRelease(release func(offsets []block.Offset, done func())) {
+	c.host.ReleaseLeaks = release
+}
+
 func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) error {
 	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", len(request.Addresses), maxBatchSize)); err != nil {
 		return err
@@ -27,6 +32,21 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
+	var held []block.Offset
+	for _, address := range request.Addresses {
+		if _, isHeld := o.host.Allocator.LookupOffset(address.Offset); isHeld && address.ContainerID == "" {
+			held = append(held, address.Offset)
+		}
+	}
+	if len(held) > 0 && o.host.ReleaseLeaks != nil && o.sender.CanGiveTo(request.Recipient) {
+		o.host.ReleaseLeaks(held, func() { o.answerAfterGate(from, request) })
+	} else {
+		o.answerAfterGate(from, request)
+	}
+	return nil
+}
+
+func (o *owner) answerAfterGate(from hostid.Node, request *claimRequest) {
 	var gated block.Set
 	for _, address := range request.Addresses {
 		if _, isGated := o.host.Allocator.LookupGated(address.Offset); isGated {
@@ -38,7 +58,6 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	} else {
 		o.answerClaims(from, request)
 	}
-	return nil
 }
 
 func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {

@@ -22,6 +22,8 @@ type Allocation struct {
 	// Allowed, if not nil, limits a request that is no claim.
 	Allowed *block.Set
 	allocator.Attributes
+	// Replacer, if not nil, lets a claim take its address from a container that is gone.
+	Replacer Replacer
 	// Caller may be nil.
 	Caller Caller
 }
@@ -78,7 +80,7 @@ func (c *allocationCall) assignAddress(err error) {
 			return err
 		})
 	}
-	if c.retryAfterScan(err) {
+	if c.retryAfterReplacement(err) || c.retryAfterScan(err) {
 		return
 	}
 	if node.NeedsEnqueue(err) {

@@ -35,7 +35,7 @@ func (a Attachment) AllocationID() string {
 func ParseAllocationID(id string) (Attachment, bool) {
 	rest, hasPrefix := strings.CutPrefix(id, IDPrefix)
 	parts := strings.Split(rest, "/")
-	if !hasPrefix || len(parts) != 3 {
+	if !hasPrefix || len(parts) != 3 || ValidateName(parts[0]) != nil || ValidateName(parts[1]) != nil || ValidateInterface(parts[2]) != nil {
 		return Attachment{}, false
 	}
 	return Attachment{Network: parts[0], ContainerID: parts[1], Interface: parts[2]}, true

@@ -42,10 +42,21 @@ type Host interface {
 	Allocate(request.Allocation) (request.Result, error)
 	// ReserveAddress returns once no host allocates address, unless a container has it.
 	ReserveAddress(address netip.Addr) error
+	// AwaitVerification waits for a limited time while the host verifies its state after a reboot, and reports whether it has waited.
+	AwaitVerification() (hasWaited bool)
+	// HasFreeAddress reports whether the host can allocate one of offsets without a peer.
+	HasFreeAddress(offsets *block.Set) bool
+	// IsConfigured reports whether a new scan finds the address at offset on an interface.
+	IsConfigured(offset block.Offset) (bool, error)
+	// IsKnownEngine reports whether caller is certainly the engine that the following methods ask.
+	IsKnownEngine(caller request.Caller) bool
 	// ListNetworkIDs returns Docker's networks.
 	ListNetworkIDs() ([]string, error)
 	// ListSubnets returns the subnets of each of them.
 	ListSubnets() ([][]netip.Prefix, error)
+	// LacksEndpoint reports whether Docker certainly neither has nor is creating an endpoint with the
+	// address at offset. It waits for the operations of Docker, and so for their calls of the driver.
+	LacksEndpoint(offset block.Offset) bool
 }
 
 // Driver serves blocks of the plan, and its IPv6 prefix, as pools.
@@ -96,7 +107,9 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 	// A plan without a deciding domain cannot change, and a daemon of cluster version 1 refuses the suffix.
 	if plan.Domain != 0 && call.Pool != "" {
 		poolID += poolIDSeparator + rand.Text()
-		d.creations.beginCreation(poolID, d.host)
+		if d.host.IsKnownEngine(call.caller) {
+			d.creations.beginCreation(poolID, d.host)
+		}
 	}
 	return response{"PoolID": poolID, "Pool": selected.String()}, nil
 }
@@ -104,7 +117,8 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 // releasePool frees no address: every network shares the pool.
 func (d *Driver) releasePool(call methodCall) (response, error) {
 	d.creations.endCreation(call.PoolID)
-	d.subnets.poolsByID.Delete(call.PoolID)
+	d.subnets.listingByID.Delete(call.PoolID)
+	d.pairs.removePool(call.PoolID)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.unnamedPoolCount = max(d.unnamedPoolCount-1, 0)
@@ -124,7 +138,13 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 		err = d.host.ReserveAddress(address)
 	default:
 		d.creations.endCreation(call.PoolID)
-		selected, address, err = d.allocateAddress(selected, address, call)
+		// Docker never repeats a refused start, not even of a container that it restarts after a reboot.
+		if d.host.AwaitVerification() {
+			call.caller = UntimedCaller{call.caller}
+		}
+		if selected, address, err = d.allocateAddress(selected, address, call); err != nil && selected.Addr().Is6() {
+			d.releaseAbandonedIPv4()
+		}
 	}
 	return response{"Address": netip.PrefixFrom(address, selected.Bits())}, err
 }
@@ -143,7 +163,7 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 			return selected, requested, nil
 		}
 	} else {
-		pools = d.subnets.listPools(call.PoolID, selected, d.host)
+		pools = d.subnets.listPools(call, selected, d.host)
 		allocation.Allowed = mergeOffsets(pools)
 	}
 	result, err := d.allocateAfterRelease(allocation)
@@ -159,8 +179,8 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 	if index < 0 {
 		return selected, address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
 	}
-	if requested.Is4() {
-		d.pairs.recordIPv4Claim(result.Offset, allocation.ID)
+	if address.Is4() {
+		d.pairs.recordIPv4(call.PoolID, ipv4Request{id: allocation.ID, offset: result.Offset, isPairable: allocation.IsClaim, hasKnownEngine: d.host.IsKnownEngine(call.caller)})
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
 	return pools[index], address, nil

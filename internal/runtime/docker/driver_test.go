@@ -12,6 +12,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/runtimetest"
 )
 
@@ -37,11 +38,32 @@ type mockHost struct {
 	*runtimetest.Host
 	networkIDs []string
 	listErr    error
+	// subnets, if not nil, delays ListSubnets until it yields the result.
+	subnets chan [][]netip.Prefix
+
+	isOtherEngine, isConfigured, lacksEndpoint bool
 }
+
+func (h *mockHost) AwaitVerification() bool { return false }
+
+func (h *mockHost) HasFreeAddress(offsets *block.Set) bool {
+	return h.Allocator().CopySpace().Ready.Intersects(&offsets.Bitmap)
+}
+
+func (h *mockHost) IsConfigured(block.Offset) (bool, error) { return h.isConfigured, nil }
+
+func (h *mockHost) IsKnownEngine(request.Caller) bool { return !h.isOtherEngine }
+
+func (h *mockHost) LacksEndpoint(block.Offset) bool { return h.lacksEndpoint }
 
 func (h *mockHost) ListNetworkIDs() ([]string, error) { return h.networkIDs, h.listErr }
 
-func (h *mockHost) ListSubnets() ([][]netip.Prefix, error) { return nil, h.listErr }
+func (h *mockHost) ListSubnets() ([][]netip.Prefix, error) {
+	if h.subnets != nil {
+		return <-h.subnets, nil
+	}
+	return nil, h.listErr
+}
 
 func (h *mockHost) ReserveAddress(address netip.Addr) error {
 	return h.changePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, 32)}})

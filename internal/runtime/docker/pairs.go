@@ -1,27 +1,118 @@
 package docker
 
 import (
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
 )
 
-// pairState lets an --ip6 use the allocation of the --ip that has the same offset, whose IPv6
-// address is otherwise unused. The gate keeps the offset until both have left their interfaces.
+// maxSharedPoolRequestCount limits the requests that are kept for a PoolID that several networks share.
+const maxSharedPoolRequestCount = 16
+
+// pairState relates an IPv6 request to the IPv4 request of its endpoint. Docker creates one
+// endpoint of a network at a time, IPv4 first, so that is the latest one of some IPv4 pool.
+//
+// An --ip6 may use the allocation of that --ip if it has the same offset. Docker does not say
+// which pools form one network, so a shared allocation lasts until both addresses are released.
 type pairState struct {
-	// idByOffset maps the offset of each --ip to its allocation ID, until an --ip6 uses it.
-	idByOffset sync.Map
+	mutex sync.Mutex
+	// latestByPoolID holds the IPv4 requests that an IPv6 request may follow.
+	latestByPoolID map[string][]ipv4Request
+	sharedByOffset map[block.Offset]sharedAllocation
 }
 
-func (s *pairState) recordIPv4Claim(offset block.Offset, id string) { s.idByOffset.Store(offset, id) }
+type ipv4Request struct {
+	id                         string
+	offset                     block.Offset
+	isPairable, hasKnownEngine bool
+}
 
-// consumeIPv4Claim reports whether offset is held for an --ip that no earlier call has consumed.
-func (s *pairState) consumeIPv4Claim(offset block.Offset, host Host) bool {
-	id, found := s.idByOffset.LoadAndDelete(offset)
-	if !found {
-		return false
+type sharedAllocation struct {
+	id string
+	// released is the address that Docker has released first, or the zero address.
+	released netip.Addr
+}
+
+func (s *pairState) recordIPv4(poolID string, latest ipv4Request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.latestByPoolID == nil {
+		s.latestByPoolID, s.sharedByOffset = map[string][]ipv4Request{}, map[block.Offset]sharedAllocation{}
 	}
-	holders, err := host.Lookup(request.SelectOffset(offset))
-	return err == nil && len(holders) == 1 && holders[0].ID == id
+	requests, maxCount := append(s.latestByPoolID[poolID], latest), 1
+	if !strings.Contains(poolID, poolIDSeparator) {
+		maxCount = maxSharedPoolRequestCount
+	}
+	s.latestByPoolID[poolID] = requests[max(len(requests)-maxCount, 0):]
+}
+
+func (s *pairState) removePool(poolID string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.latestByPoolID, poolID)
+}
+
+func (s *pairState) listLatest() []ipv4Request {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(s.latestByPoolID))...)
+}
+
+// findStarting returns the allocation of r, unless it is released or a scan has found its container.
+func (r ipv4Request) findStarting(host Host) (_ allocator.Allocation, isStarting bool) {
+	holders, _ := host.Lookup(request.SelectID(r.id))
+	if len(holders) == 0 {
+		return allocator.Allocation{}, false
+	}
+	return holders[0], !holders[0].Namespace.IsKnown()
+}
+
+// consumeIPv4Claim reports whether an --ip6 at offset shares the allocation of its --ip.
+func (s *pairState) consumeIPv4Claim(offset block.Offset, host Host) bool {
+	for _, latest := range s.listLatest() {
+		if latest.offset != offset || !latest.isPairable {
+			continue
+		}
+		if _, isStarting := latest.findStarting(host); isStarting {
+			return s.shareAllocation(latest)
+		}
+	}
+	return false
+}
+
+func (s *pairState) shareAllocation(claim ipv4Request) (isFirst bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isFirst = s.sharedByOffset[claim.offset].id != claim.id; isFirst {
+		s.sharedByOffset[claim.offset] = sharedAllocation{id: claim.id}
+	}
+	return isFirst
+}
+
+// recordRelease reports whether the allocation holderID at offset still has the partner of address.
+func (s *pairState) recordRelease(offset block.Offset, holderID string, address netip.Addr) (hasPartner bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shared, isShared := s.sharedByOffset[offset]
+	if hasPartner = isShared && shared.id == holderID && (!shared.released.IsValid() || shared.released == address); hasPartner {
+		s.sharedByOffset[offset] = sharedAllocation{holderID, address}
+	} else {
+		delete(s.sharedByOffset, offset)
+	}
+	return hasPartner
+}
+
+// releaseAbandonedIPv4 follows a refused IPv6 request, after which Docker may not release the endpoint's IPv4 address.
+func (d *Driver) releaseAbandonedIPv4() {
+	for _, latest := range d.pairs.listLatest() {
+		if holder, isStarting := latest.findStarting(d.host); isStarting && latest.hasKnownEngine {
+			d.releaseIfUnlisted(holder)
+		}
+	}
 }

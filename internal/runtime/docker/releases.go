@@ -15,7 +15,7 @@ import (
 const configurationDelay = 3 * time.Second
 
 // releaseState exists because a release names only an address, so a late one hits the
-// next holder. The gate protects a holder that has configured its address, and this
+// next holder. A scan protects a holder that has configured its address, and this
 // state one that is still starting. It is safe for concurrent use.
 type releaseState struct {
 	mutex sync.Mutex
@@ -24,6 +24,8 @@ type releaseState struct {
 	expectedIDs map[block.Offset]string
 	// deferred holds the newest deferred release of each address.
 	deferred map[block.Offset]deferredRelease
+	// inquiries holds the running calls of releaseIfUnlisted.
+	inquiries sync.WaitGroup
 }
 
 type deferredRelease struct {
@@ -81,10 +83,12 @@ func (d *Driver) allocateAfterRelease(allocation request.Allocation) (request.Re
 		return result, err
 	}
 	<-finished
-	// The wrapper is no request.TimedCaller, whose deadline the wait would have used up.
-	allocation.Caller = struct{ request.Caller }{allocation.Caller}
+	allocation.Caller = UntimedCaller{allocation.Caller}
 	return d.host.Allocate(allocation)
 }
+
+// UntimedCaller is no request.TimedCaller, whose deadline a wait in the driver would have used up.
+type UntimedCaller struct{ request.Caller }
 
 // AwaitReleases returns once no release is deferred. The driver must serve no more calls.
 func (d *Driver) AwaitReleases() {
@@ -94,33 +98,68 @@ func (d *Driver) AwaitReleases() {
 	for _, release := range deferred {
 		<-release.finished
 	}
+	d.releases.inquiries.Wait()
 }
 
 // releaseAddress ignores the gateway, a free address and an address of another origin.
-// Collection frees a holder whose release is ambiguous, or is deferred at a crash.
+// Collection frees a holder whose release cannot be confirmed, or is deferred at a crash.
 func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	_, address, err := parseAddress(d.host.Plan(), call)
 	offset, isInside := d.host.Plan().ToOffset(address)
 	if !isInside {
 		return response{}, err
 	}
+	d.host.AwaitVerification()
 	holders, err := d.host.Lookup(request.SelectOffset(offset))
 	if err != nil {
 		return nil, err
 	}
-	d.pairs.idByOffset.Delete(offset)
 	holder := append(holders, allocator.Allocation{})[0]
-	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
-	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
-	case holder.Kind != allocator.KindDocker:
+	if d.pairs.recordRelease(offset, holder.ID, address) {
 		return response{}, nil
-	case holder.Namespace.IsKnown() || (delay <= 0 && !isAmbiguous):
+	}
+	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
+	if holder.Kind != allocator.KindDocker {
+		return response{}, nil
+	}
+	// Docker takes an address off its interface before it releases it.
+	isInUse := func() bool {
+		isConfigured, err := d.host.IsConfigured(offset)
+		return isConfigured || (err != nil && isAmbiguous)
+	}
+	releaseUnlessInUse := func() {
+		if !isInUse() {
+			_ = d.host.Release(holder.ID, nil)
+		}
+	}
+	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
+	case isAmbiguous && !holder.Namespace.IsKnown():
+		if d.host.IsKnownEngine(call.caller) {
+			d.releaseIfUnlisted(holder)
+		}
+	case delay > 0 && !holder.Namespace.IsKnown():
+		d.releases.deferRelease(offset, holder.ID, delay, releaseUnlessInUse)
+	case isInUse():
+		// The kernel may still be destroying the namespace.
+		d.releases.deferRelease(offset, holder.ID, configurationDelay, releaseUnlessInUse)
+	default:
 		err = d.host.Release(holder.ID, nil)
-	case !isAmbiguous:
-		d.releases.deferRelease(offset, holder.ID, delay, func() { _ = d.host.Release(holder.ID, nil) })
 	}
 	if err != nil || call.caller.IsDisconnected() {
 		d.releases.expectRelease(offset, holder.ID)
 	}
 	return response{}, err
+}
+
+// releaseIfUnlisted releases holder in the background, if neither Docker nor the kernel has its address.
+// No request waits for it, because it waits for Docker.
+func (d *Driver) releaseIfUnlisted(holder allocator.Allocation) {
+	d.releases.inquiries.Go(func() {
+		if !d.host.LacksEndpoint(holder.Offset) {
+			return
+		}
+		if isConfigured, err := d.host.IsConfigured(holder.Offset); err == nil && !isConfigured {
+			_ = d.host.Release(holder.ID, nil)
+		}
+	})
 }

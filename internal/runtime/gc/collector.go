@@ -126,7 +126,7 @@ func (c *Collector) findLeaks(ctx context.Context, allocations []allocator.Alloc
 	report, aliveAt := Report{Released: []Candidate{}}, make(map[string]time.Duration, len(candidates))
 	for _, candidate := range candidates {
 		aliveAt[candidate.ID] = max(c.aliveAt[candidate.ID], now-candidate.Age)
-		if candidate.IsInUse || verdicts[candidate.ID] == listed {
+		if (candidate.IsInUse && !candidate.IsDetached) || verdicts[candidate.ID] == listed {
 			aliveAt[candidate.ID] = now
 		}
 		policy.judgeCandidate(&report, candidate, verdicts[candidate.ID], now-aliveAt[candidate.ID])
@@ -199,7 +199,7 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 				}
 			case isOwner(candidate):
 				verdicts[candidate.ID] = omittedByOwner
-			case candidate.Kind == allocator.KindDocker:
+			case candidate.Kind == allocator.KindDocker && !candidate.hasOtherEngine:
 				verdicts[candidate.ID] = omittedByDocker
 			}
 		}

@@ -31,7 +31,7 @@ type dockerNetwork struct {
 }
 
 // inspectDockerNetworks also returns the endpoint and auxiliary addresses of every network
-// that does not use Docker's own allocator, each with its container's name, if any.
+// that does not use Docker's own allocator, each with its container's name or AuxiliaryName.
 func inspectDockerNetworks(ctx context.Context, socket runtimeSocket) ([]dockerNetwork, map[netip.Addr]string, error) {
 	ids, err := listObjectIDs(ctx, socket, "/networks")
 	if err != nil {
@@ -100,7 +100,7 @@ func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {
 	nameByText := map[string]string{}
 	for _, config := range n.IPAM.Config {
 		for _, text := range config.AuxiliaryAddresses {
-			nameByText[text] = ""
+			nameByText[text] = AuxiliaryName
 		}
 	}
 	for _, endpoint := range n.Containers {

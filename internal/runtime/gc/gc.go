@@ -30,6 +30,10 @@ type Candidate struct {
 	Age time.Duration `json:"age_ns"`
 	// IsInUse means that the address is on an interface, or that its container's namespace exists.
 	IsInUse bool `json:"in_use,omitempty"`
+	// IsDetached means that a Docker container's namespace exists without the address, as after `docker network disconnect`.
+	IsDetached bool `json:"detached,omitempty"`
+	// hasOtherEngine means that the Docker engine whose API the daemon knows would never list it.
+	hasOtherEngine bool
 	// isGone means that the kernel shows the container to be gone.
 	isGone bool
 }

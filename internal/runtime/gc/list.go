@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/cni"
 )
@@ -22,8 +23,8 @@ const (
 	minAbbreviationLength = 12
 )
 
-// ListSource is a text file with one ID on each line. Blank lines and letter
-// case are ignored.
+// ListSource is a text file with one ID on each line. Blank lines, comments and
+// letter case are ignored.
 type ListSource struct {
 	File *os.File
 	// Networks selects CNI networks, and the list holds container IDs. If there
@@ -39,7 +40,7 @@ func (s ListSource) Covers(candidate Candidate) bool {
 		attachment, isAttachment := cni.ParseAllocationID(candidate.ID)
 		return isAttachment && slices.Contains(s.Networks, attachment.Network)
 	}
-	return candidate.Kind == allocator.KindPlain || candidate.Kind == allocator.KindImported
+	return candidate.Kind == allocator.KindPlain
 }
 
 // ReadLiveSet implements Source. The age of a regular file counts from its modification time.
@@ -59,7 +60,7 @@ func (s ListSource) ReadLiveSet(context.Context) (LiveSet, error) {
 	live.Contains = func(candidate Candidate) bool {
 		id := strings.ToLower(strings.TrimSpace(candidate.ID))
 		if attachment, isAttachment := cni.ParseAllocationID(candidate.ID); isAttachment && len(s.Networks) > 0 {
-			id = attachment.ContainerID
+			id = strings.ToLower(attachment.ContainerID)
 		}
 		if isRuntimeID(id) {
 			for length := minAbbreviationLength; length < len(id); length++ {
@@ -79,15 +80,27 @@ func (s ListSource) readIDs() (map[string]bool, error) {
 		return nil, fmt.Errorf("read %s: %w", s.File.Name(), err)
 	}
 	isListed := make(map[string]bool)
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
-		id := strings.TrimSpace(line)
-		// A comment stays in the set, because an API allocation's ID may start with '#'.
-		if id != "" && !strings.HasPrefix(id, "#") {
-			if err := s.validateID(id); err != nil {
+	for index, line := range strings.Split(string(content), "\n") {
+		// Concatenated files have a byte order mark each.
+		line = strings.ReplaceAll(line, "\ufeff", "")
+		if id, _, _ := strings.Cut(line, "#"); strings.TrimSpace(id) != "" {
+			if err := s.validateID(strings.TrimSpace(id)); err != nil {
 				return nil, fmt.Errorf("%s, line %d: expected one ID: %w", s.File.Name(), index+1, err)
 			}
 		}
-		isListed[strings.ToLower(id)] = true
+		// An API allocation's ID may contain '#', so the comment may start at any of them, or be absent.
+		line = strings.TrimSpace(line)
+		isListed[strings.ToLower(line)] = true
+		for end, character := range line {
+			if character != '#' {
+				continue
+			}
+			id := strings.TrimSpace(line[:end])
+			if len(id) > api.MaxIDBytes {
+				break
+			}
+			isListed[strings.ToLower(id)] = true
+		}
 	}
 	return isListed, nil
 }

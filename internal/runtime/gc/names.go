@@ -8,6 +8,14 @@ import (
 	"ringlet/internal/core/allocator"
 )
 
+// Names of Docker allocations that no container can have.
+const (
+	// AuxiliaryName marks an allocation that Docker lists as a network's auxiliary address.
+	AuxiliaryName = "(auxiliary address)"
+	// OtherEngineName marks an allocation of a Docker engine beside the one whose API the daemon knows.
+	OtherEngineName = "(other Docker engine)"
+)
+
 // recordNames gives each candidate the name that its runtime lists for its address.
 // Docker tells its IPAM driver no name.
 func (s *LocalStore) recordNames(candidates []Candidate, names map[netip.Addr]string) error {

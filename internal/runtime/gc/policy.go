@@ -29,7 +29,7 @@ func (p leakPolicy) judgeCandidate(report *Report, candidate Candidate, runtimes
 	switch {
 	case runtimes == listed:
 		report.LiveCount++
-	case candidate.IsInUse:
+	case candidate.IsInUse && (!candidate.IsDetached || runtimes == 0):
 		report.InUseCount++
 	case candidate.Age < p.minAge:
 		report.RecentCount++

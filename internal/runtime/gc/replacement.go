@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 )
 
@@ -20,29 +21,39 @@ const (
 // asks for, if the holder's container is gone. It is safe for concurrent use.
 func (c *Collector) ReleaseIfGone(ctx context.Context, offset block.Offset, claimantKind allocator.Kind) (isReleased bool) {
 	holders, err := c.store.host.Lookup(request.SelectOffset(offset))
-	if err != nil || c.config.IsDryRun || len(holders) == 0 || !isCollectable(holders[0]) {
+	if err != nil || len(holders) == 0 || !isCollectable(holders[0]) {
 		return false
 	}
-	candidates, err := c.store.inspectAllocations(holders, c.store.host.Now())
-	if err != nil || candidates[0].IsInUse {
+	scan, err := c.store.host.Scan()
+	if err != nil || !c.IsReplaceable(ctx, holders[0], scan, allocator.Attributes{Kind: claimantKind}) || ctx.Err() != nil {
 		return false
 	}
-	holder, policy, runtimes := candidates[0], leakPolicy{minAge: minReplacedAge}, verdict(0)
+	released, err := c.store.ReleaseUnchanged(ctx, Batch{c.store.instance, []Candidate{c.store.describeAllocation(holders[0], 0)}})
+	return err == nil && len(released.Candidates) > 0
+}
+
+// IsReplaceable reports whether claimant may take the address of allocation, because that one's container
+// is gone. scan must have begun after allocation was read. It is safe for concurrent use.
+func (c *Collector) IsReplaceable(ctx context.Context, allocation allocator.Allocation, scan gate.Scan, claimant allocator.Attributes) bool {
+	holder, _ := c.store.inspectAllocation(allocation, scan, c.store.host.Now())
+	if c.config.IsDryRun || !isCollectable(allocation) || scan.Err != nil || (holder.IsInUse && !holder.IsDetached) {
+		return false
+	}
+	policy, runtimes := leakPolicy{minAge: minReplacedAge}, verdict(0)
 	switch {
 	case holder.Kind != allocator.KindDocker:
 	case holder.isGone:
 		// The namespace of a Docker container is recorded only after its start.
 		policy.minAge = 0
-	default:
-		runtimes, policy.minAge = c.askDocker(ctx, holder, claimantKind)
+	case !holder.hasOtherEngine:
+		runtimes, policy.minAge = c.askDocker(ctx, holder, claimant)
 	}
-	if holders[0].Boot != c.store.boot {
+	if allocation.Boot != c.store.boot {
 		policy.minAge = 0
 	}
 	var report Report
 	policy.judgeCandidate(&report, holder, runtimes, 0)
-	report, err = releaseLeaks(ctx, c.store, c.store.instance, report)
-	return err == nil && len(report.Released) > 0
+	return len(report.Released) > 0
 }
 
 // askDocker also returns the age below which an omitted holder may still be starting.
@@ -50,7 +61,7 @@ func (c *Collector) ReleaseIfGone(ctx context.Context, offset block.Offset, clai
 // Docker lists an endpoint only some time after the driver has returned its address, but
 // holds the network's lock for that time. It also holds it during the claim. So if one
 // network alone can have the address, no other endpoint with that address is starting.
-func (c *Collector) askDocker(ctx context.Context, holder Candidate, claimantKind allocator.Kind) (_ verdict, minAge time.Duration) {
+func (c *Collector) askDocker(ctx context.Context, holder Candidate, claimant allocator.Attributes) (_ verdict, minAge time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
 	for _, source := range c.sources {
@@ -61,7 +72,7 @@ func (c *Collector) askDocker(ctx context.Context, holder Candidate, claimantKin
 		case err != nil:
 		case live.Contains(holder):
 			return listed, 0
-		case claimantKind == allocator.KindDocker && live.countNetworks(holder) == 1:
+		case holder.IsDetached, claimant.Kind == allocator.KindDocker && claimant.Name != OtherEngineName && live.countNetworks(holder) == 1:
 			return omittedByDocker, 0
 		default:
 			return omittedByDocker, c.config.MinAge

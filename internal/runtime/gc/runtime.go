@@ -141,7 +141,7 @@ func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 type runtimeSocket string
 
 // errDockerStopped prevents a connection that would make systemd start dockerd.
-var errDockerStopped = errors.New("dockerd is stopped: the socket's directory has no docker.pid")
+var errDockerStopped = errors.New("dockerd is stopped: the socket's directory has no docker.pid, and no dockerd listens on its docker.sock")
 
 // checkActivation returns errDockerStopped for a standard socket that starts dockerd on demand.
 func (s runtimeSocket) checkActivation() error {
@@ -149,7 +149,7 @@ func (s runtimeSocket) checkActivation() error {
 	if name != "docker.sock" && name != "cri-dockerd.sock" {
 		return nil
 	}
-	if _, err := os.Stat(filepath.Join(directory, "docker.pid")); err != nil {
+	if _, err := os.Stat(filepath.Join(directory, "docker.pid")); err != nil && findListeningDockerd(filepath.Join(directory, "docker.sock")) == 0 {
 		return errDockerStopped
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/runtime/cni"
 )
 
 // ErrStaleBatch means that a batch's revisions are those of another allocator.
@@ -45,7 +47,16 @@ func NewLocalStore(host Host, boot allocator.Boot, logger *slog.Logger) *LocalSt
 
 // isCollectable is false for plain API allocations, which stay until they are released.
 func isCollectable(allocation allocator.Allocation) bool {
-	return allocation.Kind != allocator.KindPlain && allocation.Kind != allocator.KindHostInterface
+	kind := getKind(allocation)
+	return kind != allocator.KindPlain && kind != allocator.KindHostInterface
+}
+
+// getKind is KindPlain for an ID that has the prefix and the slashes of an attachment, but that no plugin can send.
+func getKind(allocation allocator.Allocation) allocator.Kind {
+	if _, isAttachment := cni.ParseAllocationID(allocation.ID); allocation.Kind == allocator.KindCNI && !isAttachment {
+		return allocator.KindPlain
+	}
+	return allocation.Kind
 }
 
 // ListCandidates implements Store.
@@ -62,8 +73,8 @@ func (s *LocalStore) ListCandidates(context.Context) (Batch, error) {
 func (s *LocalStore) describeAllocation(allocation allocator.Allocation, now time.Duration) Candidate {
 	plan := s.host.Plan()
 	return Candidate{
-		ID: allocation.ID, Kind: allocation.Kind, Address: plan.ToAddress(allocation.Offset), IPv6Address: plan.ToIPv6Address(allocation.Offset),
-		Revision: allocation.Revision, Age: now - allocation.RequestedAt,
+		ID: allocation.ID, Kind: getKind(allocation), Address: plan.ToAddress(allocation.Offset), IPv6Address: plan.ToIPv6Address(allocation.Offset),
+		Revision: allocation.Revision, Age: now - allocation.RequestedAt, hasOtherEngine: allocation.Name == OtherEngineName,
 	}
 }
 
@@ -80,14 +91,8 @@ func (s *LocalStore) inspectAllocations(allocations []allocator.Allocation, now 
 	}
 	var located []allocator.Allocation
 	for index, allocation := range allocations {
-		holders, hasRebooted := scan.Configured[allocation.Offset], allocation.Boot != s.boot
-		isAlive := !hasRebooted && !allocation.Namespace.Matches(scan.Host) && slices.ContainsFunc(scan.Namespaces, allocation.Namespace.Matches)
-		candidate := s.describeAllocation(allocation, now)
-		candidate.IsInUse = isAlive || len(holders) > 0 || (!allocation.Namespace.IsKnown() && scan.Private[allocation.Offset] != nil)
-		// Without a namespace, only a CNI allocation is known to be a container's. Another may
-		// be Docker's auxiliary address or an imported router, which no interface here ever has.
-		isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)
-		candidate.isGone = isContainer && !candidate.IsInUse && scan.Restriction == ""
+		candidate, isAlive := s.inspectAllocation(allocation, scan, now)
+		holders := scan.Configured[allocation.Offset]
 		candidates[index] = candidate
 		if !isAlive && len(holders) == 1 && holders[0].IsKnown() && !holders[0].Matches(scan.Host) && isCollectable(allocation) {
 			located = append(located, allocation)
@@ -99,6 +104,21 @@ func (s *LocalStore) inspectAllocations(allocations []allocator.Allocation, now 
 		}
 		return sequence, nil
 	})
+}
+
+// inspectAllocation also reports whether the allocation's recorded namespace exists. scan must be complete.
+func (s *LocalStore) inspectAllocation(allocation allocator.Allocation, scan gate.Scan, now time.Duration) (Candidate, bool) {
+	holders, hasRebooted := scan.Configured[allocation.Offset], allocation.Boot != s.boot
+	isAlive := !hasRebooted && !allocation.Namespace.Matches(scan.Host) && slices.ContainsFunc(scan.Namespaces, allocation.Namespace.Matches)
+	candidate := s.describeAllocation(allocation, now)
+	candidate.IsInUse = isAlive || len(holders) > 0 || (!allocation.Namespace.IsKnown() && scan.Private[allocation.Offset] != nil)
+	// Without a namespace, only a CNI allocation is known to be a container's. Another may
+	// be Docker's auxiliary address or an imported router, which no interface here ever has.
+	isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)
+	candidate.isGone = isContainer && !candidate.IsInUse && scan.Restriction == ""
+	candidate.IsDetached = candidate.Kind == allocator.KindDocker && isAlive && len(holders) == 0 && scan.Private[allocation.Offset] == nil &&
+		!slices.ContainsFunc(scan.Sandboxes, allocation.Namespace.Matches)
+	return candidate, isAlive
 }
 
 // ReleaseUnchanged implements Store.
@@ -114,9 +134,14 @@ func (s *LocalStore) ReleaseUnchanged(_ context.Context, batch Batch) (Batch, er
 	released := Batch{Instance: s.instance, Candidates: []Candidate{}}
 	for _, candidate := range batch.Candidates {
 		if len(allocations) > 0 && allocations[0].ID == candidate.ID {
-			s.logger.Info("released a leaked address", "id", candidate.ID, "address", candidate.Address)
+			s.LogRelease(candidate.ID, candidate.Address)
 			released.Candidates, allocations = append(released.Candidates, candidate), allocations[1:]
 		}
 	}
 	return released, err
+}
+
+// LogRelease logs the release of a leak.
+func (s *LocalStore) LogRelease(id string, address netip.Addr) {
+	s.logger.Info("released a leaked address", "id", id, "address", address)
 }

@@ -51,6 +51,8 @@ type Host struct {
 	Member    ownership.Membership
 	Owner     *ownership.Ownership
 	Allocator *allocator.Allocator
+	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
+	ReleaseLeaks func(offsets []block.Offset, done func())
 }
 
 // IsOwnDomain reports whether domain is that of the host's identity.

@@ -36,6 +36,8 @@ var requestMutations = []Mutation{
 		Edit{"protocol/request/attachments.go", "|| allocation.Boot == currentBoot", "|| true"}),
 	removeTestedRule("recovered-release-hits-later-allocation", Test{"internal/runtime/release", "."},
 		Edit{"protocol/request/attachments.go", "allocation.Uptime <= a.Origin.Uptime", "true"}),
+	removeTestedRule("refused-claim-releases-holder", Test{"internal/protocol/request", "."},
+		Edit{"core/allocator/replacement.go", "a.byID[claimantID] != nil || a.mode == Closed || ", ""}),
 	removeRequestRule("failed-claim-keeps-permission", "allocate.go", "c.revokePermission != nil {", "c.revokePermission != nil && err == nil {"),
 	removeRequestRule("lookup-reports-pending-allocation", "rollback.go", "return !isRunning || ", "return true || !isRunning || "),
 	removeRequestRule("allocate-after-later-release", "release.go", "supersedeRequests(id, lastNumber)", "supersedeRequests(id, 0*lastNumber)"),

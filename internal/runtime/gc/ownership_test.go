@@ -1,0 +1,70 @@
+package gc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/gate"
+)
+
+func TestIDThatNoPluginCanSendIsNotCollected(t *testing.T) {
+	kept := []string{"cni/rack 3/router/eth0", "cni/pods//eth0", "cni/rack/router/management-address"}
+	f := newCollectorFixture(t, append(kept, formatID("gone"))...)
+	f.rebootHost()
+	require.NoError(t, f.collectAfter(2*time.Hour))
+	require.Equal(t, kept, f.host.ListIDs())
+}
+
+func TestDisconnectedDockerContainerIsCollected(t *testing.T) {
+	const network = `{"Containers":{"web":{"IPv4Address":"10.32.0.2/24"}}}`
+	f := newCollectorFixture(t, "docker/web")
+	countHeld := func(network string) int {
+		f.serveDocker(network)
+		return f.countHeldAfter(DefaultMinAge)
+	}
+	f.configureFirst()
+	require.Equal(t, 1, countHeld(network))
+	f.host.NextScan = gate.Scan{Namespaces: []allocator.Namespace{sandbox}, Sandboxes: []allocator.Namespace{sandbox}}
+	require.Equal(t, 1, countHeld(`{"Containers":{}}`), "an interface may hide the address")
+	f.host.NextScan.Sandboxes = nil
+	require.Equal(t, 1, countHeld(network))
+	require.Zero(t, countHeld(`{"Containers":{}}`))
+}
+
+func TestEngineSaysNothingAboutAnotherEngine(t *testing.T) {
+	const network = `{"IPAM":{"Config":[{"Subnet":"10.32.0.0/24"}]},"Containers":{}}`
+	f := newCollectorFixture(t, "docker/web")
+	f.setAttributes("docker/web", allocator.Attributes{Name: OtherEngineName})
+	f.serveDocker(network)
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker))
+	f.serveDocker(network)
+	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+}
+
+func TestAuxiliaryAddressGetsItsName(t *testing.T) {
+	f := newCollectorFixture(t, "docker/router")
+	f.serveDocker(`{"IPAM":{"Config":[{"AuxiliaryAddresses":{"router":"10.32.0.2"}}]},"Containers":{}}`)
+	require.NoError(t, f.collectAfter(time.Second))
+	allocation, _ := f.host.Allocator().LookupID("docker/router")
+	require.Equal(t, AuxiliaryName, allocation.Name)
+}
+
+func TestListKeepsEveryIDThatItNames(t *testing.T) {
+	kept := []string{"db-1", "db#2", "#3", "Second-File", formatID("Web1")}
+	host, store := newStore(t, append(kept, "ended", formatID("ended"))...)
+	for _, source := range []Source{
+		newListSource(t, "db-1\t# primary\ndb#2 # replica\n#3\n\ufeffsecond-file\n"),
+		newListSource(t, "Web1 # frontend\n", "pods"),
+	} {
+		_, err := CollectGarbage(t.Context(), store, source, defaultOptions)
+		require.NoError(t, err)
+	}
+	require.Equal(t, kept, host.ListIDs())
+}
+
+func TestListOfAPIAllocationsCoversNoImport(t *testing.T) {
+	require.False(t, newListSource(t, "web").Covers(Candidate{ID: "shop/web", Kind: allocator.KindImported}))
+}

@@ -1,0 +1,13 @@
+# N115: a refused static request released the holder
+
+A model acting as a tester found it. On an unconfirmed host, or for an ID with another address, the request failed and the old container lost its address too.
+
+**Cause.** The holder was released before the request was examined.
+
+**Fix.** The release is a step of the request. `Allocator.ReleaseForClaim` checks the other reasons for a refusal under the same lock.
+
+Replacing the holder in one step was not chosen, because it would bypass the gate. So a disk or scan that fails between the release and the claim still ends the allocation of the container that is gone.
+
+**Test.** `TestRefusedClaimKeepsTheHolder`.
+
+**Cost.** None.
