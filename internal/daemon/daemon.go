@@ -19,6 +19,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/daemon/tuning"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
@@ -60,6 +61,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	}
 	tuning.TuneRuntime()
 	config.Storage.Logger, config.Storage.CheckAbandon = logger, requireNoAllocations
+	config.Storage.IsPreservedEntry = allocator.IsReleaseEntry
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
 	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {

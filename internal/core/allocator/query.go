@@ -96,3 +96,10 @@ func sortByOffset(allocations []Allocation) {
 
 // GetLastRevision returns a revision below the FirstRevision of every later allocation.
 func (a *Allocator) GetLastRevision() uint64 { return a.lastRevision.Load() }
+
+// GetLastSequence returns the sequence number to sync before reporting that an allocation does not exist.
+func (a *Allocator) GetLastSequence() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.lastSequence
+}

@@ -40,6 +40,8 @@ type directories struct {
 	mirrorPath      string
 	dataLock        io.Closer
 	mirrorLock      io.Closer
+	// mirrorSalt stays the same while the mirror continues without a gap.
+	mirrorSalt uint64
 	// lockedDirectoryID identifies the directory of dataLock.
 	lockedDirectoryID filesystem.FileID
 	// location is where this boot last saved the state. It is zero if that is unknown.
@@ -57,6 +59,7 @@ func lockDirectories(options Options) (*directories, error) {
 		logger:          options.Logger,
 		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
 		lockTimeout:     cmp.Or(options.lockTimeout, defaultLockTimeout),
+		mirrorSalt:      rand.Uint64(),
 		checkAbandon:    options.CheckAbandon,
 		dataDirectory:   options.DataDirectory,
 		mirrorDirectory: filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),

@@ -33,11 +33,10 @@ type frameFile struct {
 	buffer   []byte
 }
 
-// createFrameFile writes header, with a new salt, and snapshot to a temporary
+// createFrameFile writes header and snapshot to a temporary
 // file in directory, starting at offset base.
 func (d *directories) createFrameFile(directory string, base int, header logformat.Header, snapshot logformat.Frame) (*frameFile, error) {
-	header.Salt = rand.Uint64()
-	path := filepath.Join(directory, fmt.Sprintf(temporaryNameFormat, header.Salt))
+	path := filepath.Join(directory, fmt.Sprintf(temporaryNameFormat, rand.Uint64()))
 	file, err := d.fileSystem.CreateFile(path)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -27,6 +28,7 @@ type logFile struct {
 
 // createLogFile writes and syncs a temporary state file that holds snapshot and the entries of tail.
 func (d *directories) createLogFile(header logformat.Header, snapshot, tail logformat.Frame) (*logFile, error) {
+	header.Salt = rand.Uint64()
 	// On ext4 without a journal, fdatasync also writes the file's inode block if
 	// that is dirty, and each commit dirties the marker's and the directory's inodes.
 	releaseInodes := d.fileSystem.ReserveInodes(d.dataDirectory)

@@ -40,6 +40,7 @@ func encodeMirrorPreamble(sequence, seed uint64) []byte {
 // createMirror writes a temporary mirror that holds snapshot. The store works
 // without a mirror, so a failure is logged and the result is nil.
 func (d *directories) createMirror(resolvedPath string, header logformat.Header, snapshot logformat.Frame) *mirrorFile {
+	header.Salt = d.mirrorSalt
 	file, err := d.createFrameFile(d.mirrorDirectory, mirrorPreambleSize, header, snapshot)
 	if err != nil {
 		d.logMirrorFailure(err)

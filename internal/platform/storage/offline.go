@@ -168,9 +168,13 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 	if err != nil {
 		return err
 	}
-	mirror, _, err := w.readMirror(current)
+	mirror, isOwnMirror, err := w.readMirror(current)
 	if mirror != nil && mirror.Header.StateID == candidate.contents.Header.StateID &&
 		mirror.State.Sequence > candidate.contents.State.Sequence {
+		if !isOwnMirror {
+			return fmt.Errorf("cannot adopt the state in %s: it is older than the mirror; move %s here again, now that the daemon is stopped",
+				w.dataDirectory, w.location.Path)
+		}
 		return fmt.Errorf("cannot adopt the state in %s: it is older than the mirror; start the daemon to restore it", w.dataDirectory)
 	}
 	return err

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -57,6 +58,7 @@ func Open(options Options) (*Store, Recovery, error) {
 	state := recovered.contents.State
 	store := &Store{
 		stateID:          recovered.contents.Header.StateID,
+		preserved:        preservedEntries{isSelected: options.IsPreservedEntry},
 		flushRequests:    make(chan struct{}, 1),
 		writerToken:      make(chan struct{}, 1),
 		stallTimeout:     cmp.Or(options.stallTimeout, StallTimeout),
@@ -75,6 +77,9 @@ func Open(options Options) (*Store, Recovery, error) {
 	}
 	store.requestSnapshotLocked()
 	go store.serveFlushRequests()
+	if err := store.recoverPreservedEntries(); err != nil {
+		return nil, Recovery{}, fmt.Errorf("storage: %w", errors.Join(err, store.Close()))
+	}
 	return store, recovered.Recovery, nil
 }
 
@@ -104,6 +109,9 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	}
 	if err := w.removeTemporaryFiles(); err != nil {
 		return recovered, err
+	}
+	if isOwnMirror {
+		w.mirrorSalt = mirror.Header.Salt
 	}
 	if err := w.location.checkMounted(current); err != nil {
 		if !isOwnMirror {
@@ -169,7 +177,7 @@ func (w *writer) restoreFromMirror(mirror *logformat.Contents, recovery Recovery
 // recoverWithoutMirror continues the state in the data directory, or else an empty one.
 // It archives unusedMirror unless that is nil.
 func (w *writer) recoverWithoutMirror(data inspection, unusedMirror *logformat.Contents) (recovered recoveredState, err error) {
-	recovered.Outcome = Fresh
+	recovered.Outcome, w.mirrorSalt = Fresh, rand.Uint64()
 	if data.cause != "" && data.cause != CauseMissing {
 		archiveData := w.abandonState
 		if unusedMirror != nil {

@@ -29,6 +29,9 @@ type Options struct {
 	// the current state, and returns an error if that state is still needed. If
 	// CheckAbandon is nil, only a state without entries is replaced.
 	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	// IsPreservedEntry selects the entries that survive the end of the process, though not a reboot,
+	// once any Sync has failed. Each must be idempotent, and valid after any earlier part of the log. It may be nil.
+	IsPreservedEntry func(kind uint8) bool
 	// IsAllocationEntry lets AdoptState see that a state has been in use. It may be nil.
 	IsAllocationEntry func(kind uint8) bool
 	// ArchiveName selects the subdirectory whose state AdoptState brings back. It may be empty.

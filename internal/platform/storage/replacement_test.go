@@ -136,3 +136,15 @@ func TestAdoptStateNeedsTheNameOfAnArchiveThatMayBeUnrelated(t *testing.T) {
 		})
 	}
 }
+
+func TestAdoptStateAtAnotherPathRefusesACopyOlderThanTheMirror(t *testing.T) {
+	host := startHost(t)
+	host.runScript("cp -a data data2")
+	host.saveEntries(1)
+	killStore(host.store)
+	host.options.DataDirectory += "2"
+	require.ErrorContains(t, AdoptState(host.options), "older than the mirror")
+	host.runScript("rm -r data2; mv data data2")
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(IntactWithoutMirror)
+}

@@ -14,6 +14,7 @@ const (
 	StallTimeout = 1500 * time.Millisecond
 	// healthInterval is the time between MonitorHealth's checks of a busy or failed store.
 	healthInterval = 100 * time.Millisecond
+	maxReadingGap  = 3 * healthInterval
 )
 
 // ErrStalled reports a write or sync that has neither succeeded nor failed in time.
@@ -22,32 +23,52 @@ var ErrStalled = errors.New("timeout")
 // operationTimer measures a series of disk operations that never overlap.
 type operationTimer struct {
 	mutex sync.Mutex
-	// startTime is zero between operations.
-	startTime    time.Time
-	finishedTime time.Duration
+	// readingTime is that of the last reading of the clock. It is zero between operations.
+	readingTime            time.Time
+	runningTime, totalTime time.Duration
+	// isMonitored means that MonitorHealth reads the timer every healthInterval. A
+	// much longer gap is then a time in which the process did not run, and does not count.
+	isMonitored bool
 }
 
 func (t *operationTimer) beginOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.startTime = time.Now()
+	t.readingTime = time.Now()
 }
 
 func (t *operationTimer) endOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.finishedTime += time.Since(t.startTime)
-	t.startTime = time.Time{}
+	t.readClockLocked()
+	t.readingTime, t.runningTime = time.Time{}, 0
+}
+
+func (t *operationTimer) readClockLocked() {
+	if t.readingTime.IsZero() {
+		return
+	}
+	gap := time.Since(t.readingTime)
+	t.readingTime = t.readingTime.Add(gap)
+	if gap <= maxReadingGap || !t.isMonitored {
+		t.runningTime, t.totalTime = t.runningTime+gap, t.totalTime+gap
+	}
 }
 
 // getDurations returns the duration of the running operation, or 0, and that of all operations.
 func (t *operationTimer) getDurations() (running, total time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.startTime.IsZero() {
-		running = time.Since(t.startTime)
+	t.readClockLocked()
+	return t.runningTime, t.totalTime
+}
+
+func (s *Store) setMonitored(isMonitored bool) {
+	for _, timer := range []*operationTimer{&s.writerTimer, &s.markerSyncTimer} {
+		timer.mutex.Lock()
+		timer.isMonitored = isMonitored
+		timer.mutex.Unlock()
 	}
-	return running, t.finishedTime + running
 }
 
 func (s *Store) startTimer(timer *operationTimer) {
@@ -114,9 +135,11 @@ func (s *Store) explainTimeout(wait diskWait) error {
 // between nil and an error, at most healthInterval late, until ctx ends. It has no
 // timer while the store is idle, so a disk that hangs then is found by the next write.
 func (s *Store) MonitorHealth(ctx context.Context, report func(error)) {
+	s.setMonitored(true)
+	defer s.setMonitored(false)
 	isFailed := false
 	for {
-		if !isFailed && s.getRunningTime() == 0 {
+		if s.getRunningTime() == 0 && !isFailed {
 			select {
 			case <-ctx.Done():
 				return

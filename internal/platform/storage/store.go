@@ -5,7 +5,8 @@
 // The state is a sequence of entries, each a kind and an opaque payload. A
 // snapshot is a shorter sequence that replaces all entries before a cut. After a
 // crash, Replay yields a prefix of the appended entries that includes every
-// entry for which Sync has returned nil. docs/internals/storage.md has the fault model.
+// entry for which Sync has returned nil, and then those of Options.IsPreservedEntry.
+// docs/internals/storage.md has the fault model.
 package storage
 
 import (
@@ -67,6 +68,7 @@ type Store struct {
 	// pending holds the entries that no flush has taken yet.
 	pending     []byte
 	spareBuffer []byte
+	preserved   preservedEntries
 	// These announce the end of their operation, and are nil without waiters.
 	nextFlushDone, runningFlushDone *flushSignal
 	markerSyncDone                  chan struct{}
@@ -106,6 +108,7 @@ func (s *Store) Append(kind uint8, payload []byte) uint64 {
 		s.snapshot = nil // Its tail would lack this entry.
 		s.recordFailureLocked(err)
 	}
+	s.preserved.addEntry(kind, payload, s.lastSequence)
 	if s.snapshot != nil {
 		s.snapshot.tail = logformat.AppendEntry(s.snapshot.tail, kind, payload)
 	}
@@ -218,7 +221,8 @@ func (s *Store) shutDown(finish func() error) error {
 		return ErrClosed
 	}
 	err := finish()
-	s.writer.closeFiles()
+	defer s.writer.closeFiles()
+	defer s.waitForPreservedFile()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

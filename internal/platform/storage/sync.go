@@ -17,6 +17,14 @@ func (s *Store) Sync(sequence uint64) error {
 // callers. It fails with ErrStalled at deadline, even if a system call hangs, or at
 // once if the store is already stalled. The entries may then still become durable.
 func (s *Store) SyncBefore(sequence uint64, deadline time.Time) error {
+	err := s.waitUntilDurable(sequence, deadline)
+	if err != nil {
+		s.preserveEntries()
+	}
+	return err
+}
+
+func (s *Store) waitUntilDurable(sequence uint64, deadline time.Time) error {
 	for sequence > s.durableSequence.Load() {
 		flushDone, hasWriter, err := s.subscribeToFlush(sequence)
 		switch {
@@ -166,6 +174,7 @@ func (s *Store) flushPending() error {
 	s.mutex.Lock()
 	if err == nil {
 		s.durableSequence.Store(frame.Sequence)
+		s.preserved.removeDurable(frame.Sequence)
 		s.spareBuffer = recycleBuffer(frame.Entries)
 		log := s.writer.log
 		s.needsCompaction = log.needsCompaction(urgentThresholds)

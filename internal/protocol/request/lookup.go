@@ -36,7 +36,7 @@ func selectIfFound(allocation allocator.Allocation, found bool) ([]allocator.All
 	return []allocator.Allocation{allocation}, allocation.Sequence
 }
 
-// Lookup returns the selected allocations. They are durable, and no rollback ends them:
+// Lookup returns the selected allocations. They and the absence of others are durable, and no rollback ends them:
 // it omits an allocation whose request has not succeeded yet.
 func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error)) {
 	deadlines := p.computeDeadlines(nil)
@@ -51,7 +51,22 @@ func (p *Path) Lookup(selector Selector, done func([]allocator.Allocation, error
 				done(nil, err)
 				return
 			}
-			done(slices.DeleteFunc(allocations, func(allocation allocator.Allocation) bool { return !p.rollback.isCommitted(allocation) }), nil)
+			p.reportCommitted(allocations, deadlines, done)
 		})
+	})
+}
+
+func (p *Path) reportCommitted(selected []allocator.Allocation, deadlines callDeadlines, done func([]allocator.Allocation, error)) {
+	committed := slices.DeleteFunc(selected, func(allocation allocator.Allocation) bool { return !p.rollback.isCommitted(allocation) })
+	if len(committed) > 0 && len(committed) == len(selected) {
+		done(committed, nil)
+		return
+	}
+	// An allocation may be missing because of a release that is not durable yet.
+	p.syncResult(p.node.Allocator.GetLastSequence(), nil, deadlines.syncDeadline, func(err error) {
+		if err != nil {
+			committed = nil
+		}
+		done(committed, err)
 	})
 }

@@ -259,6 +259,8 @@ func TestLookupOmitsAnAllocationThatWasReplaced(t *testing.T) {
 	f.endSync(errDisk)
 	f.startPut("web")
 	f.endSync(nil)
+	require.False(t, lookup.IsDone, "the rollback is not durable")
+	f.endAllSyncs()
 	require.Equal(t, newSuccess(), lookup)
 }
 
@@ -287,6 +289,8 @@ func TestLookupOmitsARolledBackAllocation(t *testing.T) {
 	list := f.startLookup(request.SelectAll)
 	f.endSync(errDisk)
 	f.endSync(nil)
+	require.False(t, list.IsDone, "the rollback is not durable")
+	f.endAllSyncs()
 	require.Equal(t, newSuccess("existing"), list)
 }
 

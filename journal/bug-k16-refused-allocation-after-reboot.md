@@ -1,0 +1,30 @@
+# K16: a refused allocation can remain after a power loss
+
+**Found by.** The models that wrote the store; the API reference stated it as a limit.
+
+**How it showed.** A sync hung, and the caller got `storage_failed`. The machine lost power before the rollback was saved, and listed the allocation after the reboot. The address stays in use until the ID is released. It is never given out twice.
+
+**Status.** Open. `TestRefusedAllocationDoesNotSurviveAPowerLoss` is its expected failure.
+
+## Why no complete fix exists
+
+Take a host that is cut off, and any implementation. In a successful request, some last disk operation returns before the reply. Compare two runs that are equal up to the start of that operation.
+
+1. The operation reaches the medium and returns. The caller gets its address, and power fails.
+2. The operation reaches the medium, and the disk then completes nothing more. The caller must get an error within 2 s, because the daemon cannot know that the write arrived. Power fails.
+
+After the reboot the medium is the same in both runs, the memory and the runtime directory are empty, and no peer has heard anything. Durability requires the allocation in the first run, so it exists in the second.
+
+## Attempts to refute that
+
+| Idea | Why it fails |
+|---|---|
+| A second, synced commit record | Its sync becomes the last operation. |
+| An unsynced confirmation after the reply | A power loss drops it in the first run, and an acknowledged allocation is lost. |
+| Record the refusal on a peer or a second disk | A cut-off host has no peer, and a host may have one disk. It would narrow the case, at the price of a protocol. |
+| Drop the allocations whose container does not return | Garbage collection does that for runtimes. An API allocation must stay until it is released. |
+| Wait for the disk instead of refusing | That breaks the deadline of 2 s. |
+
+## What can be told apart
+
+Without a reboot, the runtime directory [keeps the rollback](bug-n51-refused-allocation-after-kill.md). A disk that recovers before the daemon ends saves it.

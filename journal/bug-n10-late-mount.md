@@ -1,0 +1,15 @@
+# N10: a late mount lost the disk's only state
+
+**Found by.** A model acting as a tester, on the executables of commit a80d4a5.
+
+**How it showed.** The daemon started before its data disk was mounted, and took a new identity. After the mount it overwrote the disk's state, with 10 allocations.
+
+**Cause.** `repairDataDirectory` did not look at what it replaced.
+
+**Fix.** Every repair first inspects the directory. Another state is one with another ID, or with the same ID if it was continued in another directory. It is never overwritten. If it is usable and the running state holds no allocation, the daemon changes to it and archives the running one from the mirror. Otherwise the running state stays, because its containers run now, and the disk's is archived as `moved`. An idle daemon checks its path every 2 s, since inotify reports no mount.
+
+**Rejected.** Merging the states would need a host with two identities. Refusing to start is impossible, because an empty mount point equals a new installation.
+
+**Test.** `TestLateMountDisplacesAnUnneededState`, `TestLateMountKeepsAForkOfTheRunningState`, `TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk`, and the mutation `overwrite-other-state`.
+
+**Cost.** A request that coincides with the change of state gets `storage_failed`. If both states hold allocations, the disk's are not served until `adopt-state`; its identity keeps their addresses, so none is reissued.

@@ -1,0 +1,15 @@
+# N15: a partly overwritten state file went unnoticed
+
+**Found by.** A model acting as a tester, on the executables of commit a80d4a5.
+
+**How it showed.** An interrupted restore overwrote the first 4 KiB of `state.log`. The daemon acknowledged more allocations, and the reboot lost all 70.
+
+**Cause.** A commit checked only the header of the preceding frame.
+
+**Fix.** The writer keeps a running checksum of the file. It reads the whole file back when the change time differs from that after its own last write, after an inotify event, and before it closes.
+
+**Limit.** Reading the file at every commit would cost as much as the sync. So a foreign write within the same clock tick as the daemon's own is found only by inotify, when that process closes the file, or at the daemon's exit.
+
+**Test.** `TestOverwriteBeforeTheLastFrameIsRepaired`, `TestOverwriteThatKeepsTheChangeTimeIsRepaired`, and the mutation `ignore-overwritten-file`.
+
+**Cost.** Five more `stat` calls for each commit, and a read of the file from the page cache after each compaction or event.
