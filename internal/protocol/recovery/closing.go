@@ -20,12 +20,22 @@ import (
 func (s *step) resolveSilentLines() {
 	s.existing = maps.Clone(s.poll.answered)
 	s.silentNames = make(map[string]api.Host)
+	// A host that has left a lost domain is listed until that domain is closed, so its line must not prevent the closure.
+	leftCounts := make(map[string]int)
+	for _, answer := range s.poll.answers {
+		if answer.HasLeft {
+			leftCounts[normalizeLine(answer.Name)]++
+		}
+	}
 	for line, machines := range s.machines {
 		for _, listed := range machines {
-			if listed.node == 0 {
-				s.silentNames[line] = api.Host{Name: line}
-			} else {
+			switch {
+			case listed.node != 0:
 				s.existing[listed.node] = true
+			case leftCounts[line] > 0:
+				leftCounts[line]--
+			default:
+				s.silentNames[line] = api.Host{Name: line}
 			}
 		}
 	}

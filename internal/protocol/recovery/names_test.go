@@ -22,6 +22,13 @@ func TestBaselineGivesNoNameToAHostThatHasLeft(t *testing.T) {
 	}
 }
 
+// Node 9 has replaced the voter h4, and cannot finish its leave until site b is closed.
+func TestLineOfAHostThatHasLeftPreventsNoClosure(t *testing.T) {
+	h := newMockHost(t)
+	*h.finishPoll(1, 2, 5, 9).answers[9] = recoveryAnswer{Name: "h4", HasLeft: true}
+	h.requireClosure(listNames(1, 2, 4, 5), "b")
+}
+
 func TestBaselineGivesNoNameToAnAnswerBeforeTheReading(t *testing.T) {
 	h := newSettledHost(t)
 	h.addMember(9)

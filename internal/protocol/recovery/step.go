@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"ringlet/internal/api"
@@ -210,8 +211,8 @@ func (s *step) isAcknowledged(node hostid.Node) bool {
 // awaitLines adds a wait for each unacknowledged machine of lines, unless checkSettled has added one for its domain.
 func (s *step) awaitLines(lines []string) {
 	for _, line := range lines {
-		if host, isSilent := s.silentNames[line]; isSilent {
-			s.awaitHost(api.WaitSilentMachine, host)
+		if slices.ContainsFunc(s.machines[line], func(listed *machine) bool { return listed.node == 0 }) {
+			s.awaitHost(api.WaitSilentMachine, cmp.Or(s.silentNames[line], api.Host{Name: line}))
 		}
 		for _, listed := range s.machines[line] {
 			switch member := epoch.FindConfirmedMember(s.poll.epochs, listed.node); {

@@ -37,7 +37,7 @@ var closureMutations = []Mutation{
 	removeTestedRule("unconfirmed-row-counts", takeoverTests,
 		Edit{"core/epoch/release.go", ".LastAnswered > member.ID.Epoch", ".LastAnswered >= member.ID.Epoch"}),
 	removeTestedRule("release-ignores-silent-names", inventoryTests,
-		Edit{"protocol/recovery/step.go", "s.silentNames[line]; isSilent {", "s.silentNames[line]; isSilent && false {"}),
+		Edit{"protocol/recovery/step.go", "return listed.node == 0", "return false"}),
 	removeTestedRule("release-ignores-joiners", inventoryTests,
 		Edit{"protocol/recovery/step.go", "case listed.node == 0 || ", "case true || "}),
 	removeTestedRule("unsettled-identity-acknowledges", baselineTests,
