@@ -45,11 +45,8 @@ type HookRecord struct {
 }
 
 // DecodeHookRecord returns the record of e, or the zero value if it is absent or malformed.
-func (e *Epoch) DecodeHookRecord() (record HookRecord) {
-	if encoded := e.Extensions[hookRecordKey]; encoded == nil || codec.Decode(encoded, &record) != nil {
-		return HookRecord{}
-	}
-	return record
+func (e *Epoch) DecodeHookRecord() HookRecord {
+	return decodeExtension[HookRecord](e.Extensions, hookRecordKey)
 }
 
 // GetStatus returns the status of the member id.
@@ -87,6 +84,10 @@ func (e *Epoch) recordHookAnswers(polled *Epoch, poll *PollResult) {
 		hasChanged = hasChanged || status != previous.GetStatus(member.ID)
 		if status == HookVoid {
 			next.Void = append(next.Void, member.ID)
+			// A daemon of cluster version 2 reads only SharedMachineIDs.
+			if index, found := slices.BinarySearch(e.SharedMachineIDs, member.MachineID); !found && member.MachineID != "" && poll.SharedMachineIDs != nil {
+				e.SharedMachineIDs = slices.Insert(e.SharedMachineIDs, index, member.MachineID)
+			}
 		} else if status != next.GetStatus(member.ID) {
 			next.Exceptions = append(next.Exceptions, member.ID)
 		}

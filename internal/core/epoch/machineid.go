@@ -1,25 +1,30 @@
 package epoch
 
-import (
-	"slices"
+import "slices"
 
-	"ringlet/internal/core/hostid"
-)
-
-// FindSharedMachineIDs returns the machine IDs that belong to several hosts of
-// epochs, or that an epoch has recorded as shared. An inventory's answer about
+// FindSharedMachineIDs returns the members' machine IDs that another node of epochs has or
+// had, and those that an epoch has recorded as shared. An inventory's answer about
 // such an ID is no evidence: it may mean the other host.
 func FindSharedMachineIDs(epochs []*Epoch) map[string]bool {
-	isShared, holders := make(map[string]bool), make(map[string]hostid.Node)
+	isShared, holders := make(map[string]bool), make(map[formerMachine][]*Member)
+	var machines []formerMachine
 	for _, newest := range epochs {
 		for _, machineID := range newest.SharedMachineIDs {
 			isShared[machineID] = true
 		}
+		machines = append(machines, newest.listFormerMachines()...)
 		for _, member := range newest.Members {
-			if holder, found := holders[member.MachineID]; found && holder != member.ID.Node && member.MachineID != "" {
+			if machine := hashMachine(member); member.MachineID != "" {
+				machines, holders[machine>>formerNodeBits] = append(machines, machine), append(holders[machine>>formerNodeBits], member)
+			}
+		}
+	}
+	for _, machine := range machines {
+		if members := holders[machine>>formerNodeBits]; len(members) > 0 && hashMachine(members[0]) != machine {
+			for _, member := range members {
 				isShared[member.MachineID] = true
 			}
-			holders[member.MachineID] = member.ID.Node
+			delete(holders, machine>>formerNodeBits)
 		}
 	}
 	return isShared

@@ -18,6 +18,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
 	next.recordHookAnswers(e, poll)
+	next.recordFormerMachines(e)
 	return next
 }
 

@@ -54,6 +54,8 @@ const (
 	FeatureRequestFilters = Feature(Version3)
 	// FeatureHostInspection reports a failed scan and overlapping routes to an operator's command.
 	FeatureHostInspection = Feature(Version3)
+	// FeatureProvisionalBoot tells peers that a rebooted host allocates without a confirmation.
+	FeatureProvisionalBoot = Feature(Version3)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -18,7 +18,7 @@ type machineIDIndex struct {
 }
 
 func (i *machineIDIndex) getShared() map[string]bool {
-	if epochs := i.replica.Epochs(); !slices.Equal(epochs, i.epochs) {
+	if epochs := i.replica.AllEpochs(); !slices.Equal(epochs, i.epochs) {
 		i.epochs, i.isShared = epochs, epoch.FindSharedMachineIDs(epochs)
 	}
 	return i.isShared

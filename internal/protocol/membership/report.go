@@ -215,10 +215,10 @@ func (r *reporter) listVoidMembers() (members []*epoch.Member) {
 // explainIgnoredHook says why the fence hook is not asked whether member is destroyed, or returns "".
 func (r *reporter) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
 	switch status := newest.DecodeHookRecord().GetStatus(member.ID); {
-	case r.machineIDs.getShared()[member.MachineID]:
-		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
 	case status == epoch.HookVoid:
 		return "it has reported this host as destroyed while the host ran"
+	case r.machineIDs.getShared()[member.MachineID]:
+		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
 	case status == epoch.HookUnverified && *r.domains.getDomain(newest.Domain).hook.fenceHook != nil:
 		return "it never said that this host exists while the host ran"
 	default:

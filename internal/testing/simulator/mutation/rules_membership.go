@@ -2,7 +2,7 @@ package mutation
 
 func init() { Mutations = append(Mutations, membershipMutations...) }
 
-var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation|Void)"}
+var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation|Void)|TestHookThatIgnores"}
 
 // membershipMutations remove the rules for failed disks, evidence, restarts and empty sites.
 var membershipMutations = []Mutation{
@@ -11,8 +11,12 @@ var membershipMutations = []Mutation{
 		returnEarly("protocol/membership/storagewatch.go", "announceFailure()", "")),
 	removeRule("shared-machine-id-is-evidence",
 		returnEarly("protocol/membership/machineids.go", "isIdentifiable(member *epoch.Member) bool", `member.Name != ""`)),
-	removeRule("shared-machine-id-is-forgotten",
+	removeTestedRule("shared-machine-id-is-forgotten", Test{"internal/core/epoch", "TestRecordedMachineID"},
 		Edit{"core/epoch/machineid.go", "isShared[machineID] = true", "_ = machineID"}),
+	removeTestedRule("departure-forgets-machine-id", fenceHookTests,
+		Edit{"core/epoch/successor.go", "next.recordFormerMachines(e)", ""}),
+	removeTestedRule("closure-forgets-machine-id", fenceHookTests,
+		Edit{"protocol/membership/machineids.go", "AllEpochs()", "Epochs()"}),
 	removeTestedRule("unverified-report-is-evidence", fenceHookTests,
 		Edit{"core/epoch/hookrecord.go", "		return HookUnverified\n", "		return HookVerified\n"}),
 	removeTestedRule("refuted-report-stays-evidence", fenceHookTests,

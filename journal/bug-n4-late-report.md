@@ -1,0 +1,17 @@
+# N4: a late report reclaimed a reinstalled machine
+
+**Found by.** A model that acted as a tester, and had written none of the code.
+
+**Symptom.** A host left, and its machine was reinstalled with the same machine ID. The true report about the old installation arrived while the new one was cut off, and reclaimed it.
+
+**Cause.** A machine ID was forgotten with its member's row.
+
+**Fix.** Each domain's epochs keep hashes of the machine IDs and nodes of its last 8,192 former members. Another node with such an ID, in any site, is recorded as sharing it for as long as it is a member. The record is a ring buffer of extension keys, so it needs no cluster version, and a delta carries one chunk.
+
+**Test.** `TestLateReportAboutAnEarlierInstallationIsNoEvidence`, and the rule `remember_former_id` of the evidence model.
+
+**Cost.** Up to 75 kB in a whole epoch, and 300 bytes in the delta of a retirement. A machine that is reinstalled with its machine ID needs `ringlet reclaim` when it dies, as the documents already said.
+
+## What remains
+
+A machine that is reinstalled after over 8,192 further departures from its site is not recognized. At 50 departures an hour, all in one site, that is a week, and the report must be later still. `TestMachineIDOfAnyFormerMemberIsShared` is an expected failure. An unbounded record would outgrow an epoch's frame within a year. Departures that a daemon of an earlier release has coordinated are not recorded either.
