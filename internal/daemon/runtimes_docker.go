@@ -81,7 +81,7 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 	plan := h.Plan()
 	offset, isInside := plan.ToOffset(address)
 	if !isInside && (address.Is4() || netip.PrefixFrom(plan.IPv6Prefix.Addr(), ipv6OffsetPrefixLength).Contains(address)) {
-		return fmt.Errorf("--aux-address %s cannot be reserved, because only a later `ringlet block add` would make it allocatable; "+
+		return fmt.Errorf("--aux-address %s cannot be reserved, because it is outside the blocks, and a later block may contain it; "+
 			"omit it, and exclude it from such a block", address)
 	}
 	if !isInside || plan.IsReserved(offset) {
