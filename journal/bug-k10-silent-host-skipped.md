@@ -6,7 +6,7 @@
 
 **Cause.** The guard listed every silent host as not checked, and proceeded.
 
-**Fix.** A declared identity's containers can be only on its own machine. `command/successors.go` refuses while a host that may run there is silent: a member with the same name, endpoint or machine ID that was eligible no earlier than the declared one last answered, or a new host of the site whose name is not known yet. Declaring both identities in one command succeeds.
+**Fix.** A declared identity's containers can be only on its own machine. `command/successors.go` refuses while a host that may run there is silent: a member with the same name, endpoint or machine ID that had not joined while the declared one still answered, or a new host of the site whose name is not known yet. Declaring both identities in one command succeeds.
 
 **Alternatives.** **Open: `block add` and `unreserve`.** Any host could have a container with an address that Ringlet never issued. A silent host with one and a silent host without one give every other host the same inputs. So the only complete rule is to refuse while any host is silent. That was not adopted: among 1,800 hosts one is nearly always in repair, and the documents promise that a full block can grow during a split. Once the host is back, its gate claims the address, or `check` reports the duplicate.
 

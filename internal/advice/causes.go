@@ -13,6 +13,7 @@ const (
 	CauseScanIncomplete       Cause = "scan_incomplete"
 	CauseAddressConfigured    Cause = "address_configured"
 	CauseSuccessorSilent      Cause = "successor_silent"
+	CauseDeclaredHostRefused  Cause = "declared_host_refused"
 	CauseOverlap              Cause = "overlap"
 	CauseRouteOverlap         Cause = "route_overlap"
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"

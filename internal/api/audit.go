@@ -12,6 +12,8 @@ const (
 	AddressAllocated = "allocated"
 	AddressFree      = "free"
 	AddressReserved  = "reserved"
+	// AddressConfigured means that an interface has the address without an allocation.
+	AddressConfigured = "configured"
 	// AddressUnknown means that the owner did not answer.
 	AddressUnknown = "unknown"
 )

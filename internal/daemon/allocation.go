@@ -57,6 +57,9 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
 	allocation.Kind = allocator.SelectAPIKind(id, body.IsConfigured)
+	if remote, isRemote := caller.(server.Caller); isRemote {
+		allocation.AwaitDelivery = remote.AwaitDelivery
+	}
 	if allocation.IsClaim {
 		if allocation.Offset, err = i.convertRequestedAddresses(body); err != nil {
 			i.metrics.recordAllocation(0, false, err)
@@ -102,8 +105,14 @@ func (i *instance) convertRequestedAddresses(body api.AllocationRequest) (block.
 }
 
 func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {
+	// A host opens its allocator only after it has received the plan, so the mode is read first.
+	isClosed := i.node.Allocator.Mode() == allocator.Closed
 	plan := i.node.Allocator.Plan()
 	offset, isInside := plan.ToOffset(address)
+	if !isInside && isClosed {
+		return 0, api.NewError(api.NotReady, "address %s is outside %s, but the host is not serving, and may not have the cluster's address plan yet; see `ringlet status`",
+			address, plan.FormatPrefixes())
+	}
 	if !isInside {
 		return 0, api.NewError(api.InvalidRequest, "address %s is outside the cluster's block %s", address, plan.FormatPrefixes())
 	}

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"ringlet/internal/api"
+	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
-	"ringlet/internal/protocol/overlay"
 )
 
 // getDriverState runs on the event loop.
@@ -12,7 +12,7 @@ func (i *instance) getDriverState() command.DriverState {
 	i.checkAbandonedAllocations(&abandoned)
 	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
 	if problem := i.getRecentRejection(); problem != nil {
-		state.Refusal = overlay.Problem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: true}.String()
+		state.Refusals = []audit.Refusal{{Endpoint: problem.Endpoint, Message: problem.Message}}
 	}
 	return state
 }

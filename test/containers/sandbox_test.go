@@ -100,9 +100,9 @@ func TestImportNamesASandboxAndSkipsAnEndedPod(t *testing.T) {
 		host.failRinglet("import", "--finish")
 		host.runRinglet("import", "--empty", "--force")
 
-		writeFile(t, "/run/pods", "NAME,STATUS,IP,NODE\njob,Error,10.32.0.8,a\nweb,Running,10.32.0.9,a\n")
+		writeFile(t, "/run/pods", "NAME,STATUS,IP,NODE\njob,Completed,10.32.0.8,a\ncrashing,Error,10.32.0.7,a\nweb,Running,10.32.0.9,a\n")
 		require.Contains(t, host.runRinglet("import", "--node", "a", "/run/pods"), "/run/netns/sandbox")
-		require.Equal(t, map[string]string{"web": "10.32.0.9"}, host.listAllocations())
+		require.Equal(t, map[string]string{"crashing": "10.32.0.7", "web": "10.32.0.9"}, host.listAllocations())
 	})
 }
 

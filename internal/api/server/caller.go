@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Caller is the other end of a request's connection. It is valid until the handler returns.
+// Caller is the other end of a request's connection. Only IsDisconnected is valid after the handler returns.
 type Caller struct{ connection *connection }
 
 // GetCaller returns the caller of request.

@@ -12,6 +12,9 @@ import (
 // probeInterval is also the error of an arrival time on an idle machine.
 const probeInterval = 50 * time.Millisecond
 
+// maxCountedGap leaves a request that arrived at the end of a gap enough time for a grant.
+const maxCountedGap = 600 * time.Millisecond
+
 // arrivalClock estimates when requests arrive, which a Unix stream socket does not record.
 //
 // While requests arrive or run, a probe goroutine repeatedly sleeps and then queues behind
@@ -19,8 +22,8 @@ const probeInterval = 50 * time.Millisecond
 // been read. So a request that is read now arrived after the last probe was due.
 //
 // The clock stands still while the process is paused, which shows as an api.RequestTimeout in
-// which neither the probe nor any request has run. A shorter gap counts toward the deadlines:
-// it may be starvation, and a request that arrived during it can still be answered in time.
+// which neither the probe nor any request has run. A shorter gap may be starvation, so up to
+// maxCountedGap of it counts toward the deadlines.
 type arrivalClock struct {
 	// getSystemTime is monotonic, and includes pauses.
 	getSystemTime func() time.Duration
@@ -48,12 +51,13 @@ func newArrivalClock() *arrivalClock {
 }
 
 func (c *arrivalClock) readTimeLocked() time.Duration {
-	now := c.getSystemTime() - c.pausedTime
-	if gap := now - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
+	systemTime := c.getSystemTime()
+	if gap := systemTime - c.pausedTime - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
 		c.pausedTime += gap
-	} else {
-		c.lastReadingTime = now
+	} else if c.isProbing {
+		c.pausedTime += max(0, gap-maxCountedGap)
 	}
+	c.lastReadingTime = systemTime - c.pausedTime
 	return c.lastReadingTime
 }
 

@@ -43,8 +43,20 @@ func TestTheClockOmitsAPauseButNotStarvation(t *testing.T) {
 		clock.completeProbe()
 	}
 	now, pausedTime := clock.readTime()
-	require.Equal(t, probeInterval+2400*time.Millisecond, now)
-	require.Equal(t, 10*time.Second, pausedTime)
+	require.Equal(t, probeInterval+1200*time.Millisecond, now)
+	require.Equal(t, 11200*time.Millisecond, pausedTime)
+}
+
+func TestRequestAtTheEndOfAPauseHasTimeForAGrant(t *testing.T) {
+	for pause := time.Duration(0); pause < 3*time.Second; pause += 50 * time.Millisecond {
+		clock := newArrivalClock()
+		advance := controlTime(clock)
+		clock.estimateArrival()
+		advance(pause)
+		arrival := clock.estimateArrival()
+		now, _ := clock.readTime()
+		require.LessOrEqual(t, now-arrival, 600*time.Millisecond, "after a pause of %s", pause)
+	}
 }
 
 // slowListener lets time pass after each accept.

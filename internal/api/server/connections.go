@@ -35,6 +35,8 @@ type connection struct {
 	table *connectionTable
 	// idleOrder is greater for a connection that became idle later.
 	idleOrder atomic.Int64
+	// delivery, if not nil, awaits the write of the current reply.
+	delivery atomic.Pointer[func(send func() (isSent bool))]
 
 	// Only the goroutine that serves the connection uses the following fields.
 	hasLargeReply               bool
@@ -132,6 +134,7 @@ func (t *connectionTable) addLargeReply(owner *connection, byteCount int) {
 
 // beginRequest returns false if the connection has been evicted.
 func (c *connection) beginRequest() bool {
+	c.finishBufferedDelivery()
 	c.releaseLargeReply()
 	order := c.idleOrder.Load()
 	return order != evicted && c.idleOrder.CompareAndSwap(order, busy)
@@ -157,6 +160,7 @@ func (c *connection) releaseLargeReply() {
 // Read follows the write of the previous reply.
 func (c *connection) Read(buffer []byte) (int, error) {
 	growStack(0)
+	c.finishBufferedDelivery()
 	c.releaseLargeReply()
 	count, err := c.input.Read(buffer)
 	if c.readDeadline.extendAfterTimeout(err) {
@@ -170,12 +174,14 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
-	count, err := c.Conn.Write(buffer)
-	if c.writeDeadline.extendAfterTimeout(err) {
-		restCount, err := c.Conn.Write(buffer[count:])
-		return count + restCount, err
+	count := c.deliverReply(buffer)
+	for count < len(buffer) {
+		writtenCount, err := c.Conn.Write(buffer[count:])
+		if count += writtenCount; err != nil && !c.writeDeadline.extendAfterTimeout(err) {
+			return count, err
+		}
 	}
-	return count, err
+	return count, nil
 }
 
 func (c *connection) SetReadDeadline(deadline time.Time) error {
@@ -187,6 +193,7 @@ func (c *connection) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (c *connection) Close() error {
+	c.finishDelivery(func() bool { return false })
 	c.table.mutex.Lock()
 	delete(c.table.open, c)
 	delete(c.table.unread, c)

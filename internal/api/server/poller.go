@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -8,8 +9,9 @@ import (
 )
 
 // socketPoller reads the current events of a socket, without allocating. Each
-// request needs it twice. It is not safe for concurrent use.
+// request needs it twice. It is safe for concurrent use.
 type socketPoller struct {
+	mutex sync.Mutex
 	// socket is nil for a connection without a descriptor.
 	socket   syscall.RawConn
 	request  unix.PollFd
@@ -35,6 +37,8 @@ func (p *socketPoller) pollEvents() int16 {
 	if p.socket == nil {
 		return 0
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if p.socket.Control(p.callPoll) != nil {
 		return unix.POLLHUP
 	}

@@ -85,7 +85,10 @@ type Allocator struct {
 	// unavailable holds the reserved and the static addresses of the plan, which are never in free.
 	unavailable block.Set
 	// static holds the static addresses of the plan, and pinned the owned ones whose latest holder requested them.
-	static, pinned  block.Set
+	static, pinned block.Set
+	// requested holds the addresses that are pinned once the host adopts them.
+	requested block.Set
+
 	free            freeList
 	packing         packing
 	lastSequence    uint64
@@ -139,7 +142,7 @@ func (a *Allocator) CloseIfEmpty() int {
 }
 
 // Allocate returns the address that id holds, assigning one if it holds none:
-// one whose reuse delay has ended, or else the least recently released, or else a pinned one.
+// one whose reuse delay has ended, or else the least recently released. It never assigns a pinned one.
 func (a *Allocator) Allocate(id string) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

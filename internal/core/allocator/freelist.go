@@ -13,7 +13,7 @@ import (
 // freeList holds the owned, unreserved addresses that no container holds.
 type freeList struct {
 	// ready holds the addresses whose reuse delay has ended, and delayed those for which it has not.
-	// Neither has the pinned addresses, which are used last.
+	// Neither has the pinned addresses, which only Claim and AllocatePinned use.
 	ready, delayed, pinned block.Set
 	// queue lists the members of delayed, oldest first. An element is obsolete unless numbers
 	// has its number. Neither holds a pointer, so the garbage collector need not scan them.
@@ -28,7 +28,9 @@ type delayedAddress struct {
 	readyAt time.Duration
 }
 
-func (f *freeList) countAddresses() int { return f.ready.Count() + len(f.numbers) + f.pinned.Count() }
+func (f *freeList) countAddresses() int { return f.countUnpinned() + f.pinned.Count() }
+
+func (f *freeList) countUnpinned() int { return f.ready.Count() + len(f.numbers) }
 
 // markDelayed makes offset a member of delayed, and returns its element for queue.
 func (f *freeList) markDelayed(offset block.Offset, readyAt time.Duration) delayedAddress {
@@ -93,9 +95,6 @@ func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Of
 		if allowed.Contains(address.offset) && f.isCurrent(address) {
 			return address.offset, true
 		}
-	}
-	if pinned := roaring.And(&f.pinned.Bitmap, &allowed.Bitmap); !pinned.IsEmpty() {
-		return pinned.Minimum(), true
 	}
 	return 0, false
 }

@@ -188,7 +188,7 @@ func (a *Allocator) addGated(released *Allocation) {
 
 func (a *Allocator) requestScanIfNeeded() {
 	if unscannedCount := a.gated.unscannedCount; unscannedCount > 0 {
-		a.postScanRequest(unscannedCount > a.free.countAddresses()/urgentScanDivisor)
+		a.postScanRequest(unscannedCount > a.free.countUnpinned()/urgentScanDivisor)
 	}
 }
 

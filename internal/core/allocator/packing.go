@@ -10,6 +10,9 @@ import (
 // packingInterval is how long the allocator keeps to one range that still has ready addresses.
 const packingInterval = time.Second
 
+// maxComparedRangeCount bounds the time of one allocation on a fragmented host.
+const maxComparedRangeCount = 512
+
 // packing names the range that new allocations go to.
 type packing struct {
 	span      block.Span
@@ -25,8 +28,11 @@ func (a *Allocator) selectReady(now time.Duration) block.Offset {
 		return block.Offset(next)
 	}
 	a.packing = packing{expiresAt: now + packingInterval}
-	maxHeldCount := 0
+	maxHeldCount, comparedCount := 0, 0
 	for span := range a.owned.Spans() {
+		if comparedCount++; comparedCount > maxComparedRangeCount {
+			break
+		}
 		if !a.free.ready.IntersectsWithInterval(uint64(span.First), uint64(span.End)) {
 			continue
 		}
@@ -37,14 +43,12 @@ func (a *Allocator) selectReady(now time.Duration) block.Offset {
 	return block.Offset(a.free.ready.NextValue(a.packing.span.First))
 }
 
-// selectNext returns the address to allocate: a ready one, or else the least recently released, or else a pinned one.
+// selectNext returns the address to allocate: a ready one, or else the least recently released.
 func (a *Allocator) selectNext() (block.Offset, bool) {
 	now := a.loop.Now()
 	if a.free.expireDelays(now); !a.free.ready.IsEmpty() {
 		return a.selectReady(now), true
 	}
-	if oldest, found := a.free.getOldest(); found || a.free.pinned.IsEmpty() {
-		return oldest.offset, found
-	}
-	return a.free.pinned.Minimum(), true
+	oldest, found := a.free.getOldest()
+	return oldest.offset, found
 }

@@ -21,6 +21,50 @@ func (a *Allocator) PinAddress(allocation Allocation) Allocation {
 	return allocation
 }
 
+// PinOnAdoption pins offset, which a request has named, when the host adopts it. Its
+// grant can arrive after that request has ended, and must then wait for the repetition.
+func (a *Allocator) PinOnAdoption(offset block.Offset) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.owned.Contains(offset) {
+		a.requested.Add(offset)
+	}
+}
+
+func (a *Allocator) pinRequested(adopted block.Span) {
+	if a.requested.CountInSpan(adopted) == 0 {
+		return
+	}
+	for _, offset := range a.requested.CopyIntersection(block.NewSet(adopted)).ToArray() {
+		if a.savesAttributes {
+			a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))
+		}
+		a.applyPin(offset)
+	}
+	a.requested.RemoveSpan(adopted)
+}
+
+// AllocatePinned is Allocate for a request that has found no other address on any
+// reachable host. It assigns a free pinned address of allowed, which may be nil.
+func (a *Allocator) AllocatePinned(id string, allowed *block.Set) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if existing := a.byID[id]; existing != nil {
+		return a.markRequested(existing), nil
+	}
+	if err := a.checkOpen(); err != nil {
+		return Allocation{}, err
+	}
+	candidates := &a.free.pinned
+	if allowed != nil {
+		candidates = candidates.CopyIntersection(allowed)
+	}
+	if candidates.IsEmpty() {
+		return Allocation{}, ErrNoSpace
+	}
+	return a.createAllocation(id, candidates.Minimum()), nil
+}
+
 // IsPinned reports whether the latest holder of offset requested it.
 func (a *Allocator) IsPinned(offset block.Offset) bool {
 	a.mutex.Lock()

@@ -10,6 +10,7 @@ func (a *Allocator) Adopt(span block.Span) {
 	defer a.mutex.Unlock()
 	a.appendEntry(entryAdopt, encodeSpan(a.buffer[:0], span))
 	a.applyAdopt(span)
+	a.pinRequested(span)
 	a.checkWatch()
 }
 
@@ -142,8 +143,8 @@ type watch struct {
 	callback         func()
 }
 
-// WatchFreeCount posts callback to the event loop, once, as soon as the free
-// count is below minFree or above maxFree. It replaces the previous watch.
+// WatchFreeCount posts callback to the event loop, once, as soon as the count of unpinned
+// free addresses is below minFree or above maxFree. It replaces the previous watch.
 func (a *Allocator) WatchFreeCount(minFree, maxFree int, callback func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -155,7 +156,7 @@ func (a *Allocator) checkWatch() {
 	if a.watch.callback == nil {
 		return
 	}
-	if freeCount := a.free.countAddresses(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
+	if freeCount := a.free.countUnpinned(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
 		a.loop.Post(a.watch.callback)
 		a.watch.callback = nil
 	}

@@ -30,13 +30,18 @@ type Self struct {
 	Node        hostid.Node
 	Incarnation uint64
 	Host        api.Host
-	// Refusal, if not empty, describes a link that either side has refused in the last minute.
-	Refusal string
+	Refusals    []Refusal
 	// HasImported means that the host has claimed all its existing allocations.
 	HasImported bool
 	// HasConflicts means that the host has a conflict alarm.
 	HasConflicts bool
 	Kernel       api.KernelReport
+}
+
+// Refusal is a link that either side has refused in the last minute. The daemon at its other end runs, but gets no poll.
+type Refusal struct {
+	Endpoint string `cbor:"1,keyasint"`
+	Message  string `cbor:"2,keyasint"`
 }
 
 // Host is the rest of the local host.

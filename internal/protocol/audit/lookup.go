@@ -39,6 +39,9 @@ func (a *Auditor) queryOwner(offset block.Offset, attemptNumber int, done func(a
 		if result.AllocationID != "" {
 			result.State, result.Name = api.AddressAllocated, answer.Holdings[0].Name
 		}
+		if answer.Holdings[0].IsConfigured {
+			result.State = api.AddressConfigured
+		}
 		if a.state.Plan().IsReserved(offset) {
 			result.State = api.AddressReserved
 		}

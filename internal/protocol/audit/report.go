@@ -37,7 +37,7 @@ type pollRequest struct {
 	// NeedsUnprotected asks for a scan, and for the addresses that are unprotected under the plan after Change.
 	NeedsUnprotected bool         `cbor:"30,keyasint,omitempty"`
 	Change           block.Change `cbor:"31,keyasint,omitzero"`
-	// NeedsFleetView asks for report.Fleet and report.Refusal.
+	// NeedsFleetView asks for report.Fleet and report.Refusals.
 	NeedsFleetView bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -68,9 +68,9 @@ type report struct {
 	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
-	// Fleet and Refusal are zero in the report of a daemon up to commit a80d4a5.
-	Fleet   fleetView `cbor:"13,keyasint,omitzero"`
-	Refusal string    `cbor:"14,keyasint,omitempty"`
+	// Fleet and Refusals are zero in the report of a daemon up to commit a80d4a5.
+	Fleet    fleetView `cbor:"13,keyasint,omitzero"`
+	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -81,6 +81,8 @@ type holding struct {
 	// AllocationID is empty for a free address.
 	AllocationID string `cbor:"2,keyasint,omitempty"`
 	Name         string `cbor:"3,keyasint,omitempty"`
+	// IsConfigured means that an interface has the address without an allocation.
+	IsConfigured bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (r *report) describeHost() api.Host { return api.Host{ID: r.HostID, Name: r.Name, Site: r.Site} }
@@ -128,7 +130,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		answer.Kernel = &self.Kernel
 	}
 	if request.NeedsFleetView {
-		answer.Fleet, answer.Refusal = a.buildFleetView(self), self.Refusal
+		answer.Fleet, answer.Refusals = a.buildFleetView(self), self.Refusals
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
@@ -146,12 +148,13 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	for _, offset := range request.Offsets {
 		if allocation, isHeld := a.local.LookupOffset(offset); isHeld || space.Owned.Contains(offset) {
-			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name})
+			_, isUsed := a.local.LookupHolder(offset)
+			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name, isUsed && !isHeld})
 		}
 	}
 	for held := space.Held.Iterator(); !request.HeldSpan.IsEmpty() && held.HasNext() && len(answer.Holdings) < MaxSuspectCount; {
 		if allocation, isHeld := a.local.LookupOffset(held.Next()); isHeld && request.HeldSpan.Contains(allocation.Offset) {
-			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID, allocation.Name})
+			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID, allocation.Name, false})
 		}
 	}
 	return answer

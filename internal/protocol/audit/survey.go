@@ -23,8 +23,7 @@ type SurveyAnswer struct {
 	api.Host
 	HasImported bool
 	MaxVersion  replica.Version
-	// Refusal is that of Self.
-	Refusal string
+	Refusals    []Refusal
 }
 
 func newSurvey() *Survey { return &Survey{map[hostid.Node]SurveyAnswer{}, hostSet{}} }
@@ -69,7 +68,7 @@ func (s *Survey) CollectNodes() paxos.NodeSet {
 }
 
 func (s *Survey) recordAnswer(from hostid.Node, answer *report) {
-	s.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion, answer.Refusal}
+	s.answers[from] = SurveyAnswer{answer.describeHost(), answer.HasImported, answer.MaxVersion, answer.Refusals}
 }
 
 func (s *Survey) markUnreached(node hostid.Node, host api.Host) {

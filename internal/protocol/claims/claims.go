@@ -81,7 +81,6 @@ func (c *Claims) Start() {
 		c.claimBack.scheduleClaim()
 	})
 	c.host.Owner.Subscribe(func() {
-		// Claims complete synchronously, before an allocation can take their addresses.
 		if queuedCount := len(c.queue); queuedCount > 0 {
 			if c.completeClaims(); len(c.queue) < queuedCount {
 				c.timeouts.RecordContact()
@@ -115,7 +114,11 @@ func (c *Claims) completeClaims() {
 	queue := c.queue
 	c.queue = nil
 	for _, pending := range queue {
-		allocation, err := c.host.Allocator.Claim(pending.ID, pending.Offset)
+		allocation, err := allocator.Allocation{}, allocator.ErrNotOwned
+		// The request's guard costs a system call, and the queue is read after every change of the ring.
+		if pending.failure != nil || c.host.Allocator.CountOwned(block.NewSpan(pending.Offset, pending.Offset+1)) > 0 {
+			allocation, err = pending.RunAssignment(func() (allocator.Allocation, error) { return c.host.Allocator.Claim(pending.ID, pending.Offset) })
+		}
 		switch {
 		case !errors.Is(err, allocator.ErrNotOwned):
 			pending.Done(allocation, err)
@@ -175,7 +178,7 @@ func (batches claimBatches) sendRequests(host *transfer.Host) {
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			host.Network.Send(node, messaging.KindClaimRequest, claimRequest{Recipient: self, Addresses: addresses})
+			host.Network.Send(node, messaging.KindClaimRequest, claimRequest{Recipient: self, Addresses: addresses, SentAt: host.Now()})
 		}
 	}
 }
@@ -199,7 +202,9 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 		redirects[moved.Offset] = moved
 	}
 	for _, pending := range c.queue {
-		if containerID, isHeld := holders[pending.Offset]; isHeld && pending.askedNode == from {
+		// The holder may have released the address between an earlier request and this claim.
+		isCurrent := reply.RequestSentAt == 0 || reply.RequestSentAt >= pending.EnqueuedAt
+		if containerID, isHeld := holders[pending.Offset]; isHeld && isCurrent && pending.askedNode == from {
 			pending.failure = &allocator.RemoteHolderError{ID: containerID, HostName: hostName, Address: c.host.State.Plan().ToAddress(pending.Offset)}
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			c.host.Counters.Increment("claims.redirected")

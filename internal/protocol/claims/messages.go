@@ -1,6 +1,8 @@
 package claims
 
 import (
+	"time"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
@@ -15,12 +17,16 @@ type claimRequest struct {
 	Recipient ownership.Recipient `cbor:"1,keyasint"`
 	// Addresses has a ContainerID where the sender's container already holds the address.
 	Addresses []addressHolder `cbor:"2,keyasint,omitempty"`
+	// SentAt is the sender's loop time.
+	SentAt time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // claimReply lists the addresses of a claimRequest that are not granted.
 type claimReply struct {
 	Held  []addressHolder `cbor:"1,keyasint,omitempty"`
 	Moved []addressOwner  `cbor:"2,keyasint,omitempty"`
+	// RequestSentAt repeats claimRequest.SentAt. A daemon up to commit a80d4a5 omits it.
+	RequestSentAt time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 type addressHolder struct {

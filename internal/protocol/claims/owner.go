@@ -61,7 +61,7 @@ func (o *owner) answerAfterGate(from hostid.Node, request *claimRequest) {
 }
 
 func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
-	var reply claimReply
+	reply := claimReply{RequestSentAt: request.SentAt}
 	var free block.Set
 	for _, address := range request.Addresses {
 		register := o.host.State.Ring().Lookup(address.Offset)

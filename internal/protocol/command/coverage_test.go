@@ -116,3 +116,28 @@ func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K10", violation)
 }
+
+func TestLookupReportsAnAddressThatOnlyAnInterfaceHas(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	operator, owner := sites[0][0], sites[0][1]
+	offset := owner.Node.Allocator.CopySpace().Ready.Minimum()
+	owner.Kernel.Configured.Add(offset)
+	operator.CheckFleet().Wait()
+	result, err := runCommand(t, cluster, operator, operator.Commands.Auditor.LookupOffset, offset)
+	require.NoError(t, err)
+	require.Equal(t, "configured", result.State)
+}
+
+func TestReclaimIsRefusedWhileADaemonAtTheEndpointIsRefused(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, wiped := sites[0][0], sites[0][4]
+	previousID := wiped.ID()
+	refused := wiped.WipeDisk()
+	refused.Config.ClusterID = operator.Node.Replica.Genesis().Cluster + 1
+	cluster.RunFor(5 * time.Minute)
+	require.ErrorContains(t, operator.Reclaim(true, previousID).Wait().Err, refused.Config.Endpoint)
+
+	simulator.DestroyHosts(wiped, refused)
+	cluster.RunFor(time.Minute)
+	require.NoError(t, operator.Reclaim(true, previousID).Wait().Err)
+}

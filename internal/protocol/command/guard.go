@@ -49,6 +49,18 @@ func listUnchecked(survey *audit.Survey, inspections []audit.Inspection) (unchec
 	return unchecked
 }
 
+// listRefusals describes the refused links whose remote endpoint isSelected accepts.
+func listRefusals(survey *audit.Survey, isSelected func(endpoint string) bool) (refusals []string) {
+	for _, answer := range survey.ListAnswers() {
+		for _, refusal := range answer.Refusals {
+			if isSelected(refusal.Endpoint) {
+				refusals = append(refusals, fmt.Sprintf("between host %q and %s (%.300s)", answer.Host, refusal.Endpoint, refusal.Message))
+			}
+		}
+	}
+	return refusals
+}
+
 // checkOverlaps reports a finding that no flag overrides before one that a flag does.
 func (r *Runner) checkOverlaps(inspections []audit.Inspection, tolerated overlap.Kind) error {
 	for _, limit := range []overlap.Kind{max(tolerated, overlap.Route), tolerated} {

@@ -1,8 +1,6 @@
 package command
 
 import (
-	"fmt"
-
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
@@ -23,7 +21,7 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 	}
 	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
 		notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
-		switch refusals := listRefusals(survey); {
+		switch refusals := listRefusals(survey, func(string) bool { return true }); {
 		case len(notImported)+len(unreached) > 0:
 			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
 				formatList("%q", notImported), formatList("%q", unreached)))
@@ -34,14 +32,4 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 			setComplete()
 		}
 	})
-}
-
-// listRefusals describes the refused hosts, which no survey reaches.
-func listRefusals(survey *audit.Survey) (refusals []string) {
-	for _, answer := range survey.ListAnswers() {
-		if answer.Refusal != "" {
-			refusals = append(refusals, fmt.Sprintf("on host %q, %.300s", answer.Host, answer.Refusal))
-		}
-	}
-	return refusals
 }

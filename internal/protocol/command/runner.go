@@ -28,8 +28,8 @@ type DriverState struct {
 	// HasConflicts means that the daemon has a conflict alarm of its own.
 	HasConflicts bool
 	Kernel       api.KernelReport
-	// Refusal, if not empty, describes a peer that has recently failed to authenticate.
-	Refusal string
+	// Refusals lists the peers that have recently failed to authenticate.
+	Refusals []audit.Refusal
 }
 
 // Driver is the daemon or the simulator.
@@ -59,14 +59,16 @@ func NewRunner(environment *env.Environment, host *node.Node, driver Driver) *Ru
 func (r *Runner) describeSelf() audit.Self {
 	peer, state := r.node.Peer(), r.driver.GetState()
 	self := audit.Self{
-		Node: peer.Node, Incarnation: peer.Incarnation, Host: api.Host{Name: peer.Name, Site: peer.Site}, HasImported: state.HasImported, Kernel: state.Kernel, Refusal: state.Refusal,
+		Node: peer.Node, Incarnation: peer.Incarnation, Host: api.Host{Name: peer.Name, Site: peer.Site}, HasImported: state.HasImported, Kernel: state.Kernel, Refusals: state.Refusals,
 		HasConflicts: state.HasConflicts || len(r.node.Ownership.ListConflicts()) > 0 || r.node.Overlay.ExplainForeignCluster() != "",
 	}
 	if id := r.node.Membership.Self(); !id.IsZero() {
 		self.Host.ID = id.String()
 	}
-	if problems := r.node.Overlay.ListProblems(); len(problems) > 0 && problems[0].IsRefusal {
-		self.Refusal = problems[0].String()
+	for _, problem := range r.node.Overlay.ListProblems() {
+		if problem.IsRefusal {
+			self.Refusals = append(self.Refusals, audit.Refusal{Endpoint: problem.Endpoint, Message: problem.Message})
+		}
 	}
 	return self
 }

@@ -37,6 +37,14 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 			}
 		}
 	}
+	isDeclaredEndpoint := func(endpoint string) bool {
+		hasEndpoint := func(row memberRow) bool { return row.Endpoint == endpoint }
+		return slices.ContainsFunc(destroyed, hasEndpoint) && !slices.ContainsFunc(reachable, hasEndpoint)
+	}
+	if refusals := listRefusals(survey, isDeclaredEndpoint); len(refusals) > 0 {
+		return r.refuseCommand(advice.CauseDeclaredHostRefused, "nothing was changed, because a daemon ran at the endpoint of a declared host "+
+			"in the last minute, and its link was refused: %s", formatList("%s", refusals))
+	}
 	unrecorded := slices.DeleteFunc(survey.ListUnreached(), func(host api.Host) bool { return hasRow[host.ID] || declared[host.ID] })
 	var successors []string
 	for _, predecessor := range destroyed {
@@ -64,7 +72,8 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 func (m memberRow) mayBeSuccessor(predecessor memberRow, reachable []memberRow) bool {
 	hasSameMachineID := func(other memberRow) bool { return m.MachineID != "" && m.MachineID == other.MachineID }
 	switch {
-	case m.ID.Domain == predecessor.ID.Domain && (m.ID.Epoch < predecessor.ID.Epoch || m.interval.LastEligible < predecessor.interval.LastAnswered):
+	case m.ID.Domain == predecessor.ID.Domain && (m.ID.Epoch < predecessor.ID.Epoch || m.ID.Epoch+1 < predecessor.interval.LastAnswered):
+		// It had joined while predecessor still ran.
 		return false
 	case strings.EqualFold(m.Name, predecessor.Name) || m.Endpoint == predecessor.Endpoint:
 		return true

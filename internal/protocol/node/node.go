@@ -131,6 +131,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	host := &transfer.Host{Environment: &urgent, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
+	host.ForceSync = func() { environment.Log.AppendDurable(entryNode, codec.Encode(n.stored)) }
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})

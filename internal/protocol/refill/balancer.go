@@ -57,7 +57,7 @@ func (b *balancer) rebalanceSpace() {
 	}
 	target, hostCount := sites.computeTargetMean(own), b.election.hostCounts[b.election.domain]
 	// A matchmaker that knows few of its site's hosts cannot judge the site.
-	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= hostCount && b.sender.CanTrade()
+	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= hostCount && b.sender.CanTrade() && b.hasQuorumWithout(hostCount-own.HostCount/linkCount)
 	if !b.isActive || !b.election.isElected {
 		return
 	}
@@ -74,6 +74,13 @@ func (b *balancer) rebalanceSpace() {
 	if share >= max(minRebalanceCount, 1<<minClass)/2 {
 		b.sendOrder(selected, max(share/rebalanceDivisor, min(share, minRebalanceCount), 1<<minClass), minClass)
 	}
+}
+
+// hasQuorumWithout reports whether the site has a quorum even if its unreportedCount
+// hosts are all dead voters. A site without one could not return what it takes.
+func (b *balancer) hasQuorumWithout(unreportedCount int) bool {
+	newest := b.host.State.Epoch(b.election.domain)
+	return newest != nil && 2*(len(newest.CollectActiveVoters(b.host.State.Epochs()))-max(0, unreportedCount)) > len(newest.Voters)
 }
 
 func (b *balancer) sendOrder(selected *source, count, minClass int) {

@@ -36,6 +36,9 @@ const (
 	minExtraRequiredCount = 8
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
+	// Without a sync, a host orders its site's free count divided by unsyncedShareDivisor, or minUnsyncedCount.
+	unsyncedShareDivisor = 8
+	minUnsyncedCount     = 32
 )
 
 // startRates holds exponentially weighted averages of the allocations per second.
@@ -86,15 +89,27 @@ type demand struct {
 	// backlogCount estimates the starts that a pause has left in the socket, until backlogEnd.
 	backlogCount int
 	backlogEnd   time.Duration
+	// unsyncedCount is what the host has ordered since recordOrder last forced a sync.
+	unsyncedCount int
 }
 
-// sampleRate samples the start rate, and returns the free count.
+// sampleRate samples the start rate, and returns the count of unpinned free addresses.
 func (d *demand) sampleRate() int {
 	counts, now := d.host.Allocator.Counts(), d.host.Now()
 	d.updateBacklog(now, int(counts.Created-d.createdCount))
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
 	d.createdCount, d.observedAt = counts.Created, now
-	return counts.Free
+	return counts.Free - counts.Pinned
+}
+
+// recordOrder precedes each order. A host whose disk hangs can neither use nor return what it
+// gets. So beyond a small share of the site's free space, an order leaves only after a sync.
+func (d *demand) recordOrder(count int) {
+	siteFreeCount := int(d.estimateMeanFree()) * len(d.host.State.Epoch(d.host.Member.Self().Domain).Members)
+	if d.unsyncedCount += count; d.unsyncedCount > max(siteFreeCount/unsyncedShareDivisor, minUnsyncedCount) {
+		d.unsyncedCount = 0
+		d.host.ForceSync()
+	}
 }
 
 // updateBacklog lets the first order after a pause cover the starts that the host has not

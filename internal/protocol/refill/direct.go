@@ -52,7 +52,7 @@ func (d *donor) answerRequest(from hostid.Node, request spaceRequest, send func(
 // fillRequest gives at most half of the matching addresses, unless more is urgent.
 // No matchmaker keeps a direct requester from asking several donors.
 func (d *donor) fillRequest(request spaceRequest, reply func(result)) {
-	availableCount := d.countSpace(d.copySpace(request.Filter)).AvailableCount
+	availableCount := d.countSpace(d.copySpace(request.Filter), request.Filter.AcceptsPinned).AvailableCount
 	count := min(int(request.Count), max((availableCount+1)/2, int(request.UrgentCount)))
 	d.fillOrder(order{Recipient: request.Recipient, Count: count, UrgentCount: min(count, int(request.UrgentCount))}, request.Filter, reply)
 }

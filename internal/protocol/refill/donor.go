@@ -28,7 +28,7 @@ type donor struct {
 
 // buildInventory returns the inventory for the matchmakers.
 func (d *donor) buildInventory() inventory {
-	current := d.countSpace(d.copySpace(addressFilter{}))
+	current := d.countSpace(d.copySpace(addressFilter{}), false)
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
 		d.availableSince = env.DistantFuture
 	}
@@ -50,17 +50,20 @@ func (d *donor) copySpace(filter addressFilter) allocator.Space {
 	return space
 }
 
-func (d *donor) countSpace(space allocator.Space) inventory {
+// countSpace withholds nothing if isLastResort, because a waiting request precedes a predicted one.
+func (d *donor) countSpace(space allocator.Space, isLastResort bool) inventory {
 	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
 	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
 	if d.sender.CanGive() {
-		freeCount := counts.Free - d.sender.CollectQueued().Count()
-		spareCount, unpinned := freeCount-counts.Pinned-retainedCount, space.Ready.Copy()
+		freeCount := counts.Free - counts.Pinned - d.sender.CollectQueued().Count()
+		spareCount, unpinned := freeCount-retainedCount, space.Ready.Copy()
 		unpinned.Or(&space.Delayed.Bitmap)
 		d.ownedWords = slices.AppendSeq(d.ownedWords[:0], space.Owned.Words())
 		current.Ready = countByClass(space.Ready, d.ownedWords).limitTo(spareCount)
 		current.Spare = countByClass(unpinned, d.ownedWords).limitTo(spareCount)
-		current.AvailableCount = max(0, min(unpinned.Count()+space.Pinned.Count(), freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
+		if current.AvailableCount = unpinned.Count() + space.Pinned.Count(); !isLastResort {
+			current.AvailableCount = max(0, min(current.AvailableCount, freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
+		}
 	}
 	return current
 }
@@ -73,21 +76,22 @@ func (d *donor) buildOffer(domain hostid.Domain, spans []block.Span) offer {
 		return built
 	}
 	space := d.copySpace(addressFilter{Spans: spans, AcceptsPinned: true})
-	pinnedCount := space.Pinned.Count()
+	totalCount := space.Ready.Count() + space.Delayed.Count() + space.Pinned.Count()
 	space.Pinned.Clear()
-	current := d.countSpace(space)
+	current := d.countSpace(space, false)
 	if len(spans) > 0 {
 		// The host may have other free addresses, and then hurries the gate only on request.
 		current.AvailableCount += space.Gated.Count()
+		totalCount += space.Gated.Count()
 	}
-	built.SpareCount, built.AvailableCount, built.TotalCount = uint32(current.Spare[0]), uint32(current.AvailableCount), uint32(current.AvailableCount+pinnedCount)
+	built.SpareCount, built.AvailableCount, built.TotalCount = uint32(current.Spare[0]), uint32(current.AvailableCount), uint32(totalCount)
 	return built
 }
 
 // fillOrder settles all of received, with as many addresses as the host can give under filter.
 func (d *donor) fillOrder(received order, filter addressFilter, reply func(result)) {
 	space := d.copySpace(filter)
-	current := d.countSpace(space)
+	current := d.countSpace(space, filter.AcceptsPinned)
 	count := max(min(received.Count, current.Spare[0]), min(received.UrgentCount, current.AvailableCount))
 	if count == 0 || !d.sender.CanGiveTo(received.Recipient) {
 		d.host.Counters.Increment("refill.refusals_sent")

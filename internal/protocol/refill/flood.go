@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -22,7 +23,7 @@ const (
 	maxOfferListLength = 64
 )
 
-// searchFlood asks the whole fleet for offers. One host at a time floods queries. It
+// searchFlood asks the whole fleet for offers. One host per site floods queries. It
 // floods the offers that it receives as well, so the others suppress their own.
 type searchFlood struct {
 	host       *transfer.Host
@@ -31,8 +32,9 @@ type searchFlood struct {
 	storeOffer func(offer)
 
 	nextAt, sentAt, offeredAt time.Duration
-	// waitedAt is when a request was last seen waiting.
-	waitedAt time.Duration
+	// waitedAt is when waiterCount requests were last seen waiting.
+	waitedAt    time.Duration
+	waiterCount int
 	// isUnanswered means that no offer has followed the last query of this host.
 	isUnanswered bool
 	unpublished  []offer
@@ -46,9 +48,9 @@ func newSearchFlood(host *transfer.Host, self hostid.Node, local *donor, storeOf
 }
 
 // sendIfDue runs while a request has waited for longestWait. It returns the loop time of the next query.
-func (f *searchFlood) sendIfDue(longestWait time.Duration, broadcast func(samplingPeriod uint32)) time.Duration {
+func (f *searchFlood) sendIfDue(waiterCount int, longestWait time.Duration, broadcast func(samplingPeriod uint32)) time.Duration {
 	now := f.host.Now()
-	f.waitedAt = now
+	f.waitedAt, f.waiterCount = now, waiterCount
 	if dueAt := max(f.nextAt, now-longestWait+floodInterval); now < dueAt {
 		return dueAt
 	}
@@ -72,7 +74,8 @@ func (f *searchFlood) handleQuery(from hostid.Node, body *query) error {
 	}
 	now := f.host.Now()
 	// Of the hosts that have sent queries concurrently, the lowest node continues.
-	if now-f.sentAt > floodInterval || from < f.self {
+	// Another site's query replaces none, because a donor that cannot export does not answer it.
+	if f.host.IsOwnDomain(body.Domain) && (now-f.sentAt > floodInterval || from < f.self) {
 		f.nextAt = max(f.nextAt, now+f.host.AddJitter(floodSuppression))
 	}
 	if !f.local.isSampled(body.SamplingPeriod) || now-f.offeredAt < probeInterval {
@@ -113,9 +116,13 @@ func (f *searchFlood) handleOfferList(from hostid.Node, list *offerList) error {
 		return err
 	}
 	// Every waiting host gets the same list. One that tried all of it would lose
-	// race after race, and meanwhile send its matchmaker no order.
-	if len(list.Offers) > 0 && f.host.Now()-f.waitedAt <= 2*probeInterval {
-		f.storeOffer(list.Offers[f.host.Random.IntN(len(list.Offers))])
+	// race after race, and meanwhile send its matchmaker no order. So each takes
+	// random offers for twice its waiters, as other hosts may take some first.
+	for missingCount := 2*f.waiterCount - 1; missingCount > 0 && len(list.Offers) > 0 && f.host.Now()-f.waitedAt <= 2*probeInterval; {
+		index := f.host.Random.IntN(len(list.Offers))
+		missingCount -= int(list.Offers[index].TotalCount)
+		f.storeOffer(list.Offers[index])
+		list.Offers = slices.Delete(list.Offers, index, index+1)
 	}
 	return nil
 }

@@ -63,14 +63,14 @@ func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Ref
 
 // Start begins to refill, as the host self.
 func (r *Refill) Start(self hostid.Node) {
-	r.calls = newCallTable(r.host)
+	r.calls, r.Timeouts.startedAt = newCallTable(r.host), r.host.Now()
 	host, calls, budget := r.host, r.calls, &retryBudget{}
 	r.demand = &demand{host: host, budget: budget, observedAt: host.Now()}
 	r.donor = &donor{host: host, sender: r.sender, demand: r.demand, handleTransferEnd: r.scheduleUpdate}
 	r.donor.handleReserveTaken = func() { r.requester.postponeReserve() }
 	r.links = newMatchmakerLinks(host, self, r.donor.buildInventory)
 	r.search = newSearch(host, self, calls, r.Timeouts, r.donor, r.scheduleUpdate)
-	r.requester = newRequester(host, r.sender, calls, budget, r.links, r.search, r.reconcileSpace)
+	r.requester = newRequester(host, r.sender, calls, budget, r.demand, r.links, r.search, r.reconcileSpace)
 	r.matchmaker = newMatchmaker(host, self, r.sender, calls, r.donor)
 	r.Drainer = handover.NewDrainer(host, r.sender, r.scheduleUpdate)
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)

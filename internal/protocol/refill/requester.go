@@ -65,6 +65,7 @@ type requester struct {
 	sender *transfer.Sender
 	calls  *callTable
 	budget *retryBudget
+	demand *demand
 	links  *matchmakerLinks
 	search *search
 	// handleProgress runs after each result.
@@ -92,9 +93,9 @@ type requester struct {
 	lastFreeCount int
 }
 
-func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget,
+func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget, local *demand,
 	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
-	return &requester{host: host, sender: sender, calls: calls, budget: budget, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
+	return &requester{host: host, sender: sender, calls: calls, budget: budget, demand: local, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -120,7 +121,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		nextAt = r.sendDueOrders(need)
 	}
 	if need.waiterCount > 0 {
-		nextAt = min(nextAt, r.search.searchFleet(need.longestWait, r.host.Now()-r.timedOutAt < 2*RequestTimeout))
+		nextAt = min(nextAt, r.search.searchFleet(need.waiterCount, need.longestWait, r.host.Now()-r.timedOutAt < 2*RequestTimeout))
 	}
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
@@ -282,6 +283,7 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 
 func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.host.Counters.Increment("refill.requests_sent")
+	r.demand.recordOrder(sized.Count)
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
 	return pending

@@ -18,8 +18,8 @@ const (
 	maxDialedProbeCount = 8
 	// maxProbedSiteSize is the number of hosts that such rounds reach before a request's deadline.
 	maxProbedSiteSize = 8 * maxDialedProbeCount
-	// pinnedDelay is how long a request waits before it accepts a pinned address. By
-	// then a query has asked every host for another.
+	// pinnedDelay is how long a request waits before it accepts a pinned address, or one that
+	// its owner withholds. By then a query has asked every host for another.
 	pinnedDelay = 2*floodInterval + probeInterval
 	// offerLifetime is how long an offer is used.
 	offerLifetime = 2 * time.Second
@@ -151,9 +151,9 @@ func (s *search) probeLikelyDonors() {
 	}
 }
 
-// searchFleet runs while a request has waited for longestWait. It returns the loop
+// searchFleet runs while waiterCount requests wait, one for longestWait. It returns the loop
 // time at which it must run again.
-func (s *search) searchFleet(longestWait time.Duration, hasRecentTimeout bool) time.Duration {
+func (s *search) searchFleet(waiterCount int, longestWait time.Duration, hasRecentTimeout bool) time.Duration {
 	now := s.host.Now()
 	// Just after a cut, the overlay has not yet found the hosts on this side of it.
 	silence := min(longestWait, now-s.timeouts.contactAt-orderQueueTimeout)
@@ -170,7 +170,7 @@ func (s *search) searchFleet(longestWait time.Duration, hasRecentTimeout bool) t
 	if nextAt <= now {
 		nextAt = now + probeInterval
 	}
-	return min(nextAt, s.flood.sendIfDue(longestWait, s.broadcastQuery))
+	return min(nextAt, s.flood.sendIfDue(waiterCount, longestWait, s.broadcastQuery))
 }
 
 func (s *search) broadcastQuery(samplingPeriod uint32) {

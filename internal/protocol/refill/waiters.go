@@ -37,9 +37,22 @@ type Request struct {
 	Allowed *block.Set
 	// Deadline is the loop time at which the caller stops waiting for Done.
 	Deadline time.Duration
+	// Guard, if not nil, runs each attempt to assign an address, or returns why the request needs none any more.
+	Guard func(assign Assignment) (allocator.Allocation, error)
 	// Done is called exactly once, on the loop. The error wraps one of package
 	// allocator's. The caller syncs Allocation.Sequence.
 	Done func(allocator.Allocation, error)
+}
+
+// Assignment is a call of the allocator that may create an allocation.
+type Assignment func() (allocator.Allocation, error)
+
+// RunAssignment calls assign, unless the Guard refuses.
+func (r *Request) RunAssignment(assign Assignment) (allocator.Allocation, error) {
+	if r.Guard == nil {
+		return assign()
+	}
+	return r.Guard(assign)
 }
 
 // Waiter is a request that waits for a peer.
@@ -56,6 +69,7 @@ type Timeouts struct {
 	// delayedAt is when a timer last ran over maxTimerDelay late. The silence of
 	// the peers proves nothing while the host itself does not get to run.
 	delayedAt time.Duration
+	startedAt time.Duration
 }
 
 // RecordContact notes that a peer has been heard from.
@@ -63,11 +77,20 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 
 // ComputeTimeout returns the loop time at which queued is refused. A host that
 // hears from its peers uses all of its time, because an early refusal could be needless.
+// So does a claim on a host with a link, because its first answer is the grant itself.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
-	if max(t.contactAt, t.delayedAt) > queued.EnqueuedAt {
+	if max(t.contactAt, t.delayedAt) > queued.EnqueuedAt || (queued.IsClaim && len(t.host.Network.Neighbors()) > 0) {
 		return queued.Deadline - DeadlineMargin
 	}
 	return min(queued.Deadline-DeadlineMargin, queued.EnqueuedAt+isolatedTimeout)
+}
+
+// isIsolated reports whether the host already knows that it reaches no peer.
+func (t *Timeouts) isIsolated() bool {
+	if len(t.host.Network.Neighbors()) > 0 {
+		return false
+	}
+	return t.host.CountMembers() == 1 || (t.host.Now()-max(t.startedAt, t.contactAt) >= RequestTimeout && !t.host.Network.IsResuming())
 }
 
 // ExplainTimeout returns the local cause of a timeout if there is one, or else remoteCause.
@@ -110,18 +133,26 @@ func (q *waiterQueue) addWaiter(request Request) {
 	q.nextTimeoutAt = min(q.nextTimeoutAt, q.timeouts.ComputeTimeout(queued))
 }
 
-func (q *waiterQueue) allocateAddress(id string) (allocator.Allocation, error) {
-	if q.allowed != nil {
-		return q.host.Allocator.AllocateIn(id, q.allowed)
-	}
-	return q.host.Allocator.Allocate(id)
+func (q *waiterQueue) allocateAddress(queued Waiter, acceptsPinned bool) (allocator.Allocation, error) {
+	return queued.RunAssignment(func() (allocation allocator.Allocation, err error) {
+		if q.allowed != nil {
+			allocation, err = q.host.Allocator.AllocateIn(queued.ID, q.allowed)
+		} else {
+			allocation, err = q.host.Allocator.Allocate(queued.ID)
+		}
+		if acceptsPinned && errors.Is(err, allocator.ErrNoSpace) {
+			return q.host.Allocator.AllocatePinned(queued.ID, q.allowed)
+		}
+		return allocation, err
+	})
 }
 
-// serveOldest serves waiters until the host has no free address for them.
+// serveOldest serves waiters until the host has no free address for them. It takes
+// a pinned address only if neither a peer nor a scan can provide another.
 func (q *waiterQueue) serveOldest() {
 	for len(q.waiters) > 0 {
 		oldest := q.waiters[0]
-		allocation, err := q.allocateAddress(oldest.ID)
+		allocation, err := q.allocateAddress(oldest, q.timeouts.isIsolated() && q.host.Allocator.Counts().Gated == 0)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return
 		}
@@ -139,7 +170,8 @@ func (q *waiterQueue) measureLongestWait() time.Duration {
 	return q.host.Now() - q.waiters[0].EnqueuedAt
 }
 
-// refuseOverdue returns the loop time at which it must run again.
+// refuseOverdue refuses the waiters whose time is up, unless a pinned address is left for
+// them. It returns the loop time at which it must run again.
 func (q *waiterQueue) refuseOverdue() time.Duration {
 	now := q.host.Now()
 	if now < q.nextTimeoutAt {
@@ -161,6 +193,10 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		noSpace = fmt.Errorf("%w in the subnet", noSpace)
 	}
 	for _, queued := range overdue {
+		if allocation, err := q.allocateAddress(queued, true); !errors.Is(err, allocator.ErrNoSpace) {
+			queued.Done(allocation, err)
+			continue
+		}
 		q.host.Counters.Increment("refill.requests_refused")
 		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued,
 			advice.CauseNoDonor.Explainf("no reachable host has granted one"))))

@@ -26,6 +26,9 @@ type Allocation struct {
 	Replacer Replacer
 	// Caller may be nil.
 	Caller Caller
+	// AwaitDelivery, if not nil, must call deliver once, when the successful reply is due. An
+	// allocation whose reply is not sent is rolled back. send must not block.
+	AwaitDelivery func(deliver func(send func() (isSent bool)))
 }
 
 // Result is the answer to an Allocation.
@@ -97,10 +100,14 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		c.finishCall(allocator.Allocation{}, err)
 		return
 	}
+	if c.IsClaim && !c.IsConfigured {
+		p.node.Allocator.PinOnAdoption(c.Offset)
+	}
 	c.hasWaited = true
 	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
+	queued.Guard = c.runUnlessAbandoned
 	p.driver.Await(queued.Deadline, func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
@@ -123,6 +130,18 @@ func (c *allocationCall) awaitSpace(localErr error) {
 			c.syncAllocation(allocation, nil)
 		}
 	})
+}
+
+// runUnlessAbandoned keeps a queued request that nobody waits for from taking another request's address.
+func (c *allocationCall) runUnlessAbandoned(assign refill.Assignment) (allocation allocator.Allocation, err error) {
+	if isDisconnected(c.Caller) {
+		return allocation, ErrDisconnected
+	}
+	err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
+		allocation, err = assign()
+		return err
+	})
+	return allocation, err
 }
 
 func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err error) {
@@ -150,6 +169,15 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 	}
 	if c.revokePermission != nil {
 		c.revokePermission()
+	}
+	if err == nil && c.AwaitDelivery != nil {
+		c.AwaitDelivery(func(send func() bool) {
+			if rollbackSequence := c.path.rollback.reportAllocation(c.ID, allocation, send); rollbackSequence != 0 {
+				c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) {})
+			}
+		})
+		c.done(Result{allocation, c.hasWaited}, nil)
+		return
 	}
 	rollbackSequence := c.path.rollback.endRequest(c.ID, allocation, err == nil)
 	switch {

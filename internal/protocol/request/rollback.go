@@ -64,13 +64,18 @@ func (t *rollbackTable) runUnlessSuperseded(id string, number uint64, assign fun
 // endRequest ends a request that obtained allocation, which may be zero. It returns
 // the sequence number of the rollback, or 0 if there was none.
 func (t *rollbackTable) endRequest(id string, allocation allocator.Allocation, isReported bool) (sequence uint64) {
+	return t.reportAllocation(id, allocation, func() bool { return isReported })
+}
+
+// reportAllocation is endRequest with the result of send, which must not block. No lookup can come in between.
+func (t *rollbackTable) reportAllocation(id string, allocation allocator.Allocation, send func() (isSent bool)) (sequence uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := t.byID[id]
 	if allocation.IsNew {
 		entry.createdRevision = max(entry.createdRevision, allocation.FirstRevision)
 	}
-	if isReported {
+	if send() {
 		entry.reportedRevision = max(entry.reportedRevision, allocation.FirstRevision)
 	}
 	if entry.requestCount--; entry.requestCount > 0 {

@@ -48,13 +48,16 @@ type Input struct {
 
 	byID      map[string]Entry
 	byAddress map[netip.Addr]Entry
+	// conflicts holds, for each entry that a later one contradicts, the location of that one.
+	conflicts map[Entry]string
 }
 
-// addEntry drops an exact repeat. Of two entries that conflict, the first wins,
-// so that the result does not depend on the order of concurrent claims.
+// addEntry drops an exact repeat. Of two entries that conflict, neither is claimed,
+// because the claim of the stale one would fail the corrected import too.
 func (input *Input) addEntry(entry Entry) {
 	if input.byID == nil {
 		input.byID, input.byAddress = map[string]Entry{}, map[netip.Addr]Entry{}
+		input.conflicts = map[Entry]string{}
 	}
 	entry.Address = entry.Address.Unmap()
 	sameID, hasSameID := input.byID[entry.ID]
@@ -66,8 +69,10 @@ func (input *Input) addEntry(entry Entry) {
 		input.addFailure(entry.Location, err)
 	case hasSameID && sameID.Address == entry.Address:
 	case hasSameID:
+		input.conflicts[sameID] = entry.Location
 		input.addFailure(entry.Location, fmt.Errorf("%q cannot hold %s too: it has %s at %s", entry.ID, entry.Address, sameID.Address, sameID.Location))
 	case hasSameAddress:
+		input.conflicts[sameAddress] = entry.Location
 		input.addFailure(entry.Location, fmt.Errorf("%q cannot hold %s: %q has it at %s", entry.ID, entry.Address, sameAddress.ID, sameAddress.Location))
 	default:
 		input.byID[entry.ID], input.byAddress[entry.Address] = entry, entry
@@ -95,6 +100,10 @@ func (input *Input) ClaimEntries(ctx context.Context, claim ClaimFunc) {
 	var claims errgroup.Group
 	claims.SetLimit(concurrentClaimCount)
 	for index, entry := range entries {
+		if location, hasConflict := input.conflicts[entry]; hasConflict {
+			results[index] = fmt.Errorf("%s contradicts it", location)
+			continue
+		}
 		claims.Go(func() error {
 			results[index] = claimWithRetries(ctx, claim, entry)
 			return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,6 +15,9 @@ var ErrNetworkAddress = errors.New("is a network, not one address")
 
 // emptyCells are the ways in which tables show a missing value.
 var emptyCells = []string{"", "-", "<none>", "<nil>"}
+
+// delimitedAddress matches an IPv4 address that is not a part of a name.
+var delimitedAddress = regexp.MustCompile(`(^|[^\w./-])\d+(\.\d+){3}($|[^\w.-])`)
 
 // row is one line of a list.
 type row struct {
@@ -64,8 +68,10 @@ func (h *header) parseRow(line string) (parsed row, err error) {
 	if h.findColumn(idColumnNames...) >= 0 {
 		parsed.id = getCell(idColumnNames...)
 	}
-	if _, idErr := ParseAddress(parsed.id); idErr == nil && parsed.hasNoAddress {
-		return row{}, errors.New("has an address in the column of the ID, and none in that of the address")
+	for index, cell := range cells {
+		if parsed.hasNoAddress && index != h.findColumn("node") && delimitedAddress.MatchString(cell) {
+			return row{}, fmt.Errorf("has an address in the column %q, and none in that of the address", h.names[index])
+		}
 	}
 	if namespace := getCell("namespace"); namespace != "" && parsed.id != "" {
 		parsed.id = namespace + "/" + parsed.id

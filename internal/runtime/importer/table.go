@@ -77,6 +77,9 @@ func (h *header) splitCells(line string) []string {
 
 // cutAtColumns returns nil unless every cell of line is empty or starts at its column.
 func (h *header) cutAtColumns(line string) []string {
+	if strings.ContainsRune(line, '\t') {
+		return nil
+	}
 	rest, cells := []rune(line), make([]string, len(h.starts))
 	for index, start := range slices.Backward(h.starts) {
 		if start >= len(rest) {

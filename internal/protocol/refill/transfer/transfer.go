@@ -51,6 +51,8 @@ type Host struct {
 	Member    ownership.Membership
 	Owner     *ownership.Ownership
 	Allocator *allocator.Allocator
+	// ForceSync holds every later frame until the disk has completed a write.
+	ForceSync func()
 	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
 	ReleaseLeaks func(offsets []block.Offset, done func())
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -52,4 +53,20 @@ func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScan(t *testing.T) {
 		complete.CheckHostLocalRecords(root, cidrs, scan)
 		require.Empty(t, complete.Failures)
 	}
+}
+
+func TestMisalignedRowIsImportedOrFails(t *testing.T) {
+	const table = "NAME                    IP\nvm-1                    10.32.0.40\nvm-2\t\t\t10.32.0.41\nvm-3 10.32.0.42\nvm-4,10.32.0.43\nvm-5\n"
+	var input Input
+	require.NoError(t, input.ReadList("list", strings.NewReader(table), localHost))
+	require.Equal(t, map[string]string{"10.32.0.40": "vm-1", "10.32.0.41": "vm-2"}, mapAddressesToIDs(&input))
+	require.Equal(t, []string{"list:4", "list:5"}, listLocations(input.Failures))
+}
+
+func TestNeitherOfTwoConflictingEntriesIsClaimed(t *testing.T) {
+	var input Input
+	require.NoError(t, input.ReadList("list", strings.NewReader("10.32.0.2 gone\n10.32.0.2 web\n10.32.0.3 job\n10.32.0.4 job\n10.32.0.5 cache\n"), localHost))
+	input.ClaimEntries(t.Context(), func(context.Context, string, netip.Addr) (api.Allocation, error) { return api.Allocation{}, nil })
+	require.Equal(t, map[string]string{"10.32.0.5": "cache"}, mapAddressesToIDs(&input))
+	require.Len(t, input.Failures, 4)
 }

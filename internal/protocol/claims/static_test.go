@@ -1,0 +1,122 @@
+package claims_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestBurstWaitsForAPeerInsteadOfTakingAPinnedAddress(t *testing.T) {
+	cluster, host, _, offset := startWithReleasedClaim(t)
+	cluster.RunFor(time.Minute)
+	for _, peer := range cluster.Hosts[1:] {
+		peer.Pause()
+		cluster.AfterFunc(700*time.Millisecond, peer.Resume)
+	}
+	count := refilltest.CountFree(host) + 20
+	require.Equal(t, count, host.AllocateMany(count))
+	require.NoError(t, host.Claim(offset).Wait().Err)
+}
+
+func TestSubnetRequestWaitsForAPeerInsteadOfTakingAPinnedAddress(t *testing.T) {
+	cluster, host, _, offset := startWithReleasedClaim(t)
+	cluster.RunFor(3 * time.Second)
+	require.NoError(t, host.AllocateIn(block.NewSpan(offset-4, offset+4)).Wait().Err)
+	require.NoError(t, host.Claim(offset).Wait().Err)
+}
+
+func TestHostWithManyPinnedAddressesOrdersSpaceInTime(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host := cluster.Hosts[0]
+	for range 40 {
+		require.NoError(t, host.Claim(refilltest.FindLowestFree(host)).Wait().Err)
+		cluster.RunFor(time.Second)
+	}
+	host.ReleaseAll()
+	for range 150 {
+		cluster.RunFor(time.Second)
+		require.NoError(t, host.AllocateNext().Wait().Err)
+	}
+	require.Equal(t, 40, host.Node.Allocator.Counts().Pinned)
+	require.Zero(t, host.Counters["refill.requests_waited"])
+}
+
+func TestIsolatedHostServesAPinnedAddressAtOnce(t *testing.T) {
+	cluster, host, _, _ := startWithReleasedClaim(t)
+	cluster.Isolate(host)
+	cluster.RunFor(time.Minute)
+	for range refilltest.CountFree(host) {
+		call := host.AllocateNext().Wait()
+		require.NoError(t, call.Err)
+		require.Less(t, call.Latency, 10*time.Millisecond)
+	}
+}
+
+func TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := refilltest.FindLowestFree(owner) + 9
+	owner.Pause()
+	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+	owner.Resume()
+	cluster.RunFor(time.Second)
+	require.Equal(t, 150, host.AllocateMany(150))
+	host.Reboot()
+	cluster.RunFor(time.Minute)
+	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+}
+
+func TestReplyToAnEarlierClaimFailsNoLaterOne(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := owner.AllocateNext().Wait().Result
+	var deliverReply func()
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		switch {
+		case message.Kind == messaging.KindClaimReply && deliverReply == nil:
+			deliverReply = message.Deliver
+		case message.Kind == messaging.KindClaimRequest && deliverReply != nil:
+			host.RunOnLoop("receive the late reply", deliverReply)
+			fallthrough
+		default:
+			message.Deliver()
+		}
+	}
+	first := host.Claim(offset)
+	cluster.RunFor(50 * time.Millisecond)
+	owner.ReleaseAll()
+	cluster.RunFor(50 * time.Millisecond)
+	require.NoError(t, host.Claim(offset).Wait().Err)
+	require.ErrorIs(t, first.Err, allocator.ErrAddressInUse)
+}
+
+func TestClaimWaitsForADistantOwner(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3, 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[4]
+	cluster.RunFor(time.Minute)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindClaimRequest {
+			cluster.AfterFunc(time.Second, func() { owner.RunOnLoop("receive the claim", message.Deliver) })
+		} else {
+			message.Deliver()
+		}
+	}
+	require.NoError(t, host.Claim(refilltest.FindLowestFree(owner)).Wait().Err)
+}
+
+// A waiting request for a subnet is served directly after the adoption.
+func TestStartBetweenAdoptionAndClaimLeavesTheClaimedAddress(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host := cluster.Hosts[0]
+	offset := refilltest.FindLowestFree(cluster.Hosts[1]) + 9
+	call := host.Claim(offset)
+	host.AllocateIn(block.NewSpan(offset, offset+1))
+	require.NoError(t, call.Wait().Err)
+}

@@ -1,0 +1,132 @@
+package refill_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/refill"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/simulator"
+)
+
+// runOnFullClusters runs test with several seeds, on a cluster whose addresses are all allocated, evenly.
+func runOnFullClusters(t *testing.T, cidr string, siteSizes []int, test func(*testing.T, *simulator.Cluster, [][]*simulator.Host)) {
+	for seed := range uint64(6) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: cidr}, siteSizes...)
+			for index := range int(cluster.Block.Size()) - 3 {
+				require.NoError(t, cluster.Hosts[index%len(cluster.Hosts)].AllocateNext().Wait().Err)
+			}
+			cluster.RunFor(refilltest.SettleTime)
+			test(t, cluster, sites)
+		})
+	}
+}
+
+func releaseContainers(host *simulator.Host, count int) {
+	for _, id := range host.ListContainers()[:count] {
+		host.Release(id).Wait()
+	}
+}
+
+// releaseStaticAddresses frees addresses that only a query finds.
+func releaseStaticAddresses(host *simulator.Host, count int) {
+	for _, id := range host.ListContainers()[:count] {
+		allocation, _ := host.Node.Allocator.LookupID(id)
+		host.Node.Allocator.PinAddress(allocation)
+	}
+	releaseContainers(host, count)
+}
+
+func TestHostWithAHungDiskLeavesItsPeersTheirSpace(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/22", []int{5}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		for _, host := range cluster.Hosts {
+			releaseContainers(host, 40)
+		}
+		cluster.RunFor(time.Minute)
+		cluster.Hosts[4].HangDisk()
+		require.Zero(t, cluster.Hosts[4].AllocateMany(200))
+		cluster.RunFor(refilltest.SettleTime)
+		require.Equal(t, 100, cluster.Hosts[0].AllocateMany(100))
+	})
+}
+
+func TestSiteWithoutAQuorumTakesNoSpaceAheadOfDemand(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/21", []int{12, 3}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
+		// The matchmakers have handled the most orders, and must survive.
+		slices.SortStableFunc(sites[0], func(left, right *simulator.Host) int {
+			return int(left.Counters["refill.orders_forwarded"]) - int(right.Counters["refill.orders_forwarded"])
+		})
+		for _, host := range sites[0][:6] {
+			host.Crash()
+		}
+		cluster.RunFor(5 * time.Second)
+		for _, host := range sites[1] {
+			releaseContainers(host, 100)
+		}
+		cluster.RunFor(time.Minute)
+		// Each of the six survivors keeps a reserve of under ten addresses.
+		require.Equal(t, 240, sites[1][0].AllocateMany(240))
+	})
+}
+
+func TestQueriesOfAnotherSiteSuppressNoSearch(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/24", []int{12, 3}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
+		for _, host := range sites[0][:6] {
+			host.Crash()
+		}
+		for index := range 200 {
+			cluster.AfterFunc(time.Duration(index)*500*time.Millisecond, func() { sites[1][0].AllocateNext() })
+		}
+		releaseStaticAddresses(sites[0][6], 10)
+		cluster.RunFor(time.Minute)
+		for _, host := range sites[0][7:] {
+			require.NoError(t, host.AllocateNext().Wait().Err)
+		}
+	})
+}
+
+func TestSeveralHostsShareTheOffersOfOneQuery(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/24", []int{44}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		for _, donor := range cluster.Hosts[4:] {
+			releaseStaticAddresses(donor, 1)
+		}
+		cluster.RunFor(refilltest.SettleTime)
+		var calls []*simulator.Call[block.Offset]
+		for _, host := range cluster.Hosts[:4] {
+			for range 8 {
+				calls = append(calls, host.AllocateNext())
+			}
+			cluster.RunFor(30 * time.Millisecond)
+		}
+		for _, call := range calls {
+			require.NoError(t, call.Wait().Err)
+		}
+	})
+}
+
+func TestWaitingStartGetsAnAddressThatABusyDonorWithholds(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/24", []int{3}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		donor := cluster.Hosts[0]
+		replaced := donor.ListContainers()[4]
+		idle := donor.ListContainers()[:4]
+		for index := range 1500 {
+			cluster.AfterFunc(time.Duration(index)*10*time.Millisecond, func() {
+				donor.Release(replaced).HandleReply = func() { donor.Allocate(replaced) }
+			})
+		}
+		cluster.RunFor(refill.RequestTimeout)
+		for _, id := range idle {
+			donor.Release(id)
+		}
+		cluster.RunFor(5 * time.Second)
+		for range 3 {
+			require.NoError(t, cluster.Hosts[1].AllocateNext().Wait().Err)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# N36: a late grant lost its pin
+
+**Found by.** A model that acted as a tester, on the unchanged executables of a80d4a5.
+
+**Symptom.** A static request timed out while the owner was paused. The grant arrived afterwards, and the next ordinary start got the address.
+
+**Cause.** Only a successful request pinned its address.
+
+**Fix.** A request registers the address with `PinOnAdoption` before it asks the owner. `Adopt` then pins it under the allocator's mutex, and logs the pin.
+
+**Test.** `TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned`.
+
+**Cost.** An address that was requested in vain is pinned if it ever reaches the host. The registration is in memory: a daemon that restarts between the request and the grant adopts the address unpinned.
