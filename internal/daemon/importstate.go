@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/block"
 )
 
 // getImportMarkerPath names an empty file that exists once this host has imported.
@@ -35,16 +34,11 @@ func (i *instance) setImportState(state api.ImportState) (api.Empty, error) {
 	return api.Empty{}, convertStorageError(err)
 }
 
-// publishClaims makes every host route this host's imported addresses.
+// publishClaims makes every host route this host's imported addresses, and the gated ones that its input lacks.
 func (i *instance) publishClaims() error {
 	_, err := queryLoop(i, func() api.Empty {
 		if i.node.Replica.IsImporting() {
-			var claimed block.Set
-			allocations, _ := i.node.Allocator.ListAllocations()
-			for _, allocation := range allocations {
-				claimed.Add(allocation.Offset)
-			}
-			i.node.Ownership.PublishClaims(&claimed)
+			i.node.Ownership.PublishClaims(i.node.Allocator.CopySpace().Held)
 		}
 		return api.Empty{}
 	})

@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/daemon/metrics"
+	"ringlet/internal/platform/firewall"
 	"ringlet/internal/platform/routetable"
 	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/routes"
@@ -29,8 +31,11 @@ func (i *instance) installRoutes() {
 		return
 	}
 	var changes routeChanges
-	i.loop.Post(func() { i.node.Replica.Subscribe(changes.recordChange) })
-	config := routes.Config{Mode: i.config.InstallRoutes, Masquerades: i.config.Masquerades}
+	i.loop.Post(func() {
+		i.node.Replica.Subscribe(changes.recordChange)
+		i.node.Endpoints.Subscribe(func(id hostid.ID) { changes.movedHosts = append(changes.movedHosts, id) })
+	})
+	config := routes.Config{Mode: i.config.InstallRoutes, Masquerades: i.config.Masquerades, ListRecentAddresses: i.routeWatch.released.listAddresses}
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {
 		// After an error the ownership is unknown, and the reconciler retries.
 		ownership, err := queryLoop(i, func() routes.Ownership { return i.describeOwnership(&changes, query) })
@@ -55,6 +60,10 @@ func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) 
 		return ownership
 	}
 	ownership.Blocks = i.node.Replica.Plan().ListPrefixes()
+	if query.IsComplete || changes.isUnbounded {
+		ownership.Foreign = new(firewall.Foreign)
+		ownership.Foreign.Unrouted, ownership.Foreign.Excluded = view.ListUnroutedPrefixes(i.node.Replica.Plan())
+	}
 	switch {
 	case !i.config.InstallRoutes.IsEnabled():
 	case !includesPeers:

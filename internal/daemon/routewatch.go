@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/view"
 )
@@ -47,14 +48,18 @@ func (s *changeSignal) notifySubscribers() {
 }
 
 // routeWatch signals changes to the local host's ranges, and to any range.
-type routeWatch struct{ local, fleet changeSignal }
+type routeWatch struct {
+	local, fleet changeSignal
+	released     recentReleases
+}
 
 func (i *instance) watchRoutes() {
 	// A random origin keeps a revision from matching one of an earlier process.
 	origin := i.environment.Random.Uint64()
-	i.routeWatch = routeWatch{changeSignal{revision: origin}, changeSignal{revision: origin}}
+	i.routeWatch.local, i.routeWatch.fleet = changeSignal{revision: origin}, changeSignal{revision: origin}
 	previousCount := -1
 	i.node.Membership.Subscribe(i.routeWatch.local.notifySubscribers)
+	i.node.Endpoints.Subscribe(func(hostid.ID) { i.routeWatch.fleet.notifySubscribers() })
 	i.node.Replica.Subscribe(func(change replica.Change) {
 		i.routeWatch.fleet.notifySubscribers()
 		self := i.node.Membership.Self()

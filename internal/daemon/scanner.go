@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -115,6 +116,9 @@ func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate
 
 func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan {
 	plan := s.instance.node.Allocator.Plan()
+	if s.instance.config.InstallRoutes.IsEnabled() {
+		s.instance.routeWatch.released.recordScan(ticket, plan)
+	}
 	newPredicate := func(offsets *block.Set) func(netip.Addr) bool {
 		return func(address netip.Addr) bool {
 			offset, isInside := plan.ToOffset(address)
@@ -139,7 +143,22 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 	for _, entry := range ticket.Located {
 		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
 	}
-	return convertScan(s.ReadNamespaces(converted), plan)
+	scan := convertScan(s.ReadNamespaces(converted), plan)
+	s.addGuestAddresses(&scan, ticket.Unlocated, plan)
+	return scan
+}
+
+// addGuestAddresses adds to scan those of offsets that a virtual machine has.
+func (s *namespaceScanner) addGuestAddresses(scan *gate.Scan, offsets []block.Offset, plan *block.Plan) {
+	var addresses []netip.Addr
+	for _, offset := range offsets {
+		if scan.Configured[offset] == nil {
+			addresses = append(addresses, plan.ToAddress(offset))
+		}
+	}
+	answered, err := s.FindGuestAddresses(addresses)
+	addHolder(scan.Configured, allocator.Namespace{Path: "the guest of a tap interface"}, answered, plan)
+	scan.Err = cmp.Or(scan.Err, err)
 }
 
 func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {

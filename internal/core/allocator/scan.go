@@ -14,6 +14,8 @@ const scanBatchSize = 128
 type ScanTicket struct {
 	// Located holds the gated addresses whose namespace was recorded during this boot.
 	Located []GatedAddress
+	// Unlocated holds the other gated addresses that a virtual machine may have.
+	Unlocated []block.Offset
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
 	Assigned, Gated *block.Set
 	// IsAwaited means that a caller of AwaitScan or AwaitFastScan needs the state of the whole host.
@@ -81,7 +83,12 @@ func (a *Allocator) BeginScan() ScanTicket {
 	gated.unrequested = *a.held.Copy()
 	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
 	for _, key := range gated.order {
-		if entry := gated.entries[key.offset]; entry.number == key.number && entry.ReleasedID != "" {
+		entry := gated.entries[key.offset]
+		// A snapshot omits the ID of such a release.
+		if entry.number == key.number && (entry.isUnlocated || entry.ReleasedID == "") {
+			ticket.Unlocated = append(ticket.Unlocated, entry.Offset)
+		}
+		if entry.number == key.number && entry.ReleasedID != "" {
 			ticket.Assigned.Add(entry.Offset)
 			ticket.IsExhaustive = ticket.IsExhaustive || (entry.isUnlocated && !entry.IsConfigured)
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {

@@ -82,6 +82,11 @@ const (
 	KindAuditReport Kind = 0x61
 )
 
+// Package endpoints.
+const (
+	KindEndpoint Kind = 0x70
+)
+
 // Package overlay.
 const (
 	KindChallenge       Kind = 0x80

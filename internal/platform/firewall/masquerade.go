@@ -16,6 +16,12 @@ const (
 	masqueradeMarks = 0x2000 | 0x4000
 )
 
+// Foreign holds the parts of the blocks that belong to other machines, or to the host.
+type Foreign struct {
+	// Unrouted holds the excluded and the reserved prefixes. A container may have had an address before its reservation.
+	Unrouted, Excluded []netip.Prefix
+}
+
 // chain is one chain of the table. It is a source NAT hook unless priority is nil.
 type chain struct {
 	name     string
@@ -28,7 +34,7 @@ func (c *chain) addRule(matches []expr.Any, actions ...expr.Any) {
 }
 
 // buildChains returns the table for blocks. Only a connection's first packet traverses it.
-func (f family) buildChains(blocks []netip.Prefix) []*chain {
+func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet) []*chain {
 	// The first translation of a connection is final. So "egress" runs after the
 	// operator's own rules, and "internal" before the rules of the standard
 	// plugins' ipMasq, which exempt only a container's own block.
@@ -38,6 +44,13 @@ func (f family) buildChains(blocks []netip.Prefix) []*chain {
 	returnVerdict := &expr.Verdict{Kind: expr.VerdictReturn}
 	loadMark := &expr.Meta{Key: expr.MetaKeyMARK, Register: 1}
 	keepSource.addRule(compareMasked(loadMark, binary.NativeEndian.AppendUint32(nil, masqueradeMarks), expr.CmpOpNeq, make([]byte, 4)), returnVerdict)
+	// Random ports keep simultaneous connections of different containers from choosing the same one.
+	masquerade := &expr.Masq{FullyRandom: true}
+	f.addSetRule(egress, f.sourceOffset, excluded, returnVerdict)
+	// Only a packet of the host's own processes has a socket's owner.
+	f.addSetRule(egress, f.sourceOffset, unrouted, &expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{255, 255, 255, 255}}, returnVerdict)
+	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte("veth")}, masquerade)
+	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
 		isFromBlock, isToBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)
 		egress.addRule(isFromBlock, &expr.Verdict{Kind: expr.VerdictGoto, Chain: translate.name})
@@ -48,22 +61,24 @@ func (f family) buildChains(blocks []netip.Prefix) []*chain {
 	for _, prefix := range f.multicast {
 		translate.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
 	}
-	// Random ports keep simultaneous connections of different containers from choosing the same one.
-	translate.addRule(nil, &expr.Masq{FullyRandom: true})
+	translate.addRule(nil, masquerade)
 	if len(blocks) == 1 {
 		return []*chain{translate, egress}
 	}
 	return []*chain{translate, egress, keepSource, internal}
 }
 
-// SetMasquerade makes connections from blocks to any other address take the host's source
+// SetMasquerade makes connections from blocks, without foreign, to any other address take the host's source
 // address. It atomically replaces the table "ringlet" of a family if that differs, and
 // deletes it if blocks has no prefix of the family.
-func (f Firewall) SetMasquerade(blocks []netip.Prefix) error {
+func (f Firewall) SetMasquerade(blocks []netip.Prefix, foreign Foreign) error {
 	for _, ipFamily := range families {
 		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
 		if len(selected) > 0 {
-			f.ensureTable(table, ipFamily.buildChains(selected))
+			unrouted, excluded := ipFamily.newAddressSet("unrouted", foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
+			if err := f.ensureTable(table, ipFamily.buildChains(selected, unrouted, excluded), unrouted, excluded); err != nil {
+				return err
+			}
 		} else if _, err := f.connection.ListTableOfFamily(tableName, table.Family); err == nil {
 			f.connection.DelTable(table)
 		}
@@ -74,7 +89,7 @@ func (f Firewall) SetMasquerade(blocks []netip.Prefix) error {
 	return nil
 }
 
-func (f Firewall) ensureTable(table *nftables.Table, chains []*chain) {
+func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...addressSet) error {
 	isDamaged := func(expected *chain) bool {
 		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
 		// The first three expressions of a rule with a match are that match.
@@ -82,12 +97,19 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain) {
 			return len(rule.Exprs) == len(expressions) && (len(expressions) < 3 || reflect.DeepEqual(rule.Exprs[:3], expressions[:3]))
 		})
 	}
-	if !slices.ContainsFunc(chains, isDamaged) {
-		return
+	// A flag can make the table dormant.
+	installed, err := f.connection.ListTableOfFamily(tableName, table.Family)
+	if err == nil && installed.Flags == 0 && !slices.ContainsFunc(chains, isDamaged) && !slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
+		return nil
 	}
 	// Deleting a table that does not exist would fail the transaction.
 	f.connection.DelTable(f.connection.AddTable(table))
 	f.connection.AddTable(table)
+	for _, set := range sets {
+		if err := f.addSet(table, set); err != nil {
+			return err
+		}
+	}
 	for _, expected := range chains {
 		added := &nftables.Chain{Table: table, Name: expected.name}
 		if expected.priority != nil {
@@ -98,4 +120,5 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain) {
 			f.connection.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: expressions})
 		}
 	}
+	return nil
 }

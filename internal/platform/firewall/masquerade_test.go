@@ -23,7 +23,7 @@ func TestRulesOfTheMostBlocksFitOneTransaction(t *testing.T) {
 	for index := range blocks {
 		blocks[index] = netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(2 * index)}), 20)
 	}
-	require.NoError(t, rules.SetMasquerade(blocks))
+	require.NoError(t, rules.SetMasquerade(blocks, Foreign{}))
 	installed, err := rules.connection.GetRules(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: tableName}, &nftables.Chain{Name: "egress"})
 	require.NoError(t, err)
 	require.Len(t, installed, len(blocks))

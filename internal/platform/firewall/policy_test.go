@@ -49,7 +49,7 @@ func TestDroppingPolicyIsReportedUnlessARuleAcceptsTheWholeBlock(t *testing.T) {
 func TestMasqueradeTableIsReplacedOnlyIfItDiffers(t *testing.T) {
 	rules := openIsolated(t)
 	applyBlocks := func(blocks ...netip.Prefix) string {
-		require.NoError(t, rules.SetMasquerade(blocks))
+		require.NoError(t, rules.SetMasquerade(blocks, Foreign{}))
 		return runNft(t, "list ruleset")
 	}
 	installed := applyBlocks(testBlocks...)

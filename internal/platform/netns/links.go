@@ -18,8 +18,9 @@ const linkBufferBytes = 4 * rtnetlink.DatagramBytes
 type link struct {
 	index, masterIndex, flags uint32
 	// kind is empty for a physical interface and for the loopback interface.
-	kind       string
-	isPhysical bool
+	kind            string
+	isPhysical      bool
+	hardwareAddress [6]byte
 	// parentIndex is that of the other end of a veth pair, or of the parent of a macvlan, ipvlan or VLAN interface.
 	parentIndex uint32
 	// remoteID is the peer ID of the namespace with the other end or the parent, if that is another one.
@@ -37,6 +38,7 @@ func parseLinkMessage(message rtnetlink.Attributes) link {
 		kind:        string(bytes.TrimRight(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND), "\x00")),
 		parentIndex: attributes.FindUint32(unix.IFLA_LINK), remoteID: noPeerID,
 	}
+	copy(parsed.hardwareAddress[:], attributes.Find(unix.IFLA_ADDRESS))
 	// Any user can create other interfaces without a kind, such as that of multicast routing.
 	hardwareType := binary.NativeEndian.Uint16(message[2:])
 	parsed.isPhysical = hardwareType == unix.ARPHRD_ETHER && parsed.kind == "" || parsed.kind == "ipoib"
@@ -87,14 +89,19 @@ func (t *linkTable) hasLink(matches func(link) bool) bool {
 }
 
 // readLinks enters the namespace if it can, because a dump by peer ID gives the caller's
-// namespace a peer ID in itself, which other netlink listeners would see.
-func (x *index) readLinks(entry *indexEntry) (links []link, err error) {
+// namespace a peer ID in itself, which other netlink listeners would see. With a kind, it may omit the others.
+func (x *index) readLinks(entry *indexEntry, kind string) (links []link, err error) {
 	// With a filter, the kernel makes each datagram large enough for any interface. This is RTEXT_FILTER_SKIP_STATS.
 	payload := make(rtnetlink.Attributes, unix.SizeofIfInfomsg).AddUint32(unix.IFLA_EXT_MASK, 1<<3)
+	if kind != "" {
+		payload = payload.Add(unix.IFLA_LINKINFO|unix.NLA_F_NESTED, rtnetlink.Attributes{}.AddString(unix.IFLA_INFO_KIND, kind))
+	}
 	dumpLinks := func(socket routeSocket) (err error) {
 		// A container must not be able to fail the scan by changing its interfaces.
 		if links, err = dumpObjects(socket, unix.RTM_GETLINK, payload, parseLinkMessage); errors.Is(err, rtnetlink.ErrInterrupted) {
-			links, err = appendMissingLinks(socket, payload, links, entry.addresses)
+			if err = nil; kind == "" {
+				links, err = appendMissingLinks(socket, payload, links, entry.addresses)
+			}
 		}
 		hostID, idErr := socket.getPeerID(x.own.Descriptor)
 		for index := range links {

@@ -44,7 +44,7 @@ func (t *topology) recordError(entry *indexEntry, err error) {
 
 func (t *topology) getLinks(entry *indexEntry) *linkTable {
 	if t.links[entry] == nil {
-		links, err := t.readLinks(entry)
+		links, err := t.readLinks(entry, "")
 		t.recordError(entry, err)
 		t.links[entry] = newLinkTable(links)
 	}

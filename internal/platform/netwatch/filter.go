@@ -23,15 +23,26 @@ var (
 	loadMessageKind            = bpf.LoadAbsolute{Off: 4, Size: 2}
 	// loadNetconfInterface loads NETCONFA_IFINDEX, which is the first attribute.
 	loadNetconfInterface = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + 4 + unix.SizeofRtAttr, Size: 4}
+	// loadNetconfKind and loadNetconfValue load the second attribute.
+	loadNetconfKind  = bpf.LoadAbsolute{Off: loadNetconfInterface.Off + 6, Size: 2}
+	loadNetconfValue = bpf.LoadAbsolute{Off: loadNetconfInterface.Off + 8, Size: 4}
+	// loadAddressWord loads bits 64 to 95 of IFA_ADDRESS, which is the first attribute.
+	loadAddressWord = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + unix.SizeofIfAddrmsg + unix.SizeofRtAttr + 8, Size: 4}
 )
 
-// buildRouteFilter accepts changes of the settings of all interfaces, deleted routes
-// of routeProtocol, and routes that may lead directly to a network.
+// buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding on one,
+// deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network.
 func buildRouteFilter(routeProtocol uint8) []bpf.Instruction {
-	const allInterfaces = math.MaxUint32
+	const allInterfaces, forwardingAttribute, nextHopWord = math.MaxUint32, 2, 0x82
 	loadField := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1} }
 	return slices.Concat(
-		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), acceptOnly(loadNetconfInterface, allInterfaces)...),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), slices.Concat(
+			runIfEqual(loadNetconfInterface, allInterfaces, acceptMessage),
+			runIfEqual(loadField(familyOffset), unix.AF_INET6, dropMessage),
+			runIfEqual(loadNetconfValue, 0, acceptOnly(loadNetconfKind, encodeKind(forwardingAttribute))...),
+			[]bpf.Instruction{dropMessage})...),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWADDR), dropMessage),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELADDR), acceptOnly(loadAddressWord, nextHopWord)...),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNETCONF), dropMessage),
 		runIfEqual(loadField(protocolOffset), uint32(routeProtocol), acceptOnly(loadMessageKind, encodeKind(unix.RTM_DELROUTE))...),
 		runIfEqual(loadField(familyOffset), unix.AF_INET, slices.Concat(

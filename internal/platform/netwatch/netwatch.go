@@ -30,6 +30,8 @@ type Changes struct {
 	// deleted. An interface that comes up again, having lost all its routes, appears here.
 	Networks                                 []netip.Prefix
 	HasForwardingChanged, HasFirewallChanged bool
+	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
+	HasLostNextHop bool
 	// IsIncomplete means that changes of routes or forwarding were lost.
 	IsIncomplete bool
 }
@@ -48,7 +50,7 @@ type Watcher struct {
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
 	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol), watcher.recordRouteMessages,
-		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF)
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
 	}
@@ -111,6 +113,9 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 	for _, message := range messages {
 		if message.Header.Type == unix.RTM_NEWNETCONF {
 			w.changes.HasForwardingChanged = true
+			continue
+		} else if message.Header.Type == unix.RTM_DELADDR {
+			w.changes.HasLostNextHop = true
 			continue
 		}
 		attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])

@@ -15,7 +15,7 @@ import (
 
 // An announcement reaches every container of a bridge. So only small CIDRs, such as a static
 // address, are announced whole, up to maxAnnouncementCount addresses at a time. Any other
-// address is announced only if the bridge has a neighbor entry for it, which shows recent use.
+// address is announced only after recent use, which a release or a neighbor entry of the bridge shows.
 const (
 	minAnnouncedPrefixLength = 30
 	maxAnnouncementCount     = 16
@@ -83,11 +83,15 @@ func (t *Table) selectAnnouncedAddresses(bridgeIndex int, moved *netipx.IPSet) (
 	}
 	neighbors, _ := t.handle.NeighList(bridgeIndex, netlink.FAMILY_V4) // A partial list is still useful.
 	for _, neighbor := range neighbors {
-		if address, _ := netipx.FromStdIP(neighbor.IP); moved.Contains(address) && !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
+		address, _ := netipx.FromStdIP(neighbor.IP)
+		addresses = append(addresses, address)
 	}
-	return addresses
+	if t.ListRecentAddresses != nil {
+		addresses = append(addresses, t.ListRecentAddresses()...)
+	}
+	addresses = slices.DeleteFunc(addresses, func(address netip.Addr) bool { return !moved.Contains(address) })
+	slices.SortFunc(addresses, netip.Addr.Compare)
+	return slices.Compact(addresses)
 }
 
 func sendGratuitousARP(device *netlink.LinkAttrs, address netip.Addr) error {

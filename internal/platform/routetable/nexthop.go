@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -16,35 +17,61 @@ var nextHopPrefix = netip.MustParsePrefix("fe80::82:0:0/96")
 
 const linkLocalPrefixLength = 64
 
-// DeriveNextHop returns the link-local address that AddNextHop gives the host with the IPv4 address endpoint.
+// DeriveNextHop returns the link-local address that AddNextHops gives the host with the IPv4 address endpoint.
 func DeriveNextHop(endpoint netip.Addr) netip.Addr {
 	octets := nextHopPrefix.Addr().As16()
 	copy(octets[nextHopPrefix.Bits()/8:], endpoint.AsSlice())
 	return netip.AddrFrom16(octets)
 }
 
-// AddNextHop adds the address that derives from endpoint to the interface that has endpoint.
-func (t *Table) AddNextHop(endpoint netip.Addr) error {
-	prefix := netip.PrefixFrom(DeriveNextHop(endpoint), linkLocalPrefixLength)
+// AddNextHops adds, beside each IPv4 address that isEndpoint selects, the address that derives from it. It fails only if it adds none.
+func (t *Table) AddNextHops(isEndpoint func(netip.Prefix) bool) error {
 	addresses, err := t.handle.AddrList(nil, netlink.FAMILY_V4)
+	hasAdded := false
 	for _, address := range addresses {
-		if address.IP.Equal(endpoint.AsSlice()) && !endpoint.IsLoopback() {
-			link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: address.LinkIndex}}
-			err = t.handle.AddrReplace(link, &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD})
+		if endpoint, _ := netipx.FromStdIPNet(address.IPNet); isEndpoint(endpoint) && !endpoint.Addr().IsLoopback() {
+			prefix := netip.PrefixFrom(DeriveNextHop(endpoint.Addr()), linkLocalPrefixLength)
+			if addErr := t.handle.AddrReplace(newLink(address), &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD}); addErr != nil {
+				err = fmt.Errorf("add %s to the interface of %s, on which IPv6 must be enabled: %w", prefix, endpoint.Addr(), addErr)
+			} else {
+				hasAdded = true
+			}
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("add %s to the interface of %s, on which IPv6 must be enabled: %w", prefix, endpoint, err)
+	if hasAdded {
+		return nil
 	}
-	return nil
+	return err
 }
 
-// RemoveNextHops undoes every AddNextHop.
-func (t *Table) RemoveNextHops() error {
+func newLink(address netlink.Addr) netlink.Link {
+	return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: address.LinkIndex}}
+}
+
+// RemoveStaleNextHops removes each address of AddNextHops whose interface has lost the IPv4 address, which another host may get.
+func (t *Table) RemoveStaleNextHops() error {
+	endpoints, err := t.handle.AddrList(nil, netlink.FAMILY_V4)
+	if err != nil {
+		return err
+	}
+	return t.removeNextHopsExcept(endpoints)
+}
+
+// RemoveNextHops undoes every AddNextHops.
+func (t *Table) RemoveNextHops() error { return t.removeNextHopsExcept(nil) }
+
+func (t *Table) removeNextHopsExcept(endpoints []netlink.Addr) error {
 	addresses, err := t.handle.AddrList(nil, netlink.FAMILY_V6)
+	if errors.Is(err, netlink.ErrDumpInterrupted) {
+		err = nil // A container is starting. The next audit covers any skipped address.
+	}
 	for _, address := range addresses {
-		if converted, _ := netipx.FromStdIP(address.IP); nextHopPrefix.Contains(converted) {
-			err = errors.Join(err, t.handle.AddrDel(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: address.LinkIndex}}, &address))
+		nextHop, _ := netipx.FromStdIP(address.IP)
+		if nextHopPrefix.Contains(nextHop) && !slices.ContainsFunc(endpoints, func(endpoint netlink.Addr) bool {
+			converted, _ := netipx.FromStdIP(endpoint.IP)
+			return endpoint.LinkIndex == address.LinkIndex && DeriveNextHop(converted) == nextHop
+		}) {
+			err = errors.Join(err, t.handle.AddrDel(newLink(address), &address))
 		}
 	}
 	return err

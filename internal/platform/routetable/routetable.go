@@ -72,6 +72,9 @@ func containsKey(sorted []Route, route Route) bool {
 
 // Table is the routing state of the caller's network namespace. It is not safe for concurrent use.
 type Table struct {
+	// ListRecentAddresses, unless nil, returns the addresses that local containers have recently released.
+	ListRecentAddresses func() []netip.Addr
+
 	handle *netlink.Handle
 	// socket carries the routes, in batches, which handle lacks. See journal/route-reconciler.md.
 	socket rtnetlink.Socket
@@ -110,10 +113,15 @@ func (t *Table) CountRoutes() (count int) {
 	return count
 }
 
-// FindPeerRoutes returns the installed routes to peers that are inside prefix.
+// FindPeerRoutes returns the installed routes to peers that overlap prefix.
 func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
 	first, end := findInside(t.installed, prefix)
-	return slices.DeleteFunc(slices.Clone(t.installed[first:end]), func(route Route) bool { return !route.Gateway.IsValid() })
+	routes := slices.Clone(t.installed[first:end])
+	// The installed prefixes are disjoint or equal, so only the previous one can contain prefix.
+	if first > 0 && t.installed[first-1].Prefix.Overlaps(prefix) {
+		routes = append(routes, t.installed[first-1])
+	}
+	return slices.DeleteFunc(routes, func(route Route) bool { return !route.Gateway.IsValid() })
 }
 
 // RestoreRoutes adds the installed routes to each of prefixes again, and returns the first failure.

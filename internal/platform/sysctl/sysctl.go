@@ -53,6 +53,17 @@ func EnableIPv4Forwarding() error {
 	return WriteValue(ipv4Forwarding, "1")
 }
 
+// ListUnforwardedInterfaces returns the interfaces, and possibly "default", whose IPv4 forwarding is disabled.
+func ListUnforwardedInterfaces() (names []string) {
+	interfaces, _ := os.ReadDir(rootDirectory + "ipv4/conf") // EnableIPv4Forwarding reports a missing /proc.
+	for _, entry := range interfaces {
+		if readValue("ipv4/conf/"+entry.Name()+"/forwarding") == "0" {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
+}
+
 // EnableIPv6Forwarding writes nothing if forwarding is enabled. Forwarding makes an interface
 // with accept_ra=1 drop its advertised default route, so those interfaces get accept_ra=2 first.
 func EnableIPv6Forwarding() error {

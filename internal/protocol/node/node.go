@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/claims"
+	"ringlet/internal/protocol/endpoints"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
@@ -91,6 +92,7 @@ type Node struct {
 	Planner    *planning.Planner
 	Refill     *refill.Refill
 	Claims     *claims.Claims
+	Endpoints  *endpoints.Directory
 
 	config      Config
 	environment *env.Environment
@@ -136,6 +138,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
+	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
 	return n
 }
 
@@ -163,6 +166,13 @@ func (n *Node) Start(progress verification.Progress) error {
 	}
 	self := n.Peer()
 	n.startGate()
+	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
+	n.Replica.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil {
+			n.Endpoints.ScheduleAnnouncement()
+		}
+	})
+	n.Endpoints.ScheduleAnnouncement()
 	n.Overlay.ExpectCluster(n.config.ClusterID)
 	n.Verifier.Start(self, n.config.Seeds, progress)
 	n.restrictUnconfirmed()

@@ -37,13 +37,29 @@ func (n *Node) findFoundingOverlaps() overlap.Findings {
 func (n *Node) mayJoin() bool {
 	if !n.joinCheck.expiry.IsScheduled() {
 		tolerated := overlap.InterfaceAddress
-		if genesis := n.Replica.Genesis(); genesis != nil && genesis.NeedsImport {
+		if n.Replica.IsImporting() {
 			tolerated = overlap.InterfaceNetwork
 		}
-		n.joinCheck.refusal = overlap.ComputeAddition(nil, n.Replica.Plan()).FindOverlaps(n.ReadNetwork(nil)).CheckTolerated(n.config.Name, tolerated)
+		addition, network := overlap.ComputeAddition(nil, n.Replica.Plan()), n.ReadNetwork(nil)
+		n.joinCheck.refusal = append(addition.FindOverlaps(network), addition.FindAttachedNetworks(network, n.mayHaveMember)...).CheckTolerated(n.config.Name, tolerated)
 		n.joinCheck.expiry.Reschedule(joinCheckInterval)
 	}
 	return n.joinCheck.refusal == nil
+}
+
+// mayHaveMember reports whether a member may be on network, whose route an operator has then accepted with --allow-routed.
+func (n *Node) mayHaveMember(network netip.Prefix) bool {
+	hasOnlyNames := true
+	for _, newest := range n.Replica.Epochs() {
+		for _, member := range newest.Members {
+			if endpoint, err := netip.ParseAddrPort(member.Endpoint); err == nil {
+				if hasOnlyNames = false; network.Contains(endpoint.Addr()) {
+					return true
+				}
+			}
+		}
+	}
+	return hasOnlyNames && n.Replica.CountMembers() > 0
 }
 
 func (n *Node) retryJoin() {

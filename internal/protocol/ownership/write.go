@@ -3,6 +3,7 @@ package ownership
 import (
 	"fmt"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
@@ -68,7 +69,8 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 				o.environment.Counters.Increment("ownership.spans_taken_before_transfer")
 				continue
 			}
-			register.Version = planned.highest.Next()
+			// During an import, space moves only for a claim, or because this host is leaving.
+			register.Version = o.computeNextVersion(planned.highest, o.local.Mode() == allocator.Closed)
 			records = append(records, ring.Record{Span: planned.span, Register: register})
 			addressCount += planned.span.Count()
 		}
@@ -113,7 +115,15 @@ func (o *Ownership) Coalesce() (isComplete bool) {
 }
 
 func (o *Ownership) buildOwnRecord(planned plannedWrite) ring.Record {
-	return ring.Record{Span: planned.span, Register: ring.Register{Version: planned.highest.Next(), Owner: o.self, Author: o.self}}
+	return ring.Record{Span: planned.span, Register: ring.Register{Version: o.computeNextVersion(planned.highest, planned.highest.IsUnclaimed()), Owner: o.self, Author: o.self}}
+}
+
+// computeNextVersion returns the version of a write over highest. It records isUnclaimed only during an import.
+func (o *Ownership) computeNextVersion(highest ring.Version, isUnclaimed bool) ring.Version {
+	if o.state.IsImporting() {
+		return highest.NextMarked(isUnclaimed)
+	}
+	return highest.Next()
 }
 
 // plannedWrite is a run of adjacent owned ranges that one record may replace.
@@ -133,7 +143,8 @@ func (o *Ownership) planWrites(span block.Span) []plannedWrite {
 		}
 		if len(writes) > 0 && writes[len(writes)-1].span.End == record.First {
 			last := &writes[len(writes)-1]
-			if o.mayShareRecord(last.highest, record.Version) {
+			isRoutedAlike := !o.state.IsImporting() || last.highest.IsUnclaimed() == record.Version.IsUnclaimed()
+			if isRoutedAlike && o.mayShareRecord(last.highest, record.Version) {
 				last.span.End = record.End
 				last.rangeCount++
 				if record.Version.Compare(last.highest) > 0 {

@@ -68,7 +68,10 @@ func listRoutesIn(host *node.Node, offsets *block.Set) []api.HostRoutes {
 	}
 	routes, unrouted := make([]api.HostRoutes, 0, len(spansByOwner)), collectUnrouted(host.Replica.Plan())
 	for owner, spans := range spansByOwner {
-		routes = append(routes, describeRoutes(host.Replica, resolveSurvivor(host, owner), spans, unrouted))
+		survivor := resolveSurvivor(host, owner)
+		described := describeRoutes(host.Replica, survivor, spans, unrouted)
+		described.Endpoint = host.Endpoints.GetEndpoint(survivor)
+		routes = append(routes, described)
 	}
 	slices.SortFunc(routes, func(left, right api.HostRoutes) int { return CompareHosts(left.Host, right.Host) })
 	return routes
@@ -91,7 +94,7 @@ func resolveSurvivor(host *node.Node, owner hostid.ID) hostid.ID {
 // isRouted is false during an import for the addresses that no host has claimed,
 // because the old allocator may still assign them on any host.
 func isRouted(state *replica.Replica, record ring.Record) bool {
-	return record.Kind() != ring.Takeover || !state.IsImporting()
+	return !record.Version.IsUnclaimed() || !state.IsImporting()
 }
 
 func appendJoined(spans []block.Span, next block.Span) []block.Span {
@@ -117,6 +120,17 @@ func collectUnrouted(plan *block.Plan) *block.Set {
 		}
 	}
 	return &unrouted
+}
+
+// ListUnroutedPrefixes returns the prefixes that get no route, and those of them that are excluded.
+func ListUnroutedPrefixes(plan *block.Plan) (unrouted, excluded []netip.Prefix) {
+	listPrefixes := func(plan *block.Plan) (prefixes []netip.Prefix) {
+		for span := range collectUnrouted(plan).Spans() {
+			prefixes = append(prefixes, plan.ToPrefixes(span)...)
+		}
+		return prefixes
+	}
+	return listPrefixes(plan), listPrefixes(&block.Plan{Entries: plan.Entries})
 }
 
 func describeRoutes(state *replica.Replica, owner hostid.ID, spans []block.Span, unrouted *block.Set) api.HostRoutes {

@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/platform/firewall"
 	"ringlet/internal/platform/netwatch"
+	"ringlet/internal/platform/routetable"
 	"ringlet/internal/platform/sysctl"
 )
 
@@ -17,15 +18,20 @@ const firewallSpacingFactor = 20
 
 // forwarder keeps forwarding enabled and the masquerading rules installed.
 type forwarder struct {
-	masquerades bool
-	schedule    schedule
+	config   Config
+	table    *routetable.Table
+	foreign  firewall.Foreign
+	schedule schedule
 	// blocks, problems and err are the input and the result of the latest update.
 	blocks   []netip.Prefix
 	problems []string
 	err      error
 }
 
-func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix) {
+func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix, foreign *firewall.Foreign) {
+	if foreign != nil && !slices.Equal(foreign.Unrouted, f.foreign.Unrouted) {
+		f.foreign, f.schedule = *foreign, schedule{}
+	}
 	if changes.HasForwardingChanged || changes.HasFirewallChanged || changes.IsIncomplete {
 		f.schedule.requestUpdate()
 	}
@@ -34,7 +40,7 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 	}
 	startTime := time.Now()
 	if f.blocks = blocks; len(blocks) > 0 {
-		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding())
+		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(blocks, f.config.Masquerades || f.config.Mode == Own))
 	}
 	if slices.ContainsFunc(blocks, isIPv6) {
 		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
@@ -48,12 +54,12 @@ func (f *forwarder) updateFirewall() error {
 		defer rules.Close()
 		f.problems = rules.ExplainDroppingPolicies(f.blocks)
 		var masqueraded []netip.Prefix
-		if f.masquerades {
+		if f.config.Masquerades {
 			masqueraded = f.blocks
 		}
-		err = rules.SetMasquerade(masqueraded)
+		err = rules.SetMasquerade(masqueraded, f.foreign)
 	}
-	if err != nil && f.masquerades {
+	if err != nil && f.config.Masquerades {
 		return fmt.Errorf("install the rules of --masquerade, which needs nftables with NAT: %w", err)
 	}
 	return nil

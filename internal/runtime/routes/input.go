@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/firewall"
 )
 
 // Mode is the value of --install-routes.
@@ -32,6 +33,8 @@ func (m Mode) IsEnabled() bool { return m == Own || m == All }
 type Config struct {
 	Mode        Mode
 	Masquerades bool
+	// ListRecentAddresses is that of routetable.Table.
+	ListRecentAddresses func() []netip.Addr
 }
 
 // Query asks for an Ownership.
@@ -50,6 +53,8 @@ type Ownership struct {
 	HasLeft bool
 	// Blocks holds the cluster's blocks and its IPv6 prefix.
 	Blocks []netip.Prefix
+	// Foreign is nil if it has not changed since the previous Query.
+	Foreign *firewall.Foreign
 	// SelfID is the ID of the local entry of Hosts.
 	SelfID string
 	Hosts  []api.HostRoutes

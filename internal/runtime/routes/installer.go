@@ -35,12 +35,14 @@ type installer struct {
 	paths           map[netip.Addr]routetable.Path
 	preparedDevices map[int]bool
 	hasNextHop      bool
+	// earlierGateways stands in for the names that have not resolved since the daemon started.
+	earlierGateways map[string]netip.Addr
 	// unroutedPeers holds, by ID, the hosts that own addresses and to which no route can be added.
 	unroutedPeers map[string]api.HostRoutes
 }
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
-	if changes.IsIncomplete || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+	if changes.IsIncomplete || changes.HasLostNextHop || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {
@@ -101,12 +103,15 @@ func (i *installer) applyOwnership(isComplete bool) (Ownership, error) {
 	i.forgetUnroutedPrefixes(ownership.Scope)
 	var desired []routetable.Route
 	var err error
+	if isComplete && slices.ContainsFunc(i.blocks, isIPv6) {
+		err = i.table.RemoveStaleNextHops()
+	}
 	for _, host := range ownership.Hosts {
 		if host.CIDRs = i.selectUsablePrefixes(host.CIDRs); host.ID != ownership.SelfID {
 			desired = i.appendPeerRoutes(desired, host)
 		} else if !ownership.HasLeft {
 			local := i.planLocalRoutes(host)
-			desired, err = append(desired, local...), errors.Join(i.prepareBridges(local), i.addNextHop(host))
+			desired, err = append(desired, local...), errors.Join(err, i.prepareBridges(local), i.addNextHop(host))
 		}
 	}
 	if ownership.HasLeft {
@@ -136,12 +141,16 @@ func (i *installer) planLocalRoutes(local api.HostRoutes) (routes []routetable.R
 // appendPeerRoutes routes the CIDRs of peer to its endpoint, if that is on a link of this host.
 func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRoutes) []routetable.Route {
 	gateway := i.names.getAddress(peer.Endpoint)
+	isResolved := gateway.IsValid()
+	if !isResolved {
+		gateway = i.findEarlierGateway(peer)
+	}
 	path := i.findPath(gateway)
 	// A former member has no endpoint, and an earlier identity of this machine has a local one.
 	if peer.Endpoint == "" || path.IsLocal {
 		return routes
 	}
-	if path.DeviceIndex == 0 {
+	if path.DeviceIndex == 0 || !isResolved {
 		i.recordUnroutedPeer(peer)
 	}
 	for _, cidr := range peer.CIDRs {
@@ -149,10 +158,7 @@ func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRou
 		if cidr.Addr().Is6() && gateway.Is4() {
 			route.Gateway = routetable.DeriveNextHop(gateway)
 		}
-		if !gateway.IsValid() {
-			// The name has not resolved since the daemon started, so its earlier routes stay.
-			routes = append(routes, i.table.FindPeerRoutes(cidr)...)
-		} else if path.DeviceIndex != 0 {
+		if path.DeviceIndex != 0 {
 			routes = append(routes, route)
 		}
 	}
@@ -186,10 +192,18 @@ func (i *installer) addNextHop(local api.HostRoutes) error {
 		return nil
 	}
 	address := i.names.getAddress(local.Endpoint)
-	if i.hasNextHop = address.Is4() && i.findPath(address).IsLocal; !i.hasNextHop {
+	_, parseErr := netip.ParseAddrPort(local.Endpoint)
+	switch isOnLink := !address.IsLoopback() && i.findPath(address).IsLocal; {
+	case isOnLink && address.Is4():
+		i.hasNextHop = true
+		return i.table.AddNextHops(func(candidate netip.Prefix) bool { return candidate.Addr() == address })
+	case !isOnLink && parseErr != nil && address.IsValid():
+		// Peers resolve the name differently, as with 127.0.1.1 in /etc/hosts, and may get any address of a link.
+		i.hasNextHop = true
+		return i.table.AddNextHops(func(candidate netip.Prefix) bool { return !candidate.IsSingleIP() })
+	default:
 		return nil
 	}
-	return i.table.AddNextHop(address)
 }
 
 func (i *installer) recordUnroutedPeer(peer api.HostRoutes) {

@@ -68,15 +68,16 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 		return
 	}
 	defer table.Close()
+	table.ListRecentAddresses = config.ListRecentAddresses
 	names := newResolver(ctx, notify)
 	defer names.stopLookups()
-	routing, filtering := installer{mode: config.Mode, table: table, names: names, getOwnership: getOwnership}, forwarder{masquerades: config.Masquerades}
+	routing, filtering := installer{mode: config.Mode, table: table, names: names, getOwnership: getOwnership}, forwarder{config: config, table: table}
 	for {
 		// The last update finds out whether the host has left.
 		isLast := ctx.Err() != nil
 		changes := watcher.TakeChanges()
 		ownership := routing.updateRoutes(changes)
-		filtering.updateForwarding(changes, routing.blocks)
+		filtering.updateForwarding(changes, routing.blocks, ownership.Foreign)
 		r.publishStatus(logger, Status{
 			RouteCount: table.CountRoutes(), UnroutedPeerCount: len(routing.unroutedPeers),
 			Err: errors.Join(routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.problems),

@@ -97,12 +97,12 @@ func TestHostWithoutIPv6InstallsIPv4RoutesAndReportsIt(t *testing.T) {
 
 func TestForwardingReturnsAfterEachKindOfEvent(t *testing.T) {
 	f := newFixture(t)
-	var forwarding forwarder
+	forwarding := forwarder{table: f.table}
 	update := func(changes netwatch.Changes, blocks []netip.Prefix) string {
 		const paths = " /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding"
 		f.runScript("echo 0 | tee" + paths)
 		forwarding.schedule = schedule{dueTime: time.Now().Add(time.Hour)}
-		forwarding.updateForwarding(changes, blocks)
+		forwarding.updateForwarding(changes, blocks, nil)
 		require.NoError(t, forwarding.err)
 		return f.runScript("cat" + paths)
 	}

@@ -1,0 +1,66 @@
+package firewall
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"go4.org/netipx"
+)
+
+// maxElementBatchSize keeps a list of set elements within the 64 KiB of a netlink attribute.
+const maxElementBatchSize = 1024
+
+// addressSet is a named set of address ranges.
+type addressSet struct {
+	name string
+	// elements holds the first address of each range and the one after it, in ascending order.
+	elements []nftables.SetElement
+}
+
+func (f family) newAddressSet(name string, prefixes []netip.Prefix) addressSet {
+	var builder netipx.IPSetBuilder
+	for _, prefix := range f.selectPrefixes(prefixes) {
+		builder.AddPrefix(prefix)
+	}
+	addresses, _ := builder.IPSet() // The prefixes are valid.
+	set := addressSet{name: name}
+	for _, span := range addresses.Ranges() {
+		set.elements = append(set.elements, nftables.SetElement{Key: span.From().AsSlice()})
+		if end := span.To().Next(); end.IsValid() {
+			set.elements = append(set.elements, nftables.SetElement{Key: end.AsSlice(), IntervalEnd: true})
+		}
+	}
+	return set
+}
+
+// addSetRule adds a rule for the packets whose address at headerOffset is in set, unless that is empty.
+func (f family) addSetRule(target *chain, headerOffset uint32, set addressSet, actions ...expr.Any) {
+	if len(set.elements) > 0 {
+		target.addRule([]expr.Any{f.loadAddress(headerOffset), &expr.Lookup{SourceRegister: 1, SetName: set.name}}, actions...)
+	}
+}
+
+func (f Firewall) hasSet(table *nftables.Table, expected addressSet) bool {
+	elements, _ := f.connection.GetSetElements(&nftables.Set{Table: table, Name: expected.name}) // An empty set is not installed.
+	slices.SortFunc(elements, func(left, right nftables.SetElement) int { return bytes.Compare(left.Key, right.Key) })
+	return slices.EqualFunc(elements, expected.elements, func(left, right nftables.SetElement) bool { return bytes.Equal(left.Key, right.Key) })
+}
+
+func (f Firewall) addSet(table *nftables.Table, expected addressSet) (err error) {
+	set := &nftables.Set{Table: table, Name: expected.name, Interval: true, KeyType: nftables.TypeIPAddr}
+	if table.Family == nftables.TableFamilyIPv6 {
+		set.KeyType = nftables.TypeIP6Addr
+	}
+	if len(expected.elements) > 0 {
+		err = f.connection.AddSet(set, nil)
+	}
+	for batch := range slices.Chunk(expected.elements, maxElementBatchSize) {
+		if err == nil {
+			err = f.connection.SetAddElements(set, batch)
+		}
+	}
+	return err
+}

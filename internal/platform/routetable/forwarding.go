@@ -1,0 +1,48 @@
+package routetable
+
+import (
+	"errors"
+	"io/fs"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+
+	"ringlet/internal/platform/sysctl"
+)
+
+// EnableInterfaceForwarding enables IPv4 forwarding on new interfaces, and on each that has a route
+// into blocks, or with includesDefault the default route. It leaves the others to the operator.
+func (t *Table) EnableInterfaceForwarding(blocks []netip.Prefix, includesDefault bool) error {
+	names, disabled := sysctl.ListUnforwardedInterfaces(), map[int]string{}
+	var selected []string
+	for _, name := range names {
+		if name == "default" {
+			selected = append(selected, name)
+		} else if link, err := t.handle.LinkByName(name); err == nil {
+			disabled[link.Attrs().Index] = name
+		}
+	}
+	var err error
+	if len(disabled) > 0 {
+		err = t.handle.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, 0, func(route netlink.Route) bool {
+			destination, _ := netipx.FromStdIPNet(route.Dst)
+			if slices.ContainsFunc(blocks, destination.Overlaps) && (includesDefault || destination.Bits() > 0) {
+				for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex}) {
+					if name, isDisabled := disabled[hop.LinkIndex]; isDisabled {
+						selected = append(selected, name)
+						delete(disabled, hop.LinkIndex)
+					}
+				}
+			}
+			return true
+		})
+	}
+	for _, name := range selected {
+		if writeErr := sysctl.WriteValue("ipv4/conf/"+name+"/forwarding", "1"); !errors.Is(writeErr, fs.ErrNotExist) {
+			err = errors.Join(err, writeErr)
+		}
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+# K23: silent losses of traffic
+
+The documents and the journal listed it as a limit. Traffic stopped without a notice after a table became dormant, forwarding ended on one interface, a next hop was deleted, an address moved, or `tuning` or `sbr` followed `ringlet-veth`.
+
+## Cause
+
+The reconciler compared only rules and the global forwarding setting, watched no addresses, and knew recent use only from the bridge's neighbour table. `ringlet-veth` relies on permanent neighbour entries and on the flag `onlink`.
+
+## Fix
+
+The table's flags are compared. Forwarding returns on each interface with a route into a block, or with the default route if containers use it. A deleted next hop causes a reload. Addresses released within the last minute are announced when they move.
+
+`tuning` with its own `mac` remains, and no fix was built. Only dynamic ARP survives that change. It needs an address on every host end, and its entries count towards the kernel's limit of 1,024 for all namespaces together, which 600 containers exceed. That would trade a rare configuration for losses in plain use.
+
+## Tests
+
+`TestDormantTableIsRepaired`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`. `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` is expected to fail.
+
+## Cost
+
+Each update of the firewall reads one setting per interface.

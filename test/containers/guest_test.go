@@ -1,0 +1,71 @@
+package containers
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/knownbug"
+)
+
+// startGuest answers ARP for address on a new tap interface, as a virtual machine does, unless isPaused.
+func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	request, err := unix.NewIfreq(name)
+	require.NoError(t, err)
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	require.NoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
+	runCommand(t, "ip", "link", "set", name, "up")
+	isPaused = new(atomic.Bool)
+	go func() {
+		octets, mac, frame := netip.MustParseAddr(address).AsSlice(), []byte{2, 0, 0, 0, 0, 1}, make([]byte, 2048)
+		for {
+			if count, _ := unix.Read(descriptor, frame); count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !isPaused.Load() {
+				_, _ = unix.Write(descriptor, slices.Concat(frame[6:12], mac, frame[12:21], []byte{2}, mac, octets, frame[22:32]))
+			}
+		}
+	}()
+	return isPaused
+}
+
+func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		runCommand(t, "ip", "link", "add", "guests", "up", "type", "bridge")
+		for name, address := range map[string]string{"routed": "10.32.0.8", "bridged": "10.32.0.9"} {
+			host.runRinglet("allocate", name, "--address", address)
+			isPaused := startGuest(t, name, address)
+			if name == "bridged" {
+				runCommand(t, "ip", "link", "set", name, "master", "guests")
+			}
+			host.runRinglet("release", name)
+			require.Contains(t, host.failRinglet("allocate", name+"-next", "--address", address), "in use")
+			isPaused.Store(true)
+			runCommand(t, "ip", "link", "set", name, "down")
+			waitForSuccess(t, host.formatCommand("allocate", name+"-next", "--address", address)...)
+		}
+	})
+}
+
+func TestReleasedAddressOfAPausedVirtualMachineStaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "machine", "--address", address)
+		startGuest(t, "tap0", address).Store(true)
+		host.runRinglet("release", "machine")
+		_ = newCommand(host.formatCommand("check")...).Run() // It waits for a scan.
+		var err error
+		if newCommand(host.formatCommand("allocate", "next", "--address", address)...).Run() == nil {
+			err = errors.New("the address was allocated again")
+		}
+		knownbug.ExpectFailure(t, "K13", err)
+	})
+}

@@ -1,0 +1,20 @@
+package containers
+
+import (
+	"testing"
+
+	"ringlet/internal/testing/knownbug"
+)
+
+func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		container, call := newVethContainer(t, "web")
+		tuning, _ := host.attachContainer(call)
+		container.Run(formatPing(uplinkAddress)...)
+		tuning.mainPlugin, tuning.fields = "tuning", tuning.fields+`"mac": "`+requestedMAC+`",`
+		host.attachContainer(tuning)
+		knownbug.ExpectFailure(t, "K23", container.Command(formatPing(uplinkAddress)...).Run())
+	})
+}
