@@ -79,6 +79,8 @@ type AllocationRequest struct {
 	IPv6Address *netip.Addr `json:"ipv6_address,omitempty"`
 	// IsConfigured states that the ID's container already has Address on its interface.
 	IsConfigured bool `json:"configured,omitempty"`
+	// IsImported lets garbage collection release the allocation once its container is gone.
+	IsImported bool `json:"imported,omitempty"`
 	Attributes
 }
 

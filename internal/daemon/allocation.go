@@ -56,7 +56,7 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
-	allocation.Kind = allocator.SelectAPIKind(id, body.IsConfigured)
+	allocation.Kind = allocator.SelectAPIKind(id, body.IsImported)
 	if remote, isRemote := caller.(server.Caller); isRemote {
 		allocation.AwaitDelivery = remote.AwaitDelivery
 	}
