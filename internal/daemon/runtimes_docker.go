@@ -155,15 +155,21 @@ func getProcessID(caller request.Caller) int {
 	return 0
 }
 
-func (h dockerHost) LacksEndpoint(offset block.Offset) bool {
-	names, err := queryDocker(h, gc.ListSettledDockerAddresses)
+func (h dockerHost) LacksEndpoint(offset block.Offset, awaitsStarts bool) bool {
+	listAddresses := gc.ListDockerAddresses
+	if awaitsStarts {
+		listAddresses = gc.ListSettledDockerAddresses
+	}
+	names, err := queryDocker(h, listAddresses)
 	_, hasIPv4 := names[h.Plan().ToAddress(offset)]
 	_, hasIPv6 := names[h.Plan().ToIPv6Address(offset)]
 	return err == nil && !hasIPv4 && !hasIPv6
 }
 
-func (h dockerHost) ListNetworkIDs() ([]string, error) {
-	return queryDocker(h, gc.ListDockerNetworkIDs)
+func (h dockerHost) ListNetworkIDs(subnet netip.Prefix, auxiliary []netip.Addr) ([]string, error) {
+	return queryDocker(h, func(ctx context.Context, socketPath string) ([]string, error) {
+		return gc.ListDockerNetworkIDs(ctx, socketPath, subnet, auxiliary)
+	})
 }
 
 func (h dockerHost) ListSubnets() ([][]netip.Prefix, error) {

@@ -41,6 +41,21 @@ func TestPortMappingsEndWithoutADelete(t *testing.T) {
 	})
 }
 
+// In a pod, the daemon sees neither the runtime's plugins nor the host's iptables.
+func TestDaemonInAContainerRemovesAbandonedPortMappings(t *testing.T) {
+	runIsolated(t, nil, func() {
+		wrapper := []string{"unshare", "--mount", "sh", "-ec", `mount -t tmpfs tmpfs /run/plugins; mount -t tmpfs tmpfs /usr/sbin; exec "$@"`, "sh"}
+		host := startHost(t, wrapper, "--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
+		host.runRinglet("init")
+		host.waitUntilServing()
+		namespace, call := newVethContainer(t, "public")
+		call.fields = portMappings
+		host.attachContainer(call)
+		namespace.Run("ip", "link", "delete", "eth0")
+		waitUntil(t, "the daemon has removed the mapping", func() bool { return !strings.Contains(runCommand(t, "iptables-save"), "--to-destination") })
+	})
+}
+
 func TestDeleteEndsTheFlowsOfItsAddresses(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		router := createUplink(t)

@@ -50,13 +50,14 @@ type Host interface {
 	IsConfigured(offset block.Offset) (bool, error)
 	// IsKnownEngine reports whether caller is certainly the engine that the following methods ask.
 	IsKnownEngine(caller request.Caller) bool
-	// ListNetworkIDs returns Docker's networks.
-	ListNetworkIDs() ([]string, error)
+	// ListNetworkIDs returns Docker's networks. If subnet is valid, it omits those that
+	// certainly lack subnet, or have an auxiliary address in it beside auxiliary.
+	ListNetworkIDs(subnet netip.Prefix, auxiliary []netip.Addr) ([]string, error)
 	// ListSubnets returns the subnets of each of them.
 	ListSubnets() ([][]netip.Prefix, error)
-	// LacksEndpoint reports whether Docker certainly neither has nor is creating an endpoint with the
-	// address at offset. It waits for the operations of Docker, and so for their calls of the driver.
-	LacksEndpoint(offset block.Offset) bool
+	// LacksEndpoint reports whether Docker certainly lists no endpoint with the address at offset. With
+	// awaitsStarts it first waits for the operations of Docker, and so for their calls of the driver.
+	LacksEndpoint(offset block.Offset, awaitsStarts bool) bool
 }
 
 // Driver serves blocks of the plan, and its IPv6 prefix, as pools.
@@ -134,7 +135,7 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 			return nil, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", address, selected.gateway)
 		}
 		address = selected.gateway
-	case address.IsValid() && d.creations.isCreating(call.PoolID, d.host):
+	case address.IsValid() && d.creations.isCreating(call.PoolID, selected.Prefix, address, d.host):
 		err = d.host.ReserveAddress(address)
 	default:
 		d.creations.endCreation(call.PoolID)
@@ -166,7 +167,7 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		pools = d.subnets.listPools(call, selected, d.host)
 		allocation.Allowed = mergeOffsets(pools)
 	}
-	result, err := d.allocateAfterRelease(allocation)
+	result, err := d.allocateAfterRelease(allocation, call.PoolID)
 	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {
 		err = fmt.Errorf("%w; this network can use only %s of the cluster's %s: "+
 			"create one whose --subnet is another block, or contains them all", err, strings.Trim(fmt.Sprint(pools), "[]"), d.host.Plan().FormatPrefixes())
@@ -183,5 +184,6 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		d.pairs.recordIPv4(call.PoolID, ipv4Request{id: allocation.ID, offset: result.Offset, isPairable: allocation.IsClaim, hasKnownEngine: d.host.IsKnownEngine(call.caller)})
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
+	d.releases.originByOffset.Store(result.Offset, allocationOrigin{allocation.ID, call.PoolID})
 	return pools[index], address, nil
 }

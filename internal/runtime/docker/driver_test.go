@@ -54,9 +54,11 @@ func (h *mockHost) IsConfigured(block.Offset) (bool, error) { return h.isConfigu
 
 func (h *mockHost) IsKnownEngine(request.Caller) bool { return !h.isOtherEngine }
 
-func (h *mockHost) LacksEndpoint(block.Offset) bool { return h.lacksEndpoint }
+func (h *mockHost) LacksEndpoint(block.Offset, bool) bool { return h.lacksEndpoint }
 
-func (h *mockHost) ListNetworkIDs() ([]string, error) { return h.networkIDs, h.listErr }
+func (h *mockHost) ListNetworkIDs(netip.Prefix, []netip.Addr) ([]string, error) {
+	return h.networkIDs, h.listErr
+}
 
 func (h *mockHost) ListSubnets() ([][]netip.Prefix, error) {
 	if h.subnets != nil {

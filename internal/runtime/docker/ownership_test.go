@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -103,4 +104,40 @@ func TestStartDoesNotWaitForASilentEngine(t *testing.T) {
 		f.host.subnets <- [][]netip.Prefix{{netip.MustParsePrefix("10.32.1.0/30"), netip.MustParsePrefix("10.32.0.0/24")}}
 		require.Equal(t, "10.32.0.2/24", requestAddress("", endpointOptions).Address)
 	})
+}
+
+// createListedNetwork returns a function that calls a method for 10.32.0.2 on a new network.
+func (f fixture) createListedNetwork() func(method string) reply {
+	poolID := f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).PoolID
+	f.host.networkIDs = append(f.host.networkIDs, poolID)
+	return func(method string) reply {
+		return f.sendCall(method, fmt.Sprintf(`{"PoolID":%q,"Address":"10.32.0.2"}`, poolID))
+	}
+}
+
+func TestReleaseOfAnotherNetworkIsIgnored(t *testing.T) {
+	f := newGrownFixture(t)
+	callOwn, callOther := f.createListedNetwork(), f.createListedNetwork()
+	callOwn("RequestAddress")
+	f.host.AdvanceClock(time.Hour)
+	callOther("ReleaseAddress")
+	require.Len(t, f.host.ListIDs(), 1)
+	callOwn("ReleaseAddress")
+	require.Empty(t, f.host.ListIDs())
+}
+
+func TestRestartOnTheSameNetworkWaitsOnlyForAListedHolder(t *testing.T) {
+	for lacksEndpoint, expectedDelay := range map[bool]time.Duration{true: 0, false: configurationDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newGrownFixture(t)
+			f.host.lacksEndpoint = lacksEndpoint
+			callDriver, startTime := f.createListedNetwork(), time.Now()
+			for _, method := range []string{"RequestAddress", "ReleaseAddress", "RequestAddress"} {
+				require.Empty(t, callDriver(method).Err)
+			}
+			require.Equal(t, expectedDelay, time.Since(startTime))
+			f.AwaitReleases()
+			require.Len(t, f.host.ListIDs(), 1)
+		})
+	}
 }

@@ -95,17 +95,18 @@ func (s *pairState) shareAllocation(claim ipv4Request) (isFirst bool) {
 	return isFirst
 }
 
-// recordRelease reports whether the allocation holderID at offset still has the partner of address.
-func (s *pairState) recordRelease(offset block.Offset, holderID string, address netip.Addr) (hasPartner bool) {
+// recordRelease reports whether the allocation holderID at offset still has the partner of address, and whether it ever had.
+func (s *pairState) recordRelease(offset block.Offset, holderID string, address netip.Addr) (hasPartner, isShared bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	shared, isShared := s.sharedByOffset[offset]
-	if hasPartner = isShared && shared.id == holderID && (!shared.released.IsValid() || shared.released == address); hasPartner {
+	shared, found := s.sharedByOffset[offset]
+	isShared = found && shared.id == holderID
+	if hasPartner = isShared && (!shared.released.IsValid() || shared.released == address); hasPartner {
 		s.sharedByOffset[offset] = sharedAllocation{holderID, address}
 	} else {
 		delete(s.sharedByOffset, offset)
 	}
-	return hasPartner
+	return hasPartner, isShared
 }
 
 // releaseAbandonedIPv4 follows a refused IPv6 request, after which Docker may not release the endpoint's IPv4 address.

@@ -3,6 +3,7 @@ package docker
 import (
 	"errors"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,26 @@ type releaseState struct {
 	deferred map[block.Offset]deferredRelease
 	// inquiries holds the running calls of releaseIfUnlisted.
 	inquiries sync.WaitGroup
+	// originByOffset maps an offset to the allocationOrigin of its latest allocation, until that is released.
+	originByOffset sync.Map
+}
+
+type allocationOrigin struct{ id, poolID string }
+
+// findOrigin returns the PoolID of the allocation id at offset, or "" unless that is known and names one network.
+func (s *releaseState) findOrigin(offset block.Offset, id string) (poolID string) {
+	stored, _ := s.originByOffset.Load(offset)
+	if origin, _ := stored.(allocationOrigin); origin.id == id && strings.Contains(origin.poolID, poolIDSeparator) {
+		return origin.poolID
+	}
+	return ""
+}
+
+func (d *Driver) releaseHolder(offset block.Offset, id string) error {
+	if stored, found := d.releases.originByOffset.Load(offset); found && stored.(allocationOrigin).id == id {
+		d.releases.originByOffset.CompareAndDelete(offset, stored)
+	}
+	return d.host.Release(id, nil)
 }
 
 type deferredRelease struct {
@@ -74,15 +95,20 @@ func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.D
 
 // allocateAfterRelease lets a container with a static address restart although its release is deferred.
 // The host normally proves at once that the previous holder is gone. Otherwise the claim waits.
-func (d *Driver) allocateAfterRelease(allocation request.Allocation) (request.Result, error) {
+func (d *Driver) allocateAfterRelease(allocation request.Allocation, poolID string) (request.Result, error) {
 	d.releases.mutex.Lock()
-	finished := d.releases.deferred[allocation.Offset].finished
+	deferred := d.releases.deferred[allocation.Offset]
 	d.releases.mutex.Unlock()
+	// Docker creates one endpoint of a network at a time, so it lists a holder of this network unless that is deleted.
+	isSameNetwork := allocation.IsClaim && d.releases.findOrigin(allocation.Offset, deferred.id) == poolID
+	if isSameNetwork && d.host.IsKnownEngine(allocation.Caller) && d.host.LacksEndpoint(allocation.Offset, false) {
+		_ = d.releaseHolder(allocation.Offset, deferred.id) // The claim reports a failure.
+	}
 	result, err := d.host.Allocate(allocation)
-	if !allocation.IsClaim || finished == nil || !errors.Is(err, allocator.ErrAddressInUse) {
+	if !allocation.IsClaim || deferred.finished == nil || !errors.Is(err, allocator.ErrAddressInUse) {
 		return result, err
 	}
-	<-finished
+	<-deferred.finished
 	allocation.Caller = UntimedCaller{allocation.Caller}
 	return d.host.Allocate(allocation)
 }
@@ -115,7 +141,9 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 		return nil, err
 	}
 	holder := append(holders, allocator.Allocation{})[0]
-	if d.pairs.recordRelease(offset, holder.ID, address) {
+	hasPartner, isShared := d.pairs.recordRelease(offset, holder.ID, address)
+	// The removal of a network releases its auxiliary addresses, whoever has them by then.
+	if origin := d.releases.findOrigin(offset, holder.ID); hasPartner || (!isShared && origin != "" && origin != call.PoolID) {
 		return response{}, nil
 	}
 	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
@@ -129,7 +157,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 	}
 	releaseUnlessInUse := func() {
 		if !isInUse() {
-			_ = d.host.Release(holder.ID, nil)
+			_ = d.releaseHolder(holder.Offset, holder.ID)
 		}
 	}
 	switch delay := holder.RequestedAt + configurationDelay - d.host.Now(); {
@@ -143,7 +171,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 		// The kernel may still be destroying the namespace.
 		d.releases.deferRelease(offset, holder.ID, configurationDelay, releaseUnlessInUse)
 	default:
-		err = d.host.Release(holder.ID, nil)
+		err = d.releaseHolder(holder.Offset, holder.ID)
 	}
 	if err != nil || call.caller.IsDisconnected() {
 		d.releases.expectRelease(offset, holder.ID)
@@ -155,11 +183,11 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 // No request waits for it, because it waits for Docker.
 func (d *Driver) releaseIfUnlisted(holder allocator.Allocation) {
 	d.releases.inquiries.Go(func() {
-		if !d.host.LacksEndpoint(holder.Offset) {
+		if !d.host.LacksEndpoint(holder.Offset, true) {
 			return
 		}
 		if isConfigured, err := d.host.IsConfigured(holder.Offset); err == nil && !isConfigured {
-			_ = d.host.Release(holder.ID, nil)
+			_ = d.releaseHolder(holder.Offset, holder.ID)
 		}
 	})
 }

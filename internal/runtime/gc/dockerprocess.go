@@ -107,6 +107,11 @@ func ListSettledDockerAddresses(ctx context.Context, socketPath string) (map[net
 		// The container may have been removed. After a timeout, the next request fails too.
 		_ = getJSON(ctx, socket, "/containers/"+url.PathEscape(id)+"/json", &struct{}{})
 	}
-	_, names, err := inspectDockerNetworks(ctx, socket)
+	return ListDockerAddresses(ctx, socketPath)
+}
+
+// ListDockerAddresses returns the addresses of the endpoints that Docker lists.
+func ListDockerAddresses(ctx context.Context, socketPath string) (map[netip.Addr]string, error) {
+	_, names, err := inspectDockerNetworks(ctx, runtimeSocket(socketPath))
 	return names, err
 }

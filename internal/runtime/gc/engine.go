@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -72,9 +73,9 @@ func ListDockerSubnets(ctx context.Context, socketPath string) (subnets [][]neti
 	return subnets, err
 }
 
-// ListDockerNetworkIDs returns every network. It fails if one with another allocator than
-// Docker's own is a Swarm's, which Docker lists before it requests the network's pool.
-func ListDockerNetworkIDs(ctx context.Context, socketPath string) (ids []string, _ error) {
+// ListDockerNetworkIDs returns the networks for which mayHavePool is true. It fails if one with another
+// allocator than Docker's own is a Swarm's, which Docker lists before it requests the network's pool.
+func ListDockerNetworkIDs(ctx context.Context, socketPath string, subnet netip.Prefix, auxiliary []netip.Addr) (ids []string, _ error) {
 	var networks []dockerNetwork
 	if err := getJSON(ctx, runtimeSocket(socketPath), "/networks", &networks); err != nil {
 		return nil, err
@@ -83,9 +84,30 @@ func ListDockerNetworkIDs(ctx context.Context, socketPath string) (ids []string,
 		if network.Scope == "swarm" && network.IPAM.Driver != "default" && network.IPAM.Driver != "" {
 			return nil, fmt.Errorf("the network %q belongs to a Swarm", network.ID)
 		}
-		ids = append(ids, network.ID)
+		if network.mayHavePool(subnet, auxiliary) {
+			ids = append(ids, network.ID)
+		}
 	}
 	return ids, nil
+}
+
+// mayHavePool is false if subnet is valid, and n lists other subnets of its family instead,
+// or an auxiliary address in it beside auxiliary.
+func (n dockerNetwork) mayHavePool(subnet netip.Prefix, auxiliary []netip.Addr) bool {
+	hasFamily := false
+	for _, config := range n.IPAM.Config {
+		hasFamily = hasFamily || (subnet.IsValid() && config.Subnet.Addr().BitLen() == subnet.Addr().BitLen())
+		if !config.Subnet.Overlaps(subnet) {
+			continue
+		}
+		for _, text := range config.AuxiliaryAddresses {
+			if address, _ := netip.ParseAddr(text); subnet.Contains(address) && !slices.Contains(auxiliary, address) {
+				return false
+			}
+		}
+		return true
+	}
+	return !hasFamily
 }
 
 func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {

@@ -1,6 +1,8 @@
 package gc
 
 import (
+	"encoding/json"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -67,4 +69,17 @@ func TestListKeepsEveryIDThatItNames(t *testing.T) {
 
 func TestListOfAPIAllocationsCoversNoImport(t *testing.T) {
 	require.False(t, newListSource(t, "web").Covers(Candidate{ID: "shop/web", Kind: allocator.KindImported}))
+}
+
+func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
+	for config, expected := range map[string]bool{
+		``: true, `{"Subnet":"fd00::/64"}`: true, `{"Subnet":"172.30.0.0/24"}`: false,
+		`{"Subnet":"172.30.0.0/24"},{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8"}}`: true,
+		`{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8","b":"10.32.0.9"}}`:            false,
+	} {
+		var network dockerNetwork
+		require.NoError(t, json.Unmarshal([]byte(`{"IPAM":{"Config":[`+config+`]}}`), &network))
+		require.Equal(t, expected, network.mayHavePool(netip.MustParsePrefix("10.32.0.0/24"), []netip.Addr{netip.MustParseAddr("10.32.0.8")}), config)
+		require.True(t, network.mayHavePool(netip.Prefix{}, nil), config)
+	}
 }

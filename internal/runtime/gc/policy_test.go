@@ -74,7 +74,7 @@ func TestOnlyASwarmNetworkWithARemoteAllocatorPreventsTheListing(t *testing.T) {
 		`"Scope":"local","IPAM":{"Driver":"ringlet"}`: true, `"Scope":"swarm"`: true,
 	} {
 		f.replaceSocket("docker.sock", `[{"Id":"n",`+fields+"}]")
-		_, err := ListDockerNetworkIDs(t.Context(), filepath.Join(f.config.RunDirectory, "docker.sock"))
+		_, err := ListDockerNetworkIDs(t.Context(), filepath.Join(f.config.RunDirectory, "docker.sock"), netip.Prefix{}, nil)
 		require.Equal(t, isListed, err == nil, "%s: %v", fields, err)
 	}
 }
