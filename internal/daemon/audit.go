@@ -11,7 +11,7 @@ func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.checkAbandonedAllocations(&abandoned)
 	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
-	if problem := i.getRecentRejection(); problem != nil {
+	for _, problem := range i.rejections.listRecent() {
 		state.Refusals = []audit.Refusal{{Endpoint: problem.Endpoint, Message: problem.Message}}
 	}
 	return state

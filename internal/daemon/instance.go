@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ringlet/internal/api"
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/eventloop"
@@ -54,11 +53,11 @@ type instance struct {
 
 	routeInstaller routes.Reconciler
 
-	slowSyncs     slowSyncs
-	hasImported   atomic.Bool
-	fingerprints  atomic.Pointer[[]string]
-	lastRejection atomic.Pointer[rejection]
-	rejectionLog  rate.Sometimes
+	slowSyncs    slowSyncs
+	hasImported  atomic.Bool
+	fingerprints atomic.Pointer[[]string]
+	rejections   rejectionList
+	rejectionLog rate.Sometimes
 
 	// verified is closed when the node is past node.Verifying, left when the host
 	// has left the cluster, and stale after staleReason is set.
@@ -74,12 +73,6 @@ type instance struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-}
-
-// rejection is an inbound connection that failed authentication.
-type rejection struct {
-	api.PeerProblem
-	time time.Time
 }
 
 func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring, route seedRoute) (*instance, error) {
@@ -217,7 +210,7 @@ func (i *instance) setKeys(keys clusterkey.Keyring) error {
 // recordRejection ignores handshakes that merely timed out or were cancelled.
 func (i *instance) recordRejection(remote net.Addr, cause error) {
 	if errors.Is(cause, clusterkey.ErrUnknownKey) {
-		i.lastRejection.Store(&rejection{api.PeerProblem{Endpoint: remote.String(), Message: cause.Error(), IsRefusal: true}, time.Now()})
+		i.rejections.addRejection(remote, cause)
 		i.rejectionLog.Do(func() { i.logger.Warn("refused a peer", "address", remote.String(), "error", cause) })
 		if !transport.IsDialerWaiting(cause) {
 			i.loop.Post(func() { i.node.Overlay.RecordUnknownKey(remote.String()) })

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"net/netip"
@@ -12,12 +13,25 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/node"
 )
 
 // AdoptState is storage.AdoptState. If the daemon has run since the move, it
-// refuses to discard a new identity that holds allocations.
+// refuses to discard a new identity that holds allocations or is a voter.
 func AdoptState(options storage.Options) error {
-	options.CheckAbandon, options.IsAllocationEntry = requireNoAllocations, allocator.IsAssignmentEntry
+	options.IsAllocationEntry = allocator.IsAssignmentEntry
+	options.CheckAbandon = func(replay func(visit func(kind uint8, payload []byte) error) error) error {
+		if err := requireNoAllocations(replay); err != nil {
+			return err
+		}
+		isVoter, err := node.IsSavedNodeAVoter(replay)
+		if isVoter {
+			return errors.New("the identity that the host took after the move is a voter, and its site's quorum may depend on it; " +
+				"start the daemon, run `ringlet leave`, and then repeat this command with --set-aside; " +
+				"if containers prevent the leave, run `ringlet reset` instead, and reclaim that identity before you go on to another host")
+		}
+		return err
+	}
 	return storage.AdoptState(options)
 }
 

@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/testing/crashfs"
 )
 
 func TestRestoredLeftMarkerDoesNotStopALaterState(t *testing.T) {
@@ -73,6 +74,30 @@ func checkRuntimeRestore(t *testing.T, isStateFileDeleted bool) {
 	disk.isFailing.Store(false)
 	waitForFile("mirror/state.log")
 	host.WaitUntilServing()
+	waitUntilDiskRecovers(host)
+	require.Equal(t, expected, host.ListAddresses())
+}
+
+// No refused entry reaches the state file, so the daemon reopens it although its last flush fails.
+func TestFailedLastFlushDoesNotStopARestartingInstance(t *testing.T) {
+	t.Parallel()
+	host, disk := startOnMemoryDisk(t, testCIDR)
+	expected := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}
+	disk.SetInterceptor(func(operation crashfs.Operation, path string) error {
+		if operation == crashfs.Write && filepath.Dir(path) == host.Config.Storage.DataDirectory {
+			return unix.ENOSPC
+		}
+		return nil
+	})
+	_, err := host.Allocate(t.Context(), "refused", netip.Addr{})
+	daemontest.RequireCode(t, api.StorageFailed, err)
+	require.NoError(t, os.Remove(api.GetSocketPath(host.Config.Storage.RuntimeDirectory)))
+	require.Eventually(t, func() bool {
+		_, err := client.Get[api.Overview](t.Context(), client.New(host.Config.Storage.RuntimeDirectory), api.OverviewPath)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	disk.SetInterceptor(nil)
+	host.Client = client.New(host.Config.Storage.RuntimeDirectory)
 	waitUntilDiskRecovers(host)
 	require.Equal(t, expected, host.ListAddresses())
 }

@@ -3,15 +3,11 @@ package daemon
 import (
 	"fmt"
 	"maps"
-	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/view"
 )
-
-// rejectionRetention is how long the overview lists a refused inbound connection.
-const rejectionRetention = time.Minute
 
 // buildStatus runs on the event loop.
 func (i *instance) buildStatus() api.Status {
@@ -25,20 +21,10 @@ func (i *instance) buildStatus() api.Status {
 	return status
 }
 
-// getRecentRejection returns nil unless a peer has failed to authenticate within rejectionRetention.
-func (i *instance) getRecentRejection() *api.PeerProblem {
-	if last := i.lastRejection.Load(); last != nil && time.Since(last.time) < rejectionRetention {
-		return &last.PeerProblem
-	}
-	return nil
-}
-
 // buildOverview runs on the event loop.
 func (i *instance) buildOverview() api.Overview {
 	overview := view.BuildOverview(i.node, i.buildStatus())
-	if problem := i.getRecentRejection(); problem != nil {
-		overview.PeerProblems = append(overview.PeerProblems, *problem)
-	}
+	overview.PeerProblems = append(overview.PeerProblems, i.rejections.listRecent()...)
 	if i.recovery.Outcome == storage.RestoredFromMirror {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
 			"the data directory was restored from the runtime mirror at start (%s); nothing was lost", i.recovery.Reason))

@@ -113,9 +113,6 @@ func (a *Allocator) CountOwned(span block.Span) int {
 	return a.owned.CountInSpan(span)
 }
 
-// CountOwnedCIDRs returns the fewest CIDRs that make up the adopted addresses.
-func (a *Allocator) CountOwnedCIDRs() int { return len(a.CopySpace().Owned.ListAligned()) }
-
 // Counts summarizes the allocator.
 type Counts struct {
 	// Owned includes reserved addresses.

@@ -12,7 +12,7 @@ import (
 const (
 	archiveNameFormat = "set-aside-%06d-%s"
 	reasonFileName    = "reason.txt"
-	// supersededFileName is the name of a state file that can no longer be adopted.
+	// supersededFileName is the name of a state file that AdoptState takes only with Options.ArchiveName.
 	supersededFileName = stateFileName + ".superseded"
 	// bootFileName holds the ID of the boot in which the state was archived.
 	bootFileName = "boot-id"

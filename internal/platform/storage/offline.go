@@ -54,7 +54,7 @@ func AdoptState(options Options) error {
 		case archivePath == "":
 		case options.ArchiveName != "" || isEmpty:
 			return w.adoptArchive(archivePath, current)
-		case current.cause == "" && w.isFromCurrentBoot(archivePath) && !mayHaveAllocated(current.contents, options):
+		case (current.cause == "" || w.isMoveUndone(current, archivePath)) && w.isFromCurrentBoot(archivePath) && !mayHaveAllocated(current.contents, options):
 			return w.adoptArchive(archivePath, current)
 		case current.cause == "":
 			return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
@@ -110,12 +110,22 @@ func (w *writer) selectArchive(name string) (string, error) {
 	}
 	names, err := w.fileSystem.ListDirectory(selected.path)
 	if slices.Contains(names, supersededFileName) {
-		return "", fmt.Errorf("cannot adopt the state in %s: a later state was adopted instead", selected.path)
+		// If this adoption fails, one without a name must still not select the archive.
+		if err := w.removeIfPresent(filepath.Join(selected.path, bootFileName)); err != nil {
+			return "", err
+		}
+		return selected.path, w.fileSystem.Rename(filepath.Join(selected.path, supersededFileName), filepath.Join(selected.path, stateFileName))
 	}
 	if !slices.Contains(names, stateFileName) {
 		return "", err
 	}
 	return selected.path, nil
+}
+
+// isMoveUndone reports whether the data directory is back where the archived state was written.
+func (w *writer) isMoveUndone(current inspection, archivePath string) bool {
+	archived, err := w.inspectState(archivePath)
+	return current.cause == CauseMoved && err == nil && archived.cause == ""
 }
 
 func (w *writer) isFromCurrentBoot(archivePath string) bool {

@@ -2,6 +2,8 @@ package storage
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -147,4 +149,28 @@ func TestAdoptStateAtAnotherPathRefusesACopyOlderThanTheMirror(t *testing.T) {
 	host.runScript("rm -r data2; mv data data2")
 	require.NoError(t, AdoptState(host.options))
 	host.openStore(IntactWithoutMirror)
+}
+
+func TestAdoptStateAfterASecondMove(t *testing.T) {
+	for destination, needsName := range map[string]bool{"data": false, "data3": true} {
+		host := startHost(t)
+		expected, parent := host.expected, filepath.Dir(host.options.DataDirectory)
+		moveDirectory := func(name string) {
+			killStore(host.store)
+			require.NoError(t, os.Rename(host.options.DataDirectory, filepath.Join(parent, name)))
+			host.options.DataDirectory = filepath.Join(parent, name)
+		}
+		host.options.CheckAbandon = permitAbandon
+		moveDirectory("data2")
+		host.openStore(StateArchived)
+		host.saveEntries(1)
+		moveDirectory(destination)
+		require.NoError(t, AdoptState(host.options))
+		if needsName {
+			host.options.ArchiveName = "set-aside-000001-moved"
+		}
+		require.NoError(t, AdoptState(host.options))
+		host.expected = expected
+		host.openStore(IntactWithoutMirror)
+	}
 }

@@ -38,7 +38,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	overview := api.Overview{
 		Status: status, Sites: summarizeSites(host, unreachable), UnreachableHosts: ConvertHostReports(unreachable),
 		PeerProblems: []api.PeerProblem{}, Conflicts: []api.Conflict{}, Notices: []string{},
-		OwnedCIDRCount: host.Allocator.CountOwnedCIDRs(),
+		OwnedCIDRCount: countLocalRoutes(host),
 	}
 	if host.Replica.Genesis() != nil && host.Replica.Version() < replica.MaxVersion {
 		overview.Notices = append(overview.Notices, advice.CauseVersionNotRaised.Explainf("the cluster version is %d, and this daemon supports %d",
@@ -102,4 +102,11 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 		sites = append(sites, *byName[name])
 	}
 	return sites
+}
+
+func countLocalRoutes(host *node.Node) (count int) {
+	for _, routes := range ListLocalRoutes(host) {
+		count += len(routes.CIDRs)
+	}
+	return count
 }

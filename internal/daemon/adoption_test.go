@@ -1,0 +1,43 @@
+package daemon_test
+
+import (
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/daemon"
+	"ringlet/internal/daemon/daemontest"
+)
+
+func TestAdoptStateDiscardsNoVoter(t *testing.T) {
+	t.Parallel()
+	host := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")[2]
+	expected := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}
+	host.Stop()
+	options := &host.Config.Storage
+	require.NoError(t, os.Rename(options.DataDirectory, options.DataDirectory+"-moved"))
+	options.DataDirectory += "-moved"
+	host.Start().WaitUntilServing()
+	host.WaitUntil("the new identity is a voter", func(overview api.Overview) bool {
+		list, err := client.Get[api.MemberList](t.Context(), host.Client, api.MembersPath)
+		require.NoError(t, err)
+		return slices.ContainsFunc(list.Members, func(member api.Member) bool { return member.IsVoter && member.ID == overview.HostID })
+	})
+	host.Stop()
+	require.ErrorContains(t, daemon.AdoptState(*options), "is a voter")
+
+	host.Start().WaitUntil("a successful leave", func(api.Overview) bool {
+		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
+		return err == nil
+	})
+	host.WaitForExit()
+	options.ArchiveName = "set-aside-000001-moved"
+	require.NoError(t, daemon.AdoptState(*options))
+	host.Start().WaitUntilServing()
+	require.Equal(t, expected, host.ListAddresses())
+}
