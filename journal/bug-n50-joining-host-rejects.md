@@ -6,7 +6,7 @@
 
 **Cause.** The host judged the address by its configured block.
 
-**Fix.** While the allocator is closed, an address outside the local plan gets `not_ready`.
+**Fix.** While the allocator is closed, an address outside the local plan gets `not_ready`. The first version answered at once, so a client used up its retries within the join; the request now waits up to 1.2 s, like any other.
 
 **Test.** `TestAddressOutsideThePlanIsNotReadyBeforeTheHostServes`.
 

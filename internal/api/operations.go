@@ -22,6 +22,7 @@ type InitResult struct {
 
 // ReclaimRequest is the body of ReclaimPath.
 type ReclaimRequest struct {
+	Cancellation
 	// Hosts lists identities or unambiguous names.
 	Hosts []string `json:"hosts"`
 	// IsDestroyed records evidence that the hosts and their containers are gone.
@@ -53,6 +54,7 @@ type UncheckedHost struct {
 
 // ImportFinishRequest is the body of ImportFinishPath.
 type ImportFinishRequest struct {
+	Cancellation
 	// IsForced skips the check that every host has imported.
 	IsForced bool `json:"force,omitempty"`
 }

@@ -28,6 +28,7 @@ type Reservation struct {
 
 // PlanChange is the body of PlanChangePath. Exactly one of its first four fields is set.
 type PlanChange struct {
+	Cancellation
 	AddedBlock *Block       `json:"add_block,omitempty"`
 	IPv6Prefix netip.Prefix `json:"enable_ipv6,omitzero"`
 	Reserved   *Reservation `json:"reserve,omitempty"`

@@ -2,6 +2,7 @@ package api
 
 // ClusterVersionRequest is the body of ClusterVersionPath.
 type ClusterVersionRequest struct {
+	Cancellation
 	// ShouldRaise raises the cluster version to the highest that the local daemon supports.
 	ShouldRaise bool `json:"raise,omitempty"`
 	// IsForced raises it although some hosts answer with an older daemon, or most hosts of a site do not answer.

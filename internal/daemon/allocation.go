@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/request"
 )
 
@@ -61,7 +62,11 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 		allocation.AwaitDelivery = remote.AwaitDelivery
 	}
 	if allocation.IsClaim {
-		if allocation.Offset, err = i.convertRequestedAddresses(body); err != nil {
+		if allocation.Offset, err = i.convertRequestedAddresses(body); err != nil && api.ConvertError(err).Code == api.NotReady {
+			requestDriver{i}.Await(i.loop.Now()+refill.RequestTimeout, func(finish func()) { i.node.AwaitAdmission(func(error) { finish() }) }, func(error) {})
+			allocation.Offset, err = i.convertRequestedAddresses(body)
+		}
+		if err != nil {
 			i.metrics.recordAllocation(0, false, err)
 			return reply, err
 		}

@@ -66,6 +66,9 @@ func newOperationHandler[Body, Reply any](d *Daemon, operation func(*instance, B
 		if err := server.ReadJSON(request, &body); err != nil {
 			return err
 		}
+		if cancelable, isCancelable := any(&body).(api.Cancelable); isCancelable {
+			cancelable.SetCaller(server.GetCaller(request))
+		}
 		reply, err := operation(d.current.Load(), body)
 		if err != nil {
 			return err

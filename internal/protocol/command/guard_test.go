@@ -21,7 +21,7 @@ func TestReclaimGuardsEverySpellingOfAnIdentity(t *testing.T) {
 	wiped.WipeDisk().Kernel.Configured.Add(offset)
 	destroyedID := simulator.DestroyHosts(sites[0][3])[0]
 	cluster.RunFor(30 * time.Second)
-	for _, hosts := range [][]string{{strings.ToUpper(id)}, {" " + id + "\r"}, {destroyedID.String(), id}} {
+	for _, hosts := range [][]string{{strings.ToUpper(id)}, {strings.Replace(id, "-", "-0", 1)}, {" " + id + "\r"}, {destroyedID.String(), id}} {
 		_, err := runCommand(t, cluster, operator, operator.Commands.ReclaimHosts, api.ReclaimRequest{Hosts: hosts, IsDestroyed: true})
 		requireRefusal(t, err, advice.CauseAddressConfigured, cluster.Block.ToAddress(offset).String())
 	}

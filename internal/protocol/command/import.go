@@ -28,6 +28,8 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 		case len(refusals) > 0:
 			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
 				"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals)))
+		case request.CheckCanceled() != nil:
+			done(api.Empty{}, request.CheckCanceled())
 		default:
 			setComplete()
 		}

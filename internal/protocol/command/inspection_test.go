@@ -24,11 +24,11 @@ func TestOverlapThatNoFlagOverridesIsReportedFirst(t *testing.T) {
 		kind     overlap.Kind
 		expected advice.Cause
 	}{
-		"block, route":            {PlanRequest{added, false}, overlap.Route, advice.CauseRouteOverlap},
-		"IPv6, route":             {PlanRequest{ipv6, false}, overlap.Route, advice.CauseRouteOverlap},
-		"block, address":          {PlanRequest{added, false}, overlap.InterfaceAddress, advice.CauseOverlap},
-		"routed block, route":     {PlanRequest{added, true}, overlap.Route, ""},
-		"routed block, address":   {PlanRequest{added, true}, overlap.InterfaceAddress, advice.CauseOverlap},
+		"block, route":            {PlanRequest{Change: added}, overlap.Route, advice.CauseRouteOverlap},
+		"IPv6, route":             {PlanRequest{Change: ipv6}, overlap.Route, advice.CauseRouteOverlap},
+		"block, address":          {PlanRequest{Change: added}, overlap.InterfaceAddress, advice.CauseOverlap},
+		"routed block, route":     {PlanRequest{Change: added, AllowsRouted: true}, overlap.Route, ""},
+		"routed block, address":   {PlanRequest{Change: added, AllowsRouted: true}, overlap.InterfaceAddress, advice.CauseOverlap},
 		"existing block, address": {PlanRequest{}, overlap.InterfaceAddress, ""},
 		"existing block, network": {PlanRequest{}, overlap.InterfaceNetwork, advice.CauseOverlap},
 	} {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -18,6 +19,7 @@ type PlanRequest struct {
 	Change block.Change
 	// AllowsRouted accepts addresses to which a host has a route.
 	AllowsRouted bool
+	api.Cancellation
 }
 
 func (r PlanRequest) getToleratedOverlap() overlap.Kind {
@@ -36,7 +38,8 @@ func (r PlanRequest) getToleratedOverlap() overlap.Kind {
 type planChange struct {
 	*Runner
 	PlanRequest
-	result api.PlanChangeResult
+	result    api.PlanChangeResult
+	isStarted bool
 	// wasRequested means that the change has been passed to the planner.
 	wasRequested bool
 	done         func(api.PlanChangeResult, error)
@@ -46,7 +49,29 @@ type planChange struct {
 // names them. It succeeds only if the change would survive the loss of any site: a majority of the
 // voters of every domain has it, and for a reservation so have the owners of its addresses.
 func (r *Runner) ChangePlan(request PlanRequest, done func(api.PlanChangeResult, error)) {
-	(&planChange{Runner: r, PlanRequest: request, done: done}).startChange()
+	r.planChanges = append(r.planChanges, &planChange{Runner: r, PlanRequest: request, done: done})
+	r.startUnblockedChanges()
+}
+
+// startUnblockedChanges runs the changes of one reservation in the order of their
+// arrival, so that an earlier one cannot undo a later one that has succeeded.
+func (r *Runner) startUnblockedChanges() {
+	for index, change := range r.planChanges {
+		if !change.isStarted && !slices.ContainsFunc(r.planChanges[:index], func(earlier *planChange) bool {
+			return earlier.getReservedPrefix().Overlaps(change.getReservedPrefix())
+		}) {
+			change.isStarted = true
+			r.environment.Post(change.startChange)
+		}
+	}
+}
+
+// getReservedPrefix is not valid for a change of the blocks.
+func (r PlanRequest) getReservedPrefix() netip.Prefix {
+	if r.Change.Reserved != nil {
+		return r.Change.Reserved.Prefix
+	}
+	return r.Change.Unreserved
 }
 
 func (c *planChange) startChange() {
@@ -98,6 +123,10 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 }
 
 func (c *planChange) requestChange() {
+	if err := c.CheckCanceled(); err != nil {
+		c.finishChange(err)
+		return
+	}
 	c.wasRequested = true
 	c.node.Planner.RequestChange(c.Change, func(err error) {
 		if err != nil {
@@ -148,5 +177,7 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 
 func (c *planChange) finishChange(err error) {
 	c.result.Plan = view.DescribePlan(c.node.Replica)
+	c.planChanges = slices.DeleteFunc(c.planChanges, func(other *planChange) bool { return other == c })
+	c.startUnblockedChanges()
 	c.done(c.result, err)
 }

@@ -1,12 +1,13 @@
 package command
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/view"
@@ -23,7 +24,7 @@ type ReclaimResult struct {
 // unless one of them may run on the machine of a declared host.
 func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResult, error)) {
 	reclaim := func(unchecked []api.UncheckedHost, err error) {
-		if err != nil {
+		if err = cmp.Or(err, request.CheckCanceled()); err != nil {
 			done(ReclaimResult{}, err)
 			return
 		}
@@ -58,7 +59,8 @@ func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, e
 	}
 	declared := make(map[string]bool, len(hosts))
 	for _, host := range hosts {
-		declared[strings.ToLower(strings.TrimSpace(host))] = true
+		id, _ := hostid.Parse(host) // CheckIdentities has accepted it.
+		declared[id.String()] = true
 	}
 	isDeclared := func(host api.Host) bool { return declared[host.ID] }
 	state := r.node.Replica

@@ -47,6 +47,8 @@ type Runner struct {
 	environment *env.Environment
 	node        *node.Node
 	driver      Driver
+	// planChanges holds the unfinished calls of ChangePlan, oldest first.
+	planChanges []*planChange
 }
 
 // NewRunner must precede the start of host.

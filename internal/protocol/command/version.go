@@ -23,8 +23,8 @@ func (r *Runner) ServeClusterVersion(request api.ClusterVersionRequest, done fun
 			MaxVersion: int(replica.MaxVersion), Unreached: survey.ListUnreached(),
 			Outdated: survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return answer.MaxVersion < replica.MaxVersion }),
 		}
-		var err error
-		if request.ShouldRaise && !request.IsForced && r.node.Replica.Version() < replica.MaxVersion {
+		err := request.CheckCanceled()
+		if err == nil && request.ShouldRaise && !request.IsForced && r.node.Replica.Version() < replica.MaxVersion {
 			err = r.checkUpgraded(&result, survey.ListReachable())
 		}
 		if request.ShouldRaise && err == nil {

@@ -24,6 +24,11 @@ func NeedsEnqueue(err error) bool {
 	return errors.Is(err, allocator.ErrNoSpace) || errors.Is(err, allocator.ErrNotOwned) || errors.Is(err, allocator.ErrNotReady)
 }
 
+// AwaitAdmission calls done once the host is neither joining nor verifying its state, or after deferralTimeout.
+func (n *Node) AwaitAdmission(done func(error)) {
+	n.waitForState(isTransient, n.environment.Now()+deferralTimeout, done)
+}
+
 // Enqueue serves a request that has to wait for admission or for a peer's space.
 func (n *Node) Enqueue(request refill.Request) {
 	state := n.State()
