@@ -9,3 +9,9 @@ It was a known limit, recorded in the documents by the models that wrote the cod
 **Test.** `TestRefusedIPv6RequestReleasesItsIPv4Address`.
 
 **Cost.** None.
+
+## The other parts
+
+At cluster version 1, a second restart within an hour of a reboot still keeps that boot's leaks until the next reboot. That log cannot record a boot, because the first release must open it. No fix was tried: a list beside the log would need a durable update on every repeated request, or it would free a container that has returned, and raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
+
+The row that a leaving joiner stranded had been fixed in commit 6d303ef, after the note that listed it.

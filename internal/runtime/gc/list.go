@@ -38,7 +38,7 @@ type ListSource struct {
 func (s ListSource) Covers(candidate Candidate) bool {
 	if len(s.Networks) > 0 {
 		attachment, isAttachment := cni.ParseAllocationID(candidate.ID)
-		return isAttachment && slices.Contains(s.Networks, attachment.Network)
+		return isAttachment && slices.ContainsFunc(s.Networks, func(network string) bool { return strings.TrimSpace(network) == attachment.Network })
 	}
 	return candidate.Kind == allocator.KindPlain
 }

@@ -83,3 +83,11 @@ func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
 		require.True(t, network.mayHavePool(netip.Prefix{}, nil), config)
 	}
 }
+
+func TestNetworkNamesMayHaveSpacesAroundThem(t *testing.T) {
+	runtime, err := NewRuntimeSource("cri", "", []string{"other", " pods"})
+	require.NoError(t, err)
+	for _, source := range []Source{runtime, newListSource(t, "", "other", " pods")} {
+		require.True(t, source.Covers(Candidate{ID: formatID(liveID)}))
+	}
+}

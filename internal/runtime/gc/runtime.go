@@ -34,7 +34,10 @@ const DefaultDockerSocket = "/run/docker.sock"
 // CNI networks that only this runtime uses.
 func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, error) {
 	socket := runtimeSocket(strings.TrimPrefix(socketPath, "unix://"))
-	source := containerSource{networks: networks}
+	var source containerSource
+	for _, network := range networks {
+		source.networks = append(source.networks, strings.TrimSpace(network))
+	}
 	switch strings.ToLower(runtime) {
 	case "docker":
 		if len(networks) > 0 {
