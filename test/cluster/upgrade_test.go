@@ -15,11 +15,34 @@ func getReleasedExecutable(t *testing.T) string {
 	return prerequisite.BuildReleasedExecutable(t, os.Getenv(binaryDirectoryVariable))
 }
 
-// startReleasedCluster is startCluster with the released executable on every host.
-func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
+func getThirdReleaseExecutable(t *testing.T) string {
+	return prerequisite.BuildThirdReleaseExecutable(t, os.Getenv(binaryDirectoryVariable))
+}
+
+// runForEachRelease runs test, in parallel, with the executable of each release from which a fleet can upgrade.
+func runForEachRelease(t *testing.T, test func(t *testing.T, executablePath string)) {
+	t.Parallel()
+	for commit, getExecutable := range map[string]func(*testing.T) string{"cc51cfe": getReleasedExecutable, "a80d4a5": getThirdReleaseExecutable} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, getExecutable(t))
+		})
+	}
+}
+
+// startClusterWithExecutable is startCluster with executablePath on every host.
+func startClusterWithExecutable(t *testing.T, executablePath string, siteSizes ...int) *fixture {
 	config := newConfig(t, siteSizes...)
-	config.OldRingletPath = getReleasedExecutable(t)
+	config.OldRingletPath = executablePath
 	return startDaemons(t, config).foundCluster()
+}
+
+func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
+	return startClusterWithExecutable(t, getReleasedExecutable(t), siteSizes...)
+}
+
+func startThirdReleaseCluster(t *testing.T, siteSizes ...int) *fixture {
+	return startClusterWithExecutable(t, getThirdReleaseExecutable(t), siteSizes...)
 }
 
 // startReleasedClusterAtVersion1 is startReleasedCluster for a fleet that the first
@@ -43,12 +66,13 @@ func (f *fixture) upgradeHost(host *cluster.Host) {
 	f.startServing(host)
 }
 
-func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) {
-	t.Parallel()
+func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) { runForEachRelease(t, testUpgradeUnderLoad) }
+
+func testUpgradeUnderLoad(t *testing.T, executablePath string) {
 	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench upgrade --json --allow-slow-refusals --network proxy --work-dir work
 		--hosts 12 --addresses-per-host 85 --fill 0.8 --start-host-share 0.25 --start-host-interval 2s --starts-per-minute 400000
 		--warm-up-per-second 60000 --rest-time 1s --duration 20s --upgrade-duration 14s --split-duration 3s --burst-duration 0s
-		--departures-per-hour 0 --old-ringlet `+getReleasedExecutable(t)))
+		--departures-per-hour 0 --old-ringlet `+executablePath))
 	require.Equal(t, 12, report.OpCounts["upgrade"])
 	require.Equal(t, 1, report.OpCounts["command"])
 }
@@ -63,6 +87,8 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 		{"to an old host", "a2", startReleasedCluster},
 		{"to an upgraded host at cluster version 1", "a1", startReleasedClusterAtVersion1},
 		{"to an old host at cluster version 1", "a2", startReleasedClusterAtVersion1},
+		{"to an upgraded host at cluster version 3", "a1", startThirdReleaseCluster},
+		{"to an old host at cluster version 3", "a2", startThirdReleaseCluster},
 	} {
 		t.Run(direction.name, func(t *testing.T) {
 			t.Parallel()
@@ -78,8 +104,11 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 
 // Old daemons decide and relay epochs that hold the answers of the upgraded hosts' fence hooks.
 func TestDestroyedHostsAreReclaimedThroughoutAnUpgrade(t *testing.T) {
-	t.Parallel()
-	f := startReleasedCluster(t, 7)
+	runForEachRelease(t, testReclaimDuringUpgrade)
+}
+
+func testReclaimDuringUpgrade(t *testing.T, executablePath string) {
+	f := startClusterWithExecutable(t, executablePath, 7)
 	hosts := f.Hosts()
 	reclaimHost := func(destroyed *cluster.Host) {
 		f.destroyHost(destroyed)
@@ -98,8 +127,11 @@ func TestDestroyedHostsAreReclaimedThroughoutAnUpgrade(t *testing.T) {
 }
 
 func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
-	t.Parallel()
-	f := startReleasedCluster(t, 4)
+	runForEachRelease(t, testRefusalAfterRaise)
+}
+
+func testRefusalAfterRaise(t *testing.T, executablePath string) {
+	f := startClusterWithExecutable(t, executablePath, 4)
 	upgraded, outdated := f.FindHost("a1"), f.FindHost("a4")
 	for _, host := range f.Hosts()[:3] {
 		f.upgradeHost(host)
@@ -114,6 +146,6 @@ func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
 	f.startContainers(outdated, 10)
 
 	f.upgradeHost(outdated)
-	f.waitForOutput(outdated, "The cluster version is 3.", "cluster-version")
+	f.waitForOutput(outdated, "The cluster version is 4.", "cluster-version")
 	f.startContainers(outdated, usableAddressCount-10)
 }

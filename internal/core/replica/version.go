@@ -16,14 +16,16 @@ const (
 	Version1 Version = iota + 1
 	// Version2 is the second release, commit cc51cfe.
 	Version2
-	// Version3 is the current release.
+	// Version3 is the third release, commit a80d4a5.
 	Version3
+	// Version4 is the current release.
+	Version4
 
 	// MinPeerVersion is the cluster version that every peer's daemon must support. The
 	// cluster itself may still be at Version1.
 	MinPeerVersion = Version2
 	// MaxVersion is the highest cluster version that this daemon supports.
-	MaxVersion = Version3
+	MaxVersion = Version4
 )
 
 // Feature is a format or a rule that an older daemon would misread. Its value is the

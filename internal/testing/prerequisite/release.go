@@ -13,8 +13,9 @@ import (
 const (
 	// firstReleaseCommit founds clusters at cluster version 1.
 	firstReleaseCommit = "4aa8a3e"
-	// releasedCommit is the release from which a fleet must upgrade host by host.
-	releasedCommit = "cc51cfe"
+	// A fleet must upgrade host by host from releasedCommit, and from thirdReleaseCommit.
+	releasedCommit     = "cc51cfe"
+	thirdReleaseCommit = "a80d4a5"
 )
 
 var buildMutex sync.Mutex
@@ -28,6 +29,11 @@ func BuildReleasedExecutable(t testing.TB, parentDirectory string) string {
 // BuildFirstReleaseExecutable is BuildReleasedExecutable for the release before it.
 func BuildFirstReleaseExecutable(t testing.TB, parentDirectory string) string {
 	return buildExecutable(t, parentDirectory, firstReleaseCommit)
+}
+
+// BuildThirdReleaseExecutable is BuildReleasedExecutable for the release after it.
+func BuildThirdReleaseExecutable(t testing.TB, parentDirectory string) string {
+	return buildExecutable(t, parentDirectory, thirdReleaseCommit)
 }
 
 func buildExecutable(t testing.TB, parentDirectory, commit string) string {
