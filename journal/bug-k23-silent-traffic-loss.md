@@ -8,14 +8,14 @@ The reconciler compared only rules and the global forwarding setting, watched no
 
 ## Fix
 
-The table's flags are compared. Forwarding returns on each interface with a route into a block, or with the default route if containers use it. A deleted next hop causes a reload. Addresses released within the last minute are announced when they move.
+The table's flags are compared. Forwarding returns on each interface with a route into a block, or with the default route if containers use it. A deleted next hop causes a reload. Addresses released within the last minute are announced when they move. Every interface gets the route to its gateway that `sbr` needs.
 
 `tuning` with its own `mac` remains, and no fix was built. Only dynamic ARP survives that change. It needs an address on every host end, and its entries count towards the kernel's limit of 1,024 for all namespaces together, which 600 containers exceed. That would trade a rare configuration for losses in plain use.
 
 ## Tests
 
-`TestDormantTableIsRepaired`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`. `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` is expected to fail.
+`TestDormantTableIsRepaired`, `TestVethAsFirstInterfaceWithSBR`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`. `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` is expected to fail.
 
 ## Cost
 
-Each update of the firewall reads one setting per interface.
+Each update of the firewall reads one setting per interface, and each ADD adds one more route.

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -10,9 +12,24 @@ import (
 
 const gcRuntimeUsage = "release the addresses of containers that this `runtime` no longer lists: "
 
+const defaultScanMode = "all"
+
+// scanMode is the pflag.Value of --scan. An empty value, as a template with an unset variable writes, selects the default.
+type scanMode string
+
+func (m *scanMode) String() string { return string(*m) }
+
+func (*scanMode) Type() string { return "string" }
+
+func (m *scanMode) Set(text string) error {
+	*m = scanMode(cmp.Or(text, defaultScanMode))
+	return nil
+}
+
 // addRuntimesFlags adds the daemon's flags for container runtimes.
 func addRuntimesFlags(flags *pflag.FlagSet, config *daemon.RuntimesConfig) {
-	flags.StringVar(&config.Scan, "scan", "all", "network `namespaces` to scan before an address is reused: all; or, for several daemons on one machine, peers or off")
+	config.Scan = defaultScanMode
+	flags.Var((*scanMode)(&config.Scan), "scan", "network `namespaces` to scan before an address is reused: all; or, for several daemons on one machine, peers or off")
 	flags.BoolVar(&config.Docker.IsEnabled, "docker", false, "serve Docker's remote IPAM driver")
 	flags.StringVar(&config.Docker.SocketPath, "docker-plugin-socket", "/run/docker/plugins/ringlet.sock", "`path` of the Docker driver's socket")
 	flags.StringVar(&config.GC.Runtime, "gc-runtime", "auto", gcRuntimeUsage+"auto, none, cri, docker or podman")

@@ -129,8 +129,9 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 		// The guard of `block enable-ipv6` needs the IPv6 addresses before the plan has a prefix.
 		IncludesIPv6: plan.IPv6Prefix.IsValid() || len(ticket.Commands) > 0, IsThorough: ticket.IsAwaited, IsExhaustive: ticket.IsExhaustive,
 		IsInBlock: func(address netip.Addr) bool {
-			_, isInside := plan.ToOffset(address)
-			return isInside
+			// No container gets a block's own broadcast address.
+			offset, isInside := plan.ToOffset(address)
+			return isInside && offset+1 < plan.FindEntry(offset).Span().End
 		},
 		GetNamespace: func(address netip.Addr) (recorded netns.Reference) {
 			if offset, isInside := plan.ToOffset(address); isInside && ticket.Assigned.Contains(offset) {
@@ -179,6 +180,11 @@ func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {
 		converted.Addresses = append(converted.Addresses, namespace.Addresses...)
 		addHolder(converted.Configured, reference, namespace.Addresses, plan)
 		addHolder(converted.Private, reference, namespace.PrivateAddresses, plan)
+		for _, address := range namespace.Broadcasts {
+			if offset, isUsable := plan.ToUsableOffset(address); isUsable && index > 0 {
+				converted.Broadcasts = append(converted.Broadcasts, offset)
+			}
+		}
 	}
 	for _, address := range scan.Attached {
 		if offset, isInside := plan.ToOffset(address); isInside {

@@ -264,7 +264,7 @@ func TestImportRoutesOnlyClaimedAddresses(t *testing.T) {
 		for index, local := range hosts {
 			waitUntil(t, "the host has joined", func() bool { return local.getState() == "importing" })
 			local.namespace.Run(local.formatCommand("import", fmt.Sprintf("/run/host-local%d/pods", index+1))...)
-			require.Equal(t, fmt.Sprintf("10.32.%d.1/32\n10.32.%[1]d.2/32", index+1), local.runRinglet("routes"))
+			require.Equal(t, fmt.Sprintf("10.32.%d.1/32\n10.32.%[1]d.2/32\n10.32.%[1]d.255/32", index+1), local.runRinglet("routes"))
 		}
 		waitForRoutes := func() {
 			waitUntil(t, "the routes match the ring", func() bool { return hosts[0].hasExpectedRoutes(hosts[1]) && hosts[1].hasExpectedRoutes(hosts[0]) })

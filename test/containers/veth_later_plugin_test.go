@@ -3,6 +3,8 @@ package containers
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ringlet/internal/testing/knownbug"
 )
 
@@ -16,5 +18,17 @@ func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
 		tuning.mainPlugin, tuning.fields = "tuning", tuning.fields+`"mac": "`+requestedMAC+`",`
 		host.attachContainer(tuning)
 		knownbug.ExpectFailure(t, "K23", container.Command(formatPing(uplinkAddress)...).Run())
+	})
+}
+
+func TestVethAsFirstInterfaceWithSBR(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "web")
+		sbr, addresses := host.attachContainer(call)
+		sbr.mainPlugin = "sbr"
+		host.attachContainer(sbr)
+		require.NoError(t, newCommand(formatPing(addresses[0])...).Run())
 	})
 }

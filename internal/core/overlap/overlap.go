@@ -15,6 +15,9 @@ import (
 // maxFindingCount limits the findings of one host.
 const maxFindingCount = 8
 
+// uniqueLocalPrefixLength is that of fc00::/7.
+const uniqueLocalPrefixLength = 7
+
 // specialRanges cannot hold a container's address. The rest of 240.0.0.0/4 can, on Linux.
 var specialRanges = []Finding{
 	{SpecialRange, netip.MustParsePrefix("0.0.0.0/8"), "unspecified"},
@@ -33,7 +36,7 @@ type Network struct {
 	Endpoint     string
 	ServiceCIDRs []netip.Prefix
 	Interfaces   []Interface
-	// Routes holds the destinations of the unicast routes that Ringlet has not installed.
+	// Routes holds the destinations of the routes that Ringlet has not installed.
 	Routes []netip.Prefix
 	// LacksIPv6 means that a new interface gets no IPv6.
 	LacksIPv6 bool
@@ -83,9 +86,13 @@ func collectUsable(plan *block.Plan) *netipx.IPSet {
 	return usable
 }
 
-// OverlapsRoute ignores a default route, and the halves into which a VPN splits one.
+// OverlapsRoute ignores a default route, and the parts into which a VPN splits one.
 func (a Addition) OverlapsRoute(route netip.Prefix) bool {
-	return route.Bits() >= block.MinPrefixLength && a.addresses.OverlapsPrefix(route)
+	minLength := block.MinPrefixLength
+	if route.Addr().Is6() {
+		minLength = uniqueLocalPrefixLength
+	}
+	return route.Bits() >= minLength && a.addresses.OverlapsPrefix(route)
 }
 
 // FindOverlaps returns the uses of the added addresses in network, those of the highest Kind first.

@@ -25,7 +25,8 @@ func TestRuleForOtherTrafficDoesNotHideADroppingPolicy(t *testing.T) {
 		"iifname wg0 ip saddr 10.0.0.0/8 accept": 1, "iifname wg0 jump vpn": 1, "ip saddr 10.0.0.0/8 tcp dport 22 accept": 1,
 		"ip saddr 10.0.0.0/8 ip daddr 192.0.2.0/24 accept": 1, "ct state established accept": 1, "ip saddr 11.0.0.0/8 jump vpn": 1, "ct original ip saddr 11.0.0.0/8 accept": 1,
 		"ip saddr 10.0.0.0/8 jump vpn": 0, "ip saddr 10.32.0.0/12 ip daddr 10.32.0.0/12 accept": 0, "ct original ip saddr 10.32.0.0/12 accept": 0,
-		"ip saddr 10.32.0.0/12 ct state new,established accept": 0, `iifname "veth*" ip saddr 10.32.0.0/12 accept`: 0,
+		"ct original ip daddr 192.0.2.9 drop; add rule inet site routed ip saddr 10.32.0.0/12 accept": 0,
+		"ip saddr 10.32.0.0/12 ct state new,established accept":                                       0, `iifname "veth*" ip saddr 10.32.0.0/12 accept`: 0,
 	} {
 		runNft(t, "flush chain inet site routed; add rule inet site routed "+rule)
 		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)

@@ -62,9 +62,11 @@ func addInterfaces(network *overlap.Network) error {
 
 // addRoutes reads every routing table.
 func addRoutes(network *overlap.Network, isRelevant func(netip.Prefix) bool) error {
-	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC, Type: unix.RTN_UNICAST}
-	return netlink.RouteListFilteredIter(netlink.FAMILY_ALL, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_TYPE, func(route netlink.Route) bool {
-		if route.Dst == nil || route.Protocol == routetable.Protocol {
+	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
+	return netlink.RouteListFilteredIter(netlink.FAMILY_ALL, filter, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+		// The kernel adds local, broadcast and multicast routes for the addresses of interfaces.
+		isImplied := route.Type != unix.RTN_UNICAST && (route.Protocol == unix.RTPROT_KERNEL || route.Protocol == unix.RTPROT_UNSPEC)
+		if route.Dst == nil || isImplied || route.Type == unix.RTN_THROW || route.Protocol == routetable.Protocol {
 			return true
 		}
 		if prefix, isValid := netipx.FromStdIPNet(route.Dst); isValid && isRelevant(prefix) {

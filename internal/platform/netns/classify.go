@@ -26,10 +26,15 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 		for _, address := range entry.addresses {
 			// Only a thorough scan has a use for an address outside the blocks, or for the only holder of an allocation.
 			isIrrelevant := !request.IsThorough && (!request.isInBlock(address.Addr) || (holderCounts[address.Addr] == 1 && request.isAllocated(address.Addr)))
+			broadcast := address.getBroadcast()
+			hasBroadcast := broadcast.IsValid() && request.isInBlock(broadcast)
 			switch {
 			case !isGlobal(address):
-			case isIrrelevant || request.isRecorded(address.Addr, entry.Reference) || t.reachesHost(entry, address):
+			case (isIrrelevant && !hasBroadcast) || request.isRecorded(address.Addr, entry.Reference) || t.reachesHost(entry, address):
 				namespace.Addresses = append(namespace.Addresses, address.Addr)
+				if hasBroadcast {
+					namespace.Broadcasts = append(namespace.Broadcasts, broadcast)
+				}
 			case !entry.isUnprivileged:
 				namespace.PrivateAddresses = append(namespace.PrivateAddresses, address.Addr)
 			}

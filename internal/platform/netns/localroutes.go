@@ -39,5 +39,5 @@ func parseLocalRoute(message rtnetlink.Attributes) interfaceAddress {
 		return interfaceAddress{}
 	}
 	attributes := message[unix.SizeofRtMsg:]
-	return interfaceAddress{attributes.FindAddress(unix.RTA_DST), attributes.FindUint32(unix.RTA_OIF)}
+	return interfaceAddress{Addr: attributes.FindAddress(unix.RTA_DST), linkIndex: attributes.FindUint32(unix.RTA_OIF)}
 }

@@ -1,7 +1,9 @@
 package netns
 
 import (
+	"encoding/binary"
 	"errors"
+	"math"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +35,18 @@ func openRouteSocket(buffer []byte) (routeSocket, error) {
 type interfaceAddress struct {
 	netip.Addr
 	linkIndex uint32
+	// prefixLength is zero if it is unknown.
+	prefixLength uint8
+}
+
+// getBroadcast returns the zero address unless the kernel treats the last address of the prefix as a broadcast.
+func (a interfaceAddress) getBroadcast() netip.Addr {
+	if !a.Is4() || a.prefixLength == 0 || a.prefixLength > 30 {
+		return netip.Addr{}
+	}
+	octets := a.As4()
+	binary.BigEndian.PutUint32(octets[:], binary.BigEndian.Uint32(octets[:])|math.MaxUint32>>a.prefixLength)
+	return netip.AddrFrom4(octets)
 }
 
 // dumpObjects returns the result of parse for each message of an uninterrupted dump.
@@ -64,7 +78,7 @@ func parseAddress(message rtnetlink.Attributes) interfaceAddress {
 	if !address.IsValid() {
 		address = message[unix.SizeofIfAddrmsg:].FindAddress(unix.IFA_ADDRESS)
 	}
-	return interfaceAddress{address, message.GetUint32(1)}
+	return interfaceAddress{address, message.GetUint32(1), message[1]}
 }
 
 func newPeerPayload(attribute uint16, value int) rtnetlink.Attributes {

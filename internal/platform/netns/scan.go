@@ -25,6 +25,8 @@ type Namespace struct {
 	Addresses []netip.Addr
 	// PrivateAddresses holds the other global addresses, unless an unprivileged process may have created the namespace.
 	PrivateAddresses []netip.Addr
+	// Broadcasts holds the broadcast addresses of the prefixes of Addresses, if they are in a block.
+	Broadcasts []netip.Addr
 	// IsSandbox means that the namespace is connected but shows no address, as under gVisor,
 	// whose own network stack has the address. Only a thorough scan sets it.
 	IsSandbox bool

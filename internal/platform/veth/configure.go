@@ -87,6 +87,10 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
 		if address.Is6() {
 			requests = append(requests, newLocalRouteRequest(index, address))
+		} else {
+			// The plugin sbr adds an interface's routes again without RTNH_F_ONLINK, which needs a route to the gateway.
+			gatewayRoute := newRouteHeader(ToHostPrefix(GetGateway(address)), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index).AddUint32(unix.RTA_PRIORITY, sourceTableBase+index)
+			requests = append(requests, newRequest("add the route to the gateway", unix.RTM_NEWROUTE, createFlags, gatewayRoute))
 		}
 	}
 	for routeIndex := range routes {
@@ -151,11 +155,6 @@ func (p *Pair) addSourceRule(index uint32, address netip.Addr) error {
 	route := Route{Destination: netip.PrefixFrom(address, 0), Table: sourceTableBase + index}
 	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), route.Table).Add(unix.FRA_SRC, address.AsSlice())
 	requests := []rtnetlink.Request{route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule)}
-	if address.Is4() {
-		// The plugin sbr adds such an interface's routes again without RTNH_F_ONLINK, which needs a route to the gateway.
-		gatewayRoute := newRouteHeader(ToHostPrefix(GetGateway(address)), unix.RT_SCOPE_LINK, 0).AddUint32(unix.RTA_OIF, index).AddUint32(unix.RTA_PRIORITY, sourceTableBase+index)
-		requests = append(requests, newRequest("add the route to the gateway", unix.RTM_NEWROUTE, createFlags, gatewayRoute))
-	}
 	return p.Namespace.Socket.Send(requests...)
 }
 

@@ -58,6 +58,7 @@ func (g *Gate) ListFindings() (findings []Finding) {
 // whose last holder has no recorded namespace, and so may be that container.
 func (g *Gate) selectConfigured(scan Scan) *block.Set {
 	var configured block.Set
+	configured.AddMany(scan.Broadcasts)
 	for offset := range scan.Configured {
 		_, isShared := g.sharedSince[offset]
 		if isOmitted := g.host.IsImporting() || (isShared && !g.isOwned(offset)); !isOmitted || !scan.isOnlyOnHost(offset) {

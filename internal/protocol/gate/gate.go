@@ -40,6 +40,8 @@ type Scan struct {
 	Configured map[block.Offset][]allocator.Namespace
 	// Private is Configured for the addresses that do not reach the host's network, except in namespaces that any process can create.
 	Private map[block.Offset][]allocator.Namespace
+	// Broadcasts holds the addresses that a container takes for broadcasts, as an imported one does with the last of its old subnet.
+	Broadcasts []block.Offset
 	// Addresses holds every address that was found, also outside the blocks, except the private ones.
 	Addresses []netip.Addr
 	// Namespaces holds every namespace that was found, and Host is the daemon's own.

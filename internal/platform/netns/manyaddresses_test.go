@@ -1,0 +1,23 @@
+package netns
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// A walk of all addresses for each address would take minutes.
+func TestManyAddressesAreClassifiedInLinearTime(t *testing.T) {
+	const addressCount = 1 << 19
+	entry := &indexEntry{Reference: Reference{Inode: 7}}
+	for address := netip.MustParseAddr("172.16.0.1"); len(entry.addresses) < addressCount; address = address.Next() {
+		entry.addresses = append(entry.addresses, interfaceAddress{Addr: address, linkIndex: 1})
+	}
+	links, startTime := newTopology(&index{}), time.Now()
+	links.links[entry] = newLinkTable([]link{{index: 1, flags: unix.IFF_LOOPBACK}, {index: 2, kind: "veth", isUplink: true}})
+	require.Equal(t, addressCount, len(links.describeNamespaces([]*indexEntry{entry}, Request{IsThorough: true})[0].Addresses))
+	require.Less(t, time.Since(startTime), 30*time.Second)
+}
