@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +40,11 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, diagn
 		return 0
 	}
 	failure := api.ConvertError(err)
+	// An unknown command or flag ends the parsing before a later --json.
+	if !root.PersistentFlags().Changed("json") {
+		flagArguments := arguments[:slices.Index(append(slices.Clone(arguments), "--"), "--")]
+		app.usesJSON = app.usesJSON || slices.Contains(flagArguments, "--json") || slices.Contains(flagArguments, "--json=true")
+	}
 	if app.usesJSON && !app.hasPrintedResult {
 		_ = app.printResult(failure, nil)
 	}

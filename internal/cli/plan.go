@@ -13,6 +13,8 @@ import (
 // newPlanCommands returns the commands that show and change the address plan.
 func (app *application) newPlanCommands() []*cobra.Command {
 	blockCommand := &cobra.Command{Use: "block", Short: "List the cluster's blocks, add one, or enable IPv6", Args: cobra.NoArgs}
+	// Cobra checks Args only for a command that can run.
+	blockCommand.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 	var allowsRouted bool
 	enableIPv6 := app.newPlanChangeCommand("enable-ipv6 PREFIX", "Give every allocation a second address, from PREFIX", printBlocks,
 		func(prefix netip.Prefix) (api.PlanChange, error) {
