@@ -41,10 +41,11 @@ cp -R --no-preserve=mode docs journal "$root/usr/share/doc/ringlet/"
 name=ringlet_${version}_$architecture
 mkdir -p "$output_directory"
 # The tarball has no directory entries, so extracting it changes no existing directory.
+# It has copies instead of links, which would replace the plugins where both paths are one directory.
 find "$root" ! -type d -printf '%P\n' | sort |
-	tar -czf "$output_directory/$name.tar.gz" --owner 0 --group 0 -C "$root" --files-from -
+	tar -czf "$output_directory/$name.tar.gz" --dereference --hard-dereference --owner 0 --group 0 -C "$root" --files-from -
 
-install -D -m 755 -t "$root/DEBIAN" packaging/debian/postinst packaging/debian/prerm
+install -D -m 755 -t "$root/DEBIAN" packaging/debian/preinst packaging/debian/postinst packaging/debian/prerm packaging/debian/postrm
 {
 	cat packaging/debian/control
 	echo "Version: $version"

@@ -130,6 +130,23 @@ func TestPackagesRunTheMainJob(t *testing.T) {
 
 	runCommand(t, "", append(dpkg, "--remove", "ringlet")...)
 	require.NoFileExists(t, debianRoot+"/usr/bin/ringlet")
+	checkLinkedPluginDirectory(t, basePath)
+}
+
+// checkLinkedPluginDirectory installs and then upgrades each package where /usr/lib/cni is a link to /opt/cni/bin.
+func checkLinkedPluginDirectory(t *testing.T, basePath string) {
+	for _, install := range [][]string{
+		{"tar", "-xzf", basePath + ".tar.gz", "-C"},
+		{"sh", "-c", `dpkg --root "$1" --log /dev/null --force-not-root --force-bad-path --force-script-chrootless --install "$0"`, basePath + ".deb"},
+	} {
+		root := t.TempDir()
+		runCommand(t, "", "mkdir", "-p", root+"/var/lib/dpkg", root+"/usr/lib", root+"/opt/cni/bin")
+		require.NoError(t, os.Symlink("../../opt/cni/bin", root+"/usr/lib/cni"))
+		for range 2 {
+			runCommand(t, "", append(install, root)...)
+			require.Contains(t, runCommand(t, "", "env", "CNI_COMMAND=VERSION", root+"/usr/lib/cni/ringlet-veth"), "supportedVersions")
+		}
+	}
 }
 
 func TestBuildFromGitURLRunsTheMainJob(t *testing.T) {
