@@ -3,15 +3,23 @@ package daemon
 import (
 	"context"
 	"net"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
+
+	"ringlet/internal/platform/hostnetwork"
 )
 
 const (
 	// startLookupTimeout limits the name resolution that the default of Advertise
 	// needs at start. watchEndpoint corrects the result after a slower one.
 	startLookupTimeout = time.Second
-	watchLookupTimeout = 30 * time.Second
+	// restartLookupTimeout applies instead if the host still has the address that it advertised before.
+	restartLookupTimeout = 20 * time.Millisecond
+	watchLookupTimeout   = 30 * time.Second
 	// endpointCheckInterval is the time between route lookups, each of three system calls.
 	endpointCheckInterval = 2 * time.Second
 )
@@ -32,7 +40,7 @@ func (i *instance) selectEndpoint(address net.Addr) (string, error) {
 		return address.String(), err
 	}
 	if i.seedRoute.source == nil {
-		i.seedRoute = findSeedRoute(i.lifetime, startLookupTimeout, i.config.Seeds)
+		i.seedRoute = i.findFirstSeedRoute()
 	}
 	if len(i.config.Seeds) > 0 {
 		i.goroutines.Go(i.watchEndpoint)
@@ -43,8 +51,37 @@ func (i *instance) selectEndpoint(address net.Addr) (string, error) {
 	return net.JoinHostPort(host, port), err
 }
 
+func (i *instance) getSavedAddressPath() string {
+	return filepath.Join(i.config.Storage.DataDirectory, "advertised-address")
+}
+
+// loadSavedAddress returns nil if the file is missing or damaged.
+func (i *instance) loadSavedAddress() net.IP {
+	contents, _ := os.ReadFile(i.getSavedAddressPath())
+	return net.ParseIP(string(contents))
+}
+
+// findFirstSeedRoute makes a restart independent of DNS.
+func (i *instance) findFirstSeedRoute() seedRoute {
+	saved := i.loadSavedAddress()
+	if len(i.config.Seeds) == 0 || !isLocalAddress(saved) {
+		return findSeedRoute(i.lifetime, startLookupTimeout, i.config.Seeds)
+	}
+	route := findSeedRoute(i.lifetime, restartLookupTimeout, i.config.Seeds)
+	if route.source == nil || route.source.IsLoopback() {
+		return seedRoute{source: saved}
+	}
+	return route
+}
+
 // watchEndpoint closes i.moved once the route to the seeds has another source address.
 func (i *instance) watchEndpoint() {
+	if source := i.seedRoute.source; isLocalAddress(source) && !source.Equal(i.loadSavedAddress()) {
+		path := i.getSavedAddressPath()
+		if err := renameio.WriteFile(path, []byte(source.String()), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+			i.logger.Warn("cannot save the advertised address, so a restart needs DNS", "error", err)
+		}
+	}
 	for current := i.seedRoute; ; {
 		select {
 		case <-i.lifetime.Done():
@@ -56,7 +93,7 @@ func (i *instance) watchEndpoint() {
 			next = findSeedRoute(i.lifetime, watchLookupTimeout, i.config.Seeds)
 		}
 		// A host without a route keeps its endpoint, and one that still has its address keeps that.
-		if next.source != nil && !next.source.IsLoopback() && !isLocalAddress(current.source) {
+		if next.source != nil && !next.source.IsLoopback() && !next.source.Equal(current.source) && !isLocalAddress(current.source) {
 			i.nextSeedRoute = next
 			close(i.moved)
 			return
@@ -69,14 +106,8 @@ func (i *instance) watchEndpoint() {
 
 // isLocalAddress reports whether peers can still reach the host at address.
 func isLocalAddress(address net.IP) bool {
-	if address == nil || address.IsLoopback() {
-		return false
-	}
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: address})
-	if err == nil {
-		_ = socket.Close()
-	}
-	return err == nil
+	parsed, isValid := netip.AddrFromSlice(address)
+	return isValid && !address.IsLoopback() && !hostnetwork.HasLostAddress(parsed)
 }
 
 // findSeedRoute returns a loopback route only if no seed has another one.
