@@ -19,6 +19,7 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // Limits on a key file.
@@ -60,6 +61,11 @@ func ReadFile(path string) (Keyring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
+	return ParseFile(content, path)
+}
+
+// ParseFile is ReadFile for the content of a file. Errors name path.
+func ParseFile(content []byte, path string) (Keyring, error) {
 	if len(content) > maxFileBytes {
 		return nil, fmt.Errorf("key file %s exceeds %d bytes", path, maxFileBytes)
 	}
@@ -95,9 +101,25 @@ func (keys Keyring) CreateFile(path string) error {
 	return err
 }
 
-// ReplaceFile atomically replaces a key file.
+// ReplaceFile atomically replaces an existing key file. It follows symbolic links, and keeps the owner.
 func (keys Keyring) ReplaceFile(path string) error {
-	return keys.writeFile(path, (*renameio.PendingFile).CloseAtomicallyReplace)
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return fmt.Errorf("write key file: %w", err)
+	}
+	var previous unix.Stat_t
+	if err := unix.Stat(path, &previous); err != nil {
+		return fmt.Errorf("write key file %s: %w", path, err)
+	}
+	return keys.writeFile(path, func(file *renameio.PendingFile) error {
+		// Only root may give a file away, and it may be editing the file of another user's daemon.
+		if os.Geteuid() == 0 {
+			if err := errors.Join(file.Chown(int(previous.Uid), int(previous.Gid)), file.Chmod(os.FileMode(previous.Mode)&0o640)); err != nil {
+				return err
+			}
+		}
+		return file.CloseAtomicallyReplace()
+	})
 }
 
 func (keys Keyring) writeFile(path string, publish func(*renameio.PendingFile) error) error {
