@@ -78,14 +78,14 @@ func (c *cluster) checkCrash() {
 
 // One node is a reported machine after its reinstallation, and another is reported by mistake. Both survive an outage.
 func (c *cluster) checkStaleReports() {
-	c.waitForMember("a-5", isVerified)
-	c.control.runCommand(reportScript, c.getMachineID("a-5"))
+	c.waitForMember("a-4", isVerified)
+	c.control.runCommand(reportScript, c.getMachineID("a-4"))
 	c.addNodes(reinstalledNode)
 	c.waitForReadyNodes()
-	c.waitForMember("a-5", func(member api.Member) bool { return member.FenceHook == "void" })
+	c.waitForMember("a-4", func(member api.Member) bool { return member.FenceHook == "void" })
 
 	hostIDs := map[string]string{}
-	for _, name := range []string{"a-5", reinstalledNode} {
+	for _, name := range []string{"a-4", reinstalledNode} {
 		hostIDs[name] = getStatus(c.nodes[name]).HostID
 		c.nodes[name].runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "DROP")
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"time"
 
 	"ringlet/internal/api"
@@ -18,22 +17,30 @@ var errLeft = errors.New("the host has left the cluster, so the daemon stays sto
 
 // agent supervises the node's daemon. Its methods run on one goroutine at a time.
 type agent struct {
-	options  *options
-	logger   *slog.Logger
-	server   *apiServer
-	client   *client.Client
-	lock     *daemonLock
-	keys     *memoryFile
-	settings settings
+	options     *options
+	logger      *slog.Logger
+	server      *apiServer
+	client      *client.Client
+	lock        *daemonLock
+	keys        *memoryFile
+	settings    settings
+	directories *nodeDirectories
+	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
+	recordedID, joinedID string
+	// fallback is nil unless this pod runs the daemon of a previous one.
+	fallback *process
+	// readyTime is when a daemon that has replaced another has worked for long enough.
+	readyTime    time.Time
+	hasBeenReady bool
 	// previousStatus is the last status of the daemon that this pod has stopped. It
 	// becomes zero once this pod's daemon works as well as that one did.
 	previousStatus api.Status
 	// upgradeRetryDelay followed the last failed attempt to replace another pod.
 	upgradeRetryDelay time.Duration
 
-	discoveryTime     time.Time
-	discoveryInterval time.Duration
-	// hasSeenNoCluster means that the daemon's cluster, if any, dates from this run of the agent.
+	discoveryTime, serviceCheckTime time.Time
+	discoveryInterval               time.Duration
+	// hasSeenNoCluster means that the daemon's cluster, if any, dates from a founding by agents, and is not known to be recorded.
 	hasSeenNoCluster bool
 	// needsReset means that `ringlet reset` is to run before the next start.
 	needsReset  bool
@@ -42,10 +49,15 @@ type agent struct {
 
 // manageNode returns nil once ctx has ended and the daemon has stopped.
 func (a *agent) manageNode(ctx context.Context) (err error) {
+	ctx, cancel := a.delayTermination(ctx)
+	defer cancel()
+	a.directories, err = a.options.openNodeDirectories()
+	a.logWarning(err)
+	defer a.directories.Close()
 	if a.lock, err = openDaemonLock(a.options.runtimeDirectory); err != nil {
 		return err
 	}
-	defer a.lock.Close()
+	defer func() { a.lock.Close() }()
 	if a.keys, err = createMemoryFile(); err != nil {
 		return err
 	}
@@ -57,11 +69,15 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	a.acquireLock(ctx)
 	for ctx.Err() == nil {
 		switch {
+		case a.directories.hasStaleMount():
+			// After an error the kubelet restarts the container, with new mounts.
+			if err := a.renewMounts(ctx); err != nil {
+				return err
+			}
 		case a.lock.isRequested():
 			a.yieldToSuccessor(ctx)
 		case api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):
-			// Without a network configuration the node is not ready, and gets no more pods.
-			a.logWarning(errors.Join(errLeft, os.RemoveAll(a.options.networkConfigFile), a.options.setReadiness(false)))
+			a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
 			sleepFor(ctx, tickInterval)
 		default:
 			startTime := time.Now()
@@ -69,6 +85,24 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 				a.handleDaemonFailure(ctx, err, time.Since(startTime))
 			}
 		}
+	}
+	return nil
+}
+
+// renewMounts returns once this pod has the lock in the node's current runtime directory, or ctx has ended.
+func (a *agent) renewMounts(ctx context.Context) (err error) {
+	a.logger.Warn("a directory of the node was deleted or replaced; mounting it again")
+	a.lock.Close()
+	if err = a.directories.replaceStaleMounts(); err != nil {
+		return err
+	}
+	if a.lock, err = openDaemonLock(a.options.runtimeDirectory); err != nil {
+		return err
+	}
+	if !a.hasBeenReady {
+		a.acquireLock(ctx)
+	} else if !a.lock.tryAcquire() {
+		a.yieldToSuccessor(ctx)
 	}
 	return nil
 }

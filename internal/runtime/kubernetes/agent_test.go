@@ -43,6 +43,9 @@ type fakeAPIServer struct {
 	data       map[string]map[string]string
 	version    int
 	retryAfter string
+	// pods holds the items of every list of pods.
+	pods          string
+	refusesRecord bool
 }
 
 func newFakeAPIServer(podStates ...string) *fakeAPIServer {
@@ -83,6 +86,10 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 			}
 		}
 		fmt.Fprint(writer, "]}]}")
+	case name == "pods":
+		fmt.Fprintf(writer, `{"items": [%s]}`, f.pods)
+	case name == recordName && request.Method == http.MethodPatch && f.refusesRecord:
+		writer.WriteHeader(http.StatusServiceUnavailable)
 	case f.data[name] == nil:
 		writer.WriteHeader(http.StatusNotFound)
 	default:
@@ -231,7 +238,7 @@ func TestConcurrentFoundersRecordOneCluster(t *testing.T) {
 	}
 	group.Wait()
 	for index, local := range agents {
-		require.Equal(t, fake.data[recordName][clusterIDField], local.options.loadSettings().ClusterID)
+		require.Equal(t, fake.data[recordName][clusterIDField], local.settings.ClusterID)
 		require.Equal(t, strconv.Itoa(index) != fake.data[recordName][clusterIDField], local.needsReset)
 	}
 }
@@ -242,9 +249,11 @@ func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 		fake.data[recordName][clusterIDField] = "recorded"
 		local := newAgent(t, fake)
 		local.hasSeenNoCluster = allocationCount > 0
-		require.NoError(t, local.findCluster(t.Context(), api.Status{ClusterID: "other", AllocationCount: allocationCount}))
+		require.ErrorIs(t, local.findCluster(t.Context(), api.Status{ClusterID: "other", AllocationCount: allocationCount}), errRestart)
 		require.False(t, local.needsReset)
-		require.Empty(t, local.settings.ClusterID)
+		require.Equal(t, "recorded", local.settings.ClusterID, "the daemon must refuse its state")
+		require.Equal(t, "other", local.options.loadSettings().ClusterID)
+		local.withdrawForeignNode()
 		require.Contains(t, local.lastWarning, "belongs to cluster other")
 	}
 }

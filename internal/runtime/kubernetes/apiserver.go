@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,10 +28,12 @@ const (
 	maxRetryAfterSeconds = 300
 )
 
-var errNotFound = errors.New("404 Not Found")
+var (
+	errNotFound     = errors.New("404 Not Found")
+	errNotPermitted = errors.New("not permitted")
+)
 
-// apiServer makes the agent's requests, whose cost does not grow with the number of
-// pods. It does without client-go to stay small on every node.
+// apiServer makes the agent's requests. It does without client-go to stay small on every node.
 type apiServer struct {
 	options *options
 	url     string
@@ -46,8 +49,21 @@ type node struct {
 		Taints     []struct{ Key string }
 	}
 	Status struct {
-		NodeInfo struct{ MachineID, SystemUUID string }
+		NodeInfo  struct{ MachineID, SystemUUID, ContainerRuntimeVersion string }
+		Addresses []struct{ Type, Address string }
 	}
+}
+
+type pod struct {
+	Metadata struct{ Name, DeletionTimestamp string }
+	Spec     struct{ NodeName string }
+	Status   struct{ Conditions []podCondition }
+}
+
+type podCondition struct{ Type, Status string }
+
+func (p pod) hasCondition(name string) bool {
+	return slices.Contains(p.Status.Conditions, podCondition{name, "True"})
 }
 
 // endpoint is one pod in an EndpointSlice.
@@ -99,6 +115,27 @@ func (s *apiServer) listEndpoints(ctx context.Context, token string) (endpoints 
 		endpoints = append(endpoints, slice.Endpoints...)
 	}
 	return endpoints, list.Metadata.Continue, err
+}
+
+// listPods returns the Ringlet pods of one node, from the API server's cache. An empty
+// nodeName selects those of all nodes, from etcd, which is only for a founding.
+func (s *apiServer) listPods(ctx context.Context, nodeName string) (pods []pod, _ error) {
+	query := url.Values{"labelSelector": {"app.kubernetes.io/name=ringlet"}, "limit": {"200"}}
+	if nodeName != "" {
+		query.Set("fieldSelector", "spec.nodeName="+nodeName)
+		query.Set("resourceVersion", "0")
+	}
+	for {
+		var list struct {
+			Metadata struct{ Continue string }
+			Items    []pod
+		}
+		err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/api/v1", "pods?"+query.Encode()), nil, &list)
+		if pods = append(pods, list.Items...); err != nil || list.Metadata.Continue == "" {
+			return pods, err
+		}
+		query.Set("continue", list.Metadata.Continue)
+	}
 }
 
 // countNodes returns the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
@@ -174,8 +211,10 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch,
 		return json.NewDecoder(response.Body).Decode(reply)
 	case http.StatusNotFound:
 		return fmt.Errorf("%s %s: %w", method, request.URL, errNotFound)
-	default:
-		message, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, message)
 	}
+	message, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%s %s: %w: %s: %s", method, request.URL, errNotPermitted, response.Status, message)
+	}
+	return fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, message)
 }

@@ -21,6 +21,7 @@ import (
 
 // options are the agent's flags. The daemon's own settings are RINGLET_ variables, which it inherits.
 type options struct {
+	podName, revision                   string
 	namespace, nodeName                 string
 	hostIP                              netip.Addr
 	apiServer, recordName               string
@@ -32,11 +33,13 @@ type options struct {
 	extraSeeds                          []string
 	needsImport, allowsRouted           bool
 	runtimeDirectory, dataDirectory     string
-	keyFile, readyFile                  string
+	dataParentDirectory                 string
+	nodePaths                           map[string]string
+	keyFile, recordFile, readyFile      string
 	pluginDirectory, commandDirectory   string
 	networkConfigFile, networkConfig    string
 	executableDirectory, tokenDirectory string
-	dryRunTimeout                       time.Duration
+	dryRunTimeout, minReadyDuration     time.Duration
 }
 
 // NewCommand returns the root command of ringlet-kubernetes.
@@ -56,6 +59,9 @@ func NewCommand() *cobra.Command {
 	}
 	flags := run.Flags()
 	flags.StringVar(&values.nodeName, "node", "", "the node's name")
+	flags.StringVar(&values.podName, "pod", "", "the pod's name")
+	flags.StringVar(&values.revision, "revision", "", "the hash of the pod's template")
+	flags.DurationVar(&values.minReadyDuration, "min-ready", 0, "how long a daemon that replaces another must work before the pod is ready")
 	flags.TextVar(&values.hostIP, "host-ip", netip.Addr{}, "the node's address")
 	flags.StringVar(&values.keySecretName, "key-secret", "ringlet-key", "the Secret that is mounted at --key-file")
 	flags.BoolVar(&values.generatesKey, "generate-key", true, "store a random key in --key-secret if it has none and no cluster exists")
@@ -71,6 +77,9 @@ func NewCommand() *cobra.Command {
 	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")
+	flags.StringVar(&values.recordFile, "record-file", "/etc/ringlet-cluster/"+clusterIDField, "the `file` in which the kubelet mounts the ID in --record")
+	flags.StringVar(&values.dataParentDirectory, "data-parent-dir", "", "`directory` at which the node's parent of --data-dir is mounted")
+	flags.StringToStringVar(&values.nodePaths, "node-path", nil, "a mount to renew if the node's directory is deleted or replaced, as `POD_PATH=NODE_PATH`; repeatable")
 	flags.StringVar(&values.readyFile, "ready-file", "/tmp/ready", "`file` that exists while the pod is ready")
 	flags.StringVar(&values.pluginDirectory, "plugin-dir", "", "`directory` that receives the CNI plugins")
 	flags.StringVar(&values.commandDirectory, "command-dir", "", "`directory` that receives ringlet")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -46,6 +45,7 @@ func (a *agent) drawDiscoveryDelay() time.Duration {
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
 	a.settings = a.options.loadSettings()
+	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, a.options.readMountedRecord()
 	hasCopy, timeout := a.settings.Site != "", livenessTimeout
 	if hasCopy {
 		timeout = startupDiscoveryTimeout
@@ -55,17 +55,26 @@ func (a *agent) prepareSettings(ctx context.Context) error {
 	found, err := a.discoverSettings(ctx, "")
 	switch {
 	case err == nil:
-		a.settings = found.settings
+		a.setSettings(found.settings)
 	case hasCopy:
 		// A wrong value must fail during its own rollout, and not at a later restart.
-		a.settings.Site, a.settings.ClusterID = cmp.Or(a.options.site, a.settings.Site), cmp.Or(a.options.clusterID, a.settings.ClusterID)
+		a.settings.Site, a.settings.ClusterID = cmp.Or(a.options.site, a.settings.Site), a.selectClusterID()
+		a.setSettings(a.settings)
 		a.logWarning(err)
 		return nil
 	}
 	return err
 }
 
-// discoverSettings asks the API server. The node's previous cluster always stays.
+// setSettings precedes this pod's first daemon.
+func (a *agent) setSettings(values settings) {
+	if a.settings = values; a.hasSeenNoCluster {
+		// The state may be that of a cluster that has lost the race for the record. findCluster needs its daemon to tell.
+		a.settings.ClusterID = a.options.clusterID
+	}
+}
+
+// discoverSettings asks the API server.
 // localClusterID is the running daemon's cluster, if any, which is recorded if no other is.
 func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (discovery, error) {
 	var found discovery
@@ -79,6 +88,7 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 	// A site is permanent, so a label that changes later does not apply.
 	found.Site = cmp.Or(a.options.site, a.settings.Site, self.Metadata.Labels[a.options.siteLabel], defaultSite)
 	info := self.Status.NodeInfo
+	found.Runtime = info.ContainerRuntimeVersion
 	found.MachineID = map[string]string{"machineID": info.MachineID, "systemUUID": info.SystemUUID, "providerID": self.Spec.ProviderID}[a.options.machineIDSource]
 
 	if found.ServiceCIDRs, err = a.server.listServiceCIDRs(ctx); err != nil {
@@ -88,14 +98,23 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 		return found, err
 	}
 	found.Seeds = a.selectSeeds(found.peers)
-	known := cmp.Or(a.options.clusterID, a.settings.ClusterID)
-	recorded, err := a.server.initializeField(ctx, "configmaps/"+a.options.recordName, clusterIDField, cmp.Or(known, localClusterID))
-	if err != nil && known == "" {
-		return found, fmt.Errorf("read or record the cluster's ID: %w", err)
+	candidate := cmp.Or(localClusterID, a.joinedID)
+	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady && other.address != a.options.hostIP }) {
+		// A cluster serves, and this node's may be another. Its members restore the record.
+		candidate = ""
 	}
-	if found.ClusterID = cmp.Or(known, recorded); recorded != "" && recorded != found.ClusterID {
-		a.logger.Error("this node belongs to another cluster than the recorded one; addresses may be in use twice",
-			"cluster", found.ClusterID, "recorded_cluster", recorded, "configmap", a.options.recordName)
+	err = a.initializeRecord(ctx, candidate)
+	if found.ClusterID = a.selectClusterID(); found.ClusterID == "" {
+		return found, err
 	}
 	return found, nil
+}
+
+// runDiscoveryStep calls step, which needs the API server, unless the previous one is too recent.
+func (a *agent) runDiscoveryStep(step func() error) error {
+	if time.Now().Before(a.discoveryTime) {
+		return nil
+	}
+	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
+	return step()
 }

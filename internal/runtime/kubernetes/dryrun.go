@@ -6,12 +6,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/api"
+	"ringlet/internal/platform/sysctl"
 )
 
 // dryRunVariables make a daemon a cluster of its own. Its block is one for documentation,
@@ -22,17 +27,20 @@ var dryRunVariables = []string{
 	"RINGLET_FENCE_HOOK=", "RINGLET_LOG_LEVEL=error",
 }
 
+const dryRunIPv6Prefix = "2001:db8:ffff::/64"
+
 // performDryRun founds a temporary cluster with this pod's executables and settings, and
 // attaches a container with its network configuration. It runs in new network and
 // mount namespaces, so it affects neither the node nor the daemon that runs there.
-func (a *agent) performDryRun(ctx context.Context) error {
+// running is the status of that daemon, or zero.
+func (a *agent) performDryRun(ctx context.Context, running api.Status) error {
 	ctx, cancel := context.WithTimeout(ctx, a.options.dryRunTimeout)
 	defer cancel()
 	result := make(chan error)
 	go func() {
 		// The thread stays locked, so it ends with this goroutine, and its namespaces with it.
 		runtime.LockOSThread()
-		result <- a.performDryRunOnThread(ctx)
+		result <- a.performDryRunOnThread(ctx, running)
 	}()
 	if err := <-result; err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("dry run: timeout after %s: %w", a.options.dryRunTimeout, err)
@@ -42,7 +50,7 @@ func (a *agent) performDryRun(ctx context.Context) error {
 	return nil
 }
 
-func (a *agent) performDryRunOnThread(ctx context.Context) error {
+func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) error {
 	calls, err := a.options.listPluginCalls()
 	if err != nil {
 		return err
@@ -61,6 +69,12 @@ func (a *agent) performDryRunOnThread(ctx context.Context) error {
 	defer daemon.Stop()
 	if err := a.foundTemporaryCluster(ctx, daemon); err != nil {
 		return err
+	}
+	mayHaveIPv6 := running.State == "" || slices.ContainsFunc(running.AddedCIDRs, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
+	if mayHaveIPv6 && sysctl.IsIPv6Enabled() {
+		if err := runToCompletion(a.newRingletCommand(ctx, "block", "enable-ipv6", dryRunIPv6Prefix)); err != nil {
+			return err
+		}
 	}
 	for _, call := range calls {
 		for _, operation := range []string{"ADD", "DEL"} {
@@ -82,10 +96,8 @@ func (a *agent) foundTemporaryCluster(ctx context.Context, daemon *process) erro
 		if err == nil || !sleepFor(ctx, tickInterval) {
 			return err
 		}
-		select {
-		case <-daemon.exited:
+		if daemon.hasExited() {
 			return cmp.Or(daemon.err, err)
-		default:
 		}
 	}
 }

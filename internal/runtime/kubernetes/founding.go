@@ -24,18 +24,17 @@ const (
 // The ConfigMap decides. Only the recorded cluster gets a network configuration,
 // so a cluster that loses the race for the record has served no pod.
 func (a *agent) findCluster(ctx context.Context, status api.Status) error {
-	a.hasSeenNoCluster = a.hasSeenNoCluster || status.ClusterID == ""
 	found, err := a.discoverSettings(ctx, status.ClusterID)
 	if err != nil {
 		a.logWarning(err)
 		return nil
 	}
-	if status.ClusterID != "" && status.ClusterID != found.ClusterID {
+	if a.contradictsRecord(status.ClusterID) {
 		if a.needsReset = a.hasSeenNoCluster && status.AllocationCount == 0; !a.needsReset {
-			a.logWarning(fmt.Errorf("the daemon belongs to cluster %s, but the ConfigMap %s records %s; correct the ConfigMap, "+
-				"or drain the node and run `ringlet-kubernetes offline ringlet reset` in this pod", status.ClusterID, a.options.recordName, found.ClusterID))
-			return nil
+			a.joinedID, a.hasSeenNoCluster = status.ClusterID, false
+			a.logWarning(a.saveNodeSettings())
 		}
+		found.ClusterID = a.recordedID
 	}
 	isFounder := false
 	if found.ClusterID == "" {
@@ -44,7 +43,6 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 	}
 	if !found.isEqual(a.settings) {
 		a.settings = found.settings
-		a.logWarning(a.options.saveSettings(a.settings))
 		return errRestart
 	}
 	if isFounder {
@@ -58,7 +56,7 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 // reachable peers only, because init needs the vote of every seed.
 func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder bool, _ error) {
 	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady }) {
-		return false, fmt.Errorf("a pod is ready, so a cluster exists; waiting for its ID in the ConfigMap %s, which a restart of that pod records", a.options.recordName)
+		return false, fmt.Errorf("a pod is ready, so a cluster exists; waiting for its ID in the ConfigMap %s, which that pod restores", a.options.recordName)
 	}
 	candidates := found.peers[:min(len(found.peers), sampleSize)]
 	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
@@ -76,6 +74,9 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 	}
 	if founder := reachable[0].address; founder != a.options.hostIP {
 		return false, fmt.Errorf("waiting for the node %s to found the cluster", founder)
+	}
+	if err := a.requireNoServingPod(ctx); err != nil {
+		return false, err
 	}
 	found.Seeds = a.selectSeeds(reachable)
 	return true, nil

@@ -2,10 +2,12 @@ package kubernetes
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
 	"os"
+	"syscall"
 
 	"ringlet/internal/platform/clusterkey"
 )
@@ -19,29 +21,66 @@ func (a *agent) prepareKeys(ctx context.Context) error {
 	if a.copyMountedKeys() {
 		return nil
 	}
-	candidate := ""
-	if a.settings.ClusterID == "" && len(a.options.extraSeeds) == 0 && a.options.generatesKey {
-		key := clusterkey.GenerateKey()
-		candidate = base64.StdEncoding.EncodeToString(fmt.Appendf(nil, "%x\n", key[:]))
+	keys, err := a.initializeSecret(ctx, nil)
+	if err == nil && len(keys) == 0 && cmp.Or(a.settings.ClusterID, a.recordedID) == "" && len(a.options.extraSeeds) == 0 && a.options.generatesKey {
+		if err = a.requireNoServingPod(ctx); err == nil {
+			key := clusterkey.GenerateKey()
+			keys, err = a.initializeSecret(ctx, fmt.Appendf(nil, "%x\n", key[:]))
+		}
 	}
-	encoded, err := a.server.initializeField(ctx, "secrets/"+a.options.keySecretName, keyField, candidate)
 	if err != nil {
 		return fmt.Errorf("read or generate the cluster's key: %w", err)
 	}
-	keys, err := base64.StdEncoding.DecodeString(encoded)
-	if err != nil || len(keys) == 0 {
+	if len(keys) == 0 {
 		return fmt.Errorf("the Secret %s has no %q; store the key file of the cluster there", a.options.keySecretName, keyField)
 	}
-	return a.keys.setContents(keys)
+	return a.setKeys(keys)
 }
 
-// copyMountedKeys reports whether it has changed a.keys. A deleted Secret changes nothing.
+// initializeSecret returns the key file in the Secret. It first stores candidate if there is none.
+func (a *agent) initializeSecret(ctx context.Context, candidate []byte) ([]byte, error) {
+	encoded, err := a.server.initializeField(ctx, "secrets/"+a.options.keySecretName, keyField, base64.StdEncoding.EncodeToString(candidate))
+	if err != nil {
+		return nil, err
+	}
+	return base64.StdEncoding.DecodeString(encoded)
+}
+
+// lacksMountedKeys reports whether the mount of a Secret that the agents may write is empty.
+func (o *options) lacksMountedKeys() bool {
+	mounted, _ := os.ReadFile(o.keyFile) // An empty Secret has no file.
+	return o.generatesKey && len(mounted) == 0
+}
+
+func (a *agent) restoreKeys(ctx context.Context) error {
+	if !a.options.lacksMountedKeys() {
+		return nil
+	}
+	_, err := a.initializeSecret(ctx, a.keys.contents)
+	return err
+}
+
+// copyMountedKeys reports whether it has changed a.keys. A deleted or malformed Secret changes nothing.
 func (a *agent) copyMountedKeys() bool {
 	mounted, err := os.ReadFile(a.options.keyFile)
 	if err != nil || len(mounted) == 0 || bytes.Equal(mounted, a.keys.contents) {
 		return false
 	}
-	err = a.keys.setContents(mounted)
-	a.logWarning(err)
+	if err = a.setKeys(mounted); err != nil {
+		a.logWarning(fmt.Errorf("cannot reload the keys: %w", err))
+	}
 	return err == nil
+}
+
+func (a *agent) reloadKeys(daemon *process) {
+	if a.copyMountedKeys() {
+		a.logWarning(daemon.Signal(syscall.SIGHUP))
+	}
+}
+
+func (a *agent) setKeys(contents []byte) error {
+	if _, err := clusterkey.ParseFile(contents, "in the Secret "+a.options.keySecretName); err != nil {
+		return err
+	}
+	return a.keys.setContents(contents)
 }

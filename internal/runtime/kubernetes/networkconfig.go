@@ -4,18 +4,38 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-
-	"github.com/google/renameio/v2"
+	"strings"
 )
 
 // pluginCall is the input that a container runtime gives to one of pluginNames.
 type pluginCall struct {
 	executable string
 	config     []byte
+}
+
+// checkRuntimeSupport returns an error if runtime, which is NAME://VERSION, cannot use the
+// network configuration. The dry run cannot tell, because it calls the plugins itself.
+func (o *options) checkRuntimeSupport(runtime string) error {
+	if o.networkConfigFile == "" {
+		return nil
+	}
+	var fields struct{ CNIVersion string }
+	if err := json.Unmarshal([]byte(o.networkConfig), &fields); err != nil {
+		return fmt.Errorf("cni.config: %w", err)
+	}
+	version, isContainerd := strings.CutPrefix(runtime, "containerd://")
+	switch {
+	case !hasNetworkConfigExtension(o.networkConfigFile):
+		return fmt.Errorf("cni.configFile %q must end with .conflist, .conf or .json", filepath.Base(o.networkConfigFile))
+	// A result before 0.3.0 names no interface.
+	case isContainerd && slices.Contains([]string{"", "0.1.0", "0.2.0"}, fields.CNIVersion),
+		isContainerd && strings.HasPrefix(strings.TrimPrefix(version, "v"), "1.") && fields.CNIVersion == "1.1.0":
+		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0", runtime, fields.CNIVersion)
+	}
+	return nil
 }
 
 // listPluginCalls returns the calls of Ringlet's plugins that the network configuration
@@ -76,18 +96,4 @@ func splitNetworkConfig(config []byte, isList bool) (entries [][]byte, _ error) 
 		entries = append(entries, entry)
 	}
 	return entries, nil
-}
-
-// hasOtherNetworkConfig reports whether writeNetworkConfig would replace a file.
-func (o *options) hasOtherNetworkConfig() bool {
-	current, err := os.ReadFile(o.networkConfigFile)
-	return err == nil && string(current) != o.networkConfig
-}
-
-// writeNetworkConfig makes the container runtime report the node's network as ready.
-func (o *options) writeNetworkConfig() error {
-	if current, _ := os.ReadFile(o.networkConfigFile); o.networkConfigFile == "" || string(current) == o.networkConfig {
-		return nil
-	}
-	return renameio.WriteFile(o.networkConfigFile, []byte(o.networkConfig), 0o644, renameio.WithTempDir(filepath.Dir(o.networkConfigFile)))
 }

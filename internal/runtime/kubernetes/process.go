@@ -60,3 +60,12 @@ func (p *process) Stop() {
 	defer time.AfterFunc(stopTimeout, func() { _ = p.Kill() }).Stop()
 	<-p.exited
 }
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/google/renameio/v2"
 )
 
 // settings are the daemon's settings that come from the API server. The node
@@ -19,6 +17,10 @@ type settings struct {
 	ClusterID    string   `json:"cluster_id"`
 	Seeds        []string `json:"seeds"`
 	ServiceCIDRs []string `json:"service_cidrs"`
+	// Runtime is the container runtime, as NAME://VERSION. The daemon does not use it.
+	Runtime string `json:"runtime,omitempty"`
+	// IsFounding, which is set only in the node's copy, saves agent.hasSeenNoCluster.
+	IsFounding bool `json:"founding,omitempty"`
 }
 
 func (s settings) isEqual(other settings) bool {
@@ -38,7 +40,14 @@ func (o *options) loadSettings() (loaded settings) {
 
 func (o *options) saveSettings(values settings) error {
 	contents, _ := json.Marshal(values) // Strings always encode.
-	return renameio.WriteFile(o.getSettingsPath(), contents, 0o600)
+	return updateFile(o.getSettingsPath(), contents, 0o600)
+}
+
+// saveNodeSettings saves no cluster's ID before the daemon has joined it, because it may be a wrong value.
+func (a *agent) saveNodeSettings() error {
+	saved := a.settings
+	saved.ClusterID, saved.IsFounding = a.joinedID, a.hasSeenNoCluster
+	return a.options.saveSettings(saved)
 }
 
 // formatEnvironment returns the daemon's variables.

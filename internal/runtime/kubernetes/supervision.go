@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/platform/hostnetwork"
 )
 
 const (
@@ -25,8 +25,9 @@ var errRestart = errors.New("the daemon's settings have changed")
 type supervision struct {
 	daemon                           *process
 	startTime, answerTime, checkTime time.Time
-	// isInstalled means that the node has this pod's executables and settings.
-	isInstalled bool
+	// isInstalled means that the node has this pod's executables.
+	isInstalled  bool
+	hasSaveError bool
 }
 
 // runDaemon runs one process of the daemon, until it exits or must stop.
@@ -35,13 +36,15 @@ func (a *agent) runDaemon(ctx context.Context) error {
 		a.needsReset = false
 		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))
 	}
+	a.withdrawForeignNode()
+	a.copyMountedKeys()
 	daemon, err := startProcess(a.newRingletCommand(context.WithoutCancel(ctx), "daemon"))
 	if err != nil {
 		return err
 	}
 	defer daemon.Stop()
 	state := &supervision{daemon: daemon, startTime: time.Now(), answerTime: time.Now()}
-	for !a.lock.isRequested() {
+	for !a.lock.isRequested() && !a.directories.hasStaleMount() {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -76,7 +79,9 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 		}
 		return nil
 	}
-	a.previousStatus = api.Status{}
+	if a.previousStatus.State != "" {
+		a.previousStatus, a.readyTime = api.Status{}, time.Now().Add(a.options.minReadyDuration)
+	}
 	if err != nil {
 		// A daemon that is starting leaves the readiness as it was.
 		if time.Since(state.answerTime) > upgradeTimeout {
@@ -88,25 +93,43 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 		return nil
 	}
 	state.answerTime = time.Now()
-	if a.copyMountedKeys() {
-		a.logWarning(state.daemon.Signal(syscall.SIGHUP))
+	a.reloadKeys(state.daemon)
+	isMember := status.ClusterID != "" && status.ClusterID == a.settings.ClusterID && !a.contradictsRecord(status.ClusterID)
+	if isMember {
+		a.joinedID, a.hasSeenNoCluster = status.ClusterID, false
+	} else if status.ClusterID == "" {
+		a.hasSeenNoCluster = a.settings.ClusterID == ""
 	}
+	saveErr := a.saveNodeSettings()
 	// The plugins follow the daemon, since a daemon understands every older plugin.
 	if !state.isInstalled {
-		a.logWarning(a.options.saveSettings(a.settings))
 		err = a.options.installExecutables()
 		state.isInstalled = err == nil
 	}
-	isMember := status.ClusterID != "" && status.ClusterID == a.settings.ClusterID
 	isReady := err == nil && isMember && isServing(status)
 	if isReady {
-		err = a.options.writeNetworkConfig()
+		if err = a.options.checkRuntimeSupport(a.settings.Runtime); err == nil {
+			err = a.options.writeNetworkConfig()
+		}
+		if err == nil {
+			saveErr = errors.Join(saveErr, a.options.recordNetworkConfig())
+		}
 		state.checkTime = time.Now().Add(checkInterval)
 	}
-	a.logWarning(errors.Join(err, a.options.setReadiness(isReady && err == nil)))
-	if (isMember && status.HostID != "") || time.Now().Before(a.discoveryTime) {
-		return nil
+	if isReady = isReady && err == nil && !time.Now().Before(a.readyTime); isReady {
+		a.hasBeenReady, saveErr = true, errors.Join(saveErr, a.saveRevision())
 	}
-	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
-	return a.findCluster(ctx, status)
+	// Each failure names another temporary file.
+	if saveErr != nil && !state.hasSaveError {
+		a.logWarning(saveErr)
+	}
+	state.hasSaveError = saveErr != nil
+	a.logWarning(errors.Join(err, a.options.setReadiness(isReady)))
+	if hostnetwork.HasLostAddress(a.options.hostIP) {
+		return a.runDiscoveryStep(func() error { return a.followNodeAddress(ctx) })
+	}
+	if isMember && status.HostID != "" {
+		return a.refreshMember(ctx, status)
+	}
+	return a.runDiscoveryStep(func() error { return a.findCluster(ctx, status) })
 }

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,10 +56,11 @@ func TestUpgradeRetryDelayDoublesUpToAnHour(t *testing.T) {
 func TestOnlyANewNonemptySecretReplacesTheKeys(t *testing.T) {
 	local := newAgentWithoutKey(t, newFakeAPIServer())
 	local.options.keyFile = filepath.Join(t.TempDir(), "key")
+	previous, next := strings.Repeat("01", 32), strings.Repeat("02", 32)
 	for _, step := range []struct {
 		mounted, expected string
 		isChanged         bool
-	}{{"previous", "previous", true}, {"previous", "previous", false}, {"", "previous", false}, {"next", "next", true}} {
+	}{{previous, previous, true}, {previous, previous, false}, {"", previous, false}, {"malformed", previous, false}, {next, next, true}} {
 		require.NoError(t, os.WriteFile(local.options.keyFile, []byte(step.mounted), 0o600))
 		require.Equal(t, step.isChanged, local.copyMountedKeys())
 		require.Equal(t, step.expected, string(local.keys.contents))

@@ -29,16 +29,23 @@ func (a *agent) acquireLock(ctx context.Context) {
 	if !a.options.hasOtherNetworkConfig() && a.lock.tryAcquire() {
 		return
 	}
-	for ctx.Err() == nil {
-		err := a.performDryRun(ctx)
+	a.replaceDaemon(ctx)
+}
+
+// replaceDaemon repeats checkUpgrade until it passes, and then takes the lock. It also returns if a mount is stale.
+func (a *agent) replaceDaemon(ctx context.Context) {
+	defer a.stopFallback()
+	for ctx.Err() == nil && !a.directories.hasStaleMount() {
+		err := a.checkUpgrade(ctx)
 		if err == nil {
 			a.previousStatus, _ = a.getStatus(ctx) // It is zero if no daemon answers.
+			a.stopFallback()
 			err = a.lock.takeOver(ctx, livenessTimeout)
 		}
 		if err == nil {
 			return
 		}
-		sleepFor(ctx, a.recordFailedUpgrade(err))
+		a.serveFallback(ctx, a.recordFailedUpgrade(err))
 	}
 }
 
@@ -78,10 +85,18 @@ func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime tim
 	a.previousStatus = api.Status{}
 	a.logger.Error("the daemon has failed", "error", cause)
 	a.logWarning(a.options.setReadiness(false))
-	if uptime > livenessTimeout {
+	defer a.refreshAfterFailure(ctx)
+	if uptime > livenessTimeout && time.Now().After(a.readyTime) {
 		return
 	}
 	a.lock.releaseLock()
+	if !a.hasBeenReady && a.loadFallbackVariables() != nil {
+		delay := a.recordFailedUpgrade(cause)
+		sleepFor(ctx, restartDelay)
+		a.serveFallback(ctx, delay)
+		a.replaceDaemon(ctx)
+		return
+	}
 	if !sleepFor(ctx, restartDelay) || a.lock.tryAcquire() {
 		return
 	}

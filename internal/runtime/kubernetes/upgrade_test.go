@@ -85,6 +85,7 @@ func (n *testNode) startPod(spec podSpec) *testPod {
 	values.hostIP, values.executableDirectory, values.readyFile = n.address, directory, directory+"/ready"
 	values.dataDirectory, values.runtimeDirectory, values.pluginDirectory = n.directory+"/data", n.directory+"/run", n.directory+"/plugins"
 	values.networkConfigFile, values.networkConfig = n.directory+"/10-ringlet.conflist", strings.Replace(validNetworkConfig, "RUNTIME_DIRECTORY", values.runtimeDirectory, 1)
+	values.keyFile = n.directory + "/cluster.key"
 	if spec.configure != nil {
 		spec.configure(values)
 	}
@@ -161,7 +162,7 @@ func TestAFailedUpgradeLeavesThePreviousPodServing(t *testing.T) {
 		"other cidr":                {podSpec{ringletScript: inDryRun + " || RINGLET_CIDR=10.32.0.0/12"}, "10.32.0.0/12", true},
 		"other site":                {podSpec{configure: func(o *options) { o.site = "elsewhere" }}, "elsewhere", true},
 		"other cluster":             {podSpec{configure: func(o *options) { o.clusterID = "0123456789abcdef" }}, "0123456789abcdef", true},
-		"daemon hangs on its state": {podSpec{ringletScript: `[ "$1" = init ] || ` + inDryRun + " || exec sleep 600"}, "does not answer", true},
+		"daemon hangs on its state": {podSpec{ringletScript: `[ "$1" != daemon ] || ` + inDryRun + " || exec sleep 600"}, "does not answer", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -233,6 +234,6 @@ func TestLiveNodesFoundTheClusterAndRefuseAnUpgradeToAnotherKey(t *testing.T) {
 	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("ab", 32)), 0o600))
 	next := nodes[0].startPod(podSpec{configure: func(o *options) { o.keyFile = keyFile }})
 	next.waitForLog(t, "the rollout halts")
-	require.Contains(t, readFile(next.logPath), "this one reaches none")
+	require.Contains(t, readFile(next.logPath), "do not match those of the running daemon")
 	require.NoFileExists(t, next.options.readyFile)
 }

@@ -85,6 +85,6 @@ nodeSelector: {kubernetes.io/os: linux}
 tolerations: [{operator: Exists}]
 # How many nodes upgrade at once.
 maxSurge: 5%
-# How long a node's new pod must be ready before the old one is deleted. If the new daemon
+# How long a node's new daemon must work before the old pod is deleted. If the new daemon
 # fails until then, the old one returns and the rollout halts.
 minReadySeconds: 30

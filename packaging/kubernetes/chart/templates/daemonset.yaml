@@ -24,7 +24,8 @@ spec:
   # declared port would keep it from being scheduled.
   updateStrategy:
     rollingUpdate: {maxSurge: {{ .Values.maxSurge }}, maxUnavailable: 0}
-  minReadySeconds: {{ dig "minReadySeconds" 30 .Values.AsMap }}
+  # The agent applies the value minReadySeconds. With a surge, the controller can miss the end of its own delay.
+  minReadySeconds: 0
   template:
     metadata:
       labels: {app.kubernetes.io/name: ringlet}
@@ -34,6 +35,8 @@ spec:
       hostNetwork: true
       # hostPID and privileged let the daemon find the addresses in the pods' network namespaces.
       hostPID: true
+      # A deleted pod keeps serving while its successor is unready. Otherwise it stops within seconds.
+      terminationGracePeriodSeconds: 2592000
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
       nodeSelector: {{ toJson .Values.nodeSelector }}
@@ -46,6 +49,9 @@ spec:
           command: [ringlet-kubernetes, run]
           args:
             - --node=$(NODE_NAME)
+            - --pod=$(POD_NAME)
+            - --revision=$(POD_REVISION)
+            - --min-ready={{ dig "minReadySeconds" 30 .Values.AsMap | int }}s
             - --host-ip=$(HOST_IP)
             - --peer-port={{ .Values.peerPort }}
             - --metrics-port={{ .Values.metricsPort }}
@@ -59,6 +65,11 @@ spec:
             - {{ print "--site-label=" .Values.siteLabel | quote }}
             - {{ print "--extra-seeds=" (join "," .Values.extraSeeds) | quote }}
             - --plugin-dir=/host/plugins
+            - --data-parent-dir=/host/data-parent
+            - --node-path=/var/lib/ringlet=/var/lib/ringlet
+            - --node-path=/run/ringlet=/run/ringlet
+            - {{ print "--node-path=/host/plugins=" .Values.cni.pluginDirectory | quote }}
+            - {{ print "--node-path=/host/networks=" .Values.cni.configDirectory | quote }}
             {{- if .Values.commandDirectory }}
             - --command-dir=/host/commands
             {{- end }}
@@ -68,6 +79,8 @@ spec:
             {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_REVISION, valueFrom: {fieldRef: {fieldPath: "metadata.labels['controller-revision-hash']"}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
             - {name: API_SERVER_URL, value: {{ quote .Values.apiServer }}}
@@ -84,9 +97,11 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: key, mountPath: /etc/ringlet, readOnly: true}
+            - {name: record, mountPath: /etc/ringlet-cluster, readOnly: true}
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
             # The plugin follows a link into this directory, so its path must be the host's.
             - {name: data, mountPath: /var/lib/ringlet}
+            - {name: data-parent, mountPath: /host/data-parent, mountPropagation: HostToContainer}
             - {name: runtime, mountPath: /run/ringlet}
             - {name: netns, mountPath: /run/netns, mountPropagation: HostToContainer}
             - {name: netns, mountPath: /var/run/netns, mountPropagation: HostToContainer}
@@ -99,8 +114,9 @@ spec:
             {{- end }}
       volumes:
         - {name: key, secret: {secretName: {{ quote .Values.keySecret.name }}, defaultMode: 256}}
+        - {name: record, configMap: {name: ringlet-cluster, optional: true}}
         - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
-        {{- range $name, $path := dict "data" "/var/lib/ringlet" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
+        {{- range $name, $path := dict "data" "/var/lib/ringlet" "data-parent" "/var/lib" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
         {{- if $path }}
         - {name: {{ $name }}, hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}}
         {{- end }}

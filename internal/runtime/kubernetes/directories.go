@@ -1,0 +1,141 @@
+package kubernetes
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// nodeDirectories keeps the pod's hostPath mounts on the directories that their paths name on
+// the node. By itself a mount stays on its directory even after that is deleted or replaced.
+type nodeDirectories struct {
+	mounts   []directoryMount
+	wasStale bool
+	// calls is served by a thread in the node's mount namespace.
+	calls chan func()
+}
+
+type directoryMount struct {
+	podPath, nodePath string
+	mode              os.FileMode
+}
+
+// openNodeDirectories follows the mounts of o.nodePaths. It skips one that differs from the
+// start, because the kubelet may resolve paths in another mount namespace than process 1.
+func (o *options) openNodeDirectories() (*nodeDirectories, error) {
+	d := &nodeDirectories{calls: make(chan func())}
+	if len(o.nodePaths) == 0 {
+		return d, nil
+	}
+	hasDataParent, err := o.mountDataParent()
+	if err == nil {
+		err = d.startNodeThread()
+	}
+	if err != nil {
+		return d, fmt.Errorf("follow the node's directories: %w", err)
+	}
+	for podPath, nodePath := range o.nodePaths {
+		info, err := os.Stat(podPath)
+		if err != nil || (hasDataParent && podPath == o.dataDirectory) {
+			continue
+		}
+		if mount := (directoryMount{podPath, nodePath, info.Mode().Perm()}); !d.isStale(mount) {
+			d.mounts = append(d.mounts, mount)
+		}
+	}
+	return d, nil
+}
+
+// mountDataParent covers the parent of the data directory with the node's. The daemon then sees a change
+// of that directory itself, before it acknowledges anything. A symbolic link would dangle in the pod, so it keeps its mount.
+func (o *options) mountDataParent() (isMounted bool, _ error) {
+	onNode, _ := os.Lstat(filepath.Join(o.dataParentDirectory, filepath.Base(o.dataDirectory)))
+	if inPod, _ := os.Stat(o.dataDirectory); !os.SameFile(onNode, inPod) {
+		return false, nil
+	}
+	return true, os.NewSyscallError("mount", unix.Mount(o.dataParentDirectory, filepath.Dir(o.dataDirectory), "", unix.MS_MOVE, ""))
+}
+
+func (d *nodeDirectories) startNodeThread() error {
+	namespace, err := os.Open("/proc/1/ns/mnt")
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	go func() {
+		// The thread stays locked, so it ends with this goroutine.
+		runtime.LockOSThread()
+		for call := range d.calls {
+			call()
+		}
+	}()
+	return d.runOnNode(func() error {
+		return errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS))
+	})
+}
+
+// Close ends the thread.
+func (d *nodeDirectories) Close() { close(d.calls) }
+
+func (d *nodeDirectories) runOnNode(call func() error) error {
+	result := make(chan error)
+	d.calls <- func() { result <- call() }
+	return <-result
+}
+
+func (d *nodeDirectories) isStale(mount directoryMount) bool {
+	var onNode os.FileInfo
+	err := d.runOnNode(func() (err error) {
+		onNode, err = os.Stat(mount.nodePath)
+		return err
+	})
+	inPod, _ := os.Stat(mount.podPath)
+	// Another error, as of a failing disk, is the daemon's to handle.
+	return errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(onNode, inPod))
+}
+
+// hasStaleMount stays true until replaceStaleMounts.
+func (d *nodeDirectories) hasStaleMount() bool {
+	d.wasStale = d.wasStale || slices.ContainsFunc(d.mounts, d.isStale)
+	return d.wasStale
+}
+
+// replaceStaleMounts also creates the missing directories. No daemon of this pod may run meanwhile.
+func (d *nodeDirectories) replaceStaleMounts() error {
+	d.wasStale = false
+	for _, mount := range d.mounts {
+		if !d.isStale(mount) {
+			continue
+		}
+		if err := d.replaceMount(mount); err != nil {
+			return fmt.Errorf("mount the node's directory %s again: %w", mount.nodePath, err)
+		}
+	}
+	return nil
+}
+
+func (d *nodeDirectories) replaceMount(mount directoryMount) error {
+	var tree int
+	err := d.runOnNode(func() (err error) {
+		if err = os.MkdirAll(mount.nodePath, mount.mode); err == nil {
+			tree, err = unix.OpenTree(unix.AT_FDCWD, mount.nodePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(tree) }()
+	if err := unix.Unmount(mount.podPath, unix.MNT_DETACH); err != nil {
+		return err
+	}
+	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, mount.podPath, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+		return err
+	}
+	return unix.Mount("", mount.podPath, "", unix.MS_PRIVATE, "")
+}

@@ -1,0 +1,83 @@
+package kubernetes
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A pod that cannot run its own daemon may have no predecessor to return the node to, as
+// after a reboot during a halted rollout. It then runs the daemon of the last pod that was ready.
+
+// savedRevision describes the last pod that was ready on the node.
+type savedRevision struct {
+	Revision  string   `json:"revision"`
+	Variables []string `json:"variables"`
+}
+
+func (o *options) getSavedRevisionPath() string {
+	return filepath.Join(o.dataDirectory, "kubernetes-revision.json")
+}
+
+func isDaemonVariable(variable string) bool { return strings.HasPrefix(variable, "RINGLET_") }
+
+func (a *agent) saveRevision() error {
+	variables := slices.DeleteFunc(a.options.formatEnvironment(a.settings), func(variable string) bool { return !isDaemonVariable(variable) })
+	contents, _ := json.Marshal(savedRevision{a.options.revision, variables}) // Strings always encode.
+	return updateFile(a.options.getSavedRevisionPath(), contents, 0o600)
+}
+
+// loadFallbackVariables returns nil unless the daemon of another revision may run.
+func (a *agent) loadFallbackVariables() []string {
+	var saved savedRevision
+	contents, _ := os.ReadFile(a.options.getSavedRevisionPath())
+	if json.Unmarshal(contents, &saved) != nil || saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) {
+		return nil
+	}
+	return saved.Variables
+}
+
+// serveFallback returns after duration. Meanwhile it runs a.fallback whenever no other process has or requests the lock.
+func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval); {
+		switch variables := a.loadFallbackVariables(); {
+		case variables == nil || a.lock.isRequested() || a.directories.hasStaleMount():
+			a.stopFallback()
+		case a.fallback != nil && a.fallback.hasExited():
+			a.stopFallback()
+			sleepFor(ctx, restartDelay)
+		case a.fallback == nil && a.lock.tryAcquire():
+			a.startFallback(ctx, variables)
+		case a.fallback != nil:
+			a.reloadKeys(a.fallback)
+		}
+	}
+}
+
+// startFallback prefers the executable that the previous pod has installed on the node.
+func (a *agent) startFallback(ctx context.Context, variables []string) {
+	a.logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
+	command := a.newRingletCommand(context.WithoutCancel(ctx), "daemon")
+	command.Path = filepath.Join(cmp.Or(a.options.commandDirectory, a.options.executableDirectory), "ringlet")
+	command.Env = slices.Concat(slices.DeleteFunc(os.Environ(), isDaemonVariable), variables, []string{"RINGLET_KEY_FILE=" + a.keys.getPath()})
+	var err error
+	if a.fallback, err = startProcess(command); err != nil {
+		a.logWarning(err)
+		a.lock.releaseLock()
+		sleepFor(ctx, restartDelay)
+	}
+}
+
+// stopFallback also releases the lock, if the fallback runs.
+func (a *agent) stopFallback() {
+	if a.fallback != nil {
+		a.fallback.Stop()
+		a.fallback = nil
+		a.lock.releaseLock()
+	}
+}

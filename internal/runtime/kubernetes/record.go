@@ -1,0 +1,91 @@
+package kubernetes
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"ringlet/internal/api"
+)
+
+// The record is the cluster's ID in the ConfigMap. A daemon runs with that ID as its
+// --cluster-id, so one that has another cluster's state refuses to start.
+
+// readMountedRecord returns the kubelet's copy of the record, which may be a minute old.
+func (o *options) readMountedRecord() string {
+	contents, _ := os.ReadFile(o.recordFile) // An empty record has no file.
+	return strings.TrimSpace(string(contents))
+}
+
+// initializeRecord updates a.recordedID. It first stores candidate if no ID is recorded.
+func (a *agent) initializeRecord(ctx context.Context, candidate string) error {
+	recorded, err := a.server.initializeField(ctx, "configmaps/"+a.options.recordName, clusterIDField, candidate)
+	if err != nil {
+		return fmt.Errorf("read or record the cluster's ID: %w", err)
+	}
+	a.recordedID = recorded
+	return nil
+}
+
+// contradictsRecord reports whether id, unless it is empty, is another cluster than the recorded one.
+func (a *agent) contradictsRecord(id string) bool {
+	return id != "" && a.recordedID != "" && id != a.recordedID
+}
+
+// selectClusterID returns the daemon's --cluster-id.
+func (a *agent) selectClusterID() string {
+	if a.contradictsRecord(a.joinedID) {
+		return a.recordedID
+	}
+	return cmp.Or(a.options.clusterID, a.recordedID, a.settings.ClusterID)
+}
+
+// withdrawForeignNode makes a node unready if it belongs to another cluster than the recorded one.
+func (a *agent) withdrawForeignNode() {
+	if a.contradictsRecord(a.joinedID) {
+		a.logWarning(errors.Join(fmt.Errorf("this node belongs to cluster %s, but the ConfigMap %s records %s, so it serves no pod; correct the ConfigMap, "+
+			"or drain the node and run `ringlet-kubernetes offline ringlet reset` in this pod", a.joinedID, a.options.recordName, a.recordedID),
+			a.options.removeNetworkConfig(), a.options.setReadiness(false)))
+	}
+}
+
+// hasOutdatedObjects reports whether the mounts call for restoreObjects.
+func (a *agent) hasOutdatedObjects() bool {
+	return a.options.readMountedRecord() != a.joinedID || a.options.lacksMountedKeys()
+}
+
+// restoreObjects runs on a member. It fills an emptied ConfigMap or Secret again, and
+// returns errRestart if another cluster is recorded.
+func (a *agent) restoreObjects(ctx context.Context, status api.Status) error {
+	// A host that reaches none of its peers may be all that remains of an earlier cluster.
+	candidate := ""
+	if status.NeighborCount > 0 || status.MemberCount == 1 {
+		candidate = a.joinedID
+	}
+	err := a.initializeRecord(ctx, candidate)
+	if a.contradictsRecord(a.joinedID) {
+		a.settings.ClusterID = a.selectClusterID()
+		return errRestart
+	}
+	if err == nil && candidate != "" {
+		err = a.restoreKeys(ctx)
+	}
+	a.logWarning(err)
+	return nil
+}
+
+// requireNoServingPod returns an error if a Ringlet pod shows that a cluster exists.
+func (a *agent) requireNoServingPod(ctx context.Context) error {
+	pods, err := a.server.listPods(ctx, "")
+	for _, other := range pods {
+		// On a node that is cut off, Kubernetes clears only the condition Ready.
+		if other.hasCondition("ContainersReady") {
+			return fmt.Errorf("the pod %s on the node %s was last reported as ready, so a cluster exists; waiting for it to restore the ConfigMap %s and the Secret %s; "+
+				"if its machine is gone for good, delete the Node", other.Metadata.Name, other.Spec.NodeName, a.options.recordName, a.options.keySecretName)
+		}
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package kubernetes
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/prerequisite"
+)
+
+func TestUpgradeThatOnlyKubernetesShowsToBeBadHalts(t *testing.T) {
+	t.Parallel()
+	executableDirectory := buildExecutables(t)
+	for expected, spoil := range map[string]func(*fakeAPIServer){
+		"check apiServer": func(f *fakeAPIServer) { f.retryAfter = "0" },
+		"cannot use the cniVersion": func(f *fakeAPIServer) {
+			f.node = `{"status": {"nodeInfo": {"containerRuntimeVersion": "containerd://1.6.20"}}}`
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			node := newTestNode(t, newFakeAPIServer("Running"), 1, executableDirectory)
+			node.mountKey()
+			previous := node.startPod(podSpec{}).waitUntilReady(t)
+			node.fake.editObjects(func() { spoil(node.fake) })
+			next := node.startPod(podSpec{configure: editNetworkConfig("1.0.0", "1.1.0")})
+			next.waitForLog(t, expected)
+			require.NoFileExists(t, next.options.readyFile)
+			require.NotContains(t, readFile(previous.logPath), "has taken over")
+		})
+	}
+}
+
+func TestDryRunHasIPv6ExactlyIfTheClusterHas(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t)
+	dualStack := podSpec{configure: editNetworkConfig(`"runtimeDir"`, `"ipFamilies": ["IPv6", "IPv4"], "runtimeDir"`)}
+	early := node.startPod(dualStack)
+	early.waitForLog(t, "the rollout halts")
+	early.stop()
+	require.NoError(t, runToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "enable-ipv6", "fd00:32::/64", "--runtime-dir", node.directory+"/run")))
+	node.startPod(dualStack).waitUntilReady(t)
+}
+
+func TestDeletedPodServesUntilItsSuccessorIsReady(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.startPod(podSpec{configure: func(o *options) { o.podName = "previous" }}).waitUntilReady(t)
+	setSuccessor := func(readiness string) {
+		node.fake.editObjects(func() {
+			node.fake.pods = fmt.Sprintf(`{"status": {"conditions": [{"type": "Ready", "status": %q}]}}`, readiness)
+		})
+	}
+	setSuccessor("False")
+	defer setSuccessor("True")
+	go previous.stop()
+	previous.waitForLog(t, "keeps serving")
+	node.waitForAllocation()
+	setSuccessor("True")
+	previous.waitForLog(t, "stopping")
+}
+
+func TestBadPodWithoutAPredecessorRunsThePreviousDaemon(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	setRevision := func(revision string) func(*options) {
+		return func(o *options) { o.revision, o.commandDirectory = revision, o.pluginDirectory }
+	}
+	node.startPod(podSpec{configure: setRevision("1")}).waitUntilReady(t).stop()
+	next := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("2")})
+	node.waitForAllocation()
+	require.Contains(t, readFile(next.logPath), "the rollout halts")
+	require.NoFileExists(t, next.options.readyFile)
+}
+
+func TestDaemonStartsOnceAMalformedSecretIsCorrected(t *testing.T) {
+	t.Parallel()
+	node, keyFile := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t)), t.TempDir()+"/cluster.key"
+	require.NoError(t, os.WriteFile(keyFile, []byte("abc"), 0o600))
+	started := node.startPod(podSpec{configure: func(o *options) { o.keyFile, o.generatesKey = keyFile, false }})
+	started.waitForLog(t, "expected 64 hexadecimal digits")
+	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("ab", 32)), 0o600))
+	started.waitUntilReady(t)
+}
+
+func TestDaemonFollowsTheAddressOfItsNode(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.fake.node = fmt.Sprintf(`{"status": {"addresses": [{"type": "Hostname", "address": "n1"}, {"type": "InternalIP", "address": %q}]}}`, node.address)
+	moved := node.startPod(podSpec{configure: func(o *options) { o.hostIP = netip.MustParseAddr("203.0.113.77") }})
+	moved.waitForStatus(t, func(t *assert.CollectT, status api.Status) {
+		assert.Contains(t, status.Endpoint, node.address.String())
+	})
+}
+
+func TestMemberRestartsItsDaemonForANewServiceCIDR(t *testing.T) {
+	local := newAgent(t, newFakeAPIServer())
+	require.ErrorIs(t, local.refreshMember(t.Context(), api.Status{}), errRestart)
+	require.Equal(t, []string{"10.96.0.0/12"}, local.settings.ServiceCIDRs)
+	local.serviceCheckTime = time.Time{}
+	require.NoError(t, local.refreshMember(t.Context(), api.Status{}))
+}
+
+// The new daemon works in the dry run, and hangs on the node's state.
+func TestReleaseThatHangsOnlyOnTheNodeInterruptsNoStart(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.startPod(podSpec{}).waitUntilReady(t)
+	next := node.startPod(podSpec{ringletScript: `[ "$1" != daemon ] || ` + inDryRun + " || exec sleep 600"})
+	next.waitForLog(t, "the rollout halts")
+	var violation error
+	if strings.Contains(readFile(previous.logPath), "has taken over") && strings.Contains(readFile(next.logPath), "does not answer") {
+		violation = errors.New("the node had no daemon for upgradeTimeout")
+	}
+	knownbug.ExpectFailure(t, "K27", violation)
+}

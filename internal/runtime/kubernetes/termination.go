@@ -1,0 +1,55 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+)
+
+// absentSuccessorCheckCount gives the scheduler time to bind a successor that was created just before this pod's deletion.
+const absentSuccessorCheckCount = 3
+
+// delayTermination returns a context that ends after ctx, once no unready successor depends on this pod.
+//
+// The DaemonSet controller deletes an old pod as soon as it seems unready, as after
+// a restart of the kubelet or a loss of the API server, even if the rollout has halted.
+func (a *agent) delayTermination(ctx context.Context) (context.Context, context.CancelFunc) {
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	server := *a.server
+	context.AfterFunc(ctx, func() {
+		defer cancel()
+		if _, err := os.Stat(a.options.readyFile); err == nil && a.options.podName != "" {
+			a.waitForSuccessor(lifetime, &server)
+		}
+	})
+	return lifetime, cancel
+}
+
+// waitForSuccessor returns once another pod on the node is ready, or there is none. It runs beside the agent's other methods.
+func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
+	hasSuccessor, isLogged, delay := false, false, time.Duration(0)
+	for absentCount := 0; absentCount < absentSuccessorCheckCount && sleepFor(ctx, delay); {
+		pods, err := server.listPods(ctx, a.options.nodeName)
+		pods = slices.DeleteFunc(pods, func(other pod) bool {
+			return other.Metadata.Name == a.options.podName || other.Metadata.DeletionTimestamp != ""
+		})
+		// An uninstallation removes the service account.
+		if errors.Is(err, errNotPermitted) || slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") }) {
+			return
+		}
+		if err == nil {
+			hasSuccessor = len(pods) > 0
+		}
+		if !hasSuccessor {
+			absentCount, delay = absentCount+1, time.Second
+			continue
+		}
+		absentCount, delay = 0, max(min(delay+time.Second, maxDiscoveryInterval), time.Until(server.retryTime))
+		if !isLogged {
+			isLogged = true
+			a.logger.Warn("this pod is deleted, but keeps serving until its successor is ready; `kubectl delete pod --now` stops it")
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# N11: the pod kept using deleted or replaced directories
+
+**Found.** A model acting as a tester found it. Under the chart, a deleted data or runtime directory stopped all starts. A replaced one lost acknowledged allocations at the next boot.
+
+**Cause.** A hostPath mount stays on its inode.
+
+**Fix.** The agent covers the pod's `/var/lib` with the node's, with mount propagation, so the daemon's own checks see what the next boot will. For the runtime, plugin and network directories it compares each mount with the node's path four times a second, and mounts a changed one again while the daemon is stopped.
+
+**Rejected.** Mounting `/run` would bring in every container's filesystem. Paths through `/proc/1/root` break the resolution of symbolic links. Remounting the data directory too would notice a change only after an acknowledgement.
+
+**Test.** `TestChartWithItsDefaultValuesSurvivesFaults`.
+
+**Cost.** The pod sees the mounts below `/var/lib`, which must be on a shared mount. If `/var/lib/ringlet` is a symbolic link, it gets the second mechanism: an allocation between a replacement and the remount is then only in the mirror and the old directory until the daemon restarts, within about a second.

@@ -1,0 +1,11 @@
+# N75: a `cniVersion` that the runtime cannot read rolled out
+
+**Found.** A model acting as a tester found it. With `cniVersion: 1.1.0` and containerd 1.6, the rollout completed and no node started pods.
+
+**Cause.** The dry run calls the plugins itself.
+
+**Fix.** The agent compares the version with the runtime that the Node reports, before an upgrade and before it writes the file. The `go.mod` of containerd 1.7.28 has the CNI library 1.1.2, like 1.6 without CNI 1.1.0, and that of 2.0.0 has 1.2.3. containerd also needs the interfaces that results before 0.3.0 lack.
+
+**Test.** `TestUpgradeThatOnlyKubernetesShowsToBeBadHalts`, `TestNetworkConfigMustSuitTheRuntime`.
+
+**Cost.** None. The versions that other runtimes and other chained plugins support are not checked.

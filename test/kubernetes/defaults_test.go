@@ -1,0 +1,86 @@
+package kubernetes
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+)
+
+func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
+	c := startCluster(t)
+	c.runSteps([]step{
+		{"install", func() {
+			c.addNodes("a-1", "a-2")
+			c.installDefaultChart()
+			c.waitForReadyNodes()
+		}},
+		{"deleted and replaced directories", c.checkDirectories},
+		{"emptied record", func() {
+			expected := c.getRecordedClusterID()
+			c.installDefaultChart("--force-replace", "--server-side=false")
+			c.control.waitForOutput(expected, "kubectl", "--namespace", "kube-system", "get", "configmap", "ringlet-cluster", "--output", "yaml")
+		}},
+		{"deletion during a halted rollout", c.checkDeletedPredecessor},
+		{"upgrade", func() {
+			c.installDefaultChart("--set", "cni.configFile=20-ringlet.conflist")
+			c.waitForReadyNodes()
+			// The controller can miss the end of its own delay.
+			require.Empty(t, c.runKubectl("--namespace", "kube-system", "get", "daemonset/ringlet", "--output", "jsonpath={.spec.minReadySeconds}"))
+			for _, node := range c.nodes {
+				require.Equal(t, "20-ringlet.conflist", node.runCommand("ls", "/etc/cni/net.d"))
+			}
+		}},
+		{"lost predecessor of a pod without an image", c.checkMissingImage},
+	})
+}
+
+// installDefaultChart lowers only the CPU request, so that a small test machine has room for a surge.
+func (c *cluster) installDefaultChart(flags ...string) {
+	c.control.runCommand(append([]string{"helm", "upgrade", "--install", "ringlet", c.sharedDirectory + "/ringlet-" + newVersion + ".tgz",
+		"--namespace", "kube-system", "--set", "resources.requests.cpu=10m"}, flags...)...)
+}
+
+func (c *cluster) checkDirectories() {
+	node := c.nodes["a-2"]
+	expected := getStatus(node).HostID
+	for index, fault := range []string{"mv ringlet deleted; rm -rf deleted", "mv ringlet old; cp -a old new; mv -T new ringlet || true"} {
+		id := fmt.Sprint("database-", index)
+		node.runCommand("sh", "-ec", "cd /var/lib; "+fault)
+		node.waitForOutput("10.", "ringlet", "allocate", id)
+		node.runCommand("grep", "-qF", id, "/var/lib/ringlet/state.log")
+		node.waitForOutput(c.getRecordedClusterID(), "cat", "/var/lib/ringlet/kubernetes.json")
+	}
+	node.runCommand("sh", "-ec", "mv /run/ringlet /run/deleted; rm -rf /run/deleted; cd /opt/cni; cp -a bin new; rm new/ringlet-*; mv bin old; cp -aT new bin")
+	node.waitForOutput("database-0", "ringlet", "allocations")
+	node.waitForOutput("ringlet-veth", "ls", "/opt/cni/bin")
+	require.Equal(c.t, expected, getStatus(node).HostID)
+}
+
+// The DaemonSet controller deletes an old pod in this way when the kubelet restarts.
+func (c *cluster) checkDeletedPredecessor() {
+	c.installDefaultChart("--set", "settings.reuse-delay=60")
+	c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
+	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--selector", "pod-template-generation=1", "--wait=false")
+	for _, node := range c.nodes {
+		waitUntil(c.t, func() error {
+			if log := node.readRingletLog(); !strings.Contains(log, "keeps serving") || !strings.Contains(log, "the rollout halts") {
+				return fmt.Errorf("%s has no deleted pod beside a failed one", node.name)
+			}
+			return nil
+		})
+		node.runCommand("ringlet", "allocate", "halted")
+	}
+}
+
+// A reboot during the halted rollout also ends the old pod at once.
+func (c *cluster) checkMissingImage() {
+	c.installDefaultChart("--set", "image.tag=absent")
+	c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
+	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "status.phase=Running", "--now")
+	_, violation := c.nodes["a-1"].tryCommand("ringlet", "allocate", "rebooted")
+	knownbug.ExpectFailure(c.t, "N74", violation)
+}
