@@ -20,6 +20,9 @@ const (
 	// modification time is when the host was last known to be allocating.
 	LastAliveFileName = "last-alive"
 	lastAliveInterval = 30 * time.Second
+	// longDowntimeFileName names an empty file in the data directory. It exists from a start that finds a long or
+	// negative downtime until the host allocates, so that no change of the clock makes that downtime a short one.
+	longDowntimeFileName = "long-downtime"
 )
 
 // getProgressPath names the file that holds this boot's verification.Progress once
@@ -31,6 +34,10 @@ func (i *instance) getProgressPath() string {
 
 func (i *instance) getLastAlivePath() string {
 	return filepath.Join(i.config.Storage.DataDirectory, LastAliveFileName)
+}
+
+func (i *instance) getLongDowntimePath() string {
+	return filepath.Join(i.config.Storage.DataDirectory, longDowntimeFileName)
 }
 
 // loadProgress returns the progress from which the node starts.
@@ -50,7 +57,15 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 		lastAlive = info.ModTime()
 	}
 	lastEndpoint, _ := os.ReadFile(i.getLastAlivePath()) // The member table has the endpoint too.
-	return verification.BeginBoot(time.Now(), lastAlive, string(lastEndpoint)), nil
+	progress = verification.BeginBoot(time.Now(), lastAlive, string(lastEndpoint))
+	if _, err := os.Lstat(i.getLongDowntimePath()); err == nil {
+		progress.IsRecent = false
+	} else if !progress.IsRecent && !lastAlive.IsZero() {
+		if err := os.WriteFile(i.getLongDowntimePath(), nil, 0o600); err != nil {
+			i.logger.Warn("cannot record the long downtime; the next start measures it again", "error", err)
+		}
+	}
+	return progress, nil
 }
 
 // saveProgress runs on the event loop.
@@ -76,6 +91,7 @@ func (i *instance) saveProgress(progress verification.Progress) {
 // otherwise find a short downtime. An update that is lost only lengthens the downtime.
 func (i *instance) recordLastAlive() {
 	for isWritten := false; ; {
+		_ = os.Remove(i.getLongDowntimePath()) // A failure only makes the next downtime a long one.
 		if !isWritten || os.Chtimes(i.getLastAlivePath(), time.Time{}, time.Now()) != nil {
 			isWritten = os.WriteFile(i.getLastAlivePath(), []byte(i.endpoint), 0o600) == nil
 		}

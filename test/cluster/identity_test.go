@@ -213,9 +213,9 @@ func TestOperatorConfirmsStateAfterLongDowntime(t *testing.T) {
 	f.ageDisk(host)
 	require.NoError(t, host.Reboot(f.newContext()))
 	f.waitForOutput(host, "confirm-state", "status")
-	f.requireAllocationsKept(host)
 	_, err := host.RunCommand(f.newContext(), "confirm-state")
 	require.NoError(t, err)
+	f.requireAllocationsKept(host)
 	f.startContainers(host, 5)
 
 	// The host has been allocating, so the next downtime is short.

@@ -30,9 +30,9 @@ func createEpochAfterDepartures(count int) *Epoch {
 }
 
 func TestEpochKeepsTheLatestFormerMachineIDsInBoundedSpace(t *testing.T) {
-	const departureCount = FormerMachineCount + 1000
+	const departureCount = HistoryLength + 1000
 	newest := createEpochAfterDepartures(departureCount)
-	for index, expected := range map[int]bool{departureCount - FormerMachineCount + 1: true, departureCount: true, departureCount + 1: false} {
+	for index, expected := range map[int]bool{departureCount - HistoryLength + 1: true, departureCount: true, departureCount + 1: false} {
 		machineID := fmt.Sprint("M", index)
 		next := replaceOnlyMember(newest, machineID)
 		require.Equal(t, expected, FindSharedMachineIDs([]*Epoch{next})[machineID], machineID)
@@ -43,7 +43,7 @@ func TestEpochKeepsTheLatestFormerMachineIDsInBoundedSpace(t *testing.T) {
 
 func TestMachineIDOfAnyFormerMemberIsShared(t *testing.T) {
 	var err error
-	if !FindSharedMachineIDs([]*Epoch{replaceOnlyMember(createEpochAfterDepartures(FormerMachineCount+1000), "m0")})["m0"] {
+	if !FindSharedMachineIDs([]*Epoch{replaceOnlyMember(createEpochAfterDepartures(HistoryLength+1000), "m0")})["m0"] {
 		err = errors.New("the machine ID of the first member is not shared")
 	}
 	knownbug.ExpectFailure(t, "N4", err)

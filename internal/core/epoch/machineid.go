@@ -12,7 +12,7 @@ func FindSharedMachineIDs(epochs []*Epoch) map[string]bool {
 		for _, machineID := range newest.SharedMachineIDs {
 			isShared[machineID] = true
 		}
-		machines = append(machines, newest.listFormerMachines()...)
+		machines = append(machines, machineHistory.listEntries(newest)...)
 		for _, member := range newest.Members {
 			if machine := hashMachine(member); member.MachineID != "" {
 				machines, holders[machine>>formerNodeBits] = append(machines, machine), append(holders[machine>>formerNodeBits], member)

@@ -74,6 +74,8 @@ type PollResult struct {
 	// Plan is the coordinator's address plan, or nil at cluster version 1.
 	// ProposedPlan, if not nil, is Plan with one change.
 	Plan, ProposedPlan *block.Plan
+	// OwnEvidence lists, sorted, the identities of Evidence that their own hosts have ended.
+	OwnEvidence []hostid.ID
 	// SharedMachineIDs is FindSharedMachineIDs of Epochs, or nil if the cluster version cannot record them.
 	SharedMachineIDs map[string]bool
 }

@@ -19,6 +19,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.addPlan(poll)
 	next.recordHookAnswers(e, poll)
 	next.recordFormerMachines(e)
+	next.recordLeaves(e, poll)
 	return next
 }
 

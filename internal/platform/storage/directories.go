@@ -27,6 +27,9 @@ const (
 
 // directories is the locked pair of data directory and mirror directory.
 type directories struct {
+	// mirrorFailures receives a signal after each failed write of a mirror.
+	mirrorFailures chan struct{}
+
 	fileSystem   filesystem.FileSystem
 	machine      MachineIdentity
 	logger       *slog.Logger
@@ -59,6 +62,7 @@ func lockDirectories(options Options) (*directories, error) {
 		logger:          options.Logger,
 		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
 		lockTimeout:     cmp.Or(options.lockTimeout, defaultLockTimeout),
+		mirrorFailures:  make(chan struct{}, 1),
 		mirrorSalt:      rand.Uint64(),
 		checkAbandon:    options.CheckAbandon,
 		dataDirectory:   options.DataDirectory,

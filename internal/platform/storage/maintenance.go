@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 )
 
@@ -30,6 +31,9 @@ const (
 	idleInterval = 500 * time.Millisecond
 	// maxIdleBytes is the most that an idle store appends in that time.
 	maxIdleBytes = 8 << 10
+	// After a failed write of the mirror, a snapshot creates it again. Consecutive failures double the delay.
+	minMirrorRetryDelay = time.Second
+	maxMirrorRetryDelay = 30 * time.Second
 )
 
 // scheduleMaintenanceLocked starts urgent maintenance, or else notifies RunIdleMaintenance.
@@ -46,6 +50,9 @@ func (s *Store) scheduleMaintenanceLocked(isUrgent, isDueWhenIdle bool) {
 // RunIdleMaintenance does maintenance early, between bursts, until ctx ends. It
 // has no timer while nothing is due.
 func (s *Store) RunIdleMaintenance(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.restoreMirrors(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -55,6 +62,31 @@ func (s *Store) RunIdleMaintenance(ctx context.Context) {
 		if s.waitUntilIdle(ctx) {
 			s.runMaintenance(idleThresholds)
 		}
+	}
+}
+
+// restoreMirrors runs until ctx ends. Without a mirror, the next start could not tell a restart from a restored disk.
+func (s *Store) restoreMirrors(ctx context.Context) {
+	var delay time.Duration
+	for {
+		retriedAt := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.writer.mirrorFailures:
+		}
+		if delay = min(2*delay, maxMirrorRetryDelay); delay == 0 || time.Since(retriedAt) > maxMirrorRetryDelay {
+			delay = minMirrorRetryDelay
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		s.mutex.Lock()
+		s.needsMirror = true
+		s.requestSnapshotLocked()
+		s.mutex.Unlock()
 	}
 }
 

@@ -50,7 +50,8 @@ func (d *directories) createMirror(resolvedPath string, header logformat.Header,
 }
 
 func (d *directories) logMirrorFailure(err error) {
-	d.logger.Warn("continuing without a mirror until the next snapshot or start", "error", err)
+	d.logger.Warn("continuing without a mirror until it can be written again", "error", err)
+	sendSignal(d.mirrorFailures)
 }
 
 func (m *mirrorFile) appendFrame(frame logformat.Frame) error {

@@ -34,7 +34,7 @@ func (s *Store) NeedsSnapshot() bool {
 }
 
 func (s *Store) needsSnapshotLocked() bool {
-	return (s.needsCompaction || s.failure != nil) && s.snapshot == nil && s.retryTimer == nil && !s.isClosed
+	return (s.needsCompaction || s.needsMirror || s.failure != nil) && s.snapshot == nil && s.retryTimer == nil && !s.isClosed
 }
 
 // SnapshotRequests returns a channel that receives a value when NeedsSnapshot
@@ -58,6 +58,7 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	case <-s.snapshotRequests:
 	default:
 	}
+	s.needsMirror = false
 	s.snapshot = &Snapshot{store: s, state: logformat.Frame{Sequence: s.lastSequence}}
 	return s.snapshot
 }

@@ -78,6 +78,7 @@ type Store struct {
 	isClosed               bool
 	isMaintenanceScheduled bool
 	needsCompaction        bool
+	needsMirror            bool
 	// snapshot is the snapshot between BeginSnapshot and the end of Commit.
 	snapshot *Snapshot
 	// retryTimer is not nil during the back-off after a failed snapshot.

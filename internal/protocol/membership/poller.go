@@ -58,6 +58,7 @@ type poller struct {
 	*process
 	identity *identityKeeper
 	storage  *storageWatch
+	domains  *domainTable
 
 	queries *query.Client[LivenessAnswer]
 	polls   map[uint64]*LivenessPoll
@@ -118,6 +119,7 @@ func (p *poller) handleUnsyncedAnswer(from hostid.Node, message *unsyncedAnswer)
 	if run := p.polls[message.Token]; run != nil {
 		run.unsynced[from] = message.ID
 	}
+	p.domains.recordUnsyncedAnswer(from, message)
 	return nil
 }
 

@@ -48,6 +48,8 @@ type round struct {
 	completesTakeover bool
 	// latency is the time from startedAt to the latest answer.
 	startedAt, latency time.Duration
+	// unsyncedAnswers holds the identity with which each host has answered askDeclaredHosts.
+	unsyncedAnswers map[hostid.Node]hostid.ID
 }
 
 // coordinator runs the rounds of one domain that this host starts.
@@ -55,6 +57,7 @@ type coordinator struct {
 	domainScope
 	scheduler *scheduler
 	voter     *voter
+	storage   *storageWatch
 
 	// round is the current round, or nil.
 	round *round
@@ -78,7 +81,9 @@ func (c *coordinator) startRound() {
 		if hasEvidence {
 			r.result.Evidence[member.ID], r.suspected[member.ID.Node] = true, true
 		}
-		if (hasEvidence || member.State == epoch.Active) && !held.isFromHost {
+		if held.isFromHost {
+			r.result.OwnEvidence = append(r.result.OwnEvidence, member.ID)
+		} else if hasEvidence || member.State == epoch.Active {
 			r.awaitNode(member.ID.Node)
 		}
 	}
@@ -88,6 +93,7 @@ func (c *coordinator) startRound() {
 		}
 	}
 	c.broadcastToVoters(polled, attemptCount, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
+	r.askDeclaredHosts()
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -255,6 +261,7 @@ func (r *round) sendProposal() {
 	r.coordinator.environment.Logger.Debug("sending a proposal", "epoch", r.polled.Number+1,
 		"answered_count", len(r.answered), "silent_count", len(r.awaited), "last_answer_ms", r.latency.Milliseconds())
 	value := r.proposer.SelectValue(func() []byte {
+		r.dropEvidenceAgainstRunningHosts()
 		r.coordinator.scheduler.completeResult(&r.result)
 		r.exports.addToPoll(&r.result)
 		r.coordinator.addPlanToPoll(&r.result)

@@ -97,6 +97,10 @@ func (s *staleDetector) confirmLostRanges() {
 // detectStaleTable marks the host stale, and returns true, if newest shows an
 // action of this Node that the log lacks.
 func (s *staleDetector) detectStaleTable(newest *epoch.Epoch) bool {
+	if id := s.identity.getAdmittedID(); newest.HasLeft(id) {
+		s.identity.markStale(fmt.Sprintf("epoch %d shows a leave of %s that the log lacks", newest.Number, id))
+		return true
+	}
 	for _, member := range newest.ListNodeMembers(s.self.Node) {
 		if action := s.findUnloggedAction(newest, member); action != "" {
 			s.identity.markStale(fmt.Sprintf("epoch %d shows %s of %s that the log lacks", newest.Number, action, member.ID))

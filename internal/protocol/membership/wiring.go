@@ -47,7 +47,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.resumer = resumer{process: p, domains: m.domains}
 	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity, poller: m.poller, freezer: m.freezer}
 	*m.freezer = freezer{process: p}
-	*m.poller = poller{process: p, identity: m.identity, storage: m.storage}
+	*m.poller = poller{process: p, identity: m.identity, storage: m.storage, domains: m.domains}
 	*m.waitList = waitList{process: p}
 	*m.commands = commandChecker{process: p, identity: m.identity, reporter: m.reporter, poller: m.poller, waitList: m.waitList}
 	*m.reporter = reporter{process: p, domains: m.domains, health: m.health, freezer: m.freezer, identity: m.identity, storage: m.storage, machineIDs: m.machineIDs}
@@ -86,7 +86,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	*d.voter = voter{domainScope: scope, scheduler: d.scheduler}
 	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
-	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter}
+	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter, storage: m.storage}
 	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health}
 	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains, storage: m.storage, machineIDs: m.machineIDs}
 	*d.split = splitDetector{domainScope: scope, poller: m.poller, queries: m.splitQueries, storage: m.storage}

@@ -21,7 +21,7 @@ const (
 	Joining State = "joining"
 	// Verifying means that the host has rebooted and is asking its peers whether its state is stale.
 	Verifying State = "verifying"
-	// Unconfirmed means that no peer has answered after a long downtime, so the host returns only existing allocations.
+	// Unconfirmed means that no peer has answered after a long downtime, so the host returns no address.
 	Unconfirmed State = "unconfirmed"
 	// Importing means that the cluster accepts only claims.
 	Importing State = "importing"

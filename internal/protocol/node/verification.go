@@ -49,6 +49,8 @@ func (n *Node) handleVerificationChange() {
 	if n.Verifier.Progress().Phase == verification.Confirmed {
 		// A witness may have pushed the proof after its comparison.
 		n.Membership.ConfirmLostRanges()
+		// From now on, a lost range may equally follow from another host's old disk.
+		n.Membership.WatchAdoptedRanges(nil)
 	}
 	n.restrictUnconfirmed()
 	if n.StaleReason() == "" && n.config.SaveProgress != nil {

@@ -97,7 +97,7 @@ func (p *Path) commitForCaller(caller Caller, change func(*allocator.Allocator) 
 // since gone to another container.
 func (p *Path) awaitVerification(arrival time.Duration, done func(error)) {
 	if !p.node.IsVerifying() {
-		done(nil)
+		done(p.node.CheckAllocationsUsable())
 		return
 	}
 	deadline := arrival + verificationTimeout
@@ -105,14 +105,10 @@ func (p *Path) awaitVerification(arrival time.Duration, done func(error)) {
 		p.node.AwaitVerification(deadline, func(error) { finish() })
 	}, func(err error) {
 		// The published state decides, whether or not the event loop has resumed this request.
-		switch {
-		case err != nil && !errors.Is(err, ErrLoopTimeout):
-			done(err)
-		case p.node.IsVerifying():
-			done(fmt.Errorf("%w: %w", allocator.ErrNotReady, verification.ErrPending))
-		default:
-			done(nil)
+		if err == nil || errors.Is(err, ErrLoopTimeout) {
+			err = p.node.CheckAllocationsUsable()
 		}
+		done(err)
 	})
 }
 

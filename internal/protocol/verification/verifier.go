@@ -38,7 +38,7 @@ const (
 	// Pending means that requests wait for the peers.
 	Pending Phase = "pending"
 	// Blocked means that no peer has answered after a long or unknown downtime.
-	// The host returns existing allocations only.
+	// The host returns no address.
 	Blocked Phase = "blocked"
 	// Provisional means that no peer has answered after a short downtime. The host allocates.
 	Provisional Phase = "provisional"
@@ -76,6 +76,7 @@ type Overlay interface {
 	Neighbors() []messaging.Peer
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
+	HasUnlistedSeed() bool
 	OnSuperseded(handle func(by messaging.Peer))
 	ProbeClone(endpoint string, done func(isUndecided bool))
 }
@@ -159,7 +160,7 @@ func (v *Verifier) ExplainPhase() string {
 	case v.isProbing:
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
 	case v.progress.Phase == Blocked:
-		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and makes no new allocation until a peer confirms its state", MaxDowntime)
+		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and returns no address until a peer confirms its state", MaxDowntime)
 	default:
 		return advice.CauseStateUnconfirmed.Explainf("no peer has confirmed the host's state since its reboot, so it neither votes nor moves space")
 	}

@@ -32,7 +32,7 @@ func (v *Verifier) recordWitness(peer messaging.Peer) {
 // isWitnessed reports whether enough members have shown their replicas. A host
 // that is still joining may not have the whole ring yet.
 func (v *Verifier) isWitnessed() bool {
-	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool { return !v.state.HasPeer(known.node) })
+	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool { return !v.isAdmitted(known.node) })
 	switch otherSites := v.collectOtherMemberSites(); {
 	case len(members) > 0:
 		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
@@ -44,6 +44,11 @@ func (v *Verifier) isWitnessed() bool {
 	default:
 		return v.hasElapsed(v.startedAt + WitnessTimeout)
 	}
+}
+
+// isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.
+func (v *Verifier) isAdmitted(node hostid.Node) bool {
+	return v.state.HasPeer(node) || slices.ContainsFunc(v.state.Ring().ListOwners(), func(owner hostid.ID) bool { return owner.Node == node })
 }
 
 // collectOtherMemberSites returns the site of every other node that has an unfenced row.
@@ -76,11 +81,17 @@ func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 
 // hasEverySite lets hosts that have rebooted together confirm each other. WitnessTimeout gives the
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
+// A seed that is no member may belong to a site that their disks lack.
 func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
+	timeout := WitnessTimeout
+	if v.overlay.HasUnlistedSeed() {
+		timeout = PeerTimeout
+	}
 	for _, site := range sites {
 		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.site == site }) {
-			return v.hasElapsed(witnesses[0].comparedAt + PeerTimeout)
+			timeout = PeerTimeout
 		}
 	}
-	return v.hasElapsed(witnesses[0].comparedAt + WitnessTimeout)
+	// The first deadline repeats this check after the seeds' names have been resolved.
+	return v.hasElapsed(witnesses[0].comparedAt+WitnessTimeout) && v.hasElapsed(witnesses[0].comparedAt+timeout)
 }

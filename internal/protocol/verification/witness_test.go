@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/testing/simulator/clock"
 )
 
@@ -30,6 +31,7 @@ var siteByNode = map[hostid.Node]string{2: "a", 3: "a", 4: "b", 5: "b", 9: "b"}
 
 func (o *mockOverlay) Subscribe(messaging.Observer) {}
 func (o *mockOverlay) Neighbors() []messaging.Peer  { return o.neighbors }
+func (o *mockOverlay) HasUnlistedSeed() bool        { return false }
 func (o *mockOverlay) SetBoot(messaging.Boot)       {}
 func (o *mockOverlay) IsNeighborConfirmed(node hostid.Node) bool {
 	return slices.Contains(o.confirmed, node)
@@ -104,6 +106,16 @@ func TestOnlyOtherMemberConfirmsAtOnce(t *testing.T) {
 	o.neighbors, o.confirmed = []messaging.Peer{{Node: 2}}, []hostid.Node{2}
 	o.scheduler.AfterFunc(0, func() { o.recordWitness(o.neighbors[0]) })
 	require.Zero(t, o.measureConfirmation())
+}
+
+// Node 9 was admitted just before its domain lost its quorum, so it never got a row.
+func TestOwnerWithoutARowIsAWitness(t *testing.T) {
+	o := newMockOverlay(t, []hostid.Node{1, 2, 3})
+	register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: hostid.ID{Domain: 1, Node: 2}, Owner: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}
+	require.NoError(t, o.state.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
+	o.neighbors, o.confirmed = []messaging.Peer{{Node: 9}}, []hostid.Node{9}
+	o.scheduler.AfterFunc(0, func() { o.recordWitness(o.neighbors[0]) })
+	require.Equal(t, WitnessTimeout, o.measureConfirmation())
 }
 
 func TestOnlyMemberWaitsLongerIfItHasSeeds(t *testing.T) {

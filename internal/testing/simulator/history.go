@@ -110,13 +110,18 @@ func (h *Host) commitEpoch(stored *epoch.Epoch) {
 	}
 }
 
+// isExcludedCopy reports whether node runs from an old disk, which a test has declared undetectable with ExcludeFromLedger.
+func (c *Cluster) isExcludedCopy(node hostid.Node) bool {
+	return slices.ContainsFunc(c.Hosts, func(host *Host) bool { return host.isExcluded && host.wasEverRolledBack() && host.ID().Node == node })
+}
+
 func (h *Host) commitRecord(record ring.Record) {
 	c := h.cluster
 	for _, known := range c.history.records[record.Version] {
 		if known == record {
 			return
 		}
-		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register {
+		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register && !c.isExcludedCopy(record.Author.Node) {
 			c.ReportViolation(Agreement, "%s stored %s, which has the version of %s", h, c.formatValue(record), c.formatValue(known))
 		}
 	}

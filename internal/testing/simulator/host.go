@@ -172,7 +172,7 @@ func (h *Host) completeConfig() node.Config {
 	config.HandleStale = func(reason string) {
 		h.Tracef("stale: %s", reason)
 		h.Counters.Increment("simulator.stale_state_detected")
-		if !h.wasEverRolledBack() {
+		if !h.wasEverRolledBack() && !h.isExcluded {
 			h.cluster.ReportViolation(Durability, "%s discards an intact disk as stale: %s", h, reason)
 		}
 		h.cluster.AfterFunc(0, func() { h.WipeDisk() })

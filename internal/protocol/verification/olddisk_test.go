@@ -1,0 +1,133 @@
+package verification_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/disk"
+)
+
+func TestImageOfAHostThatHasLeftIsStale(t *testing.T) {
+	cluster, hosts := startCluster(t, 4)
+	restored := hosts[3]
+	require.NoError(t, restored.Allocate("web").Wait().Err)
+	image := restored.Disk.CopyImage()
+	restored.ReleaseAll()
+	require.NoError(t, restored.Leave().Wait().Err)
+	cluster.RunFor(time.Minute)
+	// The peers forget the epochs in which the host answered.
+	for _, peer := range hosts[:3] {
+		peer.Crash()
+		peer.Start()
+	}
+	restored.ExcludeFromLedger()
+	restored.RestoreDisk(image)
+	cluster.RunFor(2 * verification.PeerTimeout)
+	require.NotNil(t, restored.Successor)
+}
+
+func TestCloneWaitsForAnOriginalWhoseDiskHasFailed(t *testing.T) {
+	cluster, hosts := startCluster(t, 4)
+	original, id := hosts[3], hosts[3].ID()
+	original.BreakDisk()
+	original.AllocateNext()
+	// The round ends the links of a host that cannot save its answer.
+	cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	clone := original.Clone(original.Disk.CopyImage())
+	cluster.RunFor(time.Minute)
+	require.Equal(t, node.Unconfirmed, clone.Node.State())
+	original.RepairDisk()
+	cluster.RunFor(time.Minute)
+	require.NotNil(t, clone.Successor)
+	require.Equal(t, id, original.ID())
+}
+
+// supersedeGrant restores a donor without its grant, and moves the address until its record
+// supersedes the recipient's. It returns an error if the recipient sets its state aside.
+func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) error {
+	cluster, hosts := startCluster(t, 5)
+	donor, recipient := hosts[3], hosts[4]
+	recipient.Reboot()
+	cluster.RunFor(time.Minute)
+	recipient.ExcludeFromLedger()
+	donor.ExcludeFromLedger()
+	expected := recipient.Allocate("unrelated").Wait().Result
+	offset := donor.Node.Allocator.CopySpace().Ready.Minimum()
+	cluster.Isolate(donor, recipient)
+	image := donor.Disk.CopyImage()
+	require.NoError(t, recipient.Claim(offset).Wait().Err)
+	donor.CutPower()
+	cluster.RunFor(time.Minute)
+	cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
+	donor.RestoreDisk(image)
+	for index := range 6 {
+		cluster.RunFor(time.Minute)
+		require.NoError(t, hosts[index%2].Claim(offset).Wait().Err)
+		hosts[index%2].ReleaseAll()
+	}
+	if rebootsWhileCutOff {
+		recipient.Reboot()
+	}
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	if recipient.Successor != nil {
+		return errors.New("the recipient has set its current state aside")
+	}
+	require.Equal(t, expected, recipient.Allocate("unrelated").Wait().Result)
+	return nil
+}
+
+func TestConfirmedHostKeepsItsStateWhenAnOldDiskTakesItsAddress(t *testing.T) {
+	require.NoError(t, supersedeGrant(t, false))
+}
+
+func TestUnconfirmedHostKeepsItsStateWhenAnOldDiskTakesItsAddress(t *testing.T) {
+	knownbug.ExpectFailure(t, "N44", supersedeGrant(t, true))
+}
+
+// restoreFirstSite restores site a from images that predate site b, and returns an error if one of them is confirmed.
+func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{InterSiteDelay: 300 * time.Millisecond}, 3)
+	var images []disk.Image
+	for _, host := range sites[0] {
+		images = append(images, host.Disk.CopyImage())
+	}
+	remote := cluster.AddHosts("b", 3)
+	cluster.RunFor(time.Minute)
+	cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	cluster.Hosts[len(cluster.Hosts)-1].CutPower()
+	for _, host := range sites[0] {
+		host.CutPower()
+	}
+	cluster.RunFor(time.Minute)
+	confirmedCount := cluster.SumCounters()["verification.confirmed"]
+	for index, host := range sites[0] {
+		if hasRemoteSeed {
+			host.Config.Seeds = []string{sites[0][0].Config.Endpoint, remote[0].Config.Endpoint}
+		}
+		host.ExcludeFromLedger()
+		host.RestoreOldDisk(images[index])
+	}
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return sites[0][0].Successor != nil }))
+	if cluster.SumCounters()["verification.confirmed"] > confirmedCount {
+		return errors.New("the restored hosts have confirmed each other")
+	}
+	return nil
+}
+
+func TestRestoredHostsWaitForASeedThatTheirDisksLack(t *testing.T) {
+	require.NoError(t, restoreFirstSite(t, true))
+}
+
+func TestRestoredHostsWaitForASiteThatNeitherTheirDisksNorTheirSeedsName(t *testing.T) {
+	knownbug.ExpectFailure(t, "N125", restoreFirstSite(t, false))
+}
