@@ -21,9 +21,11 @@ func TestImageOfAHostThatHasLeftIsStale(t *testing.T) {
 	image := restored.Disk.CopyImage()
 	restored.ReleaseAll()
 	require.NoError(t, restored.Leave().Wait().Err)
-	cluster.RunFor(time.Minute)
-	// The peers forget the epochs in which the host answered.
+	// The peers rewrite the host's records, and forget the epochs in which it answered.
+	cluster.RunFor(10 * time.Minute)
 	for _, peer := range hosts[:3] {
+		peer.Disk.RequestSnapshot()
+		cluster.RunFor(time.Second)
 		peer.Crash()
 		peer.Start()
 	}
