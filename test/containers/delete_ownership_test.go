@@ -82,3 +82,19 @@ func TestDeleteWithoutRulesNeedsNoXtablesLock(t *testing.T) {
 		requireNoAttachment(t, host)
 	})
 }
+
+func TestRepeatedAddThatFailsAfterTheGrantKeepsTheAttachment(t *testing.T) {
+	runIsolated(t, nil, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		running, call := newVethContainer(t, "web")
+		call.fields = portMappings
+		host.attachContainer(call)
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nexit 1\n")
+		for _, call.fields = range []string{portMappings, `"ipFamilies": ["IPv6"],`, `"routes": [{"dst": "10.1.0.0/16"}, {"dst": "10.1.0.0/16"}],`} {
+			require.NotZero(t, host.runPluginCommand("ADD", call).Code, call.fields)
+			require.Len(t, host.listAllocations(), 1, call.fields)
+			running.Run(formatPing(uplinkAddress)...)
+		}
+	})
+}

@@ -37,3 +37,15 @@ func TestSecondInterfaceKeepsTheDefaultRouteAndCarriesItsOwnTraffic(t *testing.T
 		}
 	})
 }
+
+func TestCheckFailsForARouteThroughAnotherInterface(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		namespace, call := newVethContainer(t, "web")
+		attached, _ := host.attachContainer(call)
+		for _, route := range []string{"default dev lo", "blackhole default"} {
+			namespace.Run("sh", "-c", "ip route replace "+route)
+			require.Contains(t, host.runPluginCommand("CHECK", attached).Msg, "lacks the routes", route)
+		}
+	})
+}

@@ -86,7 +86,7 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 			}
 		}
 	}
-	return p.checkRoutes(destinations)
+	return p.checkRoutes(containerEnd.index, destinations)
 }
 
 func (p *Pair) checkGateway(index uint32, gateway netip.Addr) error {
@@ -100,10 +100,15 @@ func (p *Pair) checkGateway(index uint32, gateway netip.Addr) error {
 	return err
 }
 
-// checkRoutes accepts a route in any table, because a later plugin of the chain may move it.
-func (p *Pair) checkRoutes(destinations []netip.Prefix) error {
+// checkRoutes requires routes through the interface index. It accepts any table but that of the
+// source rule, because a later plugin of the chain may move them.
+func (p *Pair) checkRoutes(index uint32, destinations []netip.Prefix) error {
 	missing := slices.Clone(destinations)
 	err := p.dumpContainer(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(header, attributes rtnetlink.Attributes) {
+		usesInterface := attributes.FindUint32(unix.RTA_OIF) == index || attributes.Find(unix.RTA_MULTIPATH) != nil
+		if !usesInterface || attributes.FindUint32(unix.RTA_TABLE) == sourceTableBase+index {
+			return
+		}
 		family, length := header[0], int(header[1])
 		missing = slices.DeleteFunc(missing, func(destination netip.Prefix) bool {
 			return getFamily(destination.Addr()) == family && destination.Bits() == length && (length == 0 || destination.Contains(attributes.FindAddress(unix.RTA_DST)))

@@ -91,3 +91,12 @@ func TestNetworkNamesMayHaveSpacesAroundThem(t *testing.T) {
 		require.True(t, source.Covers(Candidate{ID: formatID(liveID)}))
 	}
 }
+
+func TestAllocationInTheHostNamespaceLastsUntilAReboot(t *testing.T) {
+	f := newCollectorFixture(t, formatID("guest"))
+	f.setAttributes(formatID("guest"), allocator.Attributes{Namespace: sandbox})
+	f.host.NextScan = gate.Scan{Host: sandbox, Namespaces: []allocator.Namespace{sandbox}}
+	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+	f.rebootHost()
+	require.Zero(t, f.countHeldAfter(2*time.Hour))
+}

@@ -115,7 +115,9 @@ func (s *LocalStore) inspectAllocation(allocation allocator.Allocation, scan gat
 	// Without a namespace, only a CNI allocation is known to be a container's. Another may
 	// be Docker's auxiliary address or an imported router, which no interface here ever has.
 	isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)
-	candidate.isGone = isContainer && !candidate.IsInUse && scan.Restriction == ""
+	// The host's own namespace, as for a virtual machine, shows nothing until a reboot.
+	isOnHost := !hasRebooted && allocation.Namespace.Matches(scan.Host)
+	candidate.isGone = isContainer && !isOnHost && !candidate.IsInUse && scan.Restriction == ""
 	candidate.IsDetached = candidate.Kind == allocator.KindDocker && isAlive && len(holders) == 0 && scan.Private[allocation.Offset] == nil &&
 		!slices.ContainsFunc(scan.Sandboxes, allocation.Namespace.Matches)
 	return candidate, isAlive

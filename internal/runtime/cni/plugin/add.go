@@ -22,6 +22,8 @@ type addRequest struct {
 	namespace netns.Reference
 	// mayHoldAddress means that the daemon has granted the request, has failed to save it, or has not answered.
 	mayHoldAddress bool
+	// attached holds the granted addresses that an earlier ADD has put on the container's interface.
+	attached []netip.Addr
 	// granted holds the addresses of the daemon's reply.
 	granted []assignment
 }
@@ -58,7 +60,7 @@ func (c *invocation) runAllocation(request *addRequest, attach func() error) err
 		return err
 	}
 	defer lock.Close()
-	if err = attach(); err != nil && request.mayHoldAddress && !c.mayUseAddress(request) {
+	if err = attach(); err != nil && request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
 		// After an error here, the runtime's DEL or garbage collection releases the address.
 		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {
 			_ = c.notifyDaemon()

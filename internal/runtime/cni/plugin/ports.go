@@ -45,8 +45,12 @@ func divertsListener(mapping *fastjson.Value, listener netip.AddrPort) bool {
 
 // publishPorts leaves only the attachment's own port mappings leading to addresses.
 func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.Addr, result *fastjson.Value) error {
+	isRepeated := false
 	for _, record := range portrecord.ListRecords(d.runtimeDirectory) {
-		if record.HostInterface == pair.HostName || hasCommonAddress(record.Addresses, addresses) {
+		if record.HostInterface == pair.HostName && slices.Equal(record.Addresses, addresses) && d.hasPortMappings() {
+			// portmap replaces the rules, and a failure must not remove those of a running container.
+			isRepeated = true
+		} else if record.HostInterface == pair.HostName || hasCommonAddress(record.Addresses, addresses) {
 			if err := d.removeEarlierMappings(record, id); err != nil {
 				return err
 			}
@@ -61,11 +65,11 @@ func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.A
 	_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable,
 		Environment: append(os.Environ(), saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id)})
 	err := d.runPortmap(id, result)
-	if err != nil {
+	if err != nil && !isRepeated {
 		// The record goes in any case, since a broken portmap must not fail the address's next holder.
 		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
 	}
-	return nil
+	return err
 }
 
 // removeEarlierMappings removes the mappings of record during an ADD of lockedID.

@@ -45,7 +45,7 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	request.namespace = pair.Namespace.Reference
 	return d.runAllocation(request, func() error {
 		err := d.connectPair(pair, mtu, request, result)
-		if err != nil && pair.IsCreated() {
+		if err != nil && pair.IsCreated() && len(request.attached) == 0 {
 			_, detachErr := pair.Detach()
 			return errors.Join(err, detachErr)
 		}
@@ -106,28 +106,61 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 	if err != nil {
 		return err
 	}
-	if err := ensurePair(pair, mtu); err != nil {
+	if !pair.IsCreated() {
+		configured, _ := pair.ListAddresses()
+		request.attached = slices.DeleteFunc(configured, func(address netip.Addr) bool {
+			return !slices.ContainsFunc(assignments, func(assigned assignment) bool { return assigned.Addr() == address })
+		})
+	}
+	addresses, err := d.configurePair(pair, mtu, request, assignments, result)
+	if err == nil {
+		return d.publishPorts(request.id, pair, addresses, result)
+	}
+	if len(request.attached) > 0 && pair.IsCreated() {
+		return errors.Join(err, restorePair(pair, mtu, request.attached))
+	}
+	return err
+}
+
+// restorePair gives a running container its addresses again, and a default route if it has none.
+func restorePair(pair *veth.Pair, mtu uint32, addresses []netip.Addr) error {
+	if _, err := pair.Detach(); err != nil {
 		return err
 	}
-	if assignments, err = request.selectFamilies(assignments, pair.CanUseIPv6); err != nil {
+	if err := pair.Create(mtu); err != nil {
 		return err
+	}
+	var routes []veth.Route
+	for _, address := range addresses {
+		routes = append(routes, veth.Route{Destination: netip.PrefixFrom(address, 0).Masked(), IsOptional: true})
+	}
+	return pair.Configure(addresses, routes)
+}
+
+// configurePair describes the pair in result, and returns those of assignments that the container has got.
+func (d vethDriver) configurePair(pair *veth.Pair, mtu uint32, request *addRequest, assignments []assignment, result *fastjson.Value) (_ []netip.Addr, err error) {
+	if err := ensurePair(pair, mtu); err != nil {
+		return nil, err
+	}
+	if assignments, err = request.selectFamilies(assignments, pair.CanUseIPv6); err != nil {
+		return nil, err
 	}
 	addresses, routes := make([]netip.Addr, 0, len(families)), make([]veth.Route, 0, 2*len(families))
 	for _, assigned := range assignments {
 		addresses, routes = append(addresses, assigned.Addr()), d.appendRoutes(routes, request.routes, assigned)
 	}
 	if err := pair.Configure(addresses, routes); err != nil {
-		return err
+		return nil, err
 	}
 	for _, assigned := range assignments {
 		if gateway, _ := netip.ParseAddr(string(assigned.gateway.GetStringBytes())); gateway.Is6() {
 			if err := pair.EnsureHostSource(gateway); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
 	d.describePair(result, pair, assignments, routes)
-	return d.publishPorts(request.id, pair, addresses, result)
+	return addresses, nil
 }
 
 // ensurePair replaces the pair of an earlier ADD. That is safe once the daemon has
