@@ -36,13 +36,15 @@ type Status struct {
 // Overview is the reply of OverviewPath: the fleet as the local host knows it.
 type Overview struct {
 	Status
-	Sites            []Site          `json:"sites"`
-	UnreachableHosts []HostReport    `json:"unreachable_hosts"`
-	PeerProblems     []PeerProblem   `json:"peer_problems"`
-	Conflicts        []Conflict      `json:"conflicts"`
-	Routes           RouteStatus     `json:"routes"`
-	Kernel           KernelReport    `json:"kernel"`
-	FenceHook        FenceHookStatus `json:"fence_hook"`
+	// HasRecentShortage means that a recent request has found no free address on any reachable host.
+	HasRecentShortage bool            `json:"recent_shortage,omitempty"`
+	Sites             []Site          `json:"sites"`
+	UnreachableHosts  []HostReport    `json:"unreachable_hosts"`
+	PeerProblems      []PeerProblem   `json:"peer_problems"`
+	Conflicts         []Conflict      `json:"conflicts"`
+	Routes            RouteStatus     `json:"routes"`
+	Kernel            KernelReport    `json:"kernel"`
+	FenceHook         FenceHookStatus `json:"fence_hook"`
 	// OwnedCIDRCount is the number of routes that lead to this host.
 	OwnedCIDRCount int `json:"owned_cidr_count"`
 	// PendingExportCount counts the addresses that this host has given to other sites or to suspended hosts, and that wait for its site's voters.

@@ -1,10 +1,16 @@
 package daemon
 
 import (
+	"errors"
 	"time"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/request"
 )
+
+// shortageLifetime is how long a refusal shows that no space is in reach. It must end, because
+// only a request searches for space, and a runtime sends none while CNI STATUS fails.
+const shortageLifetime = 30 * time.Second
 
 // requestDriver runs package request on the callers' goroutines, and counts its
 // results. It implements request.Driver and request.Observer.
@@ -44,6 +50,9 @@ func (d requestDriver) Await(deadline time.Duration, start func(finish func()), 
 }
 
 func (d requestDriver) RecordAllocation(duration time.Duration, hasWaited bool, err error) {
+	if errors.Is(err, allocator.ErrNoSpace) {
+		d.instance.runtimes.shortageEnd.Store(int64(d.Now() + shortageLifetime))
+	}
 	d.instance.metrics.recordAllocation(duration, hasWaited, convertRequestError(err))
 }
 

@@ -40,6 +40,8 @@ type runtimes struct {
 	// collector is nil until startRuntimes, while peers can already ask for a report.
 	collector       atomic.Pointer[gc.Collector]
 	dockerAllocated chan struct{}
+	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
+	shortageEnd atomic.Int64
 	// untracked is nil if scans are off.
 	untracked chan<- netns.Reference
 }

@@ -43,5 +43,6 @@ func (i *instance) buildOverview() api.Overview {
 	i.checkAbandonedAllocations(&overview)
 	overview.Kernel = i.buildKernelReport()
 	i.reportRoutes(&overview)
+	overview.HasRecentShortage = int64(i.loop.Now()) < i.runtimes.shortageEnd.Load()
 	return overview
 }

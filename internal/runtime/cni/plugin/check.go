@@ -79,10 +79,11 @@ func (c *invocation) checkStatus() error {
 	return nil
 }
 
-// isBlockFull reports whether every site is known to have no free address.
+// isBlockFull reports whether every site is known to have no free address in reach.
+// Where the counts are missing, as during a split, a recent refusal shows that.
 func (c *invocation) isBlockFull() bool {
 	overview, err := c.callDaemon("GET", "/v1/overview", "")
 	return err == nil && !slices.ContainsFunc(overview.GetArray("sites"), func(site *fastjson.Value) bool {
-		return !site.Exists("free_estimate") || site.GetBool("free_unknown") || site.GetInt("free_estimate") > 0
+		return !site.Exists("free_estimate") || (site.GetBool("free_unknown") && !overview.GetBool("recent_shortage")) || site.GetInt("free_estimate") > 0
 	})
 }

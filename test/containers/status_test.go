@@ -1,0 +1,54 @@
+package containers
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/testing/knownbug"
+)
+
+func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
+	runIsolated(t, nil, func() {
+		endpoints := []string{"127.0.0.1:6790", "127.0.0.2:6790", "127.0.0.3:6790", "127.0.0.4:6790", "127.0.0.5:6790"}
+		var hosts []*host
+		for index, endpoint := range endpoints {
+			hosts = append(hosts, startHost(t, nil, "--cidr", "10.32.0.0/27", "--name", fmt.Sprint("a-", index), "--listen", endpoint, "--join", strings.Join(endpoints, ","), "--scan", "off"))
+		}
+		local, status := hosts[0], pluginCall{command: "STATUS", version: "1.1.0"}
+		local.runRinglet("init")
+		for _, member := range hosts {
+			member.waitUntilServing()
+		}
+		for _, member := range hosts[2:] {
+			member.stopWithSignal(os.Kill)
+		}
+		waitForMissingCounts := func() {
+			waitUntil(t, "the host has a neighbor, but not its site's counts", func() bool {
+				var overview api.Overview
+				return local.getJSON(api.OverviewPath, &overview) == nil && overview.NeighborCount > 0 && overview.Sites[0].IsFreeUnknown
+			})
+		}
+		waitForMissingCounts()
+		require.Zero(t, local.callPlugin(status))
+		containerCount := 0
+		waitUntil(t, "ADD and STATUS fail", func() bool {
+			containerCount++
+			return local.callPlugin(pluginCall{command: "ADD", containerID: fmt.Sprint(containerCount)}).Code != 0 && local.callPlugin(status).Code == 50
+		})
+
+		t.Log("no request has been refused recently")
+		local.restartDaemon()
+		waitForMissingCounts()
+		var violation error
+		if local.callPlugin(status).Code == 0 {
+			violation = errors.New("STATUS succeeds, although no reachable host has space")
+		}
+		knownbug.ExpectFailure(t, "N169", violation)
+	})
+}
