@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -54,8 +55,13 @@ func (app *application) addOfflineAction(command *cobra.Command, action func(sto
 	command.Args = cobra.NoArgs
 	command.RunE = func(*cobra.Command, []string) error {
 		// The store would create a mistyped directory and report success.
-		if _, err := os.Stat(options.DataDirectory); err != nil {
+		info, err := os.Stat(options.DataDirectory)
+		if err != nil {
 			return fmt.Errorf("%w; pass the daemon's --data-dir", err)
+		}
+		// Only their creator can open the files that action writes.
+		if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
+			return fmt.Errorf("%s belongs to user ID %d; run this command as the daemon's user, and make that user the owner", options.DataDirectory, owner)
 		}
 		options.RuntimeDirectory = app.runtimeDirectory
 		if err := action(options); err != nil {

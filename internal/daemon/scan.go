@@ -7,10 +7,8 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/protocol/gate"
-	"ringlet/internal/protocol/verification"
 )
 
 var (
@@ -30,14 +28,6 @@ var (
 
 func (c *Config) getBoot() allocator.Boot {
 	return allocator.Boot(xxh3.HashString(c.Storage.Machine.BootID))
-}
-
-// markEarlierBoot tells collection that the restored allocations precede a reboot. It is
-// for cluster version 1, whose log records no boot.
-func (i *instance) markEarlierBoot(progress verification.Progress) {
-	if !progress.Phase.AllowsAllocation() && !i.node.Replica.Supports(replica.FeatureAllocationAttributes) {
-		i.node.Allocator.SetBoot(^i.config.getBoot())
-	}
 }
 
 // buildKernelReport runs on the event loop.

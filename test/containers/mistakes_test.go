@@ -113,6 +113,7 @@ func TestRebootAtClusterVersion1LeaksNothing(t *testing.T) {
 		host.awaitCollections()
 		require.Contains(t, host.listAllocations(), id, "a sandbox can have an address that the kernel does not show")
 
+		require.NoError(t, os.WriteFile(host.dataDirectory+"/last-boot", []byte("an earlier boot"), 0o600)) // The test cannot change the boot ID.
 		host.rebootMachine()
 		waitUntil(t, "the allocation is collected", func() bool { return host.listAllocations()[id] == "" })
 	})

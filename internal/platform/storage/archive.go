@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -37,6 +38,18 @@ func (d *directories) listArchives() ([]archive, error) {
 		}
 	}
 	return archives, err
+}
+
+// wasReset reports whether an archive shows that Reset has ended the state stateID.
+func (d *directories) wasReset(stateID uint64) bool {
+	archives, _ := d.listArchives() // An unreadable archive shows nothing.
+	return slices.ContainsFunc(archives, func(candidate archive) bool {
+		if candidate.cause != causeReplaced {
+			return false
+		}
+		archived, _ := d.inspectState(candidate.path)
+		return archived.contents.Header.StateID == stateID
+	})
 }
 
 // abandonState removes the mirror, so that it cannot restore the state, and

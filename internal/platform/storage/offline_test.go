@@ -99,3 +99,12 @@ func TestResetKeepsOldFiles(t *testing.T) {
 	require.FileExists(t, filepath.Join(host.options.DataDirectory, "set-aside-000001-replaced", stateFileName))
 	host.openStore(Fresh)
 }
+
+func TestMirrorDoesNotUndoAResetWithAnotherRuntimeDirectory(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	options := host.options
+	options.RuntimeDirectory += "2"
+	require.NoError(t, Reset(options))
+	host.openStore(Fresh)
+}

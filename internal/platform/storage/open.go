@@ -110,6 +110,9 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if err := w.removeTemporaryFiles(); err != nil {
 		return recovered, err
 	}
+	if mirror != nil && data.cause == CauseMissing && w.wasReset(mirror.Header.StateID) {
+		mirror, isOwnMirror = nil, false // Reset ran with another runtime directory.
+	}
 	if isOwnMirror {
 		w.mirrorSalt = mirror.Header.Salt
 	}
