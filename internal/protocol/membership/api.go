@@ -78,9 +78,9 @@ func (m *Membership) AwaitEligibility(done func()) {
 	m.waitList.waitUntil(leaveTimeout, mayProceed, func(bool) { done() })
 }
 
-// Leave waits for pending exports and for replacement as a voter, durably marks
-// the identity as left, publishes that, and calls done once.
-func (m *Membership) Leave(done func(error)) { m.leaver.startLeave(done) }
+// Leave waits for replacement as a voter, runs drain unless it is nil, and waits for pending exports.
+// It then durably marks the identity as left, publishes that, and calls done once.
+func (m *Membership) Leave(drain Drain, done func(error)) { m.leaver.startLeave(drain, done) }
 
 // ListMissingQuorums maps each site that seems to have no quorum to an explanation. It sends nothing.
 func (m *Membership) ListMissingQuorums() map[string]string { return m.reporter.listMissingQuorums() }

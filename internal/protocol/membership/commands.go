@@ -3,6 +3,8 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,6 +76,9 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 	for _, target := range targets {
 		matches := currentByName[normalizeName(target)]
 		if id, err := hostid.Parse(target); err == nil {
+			if intended := c.findIntendedMember(id); intended != nil {
+				return nil, api.NewRefusal(api.OperationFailed, advice.CauseUnknownHost, "no member has the identity %q, which differs only slightly from that of %s", target, intended)
+			}
 			matches = c.resolveIdentity(id)
 		} else if len(matches) == 0 {
 			matches = retiredByName[normalizeName(target)]
@@ -93,11 +98,31 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
+// findIntendedMember returns the member whose identity id is a mistyped form of, or nil. Every absent identity
+// counts as retired, but node IDs are random, so no retired one is within maxMistypedDigitCount digits of a member's.
+func (c *commandChecker) findIntendedMember(id hostid.ID) *epoch.Member {
+	const maxMistypedDigitCount = 4
+	newest := c.replica.Epoch(id.Domain)
+	if newest == nil || len(newest.ListNodeMembers(id.Node)) > 0 {
+		return nil
+	}
+	for _, member := range newest.Members {
+		difference := uint64(member.ID.Node ^ id.Node)
+		if bits.OnesCount64((difference|difference>>1|difference>>2|difference>>3)&0x1111111111111111) <= maxMistypedDigitCount {
+			return member
+		}
+	}
+	return nil
+}
+
 func (c *commandChecker) resolveIdentity(id hostid.ID) []*epoch.Member {
 	switch newest := c.replica.Epoch(id.Domain); {
 	case newest == nil || id.IsPool():
 		return nil
 	case newest.IsRetired(id):
+		if index := slices.IndexFunc(c.recentlyRetired, func(member *epoch.Member) bool { return member.ID == id }); index >= 0 {
+			return []*epoch.Member{c.recentlyRetired[index]}
+		}
 		return []*epoch.Member{{ID: id}}
 	case newest.FindMember(id) == nil:
 		return nil

@@ -9,10 +9,12 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
-// leaveTimeout limits each of the two waits of Leave.
+// leaveTimeout limits each wait of Leave.
 const leaveTimeout = 15 * time.Second
 
 // ErrLastHost is the error of Leave when no other host could hold the cluster's state.
@@ -32,14 +34,17 @@ type leaver struct {
 	waitList *waitList
 }
 
-func (l *leaver) startLeave(done func(error)) {
+// Drain gives the host's space away, and calls done once.
+type Drain = func(done func(error))
+
+func (l *leaver) startLeave(drain Drain, done func(error)) {
 	switch err := l.checkLeave(); {
 	case err != nil:
 		done(err)
 	case l.identity.hasLeft():
 		l.publishLeave(done)
 	default:
-		l.pollBeforeLeave(done)
+		l.pollBeforeLeave(drain, done)
 	}
 }
 
@@ -65,7 +70,7 @@ func (l *leaver) isLastHost() bool {
 }
 
 // pollBeforeLeave refuses a leave that a domain could not record, while it can still be undone.
-func (l *leaver) pollBeforeLeave(done func(error)) {
+func (l *leaver) pollBeforeLeave(drain Drain, done func(error)) {
 	epochs := append(l.listVotingEpochs(), l.identity.findOwnDomain())
 	findWithoutQuorum := func(answered paxos.NodeSet) int {
 		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
@@ -77,7 +82,7 @@ func (l *leaver) pollBeforeLeave(done func(error)) {
 			if index := findWithoutQuorum(answers.CollectNodes()); index >= 0 {
 				l.refuseLeave(errors.New(l.reporter.explainMissingQuorum(epochs[index])), done)
 			} else {
-				l.awaitReplacement(done)
+				l.awaitReplacement(drain, done)
 			}
 		},
 	})
@@ -85,8 +90,22 @@ func (l *leaver) pollBeforeLeave(done func(error)) {
 
 func (l *leaver) refuseLeave(cause error, done func(error)) {
 	l.countEvent("leave_refused")
+	if own := l.identity.findOwnDomain(); l.identity.isLeaving && own != nil {
+		// The next epoch may follow from an answer that still announced the leave.
+		l.environment.Post(func() { l.requestVote(own.Domain, own.Number+2, 0) })
+	}
 	l.identity.isLeaving = false
 	done(fmt.Errorf("the host has not left: %w", cause))
+}
+
+// requestVote asks for rounds up to epoch lastNumber after a refused leave, so that they make the host a voter again.
+func (l *leaver) requestVote(domain hostid.Domain, lastNumber uint32, attemptCount int) {
+	newest := l.replica.Epoch(domain)
+	if newest.Number >= lastNumber || !l.isRunning() || l.identity.isLeaving || l.identity.getAdmittedID().Domain != domain {
+		return
+	}
+	l.broadcastToVoters(newest, attemptCount, messaging.KindNotice, notice{Header: createHeader(newest), NeedsRound: true})
+	l.environment.AfterFunc(computeBackoff(noticeRetryDelay, attemptCount, maxRetryDelay), func() { l.requestVote(domain, lastNumber, attemptCount+1) })
 }
 
 // listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may.
@@ -102,13 +121,22 @@ func (l *leaver) canLeave() bool {
 	return len(l.exports.pending) == 0 && len(l.listVotingEpochs()) == 0
 }
 
-func (l *leaver) awaitReplacement(done func(error)) {
+// awaitReplacement runs drain, unless it is nil, only once no domain needs the host: no refusal returns the space.
+func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 	l.identity.isLeaving = true
 	l.domains.restartNotices()
 	l.waitList.waitUntil(leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
 		switch voting := l.listVotingEpochs(); {
 		case !l.isRunning() || l.identity.getAdmittedID().IsZero():
 			l.refuseLeave(errors.New("its identity ended during the leave; repeat the command"), done)
+		case l.canLeave() && drain != nil:
+			drain(func(err error) {
+				if err != nil {
+					l.refuseLeave(err, done)
+				} else {
+					l.awaitReplacement(nil, done)
+				}
+			})
 		case l.canLeave():
 			l.countEvent("left")
 			l.identity.setPhase(phaseLeft)

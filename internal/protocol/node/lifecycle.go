@@ -164,12 +164,6 @@ func (n *Node) Leave(done func(error)) {
 		}
 		done(err)
 	}
-	leaveIfDrained := func(err error) {
-		if err != nil {
-			finishLeave(err)
-			return
-		}
-		n.Membership.Leave(finishLeave)
-	}
-	n.Membership.AwaitEligibility(func() { n.Refill.Drain(leaveIfDrained) })
+	drain := func(done func(error)) { n.Membership.AwaitEligibility(func() { n.Refill.Drain(done) }) }
+	n.Membership.Leave(drain, finishLeave)
 }

@@ -121,11 +121,12 @@ func (o *Overlay) assembleMessages() {
 	}
 	o.router = &router{
 		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, fetcher: o.fetcher, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
-		handlers: make(map[messaging.Kind]messaging.Handler),
-		sequence: o.environment.Random.Uint64(),
-		floods:   floodFilter{expiringCache[floodSource, []uint32]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity}},
-		routes:   expiringCache[hostid.Node, route]{clock: o.environment, lifetime: relayRouteLifetime, capacity: cacheCapacity},
-		warnedAt: env.DistantPast,
+		observers: o.observers,
+		handlers:  make(map[messaging.Kind]messaging.Handler),
+		sequence:  o.environment.Random.Uint64(),
+		floods:    floodFilter{expiringCache[floodSource, []uint32]{clock: o.environment, lifetime: floodLifetime, capacity: cacheCapacity}},
+		routes:    expiringCache[hostid.Node, route]{clock: o.environment, lifetime: relayRouteLifetime, capacity: cacheCapacity},
+		warnedAt:  env.DistantPast,
 	}
 	o.fetcher.routeMessage = o.router.routeMessage
 	o.pulls.routeMessage, o.pulls.isDuplicate = o.router.routeMessage, o.router.isDuplicate

@@ -38,6 +38,7 @@ type router struct {
 	direct      *directLinks
 	queues      *messageQueues
 	floodBudget *floodBudget
+	observers   *observerList
 
 	handlers map[messaging.Kind]messaging.Handler
 	sequence uint64
@@ -258,6 +259,10 @@ func (r *router) sendMessageFrame(l *link, m *message, frame []byte) {
 }
 
 func (r *router) deliverMessage(m *message) {
+	if m.Kind == messaging.KindAuditReport {
+		// The host has answered an operator's command, so an earlier failed dial no longer describes it.
+		r.observers.unreachable.removeKey(m.Origin)
+	}
 	handler := r.handlers[m.Kind]
 	if handler == nil {
 		r.countEvent("overlay.messages_of_unknown_kind")

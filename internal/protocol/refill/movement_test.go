@@ -101,7 +101,14 @@ func TestIsolatedHostKeepsItsSpace(t *testing.T) {
 	host := cluster.Hosts[3]
 	freeCount := refilltest.CountFree(host)
 	cluster.Isolate(host)
-	require.ErrorIs(t, host.Leave().Wait().Err, handover.ErrNoRecipient)
+	require.ErrorContains(t, host.Leave().Wait().Err, "no quorum")
+	cluster.Heal()
+	cluster.RunFor(refilltest.SettleTime)
+	// The drain begins once the host is no recent voter.
+	call, id := host.Leave(), host.ID()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return !host.Node.Replica.Epoch(id.Domain).IsRecentVoter(id.Node) }))
+	cluster.Isolate(host)
+	require.ErrorIs(t, call.Wait().Err, handover.ErrNoRecipient)
 	require.Equal(t, freeCount, host.AllocateMany(freeCount))
 	host.ReleaseAll()
 	cluster.Heal()

@@ -100,7 +100,7 @@ func (s *idealSite) removeHost() {
 	if host := s.drawHost(); s.departureCount%2 == 0 {
 		s.destroyHost(host)
 	} else {
-		host.membership.Leave(func(error) { s.destroyHost(host) })
+		host.membership.Leave(nil, func(error) { s.destroyHost(host) })
 	}
 	if s.departureCount%exportInterval == 0 {
 		s.exportSpace()

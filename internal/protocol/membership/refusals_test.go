@@ -1,0 +1,67 @@
+package membership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestRefusedLeaveKeepsTheSpace(t *testing.T) {
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	leaver := sites[0][0]
+	expected := leaver.Node.Allocator.Counts().Owned
+	for _, stopped := range sites[0][2:] {
+		stopped.Crash()
+	}
+	require.ErrorContains(t, leaver.Leave().Wait().Err, "no quorum")
+	require.Equal(t, expected, leaver.Node.Allocator.Counts().Owned)
+}
+
+// createBorrowedVoter returns the host of site a that the two hosts of site b have borrowed.
+func createBorrowedVoter(t *testing.T) (*simulator.Cluster, *simulator.Host) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 2)
+	index := slices.IndexFunc(sites[0], func(host *simulator.Host) bool { return getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })
+	return cluster, sites[0][index]
+}
+
+func TestHostVotesAgainAfterARefusedLeave(t *testing.T) {
+	cluster, leaver := createBorrowedVoter(t)
+	pollCount := countEvents(cluster, "round_for_request")
+	call := leaver.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return countEvents(cluster, "round_for_request") > pollCount }))
+	cluster.IsolateSite("b")
+	require.ErrorContains(t, call.Wait().Err, "no host replaced it")
+	require.Len(t, getEpoch(leaver).Voters, 4)
+	cluster.RunFor(10 * time.Second)
+	require.Len(t, getEpoch(leaver).Voters, 5)
+}
+
+func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
+	cluster, leaver := createBorrowedVoter(t)
+	cluster.IsolateSite("b")
+	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err)
+}
+
+func TestMistypedIdentityIsRefused(t *testing.T) {
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	id := simulator.DestroyHosts(sites[0][2])[0]
+	mistyped := id
+	mistyped.Node ^= 0x350
+	require.ErrorContains(t, sites[0][0].Reclaim(true, mistyped).Wait().Err, id.String())
+}
+
+func TestHostThatAnswersACheckIsNotUnreachable(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 6, 6, 1)
+	observer := sites[2][0]
+	cluster.Isolate(observer)
+	cluster.RunFor(20 * time.Second)
+	cluster.Heal()
+	cluster.RunFor(8 * time.Second)
+	require.NoError(t, observer.CheckFleet().Wait().Err)
+	require.Empty(t, observer.Node.Membership.ListUnreachableHosts())
+}
