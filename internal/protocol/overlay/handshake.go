@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 )
 
 const (
@@ -104,6 +105,9 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	if request.Purpose < purposeMember || request.Purpose > purposeProbe {
 		return fmt.Errorf("unknown link purpose %d", request.Purpose)
 	}
+	if request.Peer.Node != h.self.Node {
+		h.countEvent("overlay.dials_received")
+	}
 	isMisdirected := request.Peer.Node == h.self.Node || (request.ExpectedNode != 0 && request.ExpectedNode != h.self.Node)
 	if isMisdirected || reply.IsFull || request.Purpose == purposeProbe {
 		h.links.closeLink(l, nil)
@@ -116,7 +120,17 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	h.establishLink(l, request)
 	// The first summary has not been lazy, so the dialer pulls at once.
 	l.isLazy = request.IsLazy && l.purpose == purposeMember
+	if l.purpose.isGossip() {
+		h.probeNewEndpoint(request.Peer)
+	}
 	return nil
+}
+
+// probeNewEndpoint shows a member whose row has another endpoint that peers can dial its current one.
+func (h *handshaker) probeNewEndpoint(peer messaging.Peer) {
+	if member := findMember(h.state.ListPeerEpochs(), peer.Node); member != nil && member.Endpoint != peer.Endpoint {
+		h.links.dialLink(peer.Endpoint, peer.Node, purposeProbe, nil)
+	}
 }
 
 func (h *handshaker) completeDial(l *link, reply *hello) error {

@@ -127,3 +127,48 @@ func TestReleaseThatHangsOnlyOnTheNodeInterruptsNoStart(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K27", violation)
 }
+
+func TestConfiguredServiceCIDRsExtendThePublishedOnes(t *testing.T) {
+	t.Setenv("RINGLET_SERVICE_CIDR", "10.112.0.0/24")
+	require.Contains(t, new(options).formatEnvironment(settings{ServiceCIDRs: []string{"10.96.0.0/12"}}), "RINGLET_SERVICE_CIDR=10.96.0.0/12,10.112.0.0/24")
+}
+
+func TestPodWhoseDaemonFailsWithinMinReadyWasNeverReady(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t)
+	next := node.startPod(podSpec{ringletScript: "echo $$ >" + node.directory + "/pid", configure: func(o *options) {
+		o.minReadyDuration, o.networkConfigFile = time.Hour, node.directory+"/next.conflist"
+	}})
+	// The second file proves that the agent has completed a check of the working daemon.
+	for range 2 {
+		require.Eventually(t, func() bool { return os.Remove(next.options.networkConfigFile) == nil }, time.Minute, 20*time.Millisecond)
+	}
+	require.NoFileExists(t, next.options.readyFile)
+	require.NoError(t, exec.Command("sh", "-c", `kill -KILL $(cat "$0")`, node.directory+"/pid").Run())
+	next.waitForLog(t, "the rollout halts")
+	node.waitForAllocation()
+}
+
+// An advertised port on which nothing listens stands for one that a firewall blocks.
+func TestUpgradeToAnotherPortPassesOnlyIfAPeerReachesIt(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	fake, executableDirectory := newFakeAPIServer("Running", "Running"), buildExecutables(t)
+	nodes := []*testNode{newTestNode(t, fake, 1, executableDirectory), newTestNode(t, fake, 2, executableDirectory)}
+	pods := []*testPod{nodes[0].startPod(podSpec{}), nodes[1].startPod(podSpec{})}
+	requireNeighbor := func(t *assert.CollectT, status api.Status) { assert.Positive(t, status.NeighborCount) }
+	for _, started := range pods {
+		started.waitUntilReady(t).waitForStatus(t, requireNeighbor)
+	}
+	moved := nodes[0].startPod(podSpec{configure: func(o *options) { o.peerPort = "16795" }}).waitUntilReady(t)
+	pods[0].stop()
+	moved.waitForStatus(t, requireNeighbor)
+	blocked := nodes[0].startPod(podSpec{
+		ringletScript: inDryRun + " || export RINGLET_ADVERTISE=" + nodes[0].address.String() + ":16796",
+		configure:     func(o *options) { o.peerPort = "16797" },
+	})
+	blocked.waitForLog(t, "no peer has reached the new endpoint")
+	require.NoFileExists(t, blocked.options.readyFile)
+}

@@ -52,9 +52,11 @@ func (a *agent) saveNodeSettings() error {
 
 // formatEnvironment returns the daemon's variables.
 func (o *options) formatEnvironment(values settings) []string {
+	// The value settings.service-cidr may name the Services of other sites.
+	serviceCIDRs := strings.Trim(strings.Join(values.ServiceCIDRs, ",")+","+os.Getenv("RINGLET_SERVICE_CIDR"), ",")
 	return append(os.Environ(),
 		"RINGLET_NAME="+o.nodeName, "RINGLET_SITE="+values.Site, "RINGLET_MACHINE_ID="+values.MachineID,
 		"RINGLET_CLUSTER_ID="+values.ClusterID, "RINGLET_JOIN="+strings.Join(values.Seeds, ","),
 		"RINGLET_LISTEN="+o.formatPeerEndpoint(o.hostIP), "RINGLET_METRICS_LISTEN="+net.JoinHostPort(o.hostIP.String(), o.metricsPort),
-		"RINGLET_DATA_DIR="+o.dataDirectory, "RINGLET_RUNTIME_DIR="+o.runtimeDirectory, "RINGLET_SERVICE_CIDR="+strings.Join(values.ServiceCIDRs, ","))
+		"RINGLET_DATA_DIR="+o.dataDirectory, "RINGLET_RUNTIME_DIR="+o.runtimeDirectory, "RINGLET_SERVICE_CIDR="+serviceCIDRs)
 }

@@ -75,6 +75,8 @@ func findRegression(previous, current api.Status) error {
 		return fmt.Errorf("the previous daemon served, but this one does not: %s %s", current.Explanation, current.StorageError)
 	case isServing(previous) && previous.NeighborCount > 0 && current.NeighborCount == 0:
 		return errors.New("the previous daemon reached its peers, but this one reaches none; check keySecret and peerPort")
+	case isServing(previous) && previous.NeighborCount > 0 && previous.Endpoint != current.Endpoint && current.Counters["overlay.dials_received"] == 0:
+		return fmt.Errorf("no peer has reached the new endpoint %s; check peerPort and the firewall", current.Endpoint)
 	}
 	return nil
 }
