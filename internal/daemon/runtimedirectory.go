@@ -16,9 +16,17 @@ func (d *Daemon) isSocketDeleted() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+func (d *Daemon) isDockerSocketDeleted() bool {
+	if !d.config.Runtimes.Docker.IsEnabled {
+		return false
+	}
+	_, err := os.Lstat(d.config.Runtimes.Docker.SocketPath)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // needsRuntimeRestore reports whether restoreRuntimeDirectory has work that it can do now.
 func (d *Daemon) needsRuntimeRestore() bool {
-	return d.isSocketDeleted() || (d.isRuntimeRestorePending && d.current.Load().store.IsReopenable())
+	return d.isSocketDeleted() || ((d.isRuntimeRestorePending || d.isDockerSocketDeleted()) && d.current.Load().store.IsReopenable())
 }
 
 // restoreRuntimeDirectory restarts the instance and the servers, which creates the socket, the mirror and the spool

@@ -90,7 +90,7 @@ func TestRepeatedAddThatFailsAfterTheGrantKeepsTheAttachment(t *testing.T) {
 		running, call := newVethContainer(t, "web")
 		call.fields = portMappings
 		host.attachContainer(call)
-		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nexit 1\n")
+		runCommand(t, "ln", "--symbolic", "--force", "/bin/false", pluginDirectory+"/portmap")
 		for _, call.fields = range []string{portMappings, `"ipFamilies": ["IPv6"],`, `"routes": [{"dst": "10.1.0.0/16"}, {"dst": "10.1.0.0/16"}],`} {
 			require.NotZero(t, host.runPluginCommand("ADD", call).Code, call.fields)
 			require.Len(t, host.listAllocations(), 1, call.fields)

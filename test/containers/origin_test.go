@@ -58,3 +58,16 @@ func TestDriverAsksOnlyTheEngineThatCallsIt(t *testing.T) {
 		require.Len(t, host.listAllocations(), 1, "the second engine's request may be a container's")
 	})
 }
+
+func TestDeletedDockerSocketIsRecreated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock, "--docker")
+		require.NoError(t, os.RemoveAll("/run/docker"))
+		waitUntil(t, "the driver answers", func() bool {
+			response, err := newSocketClient("/run/docker/plugins/ringlet.sock", nil).Post("http://localhost/Plugin.Activate", "application/json", nil)
+			return err == nil && response.Body.Close() == nil
+		})
+		host.waitUntilServing()
+		host.requestDockerAddress(fleetBlock, "")
+	})
+}

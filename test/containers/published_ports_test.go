@@ -126,3 +126,17 @@ func TestPortmapGetsTheEnvironmentOfTheRuntime(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 	})
 }
+
+func TestAddDoesNotWaitForABlockedPortmap(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "web")
+		call.fields = portMappings
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\n[ $CNI_COMMAND = DEL ] || sleep 30\ntouch /run/portmap.$CNI_COMMAND\n")
+		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "did not end in time")
+		require.NoFileExists(t, "/run/portmap.ADD")
+		host.waitForAllocationCount(0)
+		requireNoAttachment(t, host)
+		waitForSuccess(t, "test", "-e", "/run/portmap.DEL")
+	})
+}

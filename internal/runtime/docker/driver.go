@@ -118,7 +118,8 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 // releasePool frees no address: every network shares the pool.
 func (d *Driver) releasePool(call methodCall) (response, error) {
 	d.creations.endCreation(call.PoolID)
-	d.subnets.listingByID.Delete(call.PoolID)
+	// The network may have restricted the subnets of others.
+	d.subnets.listingByID.Clear()
 	d.pairs.removePool(call.PoolID)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -141,3 +141,18 @@ func TestRestartOnTheSameNetworkWaitsOnlyForAListedHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovedNetworkRestrictsNoOtherNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGrownFixture(t)
+		subnets := []netip.Prefix{netip.MustParsePrefix("10.32.1.0/30"), netip.MustParsePrefix("10.32.0.0/24")}
+		f.host.subnets = make(chan [][]netip.Prefix, 2)
+		f.host.subnets <- [][]netip.Prefix{subnets, subnets[:1]}
+		f.host.subnets <- [][]netip.Prefix{subnets}
+		requestAddress := f.createNetwork("10.32.1.0/30")
+		require.Empty(t, requestAddress("", endpointOptions).Err)
+		require.Contains(t, requestAddress("", endpointOptions).Err, "can use only")
+		f.sendCall("ReleasePool", `{"PoolID":"ringlet/10.32.1.0/30#temporary"}`)
+		require.Equal(t, "10.32.0.2/24", requestAddress("", endpointOptions).Address)
+	})
+}

@@ -54,7 +54,7 @@ func (c *invocation) copyPendingRelease() error {
 	}
 	if err == nil && !pending.Contains(id) {
 		// The daemon has applied the entry in the meantime.
-		return durable.Remove(id)
+		return errors.Join(durable.Remove(id), durable.Sync())
 	}
 	return err
 }

@@ -65,7 +65,8 @@ func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.A
 	_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable,
 		Environment: append(os.Environ(), saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id)})
 	err := d.runPortmap(id, result)
-	if err != nil && !isRepeated {
+	// After a timeout, the DEL or the daemon removes what portmap has added.
+	if err != nil && !isRepeated && getErrorCode(err) != codeTryAgainLater {
 		// The record goes in any case, since a broken portmap must not fail the address's next holder.
 		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
 	}
