@@ -58,8 +58,20 @@ func TestRoutesFollowANewAddressWithoutAQuorum(t *testing.T) {
 	})
 }
 
-// The host has no neighbor entry for the address, because the containers have talked only to each other.
 func TestBridgeLearnsThatARecentlyReleasedAddressHasMoved(t *testing.T) {
+	requireAnnouncement(t, func(host *host, _ pluginCall) { host.runRinglet("reserve", "10.32.1.0/24") })
+}
+
+func TestBridgeLearnsThatAnAddressHasMovedToARoutedContainer(t *testing.T) {
+	requireAnnouncement(t, func(host *host, call pluginCall) {
+		call.mainPlugin, call.fields = vethPlugin, ""
+		host.addContainer(call)
+	})
+}
+
+// requireAnnouncement deletes a bridged container, and passes its call to moveAddress. The host
+// has no neighbor entry for the address, because the containers have talked only to each other.
+func requireAnnouncement(t *testing.T, moveAddress func(*host, pluginCall)) {
 	runIsolated(t, nil, func() {
 		const address = "10.32.1.9"
 		host := startSingleHost(t, fleetBlock, "--install-routes", "own")
@@ -74,7 +86,7 @@ func TestBridgeLearnsThatARecentlyReleasedAddressHasMoved(t *testing.T) {
 		host.deleteContainer(serverCall)
 		waitForSuccess(t, host.formatCommand("check")...)
 		runCommand(t, "ip", "neighbor", "flush", "dev", "cni0")
-		host.runRinglet("reserve", "10.32.1.0/24")
+		moveAddress(host, serverCall)
 		bridgeAddress := strings.Fields(runCommand(t, "ip", "-brief", "link", "show", "cni0"))[2]
 		waitUntil(t, "the client sends to the host", func() bool { return strings.Contains(client.Run("ip", "neighbor", "show", address), bridgeAddress) })
 	})

@@ -31,10 +31,14 @@ var (
 )
 
 // buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding on one,
-// deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network.
-func buildRouteFilter(routeProtocol uint8) []bpf.Instruction {
+// deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network, or with includesContainers to one IPv4 address.
+func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instruction {
+	var dropContainers []bpf.Instruction
 	const allInterfaces, forwardingAttribute, nextHopWord = math.MaxUint32, 2, 0x82
 	loadField := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1} }
+	if !includesContainers {
+		dropContainers = runIfEqual(loadField(lengthOffset), 32, dropMessage)
+	}
 	return slices.Concat(
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), slices.Concat(
 			runIfEqual(loadNetconfInterface, allInterfaces, acceptMessage),
@@ -46,7 +50,7 @@ func buildRouteFilter(routeProtocol uint8) []bpf.Instruction {
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNETCONF), dropMessage),
 		runIfEqual(loadField(protocolOffset), uint32(routeProtocol), acceptOnly(loadMessageKind, encodeKind(unix.RTM_DELROUTE))...),
 		runIfEqual(loadField(familyOffset), unix.AF_INET, slices.Concat(
-			runIfEqual(loadField(lengthOffset), 32, dropMessage),
+			dropContainers,
 			acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK))...),
 		runIfEqual(loadField(lengthOffset), 128, dropMessage),
 		acceptOnly(loadField(typeOffset), unix.RTN_UNICAST))

@@ -30,6 +30,8 @@ type Changes struct {
 	// deleted. An interface that comes up again, having lost all its routes, appears here.
 	Networks                                 []netip.Prefix
 	HasForwardingChanged, HasFirewallChanged bool
+	// ContainerRoutes holds the single IPv4 addresses that have got a route without a gateway, after WatchContainerRoutes.
+	ContainerRoutes []netip.Prefix
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
 	// IsIncomplete means that changes of routes or forwarding were lost.
@@ -49,7 +51,7 @@ type Watcher struct {
 // Start watches the caller's network namespace, and calls notify, which must not block, after each change.
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
-	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol), watcher.recordRouteMessages,
+	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol, false), watcher.recordRouteMessages,
 		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
@@ -65,6 +67,15 @@ func (w *Watcher) Close() {
 		_ = connection.Close()
 	}
 	w.readers.Wait()
+}
+
+// WatchContainerRoutes enables Changes.ContainerRoutes, so that each start of a routed container wakes the daemon.
+func (w *Watcher) WatchContainerRoutes() error {
+	program, err := bpf.Assemble(buildRouteFilter(w.routeProtocol, true))
+	if err != nil {
+		return err
+	}
+	return w.connections[0].SetBPF(program)
 }
 
 // TakeChanges returns the changes and forgets them.
@@ -122,6 +133,10 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 		destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
 		if message.Data[protocolOffset] == w.routeProtocol {
 			w.appendPrefix(&w.changes.DeletedRoutes, destination)
+		} else if destination.IsSingleIP() {
+			if message.Header.Type == unix.RTM_NEWROUTE {
+				w.appendPrefix(&w.changes.ContainerRoutes, destination)
+			}
 		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
 			w.appendPrefix(&w.changes.Networks, destination)
 		}

@@ -72,6 +72,18 @@ func (t *Table) announceMovedAddresses(previous, current []Route) {
 	}
 }
 
+// AnnounceRoutedContainers tells a bridge's containers that each of the single addresses in
+// prefixes is behind the host, if it is in the bridge's network but routed through another interface.
+func (t *Table) AnnounceRoutedContainers(prefixes []netip.Prefix) {
+	for _, prefix := range prefixes {
+		if index := t.FindConnectedDevice(prefix); index != 0 && t.FindPath(prefix.Addr()).DeviceIndex != index {
+			if bridge := t.findBridge(index); bridge != nil {
+				_ = sendGratuitousARP(bridge, prefix.Addr()) // Without it the caches expire.
+			}
+		}
+	}
+}
+
 func (t *Table) selectAnnouncedAddresses(bridgeIndex int, moved *netipx.IPSet) (addresses []netip.Addr) {
 	for _, prefix := range moved.Prefixes() {
 		if prefix.Bits() < minAnnouncedPrefixLength || t.FindConnectedDevice(prefix) != bridgeIndex {

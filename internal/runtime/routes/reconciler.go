@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,15 +74,20 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 	names := newResolver(ctx, notify)
 	defer names.stopLookups()
 	routing, filtering := installer{mode: config.Mode, table: table, names: names, getOwnership: getOwnership}, forwarder{config: config, table: table}
+	watchContainerRoutes := sync.OnceValue(watcher.WatchContainerRoutes)
 	for {
 		// The last update finds out whether the host has left.
 		isLast := ctx.Err() != nil
 		changes := watcher.TakeChanges()
 		ownership := routing.updateRoutes(changes)
+		if len(routing.preparedDevices) > 0 {
+			err = watchContainerRoutes()
+			table.AnnounceRoutedContainers(slices.DeleteFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { return !slices.ContainsFunc(routing.blocks, prefix.Overlaps) }))
+		}
 		filtering.updateForwarding(changes, routing.blocks, ownership.Foreign)
 		r.publishStatus(logger, Status{
 			RouteCount: table.CountRoutes(), UnroutedPeerCount: len(routing.unroutedPeers),
-			Err: errors.Join(routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.problems),
+			Err: errors.Join(err, routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.problems),
 		})
 		if isLast {
 			return
