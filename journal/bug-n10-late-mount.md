@@ -12,4 +12,4 @@
 
 **Test.** `TestLateMountDisplacesAnUnneededState`, `TestLateMountKeepsAForkOfTheRunningState`, `TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk`, and the mutation `overwrite-other-state`.
 
-**Cost.** A request that coincides with the change of state gets `storage_failed`. If both states hold allocations, the disk's are not served until `adopt-state`; its identity keeps their addresses, so none is reissued.
+**Cost.** A request that coincides with the change of state gets `storage_failed`. If both states hold allocations, the disk's are not served until `adopt-state`; its identity keeps their addresses, so none is reissued. `TestLateMountKeepsTheAllocationsOfBothStates` is the expected failure for that remainder.
