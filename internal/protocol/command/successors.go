@@ -72,8 +72,8 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 func (m memberRow) mayBeSuccessor(predecessor memberRow, reachable []memberRow) bool {
 	hasSameMachineID := func(other memberRow) bool { return m.MachineID != "" && m.MachineID == other.MachineID }
 	switch {
-	case m.ID.Domain == predecessor.ID.Domain && (m.ID.Epoch < predecessor.ID.Epoch || m.ID.Epoch+1 < predecessor.interval.LastAnswered):
-		// It had joined while predecessor still ran.
+	case m.ID.Domain == predecessor.ID.Domain && (m.ID.Epoch < max(1, predecessor.ID.Epoch) || m.ID.Epoch+1 < predecessor.interval.LastAnswered):
+		// It is a founder, or had joined while predecessor still ran.
 		return false
 	case strings.EqualFold(m.Name, predecessor.Name) || m.Endpoint == predecessor.Endpoint:
 		return true
