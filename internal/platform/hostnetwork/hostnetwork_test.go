@@ -12,7 +12,7 @@ import (
 	"ringlet/internal/platform/netns/netnstest"
 )
 
-func TestNetworkHasTheUnicastRoutesOfOtherProgramsInEveryTable(t *testing.T) {
+func TestNetworkHasTheRoutesOfOtherProgramsInEveryTable(t *testing.T) {
 	netnstest.IsolateThread(t)
 	output, err := exec.Command("sh", "-ec", `ip link set lo up; ip address add 2001:db8::1 dev lo
 		ip route add 10.32.1.0/24 dev lo table 9; ip route add 10.32.2.0/24 dev lo proto 82
@@ -20,7 +20,7 @@ func TestNetworkHasTheUnicastRoutesOfOtherProgramsInEveryTable(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	network := ReadNetwork(netip.MustParsePrefix("10.32.0.0/12").Overlaps)
 	require.NoError(t, network.Err)
-	require.Equal(t, []netip.Prefix{netip.MustParsePrefix("10.32.1.0/24")}, network.Routes)
+	require.Equal(t, []netip.Prefix{netip.MustParsePrefix("10.32.1.0/24"), netip.MustParsePrefix("10.32.3.0/24")}, network.Routes)
 	require.Len(t, network.Interfaces, 1)
 	require.Equal(t, "lo", network.Interfaces[0].Name)
 }
