@@ -149,10 +149,13 @@ inline write_span() {
    HAS_ACKNOWLEDGED(2, stored_epoch) << 2 | HAS_ACKNOWLEDGED(3, stored_epoch) << 3)
 #define IS_WRITE_COMPLETE(rule) \
   (IS_ENFORCED(rule) -> IS_MAJORITY(acknowledgements, VOTERS(SELF.epoch)) : acknowledgements != 0)
+#define LACKS_SPARE_VOTER(lost_writes) \
+  (IS_ENFORCED(write_needs_spare_voter) && is_restored && CONTAINS(acknowledgements, 0) && !CONTAINS(lost_writes, self) && \
+   (boot_epoch == 0 || SELF.epoch < boot_epoch) && !HAS_SPARE_VOTER(acknowledgements, VOTERS(SELF.epoch)))
 
 inline complete_admission() {
   acknowledgements = ACKNOWLEDGEMENTS(admission_epoch);
-  WHEN(IS_WRITE_COMPLETE(admission_majority))
+  WHEN(IS_WRITE_COMPLETE(admission_majority) && !LACKS_SPARE_VOTER(lost_admissions))
     report_event((SELF.phase == PENDING -> joiner_admitted : member_readmitted));
     SELF.phase = ADMITTED;
     SELF.eligible_epoch = SELF.epoch;
@@ -162,7 +165,7 @@ inline complete_admission() {
 
 inline complete_export() {
   acknowledgements = ACKNOWLEDGEMENTS(export_epoch);
-  WHEN(IS_WRITE_COMPLETE(export_majority))
+  WHEN(IS_WRITE_COMPLETE(export_majority) && !LACKS_SPARE_VOTER(lost_exports))
     report_event(export_completed);
     for (address : 0 .. LAST_ADDRESS) { write_record(address, SELF.exported[address]) }
     SELF.is_export_pending = false

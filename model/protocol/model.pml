@@ -40,6 +40,7 @@
 #define READMISSION 8
 #define JOINER 16 /* The last member is not a founder. */
 #define LOCAL_EXPORTS 32 /* A member exports to another member, which need not be eligible. */
+#define RESTORE 64 /* Voter 0 boots once from an old disk. */
 #define IS_ENABLED(feature) (((FEATURES) & (feature)) != 0)
 
 #include "../check.pml"

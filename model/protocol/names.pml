@@ -12,7 +12,7 @@ mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
-  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half
+  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed
 };
 
 /* Rules of the ring. */
@@ -71,4 +71,15 @@ mtype = {
   publish_after_decision,      /* A proposal's records enter no ring before it is decided. */
   store_checkpoint,            /* A voter stores the checkpoint before it accepts. */
   repropose_with_checkpoint    /* An accepted value is returned with its checkpoint. */
+};
+
+/* Rules for a voter that has rebooted. */
+mtype = {
+  write_needs_spare_voter,  /* A write that it acknowledges needs one more voter. */
+  record_gap,               /* A poll without that spare voter records a gap, */
+  distrust_previous_voter,  /* also in the round after the one that records the boot. */
+  gap_blocks_retirement,    /* A gap blocks every retirement */
+  gap_blocks_takeover,      /* and takeover, */
+  gap_keeps_absent_identity, /* and keeps an absent identity of its epoch from retiring. */
+  report_gap_writes         /* The silent voters keep the writes of that epoch. */
 };

@@ -4,7 +4,7 @@ hidden byte oldest_used_epoch, cleared_epoch;
 
 /* No poll reports a write under such an epoch, and its sender counts no acknowledgement of it. */
 #define IS_WRITE_DEAD(number) \
-  (IS_ENFORCED(omit_older_writes) && (number) + 1 < newest && (number) != hosts[host_index].epoch)
+  (IS_ENFORCED(omit_older_writes) && (number) + 1 < newest && silent_voters[number] == 0 && (number) != hosts[host_index].epoch)
 #define clear_if_dead(stored_epoch) WHEN(IS_WRITE_DEAD(stored_epoch)) stored_epoch = 0 END_WHEN
 
 inline clear_dead_writes() {

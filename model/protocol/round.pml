@@ -18,6 +18,27 @@
 
 hidden byte blockers, retained, pass;
 
+inline record_gap_of(number) {
+  WHEN(IS_ENFORCED(record_gap) && has_answered_after_restore && CONTAINS(VOTERS(number), 0) && !HAS_SPARE_VOTER(answered_voters, VOTERS(number)))
+    silent_voters[number] = VOTERS(number) & ~answered_voters
+  END_WHEN
+}
+
+inline compute_gaps() {
+  for (pass : 1 .. newest) {
+    WHEN((silent_voters[pass] & answered_voters) != 0) report_event(gap_closed); silent_voters[pass] = 0 END_WHEN
+  }
+  WHEN(boot_epoch == 0) record_gap_of(newest) END_WHEN;
+  pass = newest - 1;
+  WHEN(pass > 0 && (boot_epoch == 0 || boot_epoch == newest && IS_ENFORCED(distrust_previous_voter))) record_gap_of(pass) END_WHEN;
+  WHEN(has_answered_after_restore && boot_epoch == 0) boot_epoch = newest + 1 END_WHEN;
+  has_answered_after_restore = false;
+  for (pass : 1 .. newest) {
+    WHEN(silent_voters[pass] != 0) ADD(NEXT.gaps, pass) END_WHEN
+  }
+  skip
+}
+
 inline compute_table() {
   NEXT.members = epochs[newest].members;
   NEXT.fenced_members = epochs[newest].fenced_members;
@@ -45,6 +66,7 @@ inline compute_table() {
 
 inline retire_members() {
   blockers = NEXT.members & ~(IS_ENFORCED(fence_before_retiring) -> epochs[newest].fenced_members : NEXT.fenced_members);
+  WHEN(NEXT.gaps != 0 && IS_ENFORCED(gap_blocks_retirement)) blockers = NEXT.members END_WHEN;
   retained = blockers;
   for (pass : 1 .. MEMBER_COUNT) {
     for (host_index : 0 .. MEMBER_COUNT - 1) {
@@ -81,7 +103,7 @@ inline compute_records() {
     NEXT.records[address] = (reported_exports[address] > checkpoint[address] -> reported_exports[address] : 0);
     written = (IS_ENFORCED(apply_exports) -> MAX(checkpoint[address], reported_exports[address]) : checkpoint[address]);
     WHEN(NEXT.records[address] != 0) report_event(export_decided) END_WHEN;
-    WHEN(IS_RECLAIMABLE(written))
+    WHEN(IS_RECLAIMABLE(written) && (NEXT.gaps == 0 || !IS_ENFORCED(gap_blocks_takeover)))
       WHEN(OWNER(written) == POOL) report_event(pool_taken_over) END_WHEN;
       NEXT.records[address] = RECORD(FIRST_VERSION(NEXT.generation), new_owner, NO_GRANTOR, 0)
     END_WHEN
@@ -180,7 +202,7 @@ proctype coordinator() {
        extend_checkpoint(0);
        WHEN(ADDRESS_COUNT > 1) extend_checkpoint(LAST_ADDRESS) END_WHEN;
        skip;
-       d_step { compute_table(); retire_members(); compute_generation() };
+       d_step { compute_gaps(); compute_table(); retire_members(); compute_generation() };
        WHEN(!IS_ENFORCED(publish_after_decision))
          /* A competing proposal from the same answers, which loses. */
          select_new_owner();

@@ -56,7 +56,8 @@ typedef Epoch {
   unsigned generation : 4;
   unsigned members : 3;
   unsigned active_members : 3;
-  unsigned fenced_members : 3
+  unsigned fenced_members : 3;
+  unsigned gaps : 7 /* The epochs that have a gap. */
 }
 
 typedef Row {
@@ -89,6 +90,12 @@ byte reported_admissions[MEMBER_COUNT];
 short reported_exports[ADDRESS_COUNT];
 short checkpoint[ADDRESS_COUNT];
 
+/* The restore of voter 0. Its earlier acknowledgements stay in flight, so its writes are marked and not erased. */
+bit is_restored, has_answered_after_restore;
+byte lost_exports, lost_admissions; /* Sets of members. */
+byte boot_epoch;                    /* The first epoch that records its new boot, or 0. */
+byte silent_voters[ROUND_LIMIT + 1]; /* For each epoch with a gap. */
+
 /* Temporaries. None is live outside a d_step. */
 hidden byte address, host_index, other, slot;
 hidden short written, inserted, displaced;
@@ -99,7 +106,10 @@ hidden short written, inserted, displaced;
   ((highest_eligible) >= (number) || CONTAINS(epochs[number].active_members, host))
 #define IS_RETIRED(host, number) \
   (!CONTAINS(epochs[number].members, host) && \
-   (number) >= hosts[host].identity_epoch + 1 + IS_ENFORCED(retire_after_two_epochs))
+   (number) >= hosts[host].identity_epoch + 1 + IS_ENFORCED(retire_after_two_epochs) && \
+   !(IS_ENFORCED(gap_keeps_absent_identity) && CONTAINS(epochs[number].gaps, hosts[host].identity_epoch)))
+/* Every majority shares two voters with the set. */
+#define HAS_SPARE_VOTER(set, voter_set) (COUNT((voter_set) & ~(set)) < COUNT(voter_set) / 2)
 #define HAS_ENDED(host, number) (CONTAINS(epochs[number].fenced_members, host) || IS_RETIRED(host, number))
 #define MAY_WRITE(host, at) (CONTAINS(holders[at], host) && NAMES(hosts[host].ring[at], host))
 
