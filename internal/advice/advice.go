@@ -71,5 +71,6 @@ var nextSteps = map[Cause]string{
 	CauseVotersSilent:       "retry if they are overloaded, restore connectivity to that site, or run `ringlet recover --inventory-command PROGRAM` if those voters are gone for good",
 	CauseDomainFrozen:       "run `ringlet recover --inventory-command PROGRAM`",
 	CauseDomainClosed:       "its space is locked until `ringlet recover --inventory-command PROGRAM` has succeeded",
+	CauseVoterRebooted:      "start one of them, or run `ringlet recover --inventory-command PROGRAM` if all are gone for good",
 	CauseAbsentAtRecovery:   "its stranded space returns with `ringlet recover --inventory-command PROGRAM`",
 }

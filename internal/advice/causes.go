@@ -51,5 +51,6 @@ const (
 	CauseVotersSilent       Cause = "voters_silent"
 	CauseDomainFrozen       Cause = "domain_frozen"
 	CauseDomainClosed       Cause = "domain_closed"
+	CauseVoterRebooted      Cause = "voter_rebooted"
 	CauseAbsentAtRecovery   Cause = "absent_at_recovery"
 )

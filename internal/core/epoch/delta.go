@@ -35,6 +35,10 @@ type Delta struct {
 	SharedMachineIDs []string        `cbor:"13,keyasint,omitempty"`
 	Plan             *block.Plan     `cbor:"20,keyasint,omitempty"`
 	Closure          ClosureProgress `cbor:"21,keyasint,omitzero"`
+	Boots            []VoterBoot     `cbor:"22,keyasint,omitempty"`
+	Gaps             []Gap           `cbor:"23,keyasint,omitempty"`
+	// KeepsBoots replaces Boots if they are those of the base.
+	KeepsBoots bool `cbor:"24,keyasint,omitempty"`
 	// Extensions holds the fields of later releases that change.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -58,7 +62,10 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 		Domain: next.Domain, Number: next.Number, Generation: next.Generation,
 		Checksum: next.computeChecksum(hashTable(next.Members)),
 		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted, Plan: next.Plan,
-		Closure: next.Closure, Absence: next.Absence, SharedMachineIDs: next.SharedMachineIDs,
+		Closure: next.Closure, Absence: next.Absence, SharedMachineIDs: next.SharedMachineIDs, Boots: next.Boots, Gaps: next.Gaps,
+	}
+	if len(e.Boots) > 0 && slices.Equal(e.Boots, next.Boots) {
+		delta.Boots, delta.KeepsBoots = nil, true
 	}
 	delta.Extensions = e.listChangedExtensions(next)
 	if !slices.Equal(e.Voters, next.Voters) {
@@ -91,10 +98,13 @@ func (e *Epoch) ApplyDelta(delta *Delta, blockSize uint32) (*Epoch, error) {
 	next := &Epoch{
 		Domain: e.Domain, Site: e.Site, Number: delta.Number, Generation: delta.Generation,
 		Members: e.Members, Records: delta.Records, NeedsFollowUp: delta.NeedsFollowUp, Refuted: delta.Refuted, Plan: delta.Plan,
-		Closure: delta.Closure, Absence: delta.Absence, SharedMachineIDs: delta.SharedMachineIDs,
+		Closure: delta.Closure, Absence: delta.Absence, SharedMachineIDs: delta.SharedMachineIDs, Boots: delta.Boots, Gaps: delta.Gaps,
 		Voters: e.Voters, Recovery: e.Recovery, tableHash: e.tableHash,
 	}
 	next.Extensions = e.Extensions.Merge(delta.Extensions)
+	if delta.KeepsBoots {
+		next.Boots = e.Boots
+	}
 	if next.tableHash == 0 {
 		next.tableHash = hashTable(e.Members)
 	}

@@ -37,7 +37,7 @@ type Epoch struct {
 	// equal Voters, and in a first or recovered epoch.
 	PreviousVoters Voters `cbor:"8,keyasint,omitempty"`
 	// NeedsFollowUp means that the round added, suspended or fenced a member,
-	// changed the voters or omitted an export, so that one more must run.
+	// changed the voters, found one rebooted or omitted an export, so that one more must run.
 	NeedsFollowUp bool `cbor:"9,keyasint,omitempty"`
 	// Refuted lists the members that answered although the coordinator held
 	// evidence against them before it polled.
@@ -52,6 +52,9 @@ type Epoch struct {
 	SharedMachineIDs []string `cbor:"13,keyasint,omitempty"`
 	// Closure is set only from cluster version 3.
 	Closure ClosureProgress `cbor:"21,keyasint,omitzero"`
+	// Boots and Gaps are set only from cluster version 4. The newest gap is first.
+	Boots []VoterBoot `cbor:"22,keyasint,omitempty"`
+	Gaps  []Gap       `cbor:"23,keyasint,omitempty"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 
@@ -112,9 +115,9 @@ func (e *Epoch) IsEligible(id hostid.ID, eligibleEpoch uint32) bool {
 }
 
 // IsRetired reports whether id, an identity of e's domain, is retired in e. A
-// completed first admission is in the table two epochs later at the latest.
+// completed first admission is in the table two epochs later at the latest, unless its epoch has a Gap.
 func (e *Epoch) IsRetired(id hostid.ID) bool {
-	return uint64(e.Number) >= uint64(id.Epoch)+2 && e.FindMember(id) == nil
+	return uint64(e.Number) >= uint64(id.Epoch)+2 && e.FindMember(id) == nil && !e.HasGapAt(id.Epoch)
 }
 
 // IsFencedOrRetired reports whether id, an identity of e's domain, has ended.

@@ -30,7 +30,7 @@ func (e *Epoch) listLinkedSets(members []*Member) [][]*Member {
 func (e *Epoch) removeRetired(previous *Epoch) {
 	isRetired := make(map[*Member]bool)
 	for _, set := range e.listLinkedSets(e.Members) {
-		if canRetire(set, previous) {
+		if !e.HasGap() && canRetire(set, previous) {
 			for _, member := range set {
 				isRetired[member] = true
 			}
@@ -47,7 +47,7 @@ func canRetire(set []*Member, polled *Epoch) bool {
 
 // FindBlockers maps each fenced member to the suspended members that are linked
 // with it. A fenced member without any retires in the next round that all active
-// members answer.
+// members answer, unless the domain has a Gap.
 func (e *Epoch) FindBlockers() map[*Member][]*Member {
 	var inactive []*Member
 	for _, member := range e.Members {

@@ -21,6 +21,8 @@ func (e *Epoch) IsReclaimable(owner hostid.ID) bool {
 // ShouldTakeOver reports whether the round that builds e from polled takes over a range with register.
 func (e *Epoch) ShouldTakeOver(register ring.Register, polled *Epoch, closures *Closures) bool {
 	switch {
+	case e.HasGap():
+		return false
 	case closures.IsLocked(register):
 		return e.TakesOverLockedRanges(closures)
 	case !e.IsReclaimable(register.Owner):

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
 
@@ -77,12 +76,12 @@ func (a *admitter) prepareAdmission(newest *epoch.Epoch) quorumWrite {
 	return a.pending.write
 }
 
-func (a *admitter) recordAdmissionAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {
-	if a.pending == nil || !a.identity.hasIdentity() || !a.pending.recordAcknowledgement(from, tokens, newest) {
+func (a *admitter) recordAdmissionAcknowledgement(message *writeAcknowledgement, newest *epoch.Epoch) {
+	if a.pending == nil || !a.identity.hasIdentity() || !a.pending.recordAcknowledgement(message, newest) {
 		return
 	}
 	// The only record of the admission would be on one disk, which may be restored. The next epoch admits the host.
-	if a.identity.Phase == phasePending && len(newest.Voters) == 1 && from != a.self.Node {
+	if a.identity.Phase == phasePending && len(newest.Voters) == 1 && message.Voter != a.self.Node {
 		return
 	}
 	if a.identity.Phase == phaseAdmitted {

@@ -93,8 +93,8 @@ func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAck
 	case message.Sender != m.self.Node:
 		m.network.Send(message.Sender, messaging.KindWriteAcknowledgement, message)
 	case message.Header.Domain == m.identity.ID.Domain:
-		m.admission.recordAdmissionAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))
-		m.exports.recordExportAcknowledgement(message.Voter, message.Tokens, m.replica.Epoch(message.Header.Domain))
+		m.admission.recordAdmissionAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
+		m.exports.recordExportAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
 	}
 	return nil
 }

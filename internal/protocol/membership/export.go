@@ -174,10 +174,10 @@ func (e *exporter) resendExports() {
 	e.retry.recordAttempt()
 }
 
-func (e *exporter) recordExportAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) {
+func (e *exporter) recordExportAcknowledgement(message *writeAcknowledgement, newest *epoch.Epoch) {
 	var completed ring.Records
 	for _, export := range e.pending {
-		if export.recordAcknowledgement(from, tokens, newest) {
+		if export.recordAcknowledgement(message, newest) {
 			e.countEvent("export_acknowledged")
 			e.completedAt = e.environment.Now()
 			e.latency = e.completedAt - export.queuedAt

@@ -45,6 +45,8 @@ type identityRecord struct {
 	Closed []closedIdentity `cbor:"16,keyasint,omitempty"`
 	// Inherited lists the abandoned identities of hosts that have left. This host publishes the evidence for them.
 	Inherited []hostid.ID `cbor:"17,keyasint,omitempty"`
+	// BootToken is random, and changes with each reboot. It is 0 until the first.
+	BootToken uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -107,7 +109,7 @@ func (k *identityKeeper) setPhase(next phase) {
 func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
-		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs,
+		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs, BootToken: k.BootToken,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.

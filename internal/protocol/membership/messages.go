@@ -110,6 +110,8 @@ type writeAcknowledgement struct {
 	// Voter has stored the writes of Sender. Another voter may relay the message.
 	Voter  hostid.Node `cbor:"3,keyasint"`
 	Sender hostid.Node `cbor:"4,keyasint"`
+	// BootToken, here and in other replies, tells whether the voter has rebooted. See epoch.VoterBoot.
+	BootToken uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // poll starts a round. It is also the prepare request of Paxos.
@@ -163,6 +165,7 @@ type answer struct {
 	// ExportTokens identifies the sender's pending exports. An earlier release does not set HasExportTokens.
 	ExportTokens    []uint64 `cbor:"14,keyasint,omitempty"`
 	HasExportTokens bool     `cbor:"15,keyasint,omitempty"`
+	BootToken       uint64   `cbor:"20,keyasint,omitempty"`
 }
 
 func (a *answer) checkFields(from hostid.Node, blockSize uint32) error {
@@ -183,9 +186,10 @@ type proposal struct {
 
 // acceptance answers a proposal, which was accepted if Promised equals Ballot.
 type acceptance struct {
-	Header   header       `cbor:"1,keyasint,omitzero"`
-	Ballot   paxos.Ballot `cbor:"2,keyasint"`
-	Promised paxos.Ballot `cbor:"3,keyasint"`
+	Header    header       `cbor:"1,keyasint,omitzero"`
+	Ballot    paxos.Ballot `cbor:"2,keyasint"`
+	Promised  paxos.Ballot `cbor:"3,keyasint"`
+	BootToken uint64       `cbor:"20,keyasint,omitempty"`
 }
 
 // notice gives the voters a reason for a round.

@@ -63,7 +63,7 @@ func (n *notifier) buildNotice() *notice {
 	newest, now, own := n.getNewestEpoch(), n.environment.Now(), n.identity.ID
 	maps.DeleteFunc(n.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
 	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned, n.identity.Inherited)
-	needsRound := (n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest)
+	needsRound := newest.IsGapVoter(n.self.Node) || ((n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest))
 	var abandoned []hostid.ID
 	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence, abandoned = append(evidence, own), slices.Concat(n.identity.Abandoned, n.identity.Inherited)
@@ -114,6 +114,9 @@ func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
 	n.scheduler.holdEvidence(from, message.Evidence)
 	if len(n.scheduler.evidence) > heldCount {
 		n.scheduler.resumeRounds()
+	}
+	if n.getNewestEpoch().IsGapVoter(from) {
+		n.scheduler.gapVoter = from
 	}
 	if message.NeedsRound {
 		n.scheduler.requestRound()

@@ -20,7 +20,7 @@ const (
 	NeedsBlockers Requirement = "blockers"
 	// NeedsStorage means that the host is alive, and that its disk has failed.
 	NeedsStorage Requirement = "storage"
-	// NeedsRecovery means that the host's space returns only through `ringlet recover`.
+	// NeedsRecovery means that the host's space returns only through `ringlet recover`, or once a gap is closed.
 	NeedsRecovery Requirement = "recovery"
 )
 
@@ -113,6 +113,8 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		if ignoredHook != "" {
 			report.Explanation += "; the fence hook is not asked, because " + ignoredHook
 		}
+	case newest.HasGap():
+		report.Missing, report.Explanation = NeedsRecovery, r.explainGap(newest)
 	case len(blockers) > 0:
 		report.Missing = NeedsBlockers
 		report.Explanation = fmt.Sprintf("the host is fenced, but these blockers may hold an unreported grant from it: %s; "+
@@ -185,6 +187,9 @@ func (r *reporter) listNotices() []string {
 			"correct the inventory, and give each a new --machine-id", FormatMembers(void)))
 	}
 	for _, newest := range r.replica.Epochs() {
+		if newest.HasGap() {
+			notices = append(notices, r.explainGap(newest))
+		}
 		if newest.AwaitsAbsentHosts() {
 			notices = append(notices, explainAbsence(newest))
 		}

@@ -42,7 +42,7 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
-	reply.Suspects = r.health.listSuspects(newest)
+	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.getBootToken()
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}
@@ -58,10 +58,10 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 }
 
 // listUnreportedRecords returns the records for an answer as id, or false if the
-// answer must bring the whole ring. That of a recent voter holds the checkpoint,
+// answer must bring the whole ring. That of a recent voter or of a gap's voter holds the checkpoint,
 // and any host may hold the only copy of a closed domain's record.
 func (r *responder) listUnreportedRecords(id hostid.ID) (records ring.Records, isSufficient bool) {
-	if id.Domain != r.id || r.getNewestEpoch().IsRecentVoter(r.self.Node) || r.replica.HasUnreleasedClosure() {
+	if id.Domain != r.id || r.getNewestEpoch().IsGapVoter(r.self.Node) || r.getNewestEpoch().IsRecentVoter(r.self.Node) || r.replica.HasUnreleasedClosure() {
 		return nil, false
 	}
 	return r.unreported.listRecords()
@@ -83,7 +83,7 @@ func (r *responder) listReportedExports(polled *epoch.Epoch) []storedWrite {
 func (r *responder) handlePoll(from hostid.Node, message *poll) error {
 	isHighest := r.scheduler.recordBallot(message.Ballot)
 	switch newest := r.getNewestEpoch(); {
-	case message.IsDirect || newest.IsRecentVoter(r.self.Node):
+	case message.IsDirect || newest.IsRecentVoter(r.self.Node) || newest.IsGapVoter(r.self.Node):
 		r.sendAnswer(from, message)
 	case isHighest && newest == r.identity.findOwnDomain() && (r.identity.hasIdentity() || r.identity.needsAdmission()):
 		r.coordinator, r.poll = from, *message

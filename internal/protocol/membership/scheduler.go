@@ -38,6 +38,7 @@ const (
 	reasonTakeover   roundReason = "takeover"
 	reasonVoters     roundReason = "voters"
 	reasonClosure    roundReason = "closure"
+	reasonReboot     roundReason = "reboot"
 	reasonMachineID  roundReason = "machine_id"
 )
 
@@ -65,6 +66,8 @@ type scheduler struct {
 // epochState is the part of a scheduler that each epoch resets.
 type epochState struct {
 	isRequested bool
+	// gapVoter, if not zero, has requested a round in which it closes a gap.
+	gapVoter hostid.Node
 	// highestBallot is the last of the pollCount ballots seen under the newest epoch.
 	highestBallot paxos.Ballot
 	pollCount     int
@@ -108,9 +111,11 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonMachineID
 	case s.needsClosureRound():
 		return reasonClosure
-	case hasUnblockedMember(newest):
+	case newest.IsRebootedVoter(s.self.Node, s.voter.identity.getBootToken()):
+		return reasonReboot
+	case !newest.HasGap() && hasUnblockedMember(newest):
 		return reasonRetirement
-	case s.hasReclaimableRange():
+	case !newest.HasGap() && s.hasReclaimableRange():
 		return reasonTakeover
 	case s.needsPlanRound():
 		return reasonPlan

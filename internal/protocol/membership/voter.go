@@ -21,6 +21,7 @@ const (
 type voter struct {
 	domainScope
 	scheduler *scheduler
+	identity  *identityKeeper
 
 	vote   vote
 	writes []storedWrite
@@ -73,7 +74,7 @@ func (v *voter) pruneWrites() {
 	v.unprunedCount = 0
 	v.writes = slices.DeleteFunc(v.writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
-		return !isReportable(held, newest) || (isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports))
+		return (!isReportable(held, newest) && !v.isNeededForGap(held)) || (isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports))
 	})
 }
 
@@ -111,7 +112,7 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	}
 	v.countEvent("proposal_received")
 	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised})
+	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised, v.identity.getBootToken()})
 	v.scheduler.recordBallot(message.Ballot)
 	return nil
 }
@@ -126,7 +127,7 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 	if v.unprunedCount += len(request.Writes); 2*v.unprunedCount >= len(v.writes) {
 		v.pruneWrites()
 	}
-	reply := writeAcknowledgement{Header: request.Header, Voter: v.self.Node, Sender: request.Sender.Node}
+	reply := writeAcknowledgement{Header: request.Header, Voter: v.self.Node, Sender: request.Sender.Node, BootToken: v.identity.getBootToken()}
 	for _, write := range request.Writes {
 		if v.storeWrite(storedWrite{request.Header, write}) {
 			reply.Tokens = append(reply.Tokens, write.Token)

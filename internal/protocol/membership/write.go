@@ -15,6 +15,7 @@ type pendingWrite struct {
 	// acknowledged holds the voters that have stored the write under header.
 	header       header
 	acknowledged paxos.NodeSet
+	spareVoter   spareVoterCheck
 }
 
 // writeSender sends quorum writes to the voters.
@@ -25,16 +26,17 @@ type writeSender struct {
 }
 
 // recordAcknowledgement reports whether a majority of the voters of newest has
-// stored the write under that epoch.
-func (w *pendingWrite) recordAcknowledgement(from hostid.Node, tokens []uint64, newest *epoch.Epoch) bool {
-	if !slices.Contains(tokens, w.write.Token) {
+// stored the write under that epoch. The wait for a spare voter ends when the write is repeated.
+func (w *pendingWrite) recordAcknowledgement(message *writeAcknowledgement, newest *epoch.Epoch) bool {
+	if !slices.Contains(message.Tokens, w.write.Token) {
 		return false
 	}
 	if w.acknowledged == nil || w.isForOtherEpoch(newest) {
-		w.header, w.acknowledged = createHeader(newest), paxos.NodeSet{}
+		w.header, w.acknowledged, w.spareVoter = createHeader(newest), paxos.NodeSet{}, spareVoterCheck{}
 	}
-	w.acknowledged[from] = true
-	return newest.Voters.IsMajority(w.acknowledged)
+	w.spareVoter.isWaived = w.spareVoter.isWaived || w.acknowledged[message.Voter]
+	w.acknowledged[message.Voter] = true
+	return w.spareVoter.recordVoter(newest, message.Voter, message.BootToken) && newest.Voters.IsMajority(w.acknowledged)
 }
 
 // isForOtherEpoch keeps acknowledgements from being counted across epochs.

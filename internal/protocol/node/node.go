@@ -164,6 +164,9 @@ func (n *Node) Start(progress verification.Progress) error {
 		n.stored.Site = n.config.Site
 		n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
 	}
+	if progress.Phase != verification.Confirmed {
+		n.Membership.RecordReboot()
+	}
 	self := n.Peer()
 	n.startGate()
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)

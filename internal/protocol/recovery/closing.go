@@ -75,7 +75,7 @@ func (s *step) listLostDomains() (lost []hostid.Domain) {
 		}
 	}
 	for _, polled := range s.poll.epochs {
-		if !s.hasQuorum(polled, s.existing) || isFrozen[polled.Domain] || polled.AwaitsAbsentHosts() {
+		if !s.hasQuorum(polled, s.existing) || isFrozen[polled.Domain] || polled.AwaitsAbsentHosts() || !s.replica.Epoch(polled.Domain).CanCloseGaps(s.existing) {
 			lost = append(lost, polled.Domain)
 		}
 	}

@@ -173,7 +173,7 @@ func (s *step) checkAcknowledgements(previous *baseline) bool {
 func (s *step) checkSettled(polled *epoch.Epoch) {
 	switch {
 	case s.progress.hasSettled(polled.Domain):
-	case !polled.IsPollQuorum(s.poll.answered):
+	case !polled.IsPollQuorum(s.poll.answered), !polled.CanCloseGaps(s.poll.answered):
 		s.awaitSite(api.WaitQuorum, polled.Site)
 	case polled.Closure.Count != s.poll.closures.Count():
 		s.awaitSite(api.WaitRound, polled.Site)

@@ -19,7 +19,7 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 			alive[other.Node.Peer().Node] = true
 		}
 	}
-	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
+	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) || !newest.CanCloseGaps(alive) })
 }
 
 // needsRecovery reports whether the operator of host runs recover. Orderly departures

@@ -1,0 +1,72 @@
+package membership
+
+import (
+	"strings"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+)
+
+// This file applies the rules of package epoch for voters that have rebooted. See epoch.Gap.
+
+// RecordReboot draws a new boot token. It must precede Start if the disk may be an old copy.
+func (m *Membership) RecordReboot() {
+	m.identity.BootToken = m.environment.Random.Uint64() | 1
+	m.identity.saveIdentity()
+}
+
+// spareVoterCheck collects the voters that have acknowledged one quorum write or proposal.
+type spareVoterCheck struct {
+	voters           paxos.NodeSet
+	hasRebootedVoter bool
+	// isWaived means that a spare voter has already failed to answer in time.
+	isWaived bool
+}
+
+// recordVoter reports whether the voters so far include a spare one, or need none.
+func (c *spareVoterCheck) recordVoter(newest *epoch.Epoch, node hostid.Node, bootToken uint64) bool {
+	if c.voters == nil {
+		c.voters = paxos.NodeSet{}
+	}
+	c.voters[node] = true
+	c.hasRebootedVoter = c.hasRebootedVoter || newest.IsRebootedVoter(node, bootToken)
+	return !c.hasRebootedVoter || c.isWaived || newest.Voters.HasSpareVoter(c.voters)
+}
+
+// getBootToken returns the token for this host's replies.
+func (k *identityKeeper) getBootToken() uint64 {
+	if !k.replica.Supports(replica.FeatureVoterBoots) {
+		return 0
+	}
+	return k.BootToken
+}
+
+// hasCompleteQuorum reports whether the poll has its quorum, and the spare voters that it needs.
+func (r *round) hasCompleteQuorum() bool { return r.hasQuorum() && !r.lacksSpareVoter() }
+
+func (r *round) lacksSpareVoter() bool { return len(r.polled.FindNewGaps(r.result.BootTokens)) > 0 }
+
+// isNeededForGap reports whether an expired write may be the only copy of a completed one.
+// An export that no round could still decide is not.
+func (v *voter) isNeededForGap(held storedWrite) bool {
+	newest, exports := v.getNewestEpoch(), held.Write.Exports
+	return newest.HasGapAt(held.Header.Epoch) && newest.IsGapVoter(v.self.Node) &&
+		(len(exports) == 0 || (!newest.IsRetired(exports[0].Author) && exports.Validate(v.replica.Plan().Size()) == nil))
+}
+
+// explainGap names the voters that can close the oldest gap of newest.
+func (r *reporter) explainGap(newest *epoch.Epoch) string {
+	var names []string
+	for _, voter := range newest.Gaps[len(newest.Gaps)-1].SilentVoters {
+		name := voter.String()
+		if own := r.replica.Epoch(voter.Domain); own != nil && own.FindMember(voter) != nil {
+			name = own.FindMember(voter).String()
+		}
+		names = append(names, name)
+	}
+	return advice.CauseVoterRebooted.Explainf("site %q reclaims no space, because a voter has rebooted, possibly from an old disk, "+
+		"and only these silent voters can show what it had stored: %s", newest.Site, strings.Join(names, ", "))
+}
