@@ -21,6 +21,9 @@
 #ifndef VOTERS
 #define VOTERS(number) (BIT(VOTER_COUNT) - 1) /* The voter set of an epoch. */
 #endif
+#ifndef STORING_VOTERS
+#define STORING_VOTERS 15 /* The voters that writes and proposals can reach. It includes a majority. */
+#endif
 #ifndef INITIAL_OWNER
 #define INITIAL_OWNER(address) 0
 #endif

@@ -141,8 +141,8 @@ inline collect_acceptances() {
   :: IS_MAJORITY(acceptors, VOTERS(newest)) -> break
   :: else ->
      do
-     :: (VOTERS(newest) & ~acceptors) >> (choice + 1) != 0 -> choice++
-     :: CONTAINS(VOTERS(newest) & ~acceptors, choice) -> break
+     :: (VOTERS(newest) & STORING_VOTERS & ~acceptors) >> (choice + 1) != 0 -> choice++
+     :: CONTAINS(VOTERS(newest) & STORING_VOTERS & ~acceptors, choice) -> break
      od;
      ADD(acceptors, choice);
      d_step {

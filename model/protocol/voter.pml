@@ -56,7 +56,7 @@ proctype voter(byte self) {
        lost_admissions = lost_exports
      }
   :: atomic { /* A write arrives, possibly after its sender has stored a later epoch or has been destroyed. */
-       IS_ENABLED(EXPORTS | LOCAL_EXPORTS | READMISSION | JOINER) ->
+       IS_ENABLED(EXPORTS | LOCAL_EXPORTS | READMISSION | JOINER) && CONTAINS(STORING_VOTERS, self) ->
        select(sender : 0 .. MEMBER_COUNT - 1);
        number = (IS_ENFORCED(refuse_older_epoch) -> VOTER.epoch : 1);
        do

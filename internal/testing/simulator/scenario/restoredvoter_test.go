@@ -94,7 +94,7 @@ func TestPollWithARebootedVoterWaitsForASlowSpareVoter(t *testing.T) {
 			if message.From != slow {
 				d.filterMessage(message)
 			} else if message.Type == "answer" || message.Type == "acceptance" {
-				message.DeliverAfter(300 * time.Millisecond)
+				d.AfterFunc(300*time.Millisecond, message.Deliver)
 			}
 		}
 		d.separateGroups()
