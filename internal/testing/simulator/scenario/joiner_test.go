@@ -35,14 +35,14 @@ func TestHostsServeAfterTheirWholeSiteIsReplaced(t *testing.T) {
 	})
 }
 
-// Of three voters, one is in repair and one is destroyed. The first then returns.
+// Of three voters, one is stopped and one is destroyed. The first then returns.
 func TestJoinersPreferTheLargerDomainOnceItHasAQuorumAgain(t *testing.T) {
 	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
 		s.AddHosts("a", 3)
 		b := s.AddHosts("b", 3)
 		s.Bootstrap()
 		s.RunFor(settleTime)
-		b[1].CutPower()
+		b[1].Crash()
 		b[2].Destroy()
 		early := s.AddHost("b")
 		s.requireServing(early)

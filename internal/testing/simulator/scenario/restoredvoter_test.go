@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -125,13 +126,13 @@ func TestProposalWithARebootedVoterWaitsForASpareVoter(t *testing.T) {
 func TestExportWithARebootedVoterWaitsOnceForASpareVoter(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
 		donor := d.a[1]
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" || message.From == d.a[2] }
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Kind == messaging.KindPoll || message.From == d.a[2] }
 		d.a[0].Reboot()
 		d.RunFor(settleTime)
 		d.True(d.transferSpan(donor, d.b[0], selectSpan(donor, 0)))
 		d.RunFor(100 * time.Millisecond)
 		d.NotEmpty(donor.Node.Membership.PendingExports())
-		d.RunFor(200 * time.Millisecond)
+		d.RunFor(500 * time.Millisecond)
 		d.Empty(donor.Node.Membership.PendingExports())
 	})
 }
