@@ -50,6 +50,8 @@ type Responder struct {
 type PollResult struct {
 	// Responders holds the hosts, of any domain, that answered.
 	Responders map[hostid.ID]Responder
+	// BootTokens holds the boot token, which may be 0, of every host that answered.
+	BootTokens map[hostid.Node]uint64
 	// Evidence holds the hosts against which the coordinator held evidence before it polled.
 	Evidence map[hostid.ID]bool
 	// HookAnswers holds the answers of the fence hook that the coordinator held before it polled.

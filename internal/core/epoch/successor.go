@@ -11,9 +11,11 @@ import (
 // ComputeNext returns the successor of e that a round proposes after poll.
 func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next := e.computeTable(poll)
+	next.recordGaps(e, poll)
 	next.removeRetired(e)
 	next.replaceVoters(next.selectVoters(e, poll))
 	next.NeedsFollowUp = next.NeedsFollowUp || poll.HasOmittedExport || !slices.Equal(e.Voters, next.Voters)
+	next.recordBoots(e, poll)
 	next.recordClosures(e, poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)

@@ -58,6 +58,9 @@ const (
 	FeatureHostInspection = Feature(Version3)
 	// FeatureProvisionalBoot tells peers that a rebooted host allocates without a confirmation.
 	FeatureProvisionalBoot = Feature(Version3)
+
+	// FeatureVoterBoots records in an epoch which voters have rebooted, and what they may have lost.
+	FeatureVoterBoots = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

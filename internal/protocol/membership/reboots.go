@@ -49,6 +49,12 @@ func (r *round) hasCompleteQuorum() bool { return r.hasQuorum() && !r.lacksSpare
 
 func (r *round) lacksSpareVoter() bool { return len(r.polled.FindNewGaps(r.result.BootTokens)) > 0 }
 
+// recordAcceptance reports whether the proposal is decided.
+func (r *round) recordAcceptance(from hostid.Node, message *acceptance) bool {
+	hasMajority := r.proposer.RecordAcceptance(from)
+	return r.spareVoter.recordVoter(r.polled, from, message.BootToken) && hasMajority
+}
+
 // isNeededForGap reports whether an expired write may be the only copy of a completed one.
 // An export that no round could still decide is not.
 func (v *voter) isNeededForGap(held storedWrite) bool {

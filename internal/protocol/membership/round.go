@@ -37,6 +37,8 @@ type round struct {
 	answered, awaited paxos.NodeSet
 	// suspected holds the hosts that a responder has failed to dial, or against which there is evidence.
 	suspected paxos.NodeSet
+	// spareVoter counts the acceptances.
+	spareVoter spareVoterCheck
 	// proposal is nil during the poll.
 	proposal           *proposal
 	timeout, heartbeat *env.Task
@@ -72,7 +74,7 @@ func (c *coordinator) startRound() {
 		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, suspected: paxos.NodeSet{}, startedAt: c.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
-	r.exports.pendingTokens = make(map[hostid.ID][]uint64)
+	r.exports.pendingTokens, r.result.BootTokens = make(map[hostid.ID][]uint64), make(map[hostid.Node]uint64)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
 	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
@@ -91,6 +93,9 @@ func (c *coordinator) startRound() {
 		if voter.Domain != c.id {
 			r.awaitNode(voter.Node)
 		}
+	}
+	if c.scheduler.gapVoter != 0 {
+		r.awaitNode(c.scheduler.gapVoter)
 	}
 	c.broadcastToVoters(polled, attemptCount, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
 	r.askDeclaredHosts()
@@ -156,7 +161,7 @@ func (r *round) recordAnswer(from hostid.Node, message *answer) {
 		r.hasUnawaitedJoiner = true
 	}
 	r.coordinator.scheduler.holdEvidence(from, message.Abandoned)
-	r.answered[from] = true
+	r.answered[from], r.result.BootTokens[from] = true, message.BootToken
 	delete(r.awaited, from)
 	for _, node := range message.Suspects {
 		r.suspected[node] = true
@@ -239,7 +244,7 @@ func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body a
 
 func (r *round) handleTimeout() {
 	switch {
-	case r.proposal == nil && len(r.awaited) == 0 && r.hasQuorum():
+	case r.proposal == nil && len(r.awaited) == 0 && r.hasCompleteQuorum():
 		r.finishPoll()
 	case r.proposal == nil && !r.isRepeated:
 		r.inviteVoters()
@@ -267,6 +272,7 @@ func (r *round) sendProposal() {
 		r.coordinator.addPlanToPoll(&r.result)
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})
+	r.spareVoter.isWaived = r.lacksSpareVoter()
 	r.completesTakeover = r.coordinator.scheduler.releases.isTakeoverComplete(r.polled)
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
 	r.sendToVoters(messaging.KindProposal, r.proposal)
@@ -334,10 +340,10 @@ func (c *coordinator) handleAnswer(from hostid.Node, message *answer) error {
 		r.timeout.Reschedule(r.computeTimeout())
 	}
 	switch {
-	case r.proposer.IsPrepared() && r.proposer.HasValue():
+	case r.proposer.IsPrepared() && r.proposer.HasValue() && !r.lacksSpareVoter():
 		c.countEvent("accepted_value_proposed")
 		r.sendProposal()
-	case len(r.awaited) > 0 || !r.hasQuorum():
+	case len(r.awaited) > 0 || !r.hasCompleteQuorum():
 	case r.hasUnawaitedJoiner:
 		r.timeout.Reschedule(joinerTimeout + r.latency/4)
 	default:
@@ -352,7 +358,7 @@ func (c *coordinator) handleAcceptance(from hostid.Node, message *acceptance) er
 	case r == nil || r.proposal == nil:
 	case message.Promised != message.Ballot:
 		r.handleRejection(message.Promised)
-	case r.proposer.RecordAcceptance(from):
+	case r.recordAcceptance(from, message):
 		next, err := r.coordinator.voter.decodeValue(r.proposal.Value)
 		if err != nil {
 			return err

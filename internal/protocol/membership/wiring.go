@@ -83,7 +83,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 		split:       new(splitDetector),
 	}
 	scope := domainScope{&m.process, id}
-	*d.voter = voter{domainScope: scope, scheduler: d.scheduler}
+	*d.voter = voter{domainScope: scope, identity: m.identity, scheduler: d.scheduler}
 	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
 	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter, storage: m.storage}
