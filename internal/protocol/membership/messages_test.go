@@ -46,12 +46,12 @@ func FuzzMessage(f *testing.F) {
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
 	for kind, body := range map[messaging.Kind]any{
 		messaging.KindWriteRequest:         request,
-		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node},
+		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, 1},
 		messaging.KindPoll:                 poll{firstHeader, ballot, true, true},
 		messaging.KindAnswer:               answer{Header: firstHeader, Ballot: ballot, Host: host, Writes: writes, Vote: &paxos.Acceptor{Promised: ballot}, Abandoned: []hostid.ID{peerID}},
 		messaging.KindMemberAnswer:         answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},
 		messaging.KindProposal:             h.createProposal(ballot),
-		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot},
+		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
 		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true, nil, []hostid.ID{foreignID}},
 		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
 		messaging.KindSplitReport:          splitReport{1, true},

@@ -19,6 +19,8 @@ const (
 	coordinatorStagger = 300 * time.Millisecond
 	// roundTimeout is how long voters wait after a round's poll, heartbeat or proposal.
 	roundTimeout = 2 * time.Second
+	// rebootRoundDelay lets the hosts that an old disk does not list dial its voter before it starts a round.
+	rebootRoundDelay = 8 * time.Second
 	// obsoletePollCount failed polls end the rounds of an obsolete domain.
 	obsoletePollCount = 8
 	// maxIneffectiveDelay limits the back-off between rounds that change nothing.
@@ -111,8 +113,6 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonMachineID
 	case s.needsClosureRound():
 		return reasonClosure
-	case newest.IsRebootedVoter(s.self.Node, s.voter.identity.getBootToken()):
-		return reasonReboot
 	case !newest.HasGap() && hasUnblockedMember(newest):
 		return reasonRetirement
 	case !newest.HasGap() && s.hasReclaimableRange():
@@ -121,6 +121,8 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonPlan
 	case s.canImproveVoters(), s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
 		return reasonVoters
+	case newest.IsRebootedVoter(s.self.Node, s.voter.identity.getBootToken()):
+		return reasonReboot
 	default:
 		return ""
 	}
@@ -177,6 +179,9 @@ func (s *scheduler) scheduleRound() {
 	newest := s.getNewestEpoch()
 	delay := batchDelay + max(0, max(s.roundExpiry, s.backoffExpiry)-s.environment.Now())
 	delay += s.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(s.self.Node))
+	if reason == reasonReboot {
+		delay += rebootRoundDelay
+	}
 	if reason == s.ineffectiveReason {
 		delay += computeBackoff(time.Second, s.ineffectiveCount, maxIneffectiveDelay)
 	}
