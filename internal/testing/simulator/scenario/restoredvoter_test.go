@@ -126,7 +126,9 @@ func TestProposalWithARebootedVoterWaitsForASpareVoter(t *testing.T) {
 func TestExportWithARebootedVoterWaitsOnceForASpareVoter(t *testing.T) {
 	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
 		donor := d.a[1]
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Kind == messaging.KindPoll || message.From == d.a[2] }
+		d.shouldDrop = func(message *simulator.Message) bool {
+			return message.Kind == messaging.KindPoll || message.From == d.a[2]
+		}
 		d.a[0].Reboot()
 		d.RunFor(settleTime)
 		d.True(d.transferSpan(donor, d.b[0], selectSpan(donor, 0)))
