@@ -36,7 +36,7 @@ No daemon restarts in that benchmark. So the last row is the best case, and a fl
 - Two processes of one host draw the same incarnation with a probability of 2⁻³². The audit stays for that.
 - Records from before cluster version 3 have no incarnation, and share one entry per host.
 
-The other cases of [assumption 6](../docs/safety.md#6-a-snapshot-does-not-lack-a-transfer-that-its-peers-have-not-seen) do not come from vectors. Three temporary scripts each gave a violation on all 8 seeds, both on cc51cfe and on this code:
+The other cases of [assumption 6](../docs/safety.md#6-a-snapshot-does-not-lack-only-changes-that-its-peers-have-not-seen) do not come from vectors. Three temporary scripts each gave a violation on all 8 seeds, both on cc51cfe and on this code:
 
 | The restored host has forgotten | And then | Result |
 |---|---|---|

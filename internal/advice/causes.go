@@ -39,6 +39,7 @@ const (
 	CauseJoinOverlap        Cause = "join_overlap"
 	CauseImporting          Cause = "importing"
 	CauseLeft               Cause = "left"
+	CauseVotersUnreached    Cause = "voters_unreached"
 	CauseStateUnconfirmed   Cause = "state_unconfirmed"
 	CausePossibleClone      Cause = "possible_clone"
 	CauseSiteChanged        Cause = "site_changed"

@@ -43,7 +43,7 @@ func startUnconnectedInstance(t *testing.T) (*instance, *crashfs.FileSystem) {
 		require.NoError(t, store.Close())
 	})
 	i.environment = newEnvironment(i.loop, store, logger)
-	i.node = node.New(node.Config{Name: "a-1", Site: "a", Block: config.Block}, i.environment, nil)
+	i.node = node.New(node.Config{Name: "a-1", Site: "a", Block: config.Block, SyncLog: i.syncLog}, i.environment, nil)
 	i.requests = i.newRequestService()
 	require.NoError(t, store.Replay(i.node.Restore))
 	_, err = runOperation(i, func(done func(api.Empty, error)) {

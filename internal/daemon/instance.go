@@ -149,7 +149,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
-		SaveProgress: i.saveProgress, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
+		SaveProgress: i.saveProgress, SyncLog: i.syncLog, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
 			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
@@ -170,7 +170,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
-	if err := i.node.Start(progress); err != nil {
+	if err := i.node.Start(i.verifyMirror(progress)); err != nil {
 		// No link event may reach a node that has not started.
 		i.transport.Shutdown()
 		return err

@@ -131,7 +131,8 @@ func (h dockerHost) AwaitVerification() (hasWaited bool) {
 }
 
 func (h dockerHost) HasFreeAddress(offsets *block.Set) bool {
-	return h.instance.node.Allocator.CopySpace().Ready.Intersects(&offsets.Bitmap)
+	space := h.instance.node.Allocator.CopySpace()
+	return space.Ready.Intersects(&offsets.Bitmap) || space.Deferred.Intersects(&offsets.Bitmap)
 }
 
 func (h dockerHost) IsConfigured(offset block.Offset) (bool, error) {

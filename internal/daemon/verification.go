@@ -10,6 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
@@ -48,7 +49,7 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 		}
 	}
 	// A daemon of cluster version 1 leaves the file empty.
-	progress := verification.Progress{Phase: verification.Confirmed}
+	progress := verification.Progress{Phase: verification.Confirmed, IsRecent: true}
 	if encoded, err := os.ReadFile(i.getProgressPath()); err == nil && (len(encoded) == 0 || json.Unmarshal(encoded, &progress) == nil) {
 		return progress, nil
 	}
@@ -68,15 +69,35 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 	return progress, nil
 }
 
+// verifyMirror repeats the verification of a state that only the mirror had, because no marker shows
+// whether that is current. The host has allocated during this boot, so its downtime is a short one.
+func (i *instance) verifyMirror(progress verification.Progress) verification.Progress {
+	isUnchecked := i.recovery.Outcome == storage.RestoredFromMirror && i.recovery.Cause == storage.CauseMissing && i.store.Err() == nil
+	if isUnchecked && progress.Phase.AllowsAllocation() && i.node.Replica.Supports(replica.FeatureChangeCounts) && i.node.CountMembers() > 1 {
+		progress.Phase = verification.Pending
+		i.writeProgress(progress)
+	}
+	return progress
+}
+
+func (i *instance) writeProgress(progress verification.Progress) {
+	encoded, err := json.Marshal(progress)
+	// An empty file would count as confirmed, so the file appears whole.
+	if err = errors.Join(err, renameio.WriteFile(i.getProgressPath(), encoded, 0o600)); err != nil {
+		i.logger.Warn("cannot record the verification", "phase", progress.Phase, "error", err)
+	}
+}
+
+// syncLog implements changecount.SyncLog.
+func (i *instance) syncLog(sequence uint64, done func(error)) {
+	var err error
+	i.runInBackground(func() { err = i.store.Sync(sequence) }, func() { done(err) })
+}
+
 // saveProgress runs on the event loop.
 func (i *instance) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {
-		encoded, err := json.Marshal(progress)
-		// An empty file would count as confirmed, so the file appears whole.
-		err = errors.Join(err, renameio.WriteFile(i.getProgressPath(), encoded, 0o600))
-		if err != nil {
-			i.logger.Warn("cannot record the verification; the next start repeats it", "error", err)
-		}
+		i.writeProgress(progress)
 		i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) })
 	}
 	if progress.Phase != verification.Confirmed {

@@ -88,6 +88,8 @@ type Allocator struct {
 	static, pinned block.Set
 	// requested holds the addresses that are pinned once the host adopts them.
 	requested block.Set
+	// deferred holds the owned addresses of SetDeferred that have had no new holder since.
+	deferred block.Set
 
 	free            freeList
 	packing         packing
@@ -95,6 +97,7 @@ type Allocator struct {
 	lastRevision    atomic.Uint64
 	createdCount    uint64
 	watch           watch
+	changes         changeCounter
 	buffer          []byte
 	gated           gatedSet
 	boot            Boot
@@ -270,6 +273,7 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.held.Add(offset)
 	a.pinned.Remove(offset)
+	a.deferred.Remove(offset)
 	a.gated.removeOffset(offset)
 	a.free.removeOffset(offset)
 	return a.markRequested(allocation)
@@ -294,6 +298,8 @@ func (a *Allocator) freeOffset(offset block.Offset) {
 	case !a.owned.Contains(offset) || a.unavailable.Contains(offset):
 	case a.pinned.Contains(offset):
 		a.free.pinned.Add(offset)
+	case a.deferred.Contains(offset):
+		a.free.deferred.Add(offset)
 	default:
 		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
 	}

@@ -15,6 +15,8 @@ type freeList struct {
 	// ready holds the addresses whose reuse delay has ended, and delayed those for which it has not.
 	// Neither has the pinned addresses, which only Claim and AllocatePinned use.
 	ready, delayed, pinned block.Set
+	// deferred holds the free, unpinned addresses of Allocator.SetDeferred, which are in none of those sets.
+	deferred block.Set
 	// queue lists the members of delayed, oldest first. An element is obsolete unless numbers
 	// has its number. Neither holds a pointer, so the garbage collector need not scan them.
 	queue      []delayedAddress
@@ -28,8 +30,11 @@ type delayedAddress struct {
 	readyAt time.Duration
 }
 
-func (f *freeList) countAddresses() int { return f.countUnpinned() + f.pinned.Count() }
+func (f *freeList) countAddresses() int {
+	return f.countUnpinned() + f.pinned.Count() + f.deferred.Count()
+}
 
+// countUnpinned omits the deferred addresses too.
 func (f *freeList) countUnpinned() int { return f.ready.Count() + len(f.numbers) }
 
 // markDelayed makes offset a member of delayed, and returns its element for queue.
@@ -61,6 +66,7 @@ func (f *freeList) insertDelayed(offsets *block.Set, readyAt time.Duration) {
 func (f *freeList) removeOffset(offset block.Offset) {
 	f.ready.Remove(offset)
 	f.pinned.Remove(offset)
+	f.deferred.Remove(offset)
 	if f.delayed.CheckedRemove(offset) {
 		delete(f.numbers, offset)
 	}
@@ -69,6 +75,7 @@ func (f *freeList) removeOffset(offset block.Offset) {
 func (f *freeList) removeSpan(span block.Span) {
 	f.ready.RemoveSpan(span)
 	f.pinned.RemoveSpan(span)
+	f.deferred.RemoveSpan(span)
 	var affected block.Set
 	affected.AddSpan(span)
 	affected.And(&f.delayed.Bitmap)
@@ -95,6 +102,9 @@ func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Of
 		if allowed.Contains(address.offset) && f.isCurrent(address) {
 			return address.offset, true
 		}
+	}
+	if deferred := f.deferred.CopyIntersection(allowed); !deferred.IsEmpty() {
+		return deferred.Minimum(), true
 	}
 	return 0, false
 }

@@ -11,7 +11,7 @@ import (
 func (a *Allocator) CheckInvariants() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	free := roaring.FastOr(&a.free.ready.Bitmap, &a.free.delayed.Bitmap, &a.free.pinned.Bitmap)
+	free := roaring.FastOr(&a.free.ready.Bitmap, &a.free.delayed.Bitmap, &a.free.pinned.Bitmap, &a.free.deferred.Bitmap)
 	expectedFree := roaring.AndNot(&a.owned.Bitmap, roaring.FastOr(&a.held.Bitmap, &a.gated.offsets.Bitmap, &a.unavailable.Bitmap))
 	switch {
 	case len(a.byID) != len(a.byOffset) || len(a.byID) != a.held.Count():

@@ -43,12 +43,15 @@ func (a *Allocator) selectReady(now time.Duration) block.Offset {
 	return block.Offset(a.free.ready.NextValue(a.packing.span.First))
 }
 
-// selectNext returns the address to allocate: a ready one, or else the least recently released.
+// selectNext returns the address to allocate: a ready one, or else the least recently released, or else a deferred one.
 func (a *Allocator) selectNext() (block.Offset, bool) {
 	now := a.loop.Now()
 	if a.free.expireDelays(now); !a.free.ready.IsEmpty() {
 		return a.selectReady(now), true
 	}
 	oldest, found := a.free.getOldest()
+	if !found && !a.free.deferred.IsEmpty() {
+		return a.free.deferred.Minimum(), true
+	}
 	return oldest.offset, found
 }

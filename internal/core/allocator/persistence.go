@@ -19,6 +19,8 @@ const (
 	entryAdopt
 	// entryDisown is the first and end offsets of a span that was given up.
 	entryDisown
+	// entryChangeCount is a count of 8 bytes and a countingState, from cluster version 4.
+	entryChangeCount
 )
 
 const offsetBytes = 4
@@ -38,6 +40,7 @@ func encodeSpan(buffer []byte, span block.Span) []byte {
 func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
 	a.buffer = payload
 	a.lastSequence = a.log.Append(kind, payload)
+	a.countAppendedEntry(kind)
 }
 
 // Restore replays one log entry. The log holds no times, so every replayed
@@ -45,6 +48,10 @@ func (a *Allocator) appendEntry(kind env.EntryKind, payload []byte) {
 func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if kind == entryChangeCount {
+		return a.changes.restoreEntry(payload)
+	}
+	a.changes.countEntry(kind)
 	if len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= block.MaxPlanSize {
 		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.Plan().FormatPrefixes())
 	}
@@ -84,6 +91,7 @@ type Snapshot struct {
 	savesAttributes bool
 	// located holds the released allocations whose namespace the gate needs.
 	located []Allocation
+	changes changeCounter
 }
 
 // CaptureSnapshot copies the allocator's state. It calls markCut while no
@@ -104,7 +112,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: attributes, Boot: entry.boot})
 		}
 	}
-	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes, located}
+	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes, located, a.changes}
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.
@@ -128,5 +136,9 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	}
 	if s.savesAttributes {
 		emitAttributes(s.boot, s.allocations, s.pinned, emit)
+	}
+	// It is last, so that the replay counts none of the entries above.
+	if s.changes.count > 0 {
+		emit(entryChangeCount, s.changes.encodeEntry(buffer))
 	}
 }

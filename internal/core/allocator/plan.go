@@ -50,5 +50,7 @@ func (a *Allocator) freeOffsets(offsets *block.Set) {
 	freed.AndNot(&a.unavailable.Bitmap)
 	a.free.pinned.Or(&freed.CopyIntersection(&a.pinned).Bitmap)
 	freed.AndNot(&a.pinned.Bitmap)
+	a.free.deferred.Or(&freed.CopyIntersection(&a.deferred).Bitmap)
+	freed.AndNot(&a.deferred.Bitmap)
 	a.free.ready.Or(&freed.Bitmap)
 }

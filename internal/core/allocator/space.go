@@ -61,6 +61,7 @@ func (a *Allocator) applyAdopt(span block.Span) {
 func (a *Allocator) applyDisown(span block.Span) {
 	a.owned.RemoveSpan(span)
 	a.pinned.RemoveSpan(span)
+	a.deferred.RemoveSpan(span)
 	a.free.removeSpan(span)
 }
 
@@ -76,6 +77,8 @@ type Space struct {
 	Ready *block.Set
 	// Delayed holds the free addresses in their reuse delay.
 	Delayed *block.Set
+	// Deferred holds the free addresses of SetDeferred, which are neither Ready nor Delayed.
+	Deferred *block.Set
 	// Pinned holds the other free addresses, whose latest holder requested them.
 	Pinned *block.Set
 	// Static holds the owned addresses of static reservations, which are never free.
@@ -89,7 +92,7 @@ func (a *Allocator) CopySpace() Space {
 	a.free.expireDelays(a.loop.Now())
 	held, gated := a.held.Copy(), a.gated.offsets.CopyIntersection(&a.owned)
 	held.Or(&gated.Bitmap)
-	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned)}
+	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.deferred.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned)}
 }
 
 // FilterUnused returns those of offsets that are adopted, and neither allocated nor gated.
@@ -121,6 +124,8 @@ type Counts struct {
 	Ready int
 	// Pinned counts the free addresses that are used last.
 	Pinned int
+	// Deferred counts the free addresses of SetDeferred.
+	Deferred int
 	// Gated addresses are neither Free nor Held.
 	Gated int
 	// Created is the number of allocations made since the process started.
@@ -132,7 +137,10 @@ func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.free.expireDelays(a.loop.Now())
-	return Counts{Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(), Pinned: a.free.pinned.Count(), Gated: a.gated.offsets.Count(), Created: a.createdCount}
+	return Counts{
+		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
+		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: a.gated.offsets.Count(), Created: a.createdCount,
+	}
 }
 
 type watch struct {

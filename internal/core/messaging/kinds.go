@@ -11,6 +11,13 @@ const (
 	KindPlanProposal Kind = 0x01
 )
 
+// Packages verification and changecount.
+const (
+	KindWitnessAnswer  Kind = 0x02
+	KindWitnessRequest Kind = 0x78
+	KindChangeCounts   Kind = 0x79
+)
+
 // Package membership.
 const (
 	KindWriteRequest         Kind = 0x20

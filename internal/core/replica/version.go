@@ -61,6 +61,10 @@ const (
 
 	// FeatureVoterBoots records in an epoch which voters have rebooted, and what they may have lost.
 	FeatureVoterBoots = Feature(Version4)
+	// FeatureChangeCounts makes peers remember each host's change count, and a rebooted host ask its witnesses.
+	FeatureChangeCounts = Feature(Version4)
+	// FeatureDeferredSpace logs the addresses that a rebooted host uses last.
+	FeatureDeferredSpace = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

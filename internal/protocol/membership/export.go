@@ -57,7 +57,7 @@ type pendingExport struct {
 }
 
 func (e *exporter) startExport(records ring.Records, done func()) {
-	write := quorumWrite{Token: e.environment.Random.Uint64(), Exports: slices.Clone(records)}
+	write := quorumWrite{Token: e.environment.Random.Uint64(), Exports: slices.Clone(records), ChangeCount: e.getOwnChangeCount()}
 	export := &pendingExport{pendingWrite: pendingWrite{write: write}, done: done}
 	e.pending = append(e.pending, export)
 	e.appendDurable(entryExport, storedWrite{Write: write})

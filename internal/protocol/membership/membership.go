@@ -59,6 +59,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	m.exports.completeExports()
 	m.handleClosures()
 	m.handleEveryEpoch()
+	m.relayStoredCounts()
 	if m.isOnlyMember() {
 		m.MarkSynchronized()
 	}

@@ -47,6 +47,8 @@ type quorumWrite struct {
 	Token     uint64        `cbor:"1,keyasint"`
 	Admission *epoch.Member `cbor:"2,keyasint,omitempty"`
 	Exports   ring.Records  `cbor:"3,keyasint,omitzero"`
+	// ChangeCount is that of the author of Exports, after it has given their addresses up.
+	ChangeCount uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // storedWrite is a quorumWrite that a voter holds.

@@ -21,6 +21,8 @@ type process struct {
 	// isRunning gates every message handler and every task.
 	isRunning       func() bool
 	getProposedPlan func(hostid.Domain) *block.Plan
+	// changeCounts may be nil.
+	changeCounts ChangeCounts
 }
 
 // domainScope binds a component to one domain.

@@ -61,6 +61,7 @@ func (v *voter) storeWrite(stored storedWrite) bool {
 	v.writes = append(v.writes, stored)
 	v.appendDurable(entryStoredWrite, stored)
 	v.countEvent("write_stored")
+	v.scheduleCountRelay(stored.Write)
 	if admitted != nil {
 		v.scheduler.resumeRounds()
 	}

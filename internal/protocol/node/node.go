@@ -20,6 +20,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/changecount"
 	"ringlet/internal/protocol/claims"
 	"ringlet/internal/protocol/endpoints"
 	"ringlet/internal/protocol/gate"
@@ -68,6 +69,7 @@ type Config struct {
 	HandleStale func(reason string)
 	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
 	SaveProgress func(verification.Progress)
+	SyncLog      changecount.SyncLog
 	// IsMachineBusy, if not nil, reports whether other processes need the processors.
 	IsMachineBusy func() bool
 	// UrgentLoop, if not nil, runs the timers that local requests wait for: those of the gate, refill and claims.
@@ -94,9 +96,12 @@ type Node struct {
 	Claims     *claims.Claims
 	Endpoints  *endpoints.Directory
 
+	ChangeCounts *changecount.Table
+
 	config      Config
 	environment *env.Environment
 	heldNetwork *verification.HeldNetwork
+	deferral    *verification.Deferral
 	stored      storedNode
 	incarnation uint64
 	published   publishedState
@@ -118,9 +123,13 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	}
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
-	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handleVerificationChange)
+	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
+	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, config.SyncLog, n.Membership.MarkStale)
+	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
+	n.Membership.SetChangeCounts(n.ChangeCounts)
+	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator)
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
@@ -179,6 +188,8 @@ func (n *Node) Start(progress verification.Progress) error {
 	n.Overlay.ExpectCluster(n.config.ClusterID)
 	n.Verifier.Start(self, n.config.Seeds, progress)
 	n.restrictUnconfirmed()
+	n.ChangeCounts.Start(self.Node, progress.Phase == verification.Confirmed)
+	n.deferral.Start()
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)

@@ -7,6 +7,8 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/changecount"
+	"ringlet/internal/protocol/verification"
 )
 
 // entryNode holds a storedNode as CBOR.
@@ -24,6 +26,10 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 		return codec.Decode(payload, &n.stored)
 	case bootstrap.EntryInitVote:
 		return n.Founder.Restore(payload)
+	case changecount.EntryPeerCounts:
+		return n.ChangeCounts.Restore(payload)
+	case verification.EntryDeferral:
+		return n.deferral.Restore(payload)
 	}
 	switch kind & env.ComponentMask {
 	case env.AllocatorEntries:
@@ -55,4 +61,6 @@ func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
 	n.Founder.EmitSnapshot(emit)
 	n.Membership.EmitSnapshot(emit)
 	n.Ownership.EmitSnapshot(emit)
+	n.ChangeCounts.EmitSnapshot(emit)
+	n.deferral.EmitSnapshot(emit)
 }

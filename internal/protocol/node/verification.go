@@ -45,6 +45,15 @@ func (n *Node) restrictUnconfirmed() {
 	n.Ownership.SetReadOnly(isRestricted)
 }
 
+// handlePhaseChange is handleVerificationChange after the start.
+func (n *Node) handlePhaseChange() {
+	if n.Verifier.Progress().Phase == verification.Confirmed && n.StaleReason() == "" {
+		n.deferral.BeginIfNeeded(n.Membership.Self(), n.Verifier.HasNewEndpoint())
+		n.ChangeCounts.MarkConfirmed()
+	}
+	n.handleVerificationChange()
+}
+
 func (n *Node) handleVerificationChange() {
 	if n.Verifier.Progress().Phase == verification.Confirmed {
 		// A witness may have pushed the proof after its comparison.

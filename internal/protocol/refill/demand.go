@@ -91,15 +91,17 @@ type demand struct {
 	backlogEnd   time.Duration
 	// unsyncedCount is what the host has ordered since recordOrder last forced a sync.
 	unsyncedCount int
+	// deferredCount is allocator.Counts.Deferred at the last sample.
+	deferredCount int
 }
 
-// sampleRate samples the start rate, and returns the count of unpinned free addresses.
+// sampleRate samples the start rate, and returns the count of free addresses that are neither pinned nor deferred.
 func (d *demand) sampleRate() int {
 	counts, now := d.host.Allocator.Counts(), d.host.Now()
 	d.updateBacklog(now, int(counts.Created-d.createdCount))
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
-	d.createdCount, d.observedAt = counts.Created, now
-	return counts.Free - counts.Pinned
+	d.createdCount, d.deferredCount, d.observedAt = counts.Created, counts.Deferred, now
+	return counts.Free - counts.Pinned - counts.Deferred
 }
 
 // recordOrder precedes each order. A host whose disk hangs can neither use nor return what it
@@ -154,7 +156,9 @@ func (d *demand) computeLowWatermark() int {
 	// Serving a long queue measures as thousands of starts a second, just when the latency is highest.
 	roundTripReserve := max(rates.burst*(urgentLeadTime/2).Seconds(), min(rates.burst*2*d.budget.latency.Seconds(), 2*mean))
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
-	return int(max(reserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
+	// No start waits for a grant while a deferred address is free, so their replacements must come ahead of demand.
+	replacementReserve := min(float64(d.deferredCount), maxStallWatermark, mean)
+	return int(max(reserve, replacementReserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
 }
 
 // CountRetained returns the free addresses that only urgent demand can take from the
@@ -191,7 +195,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
-		urgentCount: queuedCount + urgentWatermark - freeCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
+		urgentCount: queuedCount + urgentWatermark - freeCount - d.deferredCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
 	}
 }
 
@@ -202,7 +206,7 @@ func (d *demand) predictNextChange() time.Duration {
 	switch {
 	case d.rates.predictCount(time.Second) > 0:
 		return d.host.Now() + 2*burstWindow
-	case counts.Ready+counts.Pinned < counts.Free || d.rates.countRecent() > 0:
+	case counts.Ready+counts.Pinned+counts.Deferred < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}
 	return env.DistantFuture

@@ -43,11 +43,25 @@ func (d *donor) copySpace(filter addressFilter) allocator.Space {
 	}
 	if len(filter.Spans) > 0 {
 		allowed := block.NewSet(filter.Spans...)
-		for _, offsets := range []*block.Set{space.Ready, space.Delayed, space.Pinned, space.Gated} {
+		for _, offsets := range []*block.Set{space.Ready, space.Delayed, space.Deferred, space.Pinned, space.Gated} {
 			offsets.And(&allowed.Bitmap)
 		}
 	}
+	if !space.Deferred.IsEmpty() {
+		d.selectDeferredOrOthers(&space)
+	}
 	return space
+}
+
+// selectDeferredOrOthers empties Deferred while the host can give any other address. After that,
+// the deferred ones replace those in Ready and Delayed, which it withholds for its own starts.
+func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
+	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) {
+		space.Deferred.Clear()
+		return
+	}
+	space.Ready = space.Deferred.Copy()
+	space.Delayed.Clear()
 }
 
 // countSpace withholds nothing if isLastResort, because a waiting request precedes a predicted one.
@@ -56,11 +70,18 @@ func (d *donor) countSpace(space allocator.Space, isLastResort bool) inventory {
 	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
 	if d.sender.CanGive() {
 		freeCount := counts.Free - counts.Pinned - d.sender.CollectQueued().Count()
+		if space.Deferred.IsEmpty() {
+			freeCount -= counts.Deferred
+		}
 		spareCount, unpinned := freeCount-retainedCount, space.Ready.Copy()
 		unpinned.Or(&space.Delayed.Bitmap)
 		d.ownedWords = slices.AppendSeq(d.ownedWords[:0], space.Owned.Words())
 		current.Ready = countByClass(space.Ready, d.ownedWords).limitTo(spareCount)
 		current.Spare = countByClass(unpinned, d.ownedWords).limitTo(spareCount)
+		if !space.Deferred.IsEmpty() {
+			// Only urgent demand takes deferred addresses.
+			current.sizeClasses = sizeClasses{}
+		}
 		if current.AvailableCount = unpinned.Count() + space.Pinned.Count(); !isLastResort {
 			current.AvailableCount = max(0, min(current.AvailableCount, freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
 		}

@@ -119,8 +119,9 @@ func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
 		host.ExcludeFromLedger()
 		host.RestoreOldDisk(images[index])
 	}
-	require.True(t, cluster.RunUntil(time.Minute, func() bool { return sites[0][0].Successor != nil }))
-	if cluster.SumCounters()["verification.confirmed"] > confirmedCount {
+	isConfirmed := func() bool { return cluster.SumCounters()["verification.confirmed"] > confirmedCount }
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return sites[0][0].Successor != nil || isConfirmed() }))
+	if isConfirmed() {
 		return errors.New("the restored hosts have confirmed each other")
 	}
 	return nil

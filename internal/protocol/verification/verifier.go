@@ -90,13 +90,18 @@ type Verifier struct {
 	task         *env.Task
 	self         messaging.Peer
 	hasSeeds     bool
+	network      messaging.Network
+	counts       ChangeCounts
 
 	progress  Progress
 	startedAt time.Duration
 	// witnesses is in the order of the comparisons.
 	witnesses []witness
+	// voterReachedAt holds when each voter had a replica that the local one includes.
+	voterReachedAt map[hostid.Node]time.Duration
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
+	hasNewEndpoint   bool
 	isProbing        bool
 	supersededReason string
 }
@@ -135,6 +140,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
 		v.previousEndpoint = progress.LastEndpoint
 	}
+	v.hasNewEndpoint = v.previousEndpoint != ""
 	v.environment.Post(func() {
 		v.probePreviousEndpoint()
 		v.updatePhase()
@@ -143,6 +149,9 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 
 // Progress returns the current progress.
 func (v *Verifier) Progress() Progress { return v.progress }
+
+// HasNewEndpoint reports whether the process began unconfirmed, at another endpoint than its disk's host had.
+func (v *Verifier) HasNewEndpoint() bool { return v.hasNewEndpoint }
 
 // SupersededReason is not empty once another process has precedence for the host's identity.
 func (v *Verifier) SupersededReason() string { return v.supersededReason }
@@ -159,6 +168,8 @@ func (v *Verifier) ExplainPhase() string {
 		return ErrPending.Error()
 	case v.isProbing:
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
+	case v.needsAnswers() && len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
+		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
 	case v.progress.Phase == Blocked:
 		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and returns no address until a peer confirms its state", MaxDowntime)
 	default:
@@ -193,6 +204,7 @@ func (v *Verifier) handleSuperseded(clone messaging.Peer) {
 }
 
 func (v *Verifier) updatePhase() {
+	v.requestAnswers()
 	switch {
 	case v.progress.Phase == Confirmed:
 	case !v.isProbing && v.isWitnessed():

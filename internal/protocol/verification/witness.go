@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -16,23 +17,35 @@ type witness struct {
 	// isConfirmed is false for a host that has rebooted too, and may have an equally old disk.
 	isConfirmed bool
 	comparedAt  time.Duration
+	// hasAnswered means that its answer has shown no higher change count than the host's.
+	hasAnswered   bool
+	nextRequestAt time.Duration
+}
+
+func (v *Verifier) isNeighbor(node hostid.Node) bool {
+	return slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == node })
 }
 
 // recordWitness counts only gossip links, because only those are checked for a clone.
 func (v *Verifier) recordWitness(peer messaging.Peer) {
-	isNeighbor := slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == peer.Node })
-	isKnown := slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node })
-	if v.progress.Phase != Confirmed && isNeighbor && !isKnown {
-		v.witnesses = append(v.witnesses, witness{peer.Node, peer.Site, v.overlay.IsNeighborConfirmed(peer.Node), v.environment.Now()})
-		v.probePreviousEndpoint()
-		v.updatePhase()
+	if v.progress.Phase == Confirmed || !v.isNeighbor(peer.Node) {
+		return
 	}
+	if !slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node }) {
+		v.witnesses = append(v.witnesses, witness{
+			node: peer.Node, site: peer.Site, isConfirmed: v.overlay.IsNeighborConfirmed(peer.Node), comparedAt: v.environment.Now(), nextRequestAt: env.DistantPast,
+		})
+		v.probePreviousEndpoint()
+	}
+	v.updatePhase()
 }
 
 // isWitnessed reports whether enough members have shown their replicas. A host
 // that is still joining may not have the whole ring yet.
 func (v *Verifier) isWitnessed() bool {
-	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool { return !v.isAdmitted(known.node) })
+	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool {
+		return (v.needsAnswers() && !known.hasAnswered) || !v.isAdmitted(known.node)
+	})
 	switch otherSites := v.collectOtherMemberSites(); {
 	case len(members) > 0:
 		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
@@ -79,10 +92,13 @@ func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 	return len(confirmed) >= witnessCount || (len(confirmed) > 0 && v.hasElapsed(confirmed[0].comparedAt+WitnessTimeout))
 }
 
-// hasEverySite lets hosts that have rebooted together confirm each other. WitnessTimeout gives the
+// hasEverySite lets hosts that have rebooted together confirm each other, if most voters are among them. WitnessTimeout gives the
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
 // A seed that is no member may belong to a site that their disks lack.
 func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
+	if v.needsAnswers() && !v.hasVoterQuorum() {
+		return false
+	}
 	timeout := WitnessTimeout
 	if v.overlay.HasUnlistedSeed() {
 		timeout = PeerTimeout

@@ -70,6 +70,13 @@ func (h *Host) Clone(image disk.Image) *Host {
 	return clone
 }
 
+// CloneWithoutReboot is Clone for a copy of the running machine, which has its runtime directory too.
+func (h *Host) CloneWithoutReboot() *Host {
+	clone := h.Clone(h.Disk.CopyImage())
+	clone.boot.progress = h.boot.progress
+	return clone
+}
+
 // Reinstall destroys the host, and boots its machine with an empty disk.
 func (h *Host) Reinstall() *Host {
 	h.Destroy()

@@ -168,7 +168,7 @@ func (h *Host) completeConfig() node.Config {
 	if !h.cluster.Options.IsLarge {
 		config.WrapNetwork = h.wrapNetwork
 	}
-	config.SaveProgress = h.saveProgress
+	config.SaveProgress, config.SyncLog = h.saveProgress, h.Disk.Sync
 	config.HandleStale = func(reason string) {
 		h.Tracef("stale: %s", reason)
 		h.Counters.Increment("simulator.stale_state_detected")

@@ -124,7 +124,7 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	}
 	space := d.host.Allocator.CopySpace()
 	immovable := d.host.Owner.CollectLocked()
-	for _, offsets := range []*block.Set{space.Held, space.Delayed, space.Pinned, space.Static, d.sender.CollectQueued()} {
+	for _, offsets := range []*block.Set{space.Held, space.Delayed, space.Deferred, space.Pinned, space.Static, d.sender.CollectQueued()} {
 		immovable.Or(&offsets.Bitmap)
 	}
 	freeCount := space.Ready.Count() + space.Delayed.Count()

@@ -109,12 +109,12 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 // CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
-// CopyTransferable returns the allocator's space. Its Ready, Delayed and Pinned lack
+// CopyTransferable returns the allocator's space. Its Ready, Delayed, Deferred and Pinned lack
 // the addresses that wait for an export, or that a closure has locked.
 func (s *Sender) CopyTransferable() allocator.Space {
 	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
 	if withheld.Or(&s.host.Owner.CollectLocked().Bitmap); !withheld.IsEmpty() {
-		for _, free := range []*block.Set{space.Ready, space.Delayed, space.Pinned} {
+		for _, free := range []*block.Set{space.Ready, space.Delayed, space.Deferred, space.Pinned} {
 			free.AndNot(&withheld.Bitmap)
 		}
 	}

@@ -40,8 +40,9 @@ func (d *transferDriver) passSpan(span block.Span, chain ...*host) {
 }
 
 // One voter holds an export that the image lacks. The site has no quorum until the restored host is confirmed.
+// From cluster version 4, that voter would prove the image stale.
 func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
-	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+	runAtVersion(t, replica.Version3, 3, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
 		image := restored.Disk.CopyImage()
 		d.a[2].CutPower()
@@ -66,7 +67,7 @@ func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
 
 // The round that omits the export changes no row, so only that omission causes the round after which it expires.
 func TestLostExportExpiresInAnIdleSite(t *testing.T) {
-	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
+	runAtVersion(t, replica.Version3, 4, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
 		image := restored.Disk.CopyImage()
 		d.shouldDrop = func(message *simulator.Message) bool {

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/testing/simulator"
@@ -33,7 +34,12 @@ type transferDriver struct {
 
 // runWithTransferDriver bootstraps sites "a" and "b" with the given sizes and runs steps.
 func runWithTransferDriver(t *testing.T, firstSiteSize, secondSiteSize int, steps func(*transferDriver)) {
-	runScript(t, simulator.Options{}, func(s *script) {
+	runAtVersion(t, replica.MaxVersion, firstSiteSize, secondSiteSize, steps)
+}
+
+// runAtVersion is runWithTransferDriver for a cluster that is founded at version.
+func runAtVersion(t *testing.T, version replica.Version, firstSiteSize, secondSiteSize int, steps func(*transferDriver)) {
+	runScript(t, simulator.Options{FoundingVersion: version}, func(s *script) {
 		d := &transferDriver{script: s}
 		d.bootstrapSites(firstSiteSize, secondSiteSize)
 		steps(d)
@@ -50,7 +56,7 @@ func (d *transferDriver) bootstrapSites(firstSiteSize, secondSiteSize int) {
 
 func (d *transferDriver) filterMessage(message *simulator.Message) {
 	switch isAudit := message.Kind == messaging.KindAuditPoll || message.Kind == messaging.KindAuditReport; {
-	case !message.Kind.IsCausal() && !isAudit, d.shouldDrop != nil && d.shouldDrop(message):
+	case !message.Kind.IsCausal() && !isAudit && message.Kind != messaging.KindWitnessRequest, d.shouldDrop != nil && d.shouldDrop(message):
 	case message.Type == "acceptance" && getEpochNumber(message.To) >= d.epochLimit:
 		d.isStalled = true
 	default:

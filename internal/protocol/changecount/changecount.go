@@ -1,0 +1,223 @@
+// Package changecount makes the fleet remember how many changes each host's allocator has
+// synced. A host whose disk holds fewer has an old copy of its state.
+//
+// A host sends its count to its neighbors only. When such a link ends, the neighbor relays
+// the count to the whole fleet, so any connected host has it before the next boot.
+package changecount
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// EntryPeerCounts holds counts of other hosts, as a CBOR map by node.
+const EntryPeerCounts = env.NodeEntries + 1
+
+const (
+	// batchDelay lets the caller that has made a change sync it first.
+	batchDelay = 20 * time.Millisecond
+	// sendInterval separates two reports of one sort, and saveInterval two syncs of other hosts' counts.
+	sendInterval = 250 * time.Millisecond
+	saveInterval = 2 * time.Second
+)
+
+// SyncLog calls done on the loop once the log is durable up to sequence, or cannot become so.
+// Unlike the log's barrier, it delays no frame.
+type SyncLog func(sequence uint64, done func(error))
+
+type countsByNode map[hostid.Node]uint64
+
+// countReport passes between neighbors.
+type countReport struct {
+	// OwnCount is the sender's, and is not relayed while the link lasts.
+	OwnCount uint64       `cbor:"1,keyasint,omitempty"`
+	Relayed  countsByNode `cbor:"2,keyasint,omitempty"`
+	// NeedsTable asks for every count that the receiver has relayed.
+	NeedsTable bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Table publishes the host's own count, and holds the highest known count of every other host.
+type Table struct {
+	environment *env.Environment
+	network     messaging.Network
+	state       *replica.Replica
+	local       *allocator.Allocator
+	syncLog     SyncLog
+	markStale   func(reason string)
+	self        hostid.Node
+
+	isConfirmed, isCounting bool
+	// syncedCount is the own count that is known to be durable.
+	syncedCount uint64
+	counts      countsByNode
+	// unrelayed holds the neighbors whose counts only their own neighbors have.
+	unrelayed       map[hostid.Node]bool
+	unsent, unsaved countsByNode
+
+	publishTask, relayTask, saveTask *throttledTask
+}
+
+// New returns a table that is idle until Start. It calls markStale if a peer has a higher count of this host than local.
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, syncLog SyncLog, markStale func(reason string)) *Table {
+	t := &Table{
+		environment: environment, network: network, state: state, local: local, syncLog: syncLog, markStale: markStale,
+		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsaved: countsByNode{},
+	}
+	t.publishTask = newThrottledTask(environment, sendInterval, t.publishOwnCount)
+	t.relayTask = newThrottledTask(environment, sendInterval, t.sendRelayedCounts)
+	t.saveTask = newThrottledTask(environment, saveInterval, t.saveCounts)
+	return t
+}
+
+// Start begins the exchange. Unless isConfirmed, the own count stays as the disk
+// had it until MarkConfirmed, so that new allocations cannot hide an old copy.
+func (t *Table) Start(self hostid.Node, isConfirmed bool) {
+	t.self = self
+	messaging.Register(t.network, messaging.KindChangeCounts, t.handleReport)
+	t.network.Subscribe(messaging.Observer{Synchronized: t.requestTable, ReachabilityChanged: t.relayIfUnlinked})
+	t.state.Subscribe(func(replica.Change) { t.resumeCounting() })
+	if isConfirmed {
+		t.MarkConfirmed()
+	} else {
+		t.local.SuspendChangeCount()
+	}
+}
+
+// MarkConfirmed tells that the host's state has been confirmed.
+func (t *Table) MarkConfirmed() {
+	t.isConfirmed = true
+	t.resumeCounting()
+}
+
+func (t *Table) resumeCounting() {
+	if !t.isCounting && t.isConfirmed && t.state.Supports(replica.FeatureChangeCounts) {
+		t.isCounting = true
+		t.local.ResumeChangeCount()
+		t.publishTask.scheduleRun()
+	}
+}
+
+// publishOwnCount sends only a synced count, so that no power loss looks like a restore.
+func (t *Table) publishOwnCount() {
+	t.local.WatchChangeCount(t.publishTask.scheduleRun)
+	count, sequence := t.local.GetChangeCount()
+	t.syncLog(sequence, func(err error) {
+		if err != nil {
+			t.publishTask.scheduleRun()
+		} else if count > t.syncedCount {
+			t.syncedCount = count
+			t.sendToNeighbors(countReport{OwnCount: count})
+		}
+	})
+}
+
+func (t *Table) sendToNeighbors(message countReport) {
+	for _, peer := range t.network.Neighbors() {
+		t.network.Send(peer.Node, messaging.KindChangeCounts, message)
+	}
+}
+
+func (t *Table) isNeighbor(node hostid.Node) bool {
+	return slices.ContainsFunc(t.network.Neighbors(), func(peer messaging.Peer) bool { return peer.Node == node })
+}
+
+// requestTable fetches the counts that were relayed while the two hosts may have been apart.
+func (t *Table) requestTable(peer messaging.Peer) {
+	if t.state.Supports(replica.FeatureChangeCounts) && t.isNeighbor(peer.Node) {
+		t.network.Send(peer.Node, messaging.KindChangeCounts, countReport{NeedsTable: true})
+	}
+}
+
+func (t *Table) handleReport(from hostid.Node, message *countReport) error {
+	if t.raiseCount(from, message.OwnCount) {
+		t.unrelayed[from] = true
+		t.relayIfUnlinked(from)
+	}
+	for node, count := range message.Relayed {
+		t.RelayCount(node, count)
+	}
+	if message.NeedsTable {
+		relayed := maps.Clone(t.counts)
+		maps.DeleteFunc(relayed, func(node hostid.Node, _ uint64) bool {
+			return node != from && (t.unrelayed[node] || !t.state.HasPeer(node))
+		})
+		t.network.Send(from, messaging.KindChangeCounts, countReport{OwnCount: t.syncedCount, Relayed: relayed})
+	}
+	return nil
+}
+
+// GetCount returns the highest known count of node. The host's own count may not be durable yet.
+func (t *Table) GetCount(node hostid.Node) uint64 {
+	if node == t.self {
+		count, _ := t.local.GetChangeCount()
+		return count
+	}
+	return t.counts[node]
+}
+
+// RelayCount tells the fleet that node has synced count changes, unless it has been told.
+func (t *Table) RelayCount(node hostid.Node, count uint64) {
+	if t.raiseCount(node, count) || (t.unrelayed[node] && count == t.counts[node]) {
+		delete(t.unrelayed, node)
+		t.unsent[node] = count
+		t.relayTask.scheduleRun()
+	}
+}
+
+func (t *Table) relayIfUnlinked(node hostid.Node) {
+	if t.unrelayed[node] && !t.isNeighbor(node) {
+		t.RelayCount(node, t.counts[node])
+	}
+}
+
+func (t *Table) sendRelayedCounts() {
+	t.sendToNeighbors(countReport{Relayed: t.unsent})
+	t.unsent = countsByNode{}
+}
+
+// raiseCount reports whether count is a new highest count of another host.
+func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
+	knownCount := t.GetCount(node)
+	if count <= knownCount || !t.state.Supports(replica.FeatureChangeCounts) {
+		return false
+	}
+	if node == t.self {
+		t.environment.Counters.Increment("changecount.stale_state_proved")
+		t.markStale(fmt.Sprintf("a peer knows of %d allocations, releases and transfers of this host, but the log has %d", count, knownCount))
+		return false
+	}
+	t.counts[node], t.unsaved[node] = count, count
+	t.saveTask.scheduleRun()
+	return true
+}
+
+// saveCounts lets the counts outlive a power failure of the fleet. After a failed sync, a snapshot saves them.
+func (t *Table) saveCounts() {
+	t.syncLog(t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unsaved)), func(error) {})
+	t.unsaved = countsByNode{}
+}
+
+// Restore replays an EntryPeerCounts.
+func (t *Table) Restore(payload []byte) error {
+	var saved countsByNode
+	err := codec.Decode(payload, &saved)
+	maps.Copy(t.counts, saved)
+	return err
+}
+
+// EmitSnapshot emits the counts of the members, and forgets those of other hosts.
+func (t *Table) EmitSnapshot(emit env.Emit) {
+	maps.DeleteFunc(t.counts, func(node hostid.Node, _ uint64) bool { return !t.unrelayed[node] && !t.state.HasPeer(node) })
+	if len(t.counts) > 0 {
+		emit(EntryPeerCounts, codec.Encode(t.counts))
+	}
+}

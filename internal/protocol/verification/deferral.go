@@ -1,0 +1,139 @@
+package verification
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+)
+
+// EntryDeferral holds a storedDeferral as CBOR.
+const EntryDeferral = env.NodeEntries + 2
+
+const (
+	// MaxSplitDuration is how long a host whose endpoint has changed allows for an original behind a split.
+	MaxSplitDuration = 6 * time.Hour
+	// recordDelay lets the records of a host that has returned follow the epoch that shows it as active.
+	recordDelay = 5 * time.Second
+)
+
+type storedDeferral struct {
+	// Spans holds the addresses that the host owned at its confirmation.
+	Spans []block.Span `cbor:"1,keyasint,omitempty"`
+	// Blockers lists the silent members that may hold a grant that the disk lacks.
+	Blockers []hostid.ID `cbor:"2,keyasint,omitempty"`
+	// MayBeClone means that the host's previous endpoint was silent.
+	MayBeClone bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Deferral makes a confirmed host use the addresses on its disk last, while a silent host may be
+// using them. The silent host may equally be dead, so no request waits for it.
+type Deferral struct {
+	environment *env.Environment
+	state       *replica.Replica
+	local       *allocator.Allocator
+	stored      storedDeferral
+	blockerTask *env.Task
+	cloneTask   *env.Task
+}
+
+// NewDeferral returns a deferral that is idle until Start.
+func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator) *Deferral {
+	d := &Deferral{environment: environment, state: state, local: local}
+	d.blockerTask = env.NewTask(environment, func() {
+		d.stored.Blockers = slices.DeleteFunc(d.stored.Blockers, d.isResolved)
+		d.saveDeferral()
+	})
+	d.cloneTask = env.NewTask(environment, func() {
+		d.stored.MayBeClone = false
+		d.saveDeferral()
+	})
+	return d
+}
+
+// Start continues the deferral in the log, if any.
+func (d *Deferral) Start() {
+	d.state.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil || change.Closures != nil {
+			d.checkBlockers()
+		}
+	})
+	d.applyDeferral()
+}
+
+// BeginIfNeeded runs when a rebooted host with the identity self is confirmed, before its site admits it again.
+func (d *Deferral) BeginIfNeeded(self hostid.ID, hasNewEndpoint bool) {
+	newest := d.state.Epoch(self.Domain)
+	if !d.state.Supports(replica.FeatureDeferredSpace) || newest == nil || !newest.HasState(self, epoch.Suspended) {
+		return
+	}
+	blockers := newest.ListLinkedSuspended(self)
+	if len(blockers) == 0 && !hasNewEndpoint {
+		return
+	}
+	d.environment.Counters.Increment("verification.space_deferred")
+	d.environment.Logger.Info("the host uses its earlier free addresses last while other hosts are silent", "silent_hosts", len(blockers), "new_endpoint", hasNewEndpoint)
+	blockers = append(blockers, d.stored.Blockers...)
+	slices.SortFunc(blockers, hostid.ID.Compare)
+	d.stored = storedDeferral{slices.Collect(d.local.CopySpace().Owned.Spans()), slices.Compact(blockers), d.stored.MayBeClone || hasNewEndpoint}
+	d.saveDeferral()
+	d.applyDeferral()
+}
+
+func (d *Deferral) applyDeferral() {
+	d.local.SetDeferred(d.stored.Spans)
+	if d.checkBlockers(); d.stored.MayBeClone {
+		d.cloneTask.Reschedule(MaxSplitDuration)
+	}
+}
+
+func (d *Deferral) checkBlockers() {
+	if slices.ContainsFunc(d.stored.Blockers, d.isResolved) {
+		d.blockerTask.Reschedule(recordDelay)
+	}
+}
+
+// isResolved reports whether blocker has answered a round, and so shown its grants, or is gone for good.
+func (d *Deferral) isResolved(blocker hostid.ID) bool {
+	if d.state.IsClosed(blocker.Domain) {
+		return !d.state.HasUnreleasedClosure()
+	}
+	newest := d.state.Epoch(blocker.Domain)
+	return newest == nil || !newest.HasState(blocker, epoch.Suspended)
+}
+
+func (d *Deferral) saveDeferral() {
+	if len(d.stored.Blockers) == 0 && !d.stored.MayBeClone {
+		d.stored.Spans = nil
+		d.local.SetDeferred(nil)
+	}
+	d.environment.Log.AppendDurable(EntryDeferral, codec.Encode(d.stored))
+}
+
+// Restore replays an EntryDeferral.
+func (d *Deferral) Restore(payload []byte) error {
+	d.stored = storedDeferral{}
+	if err := codec.Decode(payload, &d.stored); err != nil {
+		return err
+	}
+	for _, span := range d.stored.Spans {
+		if err := span.Validate(block.MaxPlanSize); err != nil {
+			return fmt.Errorf("deferred addresses: %w", err)
+		}
+	}
+	return nil
+}
+
+// EmitSnapshot emits the durable state.
+func (d *Deferral) EmitSnapshot(emit env.Emit) {
+	if len(d.stored.Spans) > 0 {
+		emit(EntryDeferral, codec.Encode(d.stored))
+	}
+}

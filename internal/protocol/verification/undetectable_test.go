@@ -1,0 +1,134 @@
+package verification_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/disk"
+)
+
+// In each test, a host has the same inputs as in another history, in which a promise requires
+// what it does here. The journal has the proofs.
+
+// copyBeforeGrants returns an image of donor whose addresses all have containers on recipient by now.
+func copyBeforeGrants(t *testing.T, cluster *simulator.Cluster, donor, recipient *simulator.Host) disk.Image {
+	image := donor.Disk.CopyImage()
+	recipient.AllocateMany(int(cluster.Block.Size()))
+	require.Zero(t, donor.Node.Allocator.Counts().Free)
+	donor.ExcludeFromLedger()
+	return image
+}
+
+func TestRecentImageThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	image := copyBeforeGrants(t, cluster, hosts[2], hosts[0])
+	cluster.Isolate(hosts[2])
+	hosts[2].RestoreDisk(image)
+	cluster.RunFor(verification.PeerTimeout)
+	knownbug.ExpectFailure(t, "K2", findDuplicate(t, hosts[2], hosts[0], 1))
+}
+
+func TestCutOffHostAllocatesAtOnceAfterAQuickReboot(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	cluster.Isolate(hosts[2])
+	hosts[2].Reboot()
+	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err)
+}
+
+func TestCutOffHostAllocatesAfterALongDowntime(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	cluster.Isolate(hosts[2])
+	rebootAfterLongDowntime(hosts[2])
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err)
+}
+
+func TestImageOfAnOnlyHostThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 1)
+	image, joiner := hosts[0].Disk.CopyImage(), cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	cluster.RequireFullAllocation(joiner)
+	hosts[0].ExcludeFromLedger()
+	cluster.Isolate(hosts[0])
+	hosts[0].RestoreOldDisk(image)
+	cluster.RunFor(verification.PeerTimeout)
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], joiner, 1))
+}
+
+func TestOutdatedMajorityThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	hosts[1].CutPower()
+	image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
+	cluster.Isolate(hosts[:2]...)
+	hosts[0].RestoreOldDisk(image)
+	rebootAfterLongDowntime(hosts[1])
+	cluster.RunFor(verification.PeerTimeout)
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
+}
+
+func TestRestoredDonorAllocatesNoDuplicateOnceNoOtherSpaceIsLeft(t *testing.T) {
+	cluster, hosts := restoreDonorOfUnseenGrants(t)
+	knownbug.ExpectFailure(t, "K4", findDuplicate(t, hosts[3], hosts[4], cluster.CountUnusedAddresses()+1))
+}
+
+func TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft(t *testing.T) {
+	cluster, original, clone := cloneCutOffHost(t)
+	knownbug.ExpectFailure(t, "K7", findDuplicate(t, clone, original, cluster.CountUnusedAddresses()+1))
+}
+
+func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	restored, image := hosts[2], hosts[2].Disk.CopyImage()
+	cluster.Isolate(restored)
+	forgotten := restored.Allocate("forgotten").Wait()
+	require.NoError(t, forgotten.Err)
+	restored.CutPower()
+	cluster.RunFor(time.Minute)
+	cluster.Heal()
+	restored.RestoreOldDisk(image)
+	cluster.RunFor(verification.PeerTimeout)
+	var violation error
+	if restored.IsServing() && restored.AllocateNext().Wait().Result == forgotten.Result {
+		violation = fmt.Errorf("offset %d was allocated twice", forgotten.Result)
+	}
+	knownbug.ExpectFailure(t, "N41", violation)
+}
+
+func TestFalseDeclarationAboutACutOffHostCausesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	declared := hosts[2]
+	cluster.Isolate(declared)
+	declared.ExcludeFromLedger()
+	declared.AllocateMany(int(cluster.Block.Size()))
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[0].Reclaim(true, declared.ID()).Wait().Err)
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "K31", findDuplicate(t, hosts[0], declared, cluster.CountUnusedAddresses()+1))
+}
+
+func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	cluster.Isolate(hosts[1])
+	cluster.RunFor(time.Minute)
+	image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
+	hosts[0].CutPower()
+	cluster.ReplaceCuts(func() { cluster.Isolate(hosts[:2]...) })
+	hosts[0].RestoreOldDisk(image)
+	cluster.RunFor(verification.PeerTimeout)
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
+}
+
+func TestCopyWithMemoryAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	copied := hosts[2].CloneWithoutReboot()
+	copied.ExcludeFromLedger()
+	cluster.Isolate(copied)
+	require.Equal(t, 1, hosts[2].AllocateMany(1))
+	knownbug.ExpectFailure(t, "K7", findDuplicate(t, copied, hosts[2], 1))
+}

@@ -1,0 +1,31 @@
+package mutation
+
+func init() { Mutations = append(Mutations, restoreMutations...) }
+
+func selectVerificationTest(pattern string) Test {
+	return Test{"internal/protocol/verification", pattern}
+}
+
+// restoreMutations remove the rules of cluster version 4 against old disks.
+var restoreMutations = []Mutation{
+	removeTestedRule("no-change-count", selectVerificationTest("TestImageThatLacksOnly"),
+		returnEarly("protocol/changecount/changecount.go", "publishOwnCount()", "")),
+	removeTestedRule("publish-unsynced-count", selectVerificationTest("TestPowerLossNeverLooksLikeARestore"),
+		Edit{"protocol/changecount/changecount.go", "t.syncLog(sequence, ", "t.syncLog(0*sequence, "}),
+	removeTestedRule("count-while-unconfirmed", selectVerificationTest("TestAllocationsWithoutAConfirmation"),
+		Edit{"protocol/changecount/changecount.go", "t.local.SuspendChangeCount()", ""}),
+	removeTestedRule("count-is-not-relayed", selectVerificationTest("TestHostsThatWereNeverItsNeighbors"),
+		returnEarly("protocol/changecount/changecount.go", "relayIfUnlinked(node hostid.Node)", "")),
+	removeTestedRule("counts-are-not-fetched", selectVerificationTest("TestHostsThatJoinedLater"),
+		returnEarly("protocol/changecount/changecount.go", "requestTable(peer messaging.Peer)", "")),
+	removeTestedRule("counts-are-not-saved", selectVerificationTest("TestCountsOutliveAPowerFailure"),
+		returnEarly("protocol/changecount/changecount.go", "saveCounts()", "")),
+	removeTestedRule("witness-without-answer", selectVerificationTest("TestImageThatLacksOnly"),
+		Edit{"protocol/verification/witness.go", "(v.needsAnswers() && !known.hasAnswered) || ", ""}),
+	removeTestedRule("stored-export-is-no-proof", selectVerificationTest("TestImageThatLacksAnExport"),
+		returnEarly("protocol/membership/exportcount.go", "scheduleCountRelay(write quorumWrite)", "")),
+	removeTestedRule("minority-confirms", selectVerificationTest("TestOutdatedMinority"),
+		Edit{"protocol/verification/witness.go", "v.needsAnswers() && !v.hasVoterQuorum()", "false"}),
+	removeTestedRule("no-deferred-space", selectVerificationTest("SpaceLast|OriginalLast"),
+		returnEarly("core/allocator/deferral.go", "SetDeferred(spans []block.Span)", "")),
+}

@@ -1,0 +1,17 @@
+# K32: a restored donor had forgotten an export that only voters held
+
+**Found by.** The simulator's campaign; see [the protocol review](protocol-review.md).
+
+**Symptom.** The donor was confirmed, missed the next round, and the voters gave the exported addresses to the recipient while the donor used them.
+
+**Cause.** A pending export is in no ring, so no witness could show it.
+
+**Fix.** An export's quorum write carries its author's [change count](bug-n41-snapshot-forgets-allocations.md). A voter whose ring still lacks the export after 1 s relays that count to the fleet, also after its own restart. Any connected witness then proves the image stale.
+
+**What remains.** Every voter that stored the export is silent from then until after the confirmation. That is [K4](bug-k4-unseen-grant.md) with a voter as the silent host, and has the same proof.
+
+**Alternatives.** Asking the voters at each boot was not built. It takes 21 dials per host, 12,600 after a site's power failure, and a dead voter would delay every boot.
+
+**Test.** `TestImageThatLacksAnExportThatOnlyOneVoterHoldsIsStale`, and the model's rule `relay_export_count`. The two scenarios in which a round discards such an export required that the restored donor serves. They now run at cluster version 3, where that still happens.
+
+**Cost.** A few bytes per export, and one relay per export that takes over 1 s.

@@ -1,0 +1,69 @@
+/*
+ * The change count of one host that loses power or is restored from an image:
+ * internal/protocol/changecount and internal/core/allocator/changecount.go. Its neighbor and a
+ * voter hear counts from it. The witness of its next boot hears only what those two relay.
+ */
+
+#include "../check.pml"
+
+#define MAX_COUNT 4
+
+mtype = { intact_disk_discarded, old_image_confirmed };
+mtype = { stale_detected, state_confirmed, allocated_cut_off };
+mtype = {
+  compare_change_count, publish_only_synced, suspend_until_confirmed,
+  relay_after_link_loss, relay_export_count, save_peer_counts
+};
+mtype = { off, unconfirmed, confirmed, replaced };
+
+mtype phase = confirmed;
+byte count, synced_count, image_count;
+byte neighbor_count, voter_count, witness_count;
+/* For the invariants only: the highest count that any peer has received, and what the disk is. */
+byte received_count;
+bool was_restored, lacks_received_change;
+
+active proctype host() {
+  do
+  /* An allocation, a release or a transfer. An unconfirmed host allocates after a short downtime. */
+  :: d_step { phase == confirmed && count < MAX_COUNT -> count++ }
+  :: d_step { phase == unconfirmed && count < MAX_COUNT ->
+    WHEN(!IS_ENFORCED(suspend_until_confirmed)) count++ END_WHEN;
+    report_event(allocated_cut_off)
+  }
+  :: d_step { phase != off -> synced_count = count }
+  :: d_step { phase == confirmed ->
+    RAISE(neighbor_count, (IS_ENFORCED(publish_only_synced) -> synced_count : count));
+    RAISE(received_count, neighbor_count)
+  }
+  /* An export's quorum write leaves after a sync, and may reach one voter only. */
+  :: d_step { phase == confirmed && count < MAX_COUNT ->
+    count++; synced_count = count; RAISE(voter_count, count); RAISE(received_count, count)
+  }
+  :: d_step { phase == confirmed -> image_count = synced_count }
+  /* The links fail, and the relays arrive, before the machine has booted again. */
+  :: d_step { phase == confirmed || phase == unconfirmed ->
+    phase = off; count = synced_count;
+    WHEN(IS_ENFORCED(relay_after_link_loss)) RAISE(witness_count, neighbor_count) END_WHEN;
+    WHEN(IS_ENFORCED(relay_export_count)) RAISE(witness_count, voter_count) END_WHEN
+  }
+  /* The peers lose power too. */
+  :: d_step { phase == off && !IS_ENFORCED(save_peer_counts) -> neighbor_count = 0; witness_count = 0 }
+  :: d_step { phase == off ->
+    count = image_count; synced_count = count; was_restored = true; lacks_received_change = (count < received_count)
+  }
+  :: d_step { phase == off -> phase = unconfirmed }
+  :: d_step { phase == unconfirmed ->
+    if
+    :: witness_count > count && IS_ENFORCED(compare_change_count) ->
+      phase = replaced;
+      report_event(stale_detected);
+      WHEN(!was_restored) report_violation(intact_disk_discarded) END_WHEN
+    :: else ->
+      phase = confirmed;
+      report_event(state_confirmed);
+      WHEN(lacks_received_change) report_violation(old_image_confirmed) END_WHEN
+    fi
+  }
+  od
+}
