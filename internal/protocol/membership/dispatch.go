@@ -87,14 +87,14 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	return nil
 }
 
-func (m *Membership) handleWriteAcknowledgement(_ hostid.Node, message *writeAcknowledgement) error {
+func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *writeAcknowledgement) error {
 	switch d := m.domains.findCurrentDomain(message.Header); {
 	case d == nil:
 	case message.Sender != m.self.Node:
 		m.network.Send(message.Sender, messaging.KindWriteAcknowledgement, message)
 	case message.Header.Domain == m.identity.ID.Domain:
 		m.admission.recordAdmissionAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
-		m.exports.recordExportAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
+		m.exports.recordExportAcknowledgement(from, message, m.replica.Epoch(message.Header.Domain))
 	}
 	return nil
 }

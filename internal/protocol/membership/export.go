@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,10 +41,11 @@ type exporter struct {
 	pending []*pendingExport
 	// unsent holds the exports of the current event, which share one message.
 	unsent []quorumWrite
-	// latency is how long the export that completed at completedAt took.
+	// latency is how long the successful attempt of the export that completed at completedAt took.
 	latency, completedAt time.Duration
-	// slowRelay is the last voter through which a first attempt timed out.
-	slowRelay hostid.Node
+	// slowRelay is the last voter through which a first attempt timed out, and fastRelay
+	// the one that has since completed a write in its place.
+	slowRelay, fastRelay hostid.Node
 }
 
 type pendingExport struct {
@@ -51,9 +53,22 @@ type pendingExport struct {
 	done func()
 	// queuedAt is the time of the first attempt under the newest epoch.
 	queuedAt time.Duration
-	// relay is the voter of that attempt.
-	relay          hostid.Node
-	isRelayedAgain bool
+	// relay is the voter of that attempt, and secondRelay that of the one at relayedAgainAt, or 0.
+	relay, secondRelay hostid.Node
+	// floodedAt is the time of the first flood, or 0.
+	relayedAgainAt, floodedAt time.Duration
+}
+
+// getAttemptTime returns when the export was first sent to voter.
+func (p *pendingExport) getAttemptTime(voter hostid.Node) time.Duration {
+	switch voter {
+	case p.relay:
+		return p.queuedAt
+	case p.secondRelay:
+		return p.relayedAgainAt
+	default:
+		return max(p.queuedAt, p.floodedAt)
+	}
 }
 
 func (e *exporter) startExport(records ring.Records, done func()) {
@@ -65,7 +80,7 @@ func (e *exporter) startExport(records ring.Records, done func()) {
 }
 
 func (e *exporter) queueExport(export *pendingExport) {
-	export.queuedAt, export.relay, export.isRelayedAgain = e.environment.Now(), e.selectRelay(), false
+	export.queuedAt, export.relay, export.secondRelay, export.floodedAt = e.environment.Now(), e.selectRelay(), 0, 0
 	if e.unsent = append(e.unsent, export.write); len(e.unsent) == 1 {
 		e.environment.Post(e.sendNewExports)
 	}
@@ -104,7 +119,11 @@ func (e *exporter) sendNewExports() {
 }
 
 func (e *exporter) selectRelay() hostid.Node {
-	return e.writer.selectRelay(e.replica.Epoch(e.identity.ID.Domain), e.slowRelay)
+	newest := e.replica.Epoch(e.identity.ID.Domain)
+	if e.fastRelay != e.slowRelay && newest.Voters.Contains(e.fastRelay) && !e.writer.health.isSuspected(e.fastRelay) {
+		return e.fastRelay
+	}
+	return e.writer.selectRelay(newest, e.slowRelay)
 }
 
 func (e *exporter) relayWrites(writes []quorumWrite) {
@@ -141,9 +160,9 @@ func (e *exporter) listOverdue(timeout time.Duration) (overdue []*pendingExport)
 func (e *exporter) relayExportsAgain() {
 	var writes []quorumWrite
 	for _, export := range e.listOverdue(e.computeExportTimeout()) {
-		if !export.isRelayedAgain {
-			export.isRelayedAgain, writes = true, append(writes, export.write)
-			e.slowRelay = export.relay
+		if export.secondRelay == 0 {
+			e.slowRelay, writes = export.relay, append(writes, export.write)
+			export.secondRelay, export.relayedAgainAt = e.selectRelay(), e.environment.Now()
 		}
 	}
 	if len(writes) > 0 {
@@ -155,11 +174,8 @@ func (e *exporter) relayExportsAgain() {
 // resendExports floods the writes that two relays have failed to complete.
 func (e *exporter) resendExports() {
 	e.relayExportsAgain()
-	var writes []quorumWrite
-	for _, export := range e.listOverdue(floodTimeoutFactor * e.computeExportTimeout()) {
-		writes = append(writes, export.write)
-	}
-	if len(writes) == 0 {
+	overdue := e.listOverdue(floodTimeoutFactor * e.computeExportTimeout())
+	if len(overdue) == 0 {
 		e.retry.restartWithin(firstAttemptTimeout / 2)
 		return
 	}
@@ -168,19 +184,27 @@ func (e *exporter) resendExports() {
 		return
 	}
 	e.countEvent("export_flooded")
+	var writes []quorumWrite
+	for _, export := range overdue {
+		export.floodedAt, writes = cmp.Or(export.floodedAt, e.environment.Now()), append(writes, export.write)
+	}
 	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
 		e.writer.broadcastWrites(e.replica.Epoch(e.identity.ID.Domain), e.retry, batch...)
 	}
 	e.retry.recordAttempt()
 }
 
-func (e *exporter) recordExportAcknowledgement(message *writeAcknowledgement, newest *epoch.Epoch) {
+// recordExportAcknowledgement counts a voter's acknowledgement that has arrived from relay.
+func (e *exporter) recordExportAcknowledgement(relay hostid.Node, message *writeAcknowledgement, newest *epoch.Epoch) {
 	var completed ring.Records
 	for _, export := range e.pending {
 		if export.recordAcknowledgement(message, newest) {
 			e.countEvent("export_acknowledged")
 			e.completedAt = e.environment.Now()
-			e.latency = e.completedAt - export.queuedAt
+			e.latency = e.completedAt - export.getAttemptTime(relay)
+			if relay != export.relay {
+				e.fastRelay = relay
+			}
 			completed = append(completed, export.write.Exports...)
 		}
 	}

@@ -1,0 +1,35 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/testing/simulator"
+)
+
+// Each voter that the donor tries as a relay gets a slow disk, until two have one.
+func TestExportsAvoidSlowRelays(t *testing.T) {
+	t.Parallel()
+	d := &transferDriver{script: newScript(t, simulator.Options{CIDR: "10.32.0.0/21"})}
+	d.bootstrapSites(24, 3)
+	voters := getEpoch(d.a[0], d.a[0].ID()).Voters
+	donor := d.FilterHosts(func(member *host) bool { return member.Config.Site == "a" && !voters.Contains(member.ID().Node) })[0]
+	slowRelays := make(map[*host]bool)
+	d.shouldDrop = func(message *simulator.Message) bool {
+		if message.Type == "writeRequest" && message.From == donor && len(slowRelays) < 2 {
+			slowRelays[message.To], message.To.Disk.SyncLatency = true, time.Second
+		}
+		return false
+	}
+	for index := range 10 {
+		d.True(d.transferSpan(donor, d.b[0], selectSpan(donor, 0)))
+		timeout := 100 * time.Millisecond
+		if index == 0 {
+			timeout = 600 * time.Millisecond
+		}
+		d.RunFor(timeout)
+		d.Empty(donor.Node.Membership.PendingExports(), "export %d", index)
+		d.RunFor(time.Second)
+	}
+	d.Len(slowRelays, 2)
+}
