@@ -94,6 +94,20 @@ func (r *Ring) SumVector() (sum uint64) {
 	return sum
 }
 
+// HasMoreWritersThan reports whether over limit writers have a current register.
+func (r *Ring) HasMoreWritersThan(limit int) bool {
+	if len(r.hosts.slots) <= limit {
+		return false
+	}
+	writerCount := 0
+	for index := range r.hosts.slots {
+		if r.hosts.slots[index].authoredCount > 0 {
+			writerCount++
+		}
+	}
+	return writerCount > limit
+}
+
 // SelectEntriesAbove returns the entries of the ring's vector that exceed those of other.
 func (r *Ring) SelectEntriesAbove(other Vector) (selected Vector) {
 	for index, position := range r.indexPositions(other) {

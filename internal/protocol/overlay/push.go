@@ -232,7 +232,7 @@ func (p *pusher) sendPushes(l *link) (hasSent bool) {
 	var deltas []epochUpdate
 	sendPush := func() {
 		p.environment.Counters["overlay.records_pushed"] += uint64(len(buffer.records))
-		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(buffer.records, buffer.vector, p.state.Epoch)}))
+		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(buffer.records, truncateVector(buffer.vector), p.state.Epoch)}))
 		deltas, buffer.records, buffer.vector = nil, buffer.records[:0], buffer.vector[:0]
 	}
 	changes := p.journal.listChanges(l.nextChangeIndex)

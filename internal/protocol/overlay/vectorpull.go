@@ -18,7 +18,14 @@ const (
 	// maxUnnumberedCount is the number of ranges that every pull by vector would fetch again, from
 	// which hashes cost less. They are by authors that ended before cluster version 3.
 	maxUnnumberedCount = 4096
+	// maxVectorLength entries fit in a frame beside a page of records. A host whose ring has more writers pulls by hash.
+	maxVectorLength = 65536
 )
+
+// truncateVector drops the entries that exceed maxVectorLength, which is always safe.
+func truncateVector(vector ring.Vector) ring.Vector {
+	return vector[:min(len(vector), maxVectorLength)]
+}
 
 // vectorSession fetches the records of one peer that the local version vector does not
 // cover, page by page. The peer keeps no state.
@@ -44,7 +51,7 @@ func newVectorSession(epochs *epochExchange, l *link) *vectorSession {
 }
 
 func (s *vectorSession) buildQuery() query {
-	encoded := compact.Encode(nil, s.state.Ring().CopyVector(), func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
+	encoded := compact.Encode(nil, truncateVector(s.state.Ring().CopyVector()), func(domain hostid.Domain) *epoch.Epoch { return s.tables[domain] })
 	return query{Vector: &encoded, First: s.next, OmitsRecords: s.omitsRecords}
 }
 
@@ -77,7 +84,7 @@ func answerVectorQuery(epochs *epochExchange, l *link, body *query) (reply answe
 		return reply, err
 	}
 	if body.First == 0 {
-		reply.Vector = compact.Encode(nil, epochs.state.Ring().SelectEntriesAbove(vector), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
+		reply.Vector = compact.Encode(nil, truncateVector(epochs.state.Ring().SelectEntriesAbove(vector)), func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
 	}
 	pageSize := vectorPageSize
 	if l.peer.Site == epochs.self.Site {
