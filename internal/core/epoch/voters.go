@@ -146,6 +146,7 @@ func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 	}
 	voters = voters.rotateToLowest(spare)
 	retained := slices.DeleteFunc(slices.Clone(borrowable), func(id hostid.ID) bool { return !slices.Contains(e.Voters, id) })
+	voters = voters.PadToMinimum(e.selectSiteHosts(retained, poll.Epochs)).PadToMinimum(e.selectSiteHosts(borrowable, poll.Epochs))
 	voters = voters.PadToMinimum(retained).PadToMinimum(borrowable)
 	switch {
 	case len(voters) == MinVoterCount-1:
@@ -162,6 +163,22 @@ func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 		return e.Voters
 	}
 	return voters
+}
+
+// selectSiteHosts returns the hosts of ids whose domain, which is among epochs, has the site of e.
+func (e *Epoch) selectSiteHosts(ids []hostid.ID, epochs []*Epoch) []hostid.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id hostid.ID) bool {
+		return !slices.ContainsFunc(epochs, func(other *Epoch) bool { return other.Domain == id.Domain && other.Site == e.Site })
+	})
+}
+
+// SelectLocalReplacements returns the candidates that a round would prefer to a voter from another
+// site: the hosts of other domains of e's own site. With those, the domain keeps its quorum in a split.
+func (e *Epoch) SelectLocalReplacements(candidates []hostid.ID, epochs []*Epoch) []hostid.ID {
+	if len(e.selectSiteHosts(e.Voters, epochs)) == len(e.Voters) {
+		return nil
+	}
+	return slices.DeleteFunc(e.selectSiteHosts(candidates, epochs), func(id hostid.ID) bool { return id.Domain == e.Domain || e.Voters.Contains(id.Node) })
 }
 
 // hasEnded reports whether id, of any domain, is known to be fenced, retired or in a closed domain.

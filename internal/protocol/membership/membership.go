@@ -126,6 +126,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 func (m *Membership) handleConnected(peer messaging.Peer) {
 	m.resumer.scheduleResume(peer)
 	m.domains.scheduleSplitPoll(peer.Node, true)
+	m.domains.scheduleVoterReplacements(peer.Site)
 }
 
 func (m *Membership) handleSynchronized(messaging.Peer) {

@@ -188,7 +188,7 @@ func addToPollResult(result *epoch.PollResult, host introduction, writes []store
 
 func (r *round) hasQuorum() bool { return r.proposer.IsPrepared() && r.polled.IsPollQuorum(r.answered) }
 
-// inviteVoters awaits hosts of other domains if too few responders could be
+// inviteVoters awaits hosts of other domains if they could replace a voter from another site, or if too few responders could be
 // voters, and reports whether it found any. It runs once, and only with a quorum: an invited
 // host cannot leave until the round is decided.
 func (r *round) inviteVoters() bool {
@@ -196,14 +196,17 @@ func (r *round) inviteVoters() bool {
 		return false
 	}
 	r.hasInvited = true
-	stayingCount := 0
+	stayingCount, awaitedCount := 0, len(r.awaited)
 	for _, responder := range r.result.Responders {
 		if !responder.IsLeaving {
 			stayingCount++
 		}
 	}
+	for _, id := range r.coordinator.listLocalReplacements() {
+		r.awaitNode(id.Node)
+	}
 	if stayingCount >= epoch.MinVoterCount {
-		return false
+		return len(r.awaited) > awaitedCount
 	}
 	for _, id := range r.coordinator.listActiveNeighbors() {
 		if id.Domain != r.coordinator.id {

@@ -119,7 +119,7 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonTakeover
 	case s.needsPlanRound():
 		return reasonPlan
-	case s.canImproveVoters(), s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
+	case s.canImproveVoters(), len(s.listLocalReplacements()) > 0, s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
 		return reasonVoters
 	case newest.IsRebootedVoter(s.self.Node, s.voter.identity.getBootToken()):
 		return reasonReboot
@@ -168,6 +168,23 @@ func (s *scheduler) canImproveVoters() bool {
 			return member.State == epoch.Active && !voters.Contains(member.ID.Node)
 		})
 	})
+}
+
+// listLocalReplacements considers only neighbors, because a domain without a quorum lists its dead hosts as active.
+func (d domainScope) listLocalReplacements() []hostid.ID {
+	if !d.getNewestEpoch().HasBorrowedVoters() {
+		return nil
+	}
+	return d.getNewestEpoch().SelectLocalReplacements(d.listActiveNeighbors(), d.replica.Epochs())
+}
+
+// scheduleVoterReplacements runs when the host has a new neighbor in site.
+func (t *domainTable) scheduleVoterReplacements(site string) {
+	for _, newest := range t.replica.Epochs() {
+		if t.isRunning() && newest.Site == site && newest.HasBorrowedVoters() {
+			t.getDomain(newest.Domain).scheduler.scheduleRound()
+		}
+	}
 }
 
 func (s *scheduler) scheduleRound() {
