@@ -198,8 +198,7 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 			continue
 		}
 		q.host.Counters.Increment("refill.requests_refused")
-		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued,
-			advice.CauseNoDonor.Explainf("no reachable host has granted one"))))
+		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued, explainMissingDonor(q.host))))
 	}
 	return q.nextTimeoutAt
 }
