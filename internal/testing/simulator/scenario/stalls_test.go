@@ -71,3 +71,16 @@ func TestHostRetiresAlthoughAnotherDiesInEveryRound(t *testing.T) {
 	knownbug.ExpectFailure(t, "K24", stall)
 	s.requireRecovery()
 }
+
+// This is what a suspended host's donation without a quorum would cost.
+func TestHostInRepairBlocksNoLaterReclaim(t *testing.T) {
+	s := newScript(t, simulator.Options{HasFenceHook: true})
+	a := s.AddHosts("a", 5)
+	s.Bootstrap()
+	s.RunFor(settleTime)
+	a[4].Crash()
+	s.RunFor(time.Hour)
+	id := a[3].ID()
+	a[3].Destroy()
+	s.waitForTakeover(a[0], id)
+}
