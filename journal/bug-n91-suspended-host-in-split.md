@@ -1,0 +1,22 @@
+# N91: a suspended host shares no space on a side without a quorum (open)
+
+**Found by** models acting as testers. A host that was down when a split began neither gives nor gets addresses on the side without a quorum.
+
+**Cause.** Grants pass only between eligible hosts, and readmission is a quorum write.
+
+## Attempts
+
+| Attempt | Result |
+|---|---|
+| Drop the rules for donors and authors. | The model reaches a duplicate in 19,718 states. |
+| Treat a suspended host as eligible until it is fenced. | Built as a prototype. The suspended host donates in the split. But one stopped host then blocks every later reclaim of its site: `TestHostInRepairBlocksNoLaterReclaim` fails for a host that dies an hour later. A site of 600 nearly always has a host in repair, so P11 would never hold. Not landed. |
+
+## Why it cannot receive
+
+S is suspended. X later goes silent, and is destroyed. In one history S is switched off throughout. In the other it runs beside X behind a cut, and gets addresses from it. The majority sees the same messages in both. P11 and P48 require it to reclaim X in the first, which gives duplicates in the second.
+
+The other direction has no such proof. S could donate if its own reclaim waited for every host that has gone silent since its suspension. That weakens P48 for every host that is declared late, and needs directed links in the retirement rule. It was not built.
+
+## What changed
+
+The suspended host's refusal already named its cause. Its neighbor's advised adding a block, and now names the suspended peer. A host that has no link to that peer still gives the general message. Expected failure: `TestSuspendedHostDonatesWithoutAQuorum`.
