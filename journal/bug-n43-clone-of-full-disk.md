@@ -6,8 +6,8 @@
 
 **Cause.** The original authenticates the clone's probe, cannot sync its log, and closes the connection. The clone took that for an endpoint without a daemon.
 
-**Fix.** A probe that is authenticated, and ends without a hello or a refusal, is undecided and is repeated after 0.8 s. Only a holder of the cluster key can delay a host in that way.
+**Fix.** A daemon answers the probe of a rebooted member without waiting for its log. A first fix repeated the probe instead, and caused [N200](bug-n200-full-disk-blocks-reboot.md).
 
-**Test.** `TestCloneWaitsForAnOriginalWhoseDiskHasFailed`.
+**Test.** `TestCloneYieldsToAnOriginalWhoseDiskHasFailed`.
 
-**Cost.** A host with a new address stays `unconfirmed` while any daemon with a failed disk has its previous one.
+**Cost.** None.

@@ -22,6 +22,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.recordHookAnswers(e, poll)
 	next.recordFormerMachines(e)
 	next.recordLeaves(e, poll)
+	next.recordUninspected(poll)
 	return next
 }
 

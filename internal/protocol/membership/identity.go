@@ -62,6 +62,8 @@ type identityKeeper struct {
 	isSynchronized bool
 	// stalled holds, oldest first, the epochs under which a first admission of this process has timed out.
 	stalled []header
+	// needsInspection is the argument of SetInspectionCheck, or nil.
+	needsInspection func() bool
 	// mayJoin, if not nil, is the condition of the first admission.
 	mayJoin   func() bool
 	isLeaving bool
@@ -238,6 +240,7 @@ func (k *identityKeeper) findOwnDomain() *epoch.Epoch {
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
 func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving}}
+	result.Responder.NeedsInspection = k.needsInspection != nil && k.replica.HasUnreleasedClosure() && k.needsInspection()
 	if !result.ID.IsZero() && result.ID.Domain != polled.Domain && !k.isLeaving {
 		k.recordVoterOffer(polled)
 	}

@@ -66,6 +66,11 @@ func (m *Membership) ListDroppedExportRecipients() (recipients []hostid.ID) {
 	return slices.Compact(recipients)
 }
 
+// SetInspectionCheck sets the source of epoch.Responder.NeedsInspection.
+func (m *Membership) SetInspectionCheck(needsInspection func() bool) {
+	m.identity.needsInspection = needsInspection
+}
+
 // GetNewestOwnerID returns Self, or the last of ListClosedIdentities while the host joins another domain.
 func (m *Membership) GetNewestOwnerID() hostid.ID { return m.identity.getNewestOwnerID() }
 

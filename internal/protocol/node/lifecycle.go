@@ -47,6 +47,7 @@ func (n *Node) startLifecycle() {
 		// A host whose state is known to be current loses a range only through another host's fault.
 		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
 	}
+	n.Membership.SetInspectionCheck(n.Gate.MayHaveUnprotectedAddress)
 	n.Membership.Subscribe(n.applyState)
 	n.Replica.Subscribe(func(change replica.Change) {
 		if change.Flags != 0 {

@@ -98,6 +98,8 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	reply := h.buildHello()
 	reply.IsFull, reply.Redirect = h.checkCapacity(request)
 	l.announcedCluster = reply.Cluster
+	// A rebooted member may be looking for its original, which must answer even if its disk has failed. The reply promises nothing.
+	l.isUnsynced = request.Purpose == purposeProbe && request.Cluster != 0 && !request.Boot.IsConfirmed()
 	h.links.sendFrame(l, encodeFrame(frameHello, reply))
 	if err := h.checkCompatibility(request); err != nil {
 		return err

@@ -45,16 +45,11 @@ type incarnationGuard struct {
 
 // ProbeClone looks for another process with the host's Node at endpoint.
 // isUndecided means that a process accepted the connection there but did not
-// answer, or that this host canceled the dial. A daemon whose disk has failed authenticates
-// the connection, and then closes it because it cannot sync its log.
+// answer, or that this host canceled the dial.
 func (g *incarnationGuard) ProbeClone(endpoint string, done func(isUndecided bool)) {
 	var dial *link
-	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(reply *hello, err error) {
+	dial = g.links.dialLink(endpoint, 0, purposeProbe, func(_ *hello, err error) {
 		isTimeout := err != nil && g.environment.Now()-dial.openedAt >= handshakeTimeout/2
-		if dial.isUp && reply == nil && !isTimeout && !isRefusal(err) {
-			g.environment.AfterFunc(redialInterval, func() { done(true) })
-			return
-		}
 		g.environment.Post(func() { done((dial.isAccepted && isTimeout) || errors.Is(err, errDialCanceled)) })
 	})
 }

@@ -378,6 +378,21 @@ func TestReleaseIsRefusedWhileAnInterfaceHasALockedAddress(t *testing.T) {
 	require.NoError(t, a[0].Recover().Wait().Err)
 }
 
+// That host is stopped, and is listed by its new identity.
+func TestReleaseWaitsForASilentHostThatIsListedByItsIdentity(t *testing.T) {
+	cluster, a, survivors, _ := createLostQuorum(t, 1)
+	offset := survivors[0].AllocateNext().Wait().Result
+	survivors[0].Config.Site = "a"
+	successor := survivors[0].WipeDisk()
+	successor.Kernel.Configured.Add(offset)
+	cluster.RunFor(10 * time.Second)
+	require.ErrorContains(t, recoverWithOnly(a[0], append(a, survivors...)...).Wait().Err, cluster.Block.ToAddress(offset).String())
+	inventory := []string{"a-0", "a-1", "a-2", "a-3", survivors[1].String(), successor.ID().String()}
+	successor.Crash()
+	call := a[0].RecoverWith(simulator.RecoverOptions{ListMachines: func() []string { return inventory }, Timeout: time.Minute})
+	requireWait(t, call, api.WaitSilentMachine, successor.String())
+}
+
 // That host answers the command's first polls, and is cut off before the last listed machine answers, or during the inspection.
 func TestReleaseWaitsForASilentHostWhoseInterfaceMayHaveALockedAddress(t *testing.T) {
 	for _, failsScans := range []bool{false, true} {

@@ -204,8 +204,10 @@ func (s *step) isAcknowledged(node hostid.Node) bool {
 	if answer := s.poll.answers[node]; answer != nil {
 		return answer.HasLeft || epoch.FindConfirmedMember(s.poll.epochs, node) != nil
 	}
-	// A silent identity has reported to its domain.
-	return epoch.FindConfirmedMember(s.progress.settledEpochs, node) != nil
+	// A silent identity has reported to its domain, which does not replace an inspection.
+	settled := s.progress.settledEpochs
+	member := epoch.FindConfirmedMember(settled, node)
+	return member != nil && !slices.ContainsFunc(settled, func(polled *epoch.Epoch) bool { return polled.NeedsInspection(member.ID) })
 }
 
 // awaitLines adds a wait for each unacknowledged machine of lines, unless checkSettled has added one for its domain.
@@ -218,6 +220,8 @@ func (s *step) awaitLines(lines []string) {
 			switch member := epoch.FindConfirmedMember(s.poll.epochs, listed.node); {
 			case listed.node == 0 || s.isAcknowledged(listed.node):
 			case member != nil && !s.progress.hasSettled(member.ID.Domain):
+			case member != nil:
+				s.awaitHost(api.WaitSilentMachine, describeMember(s.replica.Epoch(member.ID.Domain), member))
 			case listed.answer == nil:
 				s.awaitHost(api.WaitJoiningHost, api.Host{ID: line})
 			default:

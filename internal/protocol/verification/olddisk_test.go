@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -35,7 +34,7 @@ func TestImageOfAHostThatHasLeftIsStale(t *testing.T) {
 	require.NotNil(t, restored.Successor)
 }
 
-func TestCloneWaitsForAnOriginalWhoseDiskHasFailed(t *testing.T) {
+func TestCloneYieldsToAnOriginalWhoseDiskHasFailed(t *testing.T) {
 	cluster, hosts := startCluster(t, 4)
 	original, id := hosts[3], hosts[3].ID()
 	original.BreakDisk()
@@ -45,11 +44,24 @@ func TestCloneWaitsForAnOriginalWhoseDiskHasFailed(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	clone := original.Clone(original.Disk.CopyImage())
 	cluster.RunFor(time.Minute)
-	require.Equal(t, node.Unconfirmed, clone.Node.State())
-	original.RepairDisk()
-	cluster.RunFor(time.Minute)
 	require.NotNil(t, clone.Successor)
 	require.Equal(t, id, original.ID())
+}
+
+func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	failed, moved := hosts[3], hosts[4]
+	failed.BreakDisk()
+	failed.AllocateNext()
+	cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	moved.CutPower()
+	moved.ExcludeFromLedger()
+	moved.Config.Endpoint = failed.Config.Endpoint
+	rebooted := moved.Clone(moved.Disk.CopyImage())
+	rebooted.ExcludeFromLedger()
+	cluster.RunFor(2 * verification.PeerTimeout)
+	require.NoError(t, rebooted.Node.CheckConfirmed())
 }
 
 // supersedeGrant restores a donor without its grant, and moves the address until its record

@@ -91,6 +91,8 @@ var closureMutations = []Mutation{
 		Edit{"protocol/command/recover.go", "return isInside && ", "return false && isInside && "}),
 	removeTestedRule("uninspected-host-acknowledges", inspectionTests,
 		Edit{"protocol/recovery/baseline.go", "acknowledgement{answer.NeedsInspection}", "acknowledgement{}"}),
+	removeTestedRule("row-replaces-an-inspection", inspectionTests,
+		Edit{"core/epoch/successor.go", "next.recordUninspected(poll)", ""}),
 	removeTestedRule("release-skips-a-required-inspection", inspectionTests,
 		returnEarly("protocol/recovery/step.go", "collectUninspectedHosts() map[hostid.Node]api.Host", "nil")),
 	removeTestedRule("closed-identity-proves-nothing", inventoryTests,

@@ -35,7 +35,7 @@ var identityMutations = []Mutation{
 	removeTestedRule("leave-proves-nothing", verificationTests,
 		Edit{"core/epoch/successor.go", "next.recordLeaves(e, poll)", ""}),
 	removeTestedRule("closed-probe-finds-no-original", verificationTests,
-		Edit{"protocol/overlay/incarnation.go", "if dial.isUp && ", "if false && "}),
+		Edit{"protocol/overlay/handshake.go", "l.isUnsynced = request", "l.isUnsynced = false && request"}),
 	removeTestedRule("unlisted-seed-is-not-awaited", verificationTests,
 		returnEarly("protocol/overlay/unlistedseeds.go", "HasUnlistedSeed() bool", "false")),
 	removeTestedRule("round-fences-a-failed-disk", Test{"internal/protocol/membership", "TestRoundFencesNoHost"},
