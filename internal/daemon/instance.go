@@ -110,7 +110,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	i.fingerprints.Store(new(ListFingerprints(keys)))
 	i.transport, err = transport.Listen(transport.Config{
 		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,
-		IsWaiting: func() bool { return i.node.Replica.Genesis() == nil },
+		FormatDialerLabel: func() string { return i.node.Overlay.FormatDialerLabel() },
 	})
 	if err != nil {
 		return err
@@ -212,8 +212,6 @@ func (i *instance) recordRejection(remote net.Addr, cause error) {
 	if errors.Is(cause, clusterkey.ErrUnknownKey) {
 		i.rejections.addRejection(remote, cause)
 		i.rejectionLog.Do(func() { i.logger.Warn("refused a peer", "address", remote.String(), "error", cause) })
-		if !transport.IsDialerWaiting(cause) {
-			i.loop.Post(func() { i.node.Overlay.RecordUnknownKey(remote.String()) })
-		}
+		i.loop.Post(func() { i.node.Overlay.RecordUnknownKey(remote.String(), transport.GetDialerLabel(cause)) })
 	}
 }

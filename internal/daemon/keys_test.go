@@ -1,7 +1,9 @@
 package daemon_test
 
 import (
+	"encoding/json"
 	"errors"
+	"net/netip"
 	"os"
 	"strings"
 	"testing"
@@ -70,4 +72,27 @@ func TestWaitingHostWithAnotherKeyDoesNotPreventInit(t *testing.T) {
 	waiting.Start()
 	seed.WaitUntil("a refusal", hasPeerProblem)
 	seed.InitCluster()
+}
+
+func TestOnlyAClusterThatMayUseTheBlockPreventsInit(t *testing.T) {
+	t.Parallel()
+	const newCIDR = "10.99.0.0/24"
+	for _, key := range []clusterkey.Key{{1}, {2}} {
+		for _, hasAddedBlock := range []bool{false, true} {
+			member, seed := startSingleHost(t, testCIDR), daemontest.NewHost(t, "a-2", newCIDR)
+			if hasAddedBlock {
+				_, err := client.Post[json.RawMessage](t.Context(), member.Client, api.PlanChangePath, api.PlanChange{AddedBlock: &api.Block{CIDR: netip.MustParsePrefix(newCIDR)}})
+				require.NoError(t, err)
+			}
+			require.NoError(t, clusterkey.Keyring{key}.ReplaceFile(seed.Config.KeyFile))
+			member.Stop()
+			member.Config.Seeds = []string{seed.Start().Daemon.Endpoint()}
+			member.Start()
+			if seed.WaitUntil("a refusal", hasPeerProblem); hasAddedBlock {
+				seed.WaitUntil("no advice to run init", func(overview api.Overview) bool { return !strings.Contains(overview.Explanation, "ringlet init") })
+			} else {
+				seed.InitCluster()
+			}
+		}
+	}
 }

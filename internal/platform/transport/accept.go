@@ -27,13 +27,18 @@ var (
 	errEvicted  = fmt.Errorf("evicted by the limit of %d concurrent handshakes", maxHandshakeCount)
 )
 
-type waitingDialerError struct{ error }
+type rejectionError struct {
+	error
+	dialerLabel string
+}
 
-func (e waitingDialerError) Unwrap() error { return e.error }
+func (e rejectionError) Unwrap() error { return e.error }
 
-// IsDialerWaiting reports whether the dialer of a rejected connection has declared that it has no cluster.
-func IsDialerWaiting(rejectionCause error) bool {
-	return errors.As(rejectionCause, new(waitingDialerError))
+// GetDialerLabel returns the unauthenticated label of a rejected connection, or "".
+func GetDialerLabel(rejectionCause error) string {
+	var rejection rejectionError
+	errors.As(rejectionCause, &rejection)
+	return rejection.dialerLabel
 }
 
 type handshakeSlot struct {
@@ -67,13 +72,9 @@ func (t *Transport) acceptConnections() {
 		accepted := t.startLink(func(inbound *link) error {
 			return inbound.serveSocket(socket, true, func(err error) {
 				close(finished)
-				if err == nil || t.config.ReportRejection == nil || t.lifetime.Err() != nil {
-					return
+				if err != nil && t.config.ReportRejection != nil && t.lifetime.Err() == nil {
+					t.config.ReportRejection(socket.RemoteAddr(), rejectionError{explainFailure(err), inbound.dialerLabel})
 				}
-				if err = explainFailure(err); inbound.isDialerWaiting {
-					err = waitingDialerError{err}
-				}
-				t.config.ReportRejection(socket.RemoteAddr(), err)
 			})
 		})
 		slots[index] = handshakeSlot{accepted.fail, time.Now(), finished}

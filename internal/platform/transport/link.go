@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,9 +32,8 @@ const (
 	bufferBytes        = 2048
 	// maxRecordBytes is the largest payload of one TLS record.
 	maxRecordBytes = 16 << 10
-	// waitingServerName is the TLS server name in the dials of a host without a cluster.
-	// A peer can read it even if the keys differ.
-	waitingServerName = "waiting.ringlet.invalid"
+	// serverNameSuffix follows the dialer's label in the TLS server name, which a peer can read even if the keys differ.
+	serverNameSuffix = ".ringlet.invalid"
 )
 
 var errClosed = errors.New("link closed locally")
@@ -51,8 +51,8 @@ type link struct {
 	session atomic.Pointer[tls.Conn]
 	// isClosed records a call of Transport.Close. Only the event loop uses it.
 	isClosed bool
-	// isDialerWaiting means that the dialer has no cluster. Only the link's reading goroutine uses it.
-	isDialerWaiting bool
+	// dialerLabel is that of Config.FormatDialerLabel. Only the link's reading goroutine uses it.
+	dialerLabel string
 	// bulkEventCount counts the link's events that wait in the event loop's bulk queue.
 	bulkEventCount atomic.Int32
 
@@ -119,12 +119,12 @@ func (l *link) authenticatePeer(socket net.Conn, inbound bool) (session *tls.Con
 		limited := &limitedConn{Conn: socket}
 		session = tls.Server(limited, l.transport.tlsConfig.Load())
 		err = limited.runHandshake(l.transport.handshakeLimit, session.Handshake)
-		l.isDialerWaiting = session.ConnectionState().ServerName == waitingServerName
+		l.dialerLabel = strings.TrimSuffix(session.ConnectionState().ServerName, serverNameSuffix)
 	} else {
 		config := l.transport.tlsConfig.Load()
-		if l.isDialerWaiting {
+		if l.dialerLabel != "" {
 			config = config.Clone()
-			config.ServerName = waitingServerName
+			config.ServerName = l.dialerLabel + serverNameSuffix
 		}
 		session = tls.Client(socket, config)
 		err = session.Handshake()

@@ -46,8 +46,8 @@ type Config struct {
 	// ReportRejection, if not nil, is called concurrently for each inbound
 	// connection that fails its handshake.
 	ReportRejection func(remote net.Addr, cause error)
-	// IsWaiting, if not nil, runs on the event loop and reports whether the host has no cluster.
-	IsWaiting func() bool
+	// FormatDialerLabel, if not nil, runs on the event loop. Its result, a part of a DNS name, is sent in each dial before any encryption.
+	FormatDialerLabel func() string
 }
 
 // Transport owns a host's listener and links. Dial, Send and Close must be called
@@ -128,9 +128,12 @@ func (t *Transport) SetKeys(keys clusterkey.Keyring) error {
 
 // Dial implements env.Transport.
 func (t *Transport) Dial(endpoint string) env.LinkID {
-	isWaiting := t.config.IsWaiting != nil && t.config.IsWaiting()
+	label := ""
+	if t.config.FormatDialerLabel != nil {
+		label = t.config.FormatDialerLabel()
+	}
 	return t.startLink(func(outbound *link) error {
-		outbound.isDialerWaiting = isWaiting
+		outbound.dialerLabel = label
 		socket, err := dialEndpoint(outbound.lifetime, t.dialer, endpoint)
 		if err != nil {
 			return err

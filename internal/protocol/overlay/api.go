@@ -97,8 +97,13 @@ func (o *Overlay) ExpectCluster(cluster replica.ClusterID) { o.expectedCluster =
 // CheckFounding returns the reason why this host must not take part in founding a cluster, or nil.
 func (o *Overlay) CheckFounding() error { return o.clusters.CheckFounding() }
 
-// RecordUnknownKey reports that a dialer at address, which may belong to a cluster, has another key.
-func (o *Overlay) RecordUnknownKey(address string) { o.clusters.RecordUnknownKey(address) }
+// FormatDialerLabel returns the label for this host's dials.
+func (o *Overlay) FormatDialerLabel() string { return o.clusters.FormatDialerLabel() }
+
+// RecordUnknownKey reports that a dialer at address has another key.
+func (o *Overlay) RecordUnknownKey(address, dialerLabel string) {
+	o.clusters.RecordUnknownKey(address, dialerLabel)
+}
 
 // ExplainForeignCluster describes a recently met cluster with an overlapping block, if any.
 func (o *Overlay) ExplainForeignCluster() string { return o.clusters.ExplainForeignCluster() }

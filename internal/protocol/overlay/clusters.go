@@ -2,7 +2,9 @@ package overlay
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"ringlet/internal/advice"
@@ -31,11 +33,10 @@ func (g *clusterGuard) CheckFounding() error {
 	return nil
 }
 
-// recordExistingCluster runs for every hello, also one that is refused. The blocks
-// are not compared, because a hello omits those that its cluster has added.
+// recordExistingCluster runs for every hello, also one that is refused.
 func (g *clusterGuard) recordExistingCluster(remote *hello, incompatibility error) {
 	switch {
-	case remote.Cluster == 0:
+	case remote.Cluster == 0, incompatibility != nil && g.isDisjoint(remote.CoveringPrefix):
 	case incompatibility == nil:
 		g.refuseFounding(fmt.Errorf("cluster %s exists on this block: its member at %s has contacted host %q, which joins as soon as it can connect back",
 			remote.Cluster, remote.Peer.Endpoint, g.self.Name))
@@ -45,10 +46,43 @@ func (g *clusterGuard) recordExistingCluster(remote *hello, incompatibility erro
 	}
 }
 
-// RecordUnknownKey runs when a dialer that may belong to a cluster has failed to authenticate.
-func (g *clusterGuard) RecordUnknownKey(address string) {
-	g.refuseFounding(fmt.Errorf("a cluster may exist: a host at %s has contacted host %q with a different cluster key; "+
-		"copy that cluster's key file to join it, or stop that host and wait a minute to found a new one", address, g.self.Name))
+// computeCoveringPrefix returns the longest prefix that contains every IPv4 block. It is zero without a cluster.
+func (h *localHost) computeCoveringPrefix() netip.Prefix {
+	if h.getCluster() == 0 {
+		return netip.Prefix{}
+	}
+	covering := h.state.Block().Prefix
+	for _, entry := range h.state.Plan().Entries {
+		for covering.Bits() > 0 && !covering.Contains(entry.Block.Prefix.Addr()) {
+			covering = netip.PrefixFrom(covering.Addr(), covering.Bits()-1).Masked()
+		}
+	}
+	return covering
+}
+
+// isDisjoint reports whether a cluster with that covering prefix is known not to use this host's block.
+func (g *clusterGuard) isDisjoint(covering netip.Prefix) bool {
+	return covering.IsValid() && !covering.Overlaps(g.state.Block().Prefix)
+}
+
+// waitingDialerLabel is the label of a host without a cluster.
+const waitingDialerLabel = "waiting"
+
+// FormatDialerLabel returns what a peer learns from a dial of this host even if their keys differ.
+func (g *clusterGuard) FormatDialerLabel() string {
+	if covering := g.computeCoveringPrefix(); covering.IsValid() {
+		return strings.Replace(covering.String(), "/", "-", 1)
+	}
+	return waitingDialerLabel
+}
+
+// RecordUnknownKey runs when a dialer has failed to authenticate. An older daemon has no label.
+func (g *clusterGuard) RecordUnknownKey(address, dialerLabel string) {
+	if covering, _ := netip.ParsePrefix(strings.Replace(dialerLabel, "-", "/", 1)); dialerLabel == waitingDialerLabel || g.isDisjoint(covering) {
+		return
+	}
+	g.refuseFounding(fmt.Errorf("a cluster may exist on this block: a host at %s has contacted host %q with a different cluster key; "+
+		"copy that cluster's key file to join it, or choose another --cidr; the refusal ends a minute after the last such contact", address, g.self.Name))
 }
 
 func (g *clusterGuard) refuseFounding(reason error) {

@@ -76,7 +76,8 @@ func (h *localHost) hasEpochs(numbers epochNumbers) bool {
 }
 
 func (h *localHost) buildHello() hello {
-	return hello{MinVersion: h.state.Version(), MaxVersion: h.self.MaxVersion, Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot}
+	return hello{MinVersion: h.state.Version(), MaxVersion: h.self.MaxVersion, Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot,
+		CoveringPrefix: h.computeCoveringPrefix()}
 }
 
 func (h *localHost) checkCluster(peerName string, peerCluster replica.ClusterID) error {

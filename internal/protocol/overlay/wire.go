@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"net/netip"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
@@ -80,6 +82,8 @@ type hello struct {
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
+	// CoveringPrefix contains every block of Cluster. Older daemons omit it.
+	CoveringPrefix netip.Prefix `cbor:"23,keyasint,omitzero"`
 }
 
 // closeNotice ends a link on purpose. Without an Error it is no failure.
