@@ -78,6 +78,7 @@ func TestGenerateFixture(t *testing.T) {
 	postOperation(t, founder, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{reclaimedID}, IsDestroyed: true})
 	time.Sleep(idleDuration)
 	postOperation(t, founder, api.ClearConflictsPath, nil)
+	rebootAtEndpoint(t, survivors[3], formatEndpoint(len(hosts)+1))
 	for _, host := range survivors {
 		require.NoError(t, host.Release(t.Context(), "released"))
 	}
@@ -98,6 +99,15 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	states = append(states, hostState{Name: leaver.Config.Name, Endpoint: leaver.Config.Listen, HasLeft: true})
 	saveFixture(t, filepath.Join("testdata", *fixtureName), append(slices.Clone(survivors), leaver), states)
+}
+
+// rebootAtEndpoint makes host defer its addresses.
+func rebootAtEndpoint(t *testing.T, host *daemontest.Host, endpoint string) {
+	host.Stop()
+	time.Sleep(idleDuration)
+	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
+	host.Config.Listen = endpoint
+	host.Start().WaitUntilServing()
 }
 
 // extendPlan adds a block with its own gateway and an exclusion, an IPv6 prefix and a reservation.
@@ -204,7 +214,7 @@ func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host,
 		if !states[index].HasLeft {
 			states[index].Replayed = replayLog(t, host)
 			t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
-			require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID}))
+			require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID, Uptime: spool.ReadUptime()}))
 		}
 		require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, host.Config.Name), os.DirFS(dataDirectory)))
 	}

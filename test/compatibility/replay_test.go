@@ -29,10 +29,12 @@ type replayedState struct {
 	ClosureProgress map[string]epoch.ClosureProgress `json:"closure_progress"`
 	// Entries holds the comparedEntries of a new snapshot, in CBOR's diagnostic notation.
 	Entries map[string]string `json:"entries"`
+	// ChangeCount is 0 before cluster version 4.
+	ChangeCount uint64 `json:"change_count,omitempty"`
 }
 
 // comparedEntries names the entry kinds whose state has no complete accessor.
-var comparedEntries = map[env.EntryKind]string{0x36: "closures", 0x40: "identity", 0x47: "unreported"}
+var comparedEntries = map[env.EntryKind]string{0x11: "peer_counts", 0x12: "deferral", 0x36: "closures", 0x40: "identity", 0x47: "unreported"}
 
 func parseLog(t *testing.T, dataDirectory string) logformat.Contents {
 	data, err := os.ReadFile(filepath.Join(dataDirectory, "state.log"))
@@ -55,6 +57,7 @@ func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
 		AllocationKinds: map[string]allocator.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
 		ClosureProgress: map[string]epoch.ClosureProgress{}, Entries: map[string]string{},
 	}
+	state.ChangeCount, _ = restored.Allocator.GetChangeCount()
 	allocations, _ := restored.Allocator.ListAllocations()
 	for _, allocation := range allocations {
 		state.AllocationKinds[allocation.ID] = allocation.Kind

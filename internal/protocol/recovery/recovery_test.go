@@ -422,6 +422,12 @@ func TestReleaseWaitsForASilentHostWhoseInterfaceMayHaveALockedAddress(t *testin
 func TestOldImageOfASurvivorIsDetected(t *testing.T) {
 	cluster, a, survivors, _ := createLostQuorum(t, 1)
 	restored := survivors[0]
+	// No peer learns the change count, which would be a second proof.
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "countReport" {
+			message.Deliver()
+		}
+	}
 	cluster.RunFor(time.Minute)
 	image := restored.Disk.CopyImage()
 	require.NoError(t, survivors[1].Claim(restored.Node.Allocator.CopySpace().Ready.Minimum()+5).Wait().Err)
