@@ -12,4 +12,4 @@
 
 **Test.** The first four tests of `protocol/claims/static_test.go`.
 
-**Cost.** When the reachable hosts have only pinned addresses left, a start waits 0.6 s for a peer's or 1.45 s for a local one. A cut-off host waits 0.85 s until its links have timed out, and while it has a gated address.
+**Cost.** When the reachable hosts have only pinned addresses left, a start waits 0.6 s for a peer's or 1.45 s for a local one. A cut-off host waits 0.85 s until its links have timed out, and while a released address waits for a scan.

@@ -6,8 +6,10 @@
 
 **Cause.** A Unix socket does not record when a request arrived. The daemon assumed the start of the pause, and only a pause of 1.8 s stopped its clock.
 
-**Fix.** At most 0.6 s of any gap counts toward a deadline, so a request has about 0.85 s left for a grant.
+**Fix.** A request that is read after a gap counts as at most 0.6 s old, so it has about 0.85 s left for a grant.
 
-**Test.** `TestRequestAtTheEndOfAPauseHasTimeForAGrant`. `TestTheClockOmitsAPauseButNotStarvation` required that a gap of 1.7 s counts in full, which was this bug; it now has the new sums.
+**Alternatives.** The first fix stopped the clock for every request: see [N181](bug-n181-pause-extends-deadline.md).
 
-**Cost.** If no donor exists, a pause of 1.1 to 1.8 s can delay the refusal beyond 2 s, up to 2.7 s, as a longer pause always did. Requests from the start and the end of a pause look the same, so one must be late or the other wrong.
+**Test.** `TestRequestAtTheEndOfAPauseHasTimeForAGrant`.
+
+**Cost.** If no donor exists, a request that arrives early in a pause of 1.1 to 1.8 s is refused after up to 2.7 s. Requests from the start and the end of a pause look the same, so one must be late or the other wrong.

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"net"
+
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
@@ -12,7 +14,8 @@ func (i *instance) getDriverState() command.DriverState {
 	i.checkAbandonedAllocations(&abandoned)
 	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
 	for _, problem := range i.rejections.listRecent() {
-		state.Refusals = []audit.Refusal{{Endpoint: problem.Endpoint, Message: problem.Message}}
+		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)
+		state.Refusals = append(state.Refusals, audit.Refusal{Endpoint: remoteHost, Message: problem.Message})
 	}
 	return state
 }

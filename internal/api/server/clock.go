@@ -12,8 +12,9 @@ import (
 // probeInterval is also the error of an arrival time on an idle machine.
 const probeInterval = 50 * time.Millisecond
 
-// maxCountedGap leaves a request that arrived at the end of a gap enough time for a grant.
-const maxCountedGap = 600 * time.Millisecond
+// maxUnreadTime limits the part of a gap that counts for a request that was not read before it.
+// The request may have arrived at the end of the gap, and needs enough time for a grant.
+const maxUnreadTime = 600 * time.Millisecond
 
 // arrivalClock estimates when requests arrive, which a Unix stream socket does not record.
 //
@@ -22,8 +23,8 @@ const maxCountedGap = 600 * time.Millisecond
 // been read. So a request that is read now arrived after the last probe was due.
 //
 // The clock stands still while the process is paused, which shows as an api.RequestTimeout in
-// which neither the probe nor any request has run. A shorter gap may be starvation, so up to
-// maxCountedGap of it counts toward the deadlines.
+// which neither the probe nor any request has run. A shorter gap counts toward the deadlines:
+// it may be starvation, and a request that arrived during it can still be answered in time.
 type arrivalClock struct {
 	// getSystemTime is monotonic, and includes pauses.
 	getSystemTime func() time.Duration
@@ -35,7 +36,7 @@ type arrivalClock struct {
 	isProbing  bool
 	pausedTime time.Duration
 	// These are times of this clock.
-	lastReadingTime, lastRequestTime, probeDueTime, earliestArrival time.Duration
+	lastReadingTime, lastRequestTime, probeDueTime, earliestArrival, minArrival time.Duration
 }
 
 func newArrivalClock() *arrivalClock {
@@ -51,13 +52,12 @@ func newArrivalClock() *arrivalClock {
 }
 
 func (c *arrivalClock) readTimeLocked() time.Duration {
-	systemTime := c.getSystemTime()
-	if gap := systemTime - c.pausedTime - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
+	now := c.getSystemTime() - c.pausedTime
+	if gap := now - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
 		c.pausedTime += gap
-	} else if c.isProbing {
-		c.pausedTime += max(0, gap-maxCountedGap)
+	} else if c.lastReadingTime = now; gap > maxUnreadTime {
+		c.minArrival = now - maxUnreadTime
 	}
-	c.lastReadingTime = systemTime - c.pausedTime
 	return c.lastReadingTime
 }
 
@@ -74,7 +74,7 @@ func (c *arrivalClock) estimateArrival() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordRequestLocked()
-	return c.earliestArrival
+	return max(c.earliestArrival, c.minArrival)
 }
 
 func (c *arrivalClock) recordRequestLocked() {

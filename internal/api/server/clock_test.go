@@ -43,8 +43,8 @@ func TestTheClockOmitsAPauseButNotStarvation(t *testing.T) {
 		clock.completeProbe()
 	}
 	now, pausedTime := clock.readTime()
-	require.Equal(t, probeInterval+1200*time.Millisecond, now)
-	require.Equal(t, 11200*time.Millisecond, pausedTime)
+	require.Equal(t, probeInterval+2400*time.Millisecond, now)
+	require.Equal(t, 10*time.Second, pausedTime)
 }
 
 func TestRequestAtTheEndOfAPauseHasTimeForAGrant(t *testing.T) {

@@ -40,6 +40,7 @@ type Self struct {
 
 // Refusal is a link that either side has refused in the last minute. The daemon at its other end runs, but gets no poll.
 type Refusal struct {
+	// Endpoint is only an IP address for a dialer that has failed to authenticate.
 	Endpoint string `cbor:"1,keyasint"`
 	Message  string `cbor:"2,keyasint"`
 }

@@ -50,6 +50,8 @@ func TestHostWithManyPinnedAddressesOrdersSpaceInTime(t *testing.T) {
 
 func TestIsolatedHostServesAPinnedAddressAtOnce(t *testing.T) {
 	cluster, host, _, _ := startWithReleasedClaim(t)
+	host.Kernel.Configured.Add(host.AllocateNext().Wait().Result)
+	host.ReleaseAll()
 	cluster.Isolate(host)
 	cluster.RunFor(time.Minute)
 	for range refilltest.CountFree(host) {

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -140,4 +141,15 @@ func TestReclaimIsRefusedWhileADaemonAtTheEndpointIsRefused(t *testing.T) {
 	simulator.DestroyHosts(wiped, refused)
 	cluster.RunFor(time.Minute)
 	require.NoError(t, operator.Reclaim(true, previousID).Wait().Err)
+}
+
+func TestReclaimIsRefusedWhileTheHostDialsWithAnotherKey(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	refused := cluster.AddHost("a")
+	refused.Config.Endpoint = "192.0.2.4:6790"
+	refused.Machine = cluster.Network.AddMachine(refused.Config.Endpoint, "a")
+	cluster.RunFor(time.Minute)
+	cluster.Isolate(refused)
+	sites[0][1].Refusals = []audit.Refusal{{Endpoint: "192.0.2.4", Message: "unknown key"}}
+	requireRefusal(t, sites[0][0].Reclaim(true, refused.ID()).Wait().Err, advice.CauseDeclaredHostRefused, "unknown key")
 }

@@ -2,12 +2,14 @@ package command
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/audit"
 )
 
@@ -38,7 +40,10 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 		}
 	}
 	isDeclaredEndpoint := func(endpoint string) bool {
-		hasEndpoint := func(row memberRow) bool { return row.Endpoint == endpoint }
+		hasEndpoint := func(row memberRow) bool {
+			parsed, err := netip.ParseAddrPort(row.Endpoint)
+			return row.Endpoint == endpoint || (err == nil && parsed.Addr().String() == endpoint)
+		}
 		return slices.ContainsFunc(destroyed, hasEndpoint) && !slices.ContainsFunc(reachable, hasEndpoint)
 	}
 	if refusals := listRefusals(survey, isDeclaredEndpoint); len(refusals) > 0 {
@@ -55,7 +60,7 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 		}
 		// Until a round records a new host, even its name may be unknown.
 		for _, host := range unrecorded {
-			if host.Site == predecessor.site && (host.Name == "" || strings.EqualFold(host.Name, predecessor.Name)) {
+			if id, _ := hostid.Parse(host.ID); id.Domain == predecessor.ID.Domain || strings.EqualFold(host.Name, predecessor.Name) {
 				successors = append(successors, fmt.Sprintf("the new host %q may have replaced %s", host, predecessor))
 			}
 		}

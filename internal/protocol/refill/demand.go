@@ -91,6 +91,7 @@ type demand struct {
 	backlogEnd   time.Duration
 	// unsyncedCount is what the host has ordered since recordOrder last forced a sync.
 	unsyncedCount int
+	syncedUntil   time.Duration
 	// deferredCount is allocator.Counts.Deferred at the last sample.
 	deferredCount int
 }
@@ -106,12 +107,21 @@ func (d *demand) sampleRate() int {
 
 // recordOrder precedes each order. A host whose disk hangs can neither use nor return what it
 // gets. So beyond a small share of the site's free space, an order leaves only after a sync.
-func (d *demand) recordOrder(count int) {
+// One sync covers the orders of a RequestTimeout, so that a slow disk delays a burst only once.
+func (d *demand) recordOrder(count int) (isDelayed bool) {
+	if d.host.Now() < d.syncedUntil {
+		return true
+	}
+	if d.budget.excessLatency > exportTimeout/2 {
+		return false // Grants are so slow that a further sync would refuse the waiting starts.
+	}
 	siteFreeCount := int(d.estimateMeanFree()) * len(d.host.State.Epoch(d.host.Member.Self().Domain).Members)
 	if d.unsyncedCount += count; d.unsyncedCount > max(siteFreeCount/unsyncedShareDivisor, minUnsyncedCount) {
-		d.unsyncedCount = 0
+		d.unsyncedCount, d.syncedUntil = 0, d.host.Now()+RequestTimeout
 		d.host.ForceSync()
+		return true
 	}
+	return false
 }
 
 // updateBacklog lets the first order after a pause cover the starts that the host has not

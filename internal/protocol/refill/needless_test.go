@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -129,4 +131,45 @@ func TestWaitingStartGetsAnAddressThatABusyDonorWithholds(t *testing.T) {
 			require.NoError(t, cluster.Hosts[1].AllocateNext().Wait().Err)
 		}
 	})
+}
+
+func TestBurstOnSlowDisksWaitsForOneForcedSync(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/23", []int{4}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		require.Zero(t, startBurstOnSlowDisks(cluster, 300*time.Millisecond))
+	})
+}
+
+func TestBurstWaitsForASlowExportInsteadOfTakingAPeersPinnedAddress(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/24", []int{3, 3}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
+		releaseStaticAddresses(sites[0][1], 10)
+		releaseContainers(sites[1][0], 40)
+		cluster.RunFor(refilltest.SettleTime)
+		for _, host := range sites[1] {
+			host.Disk.SyncLatency = 120 * time.Millisecond
+		}
+		require.Equal(t, 28, sites[0][0].AllocateMany(28))
+		require.Equal(t, 10, sites[0][1].Node.Allocator.Counts().Pinned)
+	})
+}
+
+func TestFirstBurstAfterDisksBecomeVerySlowIsServed(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/23", []int{4}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		var violation error
+		if count := startBurstOnSlowDisks(cluster, 550*time.Millisecond); count > 0 {
+			violation = fmt.Errorf("%d starts were refused beside free addresses", count)
+		}
+		knownbug.ExpectFailure(t, "K17, N178", violation)
+	})
+}
+
+// startBurstOnSlowDisks returns the number of refused starts.
+func startBurstOnSlowDisks(cluster *simulator.Cluster, syncLatency time.Duration) int {
+	for _, host := range cluster.Hosts[1:] {
+		releaseContainers(host, 60)
+	}
+	cluster.RunFor(refilltest.SettleTime)
+	for _, host := range cluster.Hosts {
+		host.Disk.SyncLatency = syncLatency
+	}
+	return 80 - cluster.Hosts[0].AllocateMany(80)
 }

@@ -109,7 +109,7 @@ func (r *requester) postponeReserve() {
 // time at which it must run again. timerDelay is how late this run is.
 func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
-	r.search.filter.AcceptsPinned = need.longestWait >= pinnedDelay
+	r.search.filter.AcceptsPinned = need.longestWait >= r.computePinnedDelay()
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
 		r.resumeOrders()
@@ -127,6 +127,14 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 		nextAt = min(nextAt, r.computeExpiry(pending))
 	}
 	return nextAt
+}
+
+// computePinnedDelay leaves pinned addresses alone for longer while others are on their way.
+func (r *requester) computePinnedDelay() time.Duration {
+	if slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.matchmaker != 0 && sent.isAnswered && sent.exportCount > 0 }) {
+		return maxPinnedDelay
+	}
+	return pinnedDelay
 }
 
 func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
@@ -283,7 +291,10 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 
 func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.host.Counters.Increment("refill.requests_sent")
-	r.demand.recordOrder(sized.Count)
+	if r.demand.recordOrder(sized.Count) && sized.UrgentCount >= minRepeatCount {
+		// The peers' silence says little while the order of a burst waits for the local disk.
+		r.search.timeouts.delayedAt = r.host.Now()
+	}
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
 	return pending

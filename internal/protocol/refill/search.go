@@ -21,6 +21,8 @@ const (
 	// pinnedDelay is how long a request waits before it accepts a pinned address, or one that
 	// its owner withholds. By then a query has asked every host for another.
 	pinnedDelay = 2*floodInterval + probeInterval
+	// maxPinnedDelay leaves the time for one grant inside the site.
+	maxPinnedDelay = RequestTimeout - floodInterval
 	// offerLifetime is how long an offer is used.
 	offerLifetime = 2 * time.Second
 	maxOfferCount = 128

@@ -152,7 +152,7 @@ func (q *waiterQueue) allocateAddress(queued Waiter, acceptsPinned bool) (alloca
 func (q *waiterQueue) serveOldest() {
 	for len(q.waiters) > 0 {
 		oldest := q.waiters[0]
-		allocation, err := q.allocateAddress(oldest, q.timeouts.isIsolated() && q.host.Allocator.Counts().Gated == 0)
+		allocation, err := q.allocateAddress(oldest, q.timeouts.isIsolated() && q.host.Allocator.CountUnconfigured() == 0)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return
 		}

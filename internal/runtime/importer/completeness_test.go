@@ -70,3 +70,21 @@ func TestNeitherOfTwoConflictingEntriesIsClaimed(t *testing.T) {
 	require.Equal(t, map[string]string{"10.32.0.5": "cache"}, mapAddressesToIDs(&input))
 	require.Len(t, input.Failures, 4)
 }
+
+func TestRunningPodOfAnotherNodeKeepsItsAddress(t *testing.T) {
+	var input Input
+	require.NoError(t, input.ReadList("list", strings.NewReader("NAME,STATUS,IP,NODE\njob,Error,10.32.0.8,a-1\nweb,Running,10.32.0.8,a-2\n"), localHost))
+	require.Empty(t, input.Entries)
+	require.Equal(t, 1, input.EndedCount)
+}
+
+func TestLabelWithAVersionIsNoAddress(t *testing.T) {
+	const table = `ENDPOINT   LABELS                 IPv4
+12         k8s:app=web            10.32.0.8
+           k8s:version=23.8.2.7
+`
+	var input Input
+	require.NoError(t, input.ReadList("list", strings.NewReader(table), localHost))
+	require.Empty(t, input.Failures)
+	require.Equal(t, map[string]string{"10.32.0.8": "12"}, mapAddressesToIDs(&input))
+}

@@ -71,6 +71,8 @@ type listReader struct {
 	hasOwnNode bool
 	// stoppedRows are added last, so that a running pod gets an address that both list.
 	stoppedRows []locatedRow
+	// remoteAddresses holds the addresses of the running pods of other nodes.
+	remoteAddresses map[netip.Addr]bool
 }
 
 type locatedRow struct {
@@ -85,7 +87,7 @@ func (input *Input) ReadList(name string, source io.Reader, options ListOptions)
 	lines := bufio.NewScanner(limited)
 	lines.Buffer(nil, maxLineBytes)
 	lines.Split(splitLines)
-	reader := listReader{ListOptions: options, input: input, isInHeader: true}
+	reader := listReader{ListOptions: options, input: input, isInHeader: true, remoteAddresses: map[netip.Addr]bool{}}
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
 		line := strings.TrimPrefix(lines.Text(), "\ufeff")
@@ -140,7 +142,9 @@ func (r *listReader) readLine(location, line string) {
 		return
 	}
 	if parsed.node != "" && !isSameNode(parsed.node, r.NodeName) {
-		r.otherNode = parsed.node
+		if r.otherNode = parsed.node; parsed.isRunning() && len(parsed.addresses) > 0 {
+			r.remoteAddresses[parsed.addresses[0]] = true
+		}
 		return
 	}
 	r.hasOwnNode = r.hasOwnNode || parsed.node != ""
@@ -201,6 +205,9 @@ func (r *listReader) addStoppedRows() {
 	for _, pod := range r.stoppedRows {
 		if holder, isTaken := r.input.byAddress[pod.addresses[0]]; isTaken && holder.ID != pod.id {
 			r.input.addSkipped(pod.location, fmt.Sprintf("%.100q is not running (%.100s), and %.100q has its address", pod.id, pod.status, holder.ID))
+		} else if r.remoteAddresses[pod.addresses[0]] && !slices.Contains(r.Kernel.Addresses, pod.addresses[0]) {
+			r.input.EndedCount++
+			r.input.addSkipped(pod.location, fmt.Sprintf("%.100q is not running (%.100s), and a pod of another node has its address", pod.id, pod.status))
 		} else {
 			r.addEntries(pod.location, pod.row)
 		}

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // ErrNetworkAddress is the error of ParseAddress for a whole network.
@@ -15,9 +15,6 @@ var ErrNetworkAddress = errors.New("is a network, not one address")
 
 // emptyCells are the ways in which tables show a missing value.
 var emptyCells = []string{"", "-", "<none>", "<nil>"}
-
-// delimitedAddress matches an IPv4 address that is not a part of a name.
-var delimitedAddress = regexp.MustCompile(`(^|[^\w./-])\d+(\.\d+){3}($|[^\w.-])`)
 
 // row is one line of a list.
 type row struct {
@@ -69,7 +66,7 @@ func (h *header) parseRow(line string) (parsed row, err error) {
 		parsed.id = getCell(idColumnNames...)
 	}
 	for index, cell := range cells {
-		if parsed.hasNoAddress && index != h.findColumn("node") && delimitedAddress.MatchString(cell) {
+		if parsed.hasNoAddress && index != h.findColumn("node") && containsIPv4Field(cell) {
 			return row{}, fmt.Errorf("has an address in the column %q, and none in that of the address", h.names[index])
 		}
 	}
@@ -79,6 +76,14 @@ func (h *header) parseRow(line string) (parsed row, err error) {
 	parsed.node, parsed.status = getCell("node"), getCell("status")
 	parsed.ready, parsed.restarts = getCell("ready"), getCell("restarts")
 	return parsed, err
+}
+
+func containsIPv4Field(cell string) bool {
+	isSeparator := func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(",;|", character) }
+	return slices.ContainsFunc(strings.FieldsFunc(cell, isSeparator), func(field string) bool {
+		address, _ := ParseAddress(field)
+		return address.Is4()
+	})
 }
 
 func parseAddressCell(cell string) (parsed row, err error) {

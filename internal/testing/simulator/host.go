@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
@@ -42,6 +43,8 @@ type Host struct {
 	Kernel   Kernel
 	// HasImported means that `ringlet import` has succeeded.
 	HasImported bool
+	// Refusals lists the dialers that a script says have failed to authenticate.
+	Refusals []audit.Refusal
 	// Counters accumulates over all processes.
 	Counters env.Counters
 	// Successor is the host that replaced this one on its machine, if any.

@@ -23,7 +23,7 @@ func (c *Call[Result]) sendDurableReply(result Result, err error) {
 }
 
 func (h *Host) getDriverState() (state command.DriverState) {
-	state.HasImported = h.HasImported
+	state.HasImported, state.Refusals = h.HasImported, h.Refusals
 	if err := h.Node.Gate.LatestScan().Err; err != nil {
 		state.Kernel.ScanError = err.Error()
 	}
