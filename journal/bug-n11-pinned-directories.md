@@ -6,6 +6,8 @@
 
 **Fix.** The agent covers the pod's `/var/lib` with the node's, with mount propagation, so the daemon's own checks see what the next boot will. For the runtime, plugin and network directories it compares each mount with the node's path four times a second, and mounts a changed one again while the daemon is stopped.
 
+The first version also followed a linked directory below the mount point of an unmounted disk, where the next boot would hide the state. The pod now stays on that disk until another is mounted.
+
 **Rejected.** Mounting `/run` would bring in every container's filesystem. Paths through `/proc/1/root` break the resolution of symbolic links. Remounting the data directory too would notice a change only after an acknowledgement.
 
 **Test.** `TestChartWithItsDefaultValuesSurvivesFaults`.

@@ -15,10 +15,12 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 	c.runSteps([]step{
 		{"install", func() {
 			c.addNodes("a-1", "a-2")
+			c.nodes["a-1"].runCommand("sh", "-ec", "mkdir /opt/disk; mount -t tmpfs disk /opt/disk; mkdir /opt/disk/data; ln -s /opt/disk/data /var/lib/ringlet")
 			c.installDefaultChart()
 			c.waitForReadyNodes()
 		}},
 		{"deleted and replaced directories", c.checkDirectories},
+		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
 		{"emptied record", func() {
 			expected := c.getRecordedClusterID()
 			c.installDefaultChart("--force-replace", "--server-side=false")
@@ -58,6 +60,17 @@ func (c *cluster) checkDirectories() {
 	node.waitForOutput("database-0", "ringlet", "allocations")
 	node.waitForOutput("ringlet-veth", "ls", "/opt/cni/bin")
 	require.Equal(c.t, expected, getStatus(node).HostID)
+}
+
+func (c *cluster) checkLinkedDataDirectory() {
+	node := c.nodes["a-1"]
+	node.runCommand("sh", "-ec", "ringlet allocate linked; mv /opt/disk/data /opt/disk/old")
+	node.waitForOutput("", "grep", "-qF", "linked", "/opt/disk/data/state.log")
+	// The new runtime directory shows that the agent has checked its mounts since the unmount.
+	node.runCommand("sh", "-ec", "mkdir /opt/detached; mount --bind /opt/disk /opt/detached; umount -l /opt/disk; mv /run/ringlet /run/old")
+	node.waitForOutput("10.", "ringlet", "allocate", "unmounted")
+	node.runCommand("grep", "-qF", "unmounted", "/opt/detached/data/state.log")
+	node.runCommand("mount", "--bind", "/opt/detached", "/opt/disk")
 }
 
 // The DaemonSet controller deletes an old pod in this way when the kubelet restarts.

@@ -14,7 +14,7 @@ import (
 // nodeDirectories keeps the pod's hostPath mounts on the directories that their paths name on
 // the node. By itself a mount stays on its directory even after that is deleted or replaced.
 type nodeDirectories struct {
-	mounts   []directoryMount
+	mounts   []*directoryMount
 	wasStale bool
 	// calls is served by a thread in the node's mount namespace.
 	calls chan func()
@@ -23,6 +23,24 @@ type nodeDirectories struct {
 type directoryMount struct {
 	podPath, nodePath string
 	mode              os.FileMode
+	// targetPath is nodePath without symbolic links, and diskPath the mount point of its filesystem.
+	targetPath, diskPath string
+}
+
+// locateDisk runs on the node.
+func (m *directoryMount) locateDisk() (err error) {
+	if m.targetPath, err = filepath.EvalSymlinks(m.nodePath); err != nil {
+		return err
+	}
+	for m.diskPath = m.targetPath; !isMountPoint(m.diskPath); {
+		m.diskPath = filepath.Dir(m.diskPath)
+	}
+	return nil
+}
+
+func isMountPoint(path string) bool {
+	var own, parent unix.Stat_t
+	return path == filepath.Dir(path) || (unix.Stat(path, &own) == nil && unix.Stat(filepath.Dir(path), &parent) == nil && own.Dev != parent.Dev)
 }
 
 // openNodeDirectories follows the mounts of o.nodePaths. It skips one that differs from the
@@ -44,7 +62,8 @@ func (o *options) openNodeDirectories() (*nodeDirectories, error) {
 		if err != nil || (hasDataParent && podPath == o.dataDirectory) {
 			continue
 		}
-		if mount := (directoryMount{podPath, nodePath, info.Mode().Perm()}); !d.isStale(mount) {
+		mount := &directoryMount{podPath: podPath, nodePath: nodePath, mode: info.Mode().Perm()}
+		if d.runOnNode(mount.locateDisk) == nil && !d.isStale(mount) {
 			d.mounts = append(d.mounts, mount)
 		}
 	}
@@ -88,9 +107,13 @@ func (d *nodeDirectories) runOnNode(call func() error) error {
 	return <-result
 }
 
-func (d *nodeDirectories) isStale(mount directoryMount) bool {
+func (d *nodeDirectories) isStale(mount *directoryMount) bool {
 	var onNode os.FileInfo
 	err := d.runOnNode(func() (err error) {
+		// The next boot mounts the disk again, and would hide what was written below its mount point.
+		if !isMountPoint(mount.diskPath) {
+			return unix.ENODEV
+		}
 		onNode, err = os.Stat(mount.nodePath)
 		return err
 	})
@@ -119,10 +142,13 @@ func (d *nodeDirectories) replaceStaleMounts() error {
 	return nil
 }
 
-func (d *nodeDirectories) replaceMount(mount directoryMount) error {
+func (d *nodeDirectories) replaceMount(mount *directoryMount) error {
 	var tree int
 	err := d.runOnNode(func() (err error) {
-		if err = os.MkdirAll(mount.nodePath, mount.mode); err == nil {
+		if _, err := os.Stat(mount.nodePath); err != nil {
+			_ = os.MkdirAll(mount.targetPath, mount.mode) // locateDisk reports a failure.
+		}
+		if err = mount.locateDisk(); err == nil {
 			tree, err = unix.OpenTree(unix.AT_FDCWD, mount.nodePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		}
 		return err
