@@ -8,7 +8,7 @@ The rules exempted whole blocks as destinations, and that machine had no route b
 
 ## Fix
 
-Excluded and reserved destinations are masqueraded, unless the packet leaves by a container's veth interface.
+Excluded and reserved destinations are masqueraded, unless the packet leaves by a container's veth interface. N189 added bridges for reserved ones.
 
 ## Tests
 

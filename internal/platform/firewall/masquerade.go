@@ -2,18 +2,22 @@ package firewall
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"reflect"
 	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 )
 
 const (
 	tableName = "ringlet"
 	// masqueradeMarks are the bits by which portmap and kube-proxy ask for masquerading.
 	masqueradeMarks = 0x2000 | 0x4000
+	// metaKeyOutputKind is NFT_META_OIFKIND, which requires Linux 5.1.
+	metaKeyOutputKind expr.MetaKey = 27
 )
 
 // Foreign holds the parts of the blocks that belong to other machines, or to the host.
@@ -49,6 +53,9 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	f.addSetRule(egress, f.sourceOffset, excluded, returnVerdict)
 	// Only a packet of the host's own processes has a socket's owner.
 	f.addSetRule(egress, f.sourceOffset, unrouted, &expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{255, 255, 255, 255}}, returnVerdict)
+	f.addSetRule(translate, f.destinationOffset, excluded, masquerade)
+	// A reserved address behind a bridge or a veth interface may be a container's.
+	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: metaKeyOutputKind, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("bridge\x00")}, returnVerdict)
 	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte("veth")}, masquerade)
 	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
@@ -82,7 +89,10 @@ func (f Firewall) SetMasquerade(blocks []netip.Prefix, foreign Foreign) error {
 		} else if _, err := f.connection.ListTableOfFamily(tableName, table.Family); err == nil {
 			f.connection.DelTable(table)
 		}
-		if err := f.connection.Flush(); err != nil {
+		if err := f.connection.Flush(); errors.Is(err, unix.EOPNOTSUPP) && len(foreign.Unrouted) > 0 {
+			// The kernel lacks metaKeyOutputKind.
+			return f.SetMasquerade(blocks, Foreign{Excluded: foreign.Excluded})
+		} else if err != nil {
 			return err
 		}
 	}

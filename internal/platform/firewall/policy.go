@@ -8,6 +8,7 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
+	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 )
 
@@ -29,14 +30,18 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix) (explanations [
 				continue
 			}
 			rulesByChain := map[string][]filterRule{}
-			listRules := func(chainName string) []filterRule {
+			getRules := func(chainName string) []filterRule {
 				if _, isListed := rulesByChain[chainName]; !isListed {
-					rulesByChain[chainName] = ipFamily.listRules(socket, candidate.Table, chainName)
+					rulesByChain[chainName] = listRules(socket, candidate.Table, chainName)
 				}
 				return rulesByChain[chainName]
 			}
+			isInSet := f.newSetLookup(candidate.Table)
+			isAccepted := func(address netip.Addr) bool {
+				return acceptsPacket(candidate.Name, samplePacket{family: ipFamily, address: address, isInSet: isInSet}, getRules)
+			}
 			for _, block := range ipFamily.selectPrefixes(blocks) {
-				if !acceptsBlock(candidate.Name, block, listRules) {
+				if !isAccepted(block.Addr()) || !isAccepted(netipx.PrefixLastIP(block)) {
 					explanations = append(explanations, ipFamily.explainPolicy(candidate, block))
 					break
 				}
@@ -65,13 +70,13 @@ func (f family) explainPolicy(dropping *nftables.Chain, block netip.Prefix) stri
 	return fmt.Sprintf("the policy of the %s drops the traffic of containers in %s; run `%s`, and add those rules to the firewall's configuration", name, block, remedy)
 }
 
-// acceptsBlock reports whether start, or a chain that it reaches for all traffic of block, accepts that traffic.
-func acceptsBlock(start string, block netip.Prefix, listRules func(chainName string) []filterRule) bool {
+// acceptsPacket reports whether start, or a chain to which it passes packet, has a rule that accepts it.
+func acceptsPacket(start string, packet samplePacket, getRules func(chainName string) []filterRule) bool {
 	names := []string{start}
 	for index := 0; index < len(names) && index < maxVisitedChainCount; index++ {
-		for _, rule := range listRules(names[index]) {
+		for _, rule := range getRules(names[index]) {
 			switch verdict := rule.verdict; {
-			case verdict == nil || !rule.matchesBlock(block):
+			case !packet.matchesRule(rule):
 			case verdict.Kind == expr.VerdictAccept:
 				return true
 			case verdict.Chain != "" && !slices.Contains(names, verdict.Chain):

@@ -3,8 +3,8 @@ package firewall
 import (
 	"bytes"
 	"encoding/binary"
-	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -14,33 +14,21 @@ import (
 	"ringlet/internal/platform/rtnetlink"
 )
 
-// Keys of the expression ct, from linux/netfilter/nf_tables.h.
-const connectionSourceIPv4, connectionSourceIPv6 = 19, 21
+const (
+	// Keys of the expression ct, from linux/netfilter/nf_tables.h.
+	connectionSourceIPv4, connectionSourceIPv6 = 19, 21
+	// registerBytes is NFT_DATA_VALUE_MAXLEN.
+	registerBytes = 64
+)
 
-// filterRule is what a rule of another program does with containers' packets.
+// filterRule is a rule of another program that accepts packets or passes them to another chain.
 type filterRule struct {
-	// sources and destinations hold the prefixes that must all contain a packet's addresses.
-	sources, destinations []netip.Prefix
-	// needsState means that the rule tests the connection's state, and hasOtherCondition anything else.
-	needsState, hasOtherCondition bool
-	verdict                       *expr.Verdict
-}
-
-// matchesBlock reports whether the rule applies to all traffic between the containers of block.
-func (r filterRule) matchesBlock(block netip.Prefix) bool {
-	for _, prefixes := range [][]netip.Prefix{r.sources, r.destinations} {
-		for _, prefix := range prefixes {
-			if !prefix.Overlaps(block) || prefix.Bits() > block.Bits() {
-				return false
-			}
-		}
-	}
-	isOnlyForReplies := len(r.sources) == 0 && (r.needsState || len(r.destinations) > 0)
-	return !r.hasOtherCondition && !isOnlyForReplies
+	conditions []rtnetlink.Attributes
+	verdict    expr.Verdict
 }
 
 // listRules does not use nftables.Conn.GetRules, which fails for a whole chain if it cannot decode one expression.
-func (f family) listRules(socket *netlink.Conn, table *nftables.Table, chainName string) (rules []filterRule) {
+func listRules(socket *netlink.Conn, table *nftables.Table, chainName string) (rules []filterRule) {
 	header := rtnetlink.Attributes{byte(table.Family), unix.NFNETLINK_V0, 0, 0}
 	messages, _ := socket.Execute(netlink.Message{ // The chain may be gone.
 		Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETRULE, Flags: netlink.Request | netlink.Dump},
@@ -48,78 +36,100 @@ func (f family) listRules(socket *netlink.Conn, table *nftables.Table, chainName
 	})
 	for _, message := range messages {
 		expressions, _ := netlink.UnmarshalAttributes(rtnetlink.Attributes(message.Data[len(header):]).Find(unix.NFTA_RULE_EXPRESSIONS))
-		parser := ruleParser{family: f}
-		for _, expression := range expressions {
-			parser.parseExpression(expression.Data)
+		var rule filterRule
+		for _, attribute := range expressions {
+			if name, data := splitExpression(attribute.Data); name != "immediate" {
+				rule.conditions = append(rule.conditions, attribute.Data)
+			} else if data.Find(unix.NFTA_IMMEDIATE_DATA).Find(unix.NFTA_DATA_VERDICT) != nil {
+				_ = expr.Unmarshal(byte(table.Family), data, &rule.verdict) // The zero value drops.
+			}
 		}
-		rules = append(rules, parser.filterRule)
+		if rule.verdict.Kind == expr.VerdictAccept || rule.verdict.Chain != "" {
+			rules = append(rules, rule)
+		}
 	}
 	return rules
 }
 
-type ruleParser struct {
-	family
-	filterRule
-	// acceptValue, unless nil, takes the value with which the loaded register is compared. It returns false for an unknown condition.
-	acceptValue func(value []byte) bool
-	// maskBitCount is the length of the register's mask.
-	maskBitCount int
+func splitExpression(expression rtnetlink.Attributes) (name string, data rtnetlink.Attributes) {
+	return unix.ByteSliceToString(expression.Find(unix.NFTA_EXPR_NAME)), expression.Find(unix.NFTA_EXPR_DATA)
 }
 
-func (p *ruleParser) parseExpression(expression rtnetlink.Attributes) {
-	data := expression.Find(unix.NFTA_EXPR_DATA)
-	decode := func(target expr.Any) bool { return expr.Unmarshal(byte(p.tableFamily), data, target) == nil }
-	isKnown := true
-	switch unix.ByteSliceToString(expression.Find(unix.NFTA_EXPR_NAME)) {
-	case "counter", "log":
-	case "immediate":
-		if verdict := new(expr.Verdict); data.Find(unix.NFTA_IMMEDIATE_DATA).Find(unix.NFTA_DATA_VERDICT) != nil && decode(verdict) {
-			p.verdict = verdict
+// samplePacket is the first packet of a connection between two containers, with address as its source and destination.
+type samplePacket struct {
+	family
+	address netip.Addr
+	isInSet func(setName string, key []byte) bool
+
+	// register holds the value that the rule has loaded last.
+	register                  [registerBytes]byte
+	testsSource, mayNeedReply bool
+}
+
+// matchesRule is false if rule has a condition that only some such packets may meet, such as a port.
+func (p samplePacket) matchesRule(rule filterRule) bool {
+	for _, condition := range rule.conditions {
+		if !p.evaluateExpression(splitExpression(condition)) {
+			return false
 		}
+	}
+	return rule.verdict.Kind != expr.VerdictAccept || p.testsSource || !p.mayNeedReply
+}
+
+func (p *samplePacket) loadRegister(value []byte) {
+	clear(p.register[copy(p.register[:], value):])
+}
+
+// evaluateExpression reports whether the evaluation of the rule continues.
+func (p *samplePacket) evaluateExpression(name string, data rtnetlink.Attributes) bool {
+	decode := func(target expr.Any) bool { return expr.Unmarshal(byte(p.tableFamily), data, target) == nil }
+	switch name {
 	case "payload":
 		var load expr.Payload
-		isKnown = decode(&load) && load.Base == expr.PayloadBaseNetworkHeader && (load.Offset == p.sourceOffset || load.Offset == p.destinationOffset)
-		if p.loadPrefix(&p.destinations); load.Offset == p.sourceOffset {
-			p.loadPrefix(&p.sources)
-		}
+		isInHeader := decode(&load) && load.Base == expr.PayloadBaseNetworkHeader
+		p.loadRegister(p.address.AsSlice())
+		p.testsSource, p.mayNeedReply = p.testsSource || load.Offset == p.sourceOffset, true
+		return isInHeader && (load.Offset == p.sourceOffset || load.Offset == p.destinationOffset)
 	case "ct":
-		key := binary.BigEndian.Uint32(data.Find(unix.NFTA_CT_KEY))
-		isOriginalSource := (key == connectionSourceIPv4 || key == connectionSourceIPv6) && bytes.Equal(data.Find(unix.NFTA_CT_DIRECTION), []byte{0})
-		if p.loadPrefix(&p.sources); !isOriginalSource {
-			isKnown, p.needsState, p.acceptValue = key == unix.NFT_CT_STATE, true, nil
-		}
+		return p.loadConnectionKey(data)
 	case "meta":
 		var load expr.Meta
-		isKnown = decode(&load)
-		p.acceptValue = func(value []byte) bool {
-			// The second is the wildcard veth*, for the containers' own interfaces.
-			return (load.Key == expr.MetaKeyNFPROTO && value[0] == byte(p.tableFamily)) || (load.Key == expr.MetaKeyIIFNAME && string(value) == "veth")
-		}
+		return decode(&load) && p.loadMetaKey(load.Key)
 	case "bitwise":
-		var mask expr.Bitwise
-		isKnown = decode(&mask)
-		p.maskBitCount, _ = net.IPMask(mask.Mask).Size()
+		var operation expr.Bitwise
+		isKnown := decode(&operation) && len(operation.Mask) > 0
+		for index := range min(len(operation.Mask), len(operation.Xor)) {
+			p.register[index] = p.register[index]&operation.Mask[index] ^ operation.Xor[index]
+		}
+		return isKnown
 	case "cmp":
 		var comparison expr.Cmp
-		isKnown = p.acceptValue == nil || (decode(&comparison) && comparison.Op == expr.CmpOpEq && p.acceptValue(comparison.Data))
+		return decode(&comparison) && comparison.Op <= expr.CmpOpNeq && bytes.HasPrefix(p.register[:], comparison.Data) == (comparison.Op == expr.CmpOpEq)
+	case "lookup":
+		var lookup expr.Lookup
+		return decode(&lookup) && p.isInSet(lookup.SetName, p.register[:]) != lookup.Invert
 	case "match":
-		if name := unix.ByteSliceToString(data.Find(unix.NFTA_MATCH_NAME)); name != "comment" {
-			isKnown, p.needsState = name == "conntrack" || name == "state", true
-		}
-	default:
-		isKnown = false
+		extension := unix.ByteSliceToString(data.Find(unix.NFTA_MATCH_NAME))
+		p.mayNeedReply = p.mayNeedReply || extension != "comment"
+		return slices.Contains([]string{"comment", "conntrack", "state"}, extension)
 	}
-	p.hasOtherCondition = p.hasOtherCondition || !isKnown
+	return name == "counter" || name == "log"
 }
 
-// loadPrefix makes the next comparison append to prefixes.
-func (p *ruleParser) loadPrefix(prefixes *[]netip.Prefix) {
-	p.maskBitCount = 8 * int(p.addressBytes)
-	p.acceptValue = func(value []byte) bool {
-		octets := make([]byte, p.addressBytes)
-		copy(octets, value)
-		address, _ := netip.AddrFromSlice(octets)
-		*prefixes = append(*prefixes, netip.PrefixFrom(address, min(p.maskBitCount, 8*len(value))))
+func (p *samplePacket) loadConnectionKey(data rtnetlink.Attributes) (isKnown bool) {
+	key := binary.BigEndian.Uint32(data.Find(unix.NFTA_CT_KEY))
+	if key == unix.NFT_CT_STATE {
+		p.loadRegister(binary.NativeEndian.AppendUint32(nil, expr.CtStateBitNEW))
 		return true
 	}
+	p.loadRegister(p.address.AsSlice())
+	p.testsSource = true
+	return (key == connectionSourceIPv4 || key == connectionSourceIPv6) && bytes.Equal(data.Find(unix.NFTA_CT_DIRECTION), []byte{0})
+}
+
+func (p *samplePacket) loadMetaKey(key expr.MetaKey) (isKnown bool) {
+	// No real interface has these names, but the first matches the wildcard veth*.
+	value, isKnown := map[expr.MetaKey][]byte{expr.MetaKeyNFPROTO: {byte(p.tableFamily)}, expr.MetaKeyIIFNAME: []byte("veth/"), expr.MetaKeyOIFNAME: []byte("/")}[key]
+	p.loadRegister(value)
+	return isKnown
 }

@@ -32,3 +32,18 @@ func TestRuleForOtherTrafficDoesNotHideADroppingPolicy(t *testing.T) {
 		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)
 	}
 }
+
+func TestDroppingPolicyIsJudgedByStatesNegationsAndSets(t *testing.T) {
+	rules := openIsolated(t)
+	runNft(t, "add table inet site { chain pods { ip saddr 10.32.0.0/12 accept; }; chain routed { type filter hook forward priority 0; policy drop; }; }")
+	for rule, problemCount := range map[string]int{
+		"ct state new jump pods": 0, "ct state { new, established } jump pods": 0, "ip daddr 10.32.0.0/12 jump pods": 0, "iifname != wg0 jump pods": 0,
+		"iifname != { wg0, wg1 } jump pods": 0, "ip saddr 10.32.0.0/12 ip daddr != 198.51.100.0/24 accept": 0, "oifname != wg0 jump pods": 0,
+		"ip saddr { 10.32.0.0/12, 10.99.0.0/16 } jump pods": 0, "ip saddr { 10.1.0.0/16, 10.32.0.0/12 } accept": 0,
+		"ip saddr 10.32.0.0/12 ct state established,related accept": 1, "ct state established jump pods": 1, "iifname { wg0, wg1 } jump pods": 1,
+		"ip saddr { 10.32.0.0/13, 10.99.0.0/16 } accept": 1, "ip saddr != { 10.32.0.0/12, 10.99.0.0/16 } accept": 1, "ip daddr != 10.32.0.0/12 jump pods": 1,
+	} {
+		runNft(t, "flush chain inet site routed; add rule inet site routed "+rule)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)
+	}
+}

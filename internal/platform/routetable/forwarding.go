@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"net/netip"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -12,9 +11,9 @@ import (
 	"ringlet/internal/platform/sysctl"
 )
 
-// EnableInterfaceForwarding enables IPv4 forwarding on new interfaces, and on each that has a route
-// into blocks, or with includesDefault the default route. It leaves the others to the operator.
-func (t *Table) EnableInterfaceForwarding(blocks []netip.Prefix, includesDefault bool) error {
+// EnableInterfaceForwarding enables IPv4 forwarding on new interfaces, on each that has a route that isContainerRoute
+// selects, and with includesDefault on those of the preferred default route. It leaves the others to the operator.
+func (t *Table) EnableInterfaceForwarding(isContainerRoute func(netip.Prefix) bool, includesDefault bool) error {
 	names, disabled := sysctl.ListUnforwardedInterfaces(), map[int]string{}
 	var selected []string
 	for _, name := range names {
@@ -28,7 +27,9 @@ func (t *Table) EnableInterfaceForwarding(blocks []netip.Prefix, includesDefault
 	if len(disabled) > 0 {
 		err = t.handle.RouteListFilteredIter(netlink.FAMILY_V4, &netlink.Route{}, 0, func(route netlink.Route) bool {
 			destination, _ := netipx.FromStdIPNet(route.Dst)
-			if slices.ContainsFunc(blocks, destination.Overlaps) && (includesDefault || destination.Bits() > 0) {
+			if isDefault := destination.Bits() == 0; isContainerRoute(destination) || (isDefault && includesDefault) {
+				// The kernel lists the routes to one destination by ascending metric.
+				includesDefault = includesDefault && !isDefault
 				for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex}) {
 					if name, isDisabled := disabled[hop.LinkIndex]; isDisabled {
 						selected = append(selected, name)

@@ -40,12 +40,20 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 	}
 	startTime := time.Now()
 	if f.blocks = blocks; len(blocks) > 0 {
-		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(blocks, f.config.Masquerades || f.config.Mode == Own))
+		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(f.isContainerRoute, f.config.Masquerades))
 	}
 	if slices.ContainsFunc(blocks, isIPv6) {
 		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
 	}
 	f.schedule.recordUpdate(startTime, firewallSpacingFactor, f.err != nil)
+}
+
+// isContainerRoute is false for a route that is wider than a block, because narrower ones may take all containers' traffic.
+func (f *forwarder) isContainerRoute(destination netip.Prefix) bool {
+	containsRoute := func(prefix netip.Prefix) bool {
+		return prefix.Bits() <= destination.Bits() && prefix.Overlaps(destination)
+	}
+	return slices.ContainsFunc(f.blocks, containsRoute) && !slices.ContainsFunc(f.foreign.Unrouted, containsRoute)
 }
 
 func (f *forwarder) updateFirewall() error {
