@@ -8,11 +8,11 @@ The repetition was refused only if a scan found the address, which was not confi
 
 ## Fix
 
-It is refused while the recorded namespace exists, unless a scan has found the address since the latest request and it has gone since. A timeout was rejected, since a pause has no limit. It is also refused while a request of the ID for another namespace is running, which has recorded nothing yet.
+It is refused while the recorded namespace exists, unless a scan has found the address since the latest request and it has gone since. A timeout was rejected, since a pause has no limit. It is also refused while a request of the ID for another namespace is running, which has recorded nothing yet. A request that a release has superseded does not count; at first it did, which refused the ID for a second after a killed ADD and its DEL.
 
 ## Tests
 
-`TestRepeatedAddIsRefusedWhileTheFirstIsStarting`, `TestOtherNamespaceIsRefusedWhileARequestOfTheIDRuns`.
+`TestRepeatedAddIsRefusedWhileTheFirstIsStarting`, `TestOtherNamespaceIsRefusedWhileARequestOfTheIDRuns`, `TestReleaseLetsTheIDMoveWhileItsEarlierRequestRuns`.
 
 ## Cost
 

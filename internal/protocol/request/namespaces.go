@@ -20,7 +20,9 @@ func (t *namespaceTable) addCall(call *allocationCall) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, other := range t.byID[call.ID] {
-		if !other.Namespace.Matches(call.Namespace) {
+		// A request that a release has superseded gets no address.
+		isSuperseded := call.path.rollback.runUnlessSuperseded(other.ID, other.number, func() error { return nil }) != nil
+		if !isSuperseded && !other.Namespace.Matches(call.Namespace) {
 			return fmt.Errorf("%w: a request of %q for the network namespace %q is still running; retry shortly", allocator.ErrNotReady, call.ID, other.Namespace.Path)
 		}
 	}
