@@ -8,14 +8,14 @@ The deadlines were only in memory, and the search read only processes and the ho
 
 ## Fix
 
-The remaining timeout is saved with the allocation's attributes before the release. `TrackHeldNamespaces` visits every thread, descriptor and mount table. It opens files with `O_PATH` first, and resolves foreign mount points only from the kernel's cache, because containers control those paths. It runs within a scan only where no recorded namespace helps. Probing starts at 100 IDs, and ends 16,384 after the last that exists.
+The remaining timeout is saved with the allocation's attributes before the release. `TrackHeldNamespaces` visits every thread, descriptor and mount table. It opens files with `O_PATH` first, and resolves foreign mount points only from the kernel's cache, because containers control those paths. A release waits for it only where no recorded namespace helps. Probing starts at 100 IDs, and ends 16,384 after the last that exists.
 
-Two parts remain. A namespace that only a socket keeps alive has no path; reaching it needs `pidfd_getfd` on every socket of the host, which was not built. A restricted scan gets the same input whether or not an unreadable namespace has the address, so it could only stop all reuse. Docker's outstanding releases belong to the Docker driver.
+Two parts remain. A namespace that only a socket keeps alive has no path. A model acting as a tester reached it with `pidfd_getfd` and `SIOCGSKNS`, so a fix is left to try. It must first select the few sockets that belong to no known namespace: by the kernel's `__receive_sock`, `pidfd_getfd` overwrites a socket's traffic class and priority with the caller's. A restricted scan gets the same input whether or not an unreadable namespace has the address, so it could only stop all reuse. Docker's outstanding releases belong to the Docker driver.
 
 ## Tests
 
-`TestReleasedAddressOfAStartingContainerStaysGatedAcrossARestart`, `TestScanFindsANamespaceWithoutAProcessOrAMountIfItIsExhaustive`, `TestScanProbesPeerIDsBeyondTheFirstGap`. `TestScanFindsANamespaceThatOnlyASocketKeepsAlive` is expected to fail.
+`TestReleasedAddressOfAStartingContainerStaysGatedAcrossARestart`, `TestScanFindsANamespaceWithoutAProcessOrAMountIfItIsExhaustive`, `TestScanProbesPeerIDsBeyondTheFirstGap`. `TestScanFindsANamespaceThatOnlyASocketKeepsAlive` and `TestRestrictedScanFindsAMacvlanContainerOrFails` are expected to fail.
 
 ## Cost
 
-One `statx` per thread and descriptor of the host at a start, for a command, after a release through the API without a namespace, and once a minute. The log has a new optional attribute, which earlier releases ignore.
+One `statx` per thread and descriptor of the host at a start, for a command, after a release through the API without a namespace, and once a minute. N186 moved it to the background. The log has a new optional attribute, which earlier releases ignore.

@@ -16,4 +16,4 @@ They are claimed like a container's. If the owner answers that `interface/ADDRES
 
 ## Cost
 
-Such a command takes one claim and one scan longer. A virtual IP without a reservation now fails `check`, and so does a shared gateway while its owner is unreachable.
+Such a command takes one claim and one scan longer. A virtual IP without a reservation now fails `check`. So did a shared gateway while its owner was unreachable, until N187's fix.

@@ -21,3 +21,5 @@ A dump by peer ID would give all links in one numbering, but gives the host a pe
 ## Cost
 
 A scan reads the links of each namespace that has an unexplained address of the block. A container with `CAP_NET_ADMIN` can still take addresses by putting them on its own connected interface, where they would be real duplicates.
+
+This fix caused N184. Since that was fixed, a VPN on an open Ethernet tap takes its address again, unless its namespace is unprivileged. `TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN` is expected to fail.

@@ -8,13 +8,15 @@ The tolerance for the old allocator's bridges never ended. A network around the 
 
 ## Fix
 
-The tolerance ends with the import. A joiner refuses any attached network that overlaps the usable addresses, unless it is a containers' bridge or a member may be on it: then the operator has accepted it with `--allow-routed`.
+The tolerance ends with the import, except for former members (N191).
+
+A network around the block remains undetected. Refusing it unless a member's endpoint was on it caused N185, and was undone.
 
 A foreign bridge with exactly the block's gateway and prefix length remains undetected. The documents tell operators to prepare their containers' bridge with those values, and the kernel shows the same for both.
 
 ## Tests
 
-`TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport`. `TestBridgeOfAnotherAllocatorWithTheBlocksGatewayIsAFinding` is expected to fail.
+`TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport`. `TestBridgeOfAnotherAllocatorWithTheBlocksGatewayIsAFinding` and `TestHostDoesNotJoinOnAnUnacceptedNetworkAroundTheBlock` are expected to fail.
 
 ## Cost
 

@@ -11,7 +11,7 @@ type KernelReport struct {
 	Restriction string `json:"restriction,omitempty"`
 	// ScanError, if not empty, says why the latest scan was incomplete.
 	ScanError string `json:"scan_error,omitempty"`
-	// GatedCount counts the addresses without an allocation that no scan has passed yet.
+	// GatedCount counts the owned addresses without an allocation that no scan has passed yet.
 	GatedCount int `json:"gated_count"`
 	// UnallocatedCount counts the addresses that are configured but not allocated.
 	UnallocatedCount int `json:"unallocated_count"`

@@ -21,14 +21,13 @@ const (
 	firstScanTimeout = time.Second
 	// maxUntrackedCount limits the namespaces that wait to be tracked. A search finds any others.
 	maxUntrackedCount = 1024
-	// exhaustiveSearchInterval is the pause between the searches of all threads, descriptors and mount tables.
-	exhaustiveSearchInterval = time.Minute
 )
 
 // namespaceScanner runs a netns.Scanner off the event loop.
 type namespaceScanner struct {
 	netns.Scanner
 	instance *instance
+	holders  holderSearcher
 	// The gate runs one scan at a time, so a send never blocks.
 	scans      chan func()
 	untracked  chan netns.Reference
@@ -45,6 +44,10 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	}
 	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
+	s.holders = holderSearcher{
+		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1),
+		beginSearch: func() func(bool) { return i.node.Allocator.BeginSearch() },
+	}
 	// The instance does not wait for these goroutines, which the kernel can block.
 	go s.runWorkers()
 	return s.startScan, nil
@@ -64,20 +67,10 @@ func (s *namespaceScanner) runWorkers() {
 	stopped, runJob := s.instance.lifetime.Done(), func(job func()) { job() }
 	var workers sync.WaitGroup
 	workers.Go(func() { consumeQueue(stopped, s.scans, runJob) })
-	workers.Go(func() { s.searchPeriodically(stopped) })
+	workers.Go(func() { s.holders.runSearches(stopped) })
 	consumeQueue(stopped, s.untracked, s.TrackNamespace)
 	workers.Wait()
 	s.Close()
-}
-
-// searchPeriodically lets the scans that are not exhaustive find every older namespace, and delays none of them.
-func (s *namespaceScanner) searchPeriodically(stopped <-chan struct{}) {
-	ticker := time.NewTicker(exhaustiveSearchInterval)
-	defer ticker.Stop()
-	consumeQueue(stopped, ticker.C, func(time.Time) {
-		_ = s.TrackHeldNamespaces() // A scan reports the same error.
-		ticker.Reset(exhaustiveSearchInterval)
-	})
 }
 
 func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle func(Item)) {
@@ -127,7 +120,7 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 	}
 	converted := netns.Request{
 		// The guard of `block enable-ipv6` needs the IPv6 addresses before the plan has a prefix.
-		IncludesIPv6: plan.IPv6Prefix.IsValid() || len(ticket.Commands) > 0, IsThorough: ticket.IsAwaited, IsExhaustive: ticket.IsExhaustive,
+		IncludesIPv6: plan.IPv6Prefix.IsValid() || len(ticket.Commands) > 0, IsThorough: ticket.IsAwaited,
 		IsInBlock: func(address netip.Addr) bool {
 			// No container gets a block's own broadcast address.
 			offset, isInside := plan.ToOffset(address)
@@ -144,7 +137,15 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 	for _, entry := range ticket.Located {
 		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
 	}
+	var isSearchPending bool
+	if ticket.IsExhaustive {
+		converted.SearchHolders = func() (err error) {
+			isSearchPending, err = s.holders.awaitSearch()
+			return err
+		}
+	}
 	scan := convertScan(s.ReadNamespaces(converted), plan)
+	scan.IsSearchPending = isSearchPending
 	s.addGuestAddresses(&scan, ticket.Unlocated, plan)
 	return scan
 }

@@ -14,7 +14,7 @@ import (
 	"ringlet/internal/testing/knownbug"
 )
 
-// startGuest answers ARP for address on a new tap interface, as a virtual machine does, unless isPaused.
+// startGuest answers ARP for address on a new tap interface, as a virtual machine does. It reads no further frame once isPaused.
 func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	require.NoError(t, err)
@@ -26,7 +26,7 @@ func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
 	isPaused = new(atomic.Bool)
 	go func() {
 		octets, mac, frame := netip.MustParseAddr(address).AsSlice(), []byte{2, 0, 0, 0, 0, 1}, make([]byte, 2048)
-		for {
+		for !isPaused.Load() {
 			if count, _ := unix.Read(descriptor, frame); count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !isPaused.Load() {
 				_, _ = unix.Write(descriptor, slices.Concat(frame[6:12], mac, frame[12:21], []byte{2}, mac, octets, frame[22:32]))
 			}

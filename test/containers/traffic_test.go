@@ -1,12 +1,15 @@
 package containers
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestMasqueradeTreatsExcludedAndReservedAddressesAsOtherMachines(t *testing.T) {
@@ -30,6 +33,22 @@ func TestMasqueradeTreatsExcludedAndReservedAddressesAsOtherMachines(t *testing.
 			runCommand(t, "sh", "-ec", "ip address add "+source+" dev uplink; ip route replace "+routerAddress+" dev uplink src "+source)
 			require.Equal(t, source, getSourceAddress(local, routerAddress))
 		}
+	})
+}
+
+func TestBridgedContainerWithAReservedAddressSeesItsClientsAddress(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock, "--masquerade", "--install-routes", "own")
+		client, clientCall := newVethContainer(t, "client")
+		server, serverCall := newVethContainer(t, "server")
+		// The client is routed, so that its packets traverse netfilter without br_netfilter.
+		serverCall.mainPlugin, serverCall.fields = "bridge", `"isGateway": true,`
+		clientAddress, serverAddress := host.addContainer(clientCall), host.addContainer(serverCall)
+		server.Run("ip", "route", "add", clientAddress, "via", "10.32.0.1")
+		serveSourceAddress(t, server)
+		host.runRinglet("reserve", serverAddress+"/32")
+		waitForSuccess(t, "nft", "list set ip ringlet unrouted")
+		require.Equal(t, clientAddress, getSourceAddress(client, serverAddress))
 	})
 }
 
@@ -99,13 +118,43 @@ func TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport(t *testing.T) {
 		seed.runRinglet("init", "--import")
 		waitForSuccess(t, seed.formatCommand("import", "--finish", "--force")...)
 		addBridge(t, "inside", "10.32.0.129/27")
+		joiner := startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...)
+		waitUntil(t, "the joiner names the bridge", func() bool { return strings.Contains(joiner.runRinglet("status"), `on the interface "inside`) })
+		runCommand(t, "ip", "link", "delete", "inside")
+		joiner.waitUntilServing()
+
+		// A member may have that bridge for its imported containers.
+		addBridge(t, "inside", "10.32.0.129/27")
+		joiner.stopWithSignal(os.Interrupt)
+		joiner.runRinglet("reset", "--data-dir", joiner.dataDirectory)
+		joiner.startDaemon()
+		joiner.waitUntilServing()
+	})
+}
+
+func TestHostJoinsOnANetworkThatTheOperatorHasAccepted(t *testing.T) {
+	runIsolated(t, nil, func() {
+		flags := []string{"--cidr", "10.32.0.0/24", "--join", "127.0.0.1:6790"}
+		addBridge(t, "around", "10.32.1.5/23")
+		startHost(t, nil, append(flags, "--name", "a-001", "--listen", "127.0.0.1:6790")...).runRinglet("init", "--allow-routed")
+		startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...).waitUntilServing()
+	})
+}
+
+func TestHostDoesNotJoinOnAnUnacceptedNetworkAroundTheBlock(t *testing.T) {
+	runIsolated(t, nil, func() {
+		flags := []string{"--cidr", "10.32.0.0/24", "--join", "127.0.0.1:6790"}
+		startHost(t, nil, append(flags, "--name", "a-001", "--listen", "127.0.0.1:6790", "--scan", "off")...).runRinglet("init")
 		addBridge(t, "around", "10.32.1.5/23")
 		joiner := startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...)
-		for _, name := range []string{"inside", "around"} {
-			waitUntil(t, "the joiner names "+name, func() bool { return strings.Contains(joiner.runRinglet("status"), `on the interface "`+name) })
-			runCommand(t, "ip", "link", "delete", name)
-		}
-		joiner.waitUntilServing()
+		var err error
+		waitUntil(t, "the joiner serves or names the bridge", func() bool {
+			if joiner.getState() == "serving" {
+				err = errors.New("the host has joined")
+			}
+			return err != nil || strings.Contains(joiner.runRinglet("status"), `on the interface "around`)
+		})
+		knownbug.ExpectFailure(t, "N86", err)
 	})
 }
 

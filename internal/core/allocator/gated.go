@@ -31,6 +31,8 @@ type gatedSet struct {
 	// entryCount numbers the entries, and unscannedCount counts those that are newer than the latest scan.
 	entryCount     uint64
 	unscannedCount int
+	// searchedCount is the entryCount at the start of the latest search that has succeeded.
+	searchedCount uint64
 	// started holds the addresses that a scan has found since their latest request, and
 	// unrequested the allocated ones without a request since the latest scan began.
 	started, unrequested block.Set
@@ -61,9 +63,9 @@ type gatedEntry struct {
 	number uint64
 	// boot is the one in which Namespace was recorded.
 	boot Boot
-	// isUnlocated means that the holder may be in a namespace that only an exhaustive scan finds.
-	isUnlocated          bool
-	configurationTimeout time.Duration
+	// isUnlocated means that the holder has no recorded namespace, and isUnseen that no scan has found it either.
+	isUnlocated, isUnseen bool
+	configurationTimeout  time.Duration
 	GatedAddress
 }
 
@@ -182,8 +184,8 @@ func (a *Allocator) addGated(released *Allocation) {
 	gated.unreserved.Remove(offset)
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
 	// Docker moves each interface from the host, which gives its namespace a peer ID.
-	isUnlocated := released.ID != "" && !released.Namespace.IsKnown() && released.Kind != KindDocker
-	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
+	isUnlocated := !released.Namespace.IsKnown() && released.Kind != KindDocker
+	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
 }
 
 func (a *Allocator) requestScanIfNeeded() {

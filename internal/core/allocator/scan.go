@@ -22,11 +22,13 @@ type ScanTicket struct {
 	IsAwaited bool
 	// IsExhaustive means that the scan must also search every thread, descriptor and mount table.
 	IsExhaustive bool
+	// IsSearchPending tells FinishScan that this search has not ended in time.
+	IsSearchPending bool
 	// Commands holds the callbacks of AwaitScan, which the caller must run after FinishScan.
 	Commands []func()
 
-	entryCount, scanCount uint64
-	waiters               []func()
+	entryCount, scanCount, searchedCount uint64
+	waiters                              []func()
 }
 
 type gateWaiter struct {
@@ -77,20 +79,19 @@ func (a *Allocator) BeginScan() ScanTicket {
 	gated := &a.gated
 	gated.scanCount++
 	gated.isRequested, gated.isUrgent = false, false
-	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount}
+	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount, searchedCount: gated.searchedCount}
 	ticket.waiters, ticket.Commands, ticket.IsAwaited = gated.scanWaiters, gated.commands, len(gated.scanWaiters)+len(gated.commands) > 0
 	gated.scanWaiters, gated.commands, gated.unscannedCount, gated.isUnscanned = nil, nil, 0, gated.isUnscanned || gated.scanCount == 1
 	gated.unrequested = *a.held.Copy()
 	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
 	for _, key := range gated.order {
 		entry := gated.entries[key.offset]
-		// A snapshot omits the ID of such a release.
-		if entry.number == key.number && (entry.isUnlocated || entry.ReleasedID == "") {
+		if entry.number == key.number && entry.isUnlocated {
+			ticket.IsExhaustive = ticket.IsExhaustive || ticket.needsSearch(entry)
 			ticket.Unlocated = append(ticket.Unlocated, entry.Offset)
 		}
 		if entry.number == key.number && entry.ReleasedID != "" {
 			ticket.Assigned.Add(entry.Offset)
-			ticket.IsExhaustive = ticket.IsExhaustive || (entry.isUnlocated && !entry.IsConfigured)
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {
 				ticket.Located = append(ticket.Located, entry.GatedAddress)
 			}
@@ -132,7 +133,8 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		}
 		// A reserved address is never free, and the end of its reservation gates it again.
 		isFound := configured.Contains(entry.Offset) && (entry.ReleasedID != "" || !a.Plan().IsReserved(entry.Offset))
-		if isComplete && !isFound && entry.number <= ticket.entryCount {
+		awaitsSearch := ticket.IsSearchPending && ticket.needsSearch(entry)
+		if isComplete && !isFound && !awaitsSearch && entry.number <= ticket.entryCount {
 			a.gated.removeOffset(entry.Offset)
 			a.freeOffset(entry.Offset)
 			continue

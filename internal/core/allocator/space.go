@@ -126,7 +126,7 @@ type Counts struct {
 	Pinned int
 	// Deferred counts the free addresses of SetDeferred.
 	Deferred int
-	// Gated addresses are neither Free nor Held.
+	// Gated counts the owned addresses that wait for a scan. They are neither Free nor Held.
 	Gated int
 	// Created is the number of allocations made since the process started.
 	Created uint64
@@ -139,7 +139,7 @@ func (a *Allocator) Counts() Counts {
 	a.free.expireDelays(a.loop.Now())
 	return Counts{
 		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
-		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: a.gated.offsets.Count(), Created: a.createdCount,
+		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: int(a.gated.offsets.AndCardinality(&a.owned.Bitmap)), Created: a.createdCount,
 	}
 }
 

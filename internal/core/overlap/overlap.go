@@ -131,17 +131,6 @@ func (a Addition) FindOverlaps(network Network) Findings {
 	return findings[:min(len(findings), maxFindingCount)]
 }
 
-// FindAttachedNetworks returns the interfaces of network that FindOverlaps reports only by their route: those
-// whose network overlaps the added addresses although their own address does not. It omits the networks that isAccepted selects.
-func (a Addition) FindAttachedNetworks(network Network, isAccepted func(netip.Prefix) bool) (findings Findings) {
-	for _, configured := range network.Interfaces {
-		if address := configured.Address; a.OverlapsRoute(address.Masked()) && a.classifyInterface(configured) == 0 && !a.isContainerNetwork(address) && !isAccepted(address) {
-			findings = append(findings, Finding{InterfaceNetwork, address, configured.Name})
-		}
-	}
-	return findings
-}
-
 // classifyInterface returns 0 for an address that is no finding.
 func (a Addition) classifyInterface(configured Interface) Kind {
 	switch address := configured.Address; {

@@ -14,10 +14,10 @@ import (
 // describeNamespaces reads links only where the addresses leave a doubt, because a dump
 // of links waits for every change of any interface. entries starts with the host's.
 func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []Namespace {
-	holderCounts := make(map[netip.Addr]int, len(entries))
+	holders := make(map[netip.Addr][]linkKey, len(entries))
 	for _, entry := range entries {
 		for _, address := range entry.addresses {
-			holderCounts[address.Addr]++
+			holders[address.Addr] = append(holders[address.Addr], linkKey{entry, address.linkIndex})
 		}
 	}
 	namespaces := make([]Namespace, len(entries))
@@ -25,12 +25,12 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 		namespace := Namespace{Reference: entry.describeEntry(), IsSandbox: index > 0 && request.IsThorough && t.isSandbox(entry)}
 		for _, address := range entry.addresses {
 			// Only a thorough scan has a use for an address outside the blocks, or for the only holder of an allocation.
-			isIrrelevant := !request.IsThorough && (!request.isInBlock(address.Addr) || (holderCounts[address.Addr] == 1 && request.isAllocated(address.Addr)))
-			broadcast := address.getBroadcast()
+			isIrrelevant := !request.IsThorough && (!request.isInBlock(address.Addr) || (len(holders[address.Addr]) == 1 && request.isAllocated(address.Addr)))
+			key, broadcast := linkKey{entry, address.linkIndex}, address.getBroadcast()
 			hasBroadcast := broadcast.IsValid() && request.isInBlock(broadcast)
 			switch {
 			case !isGlobal(address):
-			case (isIrrelevant && !hasBroadcast) || request.isRecorded(address.Addr, entry.Reference) || t.reachesHost(entry, address):
+			case (isIrrelevant && !hasBroadcast) || request.isRecorded(address.Addr, entry.Reference) || (t.reachesHost(key) && !t.isCopy(key, holders[address.Addr])):
 				namespace.Addresses = append(namespace.Addresses, address.Addr)
 				if hasBroadcast {
 					namespace.Broadcasts = append(namespace.Broadcasts, broadcast)
@@ -47,16 +47,17 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 	return namespaces
 }
 
-// reachesHost reports whether address is on an interface that is connected to the host's network.
-// A loopback or dummy interface has no network of its own, so any interface of entry serves it.
-func (t *topology) reachesHost(entry *indexEntry, address interfaceAddress) bool {
-	if t.isHostNetwork(entry) {
+// reachesHost reports whether an address on the interface key may reach the host's network.
+// A loopback or dummy interface has no network of its own, so any interface of its namespace serves it.
+func (t *topology) reachesHost(key linkKey) bool {
+	if t.isHostNetwork(key.entry) {
 		return true
 	}
-	if holder := t.getLinks(entry).byIndex[address.linkIndex]; holder.flags&unix.IFF_LOOPBACK != 0 || holder.kind == "dummy" {
-		return t.hasConnectedLink(entry)
+	holder := t.getLinks(key.entry).byIndex[key.index]
+	if holder.flags&unix.IFF_LOOPBACK != 0 || holder.kind == "dummy" {
+		return t.hasConnectedLink(key.entry)
 	}
-	return t.isConnected(linkKey{entry, address.linkIndex})
+	return (key.entry.mayBeRelayed(holder) && holder.isOpenEthernet()) || t.isConnected(key)
 }
 
 func (t *topology) isSandbox(entry *indexEntry) bool {

@@ -105,7 +105,7 @@ func TestScanFindsANamespaceWithoutAProcessOrAMountIfItIsExhaustive(t *testing.T
 				holdNamespace(t)
 				runScript(t, "ip netns delete pod")
 				require.Zero(t, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
-				for _, request := range []Request{{IsExhaustive: true}, {}} {
+				for _, request := range []Request{{SearchHolders: scanner.TrackHeldNamespaces}, {}} {
 					scan := scanner.ReadNamespaces(request)
 					require.Equal(t, 1, countNamespaces(t, scan, "10.32.0.2"))
 					require.Len(t, scan.Namespaces[1].Addresses, 1)
@@ -122,8 +122,20 @@ func TestScanFindsANamespaceThatOnlyASocketKeepsAlive(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, unix.Close(handle.Descriptor))
 		runScript(t, "ip netns delete pod")
-		if countNamespaces(t, scanner.ReadNamespaces(Request{IsExhaustive: true}), "10.32.0.2") == 0 {
+		if countNamespaces(t, scanner.ReadNamespaces(Request{SearchHolders: scanner.TrackHeldNamespaces}), "10.32.0.2") == 0 {
 			err = errors.New("the scan has missed the namespace")
+		}
+		knownbug.ExpectFailure(t, "K11", err)
+	})
+}
+
+func TestRestrictedScanFindsAMacvlanContainerOrFails(t *testing.T) {
+	runIsolated(t, func() {
+		createMacvlanContainer(t)
+		scanner.ReadsOnlyPeers = true
+		var err error
+		if scan := scanner.ReadNamespaces(Request{SearchHolders: scanner.TrackHeldNamespaces}); scan.Err == nil && len(scan.Namespaces) == 1 {
+			err = errors.New("the scan has missed the namespace, and lets its address pass the gate")
 		}
 		knownbug.ExpectFailure(t, "K11", err)
 	})

@@ -66,7 +66,7 @@ func (s *Scanner) listTaps() (map[int]link, error) {
 	links, err := s.index.readLinks(s.index.byID[noPeerID], "tun")
 	taps := map[int]link{}
 	for _, candidate := range links {
-		if candidate.kind == "tun" && candidate.flags&(unix.IFF_LOWER_UP|unix.IFF_POINTOPOINT) == unix.IFF_LOWER_UP {
+		if candidate.kind == "tun" && candidate.isOpenEthernet() {
 			taps[int(candidate.index)] = candidate
 		}
 	}

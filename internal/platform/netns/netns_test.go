@@ -50,7 +50,7 @@ func countNamespaces(t *testing.T, scan Scan, address string) (count int) {
 	require.NoError(t, scan.Err)
 	require.Empty(t, scan.Restriction)
 	for _, namespace := range scan.Namespaces {
-		if slices.Contains(slices.Concat(namespace.Addresses, namespace.PrivateAddresses), netip.MustParseAddr(address)) {
+		if slices.Contains(namespace.Addresses, netip.MustParseAddr(address)) {
 			count++
 		}
 	}
@@ -61,6 +61,19 @@ func countNamespaces(t *testing.T, scan Scan, address string) (count int) {
 func addUnconnectedInterface(namespace netnstest.Namespace, address string) {
 	namespace.Run("ip", "link", "add", "eth0", "type", "veth", "peer", "name", "peer0")
 	namespace.Run("ip", "address", "add", address, "dev", "eth0")
+}
+
+// addMacvlanInterface connects the namespace at path to the host without giving it a peer ID.
+func addMacvlanInterface(t *testing.T, path string) {
+	runScript(t, "ip link show uplink || ip link add uplink type veth; ip link add eth0 link uplink netns '"+path+"' type macvlan")
+}
+
+// createMacvlanNamespace mounts a namespace with address, which only a search finds.
+func createMacvlanNamespace(t *testing.T, name, address string) netnstest.Namespace {
+	namespace := netnstest.Create(t, "/run", name)
+	addMacvlanInterface(t, namespace.Path)
+	namespace.Run("ip", "address", "add", address, "dev", "eth0")
+	return namespace
 }
 
 // startScript starts a script in namespace, and waits for its first line.
@@ -75,13 +88,11 @@ func startScript(t *testing.T, namespace netnstest.Namespace, script string) {
 
 func TestScanFindsEachKindOfNamespaceOnce(t *testing.T) {
 	runIsolated(t, func() {
-		mounted := netnstest.Create(t, "/run", `name with \ and spaces`)
-		addUnconnectedInterface(mounted, "10.32.0.2/12")
+		mounted := createMacvlanNamespace(t, `name with \ and spaces`, "10.32.0.2/12")
 		mounted.Run("ip", "address", "add", "fd00::2/64", "dev", "eth0")
-		mounted.Run("ip", "address", "add", "10.99.0.1", "peer", "10.99.0.2", "dev", "peer0")
+		mounted.Run("ip", "address", "add", "10.99.0.1", "peer", "10.99.0.2", "dev", "eth0")
 
-		withProcess := netnstest.Create(t, "/run", "process")
-		addUnconnectedInterface(withProcess, "10.32.0.3/12")
+		withProcess := createMacvlanNamespace(t, "process", "10.32.0.3/12")
 		startScript(t, withProcess, "echo; exec sleep 600")
 		withProcess.Unmount()
 
@@ -117,6 +128,7 @@ func TestScanFindsANamespaceThatReusesAnInode(t *testing.T) {
 			runScript(t, `ip netns delete pod; while ip link show veth; do sleep 0.01; done; sleep 0.05
 				ip netns add other; ip netns add pod; ip link add veth type veth peer name eth0 netns pod
 				ip -n other address add 10.32.0.2/32 dev lo; ip -n pod address add 10.32.0.3/32 dev lo`)
+			addMacvlanInterface(t, "/run/netns/other")
 			scan := scanner.ReadNamespaces(Request{})
 			require.Equal(t, []int{1, 1}, []int{countNamespaces(t, scan, "10.32.0.2"), countNamespaces(t, scan, "10.32.0.3")})
 			runScript(t, "ip -all netns delete; while ip link show veth; do sleep 0.01; done")
@@ -127,8 +139,7 @@ func TestScanFindsANamespaceThatReusesAnInode(t *testing.T) {
 // The only process of the namespace replaces itself with a child, again and again.
 func TestScanFindsANamespaceWhoseProcessesKeepExiting(t *testing.T) {
 	runIsolated(t, func() {
-		namespace := netnstest.Create(t, "/run", "forking")
-		addUnconnectedInterface(namespace, "10.32.0.2/12")
+		namespace := createMacvlanNamespace(t, "forking", "10.32.0.2/12")
 		require.NoError(t, os.WriteFile("/run/fork", []byte("sh /run/fork &\n"), 0o600))
 		startIdleProcesses(t)
 		startScript(t, namespace, "echo; exec sh /run/fork")
@@ -226,6 +237,7 @@ func TestScanLeavesMostDescriptorsToRequests(t *testing.T) {
 func TestScanFollowsAddressChanges(t *testing.T) {
 	runIsolated(t, func() {
 		runScript(t, "ip netns add quiet; ip netns add noisy")
+		addMacvlanInterface(t, "/run/netns/quiet")
 		// The second round overflows the queue of announcements.
 		for _, changeCount := range []int{0, 10000} {
 			require.Zero(t, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))
@@ -292,7 +304,7 @@ func TestScanVisitsAMountThatAppearsDuringASearchAgain(t *testing.T) {
 		require.NoError(t, scanner.ReadNamespaces(Request{}).Err)
 		netnstest.Create(t, "/run", "earlier")
 		require.NoError(t, scanner.prepareSearch())
-		addUnconnectedInterface(netnstest.Create(t, "/run", "later"), "10.32.0.2")
+		createMacvlanNamespace(t, "later", "10.32.0.2")
 		skipAsIndexed := func(string, uint64) error { return nil }
 		require.NoError(t, scanner.search.tables[0].visitNamespaces(skipAsIndexed))
 		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2"))

@@ -44,9 +44,9 @@ type Request struct {
 	// IsThorough reads every namespace again, and not only those that have announced a change.
 	// Otherwise the result may include a namespace that has just ended.
 	IsThorough bool
-	// IsExhaustive includes TrackHeldNamespaces.
-	IsExhaustive bool
-	Releases     []Release
+	// SearchHolders, unless nil, runs between the search and the read. It may call TrackHeldNamespaces.
+	SearchHolders func() error
+	Releases      []Release
 	// IsInBlock, unless nil, selects the addresses that the caller allocates.
 	IsInBlock func(netip.Addr) bool
 	// GetNamespace, unless nil, returns the namespace for which an address was allocated, or the zero value.
@@ -141,8 +141,8 @@ func (s *Scanner) ReadNamespaces(request Request) Scan {
 		s.awaitClosedSockets()
 	}
 	search := s.searchNamespaces(family)
-	if request.IsExhaustive {
-		search.err = errors.Join(search.err, s.TrackHeldNamespaces())
+	if request.SearchHolders != nil {
+		search.err = errors.Join(search.err, request.SearchHolders())
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -19,8 +19,8 @@ type linkKey struct {
 }
 
 // topology tells, during one scan, which interfaces are connected to the host's network: those from
-// which bridges, veth pairs and parents lead to an interface of the host or to a network card.
-// Only a process with privileges on the host can create the last step of such a path.
+// which bridges, veth pairs and parents lead to an interface of the host, a network card or a relayed uplink.
+// No unprivileged process can create the last step of such a path.
 type topology struct {
 	*index
 	links     map[*indexEntry]*linkTable
@@ -78,7 +78,7 @@ func (t *topology) isConnected(start linkKey) (isConnected bool) {
 		if isConnected, isKnown = t.connected[key]; isKnown {
 			continue
 		}
-		if isConnected = t.isHostNetwork(key.entry) || t.getLinks(key.entry).byIndex[key.index].leadsToHost(); isConnected {
+		if isConnected = t.isHostNetwork(key.entry) || t.getLinks(key.entry).byIndex[key.index].leadsToHost() || t.isRelayedUplink(key); isConnected {
 			break
 		}
 		for _, neighbor := range t.listNeighbors(key) {

@@ -66,11 +66,11 @@ func TestScanReportsNetworksInsideContainersAsPrivate(t *testing.T) {
 			ip netns attach unprivileged $(cat /run/pid)`)
 		recorded, err := Identify("/run/netns/isolated")
 		require.NoError(t, err)
-		namespaces := map[netip.Addr]Reference{netip.MustParseAddr("10.32.0.5"): recorded, netip.MustParseAddr("10.32.0.4"): recorded}
+		namespaces := map[netip.Addr]Reference{netip.MustParseAddr("10.32.0.5"): recorded, netip.MustParseAddr("10.32.0.3"): recorded}
 		request := Request{IsThorough: true, GetNamespace: func(address netip.Addr) Reference { return namespaces[address] }}
 		require.Equal(t, map[string]string{
 			"pod": "[10.32.0.2] [10.42.0.1 10.42.0.0 10.32.0.3] false", "node": "[] [10.42.0.2 10.43.0.1] false", "inner": "[] [10.43.0.2] false", "starting": "[] [] false",
-			"pasta": "[] [10.32.0.2 10.32.0.4] false", "isolated": "[10.32.0.5] [10.32.0.6] false", "unprivileged": "[] [] false",
+			"pasta": "[10.32.0.4] [10.32.0.2] false", "isolated": "[10.32.0.5] [10.32.0.6] false", "unprivileged": "[] [] false",
 		}, describeScan(t, scanner.ReadNamespaces(request)))
 
 		// The kernel announces no change of addresses when a bridge gets a port.

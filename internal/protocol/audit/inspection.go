@@ -73,7 +73,7 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		if !isUsable || len(unprotected) == MaxSuspectCount {
 			continue
 		}
-		// The gate omits the usable addresses that hosts may share, such as a bridge's old gateway.
+		// During an import, the gate omits the usable addresses of the host's own interfaces.
 		_, wasUsable := plan.ToUsableOffset(address)
 		_, isGated := a.local.LookupGated(offset)
 		// No allocation covers the IPv6 address of a new prefix.

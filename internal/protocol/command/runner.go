@@ -87,7 +87,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 		}
 	}, func() {
 		r.node.Allocator.AwaitScan(func() {
-			state.Configured = r.node.Gate.LatestScan().Addresses
+			state.Configured = r.node.Gate.ListUnsharedAddresses()
 			done(state)
 		})
 	})

@@ -38,7 +38,7 @@ func (g *Gate) ListFindings() (findings []Finding) {
 	}
 	for offset, namespaces := range g.latest.Configured {
 		finding := Finding{Offset: offset, Namespaces: namespaces}
-		if entry, isGated := g.local.LookupGated(offset); isGated && entry.IsConfigured {
+		if entry, isGated := g.local.LookupGated(offset); isGated && entry.IsConfigured && !g.isShared(offset) {
 			finding.IsUnallocated = entry.ReleasedID == "" || g.scannedAt-entry.Since >= teardownTime
 			finding.ReleasedID = entry.ReleasedID
 			if !g.isOwned(offset) {
@@ -53,15 +53,14 @@ func (g *Gate) ListFindings() (findings []Finding) {
 	return findings
 }
 
-// selectConfigured returns the addresses that reach the host's network. It omits those that hosts share,
-// and during an import all of the host's own. A private address only keeps an address gated
+// selectConfigured returns the addresses that reach the host's network. During an import
+// it omits the host's own. A private address only keeps an address gated
 // whose last holder has no recorded namespace, and so may be that container.
 func (g *Gate) selectConfigured(scan Scan) *block.Set {
 	var configured block.Set
 	configured.AddMany(scan.Broadcasts)
 	for offset := range scan.Configured {
-		_, isShared := g.sharedSince[offset]
-		if isOmitted := g.host.IsImporting() || (isShared && !g.isOwned(offset)); !isOmitted || !scan.isOnlyOnHost(offset) {
+		if !g.host.IsImporting() || !scan.isOnlyOnHost(offset) {
 			configured.Add(offset)
 		}
 	}

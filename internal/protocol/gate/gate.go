@@ -51,6 +51,8 @@ type Scan struct {
 	Sandboxes []allocator.Namespace
 	// Attached holds the offsets of the ticket's Located whose namespace has the address or may hide it.
 	Attached []block.Offset
+	// IsSearchPending means that the search of an exhaustive scan continues in the background.
+	IsSearchPending bool
 	// Err is not nil if the scan may have missed a namespace that the next one can find.
 	Err error
 	// Restriction, if not empty, says why this daemon cannot inspect every namespace.
@@ -67,6 +69,8 @@ type Host struct {
 	Claim func(offset block.Offset, done func(error))
 	// IsImporting reports whether the cluster accepts only claims.
 	IsImporting func() bool
+	// HasImported reports whether the cluster has finished an import.
+	HasImported func() bool
 }
 
 // Gate runs one scan at a time. It may be used only on the event loop.
@@ -96,8 +100,9 @@ type Gate struct {
 	isClaiming   map[block.Offset]bool
 	claimWaiters []func()
 	// sharedSince holds the time of the latest claim of each address that hosts share.
-	sharedSince     map[block.Offset]time.Duration
-	delayedCommands []func()
+	sharedSince       map[block.Offset]time.Duration
+	hasPresumedShared bool
+	delayedCommands   []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.
@@ -128,7 +133,7 @@ func (g *Gate) LatestScan() Scan { return g.latest }
 func (g *Gate) MayHaveUnprotectedAddress() bool {
 	for offset := range g.latest.Configured {
 		_, isGated := g.local.LookupGated(offset)
-		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld && !g.isOwned(offset) {
+		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld && !g.isOwned(offset) && !g.isShared(offset) {
 			return true
 		}
 	}
@@ -196,9 +201,11 @@ func (g *Gate) beginScan() {
 	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
 		g.scannedAt, g.scannedSize = beganAt, planSize
+		g.updateShared()
 		configured := g.selectConfigured(scan)
 		g.addStarting(configured)
 		configured.AddMany(scan.Attached)
+		ticket.IsSearchPending = scan.IsSearchPending
 		g.gated = g.local.FinishScan(ticket, configured, scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.latestDuration = false, now-beganAt
@@ -239,14 +246,10 @@ func (g *Gate) claimConfigured() {
 		return
 	}
 	maps.DeleteFunc(g.claimErrors, func(offset block.Offset, _ error) bool { return g.latest.Configured[offset] == nil })
-	offsets := g.listDueShared()
 	for _, entry := range g.gated {
-		if entry.IsConfigured {
-			offsets = append(offsets, entry.Offset)
-		}
-	}
-	for _, offset := range offsets {
-		if g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
+		offset := entry.Offset
+		isDue := entry.IsConfigured && (!g.isShared(offset) || g.environment.Now()-g.sharedSince[offset] >= sharedClaimInterval)
+		if !isDue || g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
 			continue
 		}
 		g.isClaiming[offset] = true

@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,9 +19,23 @@ func (s Scan) isOnlyOnHost(offset block.Offset) bool {
 	return len(namespaces) == 1 && namespaces[0].Matches(s.Host)
 }
 
-// recordClaim takes the result of the claim of offset.
+// isShared reports whether the owner of offset protects it for this host too. It stays gated
+// here without a finding, so that it is not free if this host takes over its owner's space.
+func (g *Gate) isShared(offset block.Offset) bool {
+	_, isListed := g.sharedSince[offset]
+	return isListed && g.latest.isOnlyOnHost(offset) && !g.isOwned(offset) && !g.local.Plan().IsReserved(offset)
+}
+
+// ListUnsharedAddresses returns the Addresses of the latest scan, except those that hosts share.
+func (g *Gate) ListUnsharedAddresses() []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(g.latest.Addresses), func(address netip.Addr) bool {
+		offset, isInside := g.local.Plan().ToOffset(address)
+		return isInside && g.isShared(offset)
+	})
+}
+
+// recordClaim takes the result of the claim of offset. Only an answer of the owner changes whether it is shared.
 func (g *Gate) recordClaim(offset block.Offset, err error) {
-	delete(g.sharedSince, offset)
 	var holder *allocator.RemoteHolderError
 	switch {
 	case errors.Is(err, allocator.ErrGated):
@@ -28,18 +43,25 @@ func (g *Gate) recordClaim(offset block.Offset, err error) {
 	case errors.As(err, &holder) && holder.IsHostInterface() && g.latest.isOnlyOnHost(offset):
 		g.sharedSince[offset] = g.environment.Now()
 	case err != nil:
-		g.claimErrors[offset] = err
+		if g.claimErrors[offset] = err; holder != nil {
+			delete(g.sharedSince, offset)
+		}
 	}
 }
 
-// listDueShared returns the shared addresses whose owner must be asked again, since it may have released them.
-func (g *Gate) listDueShared() []block.Offset {
-	maps.DeleteFunc(g.sharedSince, func(offset block.Offset, _ time.Duration) bool {
-		return g.isOwned(offset) || (g.latest.Err == nil && !g.latest.isOnlyOnHost(offset))
-	})
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.sharedSince)), func(offset block.Offset) bool {
-		return g.environment.Now()-g.sharedSince[offset] < sharedClaimInterval
-	})
+// updateShared follows each scan. A restart loses the owners' answers, and an owner may never answer
+// again. So after an import, the host's addresses of the first scan count as shared until an answer.
+func (g *Gate) updateShared() {
+	if g.latest.Err != nil {
+		return
+	}
+	if !g.hasPresumedShared && g.scannedSize == g.local.Plan().Size() && g.host.HasImported() {
+		g.hasPresumedShared = true
+		for offset := range g.latest.Configured {
+			g.sharedSince[offset] = g.environment.Now() - sharedClaimInterval
+		}
+	}
+	maps.DeleteFunc(g.sharedSince, func(offset block.Offset, _ time.Duration) bool { return !g.isShared(offset) })
 }
 
 // notifyCommands runs the callbacks of allocator.AwaitScan. If the latest scan has found a new
@@ -66,7 +88,7 @@ func (g *Gate) resumeCommands() {
 
 func (g *Gate) isClaimingNewHostAddress() bool {
 	for offset := range g.isClaiming {
-		if _, isShared := g.sharedSince[offset]; !isShared && g.claimErrors[offset] == nil && g.latest.isOnlyOnHost(offset) {
+		if !g.isShared(offset) && g.claimErrors[offset] == nil && g.latest.isOnlyOnHost(offset) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +10,7 @@ import (
 	"ringlet/internal/core/block"
 )
 
-var hostAddressScan = Scan{Host: hostNamespace, Configured: locateAddress(foreignOffset, hostNamespace)}
+var hostAddressScan = Scan{Host: hostNamespace, Configured: locateAddress(foreignOffset, hostNamespace), Addresses: []netip.Addr{netip.MustParseAddr("10.32.0.20")}}
 
 func TestHostAddressIsClaimedFromItsOwner(t *testing.T) {
 	f := newFixture(t)
@@ -33,10 +34,41 @@ func TestHostAddressNeedsNoProtectionWhileAnotherHostHasImportedIt(t *testing.T)
 	require.True(t, hasRunCommand)
 	require.Empty(t, f.ListFindings())
 	require.Zero(t, f.local.Counts().Gated)
+	require.False(t, f.MayHaveUnprotectedAddress())
 
 	finishClaim(&allocator.RemoteHolderError{ID: "web"})
 	f.finishNextScan(t, hostAddressScan)
 	require.Len(t, f.ListFindings(), 1)
+}
+
+func TestHostAddressStaysSharedWhileItsOwnerIsSilent(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		f, answer := newFixture(t), error(&allocator.RemoteHolderError{ID: "interface/10.32.0.20"})
+		if hasRestarted {
+			f.host.HasImported, answer = func() bool { return true }, allocator.ErrNotOwned
+		}
+		f.host.Claim = func(_ block.Offset, done func(error)) { done(answer) }
+		f.finishScan(hostAddressScan)
+		answer = allocator.ErrNotOwned
+		for range 3 {
+			f.finishNextScan(t, hostAddressScan)
+			require.Empty(t, f.ListFindings())
+			require.Empty(t, f.ListUnsharedAddresses())
+			require.False(t, f.MayHaveUnprotectedAddress())
+		}
+		f.local.Adopt(block.NewSpan(foreignOffset, foreignOffset+1))
+		_, err := f.local.Claim("web", foreignOffset)
+		require.ErrorIs(t, err, allocator.ErrGated, "the host has taken over the owner's space")
+	}
+}
+
+func TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared(t *testing.T) {
+	f := newFixture(t)
+	f.host.HasImported = func() bool { return true }
+	f.finishScan(Scan{})
+	f.finishNextScan(t, hostAddressScan)
+	require.True(t, f.MayHaveUnprotectedAddress())
+	require.Len(t, f.ListUnsharedAddresses(), 1)
 }
 
 func TestPrivateAddressHoldsOnlyAReleaseWithoutANamespace(t *testing.T) {

@@ -37,29 +37,32 @@ func (n *Node) findFoundingOverlaps() overlap.Findings {
 func (n *Node) mayJoin() bool {
 	if !n.joinCheck.expiry.IsScheduled() {
 		tolerated := overlap.InterfaceAddress
-		if n.Replica.IsImporting() {
+		// A host that has been a member may still have the old allocator's bridge for its imported containers.
+		if n.Replica.IsImporting() || (n.hasImported() && n.hasMemberName()) {
 			tolerated = overlap.InterfaceNetwork
 		}
-		addition, network := overlap.ComputeAddition(nil, n.Replica.Plan()), n.ReadNetwork(nil)
-		n.joinCheck.refusal = append(addition.FindOverlaps(network), addition.FindAttachedNetworks(network, n.mayHaveMember)...).CheckTolerated(n.config.Name, tolerated)
+		n.joinCheck.refusal = overlap.ComputeAddition(nil, n.Replica.Plan()).FindOverlaps(n.ReadNetwork(nil)).CheckTolerated(n.config.Name, tolerated)
 		n.joinCheck.expiry.Reschedule(joinCheckInterval)
 	}
 	return n.joinCheck.refusal == nil
 }
 
-// mayHaveMember reports whether a member may be on network, whose route an operator has then accepted with --allow-routed.
-func (n *Node) mayHaveMember(network netip.Prefix) bool {
-	hasOnlyNames := true
+// hasImported reports whether the cluster has finished an import.
+func (n *Node) hasImported() bool {
+	genesis := n.Replica.Genesis()
+	return genesis != nil && genesis.NeedsImport && !n.Replica.IsImporting()
+}
+
+// hasMemberName reports whether a member table has an identity with this host's name.
+func (n *Node) hasMemberName() bool {
 	for _, newest := range n.Replica.Epochs() {
 		for _, member := range newest.Members {
-			if endpoint, err := netip.ParseAddrPort(member.Endpoint); err == nil {
-				if hasOnlyNames = false; network.Contains(endpoint.Addr()) {
-					return true
-				}
+			if member.Name == n.config.Name {
+				return true
 			}
 		}
 	}
-	return hasOnlyNames && n.Replica.CountMembers() > 0
+	return false
 }
 
 func (n *Node) retryJoin() {

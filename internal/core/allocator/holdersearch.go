@@ -1,0 +1,22 @@
+package allocator
+
+// needsSearch reports whether the holder of entry may be in a namespace that only a new search of
+// every thread, descriptor and mount table finds. All scans read a namespace that has been found once.
+func (t ScanTicket) needsSearch(entry gatedEntry) bool {
+	return entry.isUnseen && !entry.IsConfigured && entry.number > t.searchedCount
+}
+
+// BeginSearch precedes the search of ScanTicket.IsExhaustive, which may outlast its scan. Searches must not overlap.
+// The caller runs finishSearch after a success, with needsScan unless a scan has waited for the search.
+func (a *Allocator) BeginSearch() (finishSearch func(needsScan bool)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	entryCount := a.gated.entryCount
+	return func(needsScan bool) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.gated.searchedCount = entryCount; needsScan {
+			a.postScanRequest(true)
+		}
+	}
+}

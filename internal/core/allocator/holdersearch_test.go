@@ -1,0 +1,39 @@
+package allocator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+)
+
+func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	listRemainingIDs := func(configured ...block.Span) (ids []string) {
+		ticket := f.BeginScan()
+		ticket.IsSearchPending = true
+		for _, entry := range f.FinishScan(ticket, block.NewSet(configured...), true) {
+			ids = append(ids, entry.ReleasedID)
+		}
+		return ids
+	}
+	require.Empty(t, listRemainingIDs())
+	seenOffset := block.Offset(f.allocateOffset(t, "seen"))
+	f.allocateOffset(t, "earlier")
+	f.allocateOffset(t, "later")
+	f.allocateWithAttributes(t, "recorded", webAttributes)
+	require.Empty(t, listRemainingIDs(block.NewSpan(seenOffset, seenOffset+1)))
+
+	f.Release("earlier")
+	finishSearch := f.BeginSearch()
+	for _, id := range []string{"seen", "recorded", "later"} {
+		f.Release(id)
+	}
+	require.Equal(t, []string{"earlier", "later"}, listRemainingIDs())
+	finishSearch(true)
+	require.Equal(t, []string{"later"}, listRemainingIDs())
+	f.BeginSearch()(true)
+	require.Empty(t, listRemainingIDs())
+}

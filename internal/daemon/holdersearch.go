@@ -1,0 +1,63 @@
+package daemon
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// exhaustiveSearchInterval is the longest pause between two searches.
+	exhaustiveSearchInterval = time.Minute
+	// searchWaitTimeout is how long a search may delay a scan.
+	searchWaitTimeout = 200 * time.Millisecond
+)
+
+// holderSearcher searches all threads, descriptors and mount tables beside the scans,
+// because any container can make that search take minutes.
+type holderSearcher struct {
+	searchHolders func() error
+	// beginSearch is allocator.Allocator.BeginSearch.
+	beginSearch func() (finishSearch func(needsScan bool))
+	// requests has a capacity of 1, as has each of its elements.
+	requests chan chan error
+	// isSlow means that the running or else the latest search has exceeded searchWaitTimeout.
+	isSlow atomic.Bool
+}
+
+func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
+	// The first search waits for a scan, before which the allocator may not exist.
+	for timeout := (<-chan time.Time)(nil); ; timeout = time.After(exhaustiveSearchInterval) {
+		result := make(chan error, 1)
+		select {
+		case <-stopped:
+			return
+		case result = <-h.requests:
+		case <-timeout:
+		}
+		startTime, finishSearch := time.Now(), h.beginSearch()
+		err := h.searchHolders()
+		if wasSlow := h.isSlow.Swap(time.Since(startTime) > searchWaitTimeout); err == nil {
+			finishSearch(wasSlow)
+		}
+		result <- err
+	}
+}
+
+// awaitSearch ensures that a search begins after this call, and waits for it unless searches are slow.
+func (h *holderSearcher) awaitSearch() (isPending bool, _ error) {
+	result := make(chan error, 1)
+	select {
+	case h.requests <- result:
+	default:
+		return true, nil
+	}
+	if !h.isSlow.Load() {
+		select {
+		case err := <-result:
+			return false, err
+		case <-time.After(searchWaitTimeout):
+			h.isSlow.Store(true)
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,101 @@
+package netns
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/knownbug"
+)
+
+// addOpenTap moves tap0 to namespace and keeps it open, as a switch in user space does.
+func addOpenTap(t *testing.T, namespace string) {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	request, err := unix.NewIfreq("tap0")
+	require.NoError(t, err)
+	request.SetUint16(unix.IFF_TAP)
+	require.NoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
+	runScript(t, "ip link set tap0 netns "+namespace+" up")
+}
+
+func TestScanProtectsTheAddressesOfTapsThatTheHostMayServe(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`ip netns add only; ip netns add bridged; ip netns add copy; connect "" second 10.32.0.2; connect "" machine 10.32.0.3
+			mkfifo /run/pid
+			unshare --user --map-root-user --net sh -c 'echo $$ >/run/pid; exec sleep 600' >/dev/null 2>&1 &
+			ip netns attach unprivileged $(cat /run/pid)`)
+		for _, name := range []string{"only", "bridged", "copy", "second", "machine", "unprivileged"} {
+			addOpenTap(t, name)
+		}
+		runScript(t, `ip -n only address add 10.32.0.4 dev tap0; ip -n only address add 10.32.0.5 dev lo
+			ip -n second address add 10.32.0.6 dev tap0; ip -n copy address add 10.32.0.2 dev tap0
+			for name in bridged machine; do ip -n $name link add lan up type bridge; ip -n $name link set tap0 master lan; done
+			ip -n bridged address add 10.32.0.7 dev lan; ip -n machine address add 10.32.0.8 dev lan
+			ip -n unprivileged address add 10.32.0.9 dev tap0; ip -n unprivileged address add 10.32.0.4 dev lo`)
+		require.Equal(t, map[string]string{
+			"only": "[10.32.0.5 10.32.0.4] [] false", "second": "[10.32.0.2 10.32.0.6] [] false", "bridged": "[10.32.0.7] [] false",
+			"copy": "[] [10.32.0.2] false", "machine": "[10.32.0.3] [10.32.0.8] false", "unprivileged": "[] [] false",
+		}, describeScan(t, scanner.ReadNamespaces(Request{IsThorough: true})))
+	})
+}
+
+func TestWhichInterfacesOfAContainerReachTheHost(t *testing.T) {
+	uplink, bridge := link{kind: "veth", isUplink: true}, link{kind: "bridge"}
+	for name, test := range map[string]struct {
+		first, holder, port link
+		expected            bool
+	}{
+		"bridge with a veth port":     {uplink, bridge, link{kind: "veth"}, false},
+		"bridge with a tap port":      {uplink, bridge, link{kind: "tun"}, false},
+		"vxlan":                       {uplink, link{kind: "vxlan"}, link{}, false},
+		"ipip":                        {uplink, link{kind: "ipip"}, link{}, false},
+		"VPN":                         {uplink, link{kind: "tun", flags: unix.IFF_LOWER_UP | unix.IFF_POINTOPOINT}, link{}, false},
+		"dummy":                       {uplink, link{kind: "dummy"}, link{}, true},
+		"bridge with a physical port": {uplink, bridge, link{isPhysical: true}, true},
+		"bridge with an uplink port":  {uplink, bridge, uplink, true},
+		"tunnel of the host":          {uplink, link{kind: "vxlan", isUplink: true}, link{}, true},
+		"open tap":                    {uplink, link{kind: "tun", flags: unix.IFF_LOWER_UP}, link{}, true},
+		"closed tap without a veth":   {link{}, link{kind: "tun"}, link{}, true},
+		"port of Open vSwitch":        {uplink, link{kind: "openvswitch", flags: unix.IFF_LOWER_UP}, link{}, true},
+	} {
+		entry := &indexEntry{Reference: Reference{Inode: 7}, id: noPeerID, addresses: []interfaceAddress{newAddress("10.32.0.2", 1), newAddress("10.42.0.1", 2)}}
+		test.first.index, test.holder.index, test.port.index, test.port.masterIndex = 1, 2, 3, 2
+		links := newTopology(&index{})
+		links.links[entry] = newLinkTable([]link{test.first, test.holder, test.port})
+		require.Equal(t, test.expected, links.reachesHost(linkKey{entry, 2}), name)
+	}
+}
+
+func TestScanProtectsAnAddressOnAContainersOwnTunnelToTheHost(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" pod 198.51.100.2/24; ip address add 198.51.100.1/24 dev pod
+			ip link add tunnel up type vxlan id 7 remote 198.51.100.2 dstport 4789
+			ip -n pod link add tunnel up type vxlan id 7 remote 198.51.100.1 dstport 4789; ip -n pod address add 10.32.0.2/24 dev tunnel`)
+		var err error
+		if countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2") == 0 {
+			err = errors.New("the address is private")
+		}
+		knownbug.ExpectFailure(t, "N184", err)
+	})
+}
+
+func TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" pod 10.32.0.2`)
+		handle, err := OpenHandle("/run/netns/pod", nil)
+		require.NoError(t, err)
+		require.NoError(t, restoreNamespaceAfter(func() error {
+			require.NoError(t, unix.Setns(handle.Descriptor, unix.CLONE_NEWNET))
+			addOpenTap(t, "pod")
+			return nil
+		}))
+		runScript(t, "ip -n pod address add 10.32.0.3 dev tap0")
+		if countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.3") > 0 {
+			err = errors.New("the address is protected")
+		}
+		knownbug.ExpectFailure(t, "N37", err)
+	})
+}

@@ -1,0 +1,21 @@
+# N186: many open descriptors make a host refuse starts
+
+A model acting as a tester found it. An unprivileged container had 500,000 descriptors. ADD failed for 6 s after a restart, and static restarts failed. With 4.5 million, `block add` was refused.
+
+## Cause
+
+The fix of K11 ran its search of all descriptors inside the scan that every request and command shares.
+
+## Fix
+
+The search has its own goroutine. A scan waits 200 ms for it, and not at all while searches are slow. Only a released address that has no recorded namespace, and that no scan has found, stays gated until a search that began after its release has ended.
+
+In one run of the tester's script each, the first ADD succeeded after 0.41 s, and `block add` took 0.25 s.
+
+## Tests
+
+`TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`.
+
+## Cost
+
+A container can still delay the reuse of exactly those addresses. Where the search is slow, the first scan and commands miss a hidden namespace until a search has reached it. That matters for an address that was configured there without an allocation.
