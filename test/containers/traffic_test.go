@@ -113,9 +113,11 @@ func requireAnnouncement(t *testing.T, moveAddress func(*host, pluginCall)) {
 
 func TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport(t *testing.T) {
 	runIsolated(t, nil, func() {
-		flags := []string{"--cidr", "10.32.0.0/24", "--join", "127.0.0.1:6790"}
+		flags := []string{"--cidr", "10.32.0.0/24", "--join", "127.0.0.1:6790,127.0.0.1:6792"}
 		seed := startHost(t, nil, append(flags, "--name", "a-001", "--listen", "127.0.0.1:6790", "--scan", "off")...)
-		seed.runRinglet("init", "--import")
+		// Two founders keep the quorum when the joiner is reset.
+		startHost(t, nil, append(flags, "--name", "a-003", "--listen", "127.0.0.1:6792", "--scan", "off")...)
+		waitForSuccess(t, seed.formatCommand("init", "--import")...)
 		waitForSuccess(t, seed.formatCommand("import", "--finish", "--force")...)
 		addBridge(t, "inside", "10.32.0.129/27")
 		joiner := startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...)
