@@ -4,9 +4,13 @@
 
 **How it showed.** A sync hung, and the caller got `storage_failed`. The machine lost power before the rollback was saved, and listed the allocation after the reboot. The address stays in use until the ID is released. It is never given out twice.
 
+A power loss is not required. It is enough that the daemon is killed while the disk hangs, and that the machine reboots before the daemon runs again, even if the disk has recovered by then.
+
 **Status.** Open. `TestRefusedAllocationDoesNotSurviveAPowerLoss` is its expected failure.
 
 ## Why no complete fix exists
+
+The proof covers only a host that is cut off. A connected host could record the refusal on a peer; that is not implemented.
 
 Take a host that is cut off, and any implementation. In a successful request, some last disk operation returns before the reply. Compare two runs that are equal up to the start of that operation.
 

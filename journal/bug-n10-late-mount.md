@@ -8,6 +8,8 @@
 
 **Fix.** Every repair first inspects the directory. Another state is one with another ID, or with the same ID if it was continued in another directory. It is never overwritten. If it is usable and the running state holds no allocation, the daemon changes to it and archives the running one from the mirror. Otherwise the running state stays, because its containers run now, and the disk's is archived as `moved`. An idle daemon checks its path every 2 s, since inotify reports no mount.
 
+This rule caused regressions, and [has been replaced](bug-n193-older-copy-after-late-mount.md).
+
 **Rejected.** Merging the states would need a host with two identities. Refusing to start is impossible, because an empty mount point equals a new installation.
 
 **Test.** `TestLateMountDisplacesAnUnneededState`, `TestLateMountKeepsAForkOfTheRunningState`, `TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk`, and the mutation `overwrite-other-state`.

@@ -60,7 +60,8 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 		}
 	}
 	tuning.TuneRuntime()
-	config.Storage.Logger, config.Storage.CheckAbandon = logger, requireNoAllocations
+	config.Storage.Logger, config.Storage.CheckDisplacement = logger, config.checkDisplacement
+	config.Storage.IsReplicatedEntry = isReplicatedEntry
 	config.Storage.IsPreservedEntry = allocator.IsReleaseEntry
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
 	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
@@ -115,7 +116,7 @@ func (d *Daemon) Wait(ctx context.Context) error {
 				return errors.Join(err, d.shutDown(""))
 			}
 		case isClosed(current.store.Displaced()) && ctx.Err() == nil:
-			d.logger.Warn("the data directory now holds another state, and the running one has no allocation; changing to that state")
+			d.logger.Warn("the data directory now holds another state, and the running one is not needed; changing to that state")
 			if err := d.restartInstance(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}

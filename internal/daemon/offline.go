@@ -3,15 +3,10 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"math/bits"
-	"net/netip"
 	"os"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/block"
-	"ringlet/internal/core/env"
-	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/node"
 )
@@ -43,20 +38,10 @@ func ResetState(options storage.Options) error {
 	return os.RemoveAll(api.GetLeftMarkerPath(options.DataDirectory))
 }
 
-func requireNoAllocations(replay func(visit func(kind uint8, payload []byte) error) error) error {
-	loop := eventloop.Start()
-	defer loop.Stop()
-	// The offsets of every plan are valid in a block of the largest size.
-	largest := block.Block{Prefix: netip.PrefixFrom(netip.IPv4Unspecified(), bits.LeadingZeros32(block.MaxPlanSize-1))}
-	restored := allocator.New(largest, 0, loop, nil)
-	err := replay(func(kind uint8, payload []byte) error {
-		if kind&env.ComponentMask != env.AllocatorEntries {
-			return nil
-		}
-		return restored.Restore(kind, payload)
-	})
-	if count := restored.Counts().Held; err == nil && count > 0 {
-		return fmt.Errorf("the identity that the host took after the move holds %d allocations; release them first", count)
+func requireNoAllocations(replay storage.ReplayFunc) error {
+	allocations, err := listSavedAllocations(replay, 0)
+	if len(allocations) > 0 {
+		return fmt.Errorf("the identity that the host took after the move holds %d allocations; release them first", len(allocations))
 	}
 	return err
 }

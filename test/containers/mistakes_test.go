@@ -113,7 +113,9 @@ func TestRebootAtClusterVersion1LeaksNothing(t *testing.T) {
 		host.awaitCollections()
 		require.Contains(t, host.listAllocations(), id, "a sandbox can have an address that the kernel does not show")
 
-		require.NoError(t, os.WriteFile(host.dataDirectory+"/last-boot", []byte("an earlier boot"), 0o600)) // The test cannot change the boot ID.
+		bootIDPath := t.TempDir() + "/boot_id"
+		require.NoError(t, os.WriteFile(bootIDPath, []byte("00000000-0000-4000-8000-000000000002\n"), 0o600))
+		runCommand(t, "mount", "--bind", bootIDPath, "/proc/sys/kernel/random/boot_id")
 		host.rebootMachine()
 		waitUntil(t, "the allocation is collected", func() bool { return host.listAllocations()[id] == "" })
 	})

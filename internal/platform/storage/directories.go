@@ -30,12 +30,14 @@ type directories struct {
 	// mirrorFailures receives a signal after each failed write of a mirror.
 	mirrorFailures chan struct{}
 
-	fileSystem   filesystem.FileSystem
-	machine      MachineIdentity
-	logger       *slog.Logger
-	paddingSize  int
-	lockTimeout  time.Duration
-	checkAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	fileSystem        filesystem.FileSystem
+	machine           MachineIdentity
+	logger            *slog.Logger
+	paddingSize       int
+	lockTimeout       time.Duration
+	checkAbandon      func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	checkDisplacement func(running, found ReplayFunc, isCopy bool) error
+	isReplicatedEntry func(kind uint8) bool
 	// dataDirectory keeps its symbolic links, because the next start follows them anew.
 	dataDirectory   string
 	mirrorDirectory string
@@ -57,16 +59,18 @@ func lockDirectories(options Options) (*directories, error) {
 		return nil, err
 	}
 	d := &directories{
-		fileSystem:      options.FileSystem,
-		machine:         options.Machine,
-		logger:          options.Logger,
-		paddingSize:     cmp.Or(options.paddingSize, defaultPaddingSize),
-		lockTimeout:     cmp.Or(options.lockTimeout, defaultLockTimeout),
-		mirrorFailures:  make(chan struct{}, 1),
-		mirrorSalt:      rand.Uint64(),
-		checkAbandon:    options.CheckAbandon,
-		dataDirectory:   options.DataDirectory,
-		mirrorDirectory: filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),
+		fileSystem:        options.FileSystem,
+		machine:           options.Machine,
+		logger:            options.Logger,
+		paddingSize:       cmp.Or(options.paddingSize, defaultPaddingSize),
+		lockTimeout:       cmp.Or(options.lockTimeout, defaultLockTimeout),
+		mirrorFailures:    make(chan struct{}, 1),
+		mirrorSalt:        rand.Uint64(),
+		checkAbandon:      options.CheckAbandon,
+		checkDisplacement: options.CheckDisplacement,
+		isReplicatedEntry: options.IsReplicatedEntry,
+		dataDirectory:     options.DataDirectory,
+		mirrorDirectory:   filepath.Join(options.RuntimeDirectory, mirrorDirectoryName),
 	}
 	if err := d.lockDataDirectory(); err != nil {
 		d.releaseLocks()

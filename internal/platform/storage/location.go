@@ -12,7 +12,7 @@ import (
 const (
 	// locationFileName names the file beside the mirror that holds directories.location.
 	locationFileName = "location"
-	locationFormat   = "%q %q %q %q %d %d %d\n"
+	locationFormat   = "%q %q %q %q %d %d %d %d %d\n"
 )
 
 // ErrUnmounted reports that the filesystem of the data directory is no longer mounted.
@@ -23,6 +23,9 @@ type location struct {
 	Path, ResolvedPath, MountPoint string
 	// FileID is zero if the directory is missing.
 	FileID filesystem.FileID
+	// FirstSequence is the sequence at which the state with MirrorSalt began to be saved in this directory.
+	// No other directory has received a later entry of it. Both are zero in a result of readLocation.
+	FirstSequence, MirrorSalt uint64
 }
 
 func (d *directories) readLocation() (current location, err error) {
@@ -60,7 +63,8 @@ func (d *directories) loadLocation() (saved location) {
 	content, err := d.readFile(filepath.Join(d.mirrorDirectory, locationFileName))
 	if err == nil {
 		_, err = fmt.Sscanf(string(content), locationFormat,
-			&bootID, &saved.Path, &saved.ResolvedPath, &saved.MountPoint, &saved.FileID.Device, &saved.FileID.Inode, &saved.FileID.Birth)
+			&bootID, &saved.Path, &saved.ResolvedPath, &saved.MountPoint, &saved.FileID.Device, &saved.FileID.Inode, &saved.FileID.Birth,
+			&saved.FirstSequence, &saved.MirrorSalt)
 	}
 	if err != nil || bootID != d.machine.BootID {
 		return location{}
@@ -74,5 +78,6 @@ func (d *directories) saveLocation() error {
 		return nil
 	}
 	return d.writeFile(d.mirrorDirectory, locationFileName, fmt.Appendf(nil, locationFormat,
-		d.machine.BootID, current.Path, current.ResolvedPath, current.MountPoint, current.FileID.Device, current.FileID.Inode, current.FileID.Birth))
+		d.machine.BootID, current.Path, current.ResolvedPath, current.MountPoint, current.FileID.Device, current.FileID.Inode, current.FileID.Birth,
+		current.FirstSequence, current.MirrorSalt))
 }

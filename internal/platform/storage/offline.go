@@ -36,10 +36,19 @@ func AdoptState(options Options) error {
 		if err != nil {
 			return err
 		}
-		if w.location.checkMounted(directory) != nil {
+		isUnmounted := w.location.checkMounted(directory) != nil
+		if isUnmounted {
 			w.location.MountPoint = directory.MountPoint
-			recovered, err := w.recoverState()
-			return errors.Join(err, recovered.writeError)
+			_, isOwnMirror, err := w.readMirror(directory)
+			if err != nil {
+				return err
+			}
+			if isOwnMirror {
+				// The declaration concerns the running state, not one that the unmount has uncovered.
+				w.checkDisplacement = func(_, _ ReplayFunc, _ bool) error { return errors.New("the operator adopted it") }
+				recovered, err := w.recoverState()
+				return errors.Join(err, recovered.writeError)
+			}
 		}
 		current, err := w.inspectState(w.dataDirectory)
 		if err != nil {
@@ -59,6 +68,10 @@ func AdoptState(options Options) error {
 		case current.cause == "":
 			return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
 				"is the one that you moved, and is no clone of another host, add `--set-aside %s`", ErrAmbiguousAdoption, archivePath, filepath.Base(archivePath))
+		}
+		if current.cause == "" && isUnmounted {
+			return fmt.Errorf("cannot adopt the state in %s: it was under the mount point, and the unmounted disk has the current one; "+
+				"copy that here, or run `ringlet reset`", w.dataDirectory)
 		}
 		if current.cause == "" {
 			return nil

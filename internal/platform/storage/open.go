@@ -126,8 +126,8 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	hasOtherState := mirror != nil && w.isOtherState(data, current, splitState(mirror))
 	switch {
 	case isOwnMirror && hasOtherState && data.cause == "":
-		if w.location.isOtherDirectory(current) && w.checkAbandon(splitState(mirror).visitEntries) != nil {
-			return w.restoreFromMirror(mirror, Recovery{Cause: CauseMoved, Reason: lateStateReason}, CauseMoved), nil
+		if reason := w.findReasonToKeep(splitState(mirror), data); reason != "" && w.location.isOtherDirectory(current) {
+			return w.restoreFromMirror(mirror, Recovery{Cause: CauseMoved, Reason: reason}, CauseMoved), nil
 		}
 	case isOwnMirror && data.isMirrorCurrent(mirror):
 		return w.recoverWithMirror(data, mirror)

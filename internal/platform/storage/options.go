@@ -12,6 +12,9 @@ import (
 	"ringlet/internal/platform/storage/filesystem"
 )
 
+// ReplayFunc calls visit for each entry of a state, until that returns an error.
+type ReplayFunc = func(visit func(kind uint8, payload []byte) error) error
+
 // Options configures Open, AdoptState and Reset.
 type Options struct {
 	// DataDirectory holds the durable state. It is created if it is missing.
@@ -29,6 +32,12 @@ type Options struct {
 	// the current state, and returns an error if that state is still needed. If
 	// CheckAbandon is nil, only a state without entries is replaced.
 	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	// CheckDisplacement runs before a state that has appeared in the data directory replaces the running one,
+	// and returns an error if that is still needed. isCopy means that both have the same state ID.
+	// It defaults to CheckAbandon of the running state.
+	CheckDisplacement func(running, found ReplayFunc, isCopy bool) error
+	// IsReplicatedEntry selects the entries that peers supply again if they are lost. It may be nil.
+	IsReplicatedEntry func(kind uint8) bool
 	// IsPreservedEntry selects the entries that survive the end of the process, though not a reboot,
 	// once any Sync has failed. Each must be idempotent, and valid after any earlier part of the log. It may be nil.
 	IsPreservedEntry func(kind uint8) bool
@@ -88,6 +97,9 @@ func (options *Options) applyDefaults() (err error) {
 		options.CheckAbandon = func(replay func(func(uint8, []byte) error) error) error {
 			return replay(func(uint8, []byte) error { return errors.New("it is not empty") })
 		}
+	}
+	if options.CheckDisplacement == nil {
+		options.CheckDisplacement = func(running, _ ReplayFunc, _ bool) error { return options.CheckAbandon(running) }
 	}
 	if options.FileSystem == nil {
 		options.FileSystem = filesystem.OS{}

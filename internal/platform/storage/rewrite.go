@@ -9,9 +9,6 @@ import (
 	"ringlet/internal/platform/storage/logformat"
 )
 
-// lateStateReason is the reason for archiving a usable state in favour of the one that this boot has used.
-const lateStateReason = "another state appeared in the data directory, as after a late mount, while the running one held allocations"
-
 var errDisplaced = errors.New("another state has appeared in the data directory, as after a late mount")
 
 // stateFrames is a whole state. Its log stays apart from its snapshot, so that
@@ -56,6 +53,9 @@ func (w *writer) restoreState(state stateFrames) error {
 	default:
 	}
 	if err := w.relockDataDirectory(); err != nil {
+		if errors.Is(err, ErrUnmounted) {
+			w.releaseUnmountedDisk()
+		}
 		return err
 	}
 	if err := w.archiveOtherState(state); err != nil {
@@ -76,16 +76,40 @@ func (w *writer) archiveOtherState(state stateFrames) error {
 	if err = errors.Join(locationError, err); err != nil || !w.isOtherState(data, current, state) {
 		return err
 	}
-	switch {
-	case data.cause != "":
+	if data.cause != "" {
 		_, err = w.archiveState(causeReplaced, data.reason)
-	case w.checkAbandon(state.visitEntries) != nil:
-		_, err = w.archiveState(CauseMoved, lateStateReason)
-	default:
-		close(w.displaced)
-		err = errDisplaced
+		return err
 	}
-	return err
+	if reason := w.findReasonToKeep(state, data); reason != "" {
+		_, err = w.archiveState(CauseMoved, reason)
+		return err
+	}
+	close(w.displaced)
+	return errDisplaced
+}
+
+// findReasonToKeep decides between the running state and a usable one in another directory. It
+// returns "" only if found has entries that running lacks, and nothing needs those that found lacks.
+func (d *directories) findReasonToKeep(running stateFrames, found inspection) string {
+	isCopy := found.contents.Header.StateID == running.id
+	// A power loss can leave the marker behind, but only the last frame can be unacknowledged.
+	if isCopy && max(found.marker.sequence, found.contents.PreviousSequence) <= d.location.FirstSequence {
+		return "an older copy of the running state appeared in the data directory"
+	}
+	if err := d.checkDisplacement(running.visitEntries, splitState(&found.contents).visitEntries, isCopy); err != nil {
+		return "another state appeared in the data directory, as after a late mount, but the running one is needed: " + err.Error()
+	}
+	return ""
+}
+
+// releaseUnmountedDisk lets the kernel discard a failed filesystem, which the next mount of its
+// disk would otherwise reuse. A file that still works stays open for closeSuperseded.
+func (w *writer) releaseUnmountedDisk() {
+	closeHandle(w.dataLock)
+	w.dataLock = nil
+	if w.log != nil && w.log.file.SyncData() != nil {
+		closeHandle(w.log.file)
+	}
 }
 
 // rewriteState replaces the state file and the mirror with verified new files that hold
@@ -117,7 +141,9 @@ func (w *writer) rewriteState(state stateFrames) error {
 		w.discardFile(log.frameFile)
 		return err
 	}
-	if w.log != nil {
+	if w.log != nil && w.log.fileID.Device != log.fileID.Device {
+		w.previousFiles = append(w.previousFiles, w.log.file) // The mount may be a temporary one.
+	} else if w.log != nil {
 		w.closeSuperseded(w.log.file, state.id)
 	}
 	w.log, w.marker = log, current
@@ -163,6 +189,25 @@ func (w *writer) replaceStateFile(log *logFile) error {
 		err = w.recordDiskSerial()
 	}
 	return err
+}
+
+// supersedePreviousFiles must precede the acknowledgement of entries.
+func (w *writer) supersedePreviousFiles(entries []byte) {
+	if len(w.previousFiles) == 0 {
+		return
+	}
+	areReplicated := w.isReplicatedEntry != nil
+	err := logformat.VisitEntries(entries, func(kind uint8, _ []byte) error {
+		areReplicated = areReplicated && w.isReplicatedEntry(kind)
+		return nil
+	})
+	if len(entries) == 0 || (areReplicated && err == nil) {
+		return
+	}
+	for _, file := range w.previousFiles {
+		w.closeSuperseded(file, w.log.header.StateID)
+	}
+	w.previousFiles = nil
 }
 
 // closeSuperseded closes a file that a durable newer one has replaced. If it holds

@@ -145,6 +145,7 @@ func (s *Store) recoverFromFailure(snapshot *Snapshot) error {
 	if err := s.writer.restoreState(stateFrames{id: s.stateID, snapshot: state, tail: logformat.Frame{Sequence: sequence}}); err != nil {
 		return err
 	}
+	s.writer.supersedePreviousFiles(state.Entries)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

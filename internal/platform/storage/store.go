@@ -181,7 +181,7 @@ func isDiskFull(err error) bool {
 }
 
 // Displaced returns a channel that is closed when the data directory turns out to hold
-// another usable state, and Options.CheckAbandon does not need the store's own. The
+// another usable state, and Options.CheckDisplacement does not need the store's own. The
 // store has then failed for good. The next Open uses the other state.
 func (s *Store) Displaced() <-chan struct{} { return s.writer.displaced }
 

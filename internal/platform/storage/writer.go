@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"sync"
 
+	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
 )
 
@@ -19,6 +20,8 @@ type writer struct {
 	log    *logFile
 	// mirror is nil after a failed mirror write.
 	mirror *mirrorFile
+	// previousFiles are this state's files on other filesystems that lack only replicated entries.
+	previousFiles []filesystem.File
 	// displaced is the result of Store.Displaced.
 	displaced chan struct{}
 
@@ -38,6 +41,7 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 	if err := w.ensureIntact(); err != nil {
 		return err
 	}
+	w.supersedePreviousFiles(frame.Entries)
 	isIntact := true
 	for _, log := range [...]*logFile{w.log, w.successor} {
 		if log == nil {
@@ -126,6 +130,10 @@ func (w *writer) rewriteMirror(state stateFrames) error {
 	if err := w.location.checkMounted(current); err != nil {
 		return err
 	}
+	current.FirstSequence, current.MirrorSalt = state.tail.Sequence, w.mirrorSalt
+	if current.FileID == w.location.FileID && current.MirrorSalt == w.location.MirrorSalt {
+		current.FirstSequence = w.location.FirstSequence
+	}
 	w.location = current
 	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
 }
@@ -183,6 +191,9 @@ func (w *writer) closeMirror() {
 func (w *writer) closeFiles() {
 	if w.log != nil {
 		closeHandle(w.log.file)
+	}
+	for _, file := range w.previousFiles {
+		closeHandle(file)
 	}
 	w.closeMirror()
 	w.releaseLocks()
