@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -49,6 +50,8 @@ func (c *cluster) installDefaultChart(flags ...string) {
 func (c *cluster) checkDirectories() {
 	node := c.nodes["a-2"]
 	expected := getStatus(node).HostID
+	require.NotContains(c.t, node.runCommand("sh", "-ec", "for pid in $(busybox pidof ringlet); do cat /proc/$pid/mountinfo; done; [ $pid ]"), " /var/lib/ringlet ",
+		"a covered mount would keep a failed disk open")
 	for index, fault := range []string{"mv ringlet deleted; rm -rf deleted", "mv ringlet old; cp -a old new; mv -T new ringlet || true"} {
 		id := fmt.Sprint("database-", index)
 		node.runCommand("sh", "-ec", "cd /var/lib; "+fault)
@@ -70,7 +73,20 @@ func (c *cluster) checkLinkedDataDirectory() {
 	node.runCommand("sh", "-ec", "mkdir /opt/detached; mount --bind /opt/disk /opt/detached; umount -l /opt/disk; mv /run/ringlet /run/old")
 	node.waitForOutput("10.", "ringlet", "allocate", "unmounted")
 	node.runCommand("grep", "-qF", "unmounted", "/opt/detached/data/state.log")
+
+	// A new pod gets the directory under the mount point.
+	node.runCommand("mkdir", "/opt/disk/data")
+	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "spec.nodeName=a-1", "--now")
+	waitUntil(c.t, func() error {
+		if !strings.Contains(node.readRingletLog(), "disk is not mounted") {
+			return errors.New("the agent has not reported the unmounted disk")
+		}
+		return nil
+	})
+	node.runCommand("test", "!", "-e", "/opt/disk/data/state.log")
 	node.runCommand("mount", "--bind", "/opt/detached", "/opt/disk")
+	node.waitForOutput("unmounted", "ringlet", "allocations")
+	c.waitForReadyNodes()
 }
 
 // The DaemonSet controller deletes an old pod in this way when the kubelet restarts.

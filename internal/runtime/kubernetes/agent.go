@@ -80,6 +80,11 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 			a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
 			sleepFor(ctx, tickInterval)
 		default:
+			if err := a.checkDataDisk(); err != nil {
+				a.logWarning(errors.Join(err, a.options.setReadiness(false)))
+				sleepFor(ctx, tickInterval)
+				continue
+			}
 			startTime := time.Now()
 			if err := a.runDaemon(ctx); err != nil && !errors.Is(err, errRestart) {
 				a.handleDaemonFailure(ctx, err, time.Since(startTime))

@@ -77,7 +77,17 @@ func (o *options) mountDataParent() (isMounted bool, _ error) {
 	if inPod, _ := os.Stat(o.dataDirectory); !os.SameFile(onNode, inPod) {
 		return false, nil
 	}
-	return true, os.NewSyscallError("mount", unix.Mount(o.dataParentDirectory, filepath.Dir(o.dataDirectory), "", unix.MS_MOVE, ""))
+	covered, err := os.Open(o.dataDirectory)
+	if err != nil {
+		return false, err
+	}
+	defer covered.Close()
+	if err := unix.Mount(o.dataParentDirectory, filepath.Dir(o.dataDirectory), "", unix.MS_MOVE, ""); err != nil {
+		return false, os.NewSyscallError("mount", err)
+	}
+	// The covered mount would keep a failed filesystem alive after the node has unmounted it. A failure has no other effect.
+	_ = unix.Unmount(fmt.Sprintf("/proc/self/fd/%d", covered.Fd()), unix.MNT_DETACH)
+	return true, nil
 }
 
 func (d *nodeDirectories) startNodeThread() error {
