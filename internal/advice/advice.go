@@ -60,6 +60,7 @@ var nextSteps = map[Cause]string{
 	CauseImporting:          "run `ringlet import --finish` once every host has imported",
 	CauseLeft:               "run `ringlet reset` to join again under a new identity",
 	CauseVotersUnreached:    "start more hosts of the site or restore their links or, if you are certain that no disk is an old copy, run `ringlet confirm-state` on one host",
+	CauseLeaveUnconfirmed:   "Keep the daemon running: it completes the leave by itself, and then exits.",
 	CauseStateUnconfirmed:   "restore its connection to any member or, if you are certain that this disk is no old copy and no clone, run `ringlet confirm-state`",
 	CausePossibleClone:      "resume or stop that process, or run `ringlet confirm-state` if it is no copy of this host",
 	CauseSiteChanged:        "to move the host, run `ringlet leave` in its old site first",

@@ -40,6 +40,7 @@ const (
 	CauseImporting          Cause = "importing"
 	CauseLeft               Cause = "left"
 	CauseVotersUnreached    Cause = "voters_unreached"
+	CauseLeaveUnconfirmed   Cause = "leave_unconfirmed"
 	CauseStateUnconfirmed   Cause = "state_unconfirmed"
 	CausePossibleClone      Cause = "possible_clone"
 	CauseSiteChanged        Cause = "site_changed"

@@ -55,7 +55,7 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, diagn
 	if nextStep := failure.Cause.NextStep(); nextStep != "" {
 		_, _ = fmt.Fprintln(diagnostics, nextStep)
 	}
-	if errors.As(err, new(missingAnswersError)) || failure.Cause == advice.CausePlanUnconfirmed {
+	if errors.As(err, new(missingAnswersError)) || failure.Cause == advice.CausePlanUnconfirmed || failure.Cause == advice.CauseLeaveUnconfirmed {
 		return 2
 	}
 	return 1

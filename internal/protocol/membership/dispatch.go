@@ -100,7 +100,11 @@ func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *write
 }
 
 func (m *Membership) handleSplitReport(_ hostid.Node, message *splitReport) error {
-	if newest := m.replica.Epoch(message.Domain); newest == nil || newest.Site == m.self.Site {
+	switch newest := m.replica.Epoch(message.Domain); {
+	case newest != nil && message.PolledEpoch != 0:
+		m.domains.getDomain(message.Domain).split.recordSilentMembers(message)
+		return nil
+	case newest == nil || newest.Site == m.self.Site:
 		return nil
 	}
 	state, now := m.domains.getDomain(message.Domain).split, m.environment.Now()

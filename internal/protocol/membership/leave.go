@@ -164,7 +164,7 @@ func (l *leaver) publishLeave(done func(error)) {
 			return
 		}
 		l.countEvent("leave_unconfirmed")
-		done(fmt.Errorf("the host has left, but its site has not recorded that within %s; keep the daemon running and repeat the command: %s",
+		done(api.NewRefusal(api.OperationFailed, advice.CauseLeaveUnconfirmed, "the host has left, but its site has not recorded that within %s: %s",
 			leaveTimeout, l.reporter.explainMissingQuorum(l.replica.Epoch(l.identity.ID.Domain))))
 	})
 }

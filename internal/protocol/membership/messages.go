@@ -210,6 +210,9 @@ type notice struct {
 type splitReport struct {
 	Domain        hostid.Domain `cbor:"1,keyasint"`
 	IsUnreachable bool          `cbor:"2,keyasint,omitempty"`
+	// Silent lists, sorted, the active members of epoch PolledEpoch that have missed a poll without a quorum.
+	Silent      []hostid.Node `cbor:"3,keyasint,omitempty"`
+	PolledEpoch uint32        `cbor:"4,keyasint,omitempty"`
 }
 
 // resume tells stalled hosts that a new link exists.

@@ -54,7 +54,7 @@ func FuzzMessage(f *testing.F) {
 		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
 		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true, nil, []hostid.ID{foreignID}},
 		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
-		messaging.KindSplitReport:          splitReport{1, true},
+		messaging.KindSplitReport:          splitReport{Domain: 1, IsUnreachable: true},
 		messaging.KindResume:               resume{},
 		messaging.KindDomainRequest:        domainRequest{Site: "b"},
 		messaging.KindLivenessRequest:      livenessRequest{1},

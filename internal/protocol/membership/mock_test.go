@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,3 +102,5 @@ func (h *mockHost) createProposal(ballot paxos.Ballot) proposal {
 	first := h.replica.Epoch(1)
 	return proposal{firstHeader, ballot, codec.Encode(first.ComputeDelta(first.ComputeNext(&epoch.PollResult{Checkpoint: h.replica.Ring()})))}
 }
+
+func (h *mockHost) DrawFloodDelay() time.Duration { return 0 }

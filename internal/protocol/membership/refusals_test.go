@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -47,12 +49,23 @@ func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
 	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err)
 }
 
+func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	leaver := sites[0][3]
+	call := leaver.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, leaver.Node.Membership.HasLeft))
+	cluster.Isolate(leaver)
+	require.Equal(t, advice.CauseLeaveUnconfirmed, api.ConvertError(call.Wait().Err).Cause)
+}
+
 func TestMistypedIdentityIsRefused(t *testing.T) {
 	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	id := simulator.DestroyHosts(sites[0][2])[0]
 	mistyped := id
 	mistyped.Node ^= 0x350
 	require.ErrorContains(t, sites[0][0].Reclaim(true, mistyped).Wait().Err, id.String())
+	mistyped.Node = ^id.Node
+	require.NotContains(t, sites[0][0].Reclaim(true, mistyped).Wait().Result[0].Explanation, "reclaimed")
 }
 
 func TestHostThatAnswersACheckIsNotUnreachable(t *testing.T) {

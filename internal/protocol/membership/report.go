@@ -63,10 +63,12 @@ func (r *reporter) listUnreachableHosts() []HostReport {
 	}
 	var reports []HostReport
 	for _, newest := range r.replica.Epochs() {
-		isUnreachable := r.domains.getDomain(newest.Domain).split.isUnreachable()
+		split := r.domains.getDomain(newest.Domain).split
+		isUnreachable := split.isUnreachable()
 		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && r.estimateQuorum(newest)
 		for _, member := range newest.Members {
-			if member.State != epoch.Active || isUnreachable || r.health.isSuspected(member.ID.Node) || r.storage.hasFailedStorage(member.ID.Node) {
+			isSilent := isUnreachable || split.hasMissedPoll(member.ID.Node) || r.health.isSuspected(member.ID.Node)
+			if member.State != epoch.Active || isSilent || r.storage.hasFailedStorage(member.ID.Node) {
 				reports = append(reports, r.createReport(newest, member, blockers[member], hasQuorum))
 			}
 		}
@@ -99,6 +101,8 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 	switch {
 	case r.replica.IsClosed(newest.Domain) && report.OwnedCount > 0:
 		report.Missing, report.Explanation = NeedsRecovery, unfinishedRecoveryNotice
+	case isRetired && report.OwnedCount == 0 && member.Name == "":
+		report.Explanation = "no member has this identity, and it owns no address: it was retired earlier, or has never existed"
 	case isRetired && report.OwnedCount == 0:
 		report.Explanation = "the host is retired and its space has been reclaimed"
 	case r.storage.hasFailedStorage(member.ID.Node) && !newest.IsFencedOrRetired(member.ID):

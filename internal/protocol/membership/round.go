@@ -259,6 +259,7 @@ func (r *round) handleTimeout() {
 		r.repeatRequest(listNodes(r.polled.Voters), messaging.KindProposal, r.proposal)
 	default:
 		r.coordinator.countEvent("round_without_quorum")
+		r.publishSilentMembers()
 		r.heartbeat.Cancel()
 		r.coordinator.scheduler.scheduleRound()
 	}

@@ -1,9 +1,11 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
@@ -33,9 +35,37 @@ type splitDetector struct {
 
 	task                 *env.Task
 	expiry, earliestPoll time.Duration
+	// failedPoll is the latest report of a poll without a quorum. It counts until failedPollExpiry.
+	failedPoll       splitReport
+	failedPollExpiry time.Duration
 }
 
 func (s *splitDetector) isUnreachable() bool { return s.environment.Now() < s.expiry }
+
+// publishSilentMembers tells the fleet what no epoch can record while the domain's polls keep failing.
+func (r *round) publishSilentMembers() {
+	c := r.coordinator
+	if r.proposal != nil || c.scheduler.pollCount < stalledAttemptCount || c.storage.hasFailed || c.network.DrawFloodDelay() > 0 {
+		return
+	}
+	report := splitReport{Domain: c.id, PolledEpoch: r.polled.Number}
+	for _, member := range listMembersInState(r.polled, epoch.Active) {
+		if !r.answered[member.ID.Node] {
+			report.Silent = append(report.Silent, member.ID.Node)
+		}
+	}
+	c.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, report)
+}
+
+func (s *splitDetector) recordSilentMembers(report *splitReport) {
+	s.failedPoll, s.failedPollExpiry = *report, s.environment.Now()+stallRetention
+}
+
+// hasMissedPoll reports whether node was silent in a recent poll without a quorum, which no epoch has followed.
+func (s *splitDetector) hasMissedPoll(node hostid.Node) bool {
+	_, isSilent := slices.BinarySearch(s.failedPoll.Silent, node)
+	return isSilent && s.failedPoll.PolledEpoch == s.getNewestEpoch().Number && s.environment.Now() < s.failedPollExpiry
+}
 
 func (s *splitDetector) pollVoters() {
 	polled := s.getNewestEpoch()
@@ -46,7 +76,7 @@ func (s *splitDetector) pollVoters() {
 	}
 	s.askVoters(listNodes(polled.Voters))
 	// The other hosts learn of the poll at once, so that they start none.
-	s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{s.id, s.isUnreachable()})
+	s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{Domain: s.id, IsUnreachable: s.isUnreachable()})
 }
 
 // askVoters publishes whether any of voters answers. An older daemon knows only the
@@ -84,6 +114,6 @@ func newSplitQueries(m *Membership) *query.Client[splitPoll] {
 func (s *splitDetector) publishSplit(isUnreachable bool) {
 	if isUnreachable != s.isUnreachable() && !s.storage.hasFailed {
 		s.countEvent("split_reported")
-		s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{s.id, isUnreachable})
+		s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{Domain: s.id, IsUnreachable: isUnreachable})
 	}
 }

@@ -1,0 +1,44 @@
+package membership_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+func checkUnreachableCounts(cluster *simulator.Cluster, expected int) error {
+	for _, host := range cluster.FilterHosts((*simulator.Host).IsRunning) {
+		if count := len(host.Node.Membership.ListUnreachableHosts()); count != expected {
+			return fmt.Errorf("%s lists %d unreachable hosts, expected %d", host, count, expected)
+		}
+	}
+	return nil
+}
+
+func TestDeadHostsOfASiteWithoutAQuorumAreUnreachable(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 9)
+	for _, stopped := range sites[1][:5] {
+		stopped.CutPower()
+	}
+	for range 10 {
+		cluster.RunFor(30 * time.Second)
+		require.NoError(t, checkUnreachableCounts(cluster, 5))
+	}
+	for _, stopped := range sites[1][:5] {
+		stopped.Start()
+	}
+	cluster.RunFor(20 * time.Second)
+	require.NoError(t, checkUnreachableCounts(cluster, 0))
+}
+
+func TestDeadHostsOfASiteWithoutAnyVoterAreUnreachable(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 30)
+	voters := simulator.DestroyHosts(listVoters(cluster, sites[1][0])...)
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "N85", checkUnreachableCounts(cluster, len(voters)))
+}
