@@ -6,7 +6,7 @@
 
 **Cause.** The list of sites to wait for came from the images.
 
-**Fix.** While a configured seed is no known member, rebooted hosts wait 5 s for each other, as they do for an unreachable site. The other site's redial arrives in that time.
+**Fix.** While a configured seed is no known member, rebooted hosts wait 5 s for each other, as they do for an unreachable site. Meanwhile the voters dial that seed. Waiting for the other site's redial was not enough: it can reach one host, which discards the proof together with its state. A host that has had a link to a running one that it does not know waits up to 10 s for its replica. A second tester showed that every address of a seed's name must be tested.
 
 **Test.** `TestRestoredHostsWaitForASeedThatTheirDisksLack`.
 

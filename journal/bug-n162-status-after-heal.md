@@ -6,7 +6,7 @@
 
 **Cause.** Only a direct link cleared a failed dial, which otherwise counts for 15 s.
 
-**Fix.** A host's answer to a fleet-wide command clears it too. Other relayed messages do not, because hosts choose donors and relays by whether they can dial them.
+**Fix.** A host's answer to a fleet-wide command clears it too, and also ends the split from its domain, which a second tester found to have its own 45 s. A dial that was in progress at the answer does not count either. Other relayed messages do not, because hosts choose donors and relays by whether they can dial them.
 
 **Test.** `TestHostThatAnswersACheckIsNotUnreachable`.
 

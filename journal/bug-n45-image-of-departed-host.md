@@ -6,11 +6,11 @@
 
 **Cause.** After the row's retirement, nothing showed that the log lacked an action. The host took itself for the victim of a false declaration.
 
-**Fix.** Epochs keep hashes of the last 8,192 identities that were fenced on their own evidence. A disk that still uses one lacks its leave, and is stale. The snapshot of a host that was declared destroyed still keeps its allocations and raises the alarm, because booting it makes that declaration false (K31).
+**Fix.** Epochs keep the last 8,192 nodes whose confirmed rows were fenced on their own evidence. A first version kept identities, and a second tester showed that it missed a survivor's image from before a recovery. A disk that still uses one lacks its leave, and is stale. The snapshot of a host that was declared destroyed still keeps its allocations and raises the alarm, because booting it makes that declaration false (K31).
 
-**Test.** `TestImageOfAHostThatHasLeftIsStale`.
+**Test.** `TestImageOfAHostThatHasLeftIsStale` and `TestImageOfASurvivorThatHasLeftIsStale`.
 
-**Cost.** Up to 42 kB in a whole epoch, in extension keys that need no cluster version. A leave that an earlier release has coordinated is not recorded.
+**Cost.** Up to 75 kB in a whole epoch, in extension keys that need no cluster version. A leave that an earlier release has coordinated is not recorded.
 
 ## A failed attempt
 

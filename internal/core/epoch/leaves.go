@@ -6,20 +6,20 @@ import (
 	"ringlet/internal/core/hostid"
 )
 
-// leaveHistory holds a hash of each identity that its own host has ended. It proves a disk stale that still uses one.
-const leaveHistory history[uint32] = 1536
+// leaveHistory holds the nodes that have left. It proves a disk stale that still uses one, under any identity.
+const leaveHistory history[hostid.Node] = 1536
 
-// HasLeft reports whether id has ended by the evidence of its own host.
-func (e *Epoch) HasLeft(id hostid.ID) bool {
-	return id.Domain == e.Domain && e.IsFencedOrRetired(id) && slices.Contains(leaveHistory.listEntries(e), uint32(hashID(id, 0)))
+// HasLeft reports whether node has left the cluster from the domain of e.
+func (e *Epoch) HasLeft(node hostid.Node) bool {
+	return slices.Contains(leaveHistory.listEntries(e), node)
 }
 
 // recordLeaves adds the hosts that e, the successor of polled, fences on their own evidence.
 func (e *Epoch) recordLeaves(polled *Epoch, poll *PollResult) {
 	for _, id := range poll.OwnEvidence {
-		// A node with another row has only abandoned an admission.
-		if e.HasState(id, Fenced) && !polled.HasState(id, Fenced) && len(e.ListNodeMembers(id.Node)) == 1 {
-			leaveHistory.appendEntry(e, uint32(hashID(id, 0)))
+		// A host also gives evidence against an abandoned identity, but cannot abandon a confirmed one.
+		if confirmed := FindConfirmedMember([]*Epoch{polled}, id.Node); confirmed != nil && confirmed.ID == id && e.HasState(id, Fenced) {
+			leaveHistory.appendEntry(e, id.Node)
 		}
 	}
 }

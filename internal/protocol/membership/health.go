@@ -54,6 +54,7 @@ func (h *healthTracker) pruneSuspects() {
 func (h *healthTracker) handleReachabilityChange(node hostid.Node) {
 	if !h.isSuspected(node) {
 		delete(h.suspects, node)
+		h.domains.endSplit(node)
 		return
 	}
 	h.domains.scheduleSplitPoll(node, false)

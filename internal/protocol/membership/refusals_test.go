@@ -69,12 +69,17 @@ func TestMistypedIdentityIsRefused(t *testing.T) {
 }
 
 func TestHostThatAnswersACheckIsNotUnreachable(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 6, 6, 1)
-	observer := sites[2][0]
-	cluster.Isolate(observer)
-	cluster.RunFor(20 * time.Second)
-	cluster.Heal()
-	cluster.RunFor(8 * time.Second)
-	require.NoError(t, observer.CheckFleet().Wait().Err)
-	require.Empty(t, observer.Node.Membership.ListUnreachableHosts())
+	for seed := range uint64(20) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 6, 6, 1+4*int(seed%2))
+		observer := sites[2][0]
+		cluster.Isolate(observer)
+		cluster.RunFor(20 * time.Second)
+		cluster.Heal()
+		require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(observer.Node.Overlay.Neighbors()) > 0 }))
+		require.NoError(t, observer.CheckFleet().Wait().Err)
+		// The dials from before the heal time out.
+		cluster.RunFor(3 * time.Second)
+		require.Empty(t, observer.Node.Membership.ListUnreachableHosts(), "seed %d", seed)
+		require.Empty(t, observer.Node.Membership.ListMissingQuorums(), "seed %d", seed)
+	}
 }

@@ -42,6 +42,17 @@ type splitDetector struct {
 
 func (s *splitDetector) isUnreachable() bool { return s.environment.Now() < s.expiry }
 
+// endSplit ends the split from the domain of node, unless the last dial to node has failed.
+func (t *domainTable) endSplit(node hostid.Node) {
+	for _, newest := range t.replica.Epochs() {
+		if findActiveMember(newest, node) != nil && !t.network.IsUnreachable(node) {
+			split := t.getDomain(newest.Domain).split
+			split.publishSplit(false)
+			split.expiry = 0
+		}
+	}
+}
+
 // publishSilentMembers tells the fleet what no epoch can record while the domain's polls keep failing.
 func (r *round) publishSilentMembers() {
 	c := r.coordinator

@@ -97,8 +97,9 @@ func (s *staleDetector) confirmLostRanges() {
 // detectStaleTable marks the host stale, and returns true, if newest shows an
 // action of this Node that the log lacks.
 func (s *staleDetector) detectStaleTable(newest *epoch.Epoch) bool {
-	if id := s.identity.getAdmittedID(); newest.HasLeft(id) {
-		s.identity.markStale(fmt.Sprintf("epoch %d shows a leave of %s that the log lacks", newest.Number, id))
+	// The test of the row spares a member the decoding of the history.
+	if !s.identity.hasLeft() && epoch.FindConfirmedMember(s.replica.Epochs(), s.self.Node) == nil && newest.HasLeft(s.self.Node) {
+		s.identity.markStale(fmt.Sprintf("epoch %d shows a leave of node %s that the log lacks", newest.Number, s.self.Node))
 		return true
 	}
 	for _, member := range newest.ListNodeMembers(s.self.Node) {

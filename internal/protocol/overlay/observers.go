@@ -13,11 +13,22 @@ type observerList struct {
 	all         []messaging.Observer
 	// unreachable holds the members whose last dial has failed.
 	unreachable expiringCache[hostid.Node, bool]
+	// answered holds the arguments of reportAnswer for as long as an earlier dial can still time out.
+	answered expiringCache[hostid.Node, bool]
 }
 
 func (o *observerList) reportUnreachable(node hostid.Node) {
 	o.environment.Counters.Increment("overlay.dials_failed")
-	o.unreachable.putEntry(node, true)
+	if hasAnswered, _ := o.answered.getEntry(node); !hasAnswered {
+		o.unreachable.putEntry(node, true)
+	}
+	o.reportReachability(node)
+}
+
+// reportAnswer follows the answer of node to an operator's command, after which earlier dials no longer describe it.
+func (o *observerList) reportAnswer(node hostid.Node) {
+	o.answered.putEntry(node, true)
+	o.unreachable.removeKey(node)
 	o.reportReachability(node)
 }
 

@@ -119,6 +119,7 @@ func (o *Overlay) assembleMessages() {
 		localHost: o.localHost, links: o.links, observers: o.observers, budget: dials,
 		findSeedEndpoint: func(node hostid.Node) string { return o.seeds.probedEndpoints[node] },
 	}
+	o.observers.answered = expiringCache[hostid.Node, bool]{clock: o.environment, lifetime: 3 * env.DialTimeout / 2, capacity: cacheCapacity}
 	o.router = &router{
 		localHost: o.localHost, links: o.links, pushes: o.pushes, pulls: o.pulls, fetcher: o.fetcher, direct: direct, queues: o.queues, floodBudget: o.floodBudget,
 		observers: o.observers,

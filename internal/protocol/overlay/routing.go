@@ -260,8 +260,7 @@ func (r *router) sendMessageFrame(l *link, m *message, frame []byte) {
 
 func (r *router) deliverMessage(m *message) {
 	if m.Kind == messaging.KindAuditReport {
-		// The host has answered an operator's command, so an earlier failed dial no longer describes it.
-		r.observers.unreachable.removeKey(m.Origin)
+		r.observers.reportAnswer(m.Origin)
 	}
 	handler := r.handlers[m.Kind]
 	if handler == nil {

@@ -170,6 +170,9 @@ func (t *topology) maintainTopology() {
 			t.seeds.dialSeeds(current, seedLinkCount, seedRecheckInterval)
 		}
 	}
+	if t.needsEverySite() {
+		t.seeds.linkToUnlistedSeeds(current)
+	}
 	t.scanCredit -= float64(min(unreachableSiteDialCount*t.substitutes.maintainSubstitutes(current), minScanRate))
 	if len(t.links.gossip) == 0 && silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
 		t.sweepContacts(current)

@@ -10,10 +10,36 @@ import (
 // It starts the resolution of their names, so a later call may return false.
 func (o *Overlay) HasUnlistedSeed() bool {
 	o.seeds.refreshSeedNames()
-	return slices.ContainsFunc(o.seeds.names, func(name *seedName) bool {
-		isSeed := func(member *epoch.Member) bool {
-			return member.Endpoint == name.endpoint || member.ID.Node == name.node || slices.Contains(name.addresses, member.Endpoint)
-		}
-		return !slices.ContainsFunc(o.state.ListPeerEpochs(), func(newest *epoch.Epoch) bool { return slices.ContainsFunc(newest.Members, isSeed) })
+	return slices.ContainsFunc(o.seeds.names, func(name *seedName) bool { return name.hasUnlistedAddress(o.seeds.isUnlisted) })
+}
+
+func (s *seedLinks) isUnlisted(endpoint string) bool {
+	return !slices.ContainsFunc(s.state.ListPeerEpochs(), func(newest *epoch.Epoch) bool {
+		return slices.ContainsFunc(newest.Members, func(member *epoch.Member) bool { return member.Endpoint == endpoint })
 	})
+}
+
+// linkToUnlistedSeeds lets a rebooted voter hear from a site that its disk lacks. A peer cannot
+// pass that on, because it discards its replica when it finds itself stale. Only the voters
+// dial, so that a whole fleet's reboot does not overload a seed.
+func (s *seedLinks) linkToUnlistedSeeds(current *maintenanceRun) {
+	if !slices.ContainsFunc(s.state.Epochs(), func(newest *epoch.Epoch) bool { return newest.Voters.Contains(s.self.Node) }) {
+		return
+	}
+	for _, path := range s.paths {
+		switch l := s.links.findGossipLink(path.parent); {
+		case path.isSelf || path.isDialing || !s.isUnlisted(path.endpoint):
+		case l != nil:
+			current.required = append(current.required, l)
+		case current.now < path.retryAt:
+			s.maintenance.scheduleRunAt(path.retryAt)
+		default:
+			s.openPath(path)
+		}
+	}
+}
+
+// hasUnlistedAddress tests every address, because one name can lead to several sites.
+func (n *seedName) hasUnlistedAddress(isUnlisted func(endpoint string) bool) bool {
+	return isUnlisted(n.endpoint) && (len(n.addresses) == 0 || slices.ContainsFunc(n.addresses, isUnlisted))
 }

@@ -2,6 +2,7 @@ package verification_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,11 +19,15 @@ func TestImageOfAHostThatHasLeftIsStale(t *testing.T) {
 	restored := hosts[3]
 	require.NoError(t, restored.Allocate("web").Wait().Err)
 	image := restored.Disk.CopyImage()
+	requireStaleAfterLeave(t, cluster, restored, image)
+}
+
+func requireStaleAfterLeave(t *testing.T, cluster *simulator.Cluster, restored *simulator.Host, image disk.Image) {
 	restored.ReleaseAll()
 	require.NoError(t, restored.Leave().Wait().Err)
 	// The peers rewrite the host's records, and forget the epochs in which it answered.
 	cluster.RunFor(10 * time.Minute)
-	for _, peer := range hosts[:3] {
+	for _, peer := range cluster.Hosts[:3] {
 		peer.Disk.RequestSnapshot()
 		cluster.RunFor(time.Second)
 		peer.Crash()
@@ -32,6 +37,16 @@ func TestImageOfAHostThatHasLeftIsStale(t *testing.T) {
 	restored.RestoreDisk(image)
 	cluster.RunFor(2 * verification.PeerTimeout)
 	require.NotNil(t, restored.Successor)
+}
+
+func TestImageOfASurvivorThatHasLeftIsStale(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	restored := sites[1][0]
+	require.NoError(t, restored.Allocate("web").Wait().Err)
+	image := restored.Disk.CopyImage()
+	simulator.DestroyHosts(sites[1][1:]...)
+	require.NoError(t, sites[0][0].Recover().Wait().Err)
+	requireStaleAfterLeave(t, cluster, restored, image)
 }
 
 func TestCloneYieldsToAnOriginalWhoseDiskHasFailed(t *testing.T) {
@@ -123,7 +138,6 @@ func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
 		host.CutPower()
 	}
 	cluster.RunFor(time.Minute)
-	confirmedCount := cluster.SumCounters()["verification.confirmed"]
 	for index, host := range sites[0] {
 		if hasRemoteSeed {
 			host.Config.Seeds = []string{sites[0][0].Config.Endpoint, remote[0].Config.Endpoint}
@@ -131,9 +145,8 @@ func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
 		host.ExcludeFromLedger()
 		host.RestoreOldDisk(images[index])
 	}
-	isConfirmed := func() bool { return cluster.SumCounters()["verification.confirmed"] > confirmedCount }
-	require.True(t, cluster.RunUntil(time.Minute, func() bool { return sites[0][0].Successor != nil || isConfirmed() }))
-	if isConfirmed() {
+	isConfirmed := func(host *simulator.Host) bool { return host.IsRunning() && host.Node.CheckConfirmed() == nil }
+	if cluster.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(sites[0], isConfirmed) }) {
 		return errors.New("the restored hosts have confirmed each other")
 	}
 	return nil

@@ -96,7 +96,8 @@ type Verifier struct {
 	progress  Progress
 	startedAt time.Duration
 	// witnesses is in the order of the comparisons.
-	witnesses []witness
+	witnesses         []witness
+	hasMetRunningHost bool
 	// voterReachedAt holds when each voter had a replica that the local one includes.
 	voterReachedAt map[hostid.Node]time.Duration
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
@@ -124,7 +125,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	if progress.Phase == Confirmed {
 		return
 	}
-	v.overlay.Subscribe(messaging.Observer{Synchronized: v.recordWitness})
+	v.overlay.Subscribe(messaging.Observer{ReachabilityChanged: v.recordLink, Synchronized: v.recordWitness})
 	v.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil && v.progress.Phase != Confirmed {
 			v.task.ScheduleWithin(0)

@@ -40,6 +40,11 @@ func (v *Verifier) recordWitness(peer messaging.Peer) {
 	v.updatePhase()
 }
 
+// recordLink notes a confirmed neighbor that the disk lacks, whose link may fail before its replica has arrived.
+func (v *Verifier) recordLink(node hostid.Node) {
+	v.hasMetRunningHost = v.hasMetRunningHost || (v.isNeighbor(node) && v.overlay.IsNeighborConfirmed(node) && !v.state.HasPeer(node))
+}
+
 // isWitnessed reports whether enough members have shown their replicas. A host
 // that is still joining may not have the whole ring yet.
 func (v *Verifier) isWitnessed() bool {
@@ -94,7 +99,7 @@ func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 
 // hasEverySite lets hosts that have rebooted together confirm each other, if most voters are among them. WitnessTimeout gives the
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
-// A seed that is no member may belong to a site that their disks lack.
+// A seed that is no member may belong to a site that their disks lack. A running host that had a link gets time for another.
 func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
 	if v.needsAnswers() && !v.hasVoterQuorum() {
 		return false
@@ -107,6 +112,9 @@ func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]strin
 		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.site == site }) {
 			timeout = PeerTimeout
 		}
+	}
+	if timeout == PeerTimeout && v.hasMetRunningHost {
+		timeout = 2 * PeerTimeout
 	}
 	// The first deadline repeats this check after the seeds' names have been resolved.
 	return v.hasElapsed(witnesses[0].comparedAt+WitnessTimeout) && v.hasElapsed(witnesses[0].comparedAt+timeout)

@@ -60,7 +60,7 @@ func (r *run) interruptTransfer() {
 	space.Ready.Or(&space.Delayed.Bitmap)
 	space.Ready.Or(&space.Pinned.Bitmap)
 	// The daemon refuses an address of a block that it does not know yet.
-	if !recipient.IsRunning() || space.Ready.Minimum() >= recipient.Node.Replica.Plan().Size() {
+	if !recipient.IsRunning() || space.Ready.IsEmpty() || space.Ready.Minimum() >= recipient.Node.Replica.Plan().Size() {
 		return
 	}
 	recipient.Claim(space.Ready.Minimum())
