@@ -13,14 +13,15 @@
 | A count is sent only after its entries are synced. | A power loss looks like a restore. |
 | The count is constant until the confirmation, also across reboots. | A cut-off image allocates until its count passes its peers'. |
 | A neighbor relays the count when its link ends. | The next boot's witnesses, which may be other hosts, lack it. |
+| A host also sends its count to the fleet, 0.1 s per member after a change. | A site that is restored as a whole loses every copy. The first version lacked this rule; a later reading found that, and a test confirmed it. |
 | Peers sync the counts. | A power failure of the fleet erases the proof. |
 
-**What remains, and why.** An image that lacks only changes whose count reached no host that is now connected. The smallest case: a host is cut off, is imaged, allocates once, and loses power; the link heals, and the image boots. In a second history the same host allocates nothing, and its own disk boots. The disk and every peer's state are equal in both. P31 requires a confirmation in the second, so the host is confirmed in the first. The same holds for the changes of the last 0.3 s before a power loss, if the image has all earlier ones. To close that, each allocation would have to wait for a peer, against P3.
+**What remains, and why.** An image that lacks only changes whose count reached no host that is now connected. The smallest case: a host is cut off, is imaged, allocates once, and loses power; the link heals, and the image boots. In a second history the same host allocates nothing, and its own disk boots. The disk and every peer's state are equal in both. P31 requires a confirmation in the second, so the host is confirmed in the first. The same holds for the changes of the last 0.3 s before a power loss, if the image has all earlier ones. If all of the host's neighbors fail with it, and stay silent or are restored too, that window is 0.1 s per member. To close that, each allocation would have to wait for a peer, against P3.
 
 The model assumes that relays arrive before the next boot, which takes up to 7 s for the link to fail and about 2 s to spread. An image that boots sooner, and whose first two witnesses were no neighbors, is confirmed, and then set aside when the count arrives, unless it has made as many changes by then.
 
 **Alternatives.** None of these was built. A count in the replica would send every allocation to 1,800 hosts. A flooded question at each boot would exceed the flood budget after a power failure, and the hosts that know the answer may have left. A durable count entry would raise the log's barrier, and delay orders for space on a slow disk. A count that rises at intervals would end an idle fleet's silence, although an idle host's image lacks nothing.
 
-**Test.** `TestImageThatLacksOnlyAllocationsIsStale` and the other tests of `verification/restore_test.go`, among them `TestPowerLossNeverLooksLikeARestore`; the schedule action `restore_before_allocation`; seven mutations. The remainder is the expected failure `TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale`.
+**Test.** `TestImageThatLacksOnlyAllocationsIsStale` and the other tests of `verification/restore_test.go`, among them `TestPowerLossNeverLooksLikeARestore`; the schedule action `restore_before_allocation`; eight mutations. The remainder is the expected failure `TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale`.
 
-**Cost.** Cluster version 4: two log entries and three messages. A confirmation takes one more round trip. A busy host sends each neighbor up to four small frames a second, and each of those syncs at most once in 2 s. Each start syncs once. A new gossip link carries about 12 bytes per member in each direction. An allocation writes nothing more, because a replay counts the entries that it already has.
+**Cost.** Cluster version 4: two log entries and three messages. A confirmation takes one more round trip. A busy host sends each neighbor up to four small frames a second, and each of those syncs at most once in 2 s. The fleet passes on up to 10 counts a second, in one frame per link. Each start syncs once. A new gossip link carries about 12 bytes per member in each direction. An allocation writes nothing more, because a replay counts the entries that it already has.

@@ -12,7 +12,7 @@ mtype = { intact_disk_discarded, old_image_confirmed };
 mtype = { stale_detected, state_confirmed, allocated_cut_off };
 mtype = {
   compare_change_count, publish_only_synced, suspend_until_confirmed,
-  relay_after_link_loss, relay_export_count, save_peer_counts
+  relay_after_link_loss, relay_export_count, save_peer_counts, send_count_to_fleet
 };
 mtype = { off, unconfirmed, confirmed, replaced };
 
@@ -46,6 +46,11 @@ active proctype host() {
     phase = off; count = synced_count;
     WHEN(IS_ENFORCED(relay_after_link_loss)) RAISE(witness_count, neighbor_count) END_WHEN;
     WHEN(IS_ENFORCED(relay_export_count)) RAISE(witness_count, voter_count) END_WHEN
+  }
+  /* Long after the host's last change, it loses power, and its neighbor's disk is restored. */
+  :: d_step { phase == confirmed ->
+    WHEN(IS_ENFORCED(send_count_to_fleet)) RAISE(witness_count, synced_count); RAISE(received_count, synced_count) END_WHEN;
+    phase = off; count = synced_count; neighbor_count = 0
   }
   /* The peers lose power too. */
   :: d_step { phase == off && !IS_ENFORCED(save_peer_counts) -> neighbor_count = 0; witness_count = 0 }

@@ -1,8 +1,9 @@
 // Package changecount makes the fleet remember how many changes each host's allocator has
 // synced. A host whose disk holds fewer has an old copy of its state.
 //
-// A host sends its count to its neighbors only. When such a link ends, the neighbor relays
-// the count to the whole fleet, so any connected host has it before the next boot.
+// A host sends each count to its neighbors only. When such a link ends, the neighbor relays the count
+// to the whole fleet, so any connected host has it before the next boot. The host also sends the
+// fleet a count at long intervals, because its neighbors may fail or be restored together with it.
 package changecount
 
 import (
@@ -28,6 +29,10 @@ const (
 	// sendInterval separates two reports of one sort, and saveInterval two syncs of other hosts' counts.
 	sendInterval = 250 * time.Millisecond
 	saveInterval = 2 * time.Second
+	// periodicInterval replaces sendInterval for the counts that their own hosts send to the fleet.
+	periodicInterval = time.Second
+	// A host does that periodicDelayPerMember for each member after a change, so the fleet sends 10 a second.
+	periodicDelayPerMember = 100 * time.Millisecond
 )
 
 // SyncLog calls done on the loop once the log is durable up to sequence, or cannot become so.
@@ -43,6 +48,8 @@ type countReport struct {
 	Relayed  countsByNode `cbor:"2,keyasint,omitempty"`
 	// NeedsTable asks for every count that the receiver has relayed.
 	NeedsTable bool `cbor:"3,keyasint,omitempty"`
+	// Periodic is Relayed for counts that are not urgent.
+	Periodic countsByNode `cbor:"4,keyasint,omitempty"`
 }
 
 // Table publishes the host's own count, and holds the highest known count of every other host.
@@ -60,20 +67,23 @@ type Table struct {
 	syncedCount uint64
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
-	unrelayed       map[hostid.Node]bool
-	unsent, unsaved countsByNode
+	unrelayed                       map[hostid.Node]bool
+	unsent, unsentPeriodic, unsaved countsByNode
 
-	publishTask, relayTask, saveTask *throttledTask
+	publishTask, relayTask, periodicTask, saveTask *throttledTask
+	fleetTask                                      *env.Task
 }
 
 // New returns a table that is idle until Start. It calls markStale if a peer has a higher count of this host than local.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, syncLog SyncLog, markStale func(reason string)) *Table {
 	t := &Table{
 		environment: environment, network: network, state: state, local: local, syncLog: syncLog, markStale: markStale,
-		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsaved: countsByNode{},
+		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsentPeriodic: countsByNode{}, unsaved: countsByNode{},
 	}
 	t.publishTask = newThrottledTask(environment, sendInterval, t.publishOwnCount)
 	t.relayTask = newThrottledTask(environment, sendInterval, t.sendRelayedCounts)
+	t.periodicTask = newThrottledTask(environment, periodicInterval, t.sendPeriodicCounts)
+	t.fleetTask = env.NewTask(environment, func() { t.queuePeriodicCount(t.self, t.syncedCount) })
 	t.saveTask = newThrottledTask(environment, saveInterval, t.saveCounts)
 	return t
 }
@@ -116,6 +126,7 @@ func (t *Table) publishOwnCount() {
 		} else if count > t.syncedCount {
 			t.syncedCount = count
 			t.sendToNeighbors(countReport{OwnCount: count})
+			t.fleetTask.ScheduleWithin(periodicDelayPerMember * time.Duration(t.state.CountMembers()))
 		}
 	})
 }
@@ -145,6 +156,11 @@ func (t *Table) handleReport(from hostid.Node, message *countReport) error {
 	for node, count := range message.Relayed {
 		t.RelayCount(node, count)
 	}
+	for node, count := range message.Periodic {
+		if t.mergeRelayed(node, count) {
+			t.queuePeriodicCount(node, count)
+		}
+	}
 	if message.NeedsTable {
 		relayed := maps.Clone(t.counts)
 		maps.DeleteFunc(relayed, func(node hostid.Node, _ uint64) bool {
@@ -166,11 +182,29 @@ func (t *Table) GetCount(node hostid.Node) uint64 {
 
 // RelayCount tells the fleet that node has synced count changes, unless it has been told.
 func (t *Table) RelayCount(node hostid.Node, count uint64) {
-	if t.raiseCount(node, count) || (t.unrelayed[node] && count == t.counts[node]) {
-		delete(t.unrelayed, node)
+	if t.mergeRelayed(node, count) {
 		t.unsent[node] = count
 		t.relayTask.scheduleRun()
 	}
+}
+
+// mergeRelayed reports whether the caller must pass count on.
+func (t *Table) mergeRelayed(node hostid.Node, count uint64) bool {
+	if !t.raiseCount(node, count) && (!t.unrelayed[node] || count != t.counts[node]) {
+		return false
+	}
+	delete(t.unrelayed, node)
+	return true
+}
+
+func (t *Table) queuePeriodicCount(node hostid.Node, count uint64) {
+	t.unsentPeriodic[node] = count
+	t.periodicTask.scheduleRun()
+}
+
+func (t *Table) sendPeriodicCounts() {
+	t.sendToNeighbors(countReport{Periodic: t.unsentPeriodic})
+	t.unsentPeriodic = countsByNode{}
 }
 
 func (t *Table) relayIfUnlinked(node hostid.Node) {

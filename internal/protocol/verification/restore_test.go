@@ -30,7 +30,7 @@ func runForSeeds(t *testing.T, siteSizes []int, test func(t *testing.T, cluster 
 func copyBeforeAllocations(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) disk.Image {
 	image, digest := host.Disk.CopyImage(), host.Node.Replica.Ring().Digest()
 	require.Equal(t, 3, host.AllocateMany(3))
-	cluster.RunFor(3 * time.Second)
+	cluster.RunFor(2200 * time.Millisecond)
 	require.Equal(t, digest, host.Node.Replica.Ring().Digest())
 	return image
 }
@@ -71,6 +71,7 @@ func TestImageThatLacksOnlyAReleaseIsStale(t *testing.T) {
 	})
 }
 
+// The host stops before it sends its count to the fleet itself.
 func TestHostsThatWereNeverItsNeighborsKnowTheCountOfAHost(t *testing.T) {
 	runForSeeds(t, []int{24}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
 		restored := hosts[23]
@@ -258,5 +259,24 @@ func TestFalseConfirmationEndsWhenAPeerShowsAHigherCount(t *testing.T) {
 		require.NoError(t, hosts[2].ConfirmState().Wait().Err)
 		cluster.Heal()
 		require.True(t, cluster.RunUntil(30*time.Second, func() bool { return hosts[2].Successor != nil }))
+	})
+}
+
+// Every neighbor of most hosts is restored too.
+func TestOtherSitesKnowTheCountsOfASiteThatIsRestored(t *testing.T) {
+	runForSeeds(t, []int{10, 3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
+		var images []disk.Image
+		for _, host := range hosts[:10] {
+			images = append(images, host.Disk.CopyImage())
+		}
+		for _, host := range hosts[:10] {
+			require.Equal(t, 1, host.AllocateMany(1))
+		}
+		cluster.RunFor(6 * time.Second)
+		for index, image := range images {
+			hosts[index].RestoreOldDisk(image)
+		}
+		cluster.RunFor(time.Minute)
+		require.Zero(t, cluster.SumCounters()["verification.confirmed"])
 	})
 }

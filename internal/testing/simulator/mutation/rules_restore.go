@@ -16,6 +16,8 @@ var restoreMutations = []Mutation{
 		Edit{"protocol/changecount/changecount.go", "t.local.SuspendChangeCount()", ""}),
 	removeTestedRule("count-is-not-relayed", selectVerificationTest("TestHostsThatWereNeverItsNeighbors"),
 		returnEarly("protocol/changecount/changecount.go", "relayIfUnlinked(node hostid.Node)", "")),
+	removeTestedRule("count-stays-with-neighbors", selectVerificationTest("TestOtherSitesKnowTheCounts"),
+		returnEarly("protocol/changecount/changecount.go", "sendPeriodicCounts()", "")),
 	removeTestedRule("counts-are-not-fetched", selectVerificationTest("TestHostsThatJoinedLater"),
 		returnEarly("protocol/changecount/changecount.go", "requestTable(peer messaging.Peer)", "")),
 	removeTestedRule("counts-are-not-saved", selectVerificationTest("TestCountsOutliveAPowerFailure"),
