@@ -176,10 +176,10 @@ func TestBareMajorityRecoversFromAPowerFailure(t *testing.T) {
 	})
 }
 
-// findViolation returns the violation of agreement or uniqueness that steps cause on three voters, or nil.
-func findViolation(t *testing.T, steps func(*transferDriver)) (violation error) {
-	d := &transferDriver{script: newScript(t, simulator.Options{})}
-	d.bootstrapSites(3, 0)
+// findViolation returns the violation of agreement or uniqueness that steps cause on hostCount hosts with three voters, or nil.
+func findViolation(t *testing.T, hostCount int, steps func(*transferDriver)) (violation error) {
+	d := &transferDriver{script: newScript(t, simulator.Options{MaxVoterCount: 3})}
+	d.bootstrapSites(hostCount, 0)
 	d.Options.HandleViolation = func(reported *simulator.Violation) {
 		d.Contains([]simulator.Property{simulator.Agreement, simulator.Uniqueness}, reported.Property, reported)
 		// The mutation runner would take the full message in a log for a detection.
@@ -196,9 +196,30 @@ func findViolation(t *testing.T, steps func(*transferDriver)) (violation error) 
 	return nil
 }
 
+// The voters see exactly what they would after a power failure of the site that the donor did not survive.
+func TestReclaimWaitsForAnAdmissionThatSeveralRestoredVotersHaveLost(t *testing.T) {
+	knownbug.ExpectFailure(t, "K5", findViolation(t, 4, func(d *transferDriver) {
+		newest := getEpoch(d.a[0], d.a[0].ID())
+		voters := d.FilterHosts(func(member *host) bool { return newest.Voters.Contains(member.ID().Node) })
+		donor := excludeHosts(d.a, voters...)[0]
+		firstImage, secondImage, span := voters[0].Disk.CopyImage(), voters[1].Disk.CopyImage(), selectSpan(donor, 0)
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" || message.To == voters[2] }
+		joiner := d.AddHost("a")
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.separateGroups([]*host{donor, joiner})
+		d.passSpan(span, donor, joiner)
+		d.NoError(joiner.Claim(span.First).Wait().Err)
+		voters[0].RestoreOldDisk(firstImage)
+		voters[1].RestoreOldDisk(secondImage)
+		d.shouldDrop = nil
+		d.RunFor(promisedTimeout)
+		d.reclaimHost(voters[2], donor)
+	}))
+}
+
 // The two voters see exactly what they would after a reboot of one and the death of the third.
 func TestRestoredVoterAndAnOutdatedOneDecideNoEpochAgain(t *testing.T) {
-	knownbug.ExpectFailure(t, "K5", findViolation(t, func(d *transferDriver) {
+	knownbug.ExpectFailure(t, "K5", findViolation(t, 3, func(d *transferDriver) {
 		d.hideFromVoters(func() []*host {
 			d.waitForState(d.a[1], d.a[2].ID(), epoch.Suspended)
 			return nil
