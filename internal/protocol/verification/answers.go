@@ -96,12 +96,30 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 	return nil
 }
 
+// listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended. They then
+// count as a second set of voters. Hosts that stop one by one leave few voters, or only those of other sites.
+func listMembersIfShrunk(newest *epoch.Epoch) (members epoch.Voters) {
+	suspendedCount := 0
+	for _, member := range newest.Members {
+		if member.State != epoch.Fenced {
+			members = append(members, member.ID)
+		}
+		if member.State == epoch.Suspended {
+			suspendedCount++
+		}
+	}
+	if len(members) < 2 || 2*suspendedCount < len(members) {
+		return nil
+	}
+	return members
+}
+
 // collectVoterAges returns the voters, of any domain, whose replicas of the last maxVoterAge the local one includes.
 func (v *Verifier) collectVoterAges() map[hostid.Node]time.Duration {
 	now, ages := v.environment.Now(), make(map[hostid.Node]time.Duration)
 	v.voterReachedAt[v.self.Node] = now
 	for _, newest := range v.state.Epochs() {
-		for _, voter := range newest.Voters {
+		for _, voter := range slices.Concat(newest.Voters, listMembersIfShrunk(newest)) {
 			if reachedAt, found := v.voterReachedAt[voter.Node]; found && now-reachedAt < maxVoterAge {
 				ages[voter.Node] = now - reachedAt
 			}
@@ -111,13 +129,12 @@ func (v *Verifier) collectVoterAges() map[hostid.Node]time.Duration {
 }
 
 // hasVoterQuorum reports whether the replica includes those of most voters of the host's site.
-// The site cannot have decided an epoch without one of them.
 func (v *Verifier) hasVoterQuorum() bool {
 	reached := paxos.NodeSet{}
 	for voter := range v.collectVoterAges() {
 		reached[voter] = true
 	}
 	return slices.ContainsFunc(v.state.Epochs(), func(newest *epoch.Epoch) bool {
-		return newest.Site == v.self.Site && newest.Voters.IsMajority(reached)
+		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || listMembersIfShrunk(newest).IsMajority(reached))
 	})
 }

@@ -280,3 +280,24 @@ func TestOtherSitesKnowTheCountsOfASiteThatIsRestored(t *testing.T) {
 		require.Zero(t, cluster.SumCounters()["verification.confirmed"])
 	})
 }
+
+// Each shutdown causes a round, so the site's last voters are hosts of other sites.
+func TestCutOffSiteRecoversAfterItsHostsHaveStoppedOneByOne(t *testing.T) {
+	for _, hostCount := range []int{2, 5, 12} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18"}, 3, 3, hostCount)
+		for _, host := range sites[2] {
+			host.CutPower()
+			cluster.RunFor(15 * time.Second)
+		}
+		cluster.IsolateSite("c")
+		returning := sites[2][hostCount-hostCount/2-1:]
+		rebootAfterLongDowntime(returning[1:]...)
+		cluster.RunFor(time.Minute)
+		require.False(t, slices.ContainsFunc(returning, (*simulator.Host).IsServing), "half of %d hosts are no majority", hostCount)
+		rebootAfterLongDowntime(returning[0])
+		cluster.RunFor(2 * verification.PeerTimeout)
+		for _, host := range returning {
+			require.NoError(t, host.AllocateNext().Wait().Err, "%s of %d hosts", host, hostCount)
+		}
+	}
+}
