@@ -28,4 +28,4 @@ Simulated, 180 hosts, 6 seeds, a timeout of 120 s: `go test ./internal/protocol/
 
 There, every reading has a line that is silent and later vanishes, or later answers from a new node. Call it X. In a second history, X is a cut-off host of the lost site. It gives its addresses to a machine Y that is installed after the reading, and is then wiped. Y is such a line of the next reading, and does the same. The command receives the same inventories and answers in both histories, and in the second a release at any time gives a duplicate. Only an assumption about how fast machines are reinstalled separates them.
 
-`TestRecoveryFinishesWhileHostsAreReplaced` required a release in that history, with a lag of 8 s, so it was wrong. Its workloads are now in `TestRecoveryWaitsWhileEveryReadingListsADestroyedMachine`, which requires the wait, and all space once the replacement pauses. The old test keeps both rates without a lag, and has two lower rates with one. At 3,600 an hour it may repeat the command, because one run in about ten exceeds 120 s.
+`TestRecoveryFinishesWhileHostsAreReplaced` required a release in that history, with a lag of 8 s, so it was wrong. Its workloads are now in `TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine`, an expected failure under K24 that still requires all space once the replacement pauses. The old test keeps both rates without a lag, and has two lower rates with one. At 3,600 an hour it may repeat the command, because one run in about ten exceeds 120 s.

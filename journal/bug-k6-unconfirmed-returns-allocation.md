@@ -10,4 +10,4 @@
 
 **Test.** `TestLongDowntimeBlocksEveryAllocationUntilTheConfirmation`. It replaces `TestLongDowntimeBlocksOnlyNewAllocations`, which required the bug.
 
-**Cost.** After over 10 minutes of downtime in a split, a host's containers wait for a peer or for `confirm-state`.
+**Cost.** After over 10 minutes of downtime in a split, a host's containers wait for a peer or for `confirm-state`. Garbage collection and CNI's GC fail until then too.

@@ -6,7 +6,7 @@
 
 **Cause.** The refusal requested no round.
 
-**Fix.** The host requests the next two rounds of its domain, which make it a voter again. The request is in memory: after a crash during a leave, the site's next round does that.
+**Fix.** The host requests the next two rounds of its domain, which make it a voter again.
 
 **Test.** `TestHostVotesAgainAfterARefusedLeave`.
 

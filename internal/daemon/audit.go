@@ -36,6 +36,9 @@ func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, e
 	if err != nil {
 		return api.LookupResult{}, err
 	}
+	if err := i.node.CheckAllocationsUsable(); err != nil {
+		return api.LookupResult{}, convertRequestError(err)
+	}
 	return awaitLoop(i, api.OperationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
 }
 

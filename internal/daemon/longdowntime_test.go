@@ -27,11 +27,14 @@ func TestUnknownDowntimeStaysLongUntilAConfirmation(t *testing.T) {
 		overview := host.WaitUntil("the verification ends", func(overview api.Overview) bool { return overview.State != string(node.Verifying) })
 		require.Equal(t, string(expected), overview.State)
 	}
+	address := host.MustAllocate("web")
 	peer.Stop()
 	requireStateAfter(-time.Hour, node.Unconfirmed)
 	// The clock has passed last-alive.
 	requireStateAfter(time.Second, node.Unconfirmed)
-	_, err := client.Post[api.Empty](t.Context(), host.Client, api.ConfirmStatePath, nil)
+	_, err := client.Post[api.LookupResult](t.Context(), host.Client, api.LookupPath, api.LookupRequest{Address: address})
+	daemontest.RequireCode(t, api.NotReady, err)
+	_, err = client.Post[api.Empty](t.Context(), host.Client, api.ConfirmStatePath, nil)
 	require.NoError(t, err)
 	requireStateAfter(time.Second, node.Serving)
 }

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,6 +97,14 @@ func (l *leaver) refuseLeave(cause error, done func(error)) {
 	}
 	l.identity.isLeaving = false
 	done(fmt.Errorf("the host has not left: %w", cause))
+}
+
+// restoreVote runs once after each start, when the rounds of a leave that a crash has interrupted are over.
+func (l *leaver) restoreVote() {
+	own := l.replica.Epoch(l.identity.getAdmittedID().Domain)
+	if own != nil && !own.Voters.Contains(l.self.Node) && len(own.Voters) < cmp.Or(l.maxVoterCount, epoch.MaxVoterCount) {
+		l.requestVote(own.Domain, own.Number+1, 0)
+	}
 }
 
 // requestVote asks for rounds up to epoch lastNumber after a refused leave, so that they make the host a voter again.

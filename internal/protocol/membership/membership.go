@@ -60,6 +60,9 @@ func (m *Membership) Start(self messaging.Peer) {
 	m.handleClosures()
 	m.handleEveryEpoch()
 	m.relayStoredCounts()
+	if !m.identity.getAdmittedID().IsZero() {
+		m.environment.AfterFunc(leaveTimeout, m.leaver.restoreVote)
+	}
 	if m.isOnlyMember() {
 		m.MarkSynchronized()
 	}

@@ -43,6 +43,17 @@ func TestHostVotesAgainAfterARefusedLeave(t *testing.T) {
 	require.Len(t, getEpoch(leaver).Voters, 5)
 }
 
+func TestHostVotesAgainAfterACrashDuringItsLeave(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	leaver, node := sites[0][4], sites[0][4].ID().Node
+	leaver.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return !getEpoch(leaver).IsRecentVoter(node) }))
+	leaver.Crash()
+	leaver.Start()
+	cluster.RunFor(time.Minute)
+	require.Len(t, getEpoch(leaver).Voters, 5)
+}
+
 func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
 	cluster, leaver := createBorrowedVoter(t)
 	cluster.IsolateSite("b")

@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -96,10 +97,10 @@ func TestRecoveryFinishesWhileHostsAreReplaced(t *testing.T) {
 }
 
 // Every reading lists a machine that never answers for it. Each could be a survivor that has passed its addresses on.
-func TestRecoveryWaitsWhileEveryReadingListsADestroyedMachine(t *testing.T) {
+func TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine(t *testing.T) {
 	for _, hourlyCount := range []int{720, 3600} {
 		c := loseSiteUnderChurn(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/22"}, hourlyCount, 8*time.Second, 14, 14, 20)
-		require.ErrorIs(t, c.runRecovery().Err, simulator.ErrRecoveryIncomplete)
+		knownbug.ExpectFailure(t, "K24", c.runRecovery().Err)
 		c.isStopped = true
 		c.cluster.RunFor(time.Minute)
 		requireAllSpace(t, c.cluster, c.cluster.Hosts[0])

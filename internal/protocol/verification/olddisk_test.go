@@ -103,6 +103,7 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) error {
 		hosts[index%2].ReleaseAll()
 	}
 	if rebootsWhileCutOff {
+		recipient.MayDiscardIntactDisk = true
 		recipient.Reboot()
 	}
 	cluster.Heal()

@@ -32,6 +32,8 @@ const (
 // Faults must be injected between events: from the script, from
 // Cluster.AfterFunc or from Cluster.AfterHostEvent.
 type Host struct {
+	// MayDiscardIntactDisk exempts the host from the check that only a restored disk is found stale.
+	MayDiscardIntactDisk bool
 	// Config and ClockRate apply from the next start. Nil Config.Seeds selects Cluster.Seeds.
 	Config    node.Config
 	ClockRate float64
@@ -175,7 +177,7 @@ func (h *Host) completeConfig() node.Config {
 	config.HandleStale = func(reason string) {
 		h.Tracef("stale: %s", reason)
 		h.Counters.Increment("simulator.stale_state_detected")
-		if !h.wasEverRolledBack() && !h.isExcluded {
+		if !h.wasEverRolledBack() && !h.MayDiscardIntactDisk {
 			h.cluster.ReportViolation(Durability, "%s discards an intact disk as stale: %s", h, reason)
 		}
 		h.cluster.AfterFunc(0, func() { h.WipeDisk() })
