@@ -44,13 +44,16 @@ func (a Attachment) matchesAllocation(allocation allocator.Allocation, currentBo
 		return false
 	case a.Origin == nil:
 		// A namespace that exists now is not one of an earlier boot, whatever its inode and cookie.
-		return !a.Namespace.IsKnown() || allocation.Boot == currentBoot
+		return !a.Namespace.IsKnown() || !allocation.Namespace.IsKnown() || allocation.Boot == currentBoot
 	case a.Origin.Boot == allocation.Boot:
 		return allocation.Uptime <= a.Origin.Uptime
+	case a.Origin.Boot == 0:
+		// An older release's DEL is only known to precede the requests of this boot.
+		return allocation.Uptime == 0 || allocation.Boot != currentBoot
 	default:
 		// Boots have no order. But an allocation without an Uptime is an older release's,
-		// or was saved at cluster version 1, and then its boot or the DEL's is unknown.
-		return allocation.Uptime == 0 && (a.Origin.Boot == 0 || allocation.Boot != currentBoot)
+		// or was saved at cluster version 1, and then its boot may be unknown.
+		return allocation.Uptime == 0 && allocation.Boot != currentBoot
 	}
 }
 

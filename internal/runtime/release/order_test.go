@@ -72,17 +72,17 @@ func TestDurableEntryReleasesOnlyAnEarlierAllocation(t *testing.T) {
 	f := newFixture(t)
 	f.startNextBoot()
 	f.attachContainer(time.Second)
-	durable := f.durable
+	boot := f.boot
 	rebootWithEntry := func() []string {
-		require.NoError(t, durable.Write(spool.Entry{ID: attachmentID, Uptime: 2 * time.Second}))
+		require.NoError(t, f.durable.Write(spool.Entry{ID: attachmentID, Uptime: 2 * time.Second, Boot: uint64(boot)}))
 		f.startNextBoot()
-		require.NoDirExists(t, string(durable))
+		require.False(t, f.durable.Contains(attachmentID))
 		return f.host.ListIDs()
 	}
 	require.Empty(t, rebootWithEntry())
 	f.attachContainer(time.Second)
 	require.Len(t, rebootWithEntry(), 1, "the allocation is of a later boot")
-	durable = f.durable
+	boot = f.boot
 	f.attachContainer(3 * time.Second)
 	require.Len(t, rebootWithEntry(), 1, "the allocation is later in the same boot")
 }

@@ -1,6 +1,7 @@
 package release
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 
 const (
 	portRemovalTimeout = time.Minute
+	// unknownCommandMessage is how a plugin that was rolled back to an older release refuses every removal.
+	unknownCommandMessage = "expected ADD, DEL, CHECK"
 	// hostRoot is the root directory of the runtimes, which a daemon in a container does not share.
 	hostRoot = "/proc/1/root"
 )
@@ -61,6 +64,9 @@ func removeMappingsIfAbandoned(ctx context.Context, runtimeDirectory string, rec
 		command.SysProcAttr.Chroot = hostRoot
 	}
 	if output, err := command.CombinedOutput(); err != nil {
+		if bytes.Contains(output, []byte(unknownCommandMessage)) {
+			err = errors.Join(err, record.RemoveFile(runtimeDirectory))
+		}
 		return fmt.Errorf("run %s for %q: %w: %.1000s", invocation.Executable, invocation.ID, err, output)
 	}
 	return nil

@@ -28,19 +28,18 @@ type Releaser struct {
 	logger           *slog.Logger
 	mutex            sync.Mutex
 	pending, durable spool.Spool
-	// recovered holds the durable entries that have lost their pending ones, until they are
-	// applied. recoveredPaths holds their files, each directory after its content.
-	recovered      []request.Attachment
-	recoveredPaths []string
+	runtimeDirectory string
+	boot             allocator.Boot
+	// While isRecovering, recovered holds the durable entries that have lost their pending ones.
+	isRecovering bool
+	recovered    []request.Attachment
 }
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
 // ApplyPending before it serves.
 func Open(host Host, runtimeDirectory, dataDirectory string, boot allocator.Boot, logger *slog.Logger) *Releaser {
-	releaser := &Releaser{host: host, logger: logger, pending: spool.Locate(runtimeDirectory)}
-	if err := releaser.openDurableSpool(runtimeDirectory, dataDirectory, boot); err != nil {
-		logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)
-	}
+	releaser := &Releaser{host: host, logger: logger, pending: spool.Locate(runtimeDirectory), runtimeDirectory: runtimeDirectory, boot: boot}
+	releaser.logDurableSpoolError(releaser.openDurableSpool(dataDirectory))
 	return releaser
 }
 
@@ -57,7 +56,9 @@ func (r *Releaser) ApplyPending() error {
 			return err
 		}
 	}
-	r.removeRecovered()
+	if r.isRecovering {
+		r.finishRecovery()
+	}
 	return errors.Join(spoolErr, r.removeEntries(paths))
 }
 

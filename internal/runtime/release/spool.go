@@ -6,55 +6,40 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 )
 
-// openDurableSpool links the durable spool of boot into the runtime directory, and recovers
-// the entries of the other spools. It recovers those of boot only if their link is missing,
-// since the pending spool is otherwise complete.
-func (r *Releaser) openDurableSpool(runtimeDirectory, dataDirectory string, boot allocator.Boot) error {
-	parent, err := filepath.Abs(filepath.Join(dataDirectory, "releases"))
+// openDurableSpool recovers the durable entries if their link is missing, as it is after a reboot.
+// The pending spool is otherwise complete. Every release uses the same directory, so that a
+// DEL survives an upgrade and a rollback.
+func (r *Releaser) openDurableSpool(dataDirectory string) error {
+	directory, err := filepath.Abs(filepath.Join(dataDirectory, "releases"))
 	if err != nil {
 		return err
 	}
-	directory, link := filepath.Join(parent, strconv.FormatUint(uint64(boot), 16)), string(spool.LocateDurable(runtimeDirectory))
-	r.durable = spool.Spool(directory)
-	target, _ := os.Readlink(link)
-	// Older releases have one spool for all boots.
-	err = r.recoverEntries(spool.Spool(parent), 0)
-	children, _ := os.ReadDir(parent) // recoverEntries has reported its error.
-	for _, child := range children {
-		path := filepath.Join(parent, child.Name())
-		if childBoot, parseErr := strconv.ParseUint(child.Name(), 16, 64); parseErr == nil && path != directory {
-			err = errors.Join(err, r.recoverEntries(spool.Spool(path), allocator.Boot(childBoot)))
-			r.recoveredPaths = append(r.recoveredPaths, path)
-		}
+	r.durable, r.isRecovering = spool.Spool(directory), true
+	if target, _ := os.Readlink(string(spool.LocateDurable(r.runtimeDirectory))); target != directory {
+		_, err = r.visitEntries(r.durable, func(entry spool.Entry) {
+			origin := request.Origin{Boot: allocator.Boot(entry.Boot), Uptime: entry.Uptime}
+			r.recovered = append(r.recovered, request.Attachment{ID: entry.ID, Namespace: allocator.Namespace(entry.Namespace), Origin: &origin})
+		})
 	}
-	if target == directory {
-		err = errors.Join(err, r.pruneDurableSpool(nil))
-	} else {
-		err = errors.Join(err, r.recoverEntries(r.durable, boot), os.RemoveAll(link), os.Symlink(directory, link))
-	}
-	return errors.Join(err, os.MkdirAll(directory, 0o700))
-}
-
-func (r *Releaser) recoverEntries(directory spool.Spool, boot allocator.Boot) error {
-	paths, err := r.visitEntries(directory, func(entry spool.Entry) {
-		r.recovered = append(r.recovered, request.Attachment{ID: entry.ID, Namespace: allocator.Namespace(entry.Namespace), Origin: &request.Origin{Boot: boot, Uptime: entry.Uptime}})
-	})
-	r.recoveredPaths = append(r.recoveredPaths, paths...)
 	return err
 }
 
-func (r *Releaser) removeRecovered() {
-	for _, path := range r.recoveredPaths {
-		_ = os.Remove(path) // An entry that remains cannot release a later allocation.
+// finishRecovery runs once the releases of the recovered entries are durable.
+func (r *Releaser) finishRecovery() {
+	r.recovered, r.isRecovering = nil, false
+	r.logDurableSpoolError(errors.Join(os.MkdirAll(string(r.durable), 0o700), r.pruneDurableSpool(nil), spool.LinkDurable(r.runtimeDirectory, r.durable, uint64(r.boot))))
+}
+
+func (r *Releaser) logDurableSpoolError(err error) {
+	if err != nil {
+		r.logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)
 	}
-	r.recovered, r.recoveredPaths = nil, nil
 }
 
 // visitEntries returns the paths of the entries that it has visited or that are malformed.

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,10 +33,12 @@ const (
 	// whether the daemon can inspect that namespace.
 	InspectionPath = "/v1/cni/inspections"
 	entrySuffix    = ".release"
+	// bootSuffix names the symbolic link, beside that of LocateDurable, whose target is Entry.Boot.
+	bootSuffix = ".boot"
 	// entryFormat holds the format version, the ID, and the namespace's inode and path.
 	entryFormat = "v1 %q %d %q\n"
-	// extensionFormat follows entryFormat, with the namespace's cookie and the uptime. Older releases omit and ignore it.
-	extensionFormat = "%d %d\n"
+	// extensionFormat follows entryFormat, with the namespace's cookie, the uptime and the boot. Older releases omit and ignore it.
+	extensionFormat = "%d %d %d\n"
 )
 
 // ErrMalformed means that a file is not a spool entry.
@@ -48,6 +51,8 @@ type Entry struct {
 	Namespace netns.Reference
 	// Uptime is the result of ReadUptime during the DEL.
 	Uptime time.Duration
+	// Boot is set by WriteDurably. It is zero if the plugin or the daemon was of an older release.
+	Boot uint64
 }
 
 // ReadUptime returns the time since the boot, which orders an entry and an allocation.
@@ -71,6 +76,15 @@ func LocateDurable(runtimeDirectory string) Spool {
 	return Spool(filepath.Join(runtimeDirectory, "durable-releases"))
 }
 
+// LinkDurable makes directory the result of LocateDurable, for entries of boot.
+func LinkDurable(runtimeDirectory string, directory Spool, boot uint64) error {
+	link := string(LocateDurable(runtimeDirectory))
+	if err := renameio.Symlink(strconv.FormatUint(boot, 10), link+bootSuffix); err != nil {
+		return err
+	}
+	return renameio.Symlink(string(directory), link)
+}
+
 // Write atomically adds entry, creating the directory if necessary. It replaces only
 // an entry of the same ID and namespace. Calls for one ID must not overlap.
 func (s Spool) Write(entry Entry) error {
@@ -82,6 +96,8 @@ func (s Spool) Write(entry Entry) error {
 
 // WriteDurably is Write for an existing directory, and returns once the entry is on disk.
 func (s Spool) WriteDurably(entry Entry) error {
+	boot, _ := os.Readlink(string(s) + bootSuffix)
+	entry.Boot, _ = strconv.ParseUint(boot, 10, 64)
 	if err := s.writeEntry(entry); err != nil {
 		return err
 	}
@@ -90,7 +106,7 @@ func (s Spool) WriteDurably(entry Entry) error {
 
 func (s Spool) writeEntry(entry Entry) error {
 	content := fmt.Appendf(nil, entryFormat, entry.ID, entry.Namespace.Inode, entry.Namespace.Path)
-	content = fmt.Appendf(content, extensionFormat, entry.Namespace.Cookie, entry.Uptime)
+	content = fmt.Appendf(content, extensionFormat, entry.Namespace.Cookie, entry.Uptime, entry.Boot)
 	// A daemon of an older release reads only the first of these paths.
 	path := s.GetEntryPath(entry.ID)
 	if first, err := s.ReadEntry(path); err == nil && first.Namespace != entry.Namespace {
@@ -161,7 +177,7 @@ func (s Spool) ReadEntry(path string) (Entry, error) {
 	var entry Entry
 	_, err = fmt.Sscanf(string(content), entryFormat, &entry.ID, &entry.Namespace.Inode, &entry.Namespace.Path)
 	if _, extension, _ := strings.Cut(string(content), "\n"); err == nil && extension != "" {
-		_, err = fmt.Sscanf(extension, extensionFormat, &entry.Namespace.Cookie, &entry.Uptime)
+		_, err = fmt.Sscanf(extension, extensionFormat, &entry.Namespace.Cookie, &entry.Uptime, &entry.Boot)
 	}
 	if err != nil || (s.GetEntryPath(entry.ID) != path && s.getAdditionalPath(entry) != path) {
 		return Entry{}, fmt.Errorf("%w: %s", ErrMalformed, path)
