@@ -135,7 +135,7 @@ func (c *Claims) completeClaims() {
 func (c *Claims) processClaims() {
 	c.completeClaims()
 	now, canReceive := c.host.Now(), c.host.Owner.CanReceive()
-	batches, hasFailure := claimBatches{}, false
+	batches, mayReplace, hasFailure := claimBatches{}, map[block.Offset]bool{}, false
 	if now >= c.pacingEnd {
 		c.askedOwnerCount, c.pacingEnd = 0, now+claimPacingInterval
 	}
@@ -156,11 +156,12 @@ func (c *Claims) processClaims() {
 		if canReceive && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
+			mayReplace[pending.Offset] = mayReplace[pending.Offset] || pending.MayReplace
 		}
 		nextAt = min(nextAt, timeoutAt)
 	}
 	c.askedOwnerCount += len(batches)
-	batches.sendRequests(c.host)
+	batches.sendRequests(c.host, mayReplace)
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)
 	}
@@ -171,14 +172,20 @@ func (c *Claims) processClaims() {
 
 // sendRequests skips the addresses of pools and of this host's earlier
 // identities, which a takeover must first give to a running host.
-func (batches claimBatches) sendRequests(host *transfer.Host) {
+func (batches claimBatches) sendRequests(host *transfer.Host, mayReplace map[block.Offset]bool) {
 	self, _ := host.Owner.DescribeSelf()
 	delete(batches, 0)
 	delete(batches, self.ID.Node)
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			host.Network.Send(node, messaging.KindClaimRequest, claimRequest{Recipient: self, Addresses: addresses, SentAt: host.Now()})
+			request := claimRequest{Recipient: self, Addresses: addresses, SentAt: host.Now()}
+			for _, address := range addresses {
+				if mayReplace[address.Offset] {
+					request.Replacing = append(request.Replacing, address.Offset)
+				}
+			}
+			host.Network.Send(node, messaging.KindClaimRequest, request)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type claimRequest struct {
 	Addresses []addressHolder `cbor:"2,keyasint,omitempty"`
 	// SentAt is the sender's loop time.
 	SentAt time.Duration `cbor:"9,keyasint,omitempty"`
+	// Replacing holds those of Addresses whose claim has refill.Request.MayReplace.
+	Replacing []block.Offset `cbor:"10,keyasint,omitempty"`
 }
 
 // claimReply lists the addresses of a claimRequest that are not granted.

@@ -23,7 +23,7 @@ func (c *Claims) SetLeakRelease(release func(offsets []block.Offset, done func()
 }
 
 func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) error {
-	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", len(request.Addresses), maxBatchSize)); err != nil {
+	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Replacing)), maxBatchSize)); err != nil {
 		return err
 	}
 	if o.host.State.Genesis() == nil {
@@ -34,7 +34,7 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	}
 	var held []block.Offset
 	for _, address := range request.Addresses {
-		if _, isHeld := o.host.Allocator.LookupOffset(address.Offset); isHeld && address.ContainerID == "" {
+		if _, isHeld := o.host.Allocator.LookupOffset(address.Offset); isHeld && slices.Contains(request.Replacing, address.Offset) {
 			held = append(held, address.Offset)
 		}
 	}

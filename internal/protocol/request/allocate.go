@@ -104,7 +104,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		p.node.Allocator.PinOnAdoption(c.Offset)
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	queued.Guard = c.runUnlessAbandoned

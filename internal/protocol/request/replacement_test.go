@@ -1,6 +1,7 @@
 package request_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/testing/knownbug"
 )
 
 // mockReplacer runs itself to decide whether a holder is gone.
@@ -36,6 +38,19 @@ func TestReplacementNeedsOneSyncWithinTheDeadline(t *testing.T) {
 	f.endSync(nil)
 	require.Equal(t, newSuccess("new"), outcome)
 	require.False(t, f.isAllocated("old"))
+}
+
+func TestClaimThatIsNotSavedKeepsTheHolder(t *testing.T) {
+	f := newFixture(t)
+	outcome := f.startReplacement(t, func() bool { return true })
+	f.endSync(errors.New("disk full"))
+	f.endAllSyncs()
+	require.Error(t, outcome.Err)
+	var violation error
+	if !f.isAllocated("old") {
+		violation = errors.New("the refused claim has released the holder")
+	}
+	knownbug.ExpectFailure(t, "N115", violation)
 }
 
 func TestRefusedClaimKeepsTheHolder(t *testing.T) {
