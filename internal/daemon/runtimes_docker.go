@@ -137,7 +137,16 @@ func (h dockerHost) HasFreeAddress(offsets *block.Set) bool {
 
 func (h dockerHost) IsConfigured(offset block.Offset) (bool, error) {
 	scan, err := h.Scan()
-	return len(scan.Configured[offset])+len(scan.Private[offset]) > 0, cmp.Or(err, scan.Err)
+	return len(scan.Configured[offset]) > 0 || h.mayContainHolder(scan.Private[offset], offset), cmp.Or(err, scan.Err)
+}
+
+// mayContainHolder reports whether one of namespaces may be that of the container that holds offset.
+func (h dockerHost) mayContainHolder(namespaces []allocator.Namespace, offset block.Offset) bool {
+	if recorded := h.instance.node.Allocator.LookupNamespace(offset); recorded.IsKnown() || len(namespaces) == 0 {
+		return slices.ContainsFunc(namespaces, recorded.Matches)
+	}
+	holder, _ := h.instance.node.Allocator.LookupOffset(offset)
+	return holder.Name == gc.OtherEngineName || !h.LacksEndpoint(offset, false)
 }
 
 func (h dockerHost) IsKnownEngine(caller request.Caller) bool {

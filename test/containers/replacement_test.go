@@ -1,11 +1,16 @@
 package containers
 
 import (
+	"errors"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 // startHostPair starts two daemons, of which only the first scans, and gets flags.
@@ -26,11 +31,45 @@ func TestStaticAddressOfAGoneContainerMovesToAnotherHost(t *testing.T) {
 		namespace, call := newVethContainer(t, "web")
 		call.arguments = "IP=" + address
 		waitUntil(t, "the first container starts", func() bool { return local.runPluginCommand("ADD", call).Code == 0 })
-		replacement := pluginCall{command: "ADD", containerID: "replacement", arguments: call.arguments}
+		newNamespace, _ := newVethContainer(t, "replacement")
+		replacement := pluginCall{command: "ADD", containerID: "replacement", namespacePath: newNamespace.Path, arguments: call.arguments}
 		waitUntil(t, "the owner refuses the address", func() bool { return peer.callPlugin(replacement).Code == 100 })
 		namespace.Unmount()
 		waitUntil(t, "the replacement starts", func() bool { return peer.callPlugin(replacement).Code == 0 })
 		require.Empty(t, local.listAllocations())
+	})
+}
+
+func TestPrivateAddressOfAnotherContainerCancelsNoDockerRelease(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, fleetBlock)
+		runCommand(t, "sh", "-ec", "ip netns add nested; ip -n nested link add br0 up type bridge; ip -n nested address add 10.32.0.9/24 dev br0")
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "pods")
+		runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", "--ip", "10.32.0.9", imageName)
+		runCommand(t, "docker", "rm", "--force", "web")
+		host.waitForAllocationCount(0)
+	})
+}
+
+func TestDockerStartSucceedsOnACutOffHostAfterALongDowntime(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t, "--docker")
+		local.requestDockerAddress(fleetBlock, "")
+		lastAlivePath := local.dataDirectory + "/last-alive"
+		waitForSuccess(t, "test", "-e", lastAlivePath)
+		peer.stopWithSignal(os.Kill)
+		local.stopWithSignal(os.Kill)
+		require.NoError(t, errors.Join(os.RemoveAll(local.runtimeDirectory), os.Chtimes(lastAlivePath, time.Time{}, time.Now().Add(-time.Hour))))
+		local.startDaemon()
+		response, err := newSocketClient("/run/docker/plugins/ringlet.sock", nil).Post("http://localhost/IpamDriver.RequestAddress", "application/json",
+			strings.NewReader(`{"PoolID": "ringlet/`+fleetBlock+`"}`))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		if response.StatusCode != http.StatusOK {
+			require.Equal(t, "unconfirmed", local.getState())
+			err = errors.New("the driver refused the start")
+		}
+		knownbug.ExpectFailure(t, "N47", err)
 	})
 }
 
