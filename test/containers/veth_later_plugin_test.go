@@ -27,8 +27,10 @@ func TestVethAsFirstInterfaceWithSBR(t *testing.T) {
 		host := startSingleHost(t, fleetBlock)
 		_, call := newVethContainer(t, "web")
 		sbr, addresses := host.attachContainer(call)
+		attached := sbr
 		sbr.mainPlugin = "sbr"
 		host.attachContainer(sbr)
+		require.Zero(t, host.runPluginCommand("CHECK", attached))
 		require.NoError(t, newCommand(formatPing(addresses[0])...).Run())
 	})
 }

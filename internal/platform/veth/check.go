@@ -101,18 +101,24 @@ func (p *Pair) checkGateway(index uint32, gateway netip.Addr) error {
 }
 
 // checkRoutes requires routes through the interface index. It accepts any table but that of the
-// source rule, because a later plugin of the chain may move them.
+// source rule, because a later plugin of the chain may move them. The plugin sbr leaves none
+// in the main table, and replaces those with a gateway by one default route.
 func (p *Pair) checkRoutes(index uint32, destinations []netip.Prefix) error {
-	missing := slices.Clone(destinations)
+	missing, usesMainTable, hasDefaultRoute := slices.Clone(destinations), false, map[uint8]bool{}
 	err := p.dumpContainer(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(header, attributes rtnetlink.Attributes) {
 		usesInterface := attributes.FindUint32(unix.RTA_OIF) == index || attributes.Find(unix.RTA_MULTIPATH) != nil
 		if !usesInterface || attributes.FindUint32(unix.RTA_TABLE) == sourceTableBase+index {
 			return
 		}
 		family, length := header[0], int(header[1])
+		usesMainTable = usesMainTable || attributes.FindUint32(unix.RTA_TABLE) == unix.RT_TABLE_MAIN
+		hasDefaultRoute[family] = hasDefaultRoute[family] || length == 0
 		missing = slices.DeleteFunc(missing, func(destination netip.Prefix) bool {
 			return getFamily(destination.Addr()) == family && destination.Bits() == length && (length == 0 || destination.Contains(attributes.FindAddress(unix.RTA_DST)))
 		})
+	})
+	missing = slices.DeleteFunc(missing, func(destination netip.Prefix) bool {
+		return !usesMainTable && hasDefaultRoute[getFamily(destination.Addr())]
 	})
 	if err == nil && len(missing) > 0 {
 		return fmt.Errorf("it lacks the routes to %s", missing)
