@@ -11,3 +11,5 @@ Replacing the holder in one step was not chosen, because it would bypass the gat
 **Test.** `TestRefusedClaimKeepsTheHolder`.
 
 **Cost.** None.
+
+**Remainder.** Its expected failure is `TestClaimThatIsNotSavedKeepsTheHolder`.

@@ -9,3 +9,5 @@ A model acting as a tester found it. A client kept sending to a published port a
 **Test.** `TestDeleteEndsTheFlowsOfItsAddresses`.
 
 **Cost.** Each DEL reads the host's conntrack table once. That was not measured on a large table. The kernel's dump filter needs Linux 5.8 and one pass for each direction and family.
+
+**Later change.** That was slow and reset live connections, so the daemon now deletes the flows. See [N206](bug-n206-network-reload.md).

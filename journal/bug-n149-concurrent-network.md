@@ -9,3 +9,5 @@ A model acting as a tester found it. The remaining addresses were allocated to t
 **Test.** `TestOnlyANetworkThatCanHaveThePoolEndsItsCreation`.
 
 **Cost.** None.
+
+**Remainder.** Its expected failure is `TestConcurrentNetworkWithTheSameSubnetPreventsNoReservation`.

@@ -9,3 +9,5 @@ A model acting as a tester found it. Two networks shared the subnet.
 **Test.** `TestRestartOnTheSameNetworkWaitsOnlyForAListedHolder`.
 
 **Cost.** A request from another network, or without the engine's API, still waits up to 3 s, because Docker would not repeat a refusal.
+
+**Remainder.** Its expected failure is `TestRestartOnAnotherNetworkIsAnsweredInTime`.

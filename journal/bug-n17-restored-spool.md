@@ -11,3 +11,5 @@ Pruning the directory at intervals was not chosen, because it leaves a window be
 **Test.** `TestDurableEntryReleasesOnlyAnEarlierAllocation`.
 
 **Cost.** One more attribute, which older daemons ignore. Allocations of an older release or of cluster version 1 lack it, and keep the old exposure. A DEL for an allocation of an earlier boot that is still pending at a second reboot is left to collection.
+
+**Later change.** The directories caused [N202](bug-n202-delete-across-releases.md), so the boot is now part of the entry. An entry of an older release has no time, and cannot be told from a restored one. Expected failure: `TestRestoredEntryOfAnOlderPluginReleasesNothing`.

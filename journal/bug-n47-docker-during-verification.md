@@ -9,3 +9,5 @@ A model acting as a tester found it. Docker never repeats a refused start.
 **Test.** `TestDockerStartWaitsForTheVerificationAfterAReboot`.
 
 **Cost.** Such a request can exceed 2 s. A host that ends as `unconfirmed` still refuses it.
+
+**Remainder.** Its expected failure is `TestDockerStartSucceedsOnACutOffHostAfterALongDowntime`.

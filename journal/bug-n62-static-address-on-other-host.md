@@ -9,3 +9,5 @@ A model acting as a tester found it. Only a request on its own host replaced it.
 **Test.** `TestStaticAddressOfAGoneContainerMovesToAnotherHost`.
 
 **Cost.** The refusal of a claim waits for a scan, at most 0.4 s. The message does not say who asks, so `ringlet allocate` on another host replaces the holder too.
+
+**Later change.** Since [N208](bug-n208-stray-address-releases-holder.md), the message says whether a container asks.

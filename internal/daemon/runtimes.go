@@ -42,6 +42,7 @@ type runtimes struct {
 	dockerAllocated chan struct{}
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
 	shortageEnd atomic.Int64
+	flows       staleFlows
 	// untracked is nil if scans are off.
 	untracked chan<- netns.Reference
 }
@@ -151,7 +152,12 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 	if allocation.Kind == allocator.KindCNI {
 		allocation.Uptime = spool.ReadUptime()
 	}
-	return i.requests.Allocate(allocation)
+	deadline := time.Now().Add(flowDeletionTimeout)
+	result, err := i.requests.Allocate(allocation)
+	if err == nil {
+		i.runtimes.flows.awaitDeletion(result.Allocation, deadline)
+	}
+	return result, err
 }
 
 // replacer implements request.Replacer for one claimant.

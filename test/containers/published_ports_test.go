@@ -1,11 +1,17 @@
 package containers
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestPortMappingsEndWithoutADelete(t *testing.T) {
@@ -127,16 +133,51 @@ func TestPortmapGetsTheEnvironmentOfTheRuntime(t *testing.T) {
 	})
 }
 
-func TestAddDoesNotWaitForABlockedPortmap(t *testing.T) {
+// A portmap is as slow as this one while many containers start.
+func TestSlowPortmapFailsNoStart(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
 		_, call := newVethContainer(t, "web")
 		call.fields = portMappings
-		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\n[ $CNI_COMMAND = DEL ] || sleep 30\ntouch /run/portmap.$CNI_COMMAND\n")
-		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "did not end in time")
-		require.NoFileExists(t, "/run/portmap.ADD")
-		host.waitForAllocationCount(0)
-		requireNoAttachment(t, host)
-		waitForSuccess(t, "test", "-e", "/run/portmap.DEL")
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nsleep 3\n")
+		host.attachContainer(call)
+	})
+}
+
+func TestAddDoesNotWaitForABlockedPortmap(t *testing.T) {
+	runIsolated(t, []string{"flock"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "web")
+		call.fields = portMappings
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nflock /run/xtables.lock true\n")
+		lock, err := os.Create("/run/xtables.lock")
+		require.NoError(t, err)
+		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+		unlock := time.AfterFunc(4*time.Second, func() { _ = lock.Close() })
+		if host.runPluginCommand("ADD", call); !unlock.Stop() {
+			err = errors.New("ADD waited 4 s for the xtables lock, expected a result within 2 s")
+		}
+		knownbug.ExpectFailure(t, "N175", err)
+	})
+}
+
+func TestOutdatedRecordRemovesNoPortOfARunningContainer(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		_, web := newVethContainer(t, "web")
+		_, other := newVethContainer(t, "other")
+		web.fields, web.arguments, other.arguments = portMappings, "IP=10.32.0.9", "IP=10.32.0.9"
+		host.attachContainer(web)
+
+		t.Log("a restart under an older release does not change the records")
+		records := host.runtimeDirectory + "/published-ports"
+		require.NoError(t, os.Rename(records, records+".saved"))
+		host.deleteContainer(web)
+		web.arguments = "IP=10.32.0.10"
+		host.attachContainer(web)
+		require.NoError(t, errors.Join(os.RemoveAll(records), os.Rename(records+".saved", records)))
+
+		host.attachContainer(other)
+		require.Contains(t, runCommand(t, "iptables-save"), "10.32.0.10:80")
 	})
 }

@@ -37,10 +37,14 @@ func DeleteFlows(addresses []netip.Addr) error {
 		return fmt.Errorf("open a netfilter socket: %w", err)
 	}
 	defer socket.Close()
+	isSelected := make(map[netip.Addr]bool, len(addresses))
+	for _, address := range addresses {
+		isSelected[address] = true
+	}
 	var deletions []rtnetlink.Request
 	err = socket.Send(rtnetlink.Request{Kind: getMessage, Flags: unix.NLM_F_DUMP, Payload: make([]byte, headerBytes), Visit: func(reply []byte) {
 		flow := rtnetlink.Attributes(reply[headerBytes:])
-		if slices.Contains(addresses, getSource(flow.Find(originalTupleAttribute))) || slices.Contains(addresses, getSource(flow.Find(replyTupleAttribute))) {
+		if isSelected[getSource(flow.Find(originalTupleAttribute))] || isSelected[getSource(flow.Find(replyTupleAttribute))] {
 			deletions = append(deletions, newDeletion(reply[:headerBytes], flow))
 		}
 	}})

@@ -3,8 +3,6 @@ package plugin
 import (
 	"errors"
 
-	"github.com/valyala/fastjson"
-
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -24,7 +22,7 @@ func (c *invocation) collectGarbage() error {
 	for _, allocation := range reply.GetArray("allocations") {
 		id := string(allocation.GetStringBytes("id"))
 		if attachment, isAttachment := cni.ParseAllocationID(id); isAttachment && attachment.Network == c.network && !isValid[attachment] {
-			if err := c.spoolStaleAttachment(id, allocation); firstErr == nil {
+			if err := c.spoolStaleAttachment(id); firstErr == nil {
 				firstErr = err
 			}
 		}
@@ -32,13 +30,13 @@ func (c *invocation) collectGarbage() error {
 	return errors.Join(firstErr, c.notifyDaemon())
 }
 
-func (c *invocation) spoolStaleAttachment(id string, allocation *fastjson.Value) error {
+func (c *invocation) spoolStaleAttachment(id string) error {
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := c.driver.deleteStaleInterface(id, allocation); err != nil {
+	if err := c.driver.deleteStaleInterface(id); err != nil {
 		return err
 	}
 	return c.spoolRelease(spool.Entry{ID: id})

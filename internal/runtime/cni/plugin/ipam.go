@@ -41,6 +41,6 @@ func (d ipamDriver) attachContainer(request *addRequest, result *fastjson.Value)
 
 func (ipamDriver) detachContainer(spool.Entry) (bool, error) { return false, nil }
 
-func (ipamDriver) deleteStaleInterface(string, *fastjson.Value) error { return nil }
+func (ipamDriver) deleteStaleInterface(string) error { return nil }
 
 func (ipamDriver) checkInterface(string, *fastjson.Value) error { return nil }

@@ -31,7 +31,7 @@ type interfaceDriver interface {
 	// interface that it made. It may return errOtherNamespace.
 	detachContainer(entry spool.Entry) (isDeleted bool, err error)
 	// deleteStaleInterface precedes the release of id by GC.
-	deleteStaleInterface(id string, allocation *fastjson.Value) error
+	deleteStaleInterface(id string) error
 	// checkInterface compares the kernel's state with previousResult, which may be nil.
 	checkInterface(id string, previousResult *fastjson.Value) error
 }

@@ -2,12 +2,10 @@ package plugin
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
 
 	"github.com/valyala/fastjson"
 	"golang.org/x/sys/unix"
@@ -17,10 +15,6 @@ import (
 
 // placeholderMappings makes a DEL of portmap remove all of a container's rules, whatever its mappings were.
 const placeholderMappings = `[{"hostPort": 1, "containerPort": 1, "protocol": "tcp"}]`
-
-// portMappingTimeout extends the deadline of an ADD for each mapping after the first. A range
-// of ports has one mapping for each port, and portmap runs iptables several times for each.
-const portMappingTimeout = 250 * time.Millisecond
 
 func (c *invocation) getPortMappings() *fastjson.Value {
 	return findMember(findMember(c.config, "runtimeConfig"), "portMappings")
@@ -52,25 +46,16 @@ func (c *invocation) runPortmap(id string, result *fastjson.Value) error {
 		result.Set("cniVersion", version)
 		config.Set("prevResult", result)
 	}
-	// A DEL waits, because some runtimes never repeat one that fails.
-	ctx := context.Background()
-	if c.getenv("CNI_COMMAND") == "ADD" {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, c.deadline.Add(time.Duration(max(len(c.getPortMappings().GetArray())-1, 0))*portMappingTimeout))
-		defer cancel()
-	}
-	child := exec.CommandContext(ctx, path)
-	child.Cancel = func() error { return unix.Kill(-child.Process.Pid, unix.SIGKILL) }
+	// It has no deadline: concurrent starts share the processors and the xtables lock, and would fail each other.
+	child := exec.Command(path)
 	child.Stdin = bytes.NewReader(config.MarshalTo(nil))
 	child.Env = append(os.Environ(), "CNI_COMMAND="+command, "CNI_CONTAINERID="+attachment.ContainerID, "CNI_IFNAME="+attachment.Interface)
 	if result == nil {
 		child.Env = append(child.Env, "CNI_NETNS=")
 	}
 	// A runtime that abandons the command kills only this process.
-	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL, Setpgid: true}
-	if output, err := child.CombinedOutput(); err != nil && ctx.Err() != nil {
-		return newError(codeTryAgainLater, "%s of %s did not end in time; another program may hold the xtables lock", command, path)
-	} else if err != nil {
+	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	if output, err := child.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s of %s: %w: %.1000s", command, path, err, output)
 	}
 	return nil

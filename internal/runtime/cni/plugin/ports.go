@@ -65,8 +65,7 @@ func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.A
 	_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable,
 		Environment: append(os.Environ(), saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id)})
 	err := d.runPortmap(id, result)
-	// After a timeout, the DEL or the daemon removes what portmap has added.
-	if err != nil && !isRepeated && getErrorCode(err) != codeTryAgainLater {
+	if err != nil && !isRepeated {
 		// The record goes in any case, since a broken portmap must not fail the address's next holder.
 		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
 	}
@@ -89,10 +88,18 @@ func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID str
 	} else if err != nil {
 		return err
 	}
-	if err := d.runPortmap(earlier.ID, nil); err != nil {
+	pair, err := veth.Open(earlier.ID, "", "")
+	if err != nil {
 		return err
 	}
-	deleteFlows(record.Addresses)
+	defer pair.Close()
+	// portmap finds rules by ID. If an older release, which keeps no records, has attached that ID again, they are in use.
+	if attached := pair.ListNeighbors(); earlier.ID == lockedID || len(attached) == 0 || hasCommonAddress(attached, record.Addresses) {
+		if err := d.runPortmap(earlier.ID, nil); err != nil {
+			return err
+		}
+		deleteFlows(record.Addresses)
+	}
 	return record.RemoveFile(d.runtimeDirectory)
 }
 
@@ -115,11 +122,22 @@ func (c *invocation) removeAbandonedMappings() error {
 	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
 		return err
 	}
-	_, err = vethDriver{c}.deletePair(id, pair, nil, false)
-	return err
+	records := c.listPortRecords(pair)
+	if _, err := (vethDriver{c}).deletePair(id, pair, false); err != nil {
+		return err
+	}
+	for _, record := range records {
+		deleteFlows(record.Addresses)
+	}
+	return nil
 }
 
-// deleteFlows ignores a failure, as on a kernel without ctnetlink, which would fail every retry too.
+func (c *invocation) listPortRecords(pair *veth.Pair) []portrecord.Record {
+	return slices.DeleteFunc(portrecord.ListRecords(c.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface != pair.HostName })
+}
+
+// deleteFlows follows the removal of mappings that may have outlasted the daemon's deletion of the flows.
+// It ignores a failure, as on a kernel without ctnetlink, which would fail every retry too.
 func deleteFlows(addresses []netip.Addr) { _ = conntrack.DeleteFlows(addresses) }
 
 func hasCommonAddress(left, right []netip.Addr) bool {

@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/ipmasq"
-	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -32,28 +31,22 @@ func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
 	case !isNamedBy(attached, entry):
 		return false, errOtherNamespace
 	}
-	return d.deletePair(entry.ID, pair, nil, d.hasPortMappings())
+	return d.deletePair(entry.ID, pair, d.hasPortMappings())
 }
 
 func (d vethDriver) hasPortMappings() bool { return len(d.getPortMappings().GetArray()) > 0 }
 
-// deletePair removes the port mappings of id, the pair if it exists, and then the flows that
-// would reach the next holder. addresses, which may be nil, are those of the allocation.
-func (d vethDriver) deletePair(id string, pair *veth.Pair, addresses []netip.Addr, mayHaveMappings bool) (hasExisted bool, err error) {
-	records := slices.DeleteFunc(portrecord.ListRecords(d.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface != pair.HostName })
+// deletePair removes the port mappings of id, and the pair if it exists.
+func (d vethDriver) deletePair(id string, pair *veth.Pair, mayHaveMappings bool) (hasExisted bool, err error) {
+	records := d.listPortRecords(pair)
 	if mayHaveMappings || len(records) > 0 {
 		if err := d.runPortmap(id, nil); err != nil {
 			return false, err
 		}
 	}
-	addresses = append(addresses, pair.ListNeighbors()...)
 	if hasExisted, err = pair.Detach(); err != nil {
 		return hasExisted, err
 	}
-	for _, record := range records {
-		addresses = append(addresses, record.Addresses...)
-	}
-	deleteFlows(addresses)
 	for _, record := range records {
 		err = errors.Join(err, record.RemoveFile(d.runtimeDirectory))
 	}
@@ -72,7 +65,7 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		return false, nil
 	case getErrorCode(err) == codeCheckFailed:
 		// A failed ADD has removed its mappings, and the same failure must not block its DEL.
-		hasExisted, _ := d.deletePair(entry.ID, pair, nil, d.hasPortMappings())
+		hasExisted, _ := d.deletePair(entry.ID, pair, d.hasPortMappings())
 		return hasExisted, nil
 	case d.isSpooled(entry):
 		return false, nil
@@ -80,8 +73,7 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		// Nothing is attached here, so the container's rules are those of another namespace.
 		return false, nil
 	}
-	addresses := listAllocatedAddresses(allocation)
-	if hasExisted, err := d.deletePair(entry.ID, pair, addresses, d.hasPortMappings()); hasExisted || err != nil {
+	if hasExisted, err := d.deletePair(entry.ID, pair, d.hasPortMappings()); hasExisted || err != nil {
 		return hasExisted, err
 	}
 	// A runtime deletes with the current configuration, so another plugin may have attached the container.
@@ -91,7 +83,7 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 	}
 	// The path may have become that of another container.
 	configured, _ := pair.ListAddresses()
-	if hasInterface && (hasCommonAddress(addresses, configured) || d.isInPreviousResult(mac)) {
+	if hasInterface && (hasCommonAddress(listAllocatedAddresses(allocation), configured) || d.isInPreviousResult(mac)) {
 		return false, pair.DeleteForeignInterface()
 	}
 	return false, nil
@@ -117,12 +109,12 @@ func listAllocatedAddresses(allocation *fastjson.Value) (addresses []netip.Addr)
 	return addresses
 }
 
-func (d vethDriver) deleteStaleInterface(id string, allocation *fastjson.Value) error {
+func (d vethDriver) deleteStaleInterface(id string) error {
 	pair, err := veth.Open(id, "", "")
 	if err != nil {
 		return err
 	}
 	defer pair.Close()
-	_, err = d.deletePair(id, pair, listAllocatedAddresses(allocation), findMember(findMember(d.config, "capabilities"), "portMappings").GetBool())
+	_, err = d.deletePair(id, pair, findMember(findMember(d.config, "capabilities"), "portMappings").GetBool())
 	return err
 }

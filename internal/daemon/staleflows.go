@@ -1,0 +1,159 @@
+package daemon
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/platform/conntrack"
+	"ringlet/internal/protocol/gate"
+)
+
+const (
+	// A free address keeps its flows for one to two times flowRetention, which batches their deletion.
+	// That is less than the default reuse delay, so that a request rarely waits for it.
+	flowRetention = 10 * time.Second
+	// flowCheckInterval limits how long flows remain after their address has moved to another host.
+	flowCheckInterval = 100 * time.Millisecond
+	// flowDeletionTimeout is the time from a request's arrival to the end of its wait for a deletion.
+	flowDeletionTimeout = time.Second
+)
+
+// staleFlows holds the released addresses whose conntrack entries would lead to their next holder.
+// The release itself must not delete those: `podman network reload` sends DEL and ADD for a
+// running container, and each deletion reads the whole table. It is safe for concurrent use.
+type staleFlows struct {
+	mutex    sync.Mutex
+	byOffset map[block.Offset]*flowOwner
+	wakeups  chan struct{}
+}
+
+// flowOwner describes the last holder of an address.
+type flowOwner struct {
+	id        string
+	expiresAt time.Time
+	// removed is closed when it leaves staleFlows.
+	removed chan struct{}
+}
+
+// recordScan takes the addresses of containers that scan is about to pass through the gate.
+func (f *staleFlows) recordScan(ticket allocator.ScanTicket, scan gate.Scan, local *allocator.Allocator) {
+	for _, released := range ticket.Located {
+		// A restart gates addresses again that have long been in use on other hosts.
+		if offset := released.Offset; scan.Err == nil && len(scan.Configured[offset]) == 0 && !slices.Contains(scan.Attached, offset) && ownsOffset(local, offset) {
+			f.addOwner(offset, released.ReleasedID)
+		}
+	}
+}
+
+func ownsOffset(local *allocator.Allocator, offset block.Offset) bool {
+	return local.CountOwned(block.NewSpan(offset, offset+1)) > 0
+}
+
+func (f *staleFlows) addOwner(offset block.Offset, id string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.byOffset) == 0 {
+		f.byOffset = map[block.Offset]*flowOwner{}
+		f.requestCheck()
+	}
+	f.byOffset[offset] = &flowOwner{id, time.Now().Truncate(flowRetention).Add(2 * flowRetention), make(chan struct{})}
+}
+
+// removeOwner requires the mutex.
+func (f *staleFlows) removeOwner(offset block.Offset, owner *flowOwner) {
+	if close(owner.removed); f.byOffset[offset] == owner {
+		delete(f.byOffset, offset)
+	}
+}
+
+func (f *staleFlows) requestCheck() {
+	select {
+	case f.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// awaitDeletion returns once the address of allocation has no flows of another ID, or at deadline.
+func (f *staleFlows) awaitDeletion(allocation allocator.Allocation, deadline time.Time) {
+	f.mutex.Lock()
+	owner := f.byOffset[allocation.Offset]
+	f.mutex.Unlock()
+	if owner == nil || owner.id == allocation.ID {
+		return
+	}
+	f.requestCheck()
+	select {
+	case <-owner.removed:
+	case <-time.After(time.Until(deadline)):
+	}
+}
+
+// selectDueOwners returns the owners whose flows must end now, and removes those that have their address again.
+func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offset]*flowOwner {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	due, now := map[block.Offset]*flowOwner{}, time.Now()
+	for offset, owner := range f.byOffset {
+		if holder, isHeld := local.LookupOffset(offset); isHeld && holder.ID == owner.id {
+			f.removeOwner(offset, owner)
+		} else if isHeld || now.After(owner.expiresAt) || !ownsOffset(local, offset) {
+			due[offset] = owner
+		}
+	}
+	return due
+}
+
+// deleteDueFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
+func (f *staleFlows) deleteDueFlows(local *allocator.Allocator) (remainingCount int, _ error) {
+	due, plan := f.selectDueOwners(local), local.Plan()
+	var addresses []netip.Addr
+	for offset := range due {
+		if addresses = append(addresses, plan.ToAddress(offset)); plan.IPv6Prefix.IsValid() {
+			addresses = append(addresses, plan.ToIPv6Address(offset))
+		}
+	}
+	err := conntrack.DeleteFlows(addresses)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for offset, owner := range due {
+		f.removeOwner(offset, owner)
+	}
+	return len(f.byOffset), err
+}
+
+// startFlowDeletion returns scanner, which may be nil, extended by recordScan.
+func (i *instance) startFlowDeletion(scanner gate.Scanner) gate.Scanner {
+	if scanner == nil {
+		return nil
+	}
+	i.runtimes.flows.wakeups = make(chan struct{}, 1)
+	// The instance does not wait for this goroutine, which the kernel can block.
+	go i.runFlowDeletion()
+	return func(ticket allocator.ScanTicket, done func(gate.Scan)) {
+		scanner(ticket, func(scan gate.Scan) {
+			i.runtimes.flows.recordScan(ticket, scan, i.node.Allocator)
+			done(scan)
+		})
+	}
+}
+
+func (i *instance) runFlowDeletion() {
+	flows, failureLog := &i.runtimes.flows, rate.Sometimes{Interval: time.Hour}
+	timer := time.AfterFunc(time.Hour, flows.requestCheck)
+	timer.Stop()
+	consumeQueue(i.lifetime.Done(), flows.wakeups, func(struct{}) {
+		remainingCount, err := flows.deleteDueFlows(i.node.Allocator)
+		if err != nil {
+			failureLog.Do(func() { i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
+		}
+		if remainingCount > 0 {
+			timer.Reset(flowCheckInterval)
+		}
+	})
+}

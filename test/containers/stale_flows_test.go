@@ -1,0 +1,69 @@
+package containers
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const flowAddress = "10.40.0.9"
+
+// attachContainerWithFlow returns a container that has sent a tracked datagram from flowAddress.
+func attachContainerWithFlow(t *testing.T, host *host) pluginCall {
+	runCommand(t, "iptables", "-A", "INPUT", "-m", "conntrack", "--ctstate", "NEW")
+	namespace, call := newVethContainer(t, "web")
+	call.arguments = "IP=" + flowAddress
+	waitUntil(t, "the container starts", func() bool { return host.runPluginCommand("ADD", call).Code == 0 })
+	createUplink(t)
+	runCommand(t, "busybox", "sysctl", "-w", "net.netfilter.nf_conntrack_udp_timeout=3600")
+	namespace.Run("bash", "-c", "echo >/dev/udp/"+uplinkAddress+"/7000")
+	waitUntil(t, "the flow is tracked", func() bool { return hasFlow(t) })
+	return call
+}
+
+func hasFlow(t *testing.T) bool {
+	flows, err := os.ReadFile("/proc/thread-self/net/nf_conntrack")
+	require.NoError(t, err)
+	return strings.Contains(string(flows), "src="+flowAddress+" ")
+}
+
+func TestFlowsEndOnlyWhenAnotherContainerGetsTheAddress(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		call := attachContainerWithFlow(t, host)
+
+		t.Log("the commands of `podman network reload`")
+		host.deleteContainer(call)
+		host.attachContainer(call)
+		require.True(t, hasFlow(t))
+
+		t.Log("ringlet-veth takes no part in the release or the next start")
+		runCommand(t, "nsenter", "--net="+call.namespacePath, "ip", "link", "delete", "eth0")
+		host.deleteContainer(pluginCall{containerID: call.containerID, namespacePath: call.namespacePath})
+		host.addContainer(pluginCall{containerID: "next", arguments: call.arguments})
+		require.False(t, hasFlow(t))
+	})
+}
+
+func TestFlowsEndWhenTheAddressMovesToAnotherHost(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t)
+		call := attachContainerWithFlow(t, local)
+		local.deleteContainer(call)
+		next := pluginCall{command: "ADD", containerID: "next", arguments: call.arguments}
+		waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
+		startTime := time.Now()
+		waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
+		require.Less(t, time.Since(startTime), 8*time.Second, "the flows of a free address end after 10 s")
+	})
+}
+
+func TestFlowsOfAFreeAddressEnd(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.deleteContainer(attachContainerWithFlow(t, host))
+		waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
+	})
+}
