@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,24 +57,55 @@ func TestRestartedHostIsCountedAgain(t *testing.T) {
 }
 
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
-	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 4, 3, 1)
-	for offset := block.Offset(5); offset < 4090; offset += 10 {
-		cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
+	hostCount, rangeCount, cidrCount := 0, 0, 0
+	runOnSeeds(t, 10, "10.32.0.0/20", []int{4, 3, 1}, func(t *testing.T, cluster *simulator.Cluster) {
+		for offset := block.Offset(5); offset < 4090; offset += 10 {
+			cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
+		}
+		cluster.RunFor(2 * time.Second)
+		state := cluster.Hosts[0].Node.Replica.Ring()
+		require.Greater(t, state.CountRanges(), 650)
+		for _, host := range cluster.Hosts {
+			host.ReleaseAll()
+		}
+		refilltest.RequireQuiescence(t, cluster)
+		hostCount, rangeCount = hostCount+len(cluster.Hosts), rangeCount+state.CountRanges()
+		for _, host := range cluster.Hosts {
+			requireNoReturnableRange(t, cluster, host)
+			cidrCount += len(host.Node.Allocator.CopySpace().Owned.ListAligned())
+		}
+		require.Empty(t, cluster.ExplainStrandedSpace())
+	})
+	// The order of the returns decides which large ranges end between those of other sites, where they stay.
+	require.LessOrEqual(t, rangeCount, 3*hostCount)
+	require.LessOrEqual(t, cidrCount, 5*hostCount)
+}
+
+func computeMeanFree(hosts []*simulator.Host) (mean float64) {
+	for _, host := range hosts {
+		mean += float64(refilltest.CountFree(host)) / float64(len(hosts))
 	}
-	cluster.RunFor(2 * time.Second)
-	state := cluster.Hosts[0].Node.Replica.Ring()
-	require.Greater(t, state.CountRanges(), 650)
-	for _, host := range cluster.Hosts {
-		host.ReleaseAll()
+	return mean
+}
+
+// requireNoReturnableRange checks a host of an empty block. A range that it can spare must
+// border only on other sites, and exceed its share of its site's surplus.
+func requireNoReturnableRange(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) {
+	const retainedCount = 120
+	site := cluster.FilterHosts(func(other *simulator.Host) bool { return other.ID().Domain == host.ID().Domain })
+	// The totals count each host twice, except the only host of site c.
+	reporters := slices.Concat(cluster.Hosts, cluster.Hosts[:len(cluster.Hosts)-1])
+	surplus, freeCount := computeMeanFree(site)-0.9*computeMeanFree(reporters), refilltest.CountFree(host)
+	for span := range host.Node.Allocator.CopySpace().Owned.Spans() {
+		if span.Count() > min(freeCount/2, freeCount-retainedCount) {
+			continue
+		}
+		require.Greater(t, float64(span.Count()), surplus, "%s could export %v", host, span)
+		for _, other := range site {
+			owned := other.Node.Allocator.CopySpace().Owned
+			require.False(t, owned.Contains(span.First-1) || owned.Contains(span.End), "%s could return %v to %s", host, span, other)
+		}
 	}
-	refilltest.RequireQuiescence(t, cluster)
-	require.LessOrEqual(t, state.CountRanges(), 3*len(cluster.Hosts))
-	cidrCount := 0
-	for _, host := range cluster.Hosts {
-		cidrCount += len(host.Node.Allocator.CopySpace().Owned.ListAligned())
-	}
-	require.LessOrEqual(t, cidrCount, 5*len(cluster.Hosts))
-	require.Empty(t, cluster.ExplainStrandedSpace())
 }
 
 // Adjacent hosts leave at once, and their space is usable without a takeover.

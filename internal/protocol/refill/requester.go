@@ -120,8 +120,11 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	if need.missingCount > 0 {
 		nextAt = r.sendDueOrders(need)
 	}
+	hasRecentTimeout := r.host.Now()-r.timedOutAt < 2*RequestTimeout
 	if need.waiterCount > 0 {
-		nextAt = min(nextAt, r.search.searchFleet(need.waiterCount, need.longestWait, r.host.Now()-r.timedOutAt < 2*RequestTimeout))
+		nextAt = min(nextAt, r.search.searchFleet(need.waiterCount, need.longestWait, hasRecentTimeout))
+	} else if need.urgentCount > 0 && r.isMatchmakingFailing && hasRecentTimeout {
+		r.search.probeBeforeExhaustion(r.timedOutAt)
 	}
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))

@@ -175,6 +175,16 @@ func (s *search) searchFleet(waiterCount int, longestWait time.Duration, hasRece
 	return min(nextAt, s.flood.sendIfDue(waiterCount, longestWait, s.broadcastQuery))
 }
 
+// probeBeforeExhaustion runs while matchmaking fails and a request is about to wait. In a small site all
+// matchmakers and neighbors can be paused while other members have space. It sends at most one
+// round for the order that has timed out at timedOutAt.
+func (s *search) probeBeforeExhaustion(timedOutAt time.Duration) {
+	if timedOutAt-s.membersProbedAt >= probeInterval && s.countSiteMembers() <= maxProbedSiteSize {
+		s.membersProbedAt = s.host.Now()
+		s.probeMembers(maxDialedProbeCount)
+	}
+}
+
 func (s *search) broadcastQuery(samplingPeriod uint32) {
 	if len(s.filter.Spans) > 0 {
 		// Other hosts could not share its offers, so it must not suppress their queries.
