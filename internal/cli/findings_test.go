@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,14 +11,20 @@ import (
 
 func TestDeadSiteIsAFinding(t *testing.T) {
 	t.Parallel()
-	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "b-1", "b-2", "b-3")
-	// The site can suspend the host that stops first, but not the last one.
-	for _, host := range slices.Backward(hosts[1:]) {
-		host.Stop()
+	// The site can suspend the hosts that stop first, but not the last one.
+	for lastName, stopOrder := range map[string][]int{"b-3": {1, 2, 3}, "b-1": {3, 2, 1}} {
+		t.Run(lastName, func(t *testing.T) {
+			hosts := daemontest.StartCluster(t, testCIDR, "a-1", "b-1", "b-2", "b-3")
+			for _, index := range stopOrder {
+				hosts[index].Stop()
+			}
+			require.Regexp(t, `(?s)Sites without a quorum.*\n +site b`, runOnHost(t, hosts[0], 1, "check"))
+			hosts[0].WaitUntil("three unreachable hosts", func(overview api.Overview) bool { return len(overview.UnreachableHosts) == 3 })
+			members := runOnHost(t, hosts[0], 0, "members")
+			require.Regexp(t, `a-1 +a +active.*(\nb-\d +b +(unreachable|suspended).*){3}`, members)
+			require.Regexp(t, lastName+` +b +unreachable`, members)
+		})
 	}
-	require.Regexp(t, `(?s)Sites without a quorum.*\n +site b`, runOnHost(t, hosts[0], 1, "check"))
-	hosts[0].WaitUntil("three unreachable hosts", func(overview api.Overview) bool { return len(overview.UnreachableHosts) == 3 })
-	require.Regexp(t, `a-1 +a +active.*\nb-1 +b +unreachable`, runOnHost(t, hosts[0], 0, "members"))
 }
 
 func TestFullBlockSuggestsAddingOne(t *testing.T) {

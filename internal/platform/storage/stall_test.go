@@ -46,6 +46,22 @@ func TestBlockedOperationFailsCallersUntilItReturns(t *testing.T) {
 	}
 }
 
+func TestStoreWithDefaultOptionsStallsAfter1500Milliseconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workload := &crashWorkload{fileSystem: crashfs.New(1)}
+		options := createMemoryOptions(workload.fileSystem)
+		options.stallTimeout = 0
+		store, _, err := Open(options)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, store.Close()) }()
+		defer workload.blockOperations(crashfs.SyncData)()
+		startTime := time.Now()
+		require.ErrorIs(t, store.Sync(store.Append(testKind, nil)), ErrStalled)
+		require.ErrorIs(t, store.Err(), ErrStalled)
+		require.Equal(t, 1500*time.Millisecond, time.Since(startTime))
+	})
+}
+
 func TestDeadlineEndsOnlyItsOwnCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workload := startMemoryWorkload(t)

@@ -269,6 +269,20 @@ func TestOnlyTheSurvivorOfARecoveredSiteChangesItsIdentity(t *testing.T) {
 	}
 }
 
+// A recovery can close the domain and then fail, so the new identity is no second violation.
+func TestFailedRecoveryFailsTheRunAlsoIfItsSurvivorHasANewIdentity(t *testing.T) {
+	b, others := newLargeSite(0)
+	for _, name := range others[:11] {
+		b.addFault(trace.Destroy, name, 5)
+		delete(b.digests, name)
+	}
+	b.addRecord(trace.Command, "x", 20, history.Detail{Arguments: []string{"recover"}}).Message = "timed out"
+	b.addRecord(history.Serving, "x", 90, history.Detail{Status: localapi.Status{State: "serving", HostID: "new-x"}})
+	b.addSample("x", 90, 0, 0)
+	b.finalRanges[0].Owner = "new-x"
+	require.Equal(t, "daemon_health/command", listViolations(b.checkHistory(t)))
+}
+
 func TestStateLossExcusesOnlyDeparturesAtAboutTheSameTime(t *testing.T) {
 	for leftAt, expected := range map[float64]string{10: "", 60: "space_return/stranded"} {
 		b := newHistoryBuilder("x", "y", "z")
