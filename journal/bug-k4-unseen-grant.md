@@ -8,7 +8,7 @@
 
 **Fix.** Partial. When a suspended host is confirmed, reclaim's rule names the suspended members that could hold an unreported grant of it. While one of them is silent, the host defers the addresses on its disk: it orders others ahead of demand, and allocates or donates the deferred ones only when it has no other. The deferral is in the log, from cluster version 4. This is a preference and no safety rule, so it has no model.
 
-**What remains, and why.** A duplicate is still possible once the host has no other free address: in a full block, in a later split, or in a burst that outruns its grants. A claim or a repeated request that names such an address gets it too. Take a second history in which the donor and the recipient lose power when the image is taken, and the recipient stays dead. The donor's disk and all reachable hosts are equal in both. There, the addresses are the donor's free space, and P3 requires that it serves them without a peer. Nothing is deferred if the site decided no round during the downtime, since no table then names the silent hosts.
+**What remains, and why.** A duplicate is still possible once the host has no other free address: in a full block, in a later split, or in a burst that outruns its grants. A claim or a repeated request that names such an address gets it too. Take a second history in which the donor and the recipient lose power when the image is taken, and the recipient stays dead. The donor's disk and all reachable hosts are equal in both. There, the addresses are the donor's free space, and P3 requires that it serves them without a peer. [N216](bug-n216-active-row-defers-nothing.md) extends the rule to a side without a quorum. Nothing is deferred if the host boots together with a majority of the other voters, before any round.
 
 **Alternatives.** The first attempt offered deferred addresses to matchmakers as spare space of the smallest class. A peer's order ahead of demand then took 16 of them while the donor held 72 others, and the test failed. Treating them as pinned addresses was not built: after a power failure that one host does not survive, starts would wait up to 1.45 s. Deferring whenever a member is unreachable was not built either, because every host of a site would then replace its space after each power failure.
 

@@ -9,7 +9,7 @@
 **Fix.** Partial. The argument that no fix is possible fails in two parts:
 
 - If the original has allocated or released anything between the image and the cut, its [change count](bug-n41-snapshot-forgets-allocations.md) proves the clone stale.
-- P42 requires that a host with a new address serves, but not from which space. So a suspended host that is confirmed at a new endpoint [defers](bug-k4-unseen-grant.md) the addresses on its disk for 6 hours.
+- P42 requires that a host with a new address serves, but not from which space. So a host that is confirmed at a new endpoint [defers](bug-k4-unseen-grant.md) the addresses on its disk for 6 hours.
 
 **What remains, and why.** The clone of an idle original uses the shared addresses once it has no others, or after those 6 hours. In a second history the original is shut down at the time of the cut, and its disk boots with a new address. All inputs are equal, and there P3 requires that it serves its own space, and P7 that the space is usable.
 

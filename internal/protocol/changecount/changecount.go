@@ -29,6 +29,8 @@ const (
 	// sendInterval separates two reports of one sort, and saveInterval two syncs of other hosts' counts.
 	sendInterval = 250 * time.Millisecond
 	saveInterval = 2 * time.Second
+	// syncDelay lets a busy host's next change sync those counts. A sync of their own would delay that change.
+	syncDelay = time.Second
 	// periodicInterval replaces sendInterval for the counts that their own hosts send to the fleet.
 	periodicInterval = time.Second
 	// A host does that periodicDelayPerMember for each member after a change, so the fleet sends 10 a second.
@@ -236,8 +238,9 @@ func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 
 // saveCounts lets the counts outlive a power failure of the fleet. After a failed sync, a snapshot saves them.
 func (t *Table) saveCounts() {
-	t.syncLog(t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unsaved)), func(error) {})
+	sequence := t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unsaved))
 	t.unsaved = countsByNode{}
+	t.environment.AfterFunc(syncDelay, func() { t.syncLog(sequence, func(error) {}) })
 }
 
 // Restore replays an EntryPeerCounts.

@@ -18,6 +18,15 @@ func (m *Membership) RecordReboot() {
 	m.identity.saveIdentity()
 }
 
+// RecordConfirmation drops the token of a boot that is confirmed below cluster version 4. No
+// round can record it, so the host would count as rebooted in the first round after the raise.
+func (m *Membership) RecordConfirmation() {
+	if m.identity.BootToken != 0 && !m.replica.Supports(replica.FeatureVoterBoots) {
+		m.identity.BootToken = 0
+		m.identity.saveIdentity()
+	}
+}
+
 // spareVoterCheck collects the voters that have acknowledged one quorum write or proposal.
 type spareVoterCheck struct {
 	voters           paxos.NodeSet

@@ -48,7 +48,7 @@ func (n *Node) restrictUnconfirmed() {
 // handlePhaseChange is handleVerificationChange after the start.
 func (n *Node) handlePhaseChange() {
 	if n.Verifier.Progress().Phase == verification.Confirmed && n.StaleReason() == "" {
-		n.deferral.BeginIfNeeded(n.Membership.Self(), n.Verifier.HasNewEndpoint())
+		n.deferral.BeginIfNeeded(n.Membership.Self(), n.Verifier.DescribeConfirmation())
 		n.ChangeCounts.MarkConfirmed()
 	}
 	n.handleVerificationChange()
@@ -60,6 +60,7 @@ func (n *Node) handleVerificationChange() {
 		n.Membership.ConfirmLostRanges()
 		// From now on, a lost range may equally follow from another host's old disk.
 		n.Membership.WatchAdoptedRanges(nil)
+		n.Membership.RecordConfirmation()
 	}
 	n.restrictUnconfirmed()
 	if n.StaleReason() == "" && n.config.SaveProgress != nil {

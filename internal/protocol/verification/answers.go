@@ -129,10 +129,12 @@ func (v *Verifier) collectVoterAges() map[hostid.Node]time.Duration {
 }
 
 // hasVoterQuorum reports whether the replica includes those of most voters of the host's site.
-func (v *Verifier) hasVoterQuorum() bool {
+func (v *Verifier) hasVoterQuorum() bool { return v.hasQuorumWithout(0) }
+
+func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 	reached := paxos.NodeSet{}
 	for voter := range v.collectVoterAges() {
-		reached[voter] = true
+		reached[voter] = voter != excluded
 	}
 	return slices.ContainsFunc(v.state.Epochs(), func(newest *epoch.Epoch) bool {
 		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || listMembersIfShrunk(newest).IsMajority(reached))

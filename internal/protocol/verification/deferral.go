@@ -20,14 +20,15 @@ const EntryDeferral = env.NodeEntries + 2
 const (
 	// MaxSplitDuration is how long a host whose endpoint has changed allows for an original behind a split.
 	MaxSplitDuration = 6 * time.Hour
-	// recordDelay lets the records of a host that has returned follow the epoch that shows it as active.
-	recordDelay = 5 * time.Second
+	// recordDelay lets the records of a host that has returned follow the epoch that shows it as
+	// active. It also lets a quorum that has returned suspend the silent hosts.
+	recordDelay = 10 * time.Second
 )
 
 type storedDeferral struct {
 	// Spans holds the addresses that the host owned at its confirmation.
 	Spans []block.Span `cbor:"1,keyasint,omitempty"`
-	// Blockers lists the silent members that may hold a grant that the disk lacks.
+	// Blockers lists the members that may be silent, and hold a grant that the disk lacks.
 	Blockers []hostid.ID `cbor:"2,keyasint,omitempty"`
 	// MayBeClone means that the host's previous endpoint was silent.
 	MayBeClone bool `cbor:"3,keyasint,omitempty"`
@@ -39,15 +40,22 @@ type Deferral struct {
 	environment *env.Environment
 	state       *replica.Replica
 	local       *allocator.Allocator
+	lacksQuorum func() bool
 	stored      storedDeferral
+	quorumTask  *env.Task
 	blockerTask *env.Task
 	cloneTask   *env.Task
 }
 
-// NewDeferral returns a deferral that is idle until Start.
-func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator) *Deferral {
-	d := &Deferral{environment: environment, state: state, local: local}
+// NewDeferral returns a deferral that is idle until Start. lacksQuorum reports whether the host's site seems to have no quorum.
+func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator, lacksQuorum func() bool) *Deferral {
+	d := &Deferral{environment: environment, state: state, local: local, lacksQuorum: lacksQuorum}
+	d.quorumTask = env.NewTask(environment, d.checkBlockers)
 	d.blockerTask = env.NewTask(environment, func() {
+		if d.lacksQuorum() {
+			d.checkBlockers()
+			return
+		}
 		d.stored.Blockers = slices.DeleteFunc(d.stored.Blockers, d.isResolved)
 		d.saveDeferral()
 	})
@@ -69,20 +77,33 @@ func (d *Deferral) Start() {
 }
 
 // BeginIfNeeded runs when a rebooted host with the identity self is confirmed, before its site admits it again.
-func (d *Deferral) BeginIfNeeded(self hostid.ID, hasNewEndpoint bool) {
+func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	newest := d.state.Epoch(self.Domain)
-	if !d.state.Supports(replica.FeatureDeferredSpace) || newest == nil || !newest.HasState(self, epoch.Suspended) {
+	if !d.state.Supports(replica.FeatureDeferredSpace) || newest == nil {
 		return
 	}
-	blockers := newest.ListLinkedSuspended(self)
-	if len(blockers) == 0 && !hasNewEndpoint {
+	blockers, spans := newest.ListLinkedSuspended(self), d.stored.Spans
+	// An earlier deferral keeps its addresses unless a host is known to be silent, so that their replacements still come first.
+	if len(spans) == 0 || len(blockers) > 0 || confirmation.HasNewEndpoint {
+		spans = slices.Collect(d.local.CopySpace().Owned.Spans())
+	}
+	if newest.HasState(self, epoch.Active) && confirmation.LacksVoterQuorum {
+		// No known round has noticed the downtime, so the table does not show which members are silent.
+		own := newest.GetInterval(newest.FindMember(self))
+		for _, member := range newest.Members {
+			if member.ID != self && member.State != epoch.Fenced && newest.GetInterval(member).Overlaps(own) {
+				blockers = append(blockers, member.ID)
+			}
+		}
+	}
+	if len(blockers) == 0 && !confirmation.HasNewEndpoint {
 		return
 	}
 	d.environment.Counters.Increment("verification.space_deferred")
-	d.environment.Logger.Info("the host uses its earlier free addresses last while other hosts are silent", "silent_hosts", len(blockers), "new_endpoint", hasNewEndpoint)
+	d.environment.Logger.Info("the host uses its earlier free addresses last while other hosts may be silent", "new_endpoint", confirmation.HasNewEndpoint)
 	blockers = append(blockers, d.stored.Blockers...)
 	slices.SortFunc(blockers, hostid.ID.Compare)
-	d.stored = storedDeferral{slices.Collect(d.local.CopySpace().Owned.Spans()), slices.Compact(blockers), d.stored.MayBeClone || hasNewEndpoint}
+	d.stored = storedDeferral{spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint}
 	d.saveDeferral()
 	d.applyDeferral()
 }
@@ -94,8 +115,13 @@ func (d *Deferral) applyDeferral() {
 	}
 }
 
+// checkBlockers trusts the table only while the site has a quorum to update it.
 func (d *Deferral) checkBlockers() {
-	if slices.ContainsFunc(d.stored.Blockers, d.isResolved) {
+	switch {
+	case !slices.ContainsFunc(d.stored.Blockers, d.isResolved):
+	case d.lacksQuorum():
+		d.quorumTask.ScheduleWithin(recordDelay)
+	default:
 		d.blockerTask.Reschedule(recordDelay)
 	}
 }

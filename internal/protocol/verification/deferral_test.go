@@ -139,3 +139,47 @@ func TestCloneUsesTheSpaceOfACutOffOriginalLast(t *testing.T) {
 	cluster.RunFor(verification.MaxSplitDuration)
 	require.Zero(t, clone.Node.Allocator.Counts().Deferred)
 }
+
+// Two of three hosts are cut off, so no round suspends them.
+func TestSpaceIsDeferredWithoutAQuorum(t *testing.T) {
+	for _, isClone := range []bool{false, true} {
+		cluster, hosts := startCluster(t, 3)
+		booted, holder, image := hosts[1], hosts[2], hosts[1].Disk.CopyImage()
+		cluster.Isolate(booted, holder)
+		// The two decide no epoch that the image's vote could contradict.
+		cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Type != "poll" || (message.From != holder && message.To != holder) {
+				message.Deliver()
+			}
+		}
+		holder.AllocateMany(int(cluster.Block.Size()))
+		if isClone {
+			holder.ExcludeFromLedger()
+			booted.ExcludeFromLedger()
+			booted = booted.Clone(image)
+			booted.ExcludeFromLedger()
+		} else {
+			booted.ExcludeFromLedger()
+			booted.CutPower()
+			cluster.RunFor(time.Minute)
+			cluster.ReplaceCuts(func() { cluster.Isolate(holder) })
+			booted.RestoreOldDisk(image)
+		}
+		for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
+			cluster.RunFor(duration)
+			require.NoError(t, findDuplicate(t, booted, holder, 8), "clone: %t", isClone)
+		}
+	}
+}
+
+func TestDeferralLastsUntilTheQuorumReturns(t *testing.T) {
+	cluster, hosts := startCluster(t, 5)
+	cluster.Isolate(hosts[:2]...)
+	cluster.Isolate(hosts[2])
+	hosts[0].Reboot()
+	cluster.RunFor(10 * time.Minute)
+	require.Positive(t, hosts[0].Node.Allocator.Counts().Deferred)
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.Zero(t, hosts[0].Node.Allocator.Counts().Deferred)
+}

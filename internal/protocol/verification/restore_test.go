@@ -301,3 +301,14 @@ func TestCutOffSiteRecoversAfterItsHostsHaveStoppedOneByOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRebootBeforeTheRaiseDelaysNoReclaim(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version3}, 3)
+	hosts := sites[0]
+	hosts[1].Reboot()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[0].RaiseVersion().Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
+	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
+}

@@ -151,8 +151,21 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 // Progress returns the current progress.
 func (v *Verifier) Progress() Progress { return v.progress }
 
-// HasNewEndpoint reports whether the process began unconfirmed, at another endpoint than its disk's host had.
-func (v *Verifier) HasNewEndpoint() bool { return v.hasNewEndpoint }
+// Confirmation describes what a host's witnesses could not rule out.
+type Confirmation struct {
+	// HasNewEndpoint means that the disk's host had another endpoint.
+	HasNewEndpoint bool
+	// LacksVoterQuorum means that the other voters that the host has heard from are no quorum, so they cannot have suspended it.
+	LacksVoterQuorum bool
+}
+
+// DescribeConfirmation returns the zero value without a witness, as for a cluster's only host.
+func (v *Verifier) DescribeConfirmation() Confirmation {
+	if len(v.witnesses) == 0 {
+		return Confirmation{}
+	}
+	return Confirmation{v.hasNewEndpoint, !v.hasQuorumWithout(v.self.Node)}
+}
 
 // SupersededReason is not empty once another process has precedence for the host's identity.
 func (v *Verifier) SupersededReason() string { return v.supersededReason }

@@ -11,7 +11,7 @@ var restoreMutations = []Mutation{
 	removeTestedRule("no-change-count", selectVerificationTest("TestImageThatLacksOnly"),
 		returnEarly("protocol/changecount/changecount.go", "publishOwnCount()", "")),
 	removeTestedRule("publish-unsynced-count", selectVerificationTest("TestPowerLossNeverLooksLikeARestore"),
-		Edit{"protocol/changecount/changecount.go", "t.syncLog(sequence, ", "t.syncLog(0*sequence, "}),
+		Edit{"protocol/changecount/changecount.go", "t.syncLog(sequence, func(err ", "t.syncLog(0*sequence, func(err "}),
 	removeTestedRule("count-while-unconfirmed", selectVerificationTest("TestAllocationsWithoutAConfirmation"),
 		Edit{"protocol/changecount/changecount.go", "t.local.SuspendChangeCount()", ""}),
 	removeTestedRule("count-is-not-relayed", selectVerificationTest("TestHostsThatWereNeverItsNeighbors"),

@@ -100,7 +100,9 @@ func (d *transferDriver) dropMessagesFrom(sender *host) {
 
 // selectSpan returns the index-th span of four usable addresses that owner has adopted.
 func selectSpan(owner *host, index uint32) block.Span {
-	first := owner.Node.Allocator.CopySpace().Ready.Minimum() + 4*index
+	space := owner.Node.Allocator.CopySpace()
+	space.Ready.Or(&space.Deferred.Bitmap)
+	first := space.Ready.Minimum() + 4*index
 	return block.NewSpan(first, first+4)
 }
 
