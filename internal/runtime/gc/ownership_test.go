@@ -3,6 +3,7 @@ package gc
 import (
 	"encoding/json"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -99,4 +100,12 @@ func TestAllocationInTheHostNamespaceLastsUntilAReboot(t *testing.T) {
 	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
 	f.rebootHost()
 	require.Zero(t, f.countHeldAfter(2*time.Hour))
+}
+
+func TestNetworkListOmitsANetworkWithAnotherSubnet(t *testing.T) {
+	socketPath := filepath.Join(newCollectorFixture(t).config.RunDirectory, "engine.sock")
+	serveBodies(t, socketPath, "", `[{"Id":"pods"},{"Id":"other","IPAM":{"Config":[{"Subnet":"172.30.0.0/24"}]}}]`)
+	ids, err := ListDockerNetworkIDs(t.Context(), socketPath, netip.MustParsePrefix("10.32.0.0/24"), nil)
+	require.NoError(t, err)
+	require.Equal(t, []string{"pods"}, ids)
 }
