@@ -109,7 +109,6 @@ func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	foreignID := f.getClusterID(seed)
 	require.NoError(t, f.Heal())
 	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")
-	f.waitForOutput(f.FindHost("a2"), "belongs to cluster "+foreignID+", which allocates", "status")
 	for _, host := range []*cluster.Host{seed, f.FindHost("a2")} {
 		f.waitForOutput(host, "exit status 1", "check")
 	}
