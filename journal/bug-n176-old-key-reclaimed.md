@@ -6,7 +6,7 @@
 
 **Cause.** Such a dialer never states its endpoint, and its source port matched none.
 
-**Fix.** The guard compares its IP address with that of the declared host's endpoint, unless a reachable member has that address too. An endpoint that is a name is not compared.
+**Fix.** The guard compares its IP address with that of the declared host's endpoint, unless a reachable member has that address too. [N220](bug-n220-old-key-with-name.md) covers an endpoint that is a name.
 
 **Test.** `TestReclaimIsRefusedWhileTheHostDialsWithAnotherKey`.
 

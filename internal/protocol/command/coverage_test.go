@@ -153,3 +153,20 @@ func TestReclaimIsRefusedWhileTheHostDialsWithAnotherKey(t *testing.T) {
 	sites[0][1].Refusals = []audit.Refusal{{Endpoint: "192.0.2.4", Message: "unknown key"}}
 	requireRefusal(t, sites[0][0].Reclaim(true, refused.ID()).Wait().Err, advice.CauseDeclaredHostRefused, "unknown key")
 }
+
+func TestReclaimWaitsForASuccessorThatHasNotJoined(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+	operator, wiped := sites[0][0], sites[0][6]
+	previousID, successor := wiped.ID(), wiped.WipeDisk()
+	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	wiped.Destroy()
+	cluster.RunFor(30 * time.Second)
+	require.Zero(t, successor.ID())
+	successor.Pause()
+	cluster.RunFor(time.Minute)
+	var violation error
+	if operator.Reclaim(true, previousID).Wait().Err == nil {
+		violation = fmt.Errorf("%s was declared destroyed without a scan of its machine", previousID)
+	}
+	knownbug.ExpectFailure(t, "N219", violation)
+}

@@ -72,10 +72,12 @@ func TestNeitherOfTwoConflictingEntriesIsClaimed(t *testing.T) {
 }
 
 func TestRunningPodOfAnotherNodeKeepsItsAddress(t *testing.T) {
-	var input Input
-	require.NoError(t, input.ReadList("list", strings.NewReader("NAME,STATUS,IP,NODE\njob,Error,10.32.0.8,a-1\nweb,Running,10.32.0.8,a-2\n"), localHost))
-	require.Empty(t, input.Entries)
-	require.Equal(t, 1, input.EndedCount)
+	for _, status := range []string{"Running", "CrashLoopBackOff", "Init:0/1"} {
+		var input Input
+		require.NoError(t, input.ReadList("list", strings.NewReader("NAME,STATUS,IP,NODE\njob,Error,10.32.0.8,a-1\nweb,"+status+",10.32.0.8,a-2\n"), localHost))
+		require.Empty(t, input.Entries, status)
+		require.Equal(t, 1, input.EndedCount)
+	}
 }
 
 func TestLabelWithAVersionIsNoAddress(t *testing.T) {

@@ -33,6 +33,8 @@ const (
 )
 
 var (
+	// liveStatus matches the statuses, other than Running, that no ended pod has.
+	liveStatus = regexp.MustCompile(`(?i)(BackOff|ErrImagePull|PodInitializing|NotReady|^Init:\d+/\d+)$`)
 	// addressFragment matches a mistyped address, so that its line is never taken for a header.
 	addressFragment = regexp.MustCompile(`\d\W+\d+\W+\d+\W+\d|\d\.\d`)
 )
@@ -142,7 +144,7 @@ func (r *listReader) readLine(location, line string) {
 		return
 	}
 	if parsed.node != "" && !isSameNode(parsed.node, r.NodeName) {
-		if r.otherNode = parsed.node; parsed.isRunning() && len(parsed.addresses) > 0 {
+		if r.otherNode = parsed.node; parsed.isLive() && len(parsed.addresses) > 0 {
 			r.remoteAddresses[parsed.addresses[0]] = true
 		}
 		return
@@ -168,6 +170,11 @@ func (r *listReader) readLine(location, line string) {
 }
 
 func (r row) isRunning() bool { return r.status == "" || strings.EqualFold(r.status, "Running") }
+
+// isLive reports whether the row alone shows that the pod still has its address.
+func (r row) isLive() bool {
+	return r.isRunning() || liveStatus.MatchString(r.status) || !strings.HasPrefix(cmp.Or(r.ready, "0/"), "0/")
+}
 
 // hasEnded reports whether the row alone shows that the pod has released its address. Error and
 // CrashLoopBackOff are also a live pod's status, and so is Completed if its containers are restarted.
@@ -205,7 +212,7 @@ func (r *listReader) addStoppedRows() {
 	for _, pod := range r.stoppedRows {
 		if holder, isTaken := r.input.byAddress[pod.addresses[0]]; isTaken && holder.ID != pod.id {
 			r.input.addSkipped(pod.location, fmt.Sprintf("%.100q is not running (%.100s), and %.100q has its address", pod.id, pod.status, holder.ID))
-		} else if r.remoteAddresses[pod.addresses[0]] && !slices.Contains(r.Kernel.Addresses, pod.addresses[0]) {
+		} else if r.remoteAddresses[pod.addresses[0]] && !pod.isLive() && !slices.Contains(r.Kernel.Addresses, pod.addresses[0]) {
 			r.input.EndedCount++
 			r.input.addSkipped(pod.location, fmt.Sprintf("%.100q is not running (%.100s), and a pod of another node has its address", pod.id, pod.status))
 		} else {

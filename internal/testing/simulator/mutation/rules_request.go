@@ -13,7 +13,7 @@ var requestMutations = []Mutation{
 	removeRequestRule("lookup-before-sync", "lookup.go", "p.syncResult(sequence, nil,", "p.syncResult(0*sequence, nil,"),
 	removeRequestRule("change-before-sync", "path.go", "p.syncResult(sequence, err,", "p.syncResult(0*sequence, err,"),
 	removeRequestRule("no-rollback", "rollback.go", "if entry.createdRevision > entry.reportedRevision {", "if false {"),
-	removeRequestRule("roll-back-reported-allocation", "rollback.go", "if entry.createdRevision > entry.reportedRevision {", "if !isReported {"),
+	removeRequestRule("roll-back-reported-allocation", "rollback.go", "if entry.createdRevision > entry.reportedRevision {", "if entry.createdRevision != 0 {"),
 	removeRequestRule("roll-back-repeated-request", "rollback.go", "if allocation.IsNew {", "if true {"),
 	removeRequestRule("roll-back-under-running-request", "rollback.go", "entry.requestCount > 0 {", "false {"),
 	removeRequestRule("lookup-ignores-rollback", "lookup.go", "return !p.rollback.isCommitted(allocation)", "return false"),
