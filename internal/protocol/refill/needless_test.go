@@ -173,3 +173,14 @@ func startBurstOnSlowDisks(cluster *simulator.Cluster, syncLatency time.Duration
 	}
 	return 80 - cluster.Hosts[0].AllocateMany(80)
 }
+
+func TestBurstBeyondTheSitesSpaceIsServedInTime(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 2, 4)
+	startedAt := cluster.Now()
+	require.Equal(t, 500, cluster.Hosts[0].AllocateMany(500))
+	var violation error
+	if latency := cluster.Now() - startedAt; latency > 10*time.Millisecond {
+		violation = fmt.Errorf("the slowest start took %s", latency)
+	}
+	knownbug.ExpectFailure(t, "K34", violation)
+}
