@@ -109,6 +109,15 @@ func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	foreignID := f.getClusterID(seed)
 	require.NoError(t, f.Heal())
 	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")
+	// Only the members that dial the seed meet its cluster, but the check of any member asks them.
+	f.waitUntil(func(t *assert.CollectT) {
+		var statuses []string
+		for _, host := range f.listRunningHosts() {
+			status, _ := host.RunCommand(f.t.Context(), "status")
+			statuses = append(statuses, status)
+		}
+		require.Contains(t, strings.Join(statuses, ""), "belongs to cluster "+foreignID+", which allocates")
+	})
 	for _, host := range []*cluster.Host{seed, f.FindHost("a2")} {
 		f.waitForOutput(host, "exit status 1", "check")
 	}

@@ -1,0 +1,26 @@
+# K30: tests had been loosened after they failed
+
+**Found by.** A model that read the history of the tests. Another model, which had written none of them, judged each change. None hid a fault in the product. [K5](bug-k5-restored-voter.md) covers 1b055af and 0ea516f.
+
+| Commit | Verdict | The test now |
+|---|---|---|
+| e53743f, dials | The old limit was wrong: the seed watch must find a reinstalled seed while `init` listens. The new one was four times too wide. | The probes are within 5% of one a second, and all other dials are under the original 100 an hour. |
+| e53743f, reboot | The limit of 100 ms was wrong without downtime, and 28 of 40 seeds missed it. A peer waits for the reset of its old link to rule out a clone, and the simulator delays that by up to 200 ms. The change had dropped the case. | `TestHostServesSoonAfterARebootThatItsPeersHaveNotNoticed` allows 10 ms beyond that delay. It holds on 1,000 seeds. |
+| 9244b11, cfa17f5 | The original also counted the neighbors' pulls. Its replacement had dropped the busy ring. | `TestRestartedHostPullsLittleFromABusyRing` has the original history and limit, for the restarted host, and a separate limit for its peers. It holds on 100 seeds. |
+| 07dc93a | A race in the test: a site rightly keeps its quorum if a joiner stops before it votes. | `TestSiteRecoversFromTheLossOfAJoinerThatDoesNotVoteYet` covers that case, on 100 seeds. |
+| 34cfa50 | As strict: each seed that it tries must pass, and one must meet the precondition. | Unchanged |
+| 146149e | Right for tests with slow interceptors, but the package no longer tested the shipped timeout. | `TestStoreWithDefaultOptionsStallsAfter1500Milliseconds` |
+| bb776d8 | An assertion was dropped without need. | No start takes over 10 ms, and the fleet converges within 3 s. |
+| 55af914 | The original was wrong: not every member meets the second cluster. Restored as it was, it failed 1 of 4 runs. | Some member's `status` names the second cluster, and the original member's `check` fails. |
+| b7c0dfd | Races in the tests: a site can rightly suspend a host that stops early. | `TestDeadSiteIsAFinding` runs both stop orders, and no dead host may be `active`. |
+| ff26f16 | As strict: a failed `recover` fails the run, whatever its survivors' identities. | `TestFailedRecoveryFailsTheRunAlsoIfItsSurvivorHasANewIdentity` |
+
+## Not restored
+
+**b7ec49d, `--allow-slow-refusals`.** A refusal takes about 1.45 s, so a limit of 2 s on every one would fail whenever a shared machine stops the driver for 0.6 s. The limit is asserted on injected clocks. `TestRefusalInAFullBlockArrivesWithinTwoSeconds` adds the kernel's socket and real peers, for the fastest of five refusals. A real daemon that is slow only now and then still passes CI.
+
+**0836d18, CI on tmpfs.** A sync of 1.5 s rightly gives `storage_failed`, so a test that expects success cannot share a disk with a build. The storage tests still run on the real disk, and those of power loss and frozen disks on ext4.
+
+`TestReplayOfEveryOp` and `TestMultiMachineRunResumes` passed three runs each with the limit of 2 s, on ext4 and a busy machine. That shows no hidden fault, but is too few runs to call the strict forms reliable.
+
+**Cost.** None in the product.
