@@ -14,7 +14,7 @@ In one run of the tester's script each, the first ADD succeeded after 0.41 s, an
 
 ## Tests
 
-`TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`.
+`TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`. `TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated` is expected to fail.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A shared address now stays gated, without a finding. If a host that has it takes
 
 ## Tests
 
-`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`.
+`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`. `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed` is expected to fail.
 
 ## Cost
 

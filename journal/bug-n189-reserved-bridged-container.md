@@ -12,7 +12,7 @@ A reserved destination behind any bridge is exempt too. An excluded one is alway
 
 ## Tests
 
-`TestBridgedContainerWithAReservedAddressSeesItsClientsAddress`.
+`TestBridgedContainerWithAReservedAddressSeesItsClientsAddress`. `TestMasqueradeCoversAReservedMachineBehindABridgeUplink` is expected to fail.
 
 ## Cost
 

@@ -12,7 +12,7 @@ The rules are evaluated for two sample packets: new connections with the block's
 
 ## Tests
 
-`TestDroppingPolicyIsJudgedByStatesNegationsAndSets`.
+`TestDroppingPolicyIsJudgedByStatesNegationsAndSets`. `TestDroppingPolicyIsEvaluatedForMarksMapsAndTheWholeBlock` is expected to fail.
 
 ## Cost
 

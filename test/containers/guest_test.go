@@ -5,17 +5,18 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/testing/knownbug"
 )
 
-// startGuest answers ARP for address on a new tap interface, as a virtual machine does. It reads no further frame once isPaused.
-func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
+func openTap(t *testing.T, name string) (descriptor int) {
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	require.NoError(t, err)
 	request, err := unix.NewIfreq(name)
@@ -23,6 +24,28 @@ func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
 	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
 	require.NoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
 	runCommand(t, "ip", "link", "set", name, "up")
+	return descriptor
+}
+
+// startKernelGuest connects a new tap interface to a namespace that has address only as a local route, which no scan lists.
+// The kernel answers each ARP probe while it is sent, whereas a descheduled startGuest can miss the scan's timeout.
+func startKernelGuest(t *testing.T, name, address string) {
+	openTap(t, name)
+	relay := name + "-relay"
+	netnstest.Create(t, "/run", name).Run("sh", "-ec", "ip link add eth0 up type veth peer name "+relay+" netns 1; ip link set lo up; ip route add local "+address+" dev lo")
+	runCommand(t, "ip", "link", "set", relay, "up")
+	waitForSuccess(t, "sh", "-c", "ip link show "+relay+" | grep 'state UP'")
+	redirectFrames := func(direction, source, target string) {
+		runCommand(t, "tc", "qdisc", "add", "dev", source, "clsact")
+		runCommand(t, "tc", "filter", "add", "dev", source, direction, "u32", "match", "u32", "0", "0", "action", "mirred", direction, "redirect", "dev", target)
+	}
+	redirectFrames("egress", name, relay)
+	redirectFrames("ingress", relay, name)
+}
+
+// startGuest answers ARP for address on a new tap interface, as a virtual machine does. It reads no further frame once isPaused.
+func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
+	descriptor := openTap(t, name)
 	isPaused = new(atomic.Bool)
 	go func() {
 		octets, mac, frame := netip.MustParseAddr(address).AsSlice(), []byte{2, 0, 0, 0, 0, 1}, make([]byte, 2048)
@@ -36,18 +59,21 @@ func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
 }
 
 func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) {
-	runIsolated(t, nil, func() {
+	runIsolated(t, []string{"tc"}, func() {
 		host := startSingleHost(t, fleetBlock)
 		runCommand(t, "ip", "link", "add", "guests", "up", "type", "bridge")
 		for name, address := range map[string]string{"routed": "10.32.0.8", "bridged": "10.32.0.9"} {
 			host.runRinglet("allocate", name, "--address", address)
-			isPaused := startGuest(t, name, address)
+			startKernelGuest(t, name, address)
 			if name == "bridged" {
 				runCommand(t, "ip", "link", "set", name, "master", "guests")
+				waitForSuccess(t, "sh", "-c", "ip -details link show bridged | grep 'state forwarding'")
 			}
 			host.runRinglet("release", name)
-			require.Contains(t, host.failRinglet("allocate", name+"-next", "--address", address), "in use")
-			isPaused.Store(true)
+			// Every attempt must fail. One whose deadline precedes the end of its scan fails with not_ready.
+			waitUntil(t, "a scan has found "+address, func() bool {
+				return strings.Contains(host.failRinglet("allocate", name+"-next", "--address", address), "in use")
+			})
 			runCommand(t, "ip", "link", "set", name, "down")
 			waitForSuccess(t, host.formatCommand("allocate", name+"-next", "--address", address)...)
 		}

@@ -133,11 +133,11 @@ func (a *Allocator) SetMode(mode Mode) {
 }
 
 // CloseIfEmpty atomically selects Closed if no address is allocated or
-// gated. It returns the count of those that are.
-func (a *Allocator) CloseIfEmpty() int {
+// gated, except the gated ones of ignored. It returns the count of those that are.
+func (a *Allocator) CloseIfEmpty(ignored *block.Set) int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count := len(a.byID) + a.gated.offsets.Count()
+	count := len(a.byID) + a.gated.offsets.Count() - int(a.gated.offsets.AndCardinality(&ignored.Bitmap))
 	if count == 0 {
 		a.mode = Closed
 	}

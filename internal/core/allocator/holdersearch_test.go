@@ -1,11 +1,13 @@
 package allocator
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
@@ -36,4 +38,20 @@ func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
 	require.Equal(t, []string{"later"}, listRemainingIDs())
 	f.BeginSearch()(true)
 	require.Empty(t, listRemainingIDs())
+}
+
+func TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated(t *testing.T) {
+	hidden := block.NewSpan(10, 11)
+	f := newFixture(t, hidden)
+	f.EnableGate(func(bool) {})
+	ticket, finishSearch := f.BeginScan(), f.BeginSearch()
+	ticket.IsSearchPending = true
+	f.FinishScan(ticket, block.NewSet(), true)
+	_, _ = f.Allocate("web") // A refusal is correct.
+	finishSearch(true)
+	var err error
+	if len(f.FinishScan(f.BeginScan(), block.NewSet(hidden), true)) == 0 {
+		err = errors.New("offset 10 was allocated before the search found it on an interface")
+	}
+	knownbug.ExpectFailure(t, "N186", err)
 }

@@ -17,7 +17,8 @@ const maxVisitedChainCount = 256
 
 // ExplainDroppingPolicies describes, with its remedy, each forward chain whose policy
 // is to drop and which has no rule that accepts the traffic of one of blocks.
-func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix) (explanations []string) {
+// uplinks names the interfaces that lead to the containers of other hosts.
+func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, uplinks ...string) (explanations []string) {
 	socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
 		return nil
@@ -37,11 +38,12 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix) (explanations [
 				return rulesByChain[chainName]
 			}
 			isInSet := f.newSetLookup(candidate.Table)
-			isAccepted := func(address netip.Addr) bool {
-				return acceptsPacket(candidate.Name, samplePacket{family: ipFamily, address: address, isInSet: isInSet}, getRules)
+			isDropped := func(packet samplePacket) bool {
+				packet.isInSet = isInSet
+				return !acceptsPacket(candidate.Name, packet, getRules)
 			}
 			for _, block := range ipFamily.selectPrefixes(blocks) {
-				if !isAccepted(block.Addr()) || !isAccepted(netipx.PrefixLastIP(block)) {
+				if slices.ContainsFunc(ipFamily.listSamplePackets(block, uplinks), isDropped) {
 					explanations = append(explanations, ipFamily.explainPolicy(candidate, block))
 					break
 				}
@@ -49,6 +51,25 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix) (explanations [
 		}
 	}
 	return explanations
+}
+
+// listSamplePackets covers the first and last address of block, TCP and UDP, and both directions of each of uplinks.
+func (f family) listSamplePackets(block netip.Prefix, uplinks []string) (packets []samplePacket) {
+	directions := []bool{false, true}
+	if len(uplinks) == 0 {
+		// Only outbound connections are known to exist. No real interface has this name.
+		uplinks, directions = []string{"/"}, []bool{false}
+	}
+	for _, address := range []netip.Addr{block.Addr(), netipx.PrefixLastIP(block)} {
+		for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+			for _, uplink := range uplinks {
+				for _, isInbound := range directions {
+					packets = append(packets, samplePacket{family: f, address: address, uplink: uplink, isInbound: isInbound, protocol: protocol})
+				}
+			}
+		}
+	}
+	return packets
 }
 
 func isDroppingForwardChain(candidate *nftables.Chain) bool {

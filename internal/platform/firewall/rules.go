@@ -60,6 +60,10 @@ type samplePacket struct {
 	family
 	address netip.Addr
 	isInSet func(setName string, key []byte) bool
+	// uplink is the interface to the other host, on which the packet arrives if isInbound.
+	uplink    string
+	isInbound bool
+	protocol  byte
 
 	// register holds the value that the rule has loaded last.
 	register                  [registerBytes]byte
@@ -88,13 +92,19 @@ func (p *samplePacket) evaluateExpression(name string, data rtnetlink.Attributes
 		var load expr.Payload
 		isInHeader := decode(&load) && load.Base == expr.PayloadBaseNetworkHeader
 		p.loadRegister(p.address.AsSlice())
-		p.testsSource, p.mayNeedReply = p.testsSource || load.Offset == p.sourceOffset, true
+		// A test of the destination suffices for an inbound packet.
+		p.testsSource, p.mayNeedReply = p.testsSource || p.isInbound || load.Offset == p.sourceOffset, true
 		return isInHeader && (load.Offset == p.sourceOffset || load.Offset == p.destinationOffset)
 	case "ct":
-		return p.loadConnectionKey(data)
+		// With a source register, ct and meta are statements that set a value.
+		return data.Find(unix.NFTA_CT_SREG) != nil || p.loadConnectionKey(data)
 	case "meta":
 		var load expr.Meta
-		return decode(&load) && p.loadMetaKey(load.Key)
+		return data.Find(unix.NFTA_META_SREG) != nil || (decode(&load) && p.loadMetaKey(load.Key))
+	case "fib":
+		// Both containers have a route.
+		p.loadRegister([]byte{1})
+		return binary.BigEndian.Uint32(data.Find(unix.NFTA_FIB_FLAGS))&unix.NFTA_FIB_F_PRESENT != 0
 	case "bitwise":
 		var operation expr.Bitwise
 		isKnown := decode(&operation) && len(operation.Mask) > 0
@@ -113,7 +123,7 @@ func (p *samplePacket) evaluateExpression(name string, data rtnetlink.Attributes
 		p.mayNeedReply = p.mayNeedReply || extension != "comment"
 		return slices.Contains([]string{"comment", "conntrack", "state"}, extension)
 	}
-	return name == "counter" || name == "log"
+	return name == "counter" || name == "log" || name == "dynset"
 }
 
 func (p *samplePacket) loadConnectionKey(data rtnetlink.Attributes) (isKnown bool) {
@@ -128,8 +138,12 @@ func (p *samplePacket) loadConnectionKey(data rtnetlink.Attributes) (isKnown boo
 }
 
 func (p *samplePacket) loadMetaKey(key expr.MetaKey) (isKnown bool) {
-	// No real interface has these names, but the first matches the wildcard veth*.
-	value, isKnown := map[expr.MetaKey][]byte{expr.MetaKeyNFPROTO: {byte(p.tableFamily)}, expr.MetaKeyIIFNAME: []byte("veth/"), expr.MetaKeyOIFNAME: []byte("/")}[key]
+	// No real interface has the name veth/, but it matches the wildcard veth*.
+	input, output := []byte("veth/"), []byte(p.uplink)
+	if p.isInbound {
+		input, output = output, input
+	}
+	value, isKnown := map[expr.MetaKey][]byte{expr.MetaKeyNFPROTO: {byte(p.tableFamily)}, expr.MetaKeyL4PROTO: {p.protocol}, expr.MetaKeyIIFNAME: input, expr.MetaKeyOIFNAME: output}[key]
 	p.loadRegister(value)
 	return isKnown
 }

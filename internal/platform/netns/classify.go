@@ -20,6 +20,7 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 			holders[address.Addr] = append(holders[address.Addr], linkKey{entry, address.linkIndex})
 		}
 	}
+	isCopy := t.newCopyLookup(holders)
 	namespaces := make([]Namespace, len(entries))
 	for index, entry := range entries {
 		namespace := Namespace{Reference: entry.describeEntry(), IsSandbox: index > 0 && request.IsThorough && t.isSandbox(entry)}
@@ -30,7 +31,7 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 			hasBroadcast := broadcast.IsValid() && request.isInBlock(broadcast)
 			switch {
 			case !isGlobal(address):
-			case (isIrrelevant && !hasBroadcast) || request.isRecorded(address.Addr, entry.Reference) || (t.reachesHost(key) && !t.isCopy(key, holders[address.Addr])):
+			case (isIrrelevant && !hasBroadcast) || request.isRecorded(address.Addr, entry.Reference) || (t.reachesHost(key) && !isCopy(key, address.Addr)):
 				namespace.Addresses = append(namespace.Addresses, address.Addr)
 				if hasBroadcast {
 					namespace.Broadcasts = append(namespace.Broadcasts, broadcast)

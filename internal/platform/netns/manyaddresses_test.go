@@ -21,3 +21,15 @@ func TestManyAddressesAreClassifiedInLinearTime(t *testing.T) {
 	require.Equal(t, addressCount, len(links.describeNamespaces([]*indexEntry{entry}, Request{IsThorough: true})[0].Addresses))
 	require.Less(t, time.Since(startTime), 30*time.Second)
 }
+
+func TestRepeatedAddressOfATapIsClassifiedInLinearTime(t *testing.T) {
+	const addressCount = 1 << 16
+	entry := &indexEntry{Reference: Reference{Inode: 7}}
+	for range addressCount {
+		entry.addresses = append(entry.addresses, newAddress("10.32.0.99", 1))
+	}
+	links, startTime := newTopology(&index{}), time.Now()
+	links.links[entry] = newLinkTable([]link{{index: 1, kind: "tun", flags: unix.IFF_POINTOPOINT}})
+	require.Equal(t, addressCount, len(links.describeNamespaces([]*indexEntry{entry}, Request{IsThorough: true})[0].Addresses))
+	require.Less(t, time.Since(startTime), 30*time.Second)
+}

@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -28,10 +29,19 @@ func (l link) isOpenEthernet() bool {
 	return l.flags&(unix.IFF_LOWER_UP|unix.IFF_POINTOPOINT) == unix.IFF_LOWER_UP
 }
 
-// isCopy reports whether key is a tap with the address of another of holders that reaches the host's
-// network and is no tap. pasta copies an address of the host or of a container in that way.
-func (t *topology) isCopy(key linkKey, holders []linkKey) bool {
+// newCopyLookup returns a function that reports whether key is a tap with the address of another of holders that
+// reaches the host's network and is no tap. pasta copies an address of the host or of a container in that way.
+// The function visits the holders of each address once.
+func (t *topology) newCopyLookup(holders map[netip.Addr][]linkKey) func(key linkKey, address netip.Addr) bool {
 	isTap := func(holder linkKey) bool { return t.getLinks(holder.entry).byIndex[holder.index].kind == "tun" }
-	return len(holders) > 1 && !t.isHostNetwork(key.entry) && isTap(key) &&
-		slices.ContainsFunc(holders, func(holder linkKey) bool { return !isTap(holder) && t.reachesHost(holder) })
+	hasOriginal := map[netip.Addr]bool{}
+	return func(key linkKey, address netip.Addr) bool {
+		if len(holders[address]) == 1 || t.isHostNetwork(key.entry) || !isTap(key) {
+			return false
+		}
+		if _, isCached := hasOriginal[address]; !isCached {
+			hasOriginal[address] = slices.ContainsFunc(holders[address], func(holder linkKey) bool { return !isTap(holder) && t.reachesHost(holder) })
+		}
+		return hasOriginal[address]
+	}
 }

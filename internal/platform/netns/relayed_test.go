@@ -99,3 +99,19 @@ func TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN(t *testing.T) {
 		knownbug.ExpectFailure(t, "N37", err)
 	})
 }
+
+// The command check reports a duplicate only if the scan protects the address in both namespaces.
+func TestScanReportsOneAddressOnATapAndAVethInterface(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" web 10.32.0.2; ip netns add legacy`)
+		addOpenTap(t, "legacy")
+		runScript(t, "ip -n legacy address add 10.32.0.2 dev tap0")
+		namespaceCount := countNamespaces(t, scanner.ReadNamespaces(Request{IsThorough: true}), "10.32.0.2")
+		require.NotZero(t, namespaceCount)
+		var err error
+		if namespaceCount == 1 {
+			err = errors.New("the address on tap0 is private")
+		}
+		knownbug.ExpectFailure(t, "N225", err)
+	})
+}

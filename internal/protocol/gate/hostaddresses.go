@@ -26,6 +26,17 @@ func (g *Gate) isShared(offset block.Offset) bool {
 	return isListed && g.latest.isOnlyOnHost(offset) && !g.isOwned(offset) && !g.local.Plan().IsReserved(offset)
 }
 
+// ListSharedOffsets returns the offsets that another host owns and protects for this host too.
+func (g *Gate) ListSharedOffsets() *block.Set {
+	offsets := block.NewSet()
+	for offset := range g.sharedSince {
+		if g.isShared(offset) {
+			offsets.Add(offset)
+		}
+	}
+	return offsets
+}
+
 // ListUnsharedAddresses returns the Addresses of the latest scan, except those that hosts share.
 func (g *Gate) ListUnsharedAddresses() []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(g.latest.Addresses), func(address netip.Addr) bool {

@@ -24,6 +24,8 @@ type Kernel struct {
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
+	// HostAddresses holds the addresses of the host's own interfaces. No invariant covers them.
+	HostAddresses block.Set
 	// Network is the configuration of the host's own namespace.
 	Network overlap.Network
 }
@@ -46,6 +48,10 @@ func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	} else {
 		for _, offset := range h.Kernel.Configured.ToArray() {
 			scan.Configured[offset] = []allocator.Namespace{{Inode: 1 + uint64(offset)}}
+			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
+		}
+		for _, offset := range h.Kernel.HostAddresses.ToArray() {
+			scan.Configured[offset] = append(scan.Configured[offset], own)
 			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
 		}
 	}
