@@ -16,7 +16,7 @@
 | A host also sends its count to the fleet, 0.1 s per member after a change. | A site that is restored as a whole loses every copy. The first version lacked this rule; a later reading found that, and a test confirmed it. |
 | Peers sync the counts. | A power failure of the fleet erases the proof. |
 
-**What remains, and why.** An image that lacks only changes whose count reached no host that is now connected. The smallest case: a host is cut off, is imaged, allocates once, and loses power; the link heals, and the image boots. In a second history the same host allocates nothing, and its own disk boots. The disk and every peer's state are equal in both. P31 requires a confirmation in the second, so the host is confirmed in the first. The same holds for the changes of the last 0.3 s before a power loss, if the image has all earlier ones. If all of the host's neighbors fail with it, and stay silent or are restored too, that window is 0.1 s per member. To close that, each allocation would have to wait for a peer, against P3.
+**What remains, and why.** An image that lacks only changes whose count reached no host that is now connected. The smallest case: a host is cut off, is imaged, allocates once, and loses power; the link heals, and the image boots. In a second history the same host allocates nothing, and its own disk boots. The disk and every peer's state are equal in both. P31 requires a confirmation in the second, so the host is confirmed in the first. The same holds for the changes of the last 0.3 s before a power loss, if the image has all earlier ones. If its peers lose power too, that is about 3 s. If all of the host's neighbors fail with it, and stay silent or are restored too, that window is 0.1 s per member. To close that, each allocation would have to wait for a peer, against P3.
 
 The model assumes that relays arrive before the next boot, which takes up to 7 s for the link to fail and about 2 s to spread. An image that boots sooner, and whose first two witnesses were no neighbors, is confirmed, and then set aside when the count arrives, unless it has made as many changes by then.
 

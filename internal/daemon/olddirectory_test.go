@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/core/env"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/eventloop"
@@ -103,6 +105,34 @@ func TestOutdatedMirrorBesideADeletedDataDirectoryIsStale(t *testing.T) {
 	require.NoError(t, os.WriteFile(mirrorPath, outdated, 0o600))
 	// The second start finds an intact data directory.
 	host.Start().Stop()
+	require.Equal(t, "verifying", host.Start().GetOverview().State)
+	host.Stop()
+	hosts[0].Start()
+	hosts[1].Start()
+	requireNewIdentity(t, host.Start(), identity, forgotten)
+}
+
+func TestDataAndRuntimeDirectoriesThatAreRenamedBackAreVerified(t *testing.T) {
+	t.Parallel()
+	hosts := startWithFixedEndpoints(t)
+	host, identity := hosts[2], hosts[2].GetOverview().HostID
+	runtimeDirectory, dataDirectory := host.Config.Storage.RuntimeDirectory, host.Config.Storage.DataDirectory
+	require.NoError(t, os.Rename(runtimeDirectory, runtimeDirectory+"-old"))
+	require.NoError(t, os.Rename(dataDirectory, dataDirectory+"-old"))
+	host.Client = client.New(runtimeDirectory)
+	require.Eventually(t, func() bool {
+		_, err := client.Get[api.Overview](t.Context(), host.Client, api.OverviewPath)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	host.WaitUntilServing()
+	forgotten := allocateUntilPeerKnows(t, host, hosts[0])
+	for _, stopped := range hosts {
+		stopped.Stop()
+	}
+	for _, directory := range []string{runtimeDirectory, dataDirectory} {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(directory+"-old", directory))
+	}
 	require.Equal(t, "verifying", host.Start().GetOverview().State)
 	host.Stop()
 	hosts[0].Start()

@@ -69,10 +69,10 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 	return progress, nil
 }
 
-// verifyMirror repeats the verification of a state that only the mirror had, because no marker shows
-// whether that is current. The host has allocated during this boot, so its downtime is a short one.
+// verifyMirror repeats the verification of a state that only the mirror had, because the runtime directory
+// may be an old copy too. The host has allocated during this boot, so its downtime is a short one.
 func (i *instance) verifyMirror(progress verification.Progress) verification.Progress {
-	isUnchecked := i.recovery.Outcome == storage.RestoredFromMirror && i.recovery.Cause == storage.CauseMissing && i.store.Err() == nil
+	isUnchecked := i.recovery.Outcome == storage.RestoredFromMirror && i.store.Err() == nil
 	if isUnchecked && progress.Phase.AllowsAllocation() && i.node.Replica.Supports(replica.FeatureChangeCounts) && i.node.CountMembers() > 1 {
 		progress.Phase = verification.Pending
 		i.writeProgress(progress)

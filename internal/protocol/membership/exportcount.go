@@ -7,7 +7,7 @@ import (
 )
 
 // countRelayDelay is how long a voter waits for an export to reach the ring, where it proves itself.
-const countRelayDelay = time.Second
+const countRelayDelay = 300 * time.Millisecond
 
 // ChangeCounts is the part of *changecount.Table that this package uses.
 type ChangeCounts interface {

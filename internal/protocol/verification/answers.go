@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -96,8 +97,8 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 	return nil
 }
 
-// listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended. They then
-// count as a second set of voters. Hosts that stop one by one leave few voters, or only those of other sites.
+// listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended.
+// Hosts that stop one by one leave few voters, or only those of other sites.
 func listMembersIfShrunk(newest *epoch.Epoch) (members epoch.Voters) {
 	suspendedCount := 0
 	for _, member := range newest.Members {
@@ -112,6 +113,25 @@ func listMembersIfShrunk(newest *epoch.Epoch) (members epoch.Voters) {
 		return nil
 	}
 	return members
+}
+
+// hasMostRecentMembers reports whether reached has most of the members of a shrunk domain
+// that have answered since some epoch. Those that were suspended earlier may be dead.
+func hasMostRecentMembers(newest *epoch.Epoch, reached paxos.NodeSet) bool {
+	members := listMembersIfShrunk(newest)
+	getLastAnswered := func(id hostid.ID) uint32 { return newest.GetInterval(newest.FindMember(id)).LastAnswered }
+	slices.SortFunc(members, func(first, second hostid.ID) int { return cmp.Compare(getLastAnswered(second), getLastAnswered(first)) })
+	reachedCount := 0
+	for index, id := range members {
+		if reached[id.Node] {
+			reachedCount++
+		}
+		isLastOfEpoch := index+1 == len(members) || getLastAnswered(members[index+1]) != getLastAnswered(id)
+		if isLastOfEpoch && reachedCount > 1 && 2*reachedCount > index+1 {
+			return true
+		}
+	}
+	return false
 }
 
 // collectVoterAges returns the voters, of any domain, whose replicas of the last maxVoterAge the local one includes.
@@ -137,6 +157,6 @@ func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 		reached[voter] = voter != excluded
 	}
 	return slices.ContainsFunc(v.state.Epochs(), func(newest *epoch.Epoch) bool {
-		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || listMembersIfShrunk(newest).IsMajority(reached))
+		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached))
 	})
 }

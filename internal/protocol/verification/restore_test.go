@@ -290,14 +290,30 @@ func TestCutOffSiteRecoversAfterItsHostsHaveStoppedOneByOne(t *testing.T) {
 			cluster.RunFor(15 * time.Second)
 		}
 		cluster.IsolateSite("c")
-		returning := sites[2][hostCount-hostCount/2-1:]
-		rebootAfterLongDowntime(returning[1:]...)
+		earlier, returning := sites[2][:hostCount/2], sites[2]
+		rebootAfterLongDowntime(earlier...)
 		cluster.RunFor(time.Minute)
-		require.False(t, slices.ContainsFunc(returning, (*simulator.Host).IsServing), "half of %d hosts are no majority", hostCount)
-		rebootAfterLongDowntime(returning[0])
+		require.False(t, slices.ContainsFunc(earlier, (*simulator.Host).IsServing), "the first half of %d hosts is outdated", hostCount)
+		rebootAfterLongDowntime(returning[hostCount/2:]...)
 		cluster.RunFor(2 * verification.PeerTimeout)
 		for _, host := range returning {
 			require.NoError(t, host.AllocateNext().Wait().Err, "%s of %d hosts", host, hostCount)
+		}
+	}
+}
+
+func TestDeadMembersDoNotBlockASiteWhoseHostsHaveStoppedOneByOne(t *testing.T) {
+	for _, deadCount := range []int{3, 9} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18"}, 3, 3, deadCount+3)
+		for _, host := range sites[2] {
+			host.CutPower()
+			cluster.RunFor(15 * time.Second)
+		}
+		cluster.IsolateSite("c")
+		rebootAfterLongDowntime(sites[2][deadCount:]...)
+		cluster.RunFor(2 * verification.PeerTimeout)
+		for _, host := range sites[2][deadCount:] {
+			require.NoError(t, host.AllocateNext().Wait().Err, "%s beside %d dead hosts", host, deadCount)
 		}
 	}
 }

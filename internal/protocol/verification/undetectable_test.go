@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -122,6 +123,47 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	hosts[0].RestoreOldDisk(image)
 	cluster.RunFor(verification.PeerTimeout)
 	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
+}
+
+func TestForgottenExportCausesNoDuplicateBelowVersion4(t *testing.T) {
+	knownbug.ExpectFailure(t, "K32", forgetPendingExport(t, replica.Version3))
+}
+
+func TestForgottenExportCausesNoDuplicateAfterABootOfOneSecond(t *testing.T) {
+	require.NoError(t, forgetPendingExport(t, replica.MaxVersion))
+}
+
+// forgetPendingExport restores a donor 1 s after its voters have stored an export, and cuts it off before the next round.
+func forgetPendingExport(t *testing.T, version replica.Version) error {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 5, 3)
+	cluster.RunFor(time.Minute)
+	donor, recipient := sites[0][0], sites[1][0]
+	image, offset := donor.Disk.CopyImage(), donor.Node.Allocator.CopySpace().Ready.Minimum()
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "writeAcknowledgement" && message.Type != "poll" {
+			message.Deliver()
+		}
+	}
+	recipient.Claim(offset)
+	require.True(t, cluster.RunUntil(time.Second, func() bool { return sites[0][1].Counters["membership.write_stored"] > 0 }))
+	donor.ExcludeFromLedger()
+	donor.CutPower()
+	recipient.Crash()
+	recipient.Start()
+	cluster.RunFor(time.Second)
+	donor.RestoreDisk(image)
+	if !cluster.RunUntil(verification.PeerTimeout, donor.IsServing) {
+		require.NotNil(t, donor.Successor)
+		return nil
+	}
+	cluster.Isolate(donor)
+	require.NoError(t, donor.Claim(offset).Wait().Err)
+	cluster.InterceptMessage = nil
+	cluster.RunFor(time.Minute)
+	if recipient.Claim(offset).Wait().Err == nil {
+		return fmt.Errorf("%s and %s both hold offset %d", donor, recipient, offset)
+	}
+	return nil
 }
 
 func TestCopyWithMemoryAllocatesNoDuplicate(t *testing.T) {
