@@ -32,6 +32,8 @@ type agent struct {
 	// readyTime is when a daemon that has replaced another has worked for long enough.
 	readyTime    time.Time
 	hasBeenReady bool
+	// hasMatchingKeys means that checkKeys has compared this pod's keys with its predecessor's.
+	hasMatchingKeys bool
 	// previousStatus is the last status of the daemon that this pod has stopped. It
 	// becomes zero once this pod's daemon works as well as that one did.
 	previousStatus api.Status
@@ -66,6 +68,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	if !a.retryUntilSuccess(ctx, a.prepareSettings) || !a.retryUntilSuccess(ctx, a.prepareKeys) {
 		return nil
 	}
+	a.waitForRecord(ctx)
 	a.acquireLock(ctx)
 	for ctx.Err() == nil {
 		switch {

@@ -45,7 +45,7 @@ func (a *agent) drawDiscoveryDelay() time.Duration {
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
 	a.settings = a.options.loadSettings()
-	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, a.options.readMountedRecord()
+	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, cmp.Or(a.options.readMountedRecord(), a.settings.ConflictingID)
 	hasCopy, timeout := a.settings.Site != "", livenessTimeout
 	if hasCopy {
 		timeout = startupDiscoveryTimeout

@@ -9,15 +9,21 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"ringlet/internal/api"
 )
 
 // A pod that cannot run its own daemon may have no predecessor to return the node to, as
 // after a reboot during a halted rollout. It then runs the daemon of the last pod that was ready.
 
+// fallbackDelay exceeds restartDelay, during which a previous pod that still runs does not hold the lock.
+const fallbackDelay = restartDelay + checkInterval
+
 // savedRevision describes the last pod that was ready on the node.
 type savedRevision struct {
-	Revision  string   `json:"revision"`
-	Variables []string `json:"variables"`
+	Revision  string    `json:"revision"`
+	Variables []string  `json:"variables"`
+	Keys      savedKeys `json:"keys"`
 }
 
 func (o *options) getSavedRevisionPath() string {
@@ -26,32 +32,44 @@ func (o *options) getSavedRevisionPath() string {
 
 func isDaemonVariable(variable string) bool { return strings.HasPrefix(variable, "RINGLET_") }
 
-func (a *agent) saveRevision() error {
+func (a *agent) saveRevision(status api.Status) error {
 	variables := slices.DeleteFunc(a.options.formatEnvironment(a.settings), func(variable string) bool { return !isDaemonVariable(variable) })
-	contents, _ := json.Marshal(savedRevision{a.options.revision, variables}) // Strings always encode.
+	contents, _ := json.Marshal(savedRevision{a.options.revision, variables, a.describeKeys(status)}) // Strings always encode.
 	return updateFile(a.options.getSavedRevisionPath(), contents, 0o600)
+}
+
+// loadRevision returns the zero value if the file is missing or damaged.
+func (o *options) loadRevision() (saved savedRevision) {
+	if contents, err := os.ReadFile(o.getSavedRevisionPath()); err != nil || json.Unmarshal(contents, &saved) != nil {
+		return savedRevision{}
+	}
+	return saved
 }
 
 // loadFallbackVariables returns nil unless the daemon of another revision may run.
 func (a *agent) loadFallbackVariables() []string {
-	var saved savedRevision
-	contents, _ := os.ReadFile(a.options.getSavedRevisionPath())
-	if json.Unmarshal(contents, &saved) != nil || saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) {
+	saved := a.options.loadRevision()
+	if saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) {
 		return nil
 	}
 	return saved.Variables
 }
 
-// serveFallback returns after duration. Meanwhile it runs a.fallback whenever no other process has or requests the lock.
+// serveFallback returns after duration. Meanwhile it runs a.fallback if no daemon has
+// answered for fallbackDelay, and no other process has or requests the lock.
 func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
+	answerTime := time.Now()
 	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval); {
+		if _, err := a.getStatus(ctx); err == nil {
+			answerTime = time.Now()
+		}
 		switch variables := a.loadFallbackVariables(); {
 		case variables == nil || a.lock.isRequested() || a.directories.hasStaleMount():
 			a.stopFallback()
 		case a.fallback != nil && a.fallback.hasExited():
 			a.stopFallback()
 			sleepFor(ctx, restartDelay)
-		case a.fallback == nil && a.lock.tryAcquire():
+		case a.fallback == nil && time.Since(answerTime) > fallbackDelay && a.lock.tryAcquire():
 			a.startFallback(ctx, variables)
 		case a.fallback != nil:
 			a.reloadKeys(a.fallback)

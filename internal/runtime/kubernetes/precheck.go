@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,8 +22,8 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 		}
 		a.setSettings(found.settings)
 	}
-	if running.NeighborCount > 0 {
-		if err := a.checkKeys(ctx); err != nil {
+	if running.State != "" || a.upgradeRetryDelay > 0 {
+		if err := a.checkKeys(ctx, running); err != nil {
 			return err
 		}
 	}
@@ -32,23 +33,71 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 	return a.performDryRun(ctx, running)
 }
 
-// checkKeys returns an error unless this pod's daemon could link to the running one. Reaching
+// savedKeys describes the keys of the last pod that was ready on the node.
+type savedKeys struct {
+	SecretName string `json:"secret_name"`
+	// Fingerprints are those of the keys in SecretName when the daemon last had a neighbor.
+	Fingerprints []string `json:"fingerprints,omitempty"`
+	// ReplacedSecretName is the Secret that SecretName has replaced without checkKeys, as after a reboot.
+	ReplacedSecretName string `json:"replaced_secret_name,omitempty"`
+}
+
+// describeKeys returns the savedKeys of this pod, whose daemon has status.
+func (a *agent) describeKeys(status api.Status) savedKeys {
+	saved := a.options.loadRevision().Keys
+	if name := a.options.keySecretName; saved.SecretName != name {
+		replacedName := cmp.Or(saved.ReplacedSecretName, saved.SecretName)
+		if saved = (savedKeys{SecretName: name}); !a.hasMatchingKeys && replacedName != name {
+			saved.ReplacedSecretName = replacedName
+		}
+	}
+	if status.NeighborCount > 0 {
+		keys, _ := clusterkey.ParseFile(a.keys.contents, "") // setKeys has validated them.
+		saved.Fingerprints = nil
+		for _, key := range keys {
+			saved.Fingerprints = append(saved.Fingerprints, key.Fingerprint())
+		}
+	} else if status.MemberCount == 1 {
+		saved.Fingerprints = nil
+	}
+	return saved
+}
+
+// listExpectedFingerprints returns the fingerprints that this pod's keys must match, or nil if any key may be correct.
+func (a *agent) listExpectedFingerprints(ctx context.Context, running api.Status) ([]string, error) {
+	switch saved := a.options.loadRevision().Keys; {
+	case saved.ReplacedSecretName == a.options.keySecretName:
+		return nil, nil
+	// The fallback has this pod's keys.
+	case running.NeighborCount > 0 && a.fallback == nil:
+		ctx, cancel := context.WithTimeout(ctx, apiTimeout)
+		defer cancel()
+		list, err := client.Post[api.KeyList](ctx, a.client, api.KeysReloadPath, nil)
+		if err != nil {
+			return nil, fmt.Errorf("read the keys of the running daemon: %w", err)
+		}
+		return list.Fingerprints, nil
+	case saved.SecretName != a.options.keySecretName:
+		return saved.Fingerprints, nil
+	}
+	return nil, nil
+}
+
+// checkKeys returns an error unless this pod's daemon could link to the previous one. Reaching
 // a peer proves less, since another new pod has the same keys.
-func (a *agent) checkKeys(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, apiTimeout)
-	defer cancel()
-	running, err := client.Post[api.KeyList](ctx, a.client, api.KeysReloadPath, nil)
-	if err != nil {
-		return fmt.Errorf("read the keys of the running daemon: %w", err)
+func (a *agent) checkKeys(ctx context.Context, running api.Status) error {
+	expected, err := a.listExpectedFingerprints(ctx, running)
+	if len(expected) == 0 {
+		return err
 	}
 	a.copyMountedKeys()
 	keys, err := clusterkey.ReadFile(a.keys.getPath())
 	if err != nil {
 		return err
 	}
-	isPresented := func(key clusterkey.Key) bool { return key.Fingerprint() == running.Fingerprints[0] }
-	if !slices.Contains(running.Fingerprints, keys[0].Fingerprint()) || !slices.ContainsFunc(keys, isPresented) {
-		return fmt.Errorf("the keys in the Secret %s do not match those of the running daemon, %s; check keySecret", a.options.keySecretName, running.Fingerprints)
+	isPresented := func(key clusterkey.Key) bool { return key.Fingerprint() == expected[0] }
+	if a.hasMatchingKeys = slices.Contains(expected, keys[0].Fingerprint()) && slices.ContainsFunc(keys, isPresented); !a.hasMatchingKeys {
+		return fmt.Errorf("the keys in the Secret %s do not match those of the running daemon, %s; check keySecret", a.options.keySecretName, expected)
 	}
 	return nil
 }

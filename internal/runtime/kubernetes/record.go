@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"ringlet/internal/api"
 )
 
 // The record is the cluster's ID in the ConfigMap. A daemon runs with that ID as its
 // --cluster-id, so one that has another cluster's state refuses to start.
+
+// recordRestoreTimeout exceeds the time that a member needs to notice an emptied record.
+const recordRestoreTimeout = 2 * time.Minute
 
 // readMountedRecord returns the kubelet's copy of the record, which may be a minute old.
 func (o *options) readMountedRecord() string {
@@ -21,13 +25,43 @@ func (o *options) readMountedRecord() string {
 }
 
 // initializeRecord updates a.recordedID. It first stores candidate if no ID is recorded.
+// A node that the record has contradicted stores nothing, and ignores an empty record.
 func (a *agent) initializeRecord(ctx context.Context, candidate string) error {
+	if a.contradictsRecord(a.joinedID) {
+		candidate = ""
+	}
 	recorded, err := a.server.initializeField(ctx, "configmaps/"+a.options.recordName, clusterIDField, candidate)
 	if err != nil {
 		return fmt.Errorf("read or record the cluster's ID: %w", err)
 	}
-	a.recordedID = recorded
+	a.recordedID = cmp.Or(recorded, a.getConflictingID())
 	return nil
+}
+
+// getConflictingID returns the recorded ID if the node belongs to another cluster, or "".
+func (a *agent) getConflictingID() string {
+	if a.contradictsRecord(a.joinedID) {
+		return a.recordedID
+	}
+	return ""
+}
+
+// waitForRecord delays the first daemon while the record is empty and other pods are ready, since the node's
+// state may be an earlier cluster's. It has a timeout, because those pods may need this node to restore the record.
+func (a *agent) waitForRecord(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordRestoreTimeout)
+	defer cancel()
+	if a.joinedID == "" || a.recordedID != "" || a.options.clusterID != "" || a.initializeRecord(ctx, "") != nil {
+		return
+	}
+	a.retryUntilSuccess(ctx, func(ctx context.Context) error {
+		// This records a.joinedID if no other pod is ready.
+		if _, err := a.discoverSettings(ctx, ""); a.recordedID == "" {
+			return errors.Join(fmt.Errorf("waiting for a ready pod to restore the ConfigMap %s", a.options.recordName), err)
+		}
+		return nil
+	})
+	a.settings.ClusterID = a.selectClusterID()
 }
 
 // contradictsRecord reports whether id, unless it is empty, is another cluster than the recorded one.
@@ -46,9 +80,12 @@ func (a *agent) selectClusterID() string {
 // withdrawForeignNode makes a node unready if it belongs to another cluster than the recorded one.
 func (a *agent) withdrawForeignNode() {
 	if a.contradictsRecord(a.joinedID) {
+		// No daemon has accepted a.settings.
+		saved := a.options.loadSettings()
+		saved.ConflictingID = a.recordedID
 		a.logWarning(errors.Join(fmt.Errorf("this node belongs to cluster %s, but the ConfigMap %s records %s, so it serves no pod; correct the ConfigMap, "+
 			"or drain the node and run `ringlet-kubernetes offline ringlet reset` in this pod", a.joinedID, a.options.recordName, a.recordedID),
-			a.options.removeNetworkConfig(), a.options.setReadiness(false)))
+			a.options.removeNetworkConfig(), a.options.setReadiness(false), a.options.saveSettings(saved)))
 	}
 }
 

@@ -21,6 +21,8 @@ type settings struct {
 	Runtime string `json:"runtime,omitempty"`
 	// IsFounding, which is set only in the node's copy, saves agent.hasSeenNoCluster.
 	IsFounding bool `json:"founding,omitempty"`
+	// ConflictingID, which is set only in the node's copy, is the last recorded ID if that differs from ClusterID.
+	ConflictingID string `json:"conflicting_id,omitempty"`
 }
 
 func (s settings) isEqual(other settings) bool {
@@ -46,7 +48,7 @@ func (o *options) saveSettings(values settings) error {
 // saveNodeSettings saves no cluster's ID before the daemon has joined it, because it may be a wrong value.
 func (a *agent) saveNodeSettings() error {
 	saved := a.settings
-	saved.ClusterID, saved.IsFounding = a.joinedID, a.hasSeenNoCluster
+	saved.ClusterID, saved.IsFounding, saved.ConflictingID = a.joinedID, a.hasSeenNoCluster, a.getConflictingID()
 	return a.options.saveSettings(saved)
 }
 

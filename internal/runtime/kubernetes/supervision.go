@@ -117,7 +117,7 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 		state.checkTime = time.Now().Add(checkInterval)
 	}
 	if isReady = isReady && err == nil && !time.Now().Before(a.readyTime); isReady {
-		a.hasBeenReady, saveErr = true, errors.Join(saveErr, a.saveRevision())
+		a.hasBeenReady, saveErr = true, errors.Join(saveErr, a.saveRevision(status))
 	}
 	// Each failure names another temporary file.
 	if saveErr != nil && !state.hasSaveError {

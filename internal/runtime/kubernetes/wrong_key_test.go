@@ -1,0 +1,77 @@
+package kubernetes
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/testing/prerequisite"
+)
+
+func newWrongKeySpec(t *testing.T) podSpec {
+	keyFile := t.TempDir() + "/cluster.key"
+	require.NoError(t, os.WriteFile(keyFile, []byte(strings.Repeat("ab", 32)), 0o600))
+	return podSpec{configure: func(o *options) { o.revision, o.keySecretName, o.keyFile = "2", "other-key", keyFile }}
+}
+
+// waitForNeighbor returns once the agent has completed a check of a daemon that has a neighbor.
+func (p *testPod) waitForNeighbor(t *testing.T) {
+	t.Helper()
+	p.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Positive(t, status.NeighborCount) })
+	for range 2 {
+		require.NoError(t, os.Remove(p.waitUntilReady(t).options.readyFile))
+	}
+	p.waitUntilReady(t)
+}
+
+func startLinkedNodes(t *testing.T, nodeCount int) (nodes []*testNode, pods []*testPod) {
+	fake, executableDirectory := newFakeAPIServer(strings.Fields(strings.Repeat("Running ", nodeCount))...), buildExecutables(t)
+	for index := range nodeCount {
+		node := newTestNode(t, fake, index+1, executableDirectory)
+		node.mountKey()
+		nodes, pods = append(nodes, node), append(pods, node.startPod(podSpec{ringletScript: "echo $$ >" + node.directory + "/pid"}))
+	}
+	for _, started := range pods {
+		started.waitForNeighbor(t)
+	}
+	return nodes, pods
+}
+
+func TestRollbackRestoresTheKeyOfRebootedNodes(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	nodes, pods := startLinkedNodes(t, 3)
+	for index := range 2 {
+		pods[index].stop()
+		pods[index] = nodes[index].startPod(newWrongKeySpec(t))
+	}
+	pods[0].waitForNeighbor(t)
+	restored := nodes[0].startPod(podSpec{}).waitUntilReady(t)
+	pods[0].stop()
+	restored.waitForNeighbor(t)
+	nodes[0].startPod(newWrongKeySpec(t)).waitForLog(t, "do not match")
+}
+
+func TestWrongKeyStaysRefusedAfterThePreviousDaemonEnds(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	nodes, pods := startLinkedNodes(t, 2)
+	next := nodes[0].startPod(newWrongKeySpec(t))
+	next.waitForLog(t, "do not match")
+	require.NoError(t, exec.Command("sh", "-c", `kill -KILL $(cat "$0")`, nodes[0].directory+"/pid").Run())
+	pods[0].waitForLog(t, "the daemon has failed")
+	nodes[0].waitForAllocation()
+	require.NotContains(t, readFile(next.logPath), "no previous pod runs")
+
+	pods[0].stop()
+	next.waitForLog(t, "no previous pod runs")
+	refusalCount := strings.Count(readFile(next.logPath), "do not match")
+	require.Eventually(t, func() bool { return strings.Count(readFile(next.logPath), "do not match") > refusalCount }, 2*time.Minute, tickInterval)
+	require.NoFileExists(t, next.options.readyFile)
+}
