@@ -22,6 +22,7 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 		}},
 		{"deleted and replaced directories", c.checkDirectories},
 		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
+		{"allocation before a replaced link target is mounted", c.checkReplacedLinkTarget},
 		{"emptied record", func() {
 			expected := c.getRecordedClusterID()
 			c.installDefaultChart("--force-replace", "--server-side=false")
@@ -87,6 +88,21 @@ func (c *cluster) checkLinkedDataDirectory() {
 	node.runCommand("mount", "--bind", "/opt/detached", "/opt/disk")
 	node.waitForOutput("unmounted", "ringlet", "allocations")
 	c.waitForReadyNodes()
+}
+
+// The stopped agent stands for the time between two of its checks of the mounts.
+func (c *cluster) checkReplacedLinkTarget() {
+	node := c.nodes["a-1"]
+	agentPID := node.runCommand("busybox", "pidof", "ringlet-kubernetes")
+	node.runCommand("sh", "-ec", "kill -STOP "+agentPID+"; cd /opt/disk; mv data replaced; cp -a replaced data")
+	var violation error
+	if _, err := node.tryCommand("ringlet", "allocate", "before-remount"); err == nil {
+		_, violation = node.tryCommand("grep", "-qF", "before-remount", "/opt/disk/data/state.log")
+	}
+	node.runCommand("sh", "-ec", "kill -CONT "+agentPID)
+	knownbug.ExpectFailure(c.t, "N11", violation)
+	node.waitForOutput("", "grep", "-qF", "before-remount", "/opt/disk/data/state.log")
+	node.waitForOutput("10.", "ringlet", "allocate", "after-remount")
 }
 
 // The DaemonSet controller deletes an old pod in this way when the kubelet restarts.

@@ -46,11 +46,12 @@ type fakeAPIServer struct {
 	// pods holds the items of every list of pods.
 	pods          string
 	refusesRecord bool
+	serviceCIDR   string
 }
 
 func newFakeAPIServer(podStates ...string) *fakeAPIServer {
 	return &fakeAPIServer{
-		firstAddress: netip.AddrFrom4([4]byte{127, byte(128 + os.Getpid()%100), byte(serverCount.Add(1))}), podStates: podStates,
+		firstAddress: netip.AddrFrom4([4]byte{127, byte(128 + os.Getpid()%100), byte(serverCount.Add(1))}), podStates: podStates, serviceCIDR: "10.96.0.0/12",
 		node: `{"metadata": {"labels": {"zone": "a"}}}`, data: map[string]map[string]string{recordName: {}, "ringlet-key": {}},
 	}
 }
@@ -75,7 +76,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
 		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
 	case name == "servicecidrs":
-		fmt.Fprint(writer, `{"items": [{"spec": {"cidrs": ["10.96.0.0/12"]}}]}`)
+		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":
 		fmt.Fprint(writer, `{"metadata": {"continue": "second"}, "items": [{"endpoints": [{"addresses": ["::1"], "conditions": {"ready": true}}]}]}`)
 	case name == "endpointslices":
