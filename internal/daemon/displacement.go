@@ -11,10 +11,15 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/changecount"
 	"ringlet/internal/protocol/node"
 )
 
-func isReplicatedEntry(kind env.EntryKind) bool { return kind&env.ComponentMask == env.ReplicaEntries }
+// isReplicatedEntry implements storage.Options.IsReplicatedEntry. Every other kind records
+// the host's own state or a promise to a peer, such as a vote, and so must not be forgotten.
+func isReplicatedEntry(kind env.EntryKind) bool {
+	return kind&env.ComponentMask == env.ReplicaEntries || kind == changecount.EntryPeerCounts
+}
 
 // checkDisplacement implements storage.Options.CheckDisplacement.
 func (c *Config) checkDisplacement(running, found storage.ReplayFunc, isCopy bool) error {

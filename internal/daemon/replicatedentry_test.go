@@ -1,0 +1,45 @@
+package daemon
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/changecount"
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/prerequisite"
+)
+
+func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	for kind, expected := range map[env.EntryKind]storage.Outcome{
+		env.ReplicaEntries:          storage.IntactWithoutMirror,
+		changecount.EntryPeerCounts: storage.IntactWithoutMirror,
+		env.NodeEntries:             storage.StateArchived,
+		verification.EntryDeferral:  storage.StateArchived,
+		env.AllocatorEntries:        storage.StateArchived,
+		env.AttributeEntries:        storage.StateArchived,
+		env.MembershipEntries:       storage.StateArchived,
+		env.OwnershipEntries:        storage.StateArchived,
+	} {
+		options := storage.Options{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), IsReplicatedEntry: isReplicatedEntry}
+		store, _, err := storage.Open(options)
+		require.NoError(t, err)
+		require.NoError(t, store.Sync(store.Append(env.AllocatorEntries, nil)))
+		require.NoError(t, unix.Mount("tmpfs", options.DataDirectory, "tmpfs", 0, "mode=0700"))
+		// The first commit moves the state to the tmpfs.
+		err = errors.Join(store.Sync(store.Append(env.ReplicaEntries, nil)), store.Sync(store.Append(kind, nil)), store.Close())
+		require.NoError(t, errors.Join(err, unix.Unmount(options.DataDirectory, unix.MNT_DETACH)))
+
+		options.RuntimeDirectory = t.TempDir()
+		store, recovery, err := storage.Open(options)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		require.Equal(t, expected, recovery.Outcome, "entry kind %#x", kind)
+	}
+}
