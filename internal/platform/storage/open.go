@@ -136,7 +136,25 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if mirror != nil && (hasOtherState || data.cause == CauseMissing || (!isOwnMirror && data.contents.State.Sequence < mirror.State.Sequence)) {
 		unusedMirror = mirror
 	}
-	return w.recoverWithoutMirror(data, unusedMirror)
+	recovered, err = w.recoverWithoutMirror(data, unusedMirror)
+	hasDisplacedCopy := isOwnMirror && hasOtherState && recovered.contents.Header.StateID == mirror.Header.StateID
+	if hasDisplacedCopy && err == nil && recovered.writeError == nil {
+		w.raiseSequence(&recovered, mirror.State.Sequence+displacementSequenceGap)
+	}
+	return recovered, err
+}
+
+// displacementSequenceGap exceeds the entry count of a frame, because a displaced file can have one frame that the mirror lacks.
+const displacementSequenceGap = 1 << 32
+
+// raiseSequence saves recovered with at least minSequence, so that findReasonToKeep
+// still prefers it in a later boot that starts on the copy that it has displaced.
+func (w *writer) raiseSequence(recovered *recoveredState, minSequence uint64) {
+	state := &recovered.contents.State
+	if state.Sequence < minSequence {
+		state.Sequence = minSequence
+		recovered.writeError = w.rewriteState(stateFrames{recovered.contents.Header.StateID, *state, logformat.Frame{Sequence: minSequence}})
+	}
 }
 
 // recoverWithMirror continues the state in mirror, which has every acknowledged entry.

@@ -32,6 +32,7 @@ var storageMutations = []Mutation{
 	removeStorageRule("replaced-file-stays-usable", "rewrite.go", "header.Binding = logformat.SupersededBinding", ""),
 	removeStorageRule("older-copy-displaces-state", "rewrite.go", "if isCopy && max(", "if false && max("),
 	removeStorageRule("restart-forgets-first-sequence", "writer.go", "current.FirstSequence = w.location.FirstSequence", ""),
+	removeStorageRule("displaced-copy-stays-ahead", "open.go", "state.Sequence < minSequence", "false"),
 	removeStorageRule("covered-file-stays-usable", "writer.go", "w.supersedePreviousFiles(frame.Entries)", ""),
 	removeStorageRule("ignore-overwritten-file", "writer.go", " && w.log.isUnchanged()", ""),
 	removeTestedRule("snapshot-omits-quarantines", Test{"internal/protocol/node", "TestSnapshotHas"},
