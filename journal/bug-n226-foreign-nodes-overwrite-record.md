@@ -12,4 +12,4 @@
 
 **Test.** `TestRefusedNodeStaysRefusedWhileTheRecordIsEmpty`, `TestStartingNodeWaitsForReadyPodsToRestoreTheRecord`.
 
-**Cost.** While the record is empty and another pod is ready, a start waits up to 2 minutes. Emptying a wrong record no longer corrects it. A foreign node that was never refused still starts if it cannot read the record, or if no member restores it in that time.
+**Cost.** While the record is empty and another pod is ready, a start waits up to 2 minutes. Emptying a wrong record no longer corrects it. A foreign node that was never refused still starts if it cannot read the record, or if no member restores it in that time (expected failure: `TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted`).

@@ -105,3 +105,21 @@ func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N133", violation)
 }
+
+func TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted(t *testing.T) {
+	t.Parallel()
+	fake := newFakeAPIServer("Running")
+	node := newTestNode(t, fake, 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	// The ready pod is no member of the node's cluster.
+	fake.editObjects(func() { fake.data[recordName], fake.podStates = nil, []string{"Running", "Ready"} })
+	foreign := node.startPod(podSpec{})
+	var violation error
+	require.Eventually(t, func() bool {
+		if _, err := os.Stat(foreign.options.readyFile); err == nil {
+			violation = errors.New("nodes of two clusters are ready")
+		}
+		return violation != nil || strings.Contains(readFile(foreign.logPath), "waiting for a ready pod")
+	}, 2*time.Minute, tickInterval)
+	knownbug.ExpectFailure(t, "N226", violation)
+}
