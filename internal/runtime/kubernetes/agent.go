@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"ringlet/internal/api"
@@ -29,6 +30,8 @@ type agent struct {
 	recordedID, joinedID string
 	// fallback is nil unless this pod runs the daemon of a previous one.
 	fallback *process
+	// isRunningDaemon is true during runDaemon. waitForSuccessor reads it concurrently.
+	isRunningDaemon atomic.Bool
 	// readyTime is when a daemon that has replaced another has worked for long enough.
 	readyTime    time.Time
 	hasBeenReady bool

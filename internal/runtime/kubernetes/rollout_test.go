@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,13 +64,21 @@ func TestDeletedPodServesUntilItsSuccessorIsReady(t *testing.T) {
 			node.fake.pods = fmt.Sprintf(`{"status": {"conditions": [{"type": "Ready", "status": %q}]}}`, readiness)
 		})
 	}
-	setSuccessor("False")
-	defer setSuccessor("True")
-	go previous.stop()
-	previous.waitForLog(t, "keeps serving")
-	node.waitForAllocation()
+	// A restart of the kubelet can briefly show a failing pod as ready.
 	setSuccessor("True")
-	previous.waitForLog(t, "stopping")
+	defer node.fake.editObjects(func() { node.fake.pods = "" })
+	var hasStopped atomic.Bool
+	go func() { previous.stop(); hasStopped.Store(true) }()
+	previous.waitForLog(t, "keeps serving")
+	setSuccessor("False")
+	node.waitForAllocation()
+	successor, err := openDaemonLock(previous.options.runtimeDirectory)
+	require.NoError(t, err)
+	defer successor.Close()
+	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
+	require.False(t, hasStopped.Load())
+	setSuccessor("True")
+	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
 }
 
 func TestBadPodWithoutAPredecessorRunsThePreviousDaemon(t *testing.T) {

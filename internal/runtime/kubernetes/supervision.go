@@ -32,6 +32,8 @@ type supervision struct {
 
 // runDaemon runs one process of the daemon, until it exits or must stop.
 func (a *agent) runDaemon(ctx context.Context) error {
+	a.isRunningDaemon.Store(true)
+	defer a.isRunningDaemon.Store(false)
 	if a.needsReset {
 		a.needsReset = false
 		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))

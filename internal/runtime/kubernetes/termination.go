@@ -35,8 +35,10 @@ func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
 		pods = slices.DeleteFunc(pods, func(other pod) bool {
 			return other.Metadata.Name == a.options.podName || other.Metadata.DeletionTimestamp != ""
 		})
+		// A restart of the kubelet can briefly show a failing pod as ready. One that works has the lock.
+		isReplaced := !a.isRunningDaemon.Load() && slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") })
 		// An uninstallation removes the service account.
-		if errors.Is(err, errNotPermitted) || slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") }) {
+		if errors.Is(err, errNotPermitted) || isReplaced {
 			return
 		}
 		if err == nil {
