@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -18,9 +19,12 @@ const (
 	// A free address keeps its flows for one to two times flowRetention, which batches their deletion.
 	// That is less than the default reuse delay, so that a request rarely waits for it.
 	flowRetention = 10 * time.Second
+	// shortFlowRetention replaces flowRetention while released addresses are about to be reused.
+	// It must exceed the time between the DEL and the ADD of a network reload.
+	shortFlowRetention = 2 * time.Second
 	// flowCheckInterval limits how long flows remain after their address has moved to another host.
 	flowCheckInterval = 100 * time.Millisecond
-	// flowDeletionTimeout is the time from a request's arrival to the end of its wait for a deletion.
+	// flowDeletionTimeout limits the wait for a deletion, from a request's arrival or the end of a leave.
 	flowDeletionTimeout = time.Second
 )
 
@@ -36,7 +40,7 @@ type staleFlows struct {
 // flowOwner describes the last holder of an address.
 type flowOwner struct {
 	id        string
-	expiresAt time.Time
+	scannedAt time.Time
 	// removed is closed when it leaves staleFlows.
 	removed chan struct{}
 }
@@ -62,7 +66,7 @@ func (f *staleFlows) addOwner(offset block.Offset, id string) {
 		f.byOffset = map[block.Offset]*flowOwner{}
 		f.requestCheck()
 	}
-	f.byOffset[offset] = &flowOwner{id, time.Now().Truncate(flowRetention).Add(2 * flowRetention), make(chan struct{})}
+	f.byOffset[offset] = &flowOwner{id, time.Now(), make(chan struct{})}
 }
 
 // removeOwner requires the mutex.
@@ -99,10 +103,14 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	due, now := map[block.Offset]*flowOwner{}, time.Now()
+	retention := flowRetention
+	if local.Counts().Ready <= len(f.byOffset) {
+		retention = shortFlowRetention
+	}
 	for offset, owner := range f.byOffset {
 		if holder, isHeld := local.LookupOffset(offset); isHeld && holder.ID == owner.id {
 			f.removeOwner(offset, owner)
-		} else if isHeld || now.After(owner.expiresAt) || !ownsOffset(local, offset) {
+		} else if isHeld || now.After(owner.scannedAt.Truncate(retention).Add(2*retention)) || !ownsOffset(local, offset) {
 			due[offset] = owner
 		}
 	}
@@ -111,20 +119,38 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 
 // deleteDueFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
 func (f *staleFlows) deleteDueFlows(local *allocator.Allocator) (remainingCount int, _ error) {
-	due, plan := f.selectDueOwners(local), local.Plan()
-	var addresses []netip.Addr
-	for offset := range due {
-		if addresses = append(addresses, plan.ToAddress(offset)); plan.IPv6Prefix.IsValid() {
-			addresses = append(addresses, plan.ToIPv6Address(offset))
-		}
-	}
-	err := conntrack.DeleteFlows(addresses)
+	due := f.selectDueOwners(local)
+	err := conntrack.DeleteFlows(listFlowAddresses(due, local.Plan()))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for offset, owner := range due {
 		f.removeOwner(offset, owner)
 	}
 	return len(f.byOffset), err
+}
+
+// deleteAllFlows follows a leave, after which no daemon on this host would delete them.
+func (f *staleFlows) deleteAllFlows(plan *block.Plan) error {
+	f.mutex.Lock()
+	addresses := listFlowAddresses(f.byOffset, plan)
+	f.mutex.Unlock()
+	result := make(chan error, 1)
+	go func() { result <- conntrack.DeleteFlows(addresses) }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(flowDeletionTimeout):
+		return fmt.Errorf("timeout after %s", flowDeletionTimeout)
+	}
+}
+
+func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (addresses []netip.Addr) {
+	for offset := range owners {
+		if addresses = append(addresses, plan.ToAddress(offset)); plan.IPv6Prefix.IsValid() {
+			addresses = append(addresses, plan.ToIPv6Address(offset))
+		}
+	}
+	return addresses
 }
 
 // startFlowDeletion returns scanner, which may be nil, extended by recordScan.

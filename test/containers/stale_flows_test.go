@@ -68,3 +68,12 @@ func TestFlowsOfAFreeAddressEnd(t *testing.T) {
 		waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
 	})
 }
+
+func TestFlowsEndWhenTheHostLeaves(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, _ := startHostPair(t)
+		local.deleteContainer(attachContainerWithFlow(t, local))
+		waitForSuccess(t, local.formatCommand("leave")...)
+		waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -29,7 +30,7 @@ const countPath = "/proc/sys/net/netfilter/nf_conntrack_count"
 // DeleteFlows deletes the flows that have one of addresses as an endpoint. An entry keeps
 // translating a flow after the rule that created it is gone, for as long as packets arrive.
 func DeleteFlows(addresses []netip.Addr) error {
-	if len(addresses) == 0 || unix.Access(countPath, unix.F_OK) != nil {
+	if len(addresses) == 0 || isTableEmpty() {
 		return nil
 	}
 	socket, err := rtnetlink.OpenProtocol(unix.NETLINK_NETFILTER, make([]byte, rtnetlink.DatagramBytes))
@@ -54,6 +55,12 @@ func DeleteFlows(addresses []netip.Addr) error {
 		}
 	}
 	return err
+}
+
+// isTableEmpty saves a dump, which visits every bucket even of an empty table.
+func isTableEmpty() bool {
+	count, err := os.ReadFile(countPath)
+	return errors.Is(err, os.ErrNotExist) || string(count) == "0\n"
 }
 
 func getSource(tuple rtnetlink.Attributes) netip.Addr {

@@ -1,0 +1,19 @@
+# N236: starts on a nearly full host waited for a conntrack dump
+
+**Status.** Partly fixed.
+
+**Found by.** A model that acted as a tester of the fixes, and `benchmark-local --suites gate`.
+
+**Symptom.** With 20 free addresses, 2 replacements a second and 100,000 flows, the median ADD took 200 ms instead of 6 ms. In the gate suite, 96.6% of the starts were late.
+
+**Cause.** Since the fix of [N206](bug-n206-network-reload.md), a request waited for a dump of the table if another ID had held its address in the last 10 to 20 s. The kernel visits every bucket, even of an empty table.
+
+**Fix.** An empty table is not dumped. While the addresses whose reuse delay has ended are no more than those with flows to delete, the batch runs after 2 to 4 s, ahead of reuse. In single runs on a busy machine, the median ADD took 13 ms, and 0.2% of the suite's starts were late. The suite's table is empty, so its result says nothing about a host with flows.
+
+**Test.** `TestEmptyFlowTableIsNotDumped` and `TestFlowsEndEarlyOnlyOnANearlyFullHost`.
+
+**Cost.** A nearly full host that releases addresses dumps the table every 2 s. A network reload there can lose its connections if its ADD comes more than 2 s after its DEL.
+
+**What remains.** If the table is not empty, a request still waits for a dump, at most 1 s, when its address is reused before the batch: within about 5 s on a nearly full host, or about 20 s for a static address or a small pool on a host with space. The latency metrics omit that wait. `TestImmediateReuseDoesNotWaitForAConntrackDump` is the expected failure, with a simulated dump.
+
+**Alternatives.** Neither was tried. Deleting at the release would bring back N206, and answering before the deletion would bring back [N119](bug-n119-udp-flow.md) for the duration of a dump.
