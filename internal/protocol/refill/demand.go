@@ -36,7 +36,7 @@ const (
 	minExtraRequiredCount = 8
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
-	// Without a sync, a host orders its site's free count divided by unsyncedShareDivisor, or minUnsyncedCount.
+	// Without a sync, a host orders the reachable free count divided by unsyncedShareDivisor, or minUnsyncedCount.
 	unsyncedShareDivisor = 8
 	minUnsyncedCount     = 32
 )
@@ -106,7 +106,7 @@ func (d *demand) sampleRate() int {
 }
 
 // recordOrder precedes each order. A host whose disk hangs can neither use nor return what it
-// gets. So beyond a small share of the site's free space, an order leaves only after a sync.
+// gets. So beyond a small share of the reachable free space, an order leaves only after a sync.
 // One sync covers the orders of a RequestTimeout, so that a slow disk delays a burst only once.
 func (d *demand) recordOrder(count int) (isDelayed bool) {
 	if d.host.Now() < d.syncedUntil {
@@ -115,8 +115,9 @@ func (d *demand) recordOrder(count int) (isDelayed bool) {
 	if d.budget.excessLatency > exportTimeout/2 {
 		return false // Grants are so slow that a further sync would refuse the waiting starts.
 	}
-	siteFreeCount := int(d.estimateMeanFree()) * len(d.host.State.Epoch(d.host.Member.Self().Domain).Members)
-	if d.unsyncedCount += count; d.unsyncedCount > max(siteFreeCount/unsyncedShareDivisor, minUnsyncedCount) {
+	reachableFreeCount := max(d.sites.sumInventories().FreeCount/linkCount,
+		int(d.estimateMeanFree())*len(d.host.State.Epoch(d.host.Member.Self().Domain).Members))
+	if d.unsyncedCount += count; d.unsyncedCount > max(reachableFreeCount/unsyncedShareDivisor, minUnsyncedCount) {
 		d.unsyncedCount, d.syncedUntil = 0, d.host.Now()+RequestTimeout
 		d.host.ForceSync()
 		return true
