@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"bytes"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/core/env"
+	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage/logformat"
@@ -138,6 +140,21 @@ func TestDataAndRuntimeDirectoriesThatAreRenamedBackAreVerified(t *testing.T) {
 	hosts[0].Start()
 	hosts[1].Start()
 	requireNewIdentity(t, host.Start(), identity, forgotten)
+}
+
+func TestRestoredMirrorIsVerifiedAfterAFailedStart(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
+	for _, stopped := range hosts {
+		stopped.Stop()
+	}
+	host := hosts[1]
+	require.NoError(t, os.RemoveAll(host.Config.Storage.DataDirectory))
+	invalid := host.Config
+	invalid.Listen = "127.0.0.1:65536"
+	_, err := daemon.Start(invalid, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "65536")
+	require.Equal(t, "verifying", host.Start().GetOverview().State)
 }
 
 func TestCutOffHostServesFromACurrentMirror(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/clusterkey"
 )
@@ -23,4 +24,19 @@ func TestMemberWithAnotherKeyIsListedUnderItsEndpoint(t *testing.T) {
 	hosts[0].WaitUntil("it lists the refusal", func(overview api.Overview) bool {
 		return slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal && problem.Endpoint == endpoint })
 	})
+}
+
+func TestOnlyADaemonThatDialsWithAnotherKeyBlocksAReclaim(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
+	destroyedID, unrelated := hosts[2].GetOverview().HostID, daemontest.NewHost(t, "x-1", "10.64.0.0/20")
+	unrelated.Config.Listen, unrelated.Config.KeyFile = hosts[2].Daemon.Endpoint(), unrelated.Config.KeyFile+".other"
+	require.NoError(t, clusterkey.Keyring{{2}}.CreateFile(unrelated.Config.KeyFile))
+	hosts[2].Stop()
+	unrelated.Start()
+	hosts[0].WaitUntil("it lists the refusal", func(overview api.Overview) bool {
+		return slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal })
+	})
+	_, err := client.Post[api.ReclaimResult](t.Context(), hosts[0].Client, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{destroyedID}, IsDestroyed: true})
+	require.NoError(t, err)
 }

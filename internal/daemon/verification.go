@@ -33,6 +33,12 @@ func (i *instance) getProgressPath() string {
 	return filepath.Join(i.config.Storage.RuntimeDirectory, "verified-"+i.config.Storage.Machine.BootID)
 }
 
+// getRestoreMarkerPath names an empty file that exists from a restore from
+// the mirror until verifyMirror, because the start can fail in between.
+func (i *instance) getRestoreMarkerPath() string {
+	return filepath.Join(i.config.Storage.RuntimeDirectory, "restored-from-mirror")
+}
+
 func (i *instance) getLastAlivePath() string {
 	return filepath.Join(i.config.Storage.DataDirectory, LastAliveFileName)
 }
@@ -46,6 +52,11 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 	if outcome := i.recovery.Outcome; outcome != storage.Intact && outcome != storage.RestoredFromMirror {
 		if err := os.RemoveAll(i.getProgressPath()); err != nil {
 			return verification.Progress{}, err
+		}
+	}
+	if i.recovery.Outcome == storage.RestoredFromMirror {
+		if err := os.WriteFile(i.getRestoreMarkerPath(), nil, 0o600); err != nil {
+			i.logger.Warn("cannot record the restore from the mirror", "error", err)
 		}
 	}
 	// A daemon of cluster version 1 leaves the file empty.
@@ -72,7 +83,9 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 // verifyMirror repeats the verification of a state that only the mirror had, because the runtime directory
 // may be an old copy too. The host has allocated during this boot, so its downtime is a short one.
 func (i *instance) verifyMirror(progress verification.Progress) verification.Progress {
-	isUnchecked := i.recovery.Outcome == storage.RestoredFromMirror && i.store.Err() == nil
+	_, markerErr := os.Lstat(i.getRestoreMarkerPath())
+	defer os.Remove(i.getRestoreMarkerPath())
+	isUnchecked := (i.recovery.Outcome == storage.RestoredFromMirror || markerErr == nil) && i.store.Err() == nil
 	if isUnchecked && progress.Phase.AllowsAllocation() && i.node.Replica.Supports(replica.FeatureChangeCounts) && i.node.CountMembers() > 1 {
 		progress.Phase = verification.Pending
 		i.writeProgress(progress)

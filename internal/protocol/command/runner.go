@@ -68,7 +68,8 @@ func (r *Runner) describeSelf() audit.Self {
 		self.Host.ID = id.String()
 	}
 	for _, problem := range r.node.Overlay.ListProblems() {
-		if problem.IsRefusal {
+		// A member with an old key also dials its peers, which an unrelated daemon does not.
+		if problem.IsRefusal && (!problem.MayBeUnrelated || len(state.Refusals) > 0) {
 			self.Refusals = append(self.Refusals, audit.Refusal{Endpoint: problem.Endpoint, Message: problem.Message})
 		}
 	}

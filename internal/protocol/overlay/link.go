@@ -138,7 +138,15 @@ func compareLinkIDs(a, b *link) int { return cmp.Compare(a.id, b.id) }
 func (t *linkTable) dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link {
 	t.countEvent("overlay.dials")
 	id := t.transport.Dial(endpoint)
-	dialed := &link{id: id, dialID: id, purpose: reason, endpoint: endpoint, peer: messaging.Peer{Node: node}, handleDialResult: handleResult}
+	dialed := &link{id: id, dialID: id, purpose: reason, endpoint: endpoint, peer: messaging.Peer{Node: node}}
+	dialed.handleDialResult = func(reply *hello, err error) {
+		if node != 0 && errors.Is(err, env.ErrUnknownKey) {
+			t.problems.recordProblem(endpoint, memberKeyError{err})
+		}
+		if handleResult != nil {
+			handleResult(reply, err)
+		}
+	}
 	t.addLink(dialed)
 	return dialed
 }

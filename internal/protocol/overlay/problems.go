@@ -25,12 +25,19 @@ type Problem struct {
 	Endpoint  string
 	Message   string
 	IsRefusal bool
+	// MayBeUnrelated means that a daemon of another cluster may merely have a dead member's endpoint.
+	MayBeUnrelated bool
 	// Age is the time since the problem last occurred.
 	Age time.Duration
 }
 
 // refusalError means that a peer was reached but is incompatible or sent an invalid frame.
 type refusalError struct{ error }
+
+// memberKeyError means that the daemon at a member's endpoint has another key.
+type memberKeyError struct{ error }
+
+func (e memberKeyError) Unwrap() error { return e.error }
 
 func isRefusal(err error) bool {
 	return errors.As(err, new(refusalError)) || errors.Is(err, env.ErrUnknownKey)
@@ -64,6 +71,7 @@ func (p *problemLog) removeEntry(endpoint string) problemEntry {
 func (p *problemLog) recordProblem(endpoint string, cause error) {
 	now := p.environment.Now()
 	problem := Problem{Endpoint: cmp.Or(endpoint, "an unknown endpoint"), Message: cause.Error(), IsRefusal: isRefusal(cause)}
+	problem.MayBeUnrelated = errors.As(cause, new(memberKeyError))
 	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: env.DistantPast}
 	if previous := p.removeEntry(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
 		entry.loggedAt = previous.loggedAt

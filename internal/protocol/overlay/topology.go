@@ -378,9 +378,6 @@ func (t *topology) dialContact(target *contact) {
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
-		if errors.Is(err, env.ErrUnknownKey) {
-			t.links.problems.recordProblem(target.member.Endpoint, err)
-		}
 		if reason == purposeJoiner && errors.Is(err, errOtherNode) {
 			// Such a dial costs both hosts a handshake, and joiners may have replaced a whole site.
 			t.scanCredit -= minScanRate / 2

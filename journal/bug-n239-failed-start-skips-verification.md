@@ -1,0 +1,13 @@
+# N239: a failed start cancelled the verification of a mirror
+
+**Found by.** A model that acted as a tester of the fix of N230, on real daemons.
+
+**Symptom.** A start restored an outdated mirror and then failed, for example on a port in use. The next start allocated forgotten addresses at once.
+
+**Cause.** The need for a verification was recorded only after the listener and the replay, and the next start found an intact directory.
+
+**Fix.** A file in the runtime directory records the restore as soon as the store is open. A kill during the opening itself is still not covered.
+
+**Test.** `TestRestoredMirrorIsVerifiedAfterAFailedStart`.
+
+**Cost.** None.
