@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,22 +22,27 @@ func TestMemberWithAnotherKeyIsListedUnderItsEndpoint(t *testing.T) {
 	outdated.Config.Listen, outdated.Config.KeyFile = endpoint, outdated.Config.KeyFile+".other"
 	require.NoError(t, clusterkey.Keyring{{2}}.CreateFile(outdated.Config.KeyFile))
 	outdated.Start()
-	hosts[0].WaitUntil("it lists the refusal", func(overview api.Overview) bool {
-		return slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal && problem.Endpoint == endpoint })
-	})
+	waitForRefusal(t, hosts[:2], endpoint)
 }
 
 func TestOnlyADaemonThatDialsWithAnotherKeyBlocksAReclaim(t *testing.T) {
 	t.Parallel()
 	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
 	destroyedID, unrelated := hosts[2].GetOverview().HostID, daemontest.NewHost(t, "x-1", "10.64.0.0/20")
-	unrelated.Config.Listen, unrelated.Config.KeyFile = hosts[2].Daemon.Endpoint(), unrelated.Config.KeyFile+".other"
+	endpoint := hosts[2].Daemon.Endpoint()
+	unrelated.Config.Listen, unrelated.Config.KeyFile = endpoint, unrelated.Config.KeyFile+".other"
 	require.NoError(t, clusterkey.Keyring{{2}}.CreateFile(unrelated.Config.KeyFile))
 	hosts[2].Stop()
 	unrelated.Start()
-	hosts[0].WaitUntil("it lists the refusal", func(overview api.Overview) bool {
-		return slices.ContainsFunc(overview.PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal })
-	})
+	waitForRefusal(t, hosts[:2], endpoint)
 	_, err := client.Post[api.ReclaimResult](t.Context(), hosts[0].Client, api.ReclaimPath, api.ReclaimRequest{Hosts: []string{destroyedID}, IsDestroyed: true})
 	require.NoError(t, err)
+}
+
+// waitForRefusal accepts any of peers, because only some hosts dial each member.
+func waitForRefusal(t *testing.T, peers []*daemontest.Host, endpoint string) {
+	listsRefusal := func(peer *daemontest.Host) bool {
+		return slices.ContainsFunc(peer.GetOverview().PeerProblems, func(problem api.PeerProblem) bool { return problem.IsRefusal && problem.Endpoint == endpoint })
+	}
+	require.Eventually(t, func() bool { return slices.ContainsFunc(peers, listsRefusal) }, time.Minute, 10*time.Millisecond)
 }
