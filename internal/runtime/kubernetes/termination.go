@@ -11,6 +11,9 @@ import (
 // absentSuccessorCheckCount gives the scheduler time to bind a successor that was created just before this pod's deletion.
 const absentSuccessorCheckCount = 3
 
+// stableReadinessDuration exceeds the time for which a restart of the kubelet can show a failing pod as ready.
+const stableReadinessDuration = 10 * time.Second
+
 // delayTermination returns a context that ends after ctx, once no unready successor depends on this pod.
 //
 // The DaemonSet controller deletes an old pod as soon as it seems unready, as after
@@ -30,13 +33,20 @@ func (a *agent) delayTermination(ctx context.Context) (context.Context, context.
 // waitForSuccessor returns once another pod on the node is ready, or there is none. It runs beside the agent's other methods.
 func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
 	hasSuccessor, isLogged, delay := false, false, time.Duration(0)
+	var firstReadyTime time.Time
 	for absentCount := 0; absentCount < absentSuccessorCheckCount && sleepFor(ctx, delay); {
 		pods, err := server.listPods(ctx, a.options.nodeName)
 		pods = slices.DeleteFunc(pods, func(other pod) bool {
 			return other.Metadata.Name == a.options.podName || other.Metadata.DeletionTimestamp != ""
 		})
-		// A restart of the kubelet can briefly show a failing pod as ready. One that works has the lock.
-		isReplaced := !a.isRunningDaemon.Load() && slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") })
+		hasReadyPod := slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") })
+		if !hasReadyPod {
+			firstReadyTime = time.Time{}
+		} else if firstReadyTime.IsZero() {
+			firstReadyTime = time.Now()
+		}
+		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which never requests it.
+		isReplaced := hasReadyPod && (!a.isRunningDaemon.Load() || time.Since(firstReadyTime) >= stableReadinessDuration)
 		// An uninstallation removes the service account.
 		if errors.Is(err, errNotPermitted) || isReplaced {
 			return

@@ -1,0 +1,26 @@
+package kubernetes
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRolledBackPodReturnsTheNodeToItsReadyPredecessor(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	deleted := node.startPod(podSpec{configure: func(o *options) { o.podName = "deleted" }}).waitUntilReady(t)
+	node.fake.editObjects(func() { node.fake.pods = `{"status": {"conditions": [{"type": "Ready", "status": "True"}]}}` })
+	defer node.fake.editObjects(func() { node.fake.pods = "" })
+	predecessor, err := openDaemonLock(deleted.options.runtimeDirectory)
+	require.NoError(t, err)
+	defer predecessor.Close()
+	var hasStopped atomic.Bool
+	go func() { deleted.stop(); hasStopped.Store(true) }()
+	// As in yieldToSuccessor, the predecessor waits for the lock without requesting it.
+	require.True(t, predecessor.yieldLock(t.Context(), time.Minute), "the deleted pod did not release the lock")
+	assert.Eventually(t, hasStopped.Load, time.Minute, tickInterval)
+}
