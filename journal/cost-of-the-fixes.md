@@ -1,0 +1,31 @@
+# What the bug fixes cost in speed
+
+Commit a80d4a5 and a later commit ran alternately, three times each, on 8 cores of a virtual AMD EPYC machine. Each bug's file has its costs in availability.
+
+## Allocation, ADD and DEL
+
+`benchmark-local --suites socket,attach --held 600 --running 600 --rates 500 --attachers shipped`, in ms:
+
+| | a80d4a5 | e6bf871 |
+|---|---|---|
+| Allocation, one caller, p50 | 0.46, 0.40, 0.38 | 0.50, 0.45, 0.47 |
+| Allocation, 64 callers, p50 | 1.48, 1.19, 1.12 | 1.45, 1.32, 1.38 |
+| ADD in a burst of 500, p50 | 4.8, 3.8, 4.3 | 3.9, 3.9, 4.6 |
+| The same, p99 | 7.0, 5.7, 6.5 | 6.3, 6.0, 7.9 |
+| DEL in a burst of 500, p50 | 95, 71, 75 | 105, 73, 120 |
+
+The cause of the slower allocation was not isolated. Each commit now checks more of the data directory, and the log counts changes.
+
+An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no test had shown.
+
+## The gate
+
+`benchmark-local --suites gate --duration 500ms`, without fork loops. The second run of a80d4a5, and the first and third of bab871e, waited for the machine's processors.
+
+| | a80d4a5 | bab871e |
+|---|---|---|
+| Late starts with recorded namespaces, % | 0, 0.8, 0 | 96.8, 96.6, 96.6 |
+| Late starts without them, % | 0, 0, 0 | 15.8, 3.8, 12.4 |
+| Static restart without them, median ms | 20, 37, 21 | 352, 186, 237 |
+
+The first row is N236. After its partial fix, one run on a busy machine had 0.2%, but only because the benchmark's conntrack table is empty. The other rows remain. Their probable cause is the search for namespaces that only a descriptor keeps (K11, N186); it was not isolated.
