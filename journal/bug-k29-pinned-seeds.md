@@ -35,3 +35,7 @@ Both limits now apply to the mean of 16 seeds. Each seed must have no waiting st
 **Why it stays.** The donor's sync is needed for uniqueness. Sending orders ahead of the other two would change the protocol, and was not tried. Higher watermarks and earlier urgency were tried before, and failed: see [paused-donors.md](paused-donors.md). It is a case of K17.
 
 **Test.** `TestRefillOutlastsTwoSlowSyncs` is the expected failure. It sets up two consecutive syncs, and fails on each of 150 seeds. Seed 102 itself is not pinned, because any change of a message's size can make it pass.
+
+## `TestBurstDuringSplitWaitsForNoPeer`: open
+
+A start waits for a peer on 2 of 24 seeds, both on a80d4a5 (seeds 4 and 18) and now (1 and 18). On seed 1, five starts wait, each under 10 ms. On seed 18, over 130 are late on both commits. The cause was not traced, and no fix was attempted. Seed 1's wait is an expected failure; its other assertions, and all of the later seeds', still apply.

@@ -21,11 +21,14 @@ func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
 	live := bytes.Repeat([]byte{1}, 8*maxUnusedBytes)
 	for range 2 {
 		runtime.GC()
+		// Otherwise the limit of a small heap can still apply, and cause a collection that counts the garbage as live.
+		updateMemoryLimit()
 		previousCount := countForcedCollections()
 		runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*maxUnusedBytes))
 		require.Eventually(t, func() bool {
 			_, unusedBytes := measureHeap()
-			return countForcedCollections() > previousCount && unusedBytes < 1<<20
+			// The runtime can keep several MB after a release, so the limit is the one that causes the next release.
+			return countForcedCollections() > previousCount && unusedBytes <= maxUnusedBytes
 		}, time.Minute, 100*time.Millisecond)
 	}
 	runtime.KeepAlive(live)
