@@ -10,7 +10,7 @@
 
 This rule caused regressions, and [has been replaced](bug-n193-older-copy-after-late-mount.md).
 
-**Rejected.** Merging the states would need a host with two identities. Refusing to start is impossible, because an empty mount point equals a new installation.
+**Rejected.** Merging the states would need a host with two identities. Refusing to start seemed impossible, because an empty mount point equals a new installation. That was wrong: [a record beside the mount point](bug-n235-identity-under-mount-point.md) now distinguishes them, and the rest of this file applies only without one.
 
 **Test.** `TestLateMountDisplacesAnUnneededState`, `TestLateMountKeepsAForkOfTheRunningState`, `TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk`, and the mutation `overwrite-other-state`.
 

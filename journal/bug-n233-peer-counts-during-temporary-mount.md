@@ -21,4 +21,6 @@
 
 **Cost.** The host forgets the counts that it saved during the mount, until a peer sends them again.
 
-**Still open.** If the host answers a membership round, gives or receives space, or stores a transfer as a voter during the mount, the covered state is still set aside, even though the host got no request. Accepting that file would forget a promise. A fix would have to write to both files during the mount, and was not attempted. `TestCoveredStateSurvivesAMembershipRound` is the expected failure.
+**Second fix.** After a membership round, a transfer or an allocation during the mount, a boot without that disk used to set the covered state aside and take a new identity. With [the mount record](bug-n235-identity-under-mount-point.md) it waits, and mounting the disk again restores everything (`TestHostThatVotedOnACoveringDiskWaitsForThatDisk`).
+
+**Still open.** If the covering filesystem is gone, as a tmpfs is, so is the only current state. Writing to both files was rejected on this argument, without an implementation: the daemon cannot know which disk later boots mount. If a boot accepts the covered file and allocates, the next can mount the other disk, whose file is valid and lacks that allocation. So only one file may stay usable. A mount without any local entry has that risk today, and relies on the verification by peers. `TestCoveredStateSurvivesAMembershipRound` is the expected failure.

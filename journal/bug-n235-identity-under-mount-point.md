@@ -6,8 +6,24 @@
 
 **Cause.** Beside another identity, `checkDisplacement` keeps the running state if it holds any allocation, also one of an earlier boot.
 
-**Not fixed.** It widens [the remainder of N10](bug-n10-late-mount.md). Both states hold acknowledged allocations, so either choice sets some aside, and the sequences of two identities have no order. A full fix must merge the two, and was not attempted.
+Every late-mount bug (N10, N108, N193, N196, N234 and this one) has the same deeper cause: a daemon serves from the directory under the mount point. Two states then hold acknowledged entries, and no choice between them is right.
 
-**Rejected, from reading.** Ignoring the allocations of earlier boots would let any other usable state displace a host's real one after a reboot.
+**Fix.** Before the store acknowledges a local entry on a mounted disk, it writes a *mount record* beside the mount point, on the parent filesystem. `Open` fails with `ErrUnmounted` while a record names the data directory and nothing is mounted there. systemd and the Kubernetes agent repeat the start. `reset` and `adopt-state` remove the record.
 
-**Test.** `TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk` is the expected failure.
+**Proof.** A fork needs a local entry on the disk, and a later one under the mount point. The record is durable before the first. Every start checks it before the second, and a running daemon refuses an unmount (N9). So the second entry needs an operator's command.
+
+**Alternatives.**
+
+| Option | Why not |
+|---|---|
+| Merge the states | A host would need two identities, and two copies may have given out the same address. |
+| Ignore the allocations of earlier boots | Any other usable state could displace a host's real one after a reboot. |
+| Write the record under the mount point | It needs `CAP_SYS_ADMIN`, and some mounts require an empty directory. |
+| Read `/etc/fstab` | It omits mount units and scripts, and a pod does not see it. |
+| Record every ancestor | Each host with a separate `/var` would get a file in `/`, although the packaged unit already waits for `/var`. |
+
+**Test.** `TestBootWithoutTheDiskTakesNoNewIdentity`, `TestBootWithoutTheDiskNeverOpensTheCoveredCopy`, `TestHostContinuesWithoutItsRecordedDisk`, `TestRepeatedLateMountsKeepEveryAllocation`, and the mutations `start-records-no-mount` and `covering-disk-is-not-recorded`. The last test replaces the expected failure, which renamed directories in place of mounts. The testers' late-mount scripts need a daemon that serves without its disk, so their set-up now fails.
+
+**Cost.** A host whose disk is gone for good needs another disk or `ringlet reset`; it used to join as a new host by itself. The daemon writes one file outside its directories.
+
+**Still open.** There is no record before this release has run on the disk, if the parent directory is unwritable or does not survive a reboot, for a bind mount within one filesystem or a mount above the data directory's parent, or in a pod whose data directory is a symbolic link. The choice between two states therefore stays in the code. `TestLateMountKeepsTheAllocationsOfBothStates` is the expected failure.

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/testing/knownbug"
 )
 
+// Renames leave no mount record.
 func TestLateMountKeepsTheAllocationsOfBothStates(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, testCIDR)

@@ -1,36 +1,45 @@
 package daemon_test
 
 import (
-	"fmt"
+	"log/slog"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"ringlet/internal/daemon"
+	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/loopdisk"
 )
 
-func TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk(t *testing.T) {
+// runWithDisk runs action while disk covers the data directory of host, and then ends the boot of host.
+func runWithDisk(t *testing.T, host *daemontest.Host, disk *loopdisk.Disk, action func()) {
+	directory := host.Config.Storage.DataDirectory
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	require.NoError(t, unix.Mount(disk.MountPoint, directory, "", unix.MS_BIND, ""))
+	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
+	action()
+	host.Stop()
+	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
+}
+
+func requireStartNeedsDisk(t *testing.T, host *daemontest.Host) {
+	_, err := daemon.Start(host.Config, slog.New(slog.DiscardHandler))
+	require.ErrorIs(t, err, storage.ErrUnmounted)
+}
+
+func TestRepeatedLateMountsKeepEveryAllocation(t *testing.T) {
 	t.Parallel()
-	host := startSingleHost(t, testCIDR)
-	rebootOnOtherDirectory := func(bootID string) {
-		swapDataDirectory(t, host)
-		host.Config.Storage.Machine = storage.MachineIdentity{BootID: bootID}
-		rebootHost(t, host)
+	disk, host := loopdisk.Mount(t), daemontest.NewHost(t, "a-1", testCIDR)
+	runWithDisk(t, host, disk, func() { host.Start().InitCluster().MustAllocate("first") })
+	for index, id := range []string{"second", "third"} {
+		requireStartNeedsDisk(t, host)
+		runWithDisk(t, host, disk, func() {
+			host.Start().WaitUntilServing()
+			require.Len(t, host.ListAddresses(), index+1)
+			host.MustAllocate(id)
+		})
 	}
-	rebootOnOtherDirectory("second-boot")
-	host.InitCluster().MustAllocate("without-disk")
-	rebootOnOtherDirectory("third-boot")
-	host.WaitUntilServing()
-	expected := host.MustAllocate("on-disk")
-	rebootOnOtherDirectory("fourth-boot")
-	host.WaitUntilServing()
-	require.Contains(t, host.ListAddresses(), "without-disk")
-	swapDataDirectory(t, host)
-	host.Start().WaitUntilServing()
-	var violation error
-	if addresses := host.ListAddresses(); addresses["on-disk"] != expected {
-		violation = fmt.Errorf("the allocations are %v, expected the ID on-disk with %v", addresses, expected)
-	}
-	knownbug.ExpectFailure(t, "N235", violation)
 }

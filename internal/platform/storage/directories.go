@@ -51,6 +51,8 @@ type directories struct {
 	lockedDirectoryID filesystem.FileID
 	// location is where this boot last saved the state. It is zero if that is unknown.
 	location location
+	// isUnmountAccepted is set by AdoptState, which declares that no disk will cover the data directory again.
+	isUnmountAccepted bool
 }
 
 func lockDirectories(options Options) (*directories, error) {
@@ -109,7 +111,7 @@ func (d *directories) relockDataDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err := d.location.checkMounted(current); err != nil {
+	if err := d.checkMounted(current); err != nil {
 		return err
 	}
 	// The configured path may be a symbolic link whose target was deleted.

@@ -42,14 +42,10 @@ func (d *directories) readLocation() (current location, err error) {
 	return current, err
 }
 
-// checkMounted refuses the directory that an unmount has uncovered at l's path.
+// isUncovered reports whether current is the directory that an unmount has uncovered at l's path.
 // The next boot would mount the disk over whatever is saved there.
-func (l location) checkMounted(current location) error {
-	if current.ResolvedPath != l.ResolvedPath || current.FileID == l.FileID || len(current.MountPoint) >= len(l.MountPoint) {
-		return nil
-	}
-	return fmt.Errorf("%w; mount a working disk at %s, or, if no boot will mount one there again, stop the daemon and run `ringlet adopt-state`",
-		ErrUnmounted, l.MountPoint)
+func (l location) isUncovered(current location) bool {
+	return current.ResolvedPath == l.ResolvedPath && current.FileID != l.FileID && len(current.MountPoint) < len(l.MountPoint)
 }
 
 // isOtherDirectory reports whether current is known to be another directory than l.

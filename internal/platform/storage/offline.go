@@ -20,7 +20,7 @@ func Reset(options Options) error {
 		if err != nil {
 			return err
 		}
-		return w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName))
+		return errors.Join(w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName)), w.removeMountRecords())
 	})
 }
 
@@ -36,9 +36,9 @@ func AdoptState(options Options) error {
 		if err != nil {
 			return err
 		}
-		isUnmounted := w.location.checkMounted(directory) != nil
+		isUnmounted := w.checkMounted(directory) != nil
 		if isUnmounted {
-			w.location.MountPoint = directory.MountPoint
+			w.isUnmountAccepted = true
 			_, isOwnMirror, err := w.readMirror(directory)
 			if err != nil {
 				return err

@@ -116,7 +116,7 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if isOwnMirror {
 		w.mirrorSalt = mirror.Header.Salt
 	}
-	if err := w.location.checkMounted(current); err != nil {
+	if err := w.checkMounted(current); err != nil {
 		if !isOwnMirror {
 			return recovered, err
 		}

@@ -204,6 +204,7 @@ func (w *writer) supersedePreviousFiles(entries []byte) {
 	if len(entries) == 0 || (areReplicated && err == nil) {
 		return
 	}
+	w.recordMount()
 	for _, file := range w.previousFiles {
 		w.closeSuperseded(file, w.log.header.StateID)
 	}

@@ -127,7 +127,7 @@ func (w *writer) rewriteMirror(state stateFrames) error {
 	if err != nil {
 		return err
 	}
-	if err := w.location.checkMounted(current); err != nil {
+	if err := w.checkMounted(current); err != nil {
 		return err
 	}
 	current.FirstSequence, current.MirrorSalt = state.tail.Sequence, w.mirrorSalt
@@ -135,6 +135,14 @@ func (w *writer) rewriteMirror(state stateFrames) error {
 		current.FirstSequence = w.location.FirstSequence
 	}
 	w.location = current
+	if w.isUnmountAccepted {
+		if err := w.removeMountRecords(); err != nil {
+			return err
+		}
+	}
+	if len(w.previousFiles) == 0 {
+		w.recordMount()
+	}
 	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
 }
 
