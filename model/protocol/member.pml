@@ -184,6 +184,10 @@ inline answer_as_member() {
     /* The answer of a host without a row counts as its reported first admission. */
     WHEN(!CONTAINS(epochs[newest].members, self)) RAISE(reported_admissions[self], SELF.identity_epoch) END_WHEN;
     record_answer();
+    WHEN(epochs[newest].gaps != 0 && IS_ENFORCED(report_ring_in_gap)) merge_ring(checkpoint, SELF.ring) END_WHEN;
+    WHEN(epochs[newest].gaps != 0 && SELF.is_export_pending && IS_ENFORCED(report_exports_in_gap))
+      merge_ring(reported_exports, SELF.exported)
+    END_WHEN;
     for (address : 0 .. LAST_ADDRESS) {
       WHEN(CONTAINS(SELF.answered_addresses, address)) RAISE(checkpoint[address], SELF.ring[address]) END_WHEN
     }

@@ -24,6 +24,9 @@
 #ifndef STORING_VOTERS
 #define STORING_VOTERS 15 /* The voters that writes and proposals can reach. It includes a majority. */
 #endif
+#ifndef POLLED_VOTERS
+#define POLLED_VOTERS 15 /* The voters that polls can reach. */
+#endif
 #ifndef INITIAL_OWNER
 #define INITIAL_OWNER(address) 0
 #endif

@@ -12,7 +12,7 @@ mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
-  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed
+  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap
 };
 
 /* Rules of the ring. */
@@ -78,8 +78,10 @@ mtype = {
   write_needs_spare_voter,  /* A write that it acknowledges needs one more voter. */
   record_gap,               /* A poll without that spare voter records a gap, */
   distrust_previous_voter,  /* also in the round after the one that records the boot. */
-  gap_blocks_retirement,    /* A gap blocks every retirement */
-  gap_blocks_takeover,      /* and takeover, */
+  gap_blocks_retirement,    /* A gap blocks the retirement of a member that has not answered since, */
+  report_ring_in_gap,       /* with its whole ring */
+  report_exports_in_gap,    /* and its pending exports. */
+  gap_blocks_takeover,      /* It blocks takeovers from all owners but the members that the round retires, */
   gap_keeps_absent_identity, /* and keeps an absent identity of its epoch from retiring. */
   report_gap_writes         /* The silent voters keep the writes of that epoch. */
 };

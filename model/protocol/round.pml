@@ -15,6 +15,9 @@
 #define ARE_LINKED(first, second) (IS_ENFORCED(link_members) && STARTS_BY_END_OF(first, second) && STARTS_BY_END_OF(second, first))
 #define IS_RECLAIMABLE(record) \
   (NAMES(record, POOL) || (record) != 0 && OWNER(record) < MEMBER_COUNT && IS_RETIRED(OWNER(record), newest + 1))
+/* The code blocks for one more epoch, because a change of voters can delay the record of a gap. */
+#define PRECEDES_GAP(host) (NEXT.gaps >> rows[host].last_answered != 0)
+#define NAMES_POLLED_MEMBER(record) (OWNER(record) < MEMBER_COUNT && CONTAINS(epochs[newest].members, OWNER(record)))
 
 hidden byte blockers, retained, pass;
 
@@ -66,7 +69,9 @@ inline compute_table() {
 
 inline retire_members() {
   blockers = NEXT.members & ~(IS_ENFORCED(fence_before_retiring) -> epochs[newest].fenced_members : NEXT.fenced_members);
-  WHEN(NEXT.gaps != 0 && IS_ENFORCED(gap_blocks_retirement)) blockers = NEXT.members END_WHEN;
+  for (host_index : 0 .. MEMBER_COUNT - 1) {
+    WHEN(IS_ENFORCED(gap_blocks_retirement) && CONTAINS(NEXT.members, host_index) && PRECEDES_GAP(host_index)) ADD(blockers, host_index) END_WHEN
+  }
   retained = blockers;
   for (pass : 1 .. MEMBER_COUNT) {
     for (host_index : 0 .. MEMBER_COUNT - 1) {
@@ -103,7 +108,8 @@ inline compute_records() {
     NEXT.records[address] = (reported_exports[address] > checkpoint[address] -> reported_exports[address] : 0);
     written = (IS_ENFORCED(apply_exports) -> MAX(checkpoint[address], reported_exports[address]) : checkpoint[address]);
     WHEN(NEXT.records[address] != 0) report_event(export_decided) END_WHEN;
-    WHEN(IS_RECLAIMABLE(written) && (NEXT.gaps == 0 || !IS_ENFORCED(gap_blocks_takeover)))
+    WHEN(IS_RECLAIMABLE(written) && (NEXT.gaps == 0 || NAMES_POLLED_MEMBER(written) || !IS_ENFORCED(gap_blocks_takeover)))
+      WHEN(NEXT.gaps != 0) report_event(taken_over_in_gap) END_WHEN;
       WHEN(OWNER(written) == POOL) report_event(pool_taken_over) END_WHEN;
       NEXT.records[address] = RECORD(FIRST_VERSION(NEXT.generation), new_owner, NO_GRANTOR, 0)
     END_WHEN

@@ -44,7 +44,7 @@ proctype voter(byte self) {
   byte sender, number;
   do
   :: d_step {
-       IS_POLLING && !CONTAINS(answered_voters, self) && CONTAINS(VOTERS(newest) | PREVIOUS_VOTERS, self) ->
+       IS_POLLING && !CONTAINS(answered_voters, self) && CONTAINS((VOTERS(newest) | PREVIOUS_VOTERS) & POLLED_VOTERS, self) ->
        answer_as_voter()
      }
   :: d_step { /* The oldest image loses the most. Any message can bring a later epoch again. */

@@ -22,7 +22,8 @@ type VoterBoot struct {
 }
 
 // Gap says that the quorum writes and the checkpoint under Epoch may have survived only on
-// SilentVoters. The domain retires no host and takes no range over until one of them answers a poll.
+// SilentVoters. Until one of them answers a poll, the domain reclaims only the ranges of members
+// that have sent their whole ring and their pending exports since, which hold all of their transfers.
 type Gap struct {
 	Epoch        uint32 `cbor:"1,keyasint"`
 	SilentVoters Voters `cbor:"2,keyasint"`
@@ -48,6 +49,32 @@ func (e *Epoch) HasGap() bool { return len(e.Gaps) > 0 }
 // HasGapAt reports whether the epoch with the given number has a Gap.
 func (e *Epoch) HasGapAt(number uint32) bool {
 	return slices.ContainsFunc(e.Gaps, func(gap Gap) bool { return gap.Epoch == number })
+}
+
+// followsGaps reports whether the epoch with the given number already had every Gap of e.
+// Only then has each answer to its poll brought a whole ring.
+func (e *Epoch) followsGaps(number uint32) bool {
+	return !slices.ContainsFunc(e.Gaps, func(gap Gap) bool { return number < gap.Epoch+2 })
+}
+
+func (e *Epoch) isBlockedByGap(linkedSet []*Member) bool {
+	return slices.ContainsFunc(linkedSet, func(member *Member) bool { return !e.followsGaps(e.GetInterval(member).LastAnswered) })
+}
+
+// FindMembersBlockedByGap returns the inactive members that cannot retire until a Gap is closed.
+func (e *Epoch) FindMembersBlockedByGap() map[hostid.ID]bool {
+	if !e.HasGap() {
+		return nil
+	}
+	isBlocked := make(map[hostid.ID]bool)
+	for _, set := range e.listLinkedSets(e.listInactiveMembers()) {
+		if e.isBlockedByGap(set) {
+			for _, member := range set {
+				isBlocked[member.ID] = true
+			}
+		}
+	}
+	return isBlocked
 }
 
 // CanCloseGaps reports whether answers from nodes would leave no Gap.
@@ -107,6 +134,7 @@ func (e *Epoch) recordGaps(polled *Epoch, poll *PollResult) {
 			e.Gaps = append(e.Gaps, gap)
 		}
 	}
+	e.NeedsFollowUp = e.NeedsFollowUp || !e.followsGaps(polled.Number)
 }
 
 // recordBoots sets the boot tokens of e, the successor of polled, whose voters are final.

@@ -30,7 +30,7 @@ func (e *Epoch) listLinkedSets(members []*Member) [][]*Member {
 func (e *Epoch) removeRetired(previous *Epoch) {
 	isRetired := make(map[*Member]bool)
 	for _, set := range e.listLinkedSets(e.Members) {
-		if !e.HasGap() && canRetire(set, previous) {
+		if !e.isBlockedByGap(set) && canRetire(set, previous) {
 			for _, member := range set {
 				isRetired[member] = true
 			}
@@ -45,18 +45,21 @@ func canRetire(set []*Member, polled *Epoch) bool {
 	return !slices.ContainsFunc(set, func(member *Member) bool { return !polled.HasState(member.ID, Fenced) })
 }
 
-// FindBlockers maps each fenced member to the suspended members that are linked
-// with it. A fenced member without any retires in the next round that all active
-// members answer, unless the domain has a Gap.
-func (e *Epoch) FindBlockers() map[*Member][]*Member {
-	var inactive []*Member
+func (e *Epoch) listInactiveMembers() (inactive []*Member) {
 	for _, member := range e.Members {
 		if member.State != Active {
 			inactive = append(inactive, member)
 		}
 	}
+	return inactive
+}
+
+// FindBlockers maps each fenced member to the suspended members that are linked
+// with it. A fenced member without any retires in the next round that all active
+// members answer, unless a Gap blocks it.
+func (e *Epoch) FindBlockers() map[*Member][]*Member {
 	result := make(map[*Member][]*Member)
-	for _, set := range e.listLinkedSets(inactive) {
+	for _, set := range e.listLinkedSets(e.listInactiveMembers()) {
 		blockers := slices.DeleteFunc(slices.Clone(set), func(member *Member) bool { return member.State == Fenced })
 		for _, member := range set {
 			if member.State == Fenced {

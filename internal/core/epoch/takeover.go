@@ -21,7 +21,7 @@ func (e *Epoch) IsReclaimable(owner hostid.ID) bool {
 // ShouldTakeOver reports whether the round that builds e from polled takes over a range with register.
 func (e *Epoch) ShouldTakeOver(register ring.Register, polled *Epoch, closures *Closures) bool {
 	switch {
-	case e.HasGap():
+	case e.HasGap() && (closures.IsLocked(register) || polled.FindMember(register.Owner) == nil):
 		return false
 	case closures.IsLocked(register):
 		return e.TakesOverLockedRanges(closures)

@@ -82,6 +82,6 @@ func (r *reporter) explainGap(newest *epoch.Epoch) string {
 		}
 		names = append(names, name)
 	}
-	return advice.CauseVoterRebooted.Explainf("site %q reclaims no space, because a voter has rebooted, possibly from an old disk, "+
-		"and only these silent voters can show what it had stored: %s", newest.Site, strings.Join(names, ", "))
+	return advice.CauseVoterRebooted.Explainf("site %q cannot reclaim hosts that have not answered since a voter has rebooted, possibly from an old disk, "+
+		"because only these silent voters can show what it had stored: %s", newest.Site, strings.Join(names, ", "))
 }

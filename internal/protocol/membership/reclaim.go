@@ -103,7 +103,7 @@ func (r *reclaimRun) isSettled() bool {
 		isBlocked := slices.ContainsFunc(blockers[newest.FindMember(id)], func(blocker *epoch.Member) bool {
 			return r.declaredUnder[blocker.ID] == 0
 		})
-		isSettled = isSettled && (r.isAlive[id] || newest.IsRetired(id) || isBlocked || (newest.HasGap() && newest.HasState(id, epoch.Fenced)))
+		isSettled = isSettled && (r.isAlive[id] || newest.IsRetired(id) || isBlocked || (newest.HasState(id, epoch.Fenced) && newest.FindMembersBlockedByGap()[id]))
 	}
 	return isSettled
 }

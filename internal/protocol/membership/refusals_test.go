@@ -69,6 +69,18 @@ func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
 	require.Equal(t, advice.CauseLeaveUnconfirmed, api.ConvertError(call.Wait().Err).Cause)
 }
 
+func TestLeaveThatIsCutOffReportsItsOutcome(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	leaver, id := sites[0][3], sites[0][3].ID()
+	call := leaver.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, leaver.Node.Membership.HasLeft))
+	cluster.Isolate(leaver)
+	err := call.Wait().Err
+	cluster.Heal()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return getEpoch(sites[0][0]).IsRetired(id) }))
+	knownbug.ExpectFailure(t, "K20", err)
+}
+
 func TestMistypedIdentityIsRefused(t *testing.T) {
 	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	id := simulator.DestroyHosts(sites[0][2])[0]

@@ -117,7 +117,7 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		if ignoredHook != "" {
 			report.Explanation += "; the fence hook is not asked, because " + ignoredHook
 		}
-	case newest.HasGap():
+	case isRetired && newest.HasGap(), newest.FindMembersBlockedByGap()[member.ID]:
 		report.Missing, report.Explanation = NeedsRecovery, r.explainGap(newest)
 	case len(blockers) > 0:
 		report.Missing = NeedsBlockers

@@ -58,19 +58,20 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 }
 
 // listUnreportedRecords returns the records for an answer as id, or false if the
-// answer must bring the whole ring. That of a recent voter or of a gap's voter holds the checkpoint,
-// and any host may hold the only copy of a closed domain's record.
+// answer must bring the whole ring. That of a recent voter holds the checkpoint, and any host
+// may hold the only copy of a record of a gap's checkpoint or of a closed domain.
 func (r *responder) listUnreportedRecords(id hostid.ID) (records ring.Records, isSufficient bool) {
-	if id.Domain != r.id || r.getNewestEpoch().IsGapVoter(r.self.Node) || r.getNewestEpoch().IsRecentVoter(r.self.Node) || r.replica.HasUnreleasedClosure() {
+	if id.Domain != r.id || r.getNewestEpoch().HasGap() || r.getNewestEpoch().IsRecentVoter(r.self.Node) || r.replica.HasUnreleasedClosure() {
 		return nil, false
 	}
 	return r.unreported.listRecords()
 }
 
-// listReportedExports returns the host's own pending exports while a closure is not released.
-// One that began before the closure could otherwise complete after the takeover of its range.
+// listReportedExports returns the host's own pending exports while a closure is not released, or polled has a gap.
+// One that began before the closure could otherwise complete after the takeover of its range,
+// and one that an epoch has decided could be lost with the gap's checkpoint.
 func (r *responder) listReportedExports(polled *epoch.Epoch) []storedWrite {
-	if r.identity.ID.Domain != r.id || !r.replica.HasUnreleasedClosure() {
+	if r.identity.ID.Domain != r.id || (!r.replica.HasUnreleasedClosure() && !polled.HasGap()) {
 		return nil
 	}
 	var writes []storedWrite

@@ -113,7 +113,7 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonMachineID
 	case s.needsClosureRound():
 		return reasonClosure
-	case !newest.HasGap() && hasUnblockedMember(newest):
+	case hasUnblockedMember(newest):
 		return reasonRetirement
 	case !newest.HasGap() && s.hasReclaimableRange():
 		return reasonTakeover
@@ -129,8 +129,9 @@ func (s *scheduler) findRoundReason() roundReason {
 }
 
 func hasUnblockedMember(newest *epoch.Epoch) bool {
-	for _, blockers := range newest.FindBlockers() {
-		if len(blockers) == 0 {
+	isBlockedByGap := newest.FindMembersBlockedByGap()
+	for member, blockers := range newest.FindBlockers() {
+		if len(blockers) == 0 && !isBlockedByGap[member.ID] {
 			return true
 		}
 	}

@@ -2,14 +2,23 @@ package mutation
 
 func init() { Mutations = append(Mutations, rebootMutations...) }
 
-var spareVoterTests = Test{"internal/testing/simulator/scenario", "SpareVoter"}
+var (
+	spareVoterTests = Test{"internal/testing/simulator/scenario", "SpareVoter"}
+	gapAnswerTests  = Test{"internal/testing/simulator/scenario", "TestAnswerInAGap"}
+)
 
 // rebootMutations remove the rules for a voter that may run on an old disk.
 var rebootMutations = []Mutation{
 	removeRule("reboot-keeps-boot-token",
 		returnEarly("protocol/membership/reboots.go", "RecordReboot()", "")),
 	removeRule("gap-blocks-no-reclaim",
-		returnEarly("core/epoch/reboots.go", "HasGap() bool", "false")),
+		returnEarly("core/epoch/reboots.go", "isBlockedByGap(linkedSet []*Member) bool", "false")),
+	removeTestedRule("gap-blocks-no-takeover", Test{"internal/core/epoch", "TestGap"},
+		Edit{"core/epoch/takeover.go", "case e.HasGap() &&", "case false &&"}),
+	removeTestedRule("answer-in-a-gap-omits-the-ring", gapAnswerTests,
+		Edit{"protocol/membership/responder.go", " || r.getNewestEpoch().HasGap()", ""}),
+	removeTestedRule("answer-in-a-gap-omits-exports", gapAnswerTests,
+		Edit{"protocol/membership/responder.go", " && !polled.HasGap()", ""}),
 	removeRule("absent-identity-retires-in-a-gap",
 		Edit{"core/epoch/epoch.go", " && !e.HasGapAt(id.Epoch)", ""}),
 	removeTestedRule("writes-of-a-gap-expire", Test{"internal/testing/simulator/scenario", "TestSilentVoterReports"},

@@ -4,6 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -38,4 +42,71 @@ func TestSiteReclaimsOnceARebootedVoterRestoresItsQuorum(t *testing.T) {
 		s.waitForTakeover(b[0], destroyedID)
 		s.requireRecovery()
 	}
+}
+
+// runWithPermanentGap runs steps on a site of seven hosts, after one of its three voters has rebooted
+// while another, destroyedID, was destroyed. members holds the running hosts that are no voters.
+func runWithPermanentGap(t *testing.T, steps func(d *transferDriver, members []*host, destroyedID hostid.ID)) {
+	runScript(t, simulator.Options{MaxVoterCount: 3}, func(s *script) {
+		d := &transferDriver{script: s}
+		d.bootstrapSites(7, 3)
+		listVoters := func(observer *host) []*host {
+			return d.FilterHosts(func(member *host) bool {
+				return member.IsRunning() && getEpoch(observer, observer.ID()).Voters.Contains(member.ID().Node)
+			})
+		}
+		voters := listVoters(d.a[0])
+		destroyedID := simulator.DestroyHosts(voters[1])[0]
+		voters[0].Reboot()
+		d.RunFor(promisedTimeout)
+		d.True(getEpoch(voters[2], destroyedID).HasGap())
+		steps(d, excludeHosts(d.a, append(listVoters(voters[2]), voters[1])...), destroyedID)
+		d.shouldDrop = nil
+		d.NoError(voters[2].Recover().Wait().Err)
+		d.requireRecovery()
+	})
+}
+
+func TestGapDelaysNoHostThatHasAnsweredSince(t *testing.T) {
+	runWithPermanentGap(t, func(d *transferDriver, members []*host, destroyedID hostid.ID) {
+		// A leave needs the refill messages.
+		d.InterceptMessage = func(message *simulator.Message) { message.Deliver() }
+		operator, leaverID := members[0], members[1].ID()
+		d.Equal(membership.NeedsRecovery, d.getReport(operator, true, destroyedID).Missing)
+		d.NoError(members[1].Leave().Wait().Err)
+		d.waitForTakeover(operator, leaverID)
+		laterID := simulator.DestroyHosts(members[2])[0]
+		d.Equal(membership.NeedsNothing, d.getReport(operator, true, laterID).Missing)
+		d.waitForTakeover(operator, laterID)
+
+		d.RunFor(settleTime)
+		number := getEpochNumber(operator)
+		d.RunFor(promisedTimeout)
+		d.Equal(number, getEpochNumber(operator))
+		d.True(getEpoch(operator, destroyedID).HasState(destroyedID, epoch.Fenced))
+	})
+}
+
+func TestAnswerInAGapBringsTheWholeRing(t *testing.T) {
+	runWithPermanentGap(t, func(d *transferDriver, members []*host, _ hostid.ID) {
+		kinds := make(map[messaging.Kind]bool)
+		d.shouldDrop = func(message *simulator.Message) bool {
+			if message.Type == "answer" && message.From == members[0] {
+				kinds[message.Kind] = true
+			}
+			return false
+		}
+		d.reclaimHost(members[0], members[1])
+		d.Equal(map[messaging.Kind]bool{messaging.KindAnswer: true}, kinds)
+	})
+}
+
+func TestAnswerInAGapBringsPendingExports(t *testing.T) {
+	runWithPermanentGap(t, func(d *transferDriver, members []*host, _ hostid.ID) {
+		span := selectSpan(members[0], 0)
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Kind == messaging.KindWriteRequest }
+		d.True(d.transferSpan(members[0], d.b[0], span))
+		d.reclaimHost(members[0], members[1])
+		d.True(hasAdopted(d.b[0], span))
+	})
 }

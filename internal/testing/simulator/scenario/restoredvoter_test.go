@@ -226,3 +226,16 @@ func TestRestoredVoterAndAnOutdatedOneDecideNoEpochAgain(t *testing.T) {
 		})
 	}))
 }
+
+// The restored host sees exactly what it would after a reboot, had no host joined.
+func TestRestoredOnlyVoterDecidesNoEpochAgain(t *testing.T) {
+	knownbug.ExpectFailure(t, "K5", findViolation(t, 1, func(d *transferDriver) {
+		image, joiner := d.a[0].Disk.CopyImage(), d.AddHost("a")
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.separateGroups([]*host{joiner})
+		d.a[0].RestoreOldDisk(image)
+		d.RunFor(settleTime)
+		d.AddHost("a")
+		d.RunFor(promisedTimeout)
+	}))
+}
