@@ -30,6 +30,7 @@ type notifier struct {
 	identity  *identityKeeper
 	scheduler *scheduler
 	health    *healthTracker
+	split     *splitDetector
 
 	retry           *retry
 	descriptionTask *env.Task
@@ -129,6 +130,9 @@ func (n *notifier) reportUnreachable() {
 		if n.health.isSuspected(node) && n.health.shouldReport(n.getNewestEpoch(), node) {
 			n.countEvent("unreachable_reported")
 			n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, messaging.KindNotice, notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true})
+			if n.requestCount >= ignoredRequestCount && n.id == n.identity.ID.Domain && !n.isVoter() {
+				n.split.pollMembersWithoutVoters()
+			}
 			return
 		}
 	}

@@ -67,7 +67,7 @@ func (r *reporter) listUnreachableHosts() []HostReport {
 		isUnreachable := split.isUnreachable()
 		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && r.estimateQuorum(newest)
 		for _, member := range newest.Members {
-			isSilent := isUnreachable || split.hasMissedPoll(member.ID.Node) || r.health.isSuspected(member.ID.Node)
+			isSilent := split.hasMissedPoll(member.ID.Node) || r.health.isSuspected(member.ID.Node)
 			if member.State != epoch.Active || isSilent || r.storage.hasFailedStorage(member.ID.Node) {
 				reports = append(reports, r.createReport(newest, member, blockers[member], hasQuorum))
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -37,8 +36,21 @@ func TestDeadHostsOfASiteWithoutAQuorumAreUnreachable(t *testing.T) {
 }
 
 func TestDeadHostsOfASiteWithoutAnyVoterAreUnreachable(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 30)
-	voters := simulator.DestroyHosts(listVoters(cluster, sites[1][0])...)
-	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N85", checkUnreachableCounts(cluster, len(voters)))
+	for seed := range uint64(12) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 3, 30)
+		voters := listVoters(cluster, sites[1][0])
+		for _, stopped := range voters {
+			stopped.CutPower()
+		}
+		cluster.RunFor(time.Minute)
+		for range 60 {
+			require.NoError(t, checkUnreachableCounts(cluster, len(voters)), "seed %d", seed)
+			cluster.RunFor(5 * time.Second)
+		}
+		for _, stopped := range voters {
+			stopped.Start()
+		}
+		cluster.RunFor(30 * time.Second)
+		require.NoError(t, checkUnreachableCounts(cluster, 0), "seed %d", seed)
+	}
 }

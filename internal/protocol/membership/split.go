@@ -18,6 +18,10 @@ const (
 	splitPollInterval = 15 * time.Second
 	splitPollJitter   = time.Second
 	splitRetention    = 3 * splitPollInterval
+	// memberPollInterval is the least time from a report of silent members to the next poll without a voter.
+	memberPollInterval = 10 * time.Second
+	// ignoredRequestCount requests for a round under one epoch precede such a poll.
+	ignoredRequestCount = 4
 )
 
 // splitPoll asks a remote voter whether it is reachable, and is also its answer.
@@ -56,16 +60,46 @@ func (t *domainTable) endSplit(node hostid.Node) {
 // publishSilentMembers tells the fleet what no epoch can record while the domain's polls keep failing.
 func (r *round) publishSilentMembers() {
 	c := r.coordinator
-	if r.proposal != nil || c.scheduler.pollCount < stalledAttemptCount || c.storage.hasFailed || c.network.DrawFloodDelay() > 0 {
+	if r.proposal == nil && c.scheduler.pollCount >= stalledAttemptCount && !c.storage.hasFailed {
+		c.broadcastSilentMembers(r.polled, r.answered)
+	}
+}
+
+func (d domainScope) broadcastSilentMembers(polled *epoch.Epoch, answered paxos.NodeSet) {
+	if d.network.DrawFloodDelay() > 0 {
 		return
 	}
-	report := splitReport{Domain: c.id, PolledEpoch: r.polled.Number}
-	for _, member := range listMembersInState(r.polled, epoch.Active) {
-		if !r.answered[member.ID.Node] {
-			report.Silent = append(report.Silent, member.ID.Node)
-		}
+	silent := slices.DeleteFunc(listActiveNodes(polled), func(node hostid.Node) bool { return answered[node] })
+	d.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{Domain: d.id, PolledEpoch: polled.Number, Silent: silent})
+}
+
+func listActiveNodes(newest *epoch.Epoch) (nodes []hostid.Node) {
+	for _, member := range listMembersInState(newest, epoch.Active) {
+		nodes = append(nodes, member.ID.Node)
 	}
-	c.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, report)
+	return nodes
+}
+
+// pollMembersWithoutVoters publishes the silent members if no voter answers, because no round can then do so.
+func (s *splitDetector) pollMembersWithoutVoters() {
+	polled, now := s.getNewestEpoch(), s.environment.Now()
+	hasRecentReport := now < s.failedPollExpiry-stallRetention+memberPollInterval
+	if hasRecentReport || !s.replica.Supports(replica.FeatureEpochOnlyMessages) || s.network.DrawFloodDelay() > 0 {
+		return
+	}
+	askHosts := func(targets []hostid.Node, handleVoterSilence func(answered paxos.NodeSet)) {
+		hasVoter := func(answered paxos.NodeSet) bool {
+			return slices.ContainsFunc(polled.Voters, func(voter hostid.ID) bool { return answered[voter.Node] })
+		}
+		s.startSplitPoll(targets, hasVoter, func(answered paxos.NodeSet) {
+			if !hasVoter(answered) && s.isRunning() && !s.storage.hasFailed && s.getNewestEpoch() == polled {
+				handleVoterSilence(answered)
+			}
+		})
+	}
+	askHosts(listNodes(polled.Voters), func(paxos.NodeSet) {
+		askHosts(listActiveNodes(polled), func(answered paxos.NodeSet) { s.broadcastSilentMembers(polled, answered) })
+	})
 }
 
 func (s *splitDetector) recordSilentMembers(report *splitReport) {
@@ -73,9 +107,13 @@ func (s *splitDetector) recordSilentMembers(report *splitReport) {
 }
 
 // hasMissedPoll reports whether node was silent in a recent poll without a quorum, which no epoch has followed.
+// Without such a poll, the silence of all voters stands for that of every member.
 func (s *splitDetector) hasMissedPoll(node hostid.Node) bool {
+	if s.failedPoll.PolledEpoch != s.getNewestEpoch().Number || s.environment.Now() >= s.failedPollExpiry {
+		return s.isUnreachable()
+	}
 	_, isSilent := slices.BinarySearch(s.failedPoll.Silent, node)
-	return isSilent && s.failedPoll.PolledEpoch == s.getNewestEpoch().Number && s.environment.Now() < s.failedPollExpiry
+	return isSilent
 }
 
 func (s *splitDetector) pollVoters() {
@@ -101,11 +139,15 @@ func (s *splitDetector) askVoters(voters []hostid.Node) {
 		})
 		return
 	}
+	s.startSplitPoll(voters, isSufficient, func(answered paxos.NodeSet) { s.publishSplit(len(answered) == 0) })
+}
+
+func (s *splitDetector) startSplitPoll(targets []hostid.Node, isSufficient func(paxos.NodeSet) bool, done func(answered paxos.NodeSet)) {
 	s.queries.Start(query.Query[splitPoll]{
-		Targets: voters, Timeout: quorumTimeout, IsSufficient: isSufficient,
+		Targets: targets, Timeout: quorumTimeout, IsSufficient: isSufficient,
 		BuildRequest: func(id uint64, _ time.Duration) any { return splitPoll{id} },
 		HandleAnswer: func(hostid.Node, *splitPoll) (bool, error) { return true, nil },
-		Done:         func(result query.Result) { s.publishSplit(len(result.Answered) == 0) },
+		Done:         func(result query.Result) { done(result.Answered) },
 	})
 }
 

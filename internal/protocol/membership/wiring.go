@@ -87,7 +87,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
 	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter, storage: m.storage}
-	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health}
+	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health, split: d.split}
 	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains, storage: m.storage, machineIDs: m.machineIDs}
 	*d.split = splitDetector{domainScope: scope, poller: m.poller, queries: m.splitQueries, storage: m.storage}
 	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
