@@ -11,21 +11,46 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// hasLostQuorum reports whether the hosts that are alive cannot poll some epoch of host.
-func (r *run) hasLostQuorum(host *simulator.Host) bool {
+func (r *run) collectAliveNodes() paxos.NodeSet {
 	alive := make(paxos.NodeSet)
 	for _, other := range r.Hosts {
 		if other.IsAlive() && other.Node != nil {
 			alive[other.Node.Peer().Node] = true
 		}
 	}
-	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) || !newest.CanCloseGaps(alive) })
+	return alive
+}
+
+// hasLostQuorum reports whether the hosts that are alive cannot poll some epoch of host.
+func (r *run) hasLostQuorum(host *simulator.Host) bool {
+	alive := r.collectAliveNodes()
+	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
+}
+
+// hasLostSiteQuorum reports whether the hosts that are alive are no majority of any domain in the site of host.
+func (r *run) hasLostSiteQuorum(host *simulator.Host) bool {
+	alive := r.collectAliveNodes()
+	return !slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool {
+		return newest.Site == host.Config.Site && newest.Voters.IsMajority(alive)
+	})
+}
+
+// isStalledByGap reports whether an epoch of host has a gap that no host can close, and has
+// retired every fenced member that the gap does not block.
+func (r *run) isStalledByGap(host *simulator.Host) bool {
+	alive := r.collectAliveNodes()
+	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool {
+		isBlocked := newest.FindMembersBlockedByGap()
+		return !newest.CanCloseGaps(alive) && !slices.ContainsFunc(newest.Members, func(member *epoch.Member) bool {
+			return member.State == epoch.Fenced && !isBlocked[member.ID]
+		})
+	})
 }
 
 // needsRecovery reports whether the operator of host runs recover. Orderly departures
 // must keep every quorum, so a lost one counts only after hosts have vanished.
 func (r *run) needsRecovery(host *simulator.Host) bool {
-	return host.Node.Replica.HasUnreleasedClosure() || (r.hasLostHosts && r.hasLostQuorum(host))
+	return host.Node.Replica.HasUnreleasedClosure() || (r.hasLostHosts && (r.hasLostQuorum(host) || r.isStalledByGap(host)))
 }
 
 // startRecovery runs recover with a true inventory, which is safe at any time and on any host.
