@@ -18,9 +18,14 @@ func (o *Ownership) isDonorEligible() bool {
 }
 
 // isRecipientEligible is the rule that a grant names only a host that is
-// eligible under the donor's newest epoch.
+// eligible under the donor's newest epoch. With a gap, the recipient's
+// EligibleEpoch may be an epoch that a restored voter has lost.
 func (o *Ownership) isRecipientEligible(recipient Recipient) bool {
-	return o.state.Epoch(o.self.Domain).IsEligible(recipient.ID, recipient.EligibleEpoch)
+	newest := o.state.Epoch(o.self.Domain)
+	if newest.HasGap() {
+		recipient.EligibleEpoch = 0
+	}
+	return newest.IsEligible(recipient.ID, recipient.EligibleEpoch)
 }
 
 // mayExportTo is the rule that an export stays inside its domain only once every

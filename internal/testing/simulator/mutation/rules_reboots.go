@@ -19,6 +19,8 @@ var rebootMutations = []Mutation{
 		Edit{"protocol/membership/responder.go", " || r.getNewestEpoch().HasGap()", ""}),
 	removeTestedRule("answer-in-a-gap-omits-exports", gapAnswerTests,
 		Edit{"protocol/membership/responder.go", " && !polled.HasGap()", ""}),
+	removeTestedRule("grant-in-a-gap-names-a-host-without-a-row", Test{"internal/testing/simulator/scenario", "TestTransferInAGap"},
+		Edit{"protocol/ownership/rules.go", "if newest.HasGap() {", "if false {"}),
 	removeRule("absent-identity-retires-in-a-gap",
 		Edit{"core/epoch/epoch.go", " && !e.HasGapAt(id.Epoch)", ""}),
 	removeTestedRule("writes-of-a-gap-expire", Test{"internal/testing/simulator/scenario", "TestSilentVoterReports"},

@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -108,5 +109,44 @@ func TestAnswerInAGapBringsPendingExports(t *testing.T) {
 		d.True(d.transferSpan(members[0], d.b[0], span))
 		d.reclaimHost(members[0], members[1])
 		d.True(hasAdopted(d.b[0], span))
+	})
+}
+
+// The donor cannot tell the joiner from a host whose admission a restored voter has lost.
+func TestTransferInAGapToAHostWithoutARowIsAnExport(t *testing.T) {
+	runWithPermanentGap(t, func(d *transferDriver, members []*host, _ hostid.ID) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		joiner, span := d.AddHost("a"), selectSpan(members[0], 0)
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		d.True(d.transferSpan(members[0], joiner, span))
+		d.waitUntil("the span arrives", func() bool { return hasAdopted(joiner, span) })
+		d.Equal(ring.Export, joiner.Node.Replica.Ring().Lookup(span.First).Kind())
+	})
+}
+
+// For every host but the joiner, this history equals one reboot and one death, however many witnesses there are.
+func TestNoWitnessRevealsAnAdmissionThatARestoredVoterHasLost(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		restored, donor, witnesses := d.a[0], d.a[1], append([]*host{d.a[2]}, d.b...)
+		restoredID, image := restored.ID(), restored.Disk.CopyImage()
+		d.Isolate(witnesses...)
+		joiner, span := d.admitWithoutRound()
+		d.NoError(joiner.Claim(span.First).Wait().Err)
+		restored.CutPower()
+		donorID := simulator.DestroyHosts(donor)[0]
+		d.ReplaceCuts(func() { d.Isolate(joiner) })
+		restored.RestoreDisk(image)
+		d.RunFor(promisedTimeout)
+		d.NoError(restored.Node.CheckConfirmed())
+		d.Equal(restoredID, restored.ID())
+		for _, witness := range witnesses {
+			d.False(witness.Node.Replica.HasMember(joiner.ID().Node))
+			d.Equal(donorID, witness.Node.Replica.Ring().Lookup(span.First).Owner)
+		}
+		d.declareDestroyed(restored, donorID)
+		d.RunFor(settleTime)
+		d.separateGroups()
+		d.NoError(d.b[0].Recover().Wait().Err)
+		d.True(hasAdopted(joiner, span))
 	})
 }
