@@ -8,6 +8,6 @@
 
 **Fix.** That outcome has the cause `leave_unconfirmed` and exit status 2, like a change of the address plan that is not confirmed. Status 1 no longer stands for it. The message for silent voters already names overload as a cause, and is unchanged.
 
-**Test.** `TestLeaveThatCannotBeUndoneIsNoFailure`.
+**Test.** `TestLeaveThatCannotBeUndoneIsNoFailure`. The unknown outcome itself must remain, for the reason under Cause: `TestLeaveThatIsCutOffReportsItsOutcome` is an expected failure.
 
 **Cost.** Scripts see a new exit status.

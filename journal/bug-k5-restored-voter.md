@@ -15,7 +15,7 @@ Each unconfirmed start draws a boot token, replies carry it, and epochs record i
 | The voter copies the state of enough others, then votes normally. | Not built. With five voters, the others may answer before a ballot that the voter had promised reaches them. The model `restored-vote` shows the same race without `proposal_needs_spare_voter`. |
 | Never go on without the spare voter. | Breaks P31 and P43: a bare majority would not return from a power failure. |
 | A gap blocks only the members that were silent at its epoch. | **The model found a violation** in 147,040 states. The lost checkpoint can be the only one that shows the export of a host that was retired earlier. The other voter's old ring still names that host, so the round takes the range over. |
-| A gap blocks every retirement and takeover. | Chosen. It is also simpler. |
+| A gap blocks every retirement and takeover. | Chosen at first, and narrowed for [N218](bug-n218-reboot-stops-reclaim.md). |
 | The rebooted voter starts its round at once. | Three restored voters that had confirmed each other decided an epoch again before an unknown site could dial them. The round now waits 8 s. |
 
 ## Tests
@@ -34,6 +34,6 @@ The test that 0ea516f changed expected a proof of stale state from an image that
 
 ## What remains
 
-1. **A restored voter and outdated voters form a majority that reaches no current host.** V and D decide epoch 2 while W is cut off. V is restored from epoch 1, and now reaches only W. Both see exactly what they would if V had rebooted and D had died in epoch 1, and P31 and P43 then require rounds, admissions and exports. So they decide epoch 2 again, or store a write that D's side never polls. They reclaim nothing, but D's side can. Expected failure: `TestRestoredVoterAndAnOutdatedOneDecideNoEpochAgain`. The model reaches a duplicate without `write_needs_spare_voter`, which is what the timeout does.
-2. **Several voters of one majority, or a domain's only voter, are restored together.** If every copy of a write is erased, the disks equal those after a power failure without that write. The rule tolerates one restored voter between two rounds. A rule for all of them would make `recover` necessary after each power failure in which any host dies.
+1. **A restored voter and outdated voters form a majority that reaches no current host.** V and D decide epoch 2 while W is cut off. V is restored from epoch 1, and now reaches only W. Both see exactly what they would if V had rebooted and D had died in epoch 1, and P31 and P43 then require rounds, admissions and exports. So they decide epoch 2 again, or store a write that D's side never polls. They reclaim no host that has been silent since, but D's side can. Expected failure: `TestRestoredVoterAndAnOutdatedOneDecideNoEpochAgain`. The model reaches a duplicate without `write_needs_spare_voter`, which is what the timeout does.
+2. **Several voters of one majority, or a domain's only voter, are restored together.** If every copy of a write is erased, the disks equal those after a power failure without that write. The rule tolerates one restored voter between two rounds. A rule for all of them would make `recover` necessary after each power failure in which any host dies. An only voter that is restored from before a second host joined equals one that has rebooted, and P31 requires it to go on. Expected failures: `TestReclaimWaitsForAnAdmissionThatSeveralRestoredVotersHaveLost` and `TestRestoredOnlyVoterDecidesNoEpochAgain`.
 3. Below cluster version 4 nothing changes.

@@ -12,6 +12,8 @@
 
 **Cost.** One flood of 9 bytes for each silent member after each failed round, about every 20 s.
 
-## What remains
+## A site without any voter
 
-A site of over 21 hosts that has lost every voter runs no poll, so its dead hosts are still shown as active. Other hosts would have to poll it, which was not attempted. `TestDeadHostsOfASiteWithoutAnyVoterAreUnreachable` is an expected failure.
+A site of over 21 hosts that has lost every voter runs no round, so the first fix missed it. A member that reports an unreachable host after four unanswered requests for a round now asks the voters. If none answers, it asks all active members and floods the same report. That costs three floods and their retries, about every 10 to 20 s, in that state only.
+
+The test then showed the opposite error: other sites listed all 30 hosts as unreachable, since no voter answered them. A report of silent members now takes precedence. Test: `TestDeadHostsOfASiteWithoutAnyVoterAreUnreachable`.
