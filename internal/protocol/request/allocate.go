@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
@@ -107,7 +108,14 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
-	queued.Guard = c.runUnlessAbandoned
+	// A late event loop has the requests that have timed out at the head of its queue. Their rollbacks would gate a whole grant.
+	var hasTimedOut atomic.Bool
+	queued.Guard = func(assign refill.Assignment) (allocator.Allocation, error) {
+		if hasTimedOut.Load() {
+			return allocator.Allocation{}, ErrLoopTimeout
+		}
+		return c.runUnlessAbandoned(assign)
+	}
 	p.driver.Await(queued.Deadline, func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
@@ -120,6 +128,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	}, func(err error) {
 		switch {
 		case errors.Is(err, ErrLoopTimeout):
+			hasTimedOut.Store(true)
 			c.finishCall(allocator.Allocation{}, fmt.Errorf("%w, no grant has been received, and %w", localErr, err))
 		case err != nil:
 			c.finishCall(allocator.Allocation{}, err)
