@@ -24,6 +24,12 @@ type Appender interface {
 	Append(kind EntryKind, payload []byte) uint64
 }
 
+// SyncReporter is an Appender that reports the progress of its syncs.
+type SyncReporter interface {
+	// FindOldestUnsynced returns the sequence number of the oldest entry that is not durable yet.
+	FindOldestUnsynced() (sequence uint64, found bool)
+}
+
 // Emit receives the entries of a snapshot. Replaying them into an empty
 // component reproduces its durable state. The callee copies payload.
 type Emit func(kind EntryKind, payload []byte)
@@ -57,6 +63,14 @@ func (l *Log) AppendDurable(kind EntryKind, payload []byte) {
 // RaiseBarrier makes every entry added through l so far, and all entries before
 // them, durable before any later frame or operator reply leaves the host.
 func (l *Log) RaiseBarrier() { l.barrier = l.last }
+
+// FindOldestUnsynced finds nothing unless the underlying log is a SyncReporter.
+func (l *Log) FindOldestUnsynced() (sequence uint64, found bool) {
+	if reporter, canReport := l.appender.(SyncReporter); canReport {
+		return reporter.FindOldestUnsynced()
+	}
+	return 0, false
+}
 
 // Barrier returns the sequence number that must be durable before output leaves the host.
 func (l *Log) Barrier() uint64 { return l.barrier }

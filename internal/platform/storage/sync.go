@@ -24,6 +24,14 @@ func (s *Store) SyncBefore(sequence uint64, deadline time.Time) error {
 	return err
 }
 
+// FindOldestUnsynced implements env.SyncReporter.
+func (s *Store) FindOldestUnsynced() (sequence uint64, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sequence = s.durableSequence.Load() + 1
+	return sequence, sequence <= s.lastSequence
+}
+
 func (s *Store) waitUntilDurable(sequence uint64, deadline time.Time) error {
 	for sequence > s.durableSequence.Load() {
 		flushDone, hasWriter, err := s.subscribeToFlush(sequence)
@@ -61,7 +69,10 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone *flushSignal, hasWr
 		return nil, false, s.failure
 	case sequence > s.lastSequence:
 		return nil, false, fmt.Errorf("storage: sequence %d is after the last appended sequence %d", sequence, s.lastSequence)
-	case s.runningFlushDone != nil && sequence <= s.runningFlushSequence:
+	case sequence <= s.runningFlushSequence:
+		if s.runningFlushDone == nil {
+			s.runningFlushDone = s.newFlushSignal()
+		}
 		return s.runningFlushDone, false, nil
 	case s.nextFlushDone != nil:
 		return s.nextFlushDone, false, nil
@@ -163,8 +174,8 @@ func (s *Store) flushPending() error {
 	s.mutex.Lock()
 	frame := logformat.Frame{Sequence: s.lastSequence, Entries: s.pending}
 	s.pending, s.spareBuffer = s.spareBuffer, nil
-	flushDone, err := s.nextFlushDone, s.failure
-	s.runningFlushDone, s.runningFlushSequence, s.nextFlushDone = flushDone, frame.Sequence, nil
+	err := s.failure
+	s.runningFlushDone, s.runningFlushSequence, s.nextFlushDone = s.nextFlushDone, frame.Sequence, nil
 	s.mutex.Unlock()
 
 	if err == nil {
@@ -184,7 +195,8 @@ func (s *Store) flushPending() error {
 		s.recordFailureLocked(err)
 		err = s.failure
 	}
-	s.runningFlushDone = nil
+	flushDone := s.runningFlushDone
+	s.runningFlushDone, s.runningFlushSequence = nil, 0
 	s.mutex.Unlock()
 	if flushDone != nil {
 		flushDone.wakeWaiters()

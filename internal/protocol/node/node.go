@@ -142,7 +142,13 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	host := &transfer.Host{Environment: &urgent, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
-	host.ForceSync = func() { environment.Log.AppendDurable(entryNode, codec.Encode(n.stored)) }
+	host.AwaitSync = func(done func(error)) {
+		sequence, found := environment.Log.FindOldestUnsynced()
+		if !found {
+			sequence = environment.Log.Appender().Append(entryNode, codec.Encode(n.stored))
+		}
+		config.SyncLog(sequence, done)
+	}
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})

@@ -36,9 +36,6 @@ const (
 	minExtraRequiredCount = 8
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
-	// Without a sync, a host orders the reachable free count divided by unsyncedShareDivisor, or minUnsyncedCount.
-	unsyncedShareDivisor = 8
-	minUnsyncedCount     = 32
 )
 
 // startRates holds exponentially weighted averages of the allocations per second.
@@ -89,9 +86,6 @@ type demand struct {
 	// backlogCount estimates the starts that a pause has left in the socket, until backlogEnd.
 	backlogCount int
 	backlogEnd   time.Duration
-	// unsyncedCount is what the host has ordered since recordOrder last forced a sync.
-	unsyncedCount int
-	syncedUntil   time.Duration
 	// deferredCount is allocator.Counts.Deferred at the last sample.
 	deferredCount int
 }
@@ -103,26 +97,6 @@ func (d *demand) sampleRate() int {
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
 	d.createdCount, d.deferredCount, d.observedAt = counts.Created, counts.Deferred, now
 	return counts.Free - counts.Pinned - counts.Deferred
-}
-
-// recordOrder precedes each order. A host whose disk hangs can neither use nor return what it
-// gets. So beyond a small share of the reachable free space, an order leaves only after a sync.
-// One sync covers the orders of a RequestTimeout, so that a slow disk delays a burst only once.
-func (d *demand) recordOrder(count int) (isDelayed bool) {
-	if d.host.Now() < d.syncedUntil {
-		return true
-	}
-	if d.budget.excessLatency > exportTimeout/2 {
-		return false // Grants are so slow that a further sync would refuse the waiting starts.
-	}
-	reachableFreeCount := max(d.sites.sumInventories().FreeCount/linkCount,
-		int(d.estimateMeanFree())*len(d.host.State.Epoch(d.host.Member.Self().Domain).Members))
-	if d.unsyncedCount += count; d.unsyncedCount > max(reachableFreeCount/unsyncedShareDivisor, minUnsyncedCount) {
-		d.unsyncedCount, d.syncedUntil = 0, d.host.Now()+RequestTimeout
-		d.host.ForceSync()
-		return true
-	}
-	return false
 }
 
 // updateBacklog lets the first order after a pause cover the starts that the host has not

@@ -21,13 +21,17 @@ func runOnFullClusters(t *testing.T, cidr string, siteSizes []int, test func(*te
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: cidr}, siteSizes...)
-			for index := range int(cluster.Block.Size()) - 3 {
-				require.NoError(t, cluster.Hosts[index%len(cluster.Hosts)].AllocateNext().Wait().Err)
-			}
-			cluster.RunFor(refilltest.SettleTime)
+			fillEvenly(t, cluster)
 			test(t, cluster, sites)
 		})
 	}
+}
+
+func fillEvenly(t *testing.T, cluster *simulator.Cluster) {
+	for index := range int(cluster.Block.Size()) - 3 {
+		require.NoError(t, cluster.Hosts[index%len(cluster.Hosts)].AllocateNext().Wait().Err)
+	}
+	cluster.RunFor(refilltest.SettleTime)
 }
 
 func releaseContainers(host *simulator.Host, count int) {

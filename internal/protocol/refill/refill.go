@@ -70,7 +70,8 @@ func (r *Refill) Start(self hostid.Node) {
 	r.donor.handleReserveTaken = func() { r.requester.postponeReserve() }
 	r.links = newMatchmakerLinks(host, self, r.donor.buildInventory)
 	r.search = newSearch(host, self, calls, r.Timeouts, r.donor, r.scheduleUpdate)
-	r.requester = newRequester(host, r.sender, calls, budget, r.demand, r.links, r.search, r.reconcileSpace)
+	limit := &syncLimit{demand: r.demand, handleSyncEnd: r.scheduleUpdate}
+	r.requester = newRequester(host, r.sender, calls, budget, limit, r.links, r.search, r.reconcileSpace)
 	r.matchmaker = newMatchmaker(host, self, r.sender, calls, r.donor)
 	r.Drainer = handover.NewDrainer(host, r.sender, r.scheduleUpdate)
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.demand, r.links}, r.scaledHostCount)

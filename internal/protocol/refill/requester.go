@@ -65,7 +65,7 @@ type requester struct {
 	sender *transfer.Sender
 	calls  *callTable
 	budget *retryBudget
-	demand *demand
+	limit  *syncLimit
 	links  *matchmakerLinks
 	search *search
 	// handleProgress runs after each result.
@@ -93,9 +93,9 @@ type requester struct {
 	lastFreeCount int
 }
 
-func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget, local *demand,
+func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget, limit *syncLimit,
 	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
-	return &requester{host: host, sender: sender, calls: calls, budget: budget, demand: local, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
+	return &requester{host: host, sender: sender, calls: calls, budget: budget, limit: limit, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -247,6 +247,9 @@ func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time
 	if sendAt := r.computeSendTime(rest); r.host.Now() < sendAt {
 		return sendAt
 	}
+	if len(r.search.offers) > 0 && !r.allowOrder(rest) {
+		return env.DistantFuture
+	}
 	for range maxPartCount {
 		selected, found := r.search.takeOffer(rest)
 		if !found {
@@ -283,6 +286,9 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 	if r.host.Now() < sendAt {
 		return sendAt
 	}
+	if !r.allowOrder(sized) {
+		return env.DistantFuture
+	}
 	pending := r.addOrder(matchmaker, sized)
 	pending.isLastResort = !isHealthy
 	if sized.Scope = scopeFleet; r.hasSilentDonors {
@@ -292,12 +298,18 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 	return env.DistantFuture
 }
 
-func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
-	r.host.Counters.Increment("refill.requests_sent")
-	if r.demand.recordOrder(sized.Count) && sized.UrgentCount >= minRepeatCount {
-		// The peers' silence says little while the order of a burst waits for the local disk.
+func (r *requester) allowOrder(sized order) bool {
+	isAllowed := r.limit.allowOrder(sized.Count)
+	if r.limit.hasRecentSync() && sized.UrgentCount >= minRepeatCount {
+		// The peers' silence says little if the order of a burst has waited for the local disk.
 		r.search.timeouts.delayedAt = r.host.Now()
 	}
+	return isAllowed
+}
+
+func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
+	r.host.Counters.Increment("refill.requests_sent")
+	r.limit.recordOrder(sized.Count)
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	r.orders = append(r.orders, pending)
 	return pending

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -22,5 +24,13 @@ func TestRefillOutlastsTwoSlowSyncs(t *testing.T) {
 			violation = fmt.Errorf("%d of %d starts were refused beside free addresses", count, startCount)
 		}
 		knownbug.ExpectFailure(t, "K29", violation)
+	})
+}
+
+// The sync of the burst's first allocations already shows that the disk works.
+func TestBurstOnSlowDisksWaitsOnlyForTheRunningSync(t *testing.T) {
+	runOnSeeds(t, 32, "10.32.0.0/23", []int{4}, func(t *testing.T, cluster *simulator.Cluster) {
+		fillEvenly(t, cluster)
+		require.Zero(t, startBurstOnSlowDisks(cluster, 350*time.Millisecond))
 	})
 }

@@ -38,7 +38,7 @@ func (r *Refill) selectQueue(allowed *block.Set) *waiterQueue {
 	finder.filter.Spans = slices.Collect(allowed.Spans())
 	added := subnetDemand{
 		waiters:   newWaiterQueue(r.host, r.Timeouts, allowed),
-		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, r.demand, &matchmakerLinks{}, finder, r.reconcileSpace),
+		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, r.requester.limit, &matchmakerLinks{}, finder, r.reconcileSpace),
 	}
 	r.subnets = append(r.subnets, added)
 	return added.waiters

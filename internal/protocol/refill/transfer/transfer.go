@@ -51,8 +51,8 @@ type Host struct {
 	Member    ownership.Membership
 	Owner     *ownership.Ownership
 	Allocator *allocator.Allocator
-	// ForceSync holds every later frame until the disk has completed a write.
-	ForceSync func()
+	// AwaitSync calls done on the event loop at the end of the running sync of the log, or else of a new one.
+	AwaitSync func(done func(error))
 	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
 	ReleaseLeaks func(offsets []block.Offset, done func())
 }

@@ -89,6 +89,11 @@ func (d *Disk) LastSequence() uint64 { return d.last }
 // IsDurable reports whether the entries up to sequence survive any crash.
 func (d *Disk) IsDurable(sequence uint64) bool { return sequence <= d.durable }
 
+// FindOldestUnsynced implements env.SyncReporter.
+func (d *Disk) FindOldestUnsynced() (sequence uint64, found bool) {
+	return d.durable + 1, d.durable < d.last
+}
+
 // CountUnsynced returns the number of entries that a crash may lose.
 func (d *Disk) CountUnsynced() int { return int(d.last - d.durable) }
 
