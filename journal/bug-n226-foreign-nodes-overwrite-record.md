@@ -12,4 +12,8 @@
 
 **Test.** `TestRefusedNodeStaysRefusedWhileTheRecordIsEmpty`, `TestStartingNodeWaitsForReadyPodsToRestoreTheRecord`.
 
-**Cost.** While the record is empty and another pod is ready, a start waits up to 2 minutes. Emptying a wrong record no longer corrects it. A foreign node that was never refused still starts if it cannot read the record, or if no member restores it in that time (expected failure: `TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted`).
+**Cost.** While the record is empty and another pod is ready, a start waits up to 2 minutes. Emptying a wrong record no longer corrects it.
+
+**Second fix.** A foreign node that was never refused still started if the record was deleted, or stayed empty for 2 minutes. A node now saves the UID of the DaemonSet under which the record last named its cluster. Under another UID it starts no daemon until the record has an ID. This cannot deadlock the members, whose UID is the current one. It costs one more request at each start. The test is `TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted`.
+
+**Still open.** The old behaviour remains for the state of an earlier release, which has no UID, and for a start without an answer from the API server. In both, a true member has the same inputs and must serve. The expected failure is `TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted`. While no pod is ready, any node can also fill an empty record.

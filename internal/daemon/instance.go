@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,9 +45,11 @@ type instance struct {
 	node        *node.Node
 	requests    *request.Service
 	commands    *command.Runner
-	abandoned   *abandonedList
-	routeWatch  routeWatch
-	runtimes    runtimes
+	// agentServiceCIDRs is the last result of readServiceCIDRs, or nil.
+	agentServiceCIDRs atomic.Pointer[[]netip.Prefix]
+	abandoned         *abandonedList
+	routeWatch        routeWatch
+	runtimes          runtimes
 	// fenceHookErr is the result of the last run, at fenceHookRunAt. Only the event loop uses them.
 	fenceHookErr   error
 	fenceHookRunAt time.Duration
@@ -145,7 +148,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.node = node.New(node.Config{
-		Scanner: i.startFlowDeletion(scanner), ReadNetwork: i.config.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
+		Scanner: i.startFlowDeletion(scanner), ReadNetwork: i.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,

@@ -2,18 +2,24 @@ package daemon
 
 import (
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/platform/hostnetwork"
 )
 
 // newNetworkReader reads the kernel only if the daemon also scans its namespaces.
-func (c *Config) newNetworkReader(readsKernel bool) overlap.Reader {
+func (i *instance) newNetworkReader(readsKernel bool) overlap.Reader {
 	return func(isRelevant func(netip.Prefix) bool) (network overlap.Network) {
 		if readsKernel {
 			network = hostnetwork.ReadNetwork(isRelevant)
 		}
-		network.ServiceCIDRs = c.ServiceCIDRs
+		network.ServiceCIDRs = i.config.ServiceCIDRs
+		if prefixes := i.agentServiceCIDRs.Load(); prefixes != nil {
+			network.ServiceCIDRs = slices.Concat(network.ServiceCIDRs, slices.DeleteFunc(slices.Clone(*prefixes), func(prefix netip.Prefix) bool {
+				return slices.Contains(i.config.ServiceCIDRs, prefix)
+			}))
+		}
 		return network
 	}
 }

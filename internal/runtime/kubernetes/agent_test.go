@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,16 +50,31 @@ type fakeAPIServer struct {
 	pods          string
 	refusesRecord bool
 	serviceCIDR   string
+	hasThrottled  atomic.Bool
+	// installationCount determines the UID of the DaemonSet.
+	installationCount int
 }
 
 func newFakeAPIServer(podStates ...string) *fakeAPIServer {
 	return &fakeAPIServer{
-		firstAddress: netip.AddrFrom4([4]byte{127, byte(128 + os.Getpid()%100), byte(serverCount.Add(1))}), podStates: podStates, serviceCIDR: "10.96.0.0/12",
+		firstAddress: reserveSubnet(), podStates: podStates, serviceCIDR: "10.96.0.0/12",
 		node: `{"metadata": {"labels": {"zone": "a"}}}`, data: map[string]map[string]string{recordName: {}, "ringlet-key": {}},
 	}
 }
 
-var serverCount atomic.Int32
+// subnetLocks keeps the listeners of reserveSubnet open until the process exits.
+var subnetLocks sync.Map
+
+// reserveSubnet returns the first address of a loopback /24 that no other process of this test uses.
+func reserveSubnet() netip.Addr {
+	for {
+		address := netip.AddrFrom4([4]byte{127, byte(128 + rand.N(100)), byte(rand.N(256))})
+		if lock, err := net.Listen("unix", "@ringlet-test-"+address.String()); !errors.Is(err, syscall.EADDRINUSE) {
+			subnetLocks.Store(address, lock)
+			return address
+		}
+	}
+}
 
 func (f *fakeAPIServer) getNodeAddress(number int) netip.Addr {
 	address := f.firstAddress.As4()
@@ -69,12 +87,13 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	defer f.mutex.Unlock()
 	switch name := path.Base(request.URL.Path); {
 	case f.retryAfter != "":
+		f.hasThrottled.Store(true)
 		writer.Header().Set("Retry-After", f.retryAfter)
 		writer.WriteHeader(http.StatusTooManyRequests)
 	case strings.Contains(request.URL.Path, "/nodes/"):
 		fmt.Fprint(writer, f.node)
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
-		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
+		fmt.Fprintf(writer, `{"metadata": {"uid": "uid-%d"}, "status": {"desiredNumberScheduled": %d}}`, f.installationCount, len(f.podStates))
 	case name == "servicecidrs":
 		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":

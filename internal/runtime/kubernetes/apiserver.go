@@ -138,13 +138,15 @@ func (s *apiServer) listPods(ctx context.Context, nodeName string) (pods []pod, 
 	}
 }
 
-// countNodes returns the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
-func (s *apiServer) countNodes(ctx context.Context) (int, error) {
-	var daemonSet struct {
-		Status struct{ DesiredNumberScheduled int }
-	}
-	err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "daemonsets/ringlet"), nil, &daemonSet)
-	return daemonSet.Status.DesiredNumberScheduled, err
+type daemonSet struct {
+	Metadata struct{ UID string }
+	// DesiredNumberScheduled is the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
+	Status struct{ DesiredNumberScheduled int }
+}
+
+func (s *apiServer) getDaemonSet(ctx context.Context) (result daemonSet, err error) {
+	err = s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "daemonsets/ringlet"), nil, &result)
+	return result, err
 }
 
 // listServiceCIDRs returns the ranges of the Services' addresses. Before Kubernetes 1.33 the

@@ -45,6 +45,7 @@ func (a *agent) drawDiscoveryDelay() time.Duration {
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
 	a.settings = a.options.loadSettings()
+	a.confirmedInstallationID = a.settings.InstallationID
 	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, cmp.Or(a.options.readMountedRecord(), a.settings.ConflictingID)
 	hasCopy, timeout := a.settings.Site != "", livenessTimeout
 	if hasCopy {
@@ -94,6 +95,11 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 	if found.ServiceCIDRs, err = a.server.listServiceCIDRs(ctx); err != nil {
 		return found, err
 	}
+	installed, err := a.server.getDaemonSet(ctx)
+	if err != nil && !errors.Is(err, errNotFound) {
+		return found, err
+	}
+	found.InstallationID = installed.Metadata.UID
 	if found.peers, err = a.listPeers(ctx); err != nil {
 		return found, err
 	}

@@ -40,3 +40,28 @@ func TestStartingNodeWaitsForReadyPodsToRestoreTheRecord(t *testing.T) {
 	foreign.stop()
 	require.False(t, foreign.hasBeenReady)
 }
+
+func TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted(t *testing.T) {
+	t.Parallel()
+	fake := newFakeAPIServer("Running")
+	node := newTestNode(t, fake, 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	joinedID := fake.getRecordAndKey()[0]
+	deleteRecord := func() { fake.data[recordName], fake.podStates = nil, []string{"Running", "Ready"} }
+	fake.editObjects(deleteRecord)
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+
+	fake.editObjects(func() { fake.installationCount++ })
+	for range 2 {
+		foreign := node.startPod(podSpec{})
+		foreign.waitForLog(t, "predates this installation")
+		foreign.stop()
+		require.False(t, foreign.hasBeenReady)
+	}
+	confirmed := node.startPod(podSpec{})
+	confirmed.waitForLog(t, "predates this installation")
+	fake.editObjects(func() { fake.data[recordName] = map[string]string{clusterIDField: joinedID} })
+	confirmed.waitUntilReady(t).stop()
+	fake.editObjects(deleteRecord)
+	node.startPod(podSpec{}).waitUntilReady(t)
+}

@@ -62,7 +62,8 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
 		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers to found the cluster")
 	}
-	nodeCount, err := a.server.countNodes(ctx)
+	installed, err := a.server.getDaemonSet(ctx)
+	nodeCount := installed.Status.DesiredNumberScheduled
 	if err != nil || nodeCount == 0 {
 		return false, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -91,26 +92,16 @@ func TestCNIVersionThatAChainedPluginLacksHaltsTheRollout(t *testing.T) {
 	knownbug.ExpectFailure(t, "N75", violation)
 }
 
-func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
-	t.Parallel()
-	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
-	node.startPod(podSpec{}).waitUntilReady(t)
-	// The throttling extends the time until the agent's next read.
-	node.fake.editObjects(func() { node.fake.serviceCIDR, node.fake.retryAfter = "203.0.113.0/24", "200" })
-	var violation error
-	if err := runToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "add", "203.0.113.0/24", "--runtime-dir", node.directory+"/run")); err == nil {
-		violation = errors.New("block add accepted the ServiceCIDR 203.0.113.0/24")
-	} else {
-		t.Log(err)
-	}
-	knownbug.ExpectFailure(t, "N133", violation)
-}
-
 func TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted(t *testing.T) {
 	t.Parallel()
 	fake := newFakeAPIServer("Running")
 	node := newTestNode(t, fake, 1, buildExecutables(t))
 	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	// An earlier release saved no InstallationID.
+	nodeOptions := &options{dataDirectory: node.directory + "/data"}
+	saved := nodeOptions.loadSettings()
+	saved.InstallationID = ""
+	require.NoError(t, nodeOptions.saveSettings(saved))
 	// The ready pod is no member of the node's cluster.
 	fake.editObjects(func() { fake.data[recordName], fake.podStates = nil, []string{"Running", "Ready"} })
 	foreign := node.startPod(podSpec{})
@@ -122,4 +113,18 @@ func TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted(t *testing.T) {
 		return violation != nil || strings.Contains(readFile(foreign.logPath), "waiting for a ready pod")
 	}, 2*time.Minute, tickInterval)
 	knownbug.ExpectFailure(t, "N226", violation)
+}
+
+func TestBlockAddWithoutAnAgentRefusesANewServiceCIDR(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t)
+	require.NoError(t, os.Remove(api.GetServiceCIDRSocketPath(node.directory+"/run")))
+	// The throttling extends the time until the agent's next read.
+	node.fake.editObjects(func() { node.fake.serviceCIDR, node.fake.retryAfter = "203.0.113.0/24", "200" })
+	var violation error
+	if runToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "add", "203.0.113.0/24", "--runtime-dir", node.directory+"/run")) == nil {
+		violation = errors.New("block add accepted the ServiceCIDR 203.0.113.0/24")
+	}
+	knownbug.ExpectFailure(t, "N133", violation)
 }

@@ -48,11 +48,20 @@ func (a *agent) getConflictingID() string {
 
 // waitForRecord delays the first daemon while the record is empty and other pods are ready, since the node's
 // state may be an earlier cluster's. It has a timeout, because those pods may need this node to restore the record.
+// A node that this installation's record has never confirmed waits for that record without a timeout.
 func (a *agent) waitForRecord(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, recordRestoreTimeout)
-	defer cancel()
-	if a.joinedID == "" || a.recordedID != "" || a.options.clusterID != "" || a.initializeRecord(ctx, "") != nil {
+	if a.joinedID == "" || a.recordedID != "" || a.options.clusterID != "" {
 		return
+	}
+	if current := a.settings.InstallationID; current != "" && a.confirmedInstallationID != "" && current != a.confirmedInstallationID {
+		a.logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists and has a cluster's ID", "name", a.options.recordName)
+	} else {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, recordRestoreTimeout)
+		defer cancel()
+		if a.initializeRecord(ctx, "") != nil {
+			return
+		}
 	}
 	a.retryUntilSuccess(ctx, func(ctx context.Context) error {
 		// This records a.joinedID if no other pod is ready.

@@ -40,6 +40,7 @@ func (a *agent) runDaemon(ctx context.Context) error {
 	}
 	a.withdrawForeignNode()
 	a.copyMountedKeys()
+	defer a.serveServiceCIDRs(ctx)()
 	daemon, err := startProcess(a.newRingletCommand(context.WithoutCancel(ctx), "daemon"))
 	if err != nil {
 		return err
