@@ -19,6 +19,12 @@ Take a host that is cut off, and any implementation. In a successful request, so
 
 After the reboot the medium is the same in both runs, the memory and the runtime directory are empty, and no peer has heard anything. Durability requires the allocation in the first run, so it exists in the second.
 
+## A connected host
+
+The saved change counts of peers cannot decide it. A host with free space answers without contacting a peer, so in the first run power can fail before any peer has heard of the frame. A frame that no peer knows must therefore stay.
+
+Only a record of the refusal itself can distinguish the runs. A peer would have to sync it before the reply, and the rebooted host would have to hear from that peer before it serves. Verification ends after one or two peers, and a host cannot know that such a record exists, so it would have to wait for every possible holder. One dead holder would then stall every reboot. A fix for the case in which the holder answers in time is possible, needs a new message, and was not attempted.
+
 ## Attempts to refute that
 
 | Idea | Why it fails |

@@ -8,7 +8,7 @@
 
 **Fix.** `owned_cidrs` counts the list that `routes` prints. Refusals are kept for each remote address, up to 64.
 
-**Still open.** A Unix stream socket records no arrival time, so a request that arrived at the start of a pause equals one that arrived at its end. The server's estimate for deadlines is the earliest possible arrival, up to 50 ms too early on a healthy host, so it would count timely requests as late. An exact count needs a timestamp from each client, which is a change of the API.
+**Still open.** A Unix stream socket records no arrival time, so a request that arrived at the start of a pause equals one that arrived at its end. The server's estimate for deadlines is the earliest possible arrival, up to 50 ms too early on a healthy host, so it would count timely requests as late. An attempt with `SO_TIMESTAMPNS` failed: Linux returned a timestamp on a `SOCK_SEQPACKET` socket, which HTTP clients do not use, and none on a stream socket. An exact count needs a timestamp from each client, which is a change of the API.
 
 **Test.** `TestOwnedCIDRCountIncludesTheRoutesAroundAReservation` and `TestEachRecentlyRefusedHostIsListedOnce`. `TestAllocationThatWaitedForAPausedDaemonCountsAsLate` is the expected failure.
 

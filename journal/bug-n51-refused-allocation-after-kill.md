@@ -13,3 +13,5 @@
 **Test.** `TestRefusedAllocationDoesNotSurviveAKill` and `TestRollbackOfAFailedSyncSurvivesAKill`.
 
 **Cost.** One small write to tmpfs for each refusal, which waits at most 50 ms for it.
+
+**Later fix.** A model saw the test fail once with eight race-detector runs of its package on three cores. The wait for the file in the runtime directory ended after 50 ms of wall time, which a pause or CPU starvation also consumes. It now has ten steps, and one period without CPU time consumes one (`TestPauseDoesNotEndTheWaitForAPreservedRollback`). If only the writing thread is starved, the refusal can still precede the file, because the request has a deadline.

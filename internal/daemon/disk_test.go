@@ -87,6 +87,7 @@ func TestDiskFailureDuringAllocationAndRelease(t *testing.T) {
 	require.Equal(t, freeCount, waitUntilDiskRecovers(host).FreeCount)
 	expected["later"] = host.MustAllocate("later")
 	rebootHost(t, host)
+	host.WaitUntilServing()
 	require.Equal(t, expected, host.ListAddresses())
 }
 

@@ -27,6 +27,8 @@ const (
 	sequenceSize      = 8
 	// preserveTimeout is reached only if the runtime directory hangs too.
 	preserveTimeout = 50 * time.Millisecond
+	// preserveStepCount divides preserveTimeout, so that a period without CPU time consumes only one step.
+	preserveStepCount = 10
 )
 
 type preservedEntry struct {
@@ -42,6 +44,8 @@ type preservedEntries struct {
 	lastSequence, writtenSequence uint64
 	// writeDone is closed at the end of the running write of the file, and is nil without one.
 	writeDone chan struct{}
+	// timeout defaults to preserveTimeout.
+	timeout time.Duration
 }
 
 func (p *preservedEntries) addEntry(kind uint8, payload []byte, sequence uint64) {
@@ -72,7 +76,7 @@ func (p *preservedEntries) encodeFile(salt uint64) []byte {
 
 // preserveEntries returns once the file holds the selected entries that are not durable, or after preserveTimeout.
 func (s *Store) preserveEntries() {
-	timeout, p := time.After(preserveTimeout), &s.preserved
+	p, remainingStepCount := &s.preserved, preserveStepCount
 	s.mutex.Lock()
 	for sequence := p.lastSequence; sequence > max(p.writtenSequence, s.durableSequence.Load()) && !s.isClosed; s.mutex.Lock() {
 		if p.writeDone == nil {
@@ -83,8 +87,10 @@ func (s *Store) preserveEntries() {
 		s.mutex.Unlock()
 		select {
 		case <-writeDone:
-		case <-timeout:
-			return
+		case <-time.After(cmp.Or(p.timeout, preserveTimeout) / preserveStepCount):
+			if remainingStepCount--; remainingStepCount == 0 {
+				return
+			}
 		}
 	}
 	s.mutex.Unlock()

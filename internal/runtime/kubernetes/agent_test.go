@@ -282,7 +282,7 @@ func TestSettingsFollowTheNodeAndItsReadyPeers(t *testing.T) {
 	fake := newFakeAPIServer("Ready", "Running", "Ready")
 	local := newAgent(t, fake)
 	require.NoError(t, local.prepareSettings(t.Context()))
-	require.Equal(t, settings{Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
+	require.Equal(t, settings{InstallationID: "uid-0", Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
 
 	require.NoError(t, local.options.saveSettings(local.settings))
 	fake.node = `{"metadata": {"labels": {"zone": "b"}}}`
