@@ -17,15 +17,15 @@ import (
 func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
-	for kind, expected := range map[env.EntryKind]error{
-		env.ReplicaEntries:          nil,
-		changecount.EntryPeerCounts: nil,
-		env.NodeEntries:             storage.ErrUnmounted,
-		verification.EntryDeferral:  storage.ErrUnmounted,
-		env.AllocatorEntries:        storage.ErrUnmounted,
-		env.AttributeEntries:        storage.ErrUnmounted,
-		env.MembershipEntries:       storage.ErrUnmounted,
-		env.OwnershipEntries:        storage.ErrUnmounted,
+	for kind, expected := range map[env.EntryKind]storage.Outcome{
+		env.ReplicaEntries:          storage.IntactWithoutMirror,
+		changecount.EntryPeerCounts: storage.IntactWithoutMirror,
+		env.NodeEntries:             storage.StateArchived,
+		verification.EntryDeferral:  storage.StateArchived,
+		env.AllocatorEntries:        storage.StateArchived,
+		env.AttributeEntries:        storage.StateArchived,
+		env.MembershipEntries:       storage.StateArchived,
+		env.OwnershipEntries:        storage.StateArchived,
 	} {
 		options := storage.Options{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), IsReplicatedEntry: isReplicatedEntry}
 		store, _, err := storage.Open(options)
@@ -38,12 +38,8 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 
 		options.RuntimeDirectory = t.TempDir()
 		store, recovery, err := storage.Open(options)
-		require.ErrorIs(t, err, expected, "entry kind %#x", kind)
-		if err != nil {
-			require.ErrorContains(t, storage.AdoptState(options), "is an older copy", "entry kind %#x", kind)
-			continue
-		}
+		require.NoError(t, err)
 		require.NoError(t, store.Close())
-		require.Equal(t, storage.IntactWithoutMirror, recovery.Outcome, "entry kind %#x", kind)
+		require.Equal(t, expected, recovery.Outcome, "entry kind %#x", kind)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"ringlet/internal/platform/storage/filesystem"
 )
 
 // A mount record is a file beside the mount point of the data directory's disk, and holds that directory's
@@ -58,7 +60,8 @@ func newUnmountedError(mountPoint string) error {
 // only logged, because the daemon may lack write access beside the mount point.
 func (d *directories) recordMount() {
 	mountPoint, resolvedPath := d.location.MountPoint, d.location.ResolvedPath
-	if !slices.Contains(listRecordableMountPoints(resolvedPath), mountPoint) {
+	// No later mount can bring back the state on a tmpfs, such as that of the Kubernetes agent's dry run.
+	if !slices.Contains(listRecordableMountPoints(resolvedPath), mountPoint) || filesystem.IsTmpfs(mountPoint) {
 		return
 	}
 	path := formatMountRecordPath(mountPoint)

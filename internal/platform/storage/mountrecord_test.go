@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/testing/loopdisk"
+	"ringlet/internal/testing/prerequisite"
 )
 
 // removableDisk is a filesystem that keeps its files while it is not mounted at mountPoint.
@@ -112,5 +113,19 @@ func TestBindMountOfASandboxIsNotRecorded(t *testing.T) {
 	sandbox.mountDisk()
 	host.requireSurvivesReboot()
 	sandbox.unmountDisk()
+	host.requireSurvivesReboot()
+}
+
+func TestTmpfsIsNotRecorded(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	host := startHost(t)
+	killStore(host.store)
+	dryRun := &testHost{t: t, options: createOptions(t)}
+	dryRun.options.DataDirectory = host.options.DataDirectory
+	require.NoError(t, unix.Mount("tmpfs", host.options.DataDirectory, "tmpfs", 0, ""))
+	dryRun.openStore(Fresh)
+	killStore(dryRun.store)
+	require.NoError(t, unix.Unmount(host.options.DataDirectory, unix.MNT_DETACH))
+	host.openStore(Intact)
 	host.requireSurvivesReboot()
 }

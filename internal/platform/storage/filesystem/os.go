@@ -110,6 +110,12 @@ func (OS) FindMountPoint(path string) (string, error) {
 	}
 }
 
+// IsTmpfs reports whether path is known to be on a tmpfs of the operating system.
+func IsTmpfs(path string) bool {
+	var status unix.Statfs_t
+	return unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
+}
+
 // ReadFileID implements FileSystem.
 func (OS) ReadFileID(path string) (FileID, error) {
 	var status unix.Statx_t
