@@ -57,7 +57,10 @@ func (i *instance) startRuntimes() (err error) {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
-	i.goroutines.Go(func() { release.RunPortRemoval(i.lifetime, i.config.Storage.RuntimeDirectory, i.logger) })
+	i.goroutines.Go(func() {
+		release.RunPortRemoval(i.lifetime, i.config.Storage.RuntimeDirectory, i.node.Allocator, i.logger)
+	})
+	i.goroutines.Go(i.protectPeerPort)
 	if err := i.startGC(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package firewall
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net/netip"
@@ -26,8 +27,10 @@ type Foreign struct {
 	Unrouted, Excluded []netip.Prefix
 }
 
-// chain is one chain of the table. It is a source NAT hook unless priority is nil.
+// chain is one chain of the table. It is a NAT hook unless priority is nil.
 type chain struct {
+	// hook is nil for postrouting.
+	hook     *nftables.ChainHook
 	name     string
 	priority *nftables.ChainPriority
 	rules    [][]expr.Any
@@ -86,8 +89,8 @@ func (f Firewall) SetMasquerade(blocks []netip.Prefix, foreign Foreign) error {
 			if err := f.ensureTable(table, ipFamily.buildChains(selected, unrouted, excluded), unrouted, excluded); err != nil {
 				return err
 			}
-		} else if _, err := f.connection.ListTableOfFamily(tableName, table.Family); err == nil {
-			f.connection.DelTable(table)
+		} else {
+			f.deleteTableIfPresent(table)
 		}
 		if err := f.connection.Flush(); errors.Is(err, unix.EOPNOTSUPP) && len(foreign.Unrouted) > 0 {
 			// The kernel lacks metaKeyOutputKind.
@@ -99,6 +102,12 @@ func (f Firewall) SetMasquerade(blocks []netip.Prefix, foreign Foreign) error {
 	return nil
 }
 
+func (f Firewall) deleteTableIfPresent(table *nftables.Table) {
+	if _, err := f.connection.ListTableOfFamily(table.Name, table.Family); err == nil {
+		f.connection.DelTable(table)
+	}
+}
+
 func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...addressSet) error {
 	isDamaged := func(expected *chain) bool {
 		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
@@ -108,7 +117,7 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...ad
 		})
 	}
 	// A flag can make the table dormant.
-	installed, err := f.connection.ListTableOfFamily(tableName, table.Family)
+	installed, err := f.connection.ListTableOfFamily(table.Name, table.Family)
 	if err == nil && installed.Flags == 0 && !slices.ContainsFunc(chains, isDamaged) && !slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
 		return nil
 	}
@@ -123,7 +132,7 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...ad
 	for _, expected := range chains {
 		added := &nftables.Chain{Table: table, Name: expected.name}
 		if expected.priority != nil {
-			added.Type, added.Hooknum, added.Priority = nftables.ChainTypeNAT, nftables.ChainHookPostrouting, expected.priority
+			added.Type, added.Hooknum, added.Priority = nftables.ChainTypeNAT, cmp.Or(expected.hook, nftables.ChainHookPostrouting), expected.priority
 		}
 		f.connection.AddChain(added)
 		for _, expressions := range expected.rules {

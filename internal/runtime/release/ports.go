@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/subprocess"
 	"ringlet/internal/runtime/cni/portrecord"
 )
@@ -27,7 +28,8 @@ const (
 
 // RunPortRemoval removes the port mappings of containers that have ended without a DEL, until
 // ctx is done. They would lead to the next holder of the address, on whichever host.
-func RunPortRemoval(ctx context.Context, runtimeDirectory string, logger *slog.Logger) {
+func RunPortRemoval(ctx context.Context, runtimeDirectory string, local *allocator.Allocator, logger *slog.Logger) {
+	chained := chainedPortRemover{runtimeDirectory: runtimeDirectory, local: local}
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for {
 		select {
@@ -41,6 +43,9 @@ func RunPortRemoval(ctx context.Context, runtimeDirectory string, logger *slog.L
 					logger.Warn("cannot remove the published ports of a container that is gone", "addresses", record.Addresses, "error", err)
 				})
 			}
+		}
+		if err := chained.removeMappings(ctx); err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { logger.Warn("cannot run portmap for a container that has ended without a DEL", "error", err) })
 		}
 	}
 }
@@ -56,16 +61,21 @@ func removeMappingsIfAbandoned(ctx context.Context, runtimeDirectory string, rec
 	} else if err != nil {
 		return err
 	}
+	return runRemoval(ctx, invocation, portrecord.RemovalCommand, func() error { return record.RemoveFile(runtimeDirectory) })
+}
+
+// runRemoval calls removeRecord if the plugin lacks cniCommand.
+func runRemoval(ctx context.Context, invocation portrecord.Invocation, cniCommand string, removeRecord func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, portRemovalTimeout)
 	defer cancel()
 	command := subprocess.NewCommand(ctx, invocation.Executable)
-	command.Dir, command.Env = "/", append(invocation.Environment, "CNI_COMMAND="+portrecord.RemovalCommand)
+	command.Dir, command.Env = "/", append(invocation.Environment, "CNI_COMMAND="+cniCommand)
 	if _, err := os.Stat(invocation.Executable); err != nil {
 		command.SysProcAttr.Chroot = hostRoot
 	}
 	if output, err := command.CombinedOutput(); err != nil {
 		if bytes.Contains(output, []byte(unknownCommandMessage)) {
-			err = errors.Join(err, record.RemoveFile(runtimeDirectory))
+			err = errors.Join(err, removeRecord())
 		}
 		return fmt.Errorf("run %s for %q: %w: %.1000s", invocation.Executable, invocation.ID, err, output)
 	}

@@ -60,7 +60,9 @@ func (c *invocation) runAllocation(request *addRequest, attach func() error) err
 		return err
 	}
 	defer lock.Close()
-	if err = attach(); err != nil && request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
+	if err = attach(); err == nil {
+		c.recordPendingDelete(request.id)
+	} else if request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
 		// After an error here, the runtime's DEL or garbage collection releases the address.
 		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {
 			_ = c.notifyDaemon()

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/attachment"
 	"ringlet/internal/platform/netns"
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -40,6 +41,8 @@ func (c *invocation) deleteAttachment() error {
 	} else if err != nil {
 		return err
 	}
+	// A runtime sends DEL to the later entries of a chain first. After an error, the daemon repeats that of portmap.
+	_ = portrecord.LocatePendingDelete(c.runtimeDirectory, id).RemoveFile()
 	var daemonErr error
 	if !isDeleted {
 		daemonErr = c.removeUnobservableAddress(entry)

@@ -91,6 +91,8 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		return nil, c.copyPendingRelease()
 	case portrecord.RemovalCommand:
 		return nil, c.removeAbandonedMappings()
+	case portrecord.ChainedRemovalCommand:
+		return nil, c.removeChainedMappings()
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }

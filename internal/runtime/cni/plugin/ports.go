@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/valyala/fastjson"
 
@@ -105,10 +104,7 @@ func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID str
 
 // removeAbandonedMappings answers portrecord.RemovalCommand, which the daemon runs in the recorded environment.
 func (c *invocation) removeAbandonedMappings() error {
-	id := c.getenv(saveIDVariable)
-	c.runtimeDirectory, c.deadline = c.getenv(saveDirectoryVariable), time.Now().Add(deleteTimeout)
-	// Every release of portmap accepts this version.
-	c.version = "0.3.1"
+	id := c.loadRemovalEnvironment()
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err

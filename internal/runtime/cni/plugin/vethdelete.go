@@ -115,6 +115,10 @@ func (d vethDriver) deleteStaleInterface(id string) error {
 		return err
 	}
 	defer pair.Close()
-	_, err = d.deletePair(id, pair, findMember(findMember(d.config, "capabilities"), "portMappings").GetBool())
+	hasCapability := findMember(findMember(d.config, "capabilities"), "portMappings").GetBool()
+	if !hasCapability {
+		_ = d.runPortmap(id, nil) // portmap may be chained, and ignores GC. The daemon repeats this DEL, and logs its failure.
+	}
+	_, err = d.deletePair(id, pair, hasCapability)
 	return err
 }

@@ -63,7 +63,10 @@ func (r Record) getPath(runtimeDirectory string) string {
 
 // WriteFile atomically creates the record.
 func (r Record) WriteFile(runtimeDirectory string, invocation Invocation) error {
-	path := r.getPath(runtimeDirectory)
+	return writeInvocation(r.getPath(runtimeDirectory), invocation)
+}
+
+func writeInvocation(path string, invocation Invocation) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -73,13 +76,17 @@ func (r Record) WriteFile(runtimeDirectory string, invocation Invocation) error 
 
 // ReadFile returns fs.ErrNotExist if the record has been removed.
 func (r Record) ReadFile(runtimeDirectory string) (Invocation, error) {
-	content, err := os.ReadFile(r.getPath(runtimeDirectory))
+	return readInvocation(r.getPath(runtimeDirectory))
+}
+
+func readInvocation(path string) (Invocation, error) {
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return Invocation{}, err
 	}
 	fields := strings.Split(string(content), fieldSeparator)
 	if len(fields) < 2 {
-		return Invocation{}, fmt.Errorf("%s is not a record of published ports; delete it", r.getPath(runtimeDirectory))
+		return Invocation{}, fmt.Errorf("%s is not a record of published ports; delete it", path)
 	}
 	return Invocation{ID: fields[0], Executable: fields[1], Environment: fields[2:]}, nil
 }

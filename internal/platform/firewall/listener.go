@@ -1,0 +1,49 @@
+package firewall
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// SetListenerExemption exempts the TCP connections that arrive for listener from other programs'
+// destination NAT, or ends that. The first translation of a connection is final, so an
+// earlier rule translates each to its own destination. Each port has its own table.
+func (f Firewall) SetListenerExemption(listener netip.AddrPort, isExempt bool) error {
+	address := listener.Addr().Unmap()
+	for _, ipFamily := range families {
+		if !address.IsUnspecified() && address.BitLen() != 8*int(ipFamily.addressBytes) {
+			continue
+		}
+		table := &nftables.Table{Family: ipFamily.tableFamily, Name: fmt.Sprintf("%s_port_%d", tableName, listener.Port())}
+		if !isExempt {
+			f.deleteTableIfPresent(table)
+		} else if err := f.ensureTable(table, []*chain{ipFamily.buildListenerChain(address, listener.Port())}); err != nil {
+			return err
+		}
+		if err := f.connection.Flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f family) buildListenerChain(address netip.Addr, port uint16) *chain {
+	isToListener := []expr.Any{
+		&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+		&expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL)},
+	}
+	if !address.IsUnspecified() {
+		isToListener = f.compareAddress(f.destinationOffset, expr.CmpOpEq, netip.PrefixFrom(address, address.BitLen()))
+	}
+	ingress := &chain{name: "ingress", hook: nftables.ChainHookPrerouting, priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATDest - 20)}
+	ingress.addRule(append([]expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_TCP}},
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
+	}, isToListener...), f.loadAddress(f.destinationOffset), &expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+	return ingress
+}

@@ -1,0 +1,87 @@
+package containers
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/runtime/cni/portrecord"
+)
+
+// publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
+func publishThroughChain(t *testing.T, host *host, mainPlugin, hostPort string) (netnstest.Namespace, pluginCall) {
+	namespace, call := newVethContainer(t, hostPort)
+	call.mainPlugin = mainPlugin
+	chained, _ := host.attachContainer(call)
+	chained.mainPlugin, chained.fields = "portmap", chained.fields+strings.Replace(portMappings, "8080", hostPort, 1)
+	host.attachContainer(chained)
+	return namespace, call
+}
+
+func TestChainedPortMappingEndsWithItsAllocation(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		publishThroughChain(t, host, vethPlugin, "8080")
+		require.Zero(t, host.callPlugin(pluginCall{command: "GC", mainPlugin: vethPlugin, version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+		requireNoAttachment(t, host)
+		require.NotContains(t, listNATRules(t), "--to-destination")
+	})
+}
+
+func TestDaemonRemovesTheChainedPortMappingsOfGoneContainersOnly(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		for hostPort, mainPlugin := range map[string]string{"8081": vethPlugin, "8082": "ptp"} {
+			namespace, _ := publishThroughChain(t, host, mainPlugin, hostPort)
+			namespace.Run("ip", "link", "delete", "eth0")
+		}
+		_, vethCall := publishThroughChain(t, host, vethPlugin, "9091")
+		_, ptpCall := publishThroughChain(t, host, "ptp", "9092")
+		for id := range host.listAllocations() {
+			host.runRinglet("release", id)
+		}
+		waitUntil(t, "the daemon has run portmap twice", func() bool { return len(portrecord.ListPendingDeletes(host.runtimeDirectory)) <= 2 })
+		// The daemon may not have reached the running containers yet.
+		for _, pending := range portrecord.ListPendingDeletes(host.runtimeDirectory) {
+			invocation, err := pending.ReadFile()
+			require.NoError(t, err)
+			command := newCommand(invocation.Executable)
+			command.Env = append(invocation.Environment, "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
+			require.NoError(t, command.Run())
+		}
+		rules := listNATRules(t)
+		require.NotContains(t, rules, "--dport 808")
+		require.Contains(t, rules, "--dport 9091 -j DNAT")
+		require.Contains(t, rules, "--dport 9092 -j DNAT")
+
+		host.deleteContainer(vethCall)
+		host.deleteContainer(ptpCall)
+		require.Empty(t, portrecord.ListPendingDeletes(host.runtimeDirectory))
+	})
+}
+
+func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
+	for name, listener := range map[string]string{"wildcard": ":6790", "address": uplinkAddress + ":6790"} {
+		t.Run(name, func(t *testing.T) {
+			runIsolated(t, []string{"nft"}, func() {
+				router := createUplink(t)
+				host := startHost(t, nil, "--cidr", fleetBlock, "--name", "a-001", "--listen", listener)
+				host.runRinglet("init", "--standalone")
+				host.waitUntilServing()
+				publishThroughChain(t, host, vethPlugin, "6790")
+				published, _ := publishThroughChain(t, host, vethPlugin, "8080")
+				serveSourceAddress(t, published)
+				// Nothing listens in the first container, so only the daemon can accept the connection.
+				waitUntil(t, "a peer reaches the daemon", func() bool {
+					return router.Command("timeout", "2", "bash", "-c", ": </dev/tcp/"+uplinkAddress+"/6790").Run() == nil
+				})
+				require.Equal(t, routerAddress, getSourceAddress(router, uplinkAddress+":8080"))
+				host.stopWithSignal(syscall.SIGTERM)
+				require.NotContains(t, runCommand(t, "nft", "list", "tables"), "ringlet_port")
+			})
+		})
+	}
+}
