@@ -11,3 +11,7 @@ The daemon has no record for a container of an older plugin, for one that starte
 **Test.** `TestPortMappingsEndWithoutADelete`.
 
 **Cost.** Each ADD lists the records.
+
+**Second fix, for a chained `portmap`.** Each ADD of either plugin leaves a file that its DEL removes. For a file without an allocation, the daemon runs the plugin, which locks the ID, confirms that it has neither an allocation nor an interface, and sends `portmap` a DEL. That covers collection, CNI GC and `ringlet release` in one rule. The tests are `TestChainedPortMappingEndsWithItsAllocation` and `TestDaemonRemovesTheChainedPortMappingsOfGoneContainersOnly`. It costs one small file in the runtime directory per container.
+
+**What remains.** The daemon looks every 5 s, so an address that is reused at once is exposed for that long. `TestChainedPortMappingEndsBeforeAnImmediateReuse` is the expected failure.

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/firewall"
 	"ringlet/internal/runtime/cni/portrecord"
 )
@@ -34,8 +33,8 @@ func (i *instance) protectPeerPort() {
 		}
 	}
 	for isNeeded := false; ; {
-		// The rule would turn on connection tracking, without which no mapping works.
-		isNeeded = isNeeded || (len(portrecord.ListPendingDeletes(i.config.Storage.RuntimeDirectory)) > 0 && conntrack.HasFlows())
+		// The rule would turn on connection tracking on a host without NAT.
+		isNeeded = isNeeded || (len(portrecord.ListPendingDeletes(i.config.Storage.RuntimeDirectory)) > 0 && hasNAT())
 		if isNeeded {
 			setExemption(true)
 		}
@@ -48,4 +47,13 @@ func (i *instance) protectPeerPort() {
 			return
 		}
 	}
+}
+
+func hasNAT() bool {
+	rules, err := firewall.Open()
+	if err != nil {
+		return false
+	}
+	defer rules.Close()
+	return rules.HasNAT()
 }

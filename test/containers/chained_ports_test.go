@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/portrecord"
+	"ringlet/internal/testing/knownbug"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -84,4 +86,25 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		var violation error
+		// The daemon's periodic removal can precede one reuse, but not all.
+		for _, hostPort := range []string{"8081", "8082", "8083", "8084", "8085"} {
+			namespace, _ := publishThroughChain(t, host, vethPlugin, hostPort)
+			namespace.Run("ip", "link", "delete", "eth0")
+			id := "cni/pods/" + hostPort + "/eth0"
+			_, next := newVethContainer(t, "next"+hostPort)
+			next.arguments = "IP=" + host.listAllocations()[id]
+			host.runRinglet("release", id)
+			host.attachContainer(next)
+			if strings.Contains(listNATRules(t), "--dport "+hostPort+" -j DNAT") {
+				violation = errors.New("the port mapping leads to the address's next holder")
+			}
+		}
+		knownbug.ExpectFailure(t, "N39", violation)
+	})
 }

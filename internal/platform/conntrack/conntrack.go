@@ -63,9 +63,6 @@ func isTableEmpty() bool {
 	return errors.Is(err, os.ErrNotExist) || string(count) == "0\n"
 }
 
-// HasFlows reports whether the caller's network namespace tracks a connection.
-func HasFlows() bool { return !isTableEmpty() }
-
 func getSource(tuple rtnetlink.Attributes) netip.Addr {
 	addresses := tuple.Find(tupleAddressesAttribute)
 	if source := addresses.FindAddress(ipv4SourceAttribute); source.IsValid() {

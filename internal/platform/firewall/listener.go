@@ -4,11 +4,25 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"os"
+	"slices"
+	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 )
+
+// HasNAT reports whether nftables or the legacy iptables has a NAT hook.
+func (f Firewall) HasNAT() bool {
+	for _, path := range []string{"/proc/net/ip_tables_names", "/proc/net/ip6_tables_names"} {
+		if names, _ := os.ReadFile(path); slices.Contains(strings.Fields(string(names)), "nat") {
+			return true
+		}
+	}
+	chains, _ := f.connection.ListChains() // A kernel without nftables has none.
+	return slices.ContainsFunc(chains, func(listed *nftables.Chain) bool { return listed.Type == nftables.ChainTypeNAT })
+}
 
 // SetListenerExemption exempts the TCP connections that arrive for listener from other programs'
 // destination NAT, or ends that. The first translation of a connection is final, so an
