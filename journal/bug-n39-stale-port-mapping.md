@@ -14,4 +14,4 @@ The daemon has no record for a container of an older plugin, for one that starte
 
 **Second fix, for a chained `portmap`.** Each ADD of either plugin leaves a file that its DEL removes. For a file without an allocation, the daemon runs the plugin, which locks the ID, confirms that it has neither an allocation nor an interface, and sends `portmap` a DEL. That covers collection, CNI GC and `ringlet release` in one rule. The tests are `TestChainedPortMappingEndsWithItsAllocation` and `TestDaemonRemovesTheChainedPortMappingsOfGoneContainersOnly`. It costs one small file in the runtime directory per container.
 
-**What remains.** The daemon looks every 5 s, so an address that is reused at once is exposed for that long. `TestChainedPortMappingEndsBeforeAnImmediateReuse` is the expected failure.
+The daemon looks only every 5 s, so an ADD that finds another ID's file for its address does the same at once (`TestChainedPortMappingEndsBeforeAnImmediateReuse`). Each ADD and DEL therefore lists the files. A static address that moves to another host is exposed until the daemon looks.

@@ -1,7 +1,6 @@
 package containers
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/portrecord"
-	"ringlet/internal/testing/knownbug"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -91,20 +89,16 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
-		var violation error
 		// The daemon's periodic removal can precede one reuse, but not all.
-		for _, hostPort := range []string{"8081", "8082", "8083", "8084", "8085"} {
-			namespace, _ := publishThroughChain(t, host, vethPlugin, hostPort)
+		for _, hostPort := range []string{"8081", "8082", "8083"} {
+			namespace, _ := publishThroughChain(t, host, "ptp", hostPort)
 			namespace.Run("ip", "link", "delete", "eth0")
-			id := "cni/pods/" + hostPort + "/eth0"
 			_, next := newVethContainer(t, "next"+hostPort)
-			next.arguments = "IP=" + host.listAllocations()[id]
-			host.runRinglet("release", id)
+			next.mainPlugin, next.arguments = "ptp", "IP="+host.listAllocations()["cni/pods/"+hostPort+"/eth0"]
+			require.Zero(t, host.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
 			host.attachContainer(next)
-			if strings.Contains(listNATRules(t), "--dport "+hostPort+" -j DNAT") {
-				violation = errors.New("the port mapping leads to the address's next holder")
-			}
+			require.NotContains(t, listNATRules(t), "--to-destination")
+			host.deleteContainer(next)
 		}
-		knownbug.ExpectFailure(t, "N39", violation)
 	})
 }

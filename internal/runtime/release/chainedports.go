@@ -22,22 +22,23 @@ type chainedPortRemover struct {
 }
 
 func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error) {
-	unallocated := map[portrecord.PendingDelete]time.Time{}
-	for _, pending := range portrecord.ListPendingDeletes(r.runtimeDirectory) {
-		unallocated[pending] = r.attemptedAt[pending]
-	}
-	if r.attemptedAt = unallocated; len(unallocated) == 0 {
+	paths, earlierAttempts := portrecord.ListPendingDeletes(r.runtimeDirectory), r.attemptedAt
+	if r.attemptedAt = map[portrecord.PendingDelete]time.Time{}; len(paths) == 0 {
 		return nil
 	}
 	allocations, _ := r.local.ListAllocations()
+	isAllocated := make(map[string]bool, len(allocations))
 	for _, allocation := range allocations {
-		delete(unallocated, portrecord.LocatePendingDelete(r.runtimeDirectory, allocation.ID))
+		isAllocated[portrecord.HashID(allocation.ID)] = true
 	}
-	for pending, attemptedAt := range unallocated {
-		if time.Since(attemptedAt) < chainedRetryInterval {
+	for _, pending := range paths {
+		if idHash, _ := pending.ParseName(); isAllocated[idHash] {
 			continue
 		}
-		unallocated[pending] = time.Now()
+		if r.attemptedAt[pending] = earlierAttempts[pending]; time.Since(earlierAttempts[pending]) < chainedRetryInterval {
+			continue
+		}
+		r.attemptedAt[pending] = time.Now()
 		invocation, err := pending.ReadFile()
 		if errors.Is(err, fs.ErrNotExist) {
 			continue

@@ -2,23 +2,35 @@ package plugin
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"time"
 
+	"ringlet/internal/platform/veth"
+	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/portrecord"
 )
 
-// recordPendingDelete follows a successful ADD. A full runtime directory must not fail the start.
-func (c *invocation) recordPendingDelete(id string) {
+// recordPendingDelete follows a successful ADD. Neither a full runtime directory nor a broken portmap may fail the start.
+func (c *invocation) recordPendingDelete(id string, address netip.Addr) {
 	if c.findPlugin("portmap") == "" {
 		return
+	}
+	addressText := address.String()
+	for _, pending := range portrecord.ListPendingDeletes(c.runtimeDirectory) {
+		if _, pendingAddress := pending.ParseName(); pendingAddress != addressText {
+			continue
+		}
+		if earlier, err := pending.ReadFile(); err == nil && earlier.ID != id {
+			_ = c.removeChainedMappings(earlier.ID, earlier.GetVariable("CNI_NETNS"))
+		}
 	}
 	environment := []string{saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id}
 	for _, name := range []string{"PATH", "CNI_PATH", "CNI_NETNS", "CNI_IFNAME"} {
 		environment = append(environment, name+"="+c.getenv(name))
 	}
 	executable, _ := os.Executable()
-	_ = portrecord.LocatePendingDelete(c.runtimeDirectory, id).WriteFile(portrecord.Invocation{ID: id, Executable: executable, Environment: environment})
+	_ = portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).WriteFile(portrecord.Invocation{ID: id, Executable: executable, Environment: environment})
 }
 
 // loadRemovalEnvironment replaces loadConfig in a command of the daemon, and returns the attachment's ID.
@@ -29,10 +41,9 @@ func (c *invocation) loadRemovalEnvironment() (id string) {
 	return c.getenv(saveIDVariable)
 }
 
-// removeChainedMappings answers portrecord.ChainedRemovalCommand. A chained portmap adds its
+// removeChainedMappings sends portmap the DEL of id, if that has ended. A chained portmap adds its
 // rules after the allocation, so under the lock, those of an ID without one are not a new attachment's.
-func (c *invocation) removeChainedMappings() error {
-	id := c.loadRemovalEnvironment()
+func (c *invocation) removeChainedMappings(id, namespacePath string) error {
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err
@@ -41,7 +52,8 @@ func (c *invocation) removeChainedMappings() error {
 	if _, err := c.callDaemon("GET", formatAllocationPath(id), ""); getErrorCode(err) != codeCheckFailed {
 		return err
 	}
-	pair, err := c.openPair(id)
+	attachment, _ := cni.ParseAllocationID(id)
+	pair, err := veth.Open(id, namespacePath, attachment.Interface)
 	if err != nil {
 		return err
 	}
@@ -54,5 +66,5 @@ func (c *invocation) removeChainedMappings() error {
 		return err
 	}
 	// portmap fails on a host without iptables, and would fail every retry too.
-	return errors.Join(c.runPortmap(id, nil), portrecord.LocatePendingDelete(c.runtimeDirectory, id).RemoveFile())
+	return errors.Join(c.runPortmap(id, nil), portrecord.RemovePendingDeletes(c.runtimeDirectory, id))
 }

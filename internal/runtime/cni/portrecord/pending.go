@@ -2,7 +2,9 @@ package portrecord
 
 import (
 	"encoding/hex"
+	"errors"
 	"hash/fnv"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,11 +20,22 @@ const (
 // sees the later entries of its chain, so any attachment may have the rules of a chained portmap.
 type PendingDelete string
 
-// LocatePendingDelete hashes id, which may be longer than a file name.
-func LocatePendingDelete(runtimeDirectory, id string) PendingDelete {
+// LocatePendingDelete returns the file of the attachment id, whose allocation has the IPv4 address.
+func LocatePendingDelete(runtimeDirectory, id string, address netip.Addr) PendingDelete {
+	return PendingDelete(filepath.Join(runtimeDirectory, pendingDirectoryName, HashID(id)+nameSeparator+address.String()))
+}
+
+// HashID shortens id, which may be longer than a file name.
+func HashID(id string) string {
 	hash := fnv.New128a()
 	hash.Write([]byte(id))
-	return PendingDelete(filepath.Join(runtimeDirectory, pendingDirectoryName, hex.EncodeToString(hash.Sum(nil))))
+	return hex.EncodeToString(hash.Sum(nil))
+}
+
+// ParseName returns the result of HashID and the text of the address.
+func (p PendingDelete) ParseName() (idHash, address string) {
+	idHash, address, _ = strings.Cut(filepath.Base(string(p)), nameSeparator)
+	return idHash, address
 }
 
 // ListPendingDeletes returns nothing if the directory cannot be read.
@@ -31,7 +44,7 @@ func ListPendingDeletes(runtimeDirectory string) (paths []PendingDelete) {
 	files, _ := os.ReadDir(directory)
 	for _, file := range files {
 		if isTemporary := strings.HasPrefix(file.Name(), "."); !isTemporary {
-			paths = append(paths, PendingDelete(filepath.Join(directory, file.Name())))
+			paths = append(paths, PendingDelete(directory+"/"+file.Name()))
 		}
 	}
 	return paths
@@ -47,3 +60,14 @@ func (p PendingDelete) ReadFile() (Invocation, error) { return readInvocation(st
 
 // RemoveFile deletes the file, if it exists.
 func (p PendingDelete) RemoveFile() error { return os.RemoveAll(string(p)) }
+
+// RemovePendingDeletes deletes the files of id.
+func RemovePendingDeletes(runtimeDirectory, id string) (err error) {
+	expectedHash := HashID(id)
+	for _, pending := range ListPendingDeletes(runtimeDirectory) {
+		if idHash, _ := pending.ParseName(); idHash == expectedHash {
+			err = errors.Join(err, pending.RemoveFile())
+		}
+	}
+	return err
+}

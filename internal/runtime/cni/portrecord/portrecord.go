@@ -35,6 +35,16 @@ type Invocation struct {
 	Environment    []string
 }
 
+// GetVariable returns "" unless Environment sets name.
+func (i Invocation) GetVariable(name string) string {
+	for _, entry := range i.Environment {
+		if value, found := strings.CutPrefix(entry, name+"="); found {
+			return value
+		}
+	}
+	return ""
+}
+
 // ListRecords returns nothing if the records cannot be read.
 func ListRecords(runtimeDirectory string) (records []Record) {
 	files, _ := os.ReadDir(filepath.Join(runtimeDirectory, directoryName))
