@@ -35,6 +35,8 @@ var nextSteps = map[Cause]string{
 	CauseScanIncomplete:       "`ringlet status` on each of those hosts describes its scan.",
 	CauseAddressConfigured:    "`ringlet status` on each of those hosts names the namespace, if the address is in one of the cluster's blocks. For a new block, --exclude omits an address.",
 	CauseSuccessorSilent:      "Retry once that host answers. If its machine is gone for good too, declare both identities in one command.",
+	CauseJoinerSilent:         "Retry once that host answers. If the containers on its machine are gone for good, repeat the command with --skip-silent.",
+	CauseHostsSilent:          "Retry once they answer or are reclaimed. If you know that none of them uses these addresses, repeat the command with --skip-silent.",
 	CauseDeclaredHostRefused:  "Correct that daemon's version, key or settings. Or stop it and its containers, and repeat the command a minute later.",
 	CauseOverlap:              "For init, change --cidr or --exclude of every daemon. For a new block, run `ringlet block add CIDR --exclude CIDR`.",
 	CauseRouteOverlap:         "If no other machine uses these addresses, repeat the command with --allow-routed.",

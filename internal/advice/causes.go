@@ -13,6 +13,8 @@ const (
 	CauseScanIncomplete       Cause = "scan_incomplete"
 	CauseAddressConfigured    Cause = "address_configured"
 	CauseSuccessorSilent      Cause = "successor_silent"
+	CauseJoinerSilent         Cause = "joiner_silent"
+	CauseHostsSilent          Cause = "hosts_silent"
 	CauseDeclaredHostRefused  Cause = "declared_host_refused"
 	CauseOverlap              Cause = "overlap"
 	CauseRouteOverlap         Cause = "route_overlap"

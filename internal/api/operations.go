@@ -27,6 +27,8 @@ type ReclaimRequest struct {
 	Hosts []string `json:"hosts"`
 	// IsDestroyed records evidence that the hosts and their containers are gone.
 	IsDestroyed bool `json:"destroyed,omitempty"`
+	// SkipsSilent ignores a successor of one of Hosts that went silent before it had an identity.
+	SkipsSilent bool `json:"skip_silent,omitempty"`
 }
 
 // HostReport describes the reclaim of one host's space.

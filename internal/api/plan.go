@@ -35,6 +35,8 @@ type PlanChange struct {
 	Unreserved netip.Prefix `json:"unreserve,omitzero"`
 	// AllowsRouted accepts a block or an IPv6 prefix to which a host has a route.
 	AllowsRouted bool `json:"allow_routed,omitempty"`
+	// SkipsSilent accepts addresses although a host that does not answer may use them.
+	SkipsSilent bool `json:"skip_silent,omitempty"`
 }
 
 // PlanChangeResult is the reply of PlanChangePath.

@@ -53,7 +53,8 @@ func (app *application) newBlockAddCommand() *cobra.Command {
 
 // newPlanChangeCommand returns a command whose one argument is a CIDR.
 func (app *application) newPlanChangeCommand(use, description string, format func(*printer, api.Plan), buildChange func(netip.Prefix) (api.PlanChange, error)) *cobra.Command {
-	return &cobra.Command{
+	var skipsSilent bool
+	changeCommand := &cobra.Command{
 		Use: use, Short: description, Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			prefix, err := parsePrefixOrAddress(arguments[0])
@@ -64,6 +65,7 @@ func (app *application) newPlanChangeCommand(use, description string, format fun
 			if err != nil {
 				return err
 			}
+			change.SkipsSilent = skipsSilent
 			_, err = postAndPrint(command.Context(), app, api.PlanChangePath, change, func(text *printer, result api.PlanChangeResult) {
 				format(text, result.Plan)
 				printSection(text, "Containers that keep a reserved address until they release it", result.Holders, func(holder api.ReservedHolder) {
@@ -75,6 +77,8 @@ func (app *application) newPlanChangeCommand(use, description string, format fun
 			return err
 		},
 	}
+	changeCommand.Flags().BoolVar(&skipsSilent, "skip-silent", false, "proceed without the hosts that do not answer, because none of them uses the addresses")
+	return changeCommand
 }
 
 // parseBlockOptions parses the values of --gateway and --exclude.

@@ -13,7 +13,7 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 	if err != nil {
 		return api.PlanChangeResult{}, api.NewError(api.InvalidRequest, "%v", err)
 	}
-	return runCommand(i, i.commands.ChangePlan, command.PlanRequest{Cancellation: request.Cancellation, Change: change, AllowsRouted: request.AllowsRouted})
+	return runCommand(i, i.commands.ChangePlan, command.PlanRequest{Cancellation: request.Cancellation, Change: change, AllowsRouted: request.AllowsRouted, SkipsSilent: request.SkipsSilent})
 }
 
 func convertPlanChange(request api.PlanChange) (change block.Change, err error) {

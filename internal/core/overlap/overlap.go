@@ -71,6 +71,9 @@ func ComputeAddition(previous, next *block.Plan) Addition {
 	return Addition{next, addresses}
 }
 
+// IsEmpty reports whether no address becomes usable.
+func (a Addition) IsEmpty() bool { return len(a.addresses.Ranges()) == 0 }
+
 func collectUsable(plan *block.Plan) *netipx.IPSet {
 	var builder netipx.IPSetBuilder
 	for _, prefix := range plan.ListPrefixes() {

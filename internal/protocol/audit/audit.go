@@ -77,6 +77,8 @@ type Auditor struct {
 	delayedReportCount int
 	// awaitsScan holds the IDs of the requests that wait for a scan.
 	awaitsScan map[uint64]bool
+	// joiners is in the order of the links.
+	joiners []Joiner
 }
 
 // New registers the auditor's handlers with network.
@@ -87,5 +89,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	messaging.Register(network, messaging.KindAuditPoll, a.handlePoll)
 	messaging.Register(network, messaging.KindAuditReport, a.handleReport)
+	network.Subscribe(messaging.Observer{Connected: a.recordJoiner})
+	state.Subscribe(a.pruneJoiners)
 	return a
 }

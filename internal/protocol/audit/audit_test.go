@@ -49,6 +49,8 @@ type testHost struct {
 
 func (h *testHost) Append(env.EntryKind, []byte) uint64 { return 1 }
 
+func (*testHost) Subscribe(messaging.Observer) {}
+
 func (h *testHost) Neighbors() []messaging.Peer { return h.neighbors }
 
 func (h *testHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {

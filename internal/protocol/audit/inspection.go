@@ -31,6 +31,7 @@ type Inspection struct {
 	Unprotected []netip.Addr
 	Overlaps    overlap.Findings
 	LacksIPv6   bool
+	Joiners     []Joiner
 }
 
 // InspectFleet has every host scan its namespaces, and judge them under the plan after change, which may
@@ -52,7 +53,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,
-				Unprotected: answer.Unprotected, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6,
+				Unprotected: answer.Unprotected, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
 			}
 		},
 		done: func(unanswered hostSet) {

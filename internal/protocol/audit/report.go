@@ -71,6 +71,8 @@ type report struct {
 	// Fleet and Refusals are zero in the report of a daemon up to commit a80d4a5.
 	Fleet    fleetView `cbor:"13,keyasint,omitzero"`
 	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
+	// Joiners accompanies Unprotected, except from those daemons.
+	Joiners []Joiner `cbor:"15,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -134,7 +136,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
-		answer.Overlaps, answer.LacksIPv6 = kernel.Overlaps, kernel.LacksIPv6
+		answer.Overlaps, answer.LacksIPv6, answer.Joiners = kernel.Overlaps, kernel.LacksIPv6, a.joiners
 	}
 	space := a.local.CopySpace()
 	space.Held.AndNot(&space.Gated.Bitmap)

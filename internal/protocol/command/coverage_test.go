@@ -1,7 +1,6 @@
 package command_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -101,23 +99,6 @@ func TestLookupNamesTheHolderOfAReservedAddress(t *testing.T) {
 	require.Equal(t, "web", result.AllocationID)
 }
 
-func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
-	operator, silent := sites[0][0], sites[0][4]
-	prefix := findOwnedPrefix(cluster, operator)
-	offset, _ := cluster.Block.ToOffset(prefix.Addr())
-	require.NoError(t, operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix}}).Wait().Err)
-	silent.Kernel.Configured.Add(offset)
-	silent.Pause()
-	operator.ChangePlan(block.Change{Unreserved: prefix}).Wait()
-	cluster.RunFor(time.Minute)
-	var violation error
-	if operator.Node.Allocator.CopySpace().Ready.Contains(offset) {
-		violation = fmt.Errorf("%s is allocatable, although a container on %s has it", prefix, silent)
-	}
-	knownbug.ExpectFailure(t, "K10", violation)
-}
-
 func TestLookupReportsAnAddressThatOnlyAnInterfaceHas(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	operator, owner := sites[0][0], sites[0][1]
@@ -152,21 +133,4 @@ func TestReclaimIsRefusedWhileTheHostDialsWithAnotherKey(t *testing.T) {
 	cluster.Isolate(refused)
 	sites[0][1].Refusals = []audit.Refusal{{Endpoint: "192.0.2.4", Message: "unknown key"}}
 	requireRefusal(t, sites[0][0].Reclaim(true, refused.ID()).Wait().Err, advice.CauseDeclaredHostRefused, "unknown key")
-}
-
-func TestReclaimWaitsForASuccessorThatHasNotJoined(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
-	operator, wiped := sites[0][0], sites[0][6]
-	previousID, successor := wiped.ID(), wiped.WipeDisk()
-	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
-	wiped.Destroy()
-	cluster.RunFor(30 * time.Second)
-	require.Zero(t, successor.ID())
-	successor.Pause()
-	cluster.RunFor(time.Minute)
-	var violation error
-	if operator.Reclaim(true, previousID).Wait().Err == nil {
-		violation = fmt.Errorf("%s was declared destroyed without a scan of its machine", previousID)
-	}
-	knownbug.ExpectFailure(t, "N219", violation)
 }

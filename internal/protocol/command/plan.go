@@ -19,6 +19,8 @@ type PlanRequest struct {
 	Change block.Change
 	// AllowsRouted accepts addresses to which a host has a route.
 	AllowsRouted bool
+	// SkipsSilent accepts addresses although a host that does not answer may use them.
+	SkipsSilent bool
 	api.Cancellation
 }
 
@@ -45,8 +47,8 @@ type planChange struct {
 	done         func(api.PlanChangeResult, error)
 }
 
-// ChangePlan changes the address plan. Its guard proceeds without the hosts that do not answer, and
-// names them. It succeeds only if the change would survive the loss of any site: a majority of the
+// ChangePlan changes the address plan. It makes no address usable while a host does not answer, unless
+// request.SkipsSilent. It succeeds only if the change would survive the loss of any site: a majority of the
 // voters of every domain has it, and for a reservation so have the owners of its addresses.
 func (r *Runner) ChangePlan(request PlanRequest, done func(api.PlanChangeResult, error)) {
 	r.planChanges = append(r.planChanges, &planChange{Runner: r, PlanRequest: request, done: done})
@@ -109,6 +111,9 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 	if err == nil {
 		err = c.checkOverlaps(inspections, c.getToleratedOverlap())
 	}
+	if err == nil && !c.SkipsSilent {
+		err = c.checkSilentHosts(plan, survey.ListUnreached())
+	}
 	if err != nil {
 		c.finishChange(err)
 		return
@@ -120,6 +125,15 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 	}
 	c.result.Unchecked = listUnchecked(survey, inspections)
 	c.requestChange()
+}
+
+// checkSilentHosts refuses a change that makes addresses usable, because any of silent may have one of them.
+func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error {
+	next, _ := plan.Apply(c.Change) // startChange has validated the change.
+	if len(silent) == 0 || overlap.ComputeAddition(plan, next).IsEmpty() {
+		return nil
+	}
+	return c.refuseCommand(advice.CauseHostsSilent, "nothing was changed, because these hosts do not answer, and may use one of the addresses: %s", formatList("%q", silent))
 }
 
 func (c *planChange) requestChange() {

@@ -36,7 +36,7 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 	case len(request.Hosts) == 0:
 		done(ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name"))
 	case request.IsDestroyed:
-		r.checkDestroyed(request.Hosts, reclaim)
+		r.checkDestroyed(request.Hosts, request.SkipsSilent, reclaim)
 	default:
 		reclaim(nil, nil)
 	}
@@ -44,7 +44,7 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 
 // checkDestroyed refuses if a running container has an address of one of hosts. That
 // happens after a host has lost its state, and has rejoined under a new identity.
-func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, error)) {
+func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]api.UncheckedHost, error)) {
 	if err := r.node.CheckConfirmed(); err != nil {
 		done(nil, api.NewError(api.NotReady, "%v", err))
 		return
@@ -74,6 +74,9 @@ func (r *Runner) checkDestroyed(hosts []string, done func([]api.UncheckedHost, e
 		err := r.checkInterfaces(inspections, isAffected)
 		if err == nil {
 			err = r.checkSuccessors(declared, survey)
+		}
+		if err == nil && !skipsSilent {
+			err = r.checkJoiners(declared, survey, inspections)
 		}
 		done(unchecked, err)
 	})

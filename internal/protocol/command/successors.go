@@ -72,6 +72,29 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 		"of a declared one, beside its containers: %s", formatList("%s", successors))
 }
 
+// checkJoiners is checkSuccessors for the daemons that have lost their links before they joined.
+func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, inspections []audit.Inspection) error {
+	isCovered := survey.CollectNodes()
+	for host := range declared {
+		id, _ := hostid.Parse(host) // CheckIdentities has accepted it.
+		isCovered[id.Node] = true
+	}
+	var successors []string
+	for _, inspection := range inspections {
+		for _, joiner := range inspection.Joiners {
+			if declared[joiner.Predecessor.String()] && !isCovered[joiner.Node] && !r.node.Replica.HasMember(joiner.Node) {
+				isCovered[joiner.Node] = true
+				successors = append(successors, fmt.Sprintf("%q at %s may have replaced %s", joiner.Name, joiner.Endpoint, joiner.Predecessor))
+			}
+		}
+	}
+	if successors == nil {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseJoinerSilent, "nothing was changed, because a host that went silent before it had joined may run on the machine "+
+		"of a declared one, beside its containers: %s", formatList("%s", successors))
+}
+
 // mayBeSuccessor ignores a machine ID that a reachable host has too. Either that host
 // has scanned the machine, or the ID was copied with an image and identifies none.
 func (m memberRow) mayBeSuccessor(predecessor memberRow, reachable []memberRow) bool {

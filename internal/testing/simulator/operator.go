@@ -74,6 +74,11 @@ func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membershi
 	return h.reclaimHosts(h.cluster.formatValue(targets), api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed})
 }
 
+// ReclaimSkippingSilent runs `ringlet reclaim --destroyed --skip-silent`.
+func (h *Host) ReclaimSkippingSilent(targets ...hostid.ID) *Call[[]membership.HostReport] {
+	return h.reclaimHosts(h.cluster.formatValue(targets), api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: true, SkipsSilent: true})
+}
+
 // ReclaimName runs `ringlet reclaim NAME --destroyed`.
 func (h *Host) ReclaimName(name string) *Call[[]membership.HostReport] {
 	return h.reclaimHosts(name, api.ReclaimRequest{Hosts: []string{name}, IsDestroyed: true})

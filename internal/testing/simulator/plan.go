@@ -23,9 +23,10 @@ func (h *Host) requestVersion(isForced bool) *Call[api.ClusterVersion] {
 }
 
 // ChangePlan runs `ringlet block add`, `reserve` and their like.
+// It passes --skip-silent, so that the plan also changes during faults.
 func (h *Host) ChangePlan(change block.Change) *Call[api.PlanChangeResult] {
 	return startCall(h, "change the plan", func(call *Call[api.PlanChangeResult]) {
-		h.Commands.ChangePlan(command.PlanRequest{Change: change}, call.sendDurableReply)
+		h.Commands.ChangePlan(command.PlanRequest{Change: change, SkipsSilent: true}, call.sendDurableReply)
 	})
 }
 

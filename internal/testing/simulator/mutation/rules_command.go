@@ -21,6 +21,8 @@ var commandMutations = []Mutation{
 	removeGuard("import-ignores-refused-hosts", "command/import.go", "case len(refusals) > 0:", "case false:"),
 	removeGuard("poll-ignores-revealed-hosts", "audit/discovery.go", "return f.hasAsked(node)", "return true"),
 	removeGuard("reclaim-ignores-silent-successor", "command/successors.go", "len(successors) == 0", "true"),
+	removeGuard("reclaim-ignores-silent-joiner", "command/successors.go", "successors == nil", "true"),
+	removeGuard("plan-ignores-silent-hosts", "command/plan.go", "len(silent) == 0 ||", "len(silent) >= 0 ||"),
 	removeTestedRule("delayed-proposal-applies", planningTests,
 		Edit{"protocol/planning/planning.go", "if message.BaseRevision != plan.Revision {", "if message.BaseRevision = plan.Revision; false {"}),
 	removeGuard("raise-ignores-silent-sites", "command/version.go", "return margin > 0", "return margin >= 0"),

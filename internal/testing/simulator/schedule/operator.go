@@ -31,7 +31,7 @@ func (r *run) declareEvidence(host *simulator.Host) {
 		return
 	}
 	if ids := r.listEvidence(host); len(ids) > 0 {
-		host.Reclaim(true, ids...)
+		host.ReclaimSkippingSilent(ids...)
 	}
 }
 
@@ -71,6 +71,6 @@ func (r *run) reclaimUnidentifiable(host *simulator.Host) {
 		}
 	}
 	if len(ids) > 0 {
-		host.Reclaim(true, ids...)
+		host.ReclaimSkippingSilent(ids...)
 	}
 }

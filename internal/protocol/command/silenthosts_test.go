@@ -1,0 +1,99 @@
+package command_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/command"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	operator, silent := sites[0][0], sites[0][4]
+	prefix := findOwnedPrefix(cluster, operator)
+	offset, _ := cluster.Block.ToOffset(prefix.Addr())
+	changePlan := func(change block.Change) error {
+		_, err := runCommand(t, cluster, operator, operator.Commands.ChangePlan, command.PlanRequest{Change: change})
+		return err
+	}
+	silent.Pause()
+	// Neither change makes an address usable.
+	require.NoError(t, changePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}))
+	require.NoError(t, changePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix}}))
+
+	silent.Kernel.Configured.Add(offset)
+	added, err := block.New(netip.MustParsePrefix("10.200.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	for _, change := range []block.Change{
+		{Unreserved: prefix}, {Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}, {AddedBlock: &added}, {IPv6Prefix: netip.MustParsePrefix("fd00:1::/96")},
+	} {
+		requireRefusal(t, changePlan(change), advice.CauseHostsSilent, silent.String())
+	}
+	cluster.RunFor(time.Minute)
+	require.False(t, operator.Node.Allocator.CopySpace().Ready.Contains(offset))
+
+	result, err := runCommand(t, cluster, operator, operator.Commands.ChangePlan, command.PlanRequest{Change: block.Change{AddedBlock: &added}, SkipsSilent: true})
+	require.NoError(t, err)
+	require.Len(t, result.Unchecked, 1)
+	require.NoError(t, changePlan(block.Change{AddedBlock: &added}), "a repetition changes nothing")
+
+	silent.Kernel = simulator.Kernel{}
+	require.NoError(t, operator.Reclaim(true, simulator.DestroyHosts(silent)...).Wait().Err)
+	require.NoError(t, changePlan(block.Change{Unreserved: prefix}))
+}
+
+// pauseJoiningSuccessor returns the running hosts, and an identity whose successor was paused before it could join.
+func pauseJoiningSuccessor(t *testing.T) (*simulator.Cluster, []*simulator.Host, hostid.ID, *simulator.Host) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+	wiped := sites[0][6]
+	previousID, successor := wiped.ID(), wiped.WipeDisk()
+	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	wiped.Destroy()
+	cluster.RunFor(30 * time.Second)
+	require.Zero(t, successor.ID())
+	successor.Pause()
+	cluster.RunFor(time.Hour)
+	return cluster, sites[0][:6], previousID, successor
+}
+
+func TestReclaimWaitsForASuccessorThatHasNotJoined(t *testing.T) {
+	cluster, hosts, previousID, successor := pauseJoiningSuccessor(t)
+	// Only the other hosts remember the successor.
+	hosts[1].Crash()
+	hosts[1].Start()
+	cluster.RunFor(time.Minute)
+	requireRefusal(t, hosts[1].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
+	successor.Resume()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[1].Reclaim(true, previousID).Wait().Err)
+}
+
+func TestReclaimSkipsADestroyedJoinerOnRequest(t *testing.T) {
+	_, hosts, previousID, successor := pauseJoiningSuccessor(t)
+	successor.Destroy()
+	require.NoError(t, hosts[0].ReclaimSkippingSilent(previousID).Wait().Err)
+}
+
+func TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted(t *testing.T) {
+	cluster, hosts, previousID, _ := pauseJoiningSuccessor(t)
+	for _, host := range hosts {
+		host.Crash()
+		host.Start()
+	}
+	cluster.RunFor(time.Minute)
+	var violation error
+	if hosts[0].Reclaim(true, previousID).Wait().Err == nil {
+		violation = fmt.Errorf("%s was declared destroyed without a scan of its machine", previousID)
+	}
+	knownbug.ExpectFailure(t, "N219", violation)
+}
