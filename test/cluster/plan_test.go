@@ -114,6 +114,8 @@ func TestReserveFailsOnAHostThatMissedTheUnreserve(t *testing.T) {
 	f.runCommand(b1, "reserve", reserved)
 	f.isolateHosts("b")
 	_, err := a1.RunCommand(f.newContext(), "unreserve", reserved)
+	require.ErrorContains(t, err, "--skip-silent")
+	_, err = a1.RunCommand(f.newContext(), "unreserve", reserved, "--skip-silent")
 	require.ErrorContains(t, err, `has confirmed it: "b"`)
 	_, err = b1.RunCommand(f.newContext(), "reserve", reserved)
 	require.ErrorContains(t, err, `has confirmed it: "a"`)

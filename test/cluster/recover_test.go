@@ -149,7 +149,7 @@ func TestFalseRecoveryWithForkedPlansRaisesTheConflictAlarm(t *testing.T) {
 		f.waitUntil(func(t *assert.CollectT) { require.Equal(t, localapi.OK, host.ClaimAddress(id, address).Outcome) })
 	}
 	requireClaim(operator, "second-holder", duplicate)
-	f.waitForOutput(omitted, "address plan has the change", "block", "add", "10.48.0.0/24")
+	f.waitForOutput(omitted, "address plan has the change", "block", "add", "10.48.0.0/24", "--skip-silent")
 	requireClaim(omitted, "in-forked-block", netip.MustParseAddr("10.48.0.9"))
 	f.mustRun(operator, "block", "add", "10.49.0.0/24")
 

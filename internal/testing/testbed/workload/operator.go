@@ -35,9 +35,9 @@ func (g *Generator) schedulePlanChanges(at time.Duration) {
 	first := g.header.CIDR
 	added := netip.PrefixFrom(netipx.PrefixLastIP(first).Next(), first.Bits())
 	reserved := netip.PrefixFrom(netipx.PrefixLastIP(first), min(first.Bits()+reservedBitCount, 32)).Masked()
-	g.scheduleCommand(at, "block", "add", added.String())
+	g.scheduleCommand(at, "block", "add", added.String(), "--skip-silent")
 	g.scheduleCommand(at+planChangeInterval, "reserve", reserved.String())
-	g.scheduleCommand(at+2*planChangeInterval, "block", "enable-ipv6", "fd52:6c65::/64")
+	g.scheduleCommand(at+2*planChangeInterval, "block", "enable-ipv6", "fd52:6c65::/64", "--skip-silent")
 }
 
 // scheduleCommand runs a client command on a host that no later fault hits.
