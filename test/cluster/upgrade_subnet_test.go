@@ -21,7 +21,7 @@ func TestMixedVersionsGrantASubnetToEachOther(t *testing.T) {
 			t.Parallel()
 			f := startReleasedCluster(t, 3, 2)
 			recipient := f.FindHost(recipientName)
-			_, err := recipient.RunCommand(f.newContext(), "block", "add", subnet, "--skip-silent")
+			_, err := recipient.RunCommand(f.newContext(), "block", "add", subnet)
 			require.NoError(t, err)
 			for _, name := range []string{"a1", "a3", "b1"} {
 				f.upgradeHost(f.FindHost(name))
