@@ -20,11 +20,20 @@ On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.
 
 The same limits now apply to the mean of 10 seeds. On each seed the test also requires that no host could return another range. That holds on 150 seeds, so no round was missed.
 
-## `TestBurstIsRefilledBeforeAnyStartWaits`: the test was wrong
+## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, partly fixed
 
-No start waits on any of 150 seeds. On 13, the burst took 11 to 13 grants instead of at most 10, because its last order is larger than any donor's spare space and is split. On 5, a host ended with 367 to 431 free addresses instead of under 350, because that order came late in the burst.
+**Cause.** An order added the starts of the last seconds, up to twice the site's mean. That count is highest when a burst ends, so the last order took hundreds of addresses that no start used.
 
-Both limits now apply to the mean of 16 seeds. Each seed must have no waiting start, at most 10 orders, and under 550 free addresses on each host, which is the low watermark plus one order.
+**Fix.** Past starts now lift a host only to the mean. The current rate can still take it higher.
+
+| Of 150 seeds | Before | After |
+|---|---|---|
+| A host ends with 350 free addresses or more | 7, up to 463 | 0, at most 271 |
+| Over 10 grants | 16, up to 13 | 9, each with 11 |
+
+The limit of 350 again applies to each seed. That of 10 grants still applies to the mean of 16, because an order is rightly split when no donor can spare all of it. Each seed must have at most 10 orders and no waiting start.
+
+**Cost.** On three seeds, `herd-1s` with 113 hosts needs 18% to 28% more grants, and `waves-75` with 56 hosts ends with 4% to 7% more ranges. Those and `mass-failure` starve and refuse as many starts as before.
 
 ## `TestSlowDisksCauseNoRefusal`: open
 
@@ -36,6 +45,10 @@ Both limits now apply to the mean of 16 seeds. Each seed must have no waiting st
 
 **Test.** `TestRefillOutlastsTwoSlowSyncs` is the expected failure. It sets up two consecutive syncs, and fails on each of 150 seeds. Seed 102 itself is not pinned, because any change of a message's size can make it pass.
 
-## `TestBurstDuringSplitWaitsForNoPeer`: open
+## `TestBurstDuringSplitWaitsForNoPeer`: the same cause, fixed
 
-A start waits for a peer on 2 of 24 seeds, both on a80d4a5 (seeds 4 and 18) and now (1 and 18). On seed 1, five starts wait, each under 10 ms. On seed 18, over 130 are late on both commits. The cause was not traced, and no fix was attempted. Seed 1's wait is an expected failure; its other assertions, and all of the later seeds', still apply.
+**Symptom.** Starts waited on 7 of 100 seeds.
+
+**Cause.** These were the seven seeds on which a cut-off site had the least space: after the burst's demand, from -21 to 3.4 free addresses per host. The burst took all reserves, so the donors' own starts waited too. We infer that the large orders of the starts that drain the hosts had moved space between the sites before the split.
+
+**Fix.** With the smaller orders, 99 of 100 seeds pass, and the test is as it was. On seed 53 the burst needs more addresses than its cut-off site has, so no policy during the split can serve it.

@@ -165,7 +165,9 @@ func (d *demand) countWithheld(freeCount int) int {
 func (d *demand) computeExtraCount() int {
 	mean := int(d.estimateMeanFree())
 	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.State.Plan().Size()/256), maxReserve))
-	burstCount := min(max(d.rates.predictCount(burstLeadTime), d.rates.countRecent()), 2*mean)
+	// Past starts are highest when a burst ends, so they lift a host only to the mean.
+	recentCount := min(d.rates.countRecent(), mean-d.computeLowWatermark())
+	burstCount := min(max(d.rates.predictCount(burstLeadTime), recentCount), 2*mean)
 	return max(idleCount, burstCount, d.rates.predictCount(urgentLeadTime))
 }
 
