@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,17 @@ type link struct {
 	remoteID peerID
 	// isUplink means that this other namespace is the scanner's own.
 	isUplink bool
+	// tunnelRemote is the address to which a tunnel sends, if it has a fixed one.
+	tunnelRemote netip.Addr
+	// sentCount is tx_packets, unless the request has filtered the statistics. A tap counts a frame when its process reads it.
+	sentCount uint32
+}
+
+// tunnelRemoteAttributes holds, by kind, the attributes of IFLA_INFO_DATA with the remote address.
+// 7 is IFLA_GRE_REMOTE and 3 is IFLA_IPTUN_REMOTE, of linux/if_tunnel.h.
+var tunnelRemoteAttributes = map[string][]uint16{
+	"vxlan": {unix.IFLA_VXLAN_GROUP, unix.IFLA_VXLAN_GROUP6}, "geneve": {unix.IFLA_GENEVE_REMOTE, unix.IFLA_GENEVE_REMOTE6},
+	"gre": {7}, "gretap": {7}, "ip6gre": {7}, "ip6gretap": {7}, "ipip": {3}, "sit": {3}, "ip6tnl": {3},
 }
 
 func (l link) leadsToHost() bool { return l.isUplink || l.isPhysical }
@@ -39,6 +51,12 @@ func parseLinkMessage(message rtnetlink.Attributes) link {
 		parentIndex: attributes.FindUint32(unix.IFLA_LINK), remoteID: noPeerID,
 	}
 	copy(parsed.hardwareAddress[:], attributes.Find(unix.IFLA_ADDRESS))
+	parsed.sentCount = attributes.Find(unix.IFLA_STATS).GetUint32(1)
+	for _, attribute := range tunnelRemoteAttributes[parsed.kind] {
+		if remote := attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_DATA).FindAddress(attribute); remote.IsGlobalUnicast() {
+			parsed.tunnelRemote = remote
+		}
+	}
 	// Any user can create other interfaces without a kind, such as that of multicast routing.
 	hardwareType := binary.NativeEndian.Uint16(message[2:])
 	parsed.isPhysical = hardwareType == unix.ARPHRD_ETHER && parsed.kind == "" || parsed.kind == "ipoib"

@@ -24,6 +24,13 @@ func (t *topology) isRelayedUplink(key linkKey) bool {
 	})
 }
 
+// isTunnelToHost reports whether key is a tunnel to an address of the host. It is false in a namespace that any process can create.
+func (t *topology) isTunnelToHost(key linkKey) bool {
+	remote := t.getLinks(key.entry).byIndex[key.index].tunnelRemote
+	return remote.IsValid() && !key.entry.isUnprivileged &&
+		slices.ContainsFunc(t.byID[noPeerID].addresses, func(address interfaceAddress) bool { return address.Addr == remote })
+}
+
 // isOpenEthernet reports whether a process or a switch receives the Ethernet frames of a link of relayedLinkKinds.
 func (l link) isOpenEthernet() bool {
 	return l.flags&(unix.IFF_LOWER_UP|unix.IFF_POINTOPOINT) == unix.IFF_LOWER_UP

@@ -74,6 +74,18 @@ func TestScanProtectsAnAddressOnAContainersOwnTunnelToTheHost(t *testing.T) {
 		runScript(t, connectFunction+`connect "" pod 198.51.100.2/24; ip address add 198.51.100.1/24 dev pod
 			ip link add tunnel up type vxlan id 7 remote 198.51.100.2 dstport 4789
 			ip -n pod link add tunnel up type vxlan id 7 remote 198.51.100.1 dstport 4789; ip -n pod address add 10.32.0.2/24 dev tunnel`)
+		runScript(t, `ip -n pod link add nested up type vxlan id 8 remote 203.0.113.1 dstport 4789; ip -n pod address add 10.32.0.3 dev nested`)
+		scan := scanner.ReadNamespaces(Request{})
+		require.Equal(t, 1, countNamespaces(t, scan, "10.32.0.2"))
+		require.Zero(t, countNamespaces(t, scan, "10.32.0.3"), "this tunnel leads to another machine")
+	})
+}
+
+func TestScanProtectsAnAddressOnATunnelWithoutAFixedRemoteAddress(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" pod 198.51.100.2/24; ip address add 198.51.100.1/24 dev pod
+			ip link add tunnel up type vxlan id 7 remote 198.51.100.2 dstport 4789
+			ip -n pod link add tunnel up type vxlan id 7 learning dstport 4789; ip -n pod address add 10.32.0.2/24 dev tunnel`)
 		var err error
 		if countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2") == 0 {
 			err = errors.New("the address is private")

@@ -19,7 +19,7 @@ type linkKey struct {
 }
 
 // topology tells, during one scan, which interfaces are connected to the host's network: those from
-// which bridges, veth pairs and parents lead to an interface of the host, a network card or a relayed uplink.
+// which bridges, veth pairs and parents lead to an interface of the host, a network card, a relayed uplink or a tunnel to the host.
 // No unprivileged process can create the last step of such a path.
 type topology struct {
 	*index
@@ -78,7 +78,7 @@ func (t *topology) isConnected(start linkKey) (isConnected bool) {
 		if isConnected, isKnown = t.connected[key]; isKnown {
 			continue
 		}
-		if isConnected = t.isHostNetwork(key.entry) || t.getLinks(key.entry).byIndex[key.index].leadsToHost() || t.isRelayedUplink(key); isConnected {
+		if isConnected = t.isHostNetwork(key.entry) || t.getLinks(key.entry).byIndex[key.index].leadsToHost() || t.isRelayedUplink(key) || t.isTunnelToHost(key); isConnected {
 			break
 		}
 		for _, neighbor := range t.listNeighbors(key) {
