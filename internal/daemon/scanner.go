@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -28,6 +27,7 @@ type namespaceScanner struct {
 	netns.Scanner
 	instance *instance
 	holders  holderSearcher
+	guests   guestProber
 	// The gate runs one scan at a time, so a send never blocks.
 	scans      chan func()
 	untracked  chan netns.Reference
@@ -44,6 +44,7 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	}
 	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
+	s.guests.findAddresses = s.FindGuestAddresses
 	s.holders = holderSearcher{
 		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1),
 		beginSearch: func() func(bool) { return i.node.Allocator.BeginSearch() },
@@ -146,21 +147,8 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 	}
 	scan := convertScan(s.ReadNamespaces(converted), plan)
 	scan.IsSearchPending = isSearchPending
-	s.addGuestAddresses(&scan, ticket.Unlocated, plan)
+	s.guests.addGuestAddresses(&scan, ticket, plan)
 	return scan
-}
-
-// addGuestAddresses adds to scan those of offsets that a virtual machine has.
-func (s *namespaceScanner) addGuestAddresses(scan *gate.Scan, offsets []block.Offset, plan *block.Plan) {
-	var addresses []netip.Addr
-	for _, offset := range offsets {
-		if scan.Configured[offset] == nil {
-			addresses = append(addresses, plan.ToAddress(offset))
-		}
-	}
-	answered, err := s.FindGuestAddresses(addresses)
-	addHolder(scan.Configured, allocator.Namespace{Path: "the guest of a tap interface"}, answered, plan)
-	scan.Err = cmp.Or(scan.Err, err)
 }
 
 func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {

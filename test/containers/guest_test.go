@@ -81,11 +81,41 @@ func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) 
 }
 
 func TestReleasedAddressOfAPausedVirtualMachineStaysGated(t *testing.T) {
-	runIsolated(t, nil, func() {
+	runIsolated(t, []string{"tc"}, func() {
 		const address = "10.32.0.8"
 		host := startSingleHost(t, fleetBlock)
 		host.runRinglet("allocate", "machine", "--address", address)
 		startGuest(t, "tap0", address).Store(true)
+		host.runRinglet("allocate", "running", "--address", "10.32.0.9")
+		startKernelGuest(t, "running", "10.32.0.9")
+		host.runRinglet("check")
+		host.runRinglet("allocate", "later", "--address", "10.32.0.10")
+		runCommand(t, "ip", "link", "set", "running", "down")
+		for _, id := range []string{"machine", "running", "later"} {
+			host.runRinglet("release", id)
+		}
+		waitUntil(t, "a scan has kept "+address+" gated", func() bool {
+			return strings.Contains(host.failRinglet("allocate", "next", "--address", address), "in use")
+		})
+		// The paused guest cannot have an address that another guest has answered for, or that was allocated during its pause.
+		waitForSuccess(t, host.formatCommand("allocate", "running-next", "--address", "10.32.0.9")...)
+		waitForSuccess(t, host.formatCommand("allocate", "later-next", "--address", "10.32.0.10")...)
+		host.failRinglet("allocate", "next", "--address", address)
+		runCommand(t, "ip", "link", "set", "tap0", "down")
+		startGuest(t, "tap1", "10.32.0.11") // A guest that reads its probes keeps no other address gated.
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
+	})
+}
+
+func TestReleasedAddressOfAGuestWithItsTapInAnotherNamespaceStaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "machine", "--address", address)
+		startGuest(t, "tap0", address)
+		runCommand(t, "sh", "-ec", `ip netns add monitor; ip -n monitor link add lan up type bridge
+			ip link add monitor up type veth peer name eth0 netns monitor; ip link set tap0 netns monitor
+			for name in eth0 tap0; do ip -n monitor link set $name master lan up; done`)
 		host.runRinglet("release", "machine")
 		_ = newCommand(host.formatCommand("check")...).Run() // It waits for a scan.
 		var err error

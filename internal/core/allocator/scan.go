@@ -18,6 +18,8 @@ type ScanTicket struct {
 	Unlocated []block.Offset
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
 	Assigned, Gated *block.Set
+	// Unseen holds those of Assigned that no scan has found on an interface, except the gated ones outside Unlocated.
+	Unseen *block.Set
 	// IsAwaited means that a caller of AwaitScan or AwaitFastScan needs the state of the whole host.
 	IsAwaited bool
 	// IsExhaustive means that the scan must also search every thread, descriptor and mount table.
@@ -84,6 +86,8 @@ func (a *Allocator) BeginScan() ScanTicket {
 	gated.scanWaiters, gated.commands, gated.unscannedCount, gated.isUnscanned = nil, nil, 0, gated.isUnscanned || gated.scanCount == 1
 	gated.unrequested = *a.held.Copy()
 	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
+	ticket.Unseen = a.held.Copy()
+	ticket.Unseen.AndNot(&gated.started.Bitmap)
 	for _, key := range gated.order {
 		entry := gated.entries[key.offset]
 		if entry.number == key.number && entry.isUnlocated {
@@ -91,7 +95,9 @@ func (a *Allocator) BeginScan() ScanTicket {
 			ticket.Unlocated = append(ticket.Unlocated, entry.Offset)
 		}
 		if entry.number == key.number && entry.ReleasedID != "" {
-			ticket.Assigned.Add(entry.Offset)
+			if ticket.Assigned.Add(entry.Offset); entry.isUnseen {
+				ticket.Unseen.Add(entry.Offset)
+			}
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {
 				ticket.Located = append(ticket.Located, entry.GatedAddress)
 			}

@@ -21,21 +21,22 @@ const (
 )
 
 // FindGuestAddresses returns those of the IPv4 addresses for which a virtual machine behind a tap interface
-// of the caller's namespace answers ARP. It returns at once if there is no such interface.
-func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (answered []netip.Addr, _ error) {
+// of the caller's namespace answers ARP, and the indexes of the taps whose guest has not read all probes.
+// It returns at once if there is no such interface.
+func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (answered []netip.Addr, pausedTaps []int, _ error) {
 	if len(addresses) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	taps, err := s.listTaps()
-	if len(taps) == 0 {
-		return nil, err
+	if len(taps) == 0 || err != nil {
+		return nil, nil, err
 	}
 	protocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ARP))
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, int(protocol))
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EAFNOSUPPORT) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("open a socket for ARP probes: %w", err)
+		return nil, nil, fmt.Errorf("open a socket for ARP probes: %w", err)
 	}
 	defer unix.Close(descriptor)
 	hasAnswered := map[netip.Addr]bool{}
@@ -53,7 +54,13 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (answered []netip.A
 		}
 		receiveSenders(descriptor, taps, hasAnswered, probeInterval)
 	}
-	return slices.DeleteFunc(slices.Clone(addresses), func(address netip.Addr) bool { return !hasAnswered[address] }), nil
+	probedTaps, err := s.listTaps()
+	for index, tap := range probedTaps {
+		if before, wasProbed := taps[index]; wasProbed && tap.sentCount-before.sentCount < uint32(probeCount*len(addresses)) {
+			pausedTaps = append(pausedTaps, index)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(addresses), func(address netip.Addr) bool { return !hasAnswered[address] }), pausedTaps, err
 }
 
 // listTaps returns, by index, the tap interfaces that a process has open.
@@ -67,7 +74,12 @@ func (s *Scanner) listTaps() (map[int]link, error) {
 	taps := map[int]link{}
 	for _, candidate := range links {
 		if candidate.kind == "tun" && candidate.isOpenEthernet() {
-			taps[int(candidate.index)] = candidate
+			// The filter of a dump can omit the statistics.
+			if tap, queryErr := s.index.getSocket().queryLink(make([]byte, unix.SizeofIfInfomsg), candidate.index); queryErr == nil {
+				taps[int(tap.index)] = tap
+			} else if !errors.Is(queryErr, unix.ENODEV) {
+				return nil, queryErr
+			}
 		}
 	}
 	return taps, err
