@@ -20,32 +20,55 @@ type holderSearcher struct {
 	beginSearch func() (finishSearch func(needsScan bool))
 	// requests has a capacity of 1, as has each of its elements.
 	requests chan chan error
+	// backgroundRequests has a capacity of 1. No scan waits for such a search.
+	backgroundRequests chan struct{}
 	// isSlow means that the running or else the latest search has exceeded searchWaitTimeout.
 	isSlow atomic.Bool
+	// isRunning means that a new search must first wait for another.
+	isRunning atomic.Bool
 }
 
 func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
 	// The first search waits for a scan, before which the allocator may not exist.
 	for timeout := (<-chan time.Time)(nil); ; timeout = time.After(exhaustiveSearchInterval) {
-		result := make(chan error, 1)
+		result, needsScan := make(chan error, 1), false
 		select {
 		case <-stopped:
 			return
 		case result = <-h.requests:
+		case <-h.backgroundRequests:
+			needsScan = true
 		case <-timeout:
 		}
 		startTime, finishSearch := time.Now(), h.beginSearch()
+		h.isRunning.Store(true)
 		err := h.searchHolders()
+		h.isRunning.Store(false)
 		if wasSlow := h.isSlow.Swap(time.Since(startTime) > searchWaitTimeout); err == nil {
-			finishSearch(wasSlow)
+			finishSearch(wasSlow || needsScan)
 		}
 		result <- err
 	}
 }
 
+// requestSearch ensures that a search begins after this call, and that a scan follows it.
+func (h *holderSearcher) requestSearch() {
+	select {
+	case h.backgroundRequests <- struct{}{}:
+	default:
+	}
+}
+
 // awaitSearch ensures that a search begins after this call, and waits for it unless searches are slow.
 func (h *holderSearcher) awaitSearch() (isPending bool, _ error) {
-	result := make(chan error, 1)
+	result, timeout := make(chan error, 1), searchWaitTimeout
+	select {
+	case <-h.backgroundRequests: // This search replaces it.
+	default:
+	}
+	if h.isRunning.Load() {
+		timeout += searchWaitTimeout
+	}
 	select {
 	case h.requests <- result:
 	default:
@@ -55,7 +78,7 @@ func (h *holderSearcher) awaitSearch() (isPending bool, _ error) {
 		select {
 		case err := <-result:
 			return false, err
-		case <-time.After(searchWaitTimeout):
+		case <-time.After(timeout):
 			h.isSlow.Store(true)
 		}
 	}

@@ -9,6 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestScanFollowsABackgroundSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		successes := make(chan bool)
+		searcher := holderSearcher{
+			searchHolders: func() error { return nil }, backgroundRequests: make(chan struct{}, 1),
+			beginSearch: func() func(bool) { return func(needsScan bool) { successes <- needsScan } },
+		}
+		searcher.requestSearch()
+		searcher.requestSearch()
+		go searcher.runSearches(t.Context().Done())
+		require.True(t, <-successes)
+	})
+}
+
 func TestSlowHolderSearchDelaysOnlyOneScanBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results, successes := make(chan error, 1), make(chan bool, 4)

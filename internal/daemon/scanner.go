@@ -46,7 +46,7 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
 	s.guests.findAddresses = s.FindGuestAddresses
 	s.holders = holderSearcher{
-		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1),
+		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1), backgroundRequests: make(chan struct{}, 1),
 		beginSearch: func() func(bool) { return i.node.Allocator.BeginSearch() },
 	}
 	// The instance does not wait for these goroutines, which the kernel can block.
@@ -138,8 +138,10 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 	for _, entry := range ticket.Located {
 		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
 	}
-	var isSearchPending bool
-	if ticket.IsExhaustive {
+	isSearchPending := ticket.IsExhaustive && !ticket.IsSearchAwaited
+	if isSearchPending {
+		s.holders.requestSearch()
+	} else if ticket.IsExhaustive {
 		converted.SearchHolders = func() (err error) {
 			isSearchPending, err = s.holders.awaitSearch()
 			return err

@@ -40,6 +40,27 @@ func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
 	require.Empty(t, listRemainingIDs())
 }
 
+func TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	isSearchAwaited := func() bool {
+		ticket := f.BeginScan()
+		require.True(t, ticket.IsExhaustive)
+		ticket.IsSearchPending = true
+		f.FinishScan(ticket, block.NewSet(), true)
+		return ticket.IsSearchAwaited
+	}
+	require.True(t, isSearchAwaited())
+	f.allocateOffset(t, "unseen")
+	f.Release("unseen")
+	require.False(t, isSearchAwaited())
+	f.AwaitGate(block.NewSet(block.NewSpan(10, 20)), func() {})
+	require.True(t, isSearchAwaited())
+	f.AwaitScan(func() {})
+	require.True(t, isSearchAwaited())
+	require.False(t, isSearchAwaited())
+}
+
 func TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated(t *testing.T) {
 	hidden := block.NewSpan(10, 11)
 	f := newFixture(t, hidden)

@@ -24,6 +24,9 @@ type ScanTicket struct {
 	IsAwaited bool
 	// IsExhaustive means that the scan must also search every thread, descriptor and mount table.
 	IsExhaustive bool
+	// IsSearchAwaited means that the daemon's start, a command or a request needs the result of this search.
+	// Otherwise the scan must not wait for it, which would delay every other gated address.
+	IsSearchAwaited bool
 	// IsSearchPending tells FinishScan that this search has not ended in time.
 	IsSearchPending bool
 	// Commands holds the callbacks of AwaitScan, which the caller must run after FinishScan.
@@ -86,6 +89,7 @@ func (a *Allocator) BeginScan() ScanTicket {
 	gated.scanWaiters, gated.commands, gated.unscannedCount, gated.isUnscanned = nil, nil, 0, gated.isUnscanned || gated.scanCount == 1
 	gated.unrequested = *a.held.Copy()
 	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
+	ticket.IsSearchAwaited = gated.isUnscanned || ticket.IsAwaited || len(gated.gateWaiters) > 0
 	ticket.Unseen = a.held.Copy()
 	ticket.Unseen.AndNot(&gated.started.Bitmap)
 	for _, key := range gated.order {
