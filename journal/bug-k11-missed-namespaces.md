@@ -10,7 +10,7 @@ The deadlines were only in memory, and the search read only processes and the ho
 
 The remaining timeout is saved with the allocation's attributes before the release. `TrackHeldNamespaces` visits every thread, descriptor and mount table. It opens files with `O_PATH` first, and resolves foreign mount points only from the kernel's cache, because containers control those paths. A release waits for it only where no recorded namespace helps. Probing starts at 100 IDs, and ends 16,384 after the last that exists.
 
-Two parts remain. A namespace that only a socket keeps alive has no path. A model acting as a tester reached it with `pidfd_getfd` and `SIOCGSKNS`, so a fix is left to try. It must first select the few sockets that belong to no known namespace: by the kernel's `__receive_sock`, `pidfd_getfd` overwrites a socket's traffic class and priority with the caller's. A restricted scan gets the same input whether or not an unreadable namespace has the address, so it could only stop all reuse. Docker's outstanding releases belong to the Docker driver.
+Two parts remain. A namespace that only a socket keeps alive has no path. A model acting as a tester reached it with `pidfd_getfd` and `SIOCGSKNS`. A prototype of that visit, outside the daemon, harmed other programs, because the copy keeps a closed socket open. A server that closed and bound its port in a loop failed to bind 54 times during 1,051 visits, against 2 times during 1,059 with only `stat`, which the search already calls. So it was not added. A fix must first select the few sockets that belong to no known namespace: by the kernel's `__receive_sock`, `pidfd_getfd` overwrites a socket's traffic class and priority with the caller's. A restricted scan gets the same input whether or not an unreadable namespace has the address, so it could only stop all reuse. Docker's outstanding releases belong to the Docker driver.
 
 ## Tests
 

@@ -10,12 +10,14 @@ The host's kernel does not show a guest's addresses.
 
 Before an address without a recorded namespace passes, the scan sends three ARP probes for it on each open tap interface of the host, and keeps it gated if a guest answers.
 
-A guest that is paused, or uses only IPv6, remains. A fix for the paused guest is left to try: a model acting as a tester showed that a tap's `tx_packets` rises only when its guest reads a probe. That counter does not say which address the guest has. Used alone, it would let one paused guest keep every address gated that the host releases without a namespace, and so refuse other guests' restarts. The host would first have to learn each allocation's tap while its guest still answers. Guests behind macvtap, a passed-through card or a tap in another namespace are not probed.
+A model acting as a tester refuted the argument that a paused guest is undetectable: a tap's `tx_packets` rises only when its guest reads a probe. That counter does not say which address the guest has. Used alone, it would let one paused guest keep every later release gated, and drain the block. So each such tap gets a set of candidates that only shrinks: the addresses that were assigned when a scan first found it paused, without those that a scan finds on an interface or that another guest answers for. Candidates stay gated until the guest reads again or its tap closes. Scans also probe a sample of the allocated addresses, which removes those of running guests before their release.
+
+Guests that use only IPv6, or are behind macvtap, a passed-through card or a tap in another namespace, are not probed. A monitor that reads and discards a paused guest's frames looks like a running guest without the address.
 
 ## Tests
 
-`TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers`. `TestReleasedAddressOfAPausedVirtualMachineStaysGated` is expected to fail.
+`TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers`, `TestReleasedAddressOfAPausedVirtualMachineStaysGated`. `TestReleasedAddressOfAGuestWithItsTapInAnotherNamespaceStaysGated` is expected to fail.
 
 ## Cost
 
-On a host with an open tap interface, such a scan takes 150 ms longer.
+On a host with an open tap interface, such a scan takes 150 ms longer, as does each scan with a sample. If a guest stops before a sample has reached it during the pause of another, its address stays gated until that pause ends, and `check` reports it.

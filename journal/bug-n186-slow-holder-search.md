@@ -12,9 +12,13 @@ The search has its own goroutine. A scan waits 200 ms for it, and not at all whi
 
 In one run of the tester's script each, the first ADD succeeded after 0.41 s, and `block add` took 0.25 s.
 
+Scans that no request needed still waited for the search, and then paused as long. That delayed all other gated addresses, and made starts late on a nearly full host ([figures](cost-of-the-fixes.md)). Such a scan now only starts the search.
+
+The first scan's gap has no complete fix. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug.
+
 ## Tests
 
-`TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`. `TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated` is expected to fail.
+`TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest`, `TestScanFollowsABackgroundSearch`, `TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`. `TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated` is expected to fail.
 
 ## Cost
 

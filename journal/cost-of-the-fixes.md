@@ -28,4 +28,12 @@ An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no t
 | Late starts without them, % | 0, 0, 0 | 15.8, 3.8, 12.4 |
 | Static restart without them, median ms | 20, 37, 21 | 352, 186, 237 |
 
-The first row is N236. After its partial fix, one run on a busy machine had 0.2%, but only because the benchmark's conntrack table is empty. The other rows remain. Their probable cause is the search for namespaces that only a descriptor keeps (K11, N186); it was not isolated.
+The first row is N236. After its partial fix, one run on a busy machine had 0.2%, but only because the benchmark's conntrack table is empty. The other rows come from the search for namespaces that only a descriptor keeps (K11, N186). A static restart needs that search if no scan has found its predecessor, so that row remains. The late starts came from scans that waited for it without need. Late starts without recorded namespaces, in %, from one run each on 3 cores:
+
+| | No fork loop | 3 fork loops |
+|---|---|---|
+| a80d4a5 | 0 | 0.6 |
+| 4258a34 | 9.4 | 20.2 |
+| A private holder counts as found (a wrong guess) | 11.8 | 13.6 |
+| No scan waits (a claim could then be refused) | 0 | 14.6 |
+| A scan waits only for a request (kept) | 0.4 | 2.2 |
