@@ -1,13 +1,27 @@
-# K17: needless and late refusals under overload (open)
+# K17: needless and late refusals under overload (partly fixed)
 
 **Found by.** The models that wrote the code, in the testbed's presets.
 
 **Symptom.** With 1,800 daemons on 32 cores, starts were refused beside free addresses, after up to 6.4 s. Slow fsyncs and a fresh cut cause needless refusals too.
 
-**Cause.** Not isolated. N89, N90, N92 and N94 to N98 were causes in the logic.
+**Causes in the logic.** N89, N90, N92, N94 to N98 and N178. A resumed host's log showed another. Its late event loop served the oldest requests first, although they had already timed out. Each rollback gated its address, so the grant was lost to the requests that still waited.
 
-**Fix.** Those are fixed. The presets have not been run again since, so the size of the rest is unknown.
+**Fix.** Those bugs are fixed, and a request that has timed out takes no address.
 
-**Test.** `TestFirstBurstAfterDisksBecomeVerySlowIsServed` is expected to fail. It covers slow disks only.
+**Measurements.** One run each, on 7 cores of a shared machine and tmpfs, before that fix. 130 daemons have the density of 600 on 32 cores, and 400 that of 1,800.
+
+| Preset | Daemons | Other load on those cores | Refusals (proven needless) | Slowest, s |
+|---|---|---|---|---|
+| `mass-failure` | 130 | The next run | 440 (0), on two resumed hosts | **2.07** |
+| `release-check` | 130 | The previous and the next run | 9 (0) | 1.20 |
+| `waves-75` | 130 | The previous run | 0 | |
+| `mass-failure`, the same seed | 130 | None | 0 | |
+| `release-check` | 400 | Builds and a simulation | 22,395 (**1,646**) | **3.32** |
+
+Even alone, `mass-failure` left only 2% of the processors idle for 0.75 s, when the paused and the rebooted hosts returned together. With 400 daemons, 0% to 3% were idle while the block was full; see [K28](bug-k28-lasting-overload.md).
+
+**What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut. A refusal is probably late because at most 500 ms in the listener's backlog count towards its deadline. A higher limit would leave newer requests no time for a grant, as in [N181](bug-n181-pause-extends-deadline.md), and was not tried.
+
+**Tests.** `TestRequestThatHasTimedOutTakesNoGrantedAddress`. The expected failures are `TestFirstBurstAfterDisksBecomeVerySlowIsServed` and that of K28.
 
 **Cost.** None.

@@ -1,0 +1,55 @@
+package refill_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/refill"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// enqueueRequest bypasses the simulator's limit of 2 s, which a saturated event loop misses.
+func enqueueRequest(cluster *simulator.Cluster, host *simulator.Host, done func(error)) {
+	request := refill.Request{ID: cluster.Now().String(), Deadline: cluster.Now() + refill.RequestTimeout}
+	request.Done = func(_ allocator.Allocation, err error) { done(err) }
+	host.RunOnLoop("request", func() { host.Node.Enqueue(request) })
+}
+
+// allocateAfterSearches returns the result of a start that comes 5 s after searchDuration of refused ones.
+func allocateAfterSearches(t *testing.T, seed uint64, searchDuration time.Duration) (result error) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 8, 8, 8)
+	fillEvenly(t, cluster)
+	cluster.Network.CPUShare = 0.002
+	for end := cluster.Now() + searchDuration; cluster.Now() < end; cluster.RunFor(100 * time.Millisecond) {
+		for _, site := range sites {
+			enqueueRequest(cluster, site[0], func(error) {})
+			enqueueRequest(cluster, site[1], func(error) {})
+		}
+	}
+	cluster.RunFor(3 * time.Second)
+	donor := sites[0][7]
+	for _, id := range donor.ListContainers() {
+		donor.Release(id)
+	}
+	cluster.RunFor(2 * time.Second)
+	isDone := false
+	enqueueRequest(cluster, sites[0][2], func(err error) { result, isDone = err, true })
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
+	return result
+}
+
+func TestOverloadEndsWithTheSearchesThatCauseIt(t *testing.T) {
+	var violation error
+	for seed := range uint64(128) {
+		if allocateAfterSearches(t, seed, 20*time.Second) != nil && allocateAfterSearches(t, seed, 0) == nil {
+			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "K28", violation)
+}
