@@ -15,9 +15,9 @@
 | b7c0dfd | Races in the tests: a site can rightly suspend a host that stops early. | `TestDeadSiteIsAFinding` runs both stop orders, and no dead host may be `active`. |
 | ff26f16 | As strict: a failed `recover` fails the run, whatever its survivors' identities. | `TestFailedRecoveryFailsTheRunAlsoIfItsSurvivorHasANewIdentity` |
 
-## Not restored
+**b7ec49d, `--allow-slow-refusals`.** The tests that replay a trace apply the limit of 2 s again. A refusal takes about 1.45 s, so they fail if the machine stops a daemon or the driver for 0.6 s at that moment.
 
-**b7ec49d, `--allow-slow-refusals`.** A refusal takes about 1.45 s, so a limit of 2 s on every one would fail whenever a shared machine stops the driver for 0.6 s. The limit is asserted on injected clocks. `TestRefusalInAFullBlockArrivesWithinTwoSeconds` adds the kernel's socket and real peers, for the fastest of five refusals. A real daemon that is slow only now and then still passes CI.
+## Not restored
 
 **0836d18, CI on tmpfs.** A sync of 1.5 s rightly gives `storage_failed`, so a test that expects success cannot share a disk with a build. The storage tests still run on the real disk, and those of power loss and frozen disks on ext4.
 

@@ -123,7 +123,7 @@ func TestReserveFailsOnAHostThatMissedTheUnreserve(t *testing.T) {
 
 func TestFleetGrowsUnderLoad(t *testing.T) {
 	t.Parallel()
-	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench growth --json --allow-slow-refusals --network proxy --work-dir work
+	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench growth --json --network proxy --work-dir work
 		--hosts 12 --start-host-share 0.5 --starts-per-minute 300000 --warm-up-per-second 60000 --rest-time 1s --duration 16s --growth-time 3s
 		--departures-per-hour 0 --kills 3`))
 	require.Equal(t, 3, report.OpCounts["command"])

@@ -39,7 +39,7 @@ func TestReplayOfEveryOp(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/every-op.jsonl")
 	require.NoError(t, err)
-	command := newCommand(t, t.TempDir(), "ringlet-testbed replay - --json --allow-slow-refusals --network proxy --site-delay 10ms --work-dir work")
+	command := newCommand(t, t.TempDir(), "ringlet-testbed replay - --json --network proxy --site-delay 10ms --work-dir work")
 	command.Stdin = bytes.NewReader(text)
 	report := requireCleanReport(t, command)
 	require.Len(t, report.OpCounts, 15)
@@ -54,7 +54,7 @@ func TestMultiMachineRunResumes(t *testing.T) {
 	layout, reservation, err := network.ReserveLoopbackLayout()
 	require.NoError(t, err)
 	defer reservation.Close()
-	common := fmt.Sprintf(`ringlet-testbed bench --allow-slow-refusals --hosts 9 --site-weights 2,1 --fill 0.2 --warm-up-per-second 100000
+	common := fmt.Sprintf(`ringlet-testbed bench --hosts 9 --site-weights 2,1 --fill 0.2 --warm-up-per-second 100000
 		--starts-per-minute 600000 --rest-time 0s --duration 10s --departures-per-hour 0 --splits sites --split-duration 3s
 		--machines 127.%[1]d.1.1%%d --machine-sites a:2,b --base-port %[2]d --start-time %[3]d
 		--init-allowance 5s --settle-timeout 15s --network proxy --key-file key`,
@@ -77,7 +77,7 @@ func TestMultiMachineRunResumes(t *testing.T) {
 		require.NoError(t, driver.Wait())
 	}
 
-	report := requireCleanReport(t, newCommand(t, directory, "ringlet-testbed check --json --allow-slow-refusals 0.zst 1.zst 2.zst"))
+	report := requireCleanReport(t, newCommand(t, directory, "ringlet-testbed check --json 0.zst 1.zst 2.zst"))
 	require.Equal(t, 9, report.FounderCount)
 	require.Equal(t, 3, report.OpCounts["reboot"])
 	require.Equal(t, 1, report.OpCounts["partition"])

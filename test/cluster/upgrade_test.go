@@ -69,7 +69,7 @@ func (f *fixture) upgradeHost(host *cluster.Host) {
 func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) { runForEachRelease(t, testUpgradeUnderLoad) }
 
 func testUpgradeUnderLoad(t *testing.T, executablePath string) {
-	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench upgrade --json --allow-slow-refusals --network proxy --work-dir work
+	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench upgrade --json --network proxy --work-dir work
 		--hosts 12 --addresses-per-host 85 --fill 0.8 --start-host-share 0.25 --start-host-interval 2s --starts-per-minute 400000
 		--warm-up-per-second 60000 --rest-time 1s --duration 20s --upgrade-duration 14s --split-duration 3s --burst-duration 0s
 		--departures-per-hour 0 --old-ringlet `+executablePath))
