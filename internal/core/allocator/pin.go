@@ -31,6 +31,13 @@ func (a *Allocator) PinOnAdoption(offset block.Offset) {
 	}
 }
 
+// CancelPinOnAdoption follows the owner's refusal of offset, after which no grant is expected.
+func (a *Allocator) CancelPinOnAdoption(offset block.Offset) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.requested.Remove(offset)
+}
+
 func (a *Allocator) pinRequested(adopted block.Span) {
 	if a.requested.CountInSpan(adopted) == 0 {
 		return

@@ -75,6 +75,20 @@ func TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned(t *testing.T) {
 	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
 }
 
+func TestRefusedClaimPinsNothingAtALaterRefill(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := owner.AllocateNext().Wait().Result
+	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrAddressInUse)
+	owner.ReleaseAll()
+	cluster.RunFor(time.Minute)
+	for host.AllocateNext().Wait().Err == nil {
+		cluster.RunFor(time.Second)
+		require.False(t, host.Node.Allocator.IsPinned(offset))
+	}
+	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+}
+
 func TestReplyToAnEarlierClaimFailsNoLaterOne(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host, owner := cluster.Hosts[0], cluster.Hosts[1]

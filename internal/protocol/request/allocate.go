@@ -101,9 +101,6 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		c.finishCall(allocator.Allocation{}, err)
 		return
 	}
-	if c.IsClaim && !c.IsConfigured {
-		p.node.Allocator.PinOnAdoption(c.Offset)
-	}
 	c.hasWaited = true
 	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
@@ -120,9 +117,15 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		queued.Done = func(assigned allocator.Allocation, err error) {
+			if c.IsClaim && errors.Is(err, allocator.ErrAddressInUse) {
+				p.node.Allocator.CancelPinOnAdoption(c.Offset)
+			}
 			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return p.explainShortage(err) })
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
+		}
+		if c.IsClaim && !c.IsConfigured {
+			p.node.Allocator.PinOnAdoption(c.Offset)
 		}
 		p.node.Enqueue(queued)
 	}, func(err error) {
