@@ -6,10 +6,12 @@
 
 **Cause.** As in [N31](bug-n31-joining-host-skipped.md). A clone's answer was also dropped as a repetition of its original's.
 
-**Fix.** Reports name the incarnation of their sender and of each neighbor. If a node has two, `audit/clones.go` asks it again. Both processes started before that question, so two answers prove that both run, and a restart cannot cause the finding. A process discards messages from its own node, so if the second process has the asking host's node, `check` exits with 2 instead.
+**Fix.** Reports name the incarnation of their sender and of each neighbor. If a node has two, `audit/clones.go` asks it again. Both processes started before that question, so two answers prove that both run, and a restart cannot cause the finding. If only one answers, the host counts as unreached, and `check` exits with 2.
+
+The first fix took that silence for an ended process. A later tester saw `check` pass in 5 of 5 runs beside a clone that had just connected. Waiting 10 s instead of 3 s did not help.
 
 **Alternatives.** **Open, and not attempted yet:** a ring difference counts only if a segment's hash differs by the same amount in all three passes. A host that stays behind in segments that all keep changing passes. No real fault is known to cause that while audit messages still arrive.
 
 **Test.** `TestCheckTellsACloneFromALinkToAnEndedProcess` and the tests of N31. `TestCheckFindsARingDifferenceThatKeepsChanging` is the expected failure for the rest.
 
-**Cost.** `check` takes 3 s longer while a peer still has a link to a process that has ended without closing it, and exits with 2 if that process was on the asking host.
+**Cost.** `check` takes 3 s longer while a peer still has a link to a process that has ended without closing it, and exits with 2.

@@ -227,12 +227,13 @@ func (c *check) advancePass() {
 		c.environment.AfterFunc(passInterval, func() { c.startPoll(c.beginPass(c.answered)) })
 		return
 	}
-	// A process discards the messages of its own node, so a clone of the local host never answers.
-	if self := c.host.DescribeSelf(); len(c.processes[self.Node]) > 1 {
-		c.unreached[self.Node] = self.Host
-		delete(c.processes, self.Node)
-	}
 	c.findClones(c.processes, func(cloned hostSet) {
+		// A second process that is silent may have ended, or be a clone whose link is failing.
+		for node, host := range c.answered {
+			if len(c.processes[node]) > 1 && !cloned.hasNode(node) {
+				c.markUnreached(hostSet{node: host})
+			}
+		}
 		c.checkCount--
 		if c.latestCheck == c {
 			c.latestCheck = nil

@@ -69,8 +69,12 @@ func TestCheckTellsACloneFromALinkToAnEndedProcess(t *testing.T) {
 	require.Equal(t, []api.Host{original.self.Host}, result.Cloned)
 	require.False(t, runOperation(fleet, original.Check).HasPassed)
 
+	// A clone whose link is failing is as silent as an ended process, so the check is incomplete.
 	clone.isDown = true
-	require.True(t, runOperation(fleet, fleet.hosts[0].Check).HasPassed)
+	result = runOperation(fleet, fleet.hosts[0].Check)
+	require.False(t, result.HasFindings)
+	require.False(t, result.HasPassed)
+	require.Equal(t, []api.Host{original.self.Host}, result.Unreached)
 }
 
 func TestCheckFindsARingDifferenceThatKeepsChanging(t *testing.T) {
