@@ -1,0 +1,45 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ringlet/internal/testing/simulator"
+)
+
+// These are the histories of TestExportThatARestoredHostHasLostIsNeverDecided and
+// TestLostExportExpiresInAnIdleSite. From cluster version 4, the restored donor must not serve at all.
+func TestDonorThatHasLostAnExportNeverServes(t *testing.T) {
+	for name, history := range map[string]struct {
+		siteSize     int
+		losesQuorum  bool
+		downtime     time.Duration
+		droppedTypes []string
+	}{
+		"no quorum": {3, true, time.Minute, []string{"writeAcknowledgement"}},
+		"idle site": {4, false, settleTime, []string{"writeAcknowledgement", "answer"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTransferDriver(t, history.siteSize, 3, func(d *transferDriver) {
+				restored, image := d.a[0], d.a[0].Disk.CopyImage()
+				if history.losesQuorum {
+					d.a[2].CutPower()
+				}
+				d.shouldDrop = func(message *simulator.Message) bool { return slices.Contains(history.droppedTypes, message.Type) }
+				d.True(d.transferSpan(restored, d.b[0], selectSpan(restored, 0)))
+				d.RunFor(100 * time.Millisecond)
+				d.Positive(d.a[1].Counters["membership.write_stored"])
+				restored.CutPower()
+				d.RunFor(history.downtime)
+				restored.RestoreOldDisk(image)
+				d.waitUntil("the verification ends", func() bool { return restored.Successor != nil || restored.IsServing() })
+				d.NotNil(restored.Successor)
+				d.shouldDrop = nil
+				if history.losesQuorum {
+					d.a[2].Start()
+				}
+			})
+		})
+	}
+}
