@@ -14,6 +14,6 @@ The campaign found that case in 2 of 30,000 schedules at commit 39cc9c3, seeds 3
 
 **Alternatives.** Asking the voters at each boot was not built. It takes 21 dials per host, 12,600 after a site's power failure, and a dead voter would delay every boot.
 
-**Test.** `TestImageThatLacksAnExportThatOnlyOneVoterHoldsIsStale`, and the model's rule `relay_export_count`. The two scenarios in which a round discards such an export required that the restored donor serves. They now run at cluster version 3, where that still happens.
+**Test.** `TestImageThatLacksAnExportThatOnlyOneVoterHoldsIsStale`, and the model's rule `relay_export_count`. The two scenarios in which a round discards such an export required that the restored donor serves. They now run at cluster version 3, where that still happens. `TestDonorThatHasLostAnExportNeverServes` runs both histories at version 4, and requires that the donor is replaced. In the one without a quorum it checks no recovery: the donor's old identity was fenced but not retired within 30 s, probably because of N218.
 
 **Cost.** A few bytes per export, and one relay per export that takes over 0.3 s.

@@ -8,6 +8,6 @@
 
 **Fix.** None: only the documents were corrected. No window of zero is possible, by [N41's proof](bug-n41-snapshot-forgets-allocations.md). A shorter one is, with more syncs on every neighbor of a busy host, and was not tried.
 
-**Test.** N41's expected failure shows the same remainder with another trigger.
+**Test.** The expected failure `TestImageIsStaleIfThePeersLosePowerSoonAfterItsLastAllocation`.
 
 **Cost.** None.

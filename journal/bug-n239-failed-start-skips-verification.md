@@ -6,8 +6,8 @@
 
 **Cause.** The need for a verification was recorded only after the listener and the replay, and the next start found an intact directory.
 
-**Fix.** A file in the runtime directory records the restore as soon as the store is open. A kill during the opening itself is still not covered.
+**Fix.** A file in the runtime directory records the restore before the store rewrites the data directory. The first fix wrote it only after the opening, which left a window for a kill. If the file cannot be written, the daemon warns and verifies only that start.
 
-**Test.** `TestRestoredMirrorIsVerifiedAfterAFailedStart`.
+**Test.** `TestRestoredMirrorIsVerifiedAfterAFailedStart`, `TestRestoredMirrorIsVerifiedAfterAKillWhileTheStoreOpens`.
 
 **Cost.** None.

@@ -1,7 +1,6 @@
 package daemon_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestRestoredMirrorIsVerifiedAfterAKillWhileTheStoreOpens(t *testing.T) {
@@ -24,8 +22,5 @@ func TestRestoredMirrorIsVerifiedAfterAKillWhileTheStoreOpens(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, storage.RestoredFromMirror, recovery.Outcome)
 	require.NoError(t, store.Close())
-	if state := host.Start().GetOverview().State; state != "verifying" {
-		err = fmt.Errorf("the host is %s without a verification of its mirror", state)
-	}
-	knownbug.ExpectFailure(t, "N239", err)
+	require.Equal(t, "verifying", host.Start().GetOverview().State)
 }

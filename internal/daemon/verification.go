@@ -36,7 +36,7 @@ func (i *instance) getProgressPath() string {
 // getRestoreMarkerPath names an empty file that exists from a restore from
 // the mirror until verifyMirror, because the start can fail in between.
 func (i *instance) getRestoreMarkerPath() string {
-	return filepath.Join(i.config.Storage.RuntimeDirectory, "restored-from-mirror")
+	return filepath.Join(i.config.Storage.RuntimeDirectory, storage.RestoreMarkerFileName)
 }
 
 func (i *instance) getLastAlivePath() string {

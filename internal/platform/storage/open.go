@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 
 	"ringlet/internal/platform/storage/logformat"
 )
@@ -182,10 +183,17 @@ func (w *writer) recoverWithMirror(data inspection, mirror *logformat.Contents) 
 	return w.restoreFromMirror(mirror, Recovery{Cause: data.cause, Reason: data.reason}, archiveCause), nil
 }
 
+// RestoreMarkerFileName names an empty file in the runtime directory. Open creates it before it restores the
+// data directory from the mirror, so that the restore is known after a kill. The caller removes it.
+const RestoreMarkerFileName = "restored-from-mirror"
+
 // restoreFromMirror first archives the data directory's state, unless archiveCause is empty.
 func (w *writer) restoreFromMirror(mirror *logformat.Contents, recovery Recovery, archiveCause Cause) recoveredState {
 	var err error
 	recovery.Outcome = RestoredFromMirror
+	if err := w.writeFile(filepath.Dir(w.mirrorDirectory), RestoreMarkerFileName, nil); err != nil {
+		w.logger.Warn("cannot record the restore from the mirror", "error", err)
+	}
 	if archiveCause != "" {
 		recovery.Path, err = w.archiveState(archiveCause, recovery.Reason)
 	}

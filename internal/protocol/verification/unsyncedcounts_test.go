@@ -14,9 +14,10 @@ func TestImageIsStaleIfThePeersLosePowerSoonAfterItsLastAllocation(t *testing.T)
 	cluster, hosts := startCluster(t, 3)
 	restored, image := hosts[2], hosts[2].Disk.CopyImage()
 	require.NoError(t, restored.Allocate("forgotten").Wait().Err)
-	cluster.RunFor(500 * time.Millisecond)
 	node := restored.Node.Peer().Node
-	require.Equal(t, restored.Node.ChangeCounts.GetCount(node), hosts[0].Node.ChangeCounts.GetCount(node))
+	require.True(t, cluster.RunUntil(time.Second, func() bool {
+		return restored.Node.ChangeCounts.GetCount(node) == hosts[0].Node.ChangeCounts.GetCount(node)
+	}))
 	for _, host := range hosts {
 		host.CutPower()
 	}

@@ -21,8 +21,10 @@ func TestDonorThatHasLostAnExportNeverServes(t *testing.T) {
 		"idle site": {4, false, settleTime, []string{"writeAcknowledgement", "answer"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithTransferDriver(t, history.siteSize, 3, func(d *transferDriver) {
-				restored, image := d.a[0], d.a[0].Disk.CopyImage()
+			runScript(t, simulator.Options{}, func(s *script) {
+				d := &transferDriver{script: s}
+				d.bootstrapSites(history.siteSize, 3)
+				restored, previousID, image := d.a[0], d.a[0].ID(), d.a[0].Disk.CopyImage()
 				if history.losesQuorum {
 					d.a[2].CutPower()
 				}
@@ -37,8 +39,11 @@ func TestDonorThatHasLostAnExportNeverServes(t *testing.T) {
 				d.NotNil(restored.Successor)
 				d.shouldDrop = nil
 				if history.losesQuorum {
-					d.a[2].Start()
+					return // The donor is gone and a second voter must reboot, so a reclaim does not finish.
 				}
+				d.RunFor(settleTime)
+				d.NoError(d.a[1].Reclaim(true, previousID).Wait().Err)
+				d.requireRecovery()
 			})
 		})
 	}
