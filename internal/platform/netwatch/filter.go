@@ -32,11 +32,14 @@ var (
 
 // buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding on one,
 // deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network, or with includesContainers to one IPv4 address.
+// With includesContainers, it also accepts an interface that goes down.
 func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instruction {
 	var dropContainers []bpf.Instruction
 	const allInterfaces, forwardingAttribute, nextHopWord = math.MaxUint32, 2, 0x82
 	loadField := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1} }
+	linkFilter := buildLinkDownFilter()
 	if !includesContainers {
+		linkFilter = []bpf.Instruction{dropMessage}
 		dropContainers = runIfEqual(loadField(lengthOffset), 32, dropMessage)
 	}
 	return slices.Concat(
@@ -45,6 +48,8 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instru
 			runIfEqual(loadField(familyOffset), unix.AF_INET6, dropMessage),
 			runIfEqual(loadNetconfValue, 0, acceptOnly(loadNetconfKind, encodeKind(forwardingAttribute))...),
 			[]bpf.Instruction{dropMessage})...),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWLINK), linkFilter...),
+		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELLINK), dropMessage),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWADDR), dropMessage),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELADDR), acceptOnly(loadAddressWord, nextHopWord)...),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNETCONF), dropMessage),
@@ -54,6 +59,15 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instru
 			acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK))...),
 		runIfEqual(loadField(lengthOffset), 128, dropMessage),
 		acceptOnly(loadField(typeOffset), unix.RTN_UNICAST))
+}
+
+// buildLinkDownFilter accepts an RTM_NEWLINK that clears IFF_UP. That of a new interface has every bit of ifi_change set.
+func buildLinkDownFilter() []bpf.Instruction {
+	loadFlags, loadChange := bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + 8, Size: 4}, bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + 12, Size: 4}
+	upFlag := binary.BigEndian.Uint32(binary.NativeEndian.AppendUint32(nil, unix.IFF_UP))
+	return append(runIfEqual(loadChange, math.MaxUint32, dropMessage),
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: upFlag, SkipTrue: 1}, dropMessage,
+		loadFlags, bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: upFlag, SkipTrue: 1}, acceptMessage, dropMessage)
 }
 
 // buildFirewallFilter accepts the one message that ends each transaction.

@@ -4,6 +4,7 @@
 package netwatch
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -20,6 +21,8 @@ const (
 	receiveBufferBytes = 2 << 20
 	// maxPrefixCount limits each list of Changes.
 	maxPrefixCount = 4096
+	// deviceIndexOffset is the offset of ifi_index in struct ifinfomsg.
+	deviceIndexOffset = 4
 )
 
 // Changes describes what has happened since the previous TakeChanges.
@@ -32,6 +35,9 @@ type Changes struct {
 	HasForwardingChanged, HasFirewallChanged bool
 	// ContainerRoutes holds the single IPv4 addresses that have got a route without a gateway, after WatchContainerRoutes.
 	ContainerRoutes []netip.Prefix
+	// DownDeviceIndexes holds the interfaces that went down or were deleted, after WatchContainerRoutes.
+	// The kernel deletes their IPv4 routes without a message.
+	DownDeviceIndexes []int
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
 	// IsIncomplete means that changes of routes or forwarding were lost.
@@ -52,7 +58,7 @@ type Watcher struct {
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
 	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol, false), watcher.recordRouteMessages,
-		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR)
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
 	}
@@ -69,7 +75,8 @@ func (w *Watcher) Close() {
 	w.readers.Wait()
 }
 
-// WatchContainerRoutes enables Changes.ContainerRoutes, so that each start of a routed container wakes the daemon.
+// WatchContainerRoutes enables Changes.ContainerRoutes and Changes.DownDeviceIndexes, so that
+// each start of a routed container, and each end of a container, wakes the daemon.
 func (w *Watcher) WatchContainerRoutes() error {
 	program, err := bpf.Assemble(buildRouteFilter(w.routeProtocol, true))
 	if err != nil {
@@ -128,6 +135,9 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 		} else if message.Header.Type == unix.RTM_DELADDR {
 			w.changes.HasLostNextHop = true
 			continue
+		} else if message.Header.Type == unix.RTM_NEWLINK {
+			w.appendDownDevice(int(binary.NativeEndian.Uint32(message.Data[deviceIndexOffset:])))
+			continue
 		}
 		attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])
 		destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
@@ -140,6 +150,14 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
 			w.appendPrefix(&w.changes.Networks, destination)
 		}
+	}
+}
+
+func (w *Watcher) appendDownDevice(deviceIndex int) {
+	if len(w.changes.DownDeviceIndexes) == maxPrefixCount {
+		w.changes.IsIncomplete = true
+	} else {
+		w.changes.DownDeviceIndexes = append(w.changes.DownDeviceIndexes, deviceIndex)
 	}
 }
 

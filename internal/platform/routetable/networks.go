@@ -2,6 +2,7 @@ package routetable
 
 import (
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,11 @@ func (t *Table) FindConnectedDevice(prefix netip.Prefix) (deviceIndex int) {
 		}
 	}
 	return found.deviceIndex
+}
+
+// IsConnectedNetwork reports whether prefix is exactly a connected network, as of the last Reload.
+func (t *Table) IsConnectedNetwork(prefix netip.Prefix) bool {
+	return slices.ContainsFunc(t.networks, func(candidate network) bool { return candidate.prefix == prefix })
 }
 
 // Path says how the kernel reaches an address. It is zero for one that is behind a router, or unreachable.

@@ -62,8 +62,9 @@ func (r *Releaser) ApplyPending() error {
 	return errors.Join(spoolErr, r.removeEntries(paths))
 }
 
-// Run calls ApplyPending repeatedly until ctx is done.
+// Run calls ApplyPending repeatedly until ctx is done. It discards restored entries each time, and before it returns.
 func (r *Releaser) Run(ctx context.Context) {
+	defer r.discardRestoredEntries()
 	for {
 		select {
 		case <-ctx.Done():
@@ -73,5 +74,6 @@ func (r *Releaser) Run(ctx context.Context) {
 		if err := r.ApplyPending(); err != nil {
 			r.logger.Error("cannot apply pending releases", "error", err)
 		}
+		r.discardRestoredEntries()
 	}
 }

@@ -36,6 +36,20 @@ func (r *Releaser) finishRecovery() {
 	r.logDurableSpoolError(errors.Join(os.MkdirAll(string(r.durable), 0o700), r.pruneDurableSpool(nil), spool.LinkDurable(r.runtimeDirectory, r.durable, uint64(r.boot))))
 }
 
+// discardRestoredEntries removes the durable entries that have no pending entry, as after the restore
+// of a backup. It reads the disk without the mutex, so that no request waits for that.
+func (r *Releaser) discardRestoredEntries() {
+	r.mutex.Lock()
+	isRecovering := r.isRecovering
+	r.mutex.Unlock()
+	if isRecovering {
+		return
+	}
+	if err := r.pruneDurableSpool(nil); err != nil {
+		r.logger.Debug("cannot prune the durable spool", "error", err)
+	}
+}
+
 func (r *Releaser) logDurableSpoolError(err error) {
 	if err != nil {
 		r.logger.Error("cannot open the durable spool; releases made while the daemon is down may not survive a reboot", "error", err)

@@ -42,7 +42,8 @@ type installer struct {
 }
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
-	if changes.IsIncomplete || changes.HasLostNextHop || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+	hasLostBridge := slices.ContainsFunc(changes.DownDeviceIndexes, func(index int) bool { return i.preparedDevices[index] })
+	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {
@@ -158,9 +159,16 @@ func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRou
 		if cidr.Addr().Is6() && gateway.Is4() {
 			route.Gateway = routetable.DeriveNextHop(gateway)
 		}
-		if path.DeviceIndex != 0 {
-			routes = append(routes, route)
+		if path.DeviceIndex == 0 {
+			continue
 		}
+		// A bridge's route to the same prefix has a lower metric, so only the two halves of cidr override it.
+		if i.table.IsConnectedNetwork(cidr) {
+			route.Prefix = netip.PrefixFrom(cidr.Addr(), cidr.Bits()+1)
+			routes = append(routes, route)
+			route.Prefix = netip.PrefixFrom(netipx.PrefixLastIP(cidr), cidr.Bits()+1).Masked()
+		}
+		routes = append(routes, route)
 	}
 	return routes
 }

@@ -32,9 +32,10 @@ func (c *invocation) getFamilies() (indexes []int, _ error) {
 }
 
 // selectFamilies returns the assignments that the container gets. IPv6 is optional,
-// unless ipFamilies or a static address asks for it.
+// unless ipFamilies lists it or the only static address is IPv6. A network reload
+// requests both addresses, even for a container that has since disabled IPv6.
 func (r *addRequest) selectFamilies(assignments []assignment, canUseIPv6 func() bool) (selected []assignment, _ error) {
-	requiresIPv6 := slices.Contains(r.families, ipv6Index) || (len(r.families) == 0 && r.static[ipv6Index].IsValid())
+	requiresIPv6 := slices.Contains(r.families, ipv6Index) || (len(r.families) == 0 && r.static[ipv6Index].IsValid() && !r.static[0].IsValid())
 	switch hasPrefix := len(assignments) > ipv6Index; {
 	case hasPrefix && canUseIPv6():
 	case !requiresIPv6:
