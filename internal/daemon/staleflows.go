@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,14 +46,30 @@ type flowOwner struct {
 	removed chan struct{}
 }
 
-// recordScan takes the addresses of containers that scan is about to pass through the gate.
-func (f *staleFlows) recordScan(ticket allocator.ScanTicket, scan gate.Scan, local *allocator.Allocator) {
-	for _, released := range ticket.Located {
+// recordScan takes those of gated that scan is about to pass through the gate.
+func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, local *allocator.Allocator) {
+	for _, released := range gated {
+		switch offset := released.Offset; {
+		// An earlier scan may have missed the address, because its search was pending.
+		case len(scan.Configured[offset]) > 0 || slices.Contains(scan.Attached, offset):
+			f.mutex.Lock()
+			delete(f.byOffset, offset)
+			f.mutex.Unlock()
 		// A restart gates addresses again that have long been in use on other hosts.
-		if offset := released.Offset; scan.Err == nil && len(scan.Configured[offset]) == 0 && !slices.Contains(scan.Attached, offset) && ownsOffset(local, offset) {
+		case scan.Err == nil && ownsOffset(local, offset):
 			f.addOwner(offset, released.ReleasedID)
 		}
 	}
+}
+
+// listUnlocatedAddresses returns the gated addresses without a recorded namespace, which include those of a restored snapshot.
+func listUnlocatedAddresses(ticket allocator.ScanTicket, local *allocator.Allocator) (gated []allocator.GatedAddress) {
+	for _, offset := range ticket.Unlocated {
+		if entry, isGated := local.LookupGated(offset); isGated {
+			gated = append(gated, entry)
+		}
+	}
+	return gated
 }
 
 func ownsOffset(local *allocator.Allocator, offset block.Offset) bool {
@@ -163,7 +180,12 @@ func (i *instance) startFlowDeletion(scanner gate.Scanner) gate.Scanner {
 	go i.runFlowDeletion()
 	return func(ticket allocator.ScanTicket, done func(gate.Scan)) {
 		scanner(ticket, func(scan gate.Scan) {
-			i.runtimes.flows.recordScan(ticket, scan, i.node.Allocator)
+			gated := ticket.Located
+			// With --scan peers, other daemons share the conntrack table, so only a namespace shows that a flow is this host's.
+			if strings.EqualFold(i.config.Runtimes.Scan, "all") {
+				gated = append(listUnlocatedAddresses(ticket, i.node.Allocator), gated...)
+			}
+			i.runtimes.flows.recordScan(gated, scan, i.node.Allocator)
 			done(scan)
 		})
 	}
