@@ -11,3 +11,7 @@ A model acting as a tester found it. A client kept sending to a published port a
 **Cost.** Each DEL reads the host's conntrack table once. That was not measured on a large table. The kernel's dump filter needs Linux 5.8 and one pass for each direction and family.
 
 **Later change.** That was slow and reset live connections, so the daemon now deletes the flows. See [N206](bug-n206-network-reload.md).
+
+**Narrowed.** With `scan = "all"`, the daemon also deletes the flows of addresses that pass the gate without a namespace: API allocations, releases that a snapshot has restored, and addresses that were on an interface without an allocation. Tests: `TestFlowsEndAfterAReleaseWithoutANamespace`, and for an unknown holder only the unit test `TestFlowsOfAnUnknownHolderAreStaleOnlyWhileNoInterfaceHasTheAddress`. Such addresses now share the wait of [N236](bug-n236-reused-address-waits-for-conntrack.md).
+
+**What remains.** `peers` and `off` are for several daemons on one machine, which share one table, so the change omits them. The expected failure is `TestFlowsEndWithoutAScan`. The pending deletions are kept only in memory, so a restart loses one if the address has just been reused or moved, or if a snapshot no longer lists it as recently released. That case has no test, and no fix was tried.

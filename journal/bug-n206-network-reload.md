@@ -12,4 +12,4 @@
 
 **Test.** `TestFlowsEndOnlyWhenAnotherContainerGetsTheAddress`, `TestFlowsEndWhenTheAddressMovesToAnotherHost` and `TestFlowsOfAFreeAddressEnd`.
 
-**Cost.** A start that reuses an address within 20 s waits for one read of the table, at most 1 s. No flows are deleted with `scan = "off"`, for an allocation without a recorded namespace, or if the log is compacted and the daemon restarts within those 20 s.
+**Cost.** A start that reuses an address within 20 s waits for one read of the table, at most 1 s. No flows are deleted with `scan = "off"`, for an allocation without a recorded namespace, or if the log is compacted and the daemon restarts within those 20 s. [N119](bug-n119-udp-flow.md) has since narrowed these cases.

@@ -17,3 +17,5 @@
 **What remains.** If the table is not empty, a request still waits for a dump, at most 1 s, when its address is reused before the batch: within about 5 s on a nearly full host, or about 20 s for a static address or a small pool on a host with space. The latency metrics omit that wait. `TestImmediateReuseDoesNotWaitForAConntrackDump` is the expected failure, with a simulated dump.
 
 **Alternatives.** Neither was tried. Deleting at the release would bring back N206, and answering before the deletion would bring back [N119](bug-n119-udp-flow.md) for the duration of a dump.
+
+**Why the wait stays.** Until the request arrives, the daemon cannot tell a reload, whose flows must stay, from a reuse, whose flows must end before the reply. The kernel indexes flows only by their whole tuple, so finding those of one address visits the whole table between the request and the reply. A kernel-side filter could shorten that visit, but not remove it.

@@ -1,0 +1,15 @@
+# N243: `podman network reload` left a container without a network
+
+**Found by.** A model that acted as a tester. Commit a80d4a5 has the bug too.
+
+**Symptom.** The reload's ADD failed if the container had disabled IPv6, or if its address had been reserved since its start.
+
+**Cause.** Podman requests the addresses of the first result as static ones. A static IPv6 address made IPv6 mandatory, and the daemon refuses a reserved address.
+
+**Fix.** Partial. An IPv6 address that is requested together with its IPv4 address no longer makes IPv6 mandatory.
+
+**Alternatives.** The reserved case stays open, and no change was tried. The reload's DEL equals that of a stop, so it must release. `lookup` then shows no holder, and the operator may give the reserved address to another machine. Granting the ADD could therefore create a duplicate.
+
+**Test.** `TestStaticAddressPairDoesNotRequireIPv6`. The expected failure is `TestNetworkReloadKeepsAReservedAddress`.
+
+**Cost.** Where IPv6 is disabled, a request for both addresses gets only IPv4 instead of an error, unless `ipFamilies` lists IPv6.
