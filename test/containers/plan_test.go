@@ -100,7 +100,7 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "ip", "link", "set", "host2", "nomaster")
 		})
-		r.runRinglet(a, "block", "add", addedBlock)
+		r.runRinglet(a, "block", "add", addedBlock, "--skip-silent")
 		containers = append(containers, r.startContainer(a))
 		require.Equal(t, localapi.NoSpace, r.allocateAddress(b, "refused").Outcome)
 		r.recordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "ip", "link", "set", "host2", "master", "switch") })
