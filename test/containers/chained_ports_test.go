@@ -1,6 +1,8 @@
 package containers
 
 import (
+	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -100,5 +102,38 @@ func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
 			require.NotContains(t, listNATRules(t), "--to-destination")
 			host.deleteContainer(next)
 		}
+	})
+}
+
+func TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows(t *testing.T) {
+	runIsolated(t, nil, func() {
+		// Without a scan, the daemon deletes no flow itself.
+		host := startSingleHost(t, fleetBlock, "--scan", "off")
+		router := createUplink(t)
+		namespace, _ := publishThroughChain(t, host, vethPlugin, "8080")
+		serveSourceAddress(t, namespace)
+		getSourceAddress(router, uplinkAddress+":8080")
+		pending := portrecord.ListPendingDeletes(host.runtimeDirectory)[0]
+		invocation, err := pending.ReadFile()
+		require.NoError(t, err)
+		runRemoval := func(environment []string) error {
+			command := newCommand(invocation.Executable)
+			command.Env = append(slices.Clone(environment), "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
+			return command.Run()
+		}
+		writeFile(t, "/run/failing/portmap", "#!/bin/sh\nexit 1\n")
+		require.NoError(t, os.Chmod("/run/failing/portmap", 0o755))
+		failing := invocation
+		failing.Environment = append(slices.Clone(invocation.Environment), "CNI_PATH=/run/failing")
+		require.NoError(t, pending.WriteFile(failing))
+		namespace.Run("ip", "link", "delete", "eth0")
+		host.runRinglet("release", invocation.ID)
+
+		require.Error(t, runRemoval(failing.Environment))
+		require.FileExists(t, string(pending))
+		require.Contains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=8080")
+		require.NoError(t, runRemoval(invocation.Environment))
+		require.NotContains(t, listNATRules(t), "--to-destination")
+		require.NotContains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=8080")
 	})
 }

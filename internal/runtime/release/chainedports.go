@@ -1,6 +1,7 @@
 package release
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -14,16 +15,24 @@ import (
 // With pollInterval, it is below the default reuse delay.
 const chainedRetryInterval = 20 * time.Second
 
+// maxChainedFailureCount ends the attempts on a host without iptables, where portmap always fails.
+const maxChainedFailureCount = 30
+
+type removalAttempts struct {
+	latestAt     time.Time
+	failureCount int
+}
+
 // chainedPortRemover sends portmap the DEL of each attachment whose allocation has ended without one.
 type chainedPortRemover struct {
 	runtimeDirectory string
 	local            *allocator.Allocator
-	attemptedAt      map[portrecord.PendingDelete]time.Time
+	attempts         map[portrecord.PendingDelete]*removalAttempts
 }
 
 func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error) {
-	paths, earlierAttempts := portrecord.ListPendingDeletes(r.runtimeDirectory), r.attemptedAt
-	if r.attemptedAt = map[portrecord.PendingDelete]time.Time{}; len(paths) == 0 {
+	paths, earlierAttempts := portrecord.ListPendingDeletes(r.runtimeDirectory), r.attempts
+	if r.attempts = map[portrecord.PendingDelete]*removalAttempts{}; len(paths) == 0 {
 		return nil
 	}
 	allocations, _ := r.local.ListAllocations()
@@ -35,10 +44,11 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 		if idHash, _ := pending.ParseName(); isAllocated[idHash] {
 			continue
 		}
-		if r.attemptedAt[pending] = earlierAttempts[pending]; time.Since(earlierAttempts[pending]) < chainedRetryInterval {
+		attempts := cmp.Or(earlierAttempts[pending], &removalAttempts{})
+		if r.attempts[pending] = attempts; time.Since(attempts.latestAt) < chainedRetryInterval {
 			continue
 		}
-		r.attemptedAt[pending] = time.Now()
+		attempts.latestAt = time.Now()
 		invocation, err := pending.ReadFile()
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -46,6 +56,9 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 			err = runRemoval(ctx, invocation, portrecord.ChainedRemovalCommand, pending.RemoveFile)
 		}
 		if err != nil {
+			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount {
+				err = errors.Join(err, pending.RemoveFile())
+			}
 			lastErr = err
 		}
 	}

@@ -1,7 +1,6 @@
 package plugin
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"time"
@@ -65,6 +64,10 @@ func (c *invocation) removeChainedMappings(id, namespacePath string) error {
 	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
 		return err
 	}
-	// portmap fails on a host without iptables, and would fail every retry too.
-	return errors.Join(c.runPortmap(id, nil), portrecord.RemovePendingDeletes(c.runtimeDirectory, id))
+	if err := c.runPortmap(id, nil); err != nil {
+		return err
+	}
+	addresses, err := portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	deleteFlows(addresses)
+	return err
 }

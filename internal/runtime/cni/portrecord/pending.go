@@ -61,13 +61,16 @@ func (p PendingDelete) ReadFile() (Invocation, error) { return readInvocation(st
 // RemoveFile deletes the file, if it exists.
 func (p PendingDelete) RemoveFile() error { return os.RemoveAll(string(p)) }
 
-// RemovePendingDeletes deletes the files of id.
-func RemovePendingDeletes(runtimeDirectory, id string) (err error) {
+// RemovePendingDeletes deletes the files of id, and returns their addresses.
+func RemovePendingDeletes(runtimeDirectory, id string) (addresses []netip.Addr, err error) {
 	expectedHash := HashID(id)
 	for _, pending := range ListPendingDeletes(runtimeDirectory) {
-		if idHash, _ := pending.ParseName(); idHash == expectedHash {
+		if idHash, text := pending.ParseName(); idHash == expectedHash {
+			if address, parseErr := netip.ParseAddr(text); parseErr == nil {
+				addresses = append(addresses, address)
+			}
 			err = errors.Join(err, pending.RemoveFile())
 		}
 	}
-	return err
+	return addresses, err
 }
