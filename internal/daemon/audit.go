@@ -13,7 +13,7 @@ func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.checkAbandonedAllocations(&abandoned)
 	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
-	for _, problem := range i.rejections.listRecent() {
+	for _, problem := range i.rejections.listRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
 		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)
 		state.Refusals = append(state.Refusals, audit.Refusal{Endpoint: remoteHost, Message: problem.Message})
 	}

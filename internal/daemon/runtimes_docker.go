@@ -104,7 +104,7 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 	for _, holder := range result.Holders {
 		if isHeldByContainer(holder.AllocationID, holder.Name) {
 			// The reservation would let a repeated command succeed.
-			_, undoErr := h.instance.changePlan(api.PlanChange{Unreserved: prefix})
+			_, undoErr := h.instance.changePlan(api.PlanChange{Unreserved: prefix, SkipsSilent: true})
 			return errors.Join(fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, holder.AllocationID, holder.Host, address), undoErr)
 		}
 	}

@@ -105,6 +105,11 @@ func (o *Overlay) RecordUnknownKey(address, dialerLabel string) {
 	o.clusters.RecordUnknownKey(address, dialerLabel)
 }
 
+// IsUnrelatedDialer reports whether dialerLabel is that of a cluster that lacks this one's first block.
+func (o *Overlay) IsUnrelatedDialer(dialerLabel string) bool {
+	return o.clusters.hasDisjointBlocks(dialerLabel)
+}
+
 // ExplainForeignCluster describes a recently met cluster with an overlapping block, if any.
 func (o *Overlay) ExplainForeignCluster() string { return o.clusters.ExplainForeignCluster() }
 

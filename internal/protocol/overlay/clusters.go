@@ -78,11 +78,16 @@ func (g *clusterGuard) FormatDialerLabel() string {
 
 // RecordUnknownKey runs when a dialer has failed to authenticate. An older daemon has no label.
 func (g *clusterGuard) RecordUnknownKey(address, dialerLabel string) {
-	if covering, _ := netip.ParsePrefix(strings.Replace(dialerLabel, "-", "/", 1)); dialerLabel == waitingDialerLabel || g.isDisjoint(covering) {
+	if dialerLabel == waitingDialerLabel || g.hasDisjointBlocks(dialerLabel) {
 		return
 	}
 	g.refuseFounding(fmt.Errorf("a cluster may exist on this block: a host at %s has contacted host %q with a different cluster key; "+
 		"copy that cluster's key file to join it, or choose another --cidr; the refusal ends a minute after the last such contact", address, g.self.Name))
+}
+
+func (g *clusterGuard) hasDisjointBlocks(dialerLabel string) bool {
+	covering, _ := netip.ParsePrefix(strings.Replace(dialerLabel, "-", "/", 1))
+	return g.isDisjoint(covering)
 }
 
 func (g *clusterGuard) refuseFounding(reason error) {

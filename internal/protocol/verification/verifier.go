@@ -28,7 +28,7 @@ const (
 )
 
 // ErrPending explains the phase Pending.
-var ErrPending = fmt.Errorf("the host has rebooted and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
+var ErrPending = fmt.Errorf("the host has rebooted or restored its state, and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
 
 // Phase is the stage of the verification. Values are stored in the runtime directory.
 type Phase string
