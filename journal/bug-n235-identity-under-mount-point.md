@@ -22,10 +22,10 @@ Every late-mount bug (N10, N108, N193, N196, N234 and this one) has the same dee
 | Read `/etc/fstab` | It omits mount units and scripts, and a pod does not see it. |
 | Record every ancestor | Each host with a separate `/var` would get a file in `/`, although the packaged unit already waits for `/var`. |
 
-**Test.** `TestBootWithoutTheDiskTakesNoNewIdentity`, `TestBootWithoutTheDiskNeverOpensTheCoveredCopy`, `TestHostContinuesWithoutItsRecordedDisk`, `TestRepeatedLateMountsKeepEveryAllocation`, and the mutations `start-records-no-mount` and `covering-disk-is-not-recorded`. The last test replaces the expected failure, which renamed directories in place of mounts. The testers' late-mount scripts need a daemon that serves without its disk, so their set-up now fails.
+**Test.** `TestBootWithoutTheDiskTakesNoNewIdentity`, `TestBootWithoutTheDiskNeverOpensTheCoveredCopy`, `TestHostContinuesWithoutItsRecordedDisk`, `TestRepeatedLateMountsKeepEveryAllocation`, and the mutations `start-records-no-mount` and `covering-disk-is-not-recorded`. The testers' late-mount scripts need a daemon that serves without its disk, so their set-up now fails.
 
 **Regression.** The first version, commit f743c82, also recorded a tmpfs. The Kubernetes agent's dry run covers the data directory with a private one, so upgrades of the chart stopped the node. A tmpfs is no longer recorded, since its state cannot return (`TestTmpfsIsNotRecorded`).
 
 **Cost.** A host whose disk is gone for good needs another disk or `ringlet reset`; it used to join as a new host by itself. The daemon writes one file outside its directories.
 
-**Still open.** There is no record before this release has run on the disk, if the parent directory is unwritable or does not survive a reboot, for a bind mount within one filesystem or a mount above the data directory's parent, or in a pod whose data directory is a symbolic link. The choice between two states therefore stays in the code. `TestLateMountKeepsTheAllocationsOfBothStates` is the expected failure.
+**Still open.** There is no record before this release has run on the disk, if the parent directory is unwritable or does not survive a reboot, for a bind mount within one filesystem or a mount above the data directory's parent, or in a pod whose data directory is a symbolic link. The choice between two states therefore stays in the code. `TestLateMountKeepsTheAllocationsOfBothStates` and `TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk` are the expected failures.

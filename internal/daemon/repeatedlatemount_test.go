@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -42,4 +44,30 @@ func TestRepeatedLateMountsKeepEveryAllocation(t *testing.T) {
 			host.MustAllocate(id)
 		})
 	}
+}
+
+// The directories are renamed, so no mount record exists.
+func TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk(t *testing.T) {
+	t.Parallel()
+	host := startSingleHost(t, testCIDR)
+	rebootOnOtherDirectory := func(bootID string) {
+		swapDataDirectory(t, host)
+		host.Config.Storage.Machine = storage.MachineIdentity{BootID: bootID}
+		rebootHost(t, host)
+	}
+	rebootOnOtherDirectory("second-boot")
+	host.InitCluster().MustAllocate("without-disk")
+	rebootOnOtherDirectory("third-boot")
+	host.WaitUntilServing()
+	expected := host.MustAllocate("on-disk")
+	rebootOnOtherDirectory("fourth-boot")
+	host.WaitUntilServing()
+	require.Contains(t, host.ListAddresses(), "without-disk")
+	swapDataDirectory(t, host)
+	host.Start().WaitUntilServing()
+	var violation error
+	if addresses := host.ListAddresses(); addresses["on-disk"] != expected {
+		violation = fmt.Errorf("the allocations are %v, expected the ID on-disk with %v", addresses, expected)
+	}
+	knownbug.ExpectFailure(t, "N235", violation)
 }

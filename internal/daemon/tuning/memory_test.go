@@ -18,13 +18,13 @@ func TestMemoryIsReleasedAfterEachPeak(t *testing.T) {
 		return statistics.NumForcedGC
 	}
 	// The garbage is too small, beside live, for the runtime to collect it by itself.
-	live := bytes.Repeat([]byte{1}, 8*maxUnusedBytes)
+	live := bytes.Repeat([]byte{1}, 32*maxUnusedBytes)
 	for range 2 {
 		runtime.GC()
 		// Otherwise the limit of a small heap can still apply, and cause a collection that counts the garbage as live.
 		updateMemoryLimit()
 		previousCount := countForcedCollections()
-		runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*maxUnusedBytes))
+		runtime.KeepAlive(bytes.Repeat([]byte{1}, 8*maxUnusedBytes))
 		require.Eventually(t, func() bool {
 			_, unusedBytes := measureHeap()
 			// The runtime can keep several MB after a release, so the limit is the one that causes the next release.

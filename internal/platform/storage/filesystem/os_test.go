@@ -32,7 +32,12 @@ func TestSyncsSurvivePowerLoss(t *testing.T) {
 	originalID, err := system.ReadFileID(oldPath)
 	require.NoError(t, err)
 	cyclePower()
+	idBeforeRename, err := system.ReadFileID(oldPath)
+	require.NoError(t, err)
 	require.NoError(t, system.Rename(oldPath, newPath))
+	idAfterRename, err := system.ReadFileID(newPath)
+	require.NoError(t, err)
+	require.Equal(t, idBeforeRename, idAfterRename)
 	require.NoError(t, system.SyncDirectory(directory))
 	cyclePower()
 
@@ -41,6 +46,7 @@ func TestSyncsSurvivePowerLoss(t *testing.T) {
 	require.Equal(t, "synced", string(contents))
 	fileID, err := system.ReadFileID(newPath)
 	require.NoError(t, err)
+	originalID.Device = fileID.Device // Each mount takes whichever loop device is free.
 	require.Equal(t, originalID, fileID)
 	_, err = system.CreateFile(newPath)
 	require.ErrorIs(t, err, fs.ErrExist)
