@@ -10,8 +10,10 @@
 
 The first fix took that silence for an ended process. A later tester saw `check` pass in 5 of 5 runs beside a clone that had just connected. Waiting 10 s instead of 3 s did not help.
 
-**Alternatives.** **Open, and not attempted yet:** a ring difference counts only if a segment's hash differs by the same amount in all three passes. A host that stays behind in segments that all keep changing passes. No real fault is known to cause that while audit messages still arrive.
+**Differing rings.** A difference used to count only if a segment's hash differed by the same amount in all three passes. So a host that merged no more records passed while the others kept changing those segments. A difference now also counts if either host's hash stays unchanged for five passes. With three passes, two slow records in a row gave a false finding (`TestCheckIgnoresTwoSlowRecordsInARow`). `audit/differences.go` has the argument.
 
-**Test.** `TestCheckTellsACloneFromALinkToAnEndedProcess` and the tests of N31. `TestCheckFindsARingDifferenceThatKeepsChanging` is the expected failure for the rest.
+**Still open.** If both hashes and their difference keep changing, the hashes of a lasting difference look like those of a healthy fleet under load. Telling them apart needs the records themselves, for every segment of every host during a burst; that was not implemented. It takes a host that merges only some of a segment's records, and no real fault is known to cause that. `TestCheckFindsRingsThatBothKeepDiverging` is the expected failure.
 
-**Cost.** `check` takes 3 s longer while a peer still has a link to a process that has ended without closing it, and exits with 2.
+**Test.** `TestCheckTellsACloneFromALinkToAnEndedProcess`, `TestCheckFindsARingDifferenceThatKeepsChanging`, `TestCheckFindsAHostThatMergesNoMoreRecords` and the tests of N31.
+
+**Cost.** `check` takes 3 s longer while a peer still has a link to a process that has ended without closing it, and exits with 2. It can take another 3 s while rings differ.

@@ -26,9 +26,8 @@ const (
 // an address that moves between two reports, or a record in transit, looks like
 // a fault. The first pass therefore only collects suspects. A duplicate is
 // confirmed if the same holders report it in the second and in the third pass,
-// since all of them then held it between the passes. A disagreement is confirmed
-// if the hashes of a segment differ by the same amount in every pass: ring hashes
-// are sums, so a record that both hosts have merged leaves the difference unchanged.
+// since all of them then held it between the passes. segmentDifference has the
+// rules that confirm a disagreement.
 // If the suspects exceed MaxSuspectCount, filterSuspects runs before the second pass.
 //
 // Memory is a few bitmaps of the block, one hash list per differing host, and in
@@ -50,9 +49,7 @@ type check struct {
 	suspects                               []block.Offset
 	// holders has a key for each suspect. previousHolders is that of the preceding pass.
 	holders, previousHolders map[block.Offset][]api.Holder
-	// differences holds, per segment, a host's hash minus the local one. An element
-	// is 0 once any pass has shown another value.
-	differences map[hostid.Node][]uint32
+	differences              differenceSet
 }
 
 // Check audits the fleet for duplicates and disagreement, and calls done once.
@@ -67,7 +64,7 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 	}
 	a.checkCount++
 	c := &check{
-		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: map[hostid.Node][]uint32{},
+		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: differenceSet{},
 		processes: processSet{},
 	}
 	a.latestCheck = c
@@ -104,11 +101,12 @@ func (c *check) countAnswer() {
 
 func (c *check) receiveReport(from hostid.Node, answer *report) {
 	c.countAnswer()
-	c.compareHashes(from, answer.Hashes)
 	if c.pass > 1 {
+		c.differences.compareHashes(from, c.hashSegments(), answer.Hashes)
 		c.recordHolders(answer)
 		return
 	}
+	c.differences.addFirstHashes(from, c.hashSegments(), answer.Hashes)
 	c.answered[from] = answer.describeHost()
 	c.processes.addReport(from, answer)
 	if answer.HasConflicts {
@@ -128,23 +126,6 @@ func (c *check) receiveReport(from hostid.Node, answer *report) {
 func accumulateSet(union, repeated, added *block.Set) {
 	repeated.Or(roaring.And(&union.Bitmap, &added.Bitmap))
 	union.Or(&added.Bitmap)
-}
-
-func (c *check) compareHashes(from hostid.Node, hashes []uint32) {
-	previous := c.differences[from]
-	if c.pass > 1 && previous == nil {
-		return
-	}
-	for index, localHash := range c.hashSegments() {
-		if hashes[index] -= localHash; previous != nil && previous[index] != hashes[index] {
-			hashes[index] = 0
-		}
-	}
-	if slices.Max(hashes) == 0 {
-		delete(c.differences, from)
-	} else {
-		c.differences[from] = hashes
-	}
 }
 
 func (c *check) recordHolders(answer *report) {
@@ -227,6 +208,10 @@ func (c *check) advancePass() {
 		c.environment.AfterFunc(passInterval, func() { c.startPoll(c.beginPass(c.answered)) })
 		return
 	}
+	c.confirmDifferences(c.pass, c.finishCheck)
+}
+
+func (c *check) finishCheck() {
 	c.findClones(c.processes, func(cloned hostSet) {
 		// A second process that is silent may have ended, or be a clone whose link is failing.
 		for node, host := range c.answered {

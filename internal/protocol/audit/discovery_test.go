@@ -77,12 +77,50 @@ func TestCheckTellsACloneFromALinkToAnEndedProcess(t *testing.T) {
 	require.Equal(t, []api.Host{original.self.Host}, result.Unreached)
 }
 
+// mergeGrantEachSecond makes each of receivers merge a new record every second.
+func (f *testFleet) mergeGrantEachSecond(firstOffset block.Offset, receivers ...*testHost) {
+	for index := range block.Offset(20) {
+		for _, receiver := range receivers {
+			f.scheduler.AfterFunc(time.Duration(index)*time.Second, func() { receiver.mergeGrant(firstOffset+index, f.hosts[4].id) })
+		}
+	}
+}
+
 func TestCheckFindsARingDifferenceThatKeepsChanging(t *testing.T) {
 	fleet := newTestFleet(t)
-	diverging := fleet.hosts[4]
-	for index := range block.Offset(10) {
-		fleet.scheduler.AfterFunc(time.Duration(index)*time.Second, func() { diverging.mergeGrant(40000+index, diverging.id) })
+	fleet.mergeGrantEachSecond(40000, fleet.hosts[4])
+	fleet.hosts[4].mergeGrant(40100, fleet.hosts[4].id)
+	require.Equal(t, []api.Host{fleet.hosts[4].self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
+}
+
+func TestCheckFindsAHostThatMergesNoMoreRecords(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.hosts[5].mergeGrant(40100, fleet.hosts[4].id)
+	fleet.mergeGrantEachSecond(40000, append(fleet.hosts[:5:5], fleet.hosts[6:]...)...)
+	require.Equal(t, []api.Host{fleet.hosts[5].self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
+}
+
+// The local hash is unchanged in the first three passes, but no record is in transit for 3 s.
+func TestCheckIgnoresTwoSlowRecordsInARow(t *testing.T) {
+	fleet := newTestFleet(t)
+	local, remote := fleet.hosts[0], fleet.hosts[4]
+	for _, host := range fleet.hosts {
+		oldDelay, newDelay := time.Duration(0), 3800*time.Millisecond
+		if host == remote {
+			oldDelay, newDelay = time.Second, time.Second
+		}
+		fleet.scheduler.AfterFunc(oldDelay, func() { host.mergeGrant(40000, remote.id) })
+		fleet.scheduler.AfterFunc(newDelay, func() { host.mergeGrant(40001, remote.id) })
 	}
+	local.mergeGrant(40000, remote.id)
+	result := runOperation(fleet, local.Check)
+	require.True(t, result.HasPassed, "%+v", result)
+}
+
+func TestCheckFindsRingsThatBothKeepDiverging(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.mergeGrantEachSecond(40000, fleet.hosts[4])
+	fleet.mergeGrantEachSecond(40100, fleet.hosts...)
 	var violation error
 	if runOperation(fleet, fleet.hosts[0].Check).HasPassed {
 		violation = errors.New("the check passed, although the owner of offset 40000 differed throughout")
