@@ -2,6 +2,7 @@ package containers
 
 import (
 	"bufio"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -54,6 +55,33 @@ func TestDockerNetworks(t *testing.T) {
 		} else {
 			// Docker has created the endpoint, and only the kernel refuses its interface.
 			require.Contains(t, string(output), "failed to create the ipvlan port")
+		}
+	})
+}
+
+func TestConcurrentDockerNetworksReserveEveryAuxiliaryAddress(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		const auxiliaryCount = 100
+		host := startDockerHost(t, fleetBlock)
+		formatCreation := func(name string, flags ...string) []string {
+			runCommand(t, "ip", "link", "add", name, "up", "type", "veth")
+			return slices.Concat(strings.Fields("docker network create --driver macvlan --ipam-driver ringlet"), flags, []string{"--opt", "parent=" + name, name})
+		}
+		flags := []string{"--subnet", fleetBlock}
+		for index := range auxiliaryCount {
+			flags = append(flags, fmt.Sprintf("--aux-address=router%d=10.40.%[1]d.9", index))
+		}
+		first, second := newCommand(formatCreation("first", flags...)...), formatCreation("second", "--subnet", fleetBlock)
+		require.NoError(t, first.Start())
+		waitUntil(t, "the first address is reserved", func() bool { return strings.Contains(host.runRinglet("reservations"), ".9/32") })
+		runCommand(t, second...)
+		require.NoError(t, first.Wait())
+		require.Equal(t, auxiliaryCount, strings.Count(host.runRinglet("reservations"), ".9/32"))
+		require.Empty(t, host.listAllocations())
+		for _, name := range []string{"first", "second"} {
+			output, err := newCommand("docker", "run", "--rm", "--network", name, "--ip", "10.40.0.9", imageName, "sleep", "0").CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(output), "reserved")
 		}
 	})
 }

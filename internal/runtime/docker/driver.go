@@ -51,7 +51,7 @@ type Host interface {
 	// IsKnownEngine reports whether caller is certainly the engine that the following methods ask.
 	IsKnownEngine(caller request.Caller) bool
 	// ListNetworkIDs returns Docker's networks. If subnet is valid, it omits those that
-	// certainly lack subnet, or have an auxiliary address in it beside auxiliary.
+	// certainly lack subnet as a pool of this driver, or have an auxiliary address in it beside auxiliary.
 	ListNetworkIDs(subnet netip.Prefix, auxiliary []netip.Addr) ([]string, error)
 	// ListSubnets returns the subnets of each of them.
 	ListSubnets() ([][]netip.Prefix, error)
@@ -75,6 +75,7 @@ type Driver struct {
 // NewDriver returns a driver that expects a release for each Docker allocation of host.
 func NewDriver(host Host) *Driver {
 	driver := &Driver{host: host}
+	driver.creations.creationByID = map[string]creation{}
 	driver.releases.expectedIDs, driver.releases.deferred = map[block.Offset]string{}, map[block.Offset]deferredRelease{}
 	// Unlike Lookup, Commit does not wait for the verification after a reboot.
 	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
@@ -108,16 +109,16 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 	// A plan without a deciding domain cannot change, and a daemon of cluster version 1 refuses the suffix.
 	if plan.Domain != 0 && call.Pool != "" {
 		poolID += poolIDSeparator + rand.Text()
-		if d.host.IsKnownEngine(call.caller) {
-			d.creations.beginCreation(poolID, d.host)
-		}
 	}
-	return response{"PoolID": poolID, "Pool": selected.String()}, nil
+	if plan.Domain != 0 && d.host.IsKnownEngine(call.caller) {
+		err = d.creations.beginCreation(poolID, selected.Prefix, d.host)
+	}
+	return response{"PoolID": poolID, "Pool": selected.String()}, err
 }
 
 // releasePool frees no address: every network shares the pool.
 func (d *Driver) releasePool(call methodCall) (response, error) {
-	d.creations.endCreation(call.PoolID)
+	d.creations.recordPoolRelease(call.PoolID)
 	// The network may have restricted the subnets of others.
 	d.subnets.listingByID.Clear()
 	d.pairs.removePool(call.PoolID)
@@ -136,10 +137,11 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 			return nil, fmt.Errorf("--gateway is %s, expected the cluster's gateway %s", address, selected.gateway)
 		}
 		address = selected.gateway
-	case address.IsValid() && d.creations.isCreating(call.PoolID, selected.Prefix, address, d.host):
-		err = d.host.ReserveAddress(address)
 	default:
-		d.creations.endCreation(call.PoolID)
+		var isAuxiliary bool
+		if isAuxiliary, err = d.creations.reserveIfCreating(call.PoolID, address, d.host); isAuxiliary {
+			break
+		}
 		// Docker never repeats a refused start, not even of a container that it restarts after a reboot.
 		if d.host.AwaitVerification() {
 			call.caller = UntimedCaller{call.caller}

@@ -1,30 +1,99 @@
 package docker
 
 import (
-	"errors"
 	"fmt"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/testing/knownbug"
 )
 
-func TestConcurrentNetworkWithTheSameSubnetPreventsNoReservation(t *testing.T) {
+// concurrentHost lets calls of the driver overlap changes of Docker's networks.
+type concurrentHost struct {
+	*mockHost
+	listedCount      atomic.Int32
+	reservationDelay time.Duration
+}
+
+func (h *concurrentHost) ListNetworkIDs(netip.Prefix, []netip.Addr) ([]string, error) {
+	return []string{"first", "second", "third"}[:h.listedCount.Load()], nil
+}
+
+func (h *concurrentHost) ReserveAddress(address netip.Addr) error {
+	time.Sleep(h.reservationDelay)
+	return h.mockHost.ReserveAddress(address)
+}
+
+func newConcurrentFixture(t *testing.T) (fixture, *concurrentHost) {
 	f := newGrownFixture(t)
-	requestAddress := f.createNetwork("10.32.0.0/24")
-	require.Empty(t, requestAddress("10.32.0.8", endpointOptions).Err)
-	require.True(t, f.host.Plan().IsReserved(8))
-	f.createListedNetwork()
-	require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
-	var violation error
-	if !f.host.Plan().IsReserved(9) {
-		violation = errors.New("the second --aux-address is not reserved")
+	host := &concurrentHost{mockHost: f.host}
+	f.Driver = NewDriver(host)
+	return f, host
+}
+
+func TestConcurrentNetworkWithTheSameSubnetPreventsNoReservation(t *testing.T) {
+	for _, otherRequest := range []string{`{"Pool":"10.32.0.0/24"}`, `{}`} {
+		synctest.Test(t, func(t *testing.T) {
+			f, host := newConcurrentFixture(t)
+			requestAddress := f.createNetwork("10.32.0.0/24")
+			require.Empty(t, requestAddress("10.32.0.8", endpointOptions).Err)
+			go func() {
+				assert.Empty(t, f.sendCall("RequestPool", otherRequest).Err)
+				host.listedCount.Add(1)
+			}()
+			time.Sleep(time.Second)
+			require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
+			require.True(t, f.host.Plan().IsReserved(9))
+			host.listedCount.Add(1)
+			time.Sleep(2 * creationPollInterval)
+			require.EqualValues(t, 2, host.listedCount.Load())
+			require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "reserved")
+		})
 	}
-	knownbug.ExpectFailure(t, "N149", violation)
+}
+
+func TestCreationWaitsForEveryEarlierNetworkWithoutASubnet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		startTime, poolID := time.Now(), ""
+		for range 3 {
+			poolID = f.sendCall("RequestPool", `{}`).PoolID
+		}
+		f.sendCall("ReleasePool", fmt.Sprintf(`{"PoolID":%q}`, poolID))
+		host.listedCount.Add(1)
+		time.AfterFunc(time.Second, func() { host.listedCount.Add(1) })
+		f.createNetwork("10.32.0.0/24")
+		require.InDelta(t, time.Second, time.Since(startTime), float64(creationPollInterval))
+	})
+}
+
+func TestAbandonedCreationDelaysOthersForALimitedTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newConcurrentFixture(t)
+		startTime := time.Now()
+		f.sendCall("ReleasePool", fmt.Sprintf(`{"PoolID":%q}`, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).PoolID))
+		f.createNetwork("10.32.0.0/24")
+		require.Zero(t, time.Since(startTime))
+		f.createNetwork("10.32.0.0/24")
+		require.Equal(t, creationIdleTimeout, time.Since(startTime))
+	})
+}
+
+func TestCreationIsRefusedWhileAnotherOneKeepsReserving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		host.reservationDelay = 2 * creationWaitTimeout
+		go f.createNetwork("10.32.0.0/24")("10.32.0.8", endpointOptions)
+		require.Contains(t, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).Err, "still being created")
+		time.Sleep(host.reservationDelay)
+	})
 }
 
 func TestRestartOnAnotherNetworkIsAnsweredInTime(t *testing.T) {

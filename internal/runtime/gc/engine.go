@@ -19,8 +19,9 @@ func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) 
 
 // dockerNetwork is the part of a network's description that names addresses.
 type dockerNetwork struct {
-	ID, Scope string
-	IPAM      struct {
+	ID, Scope  string
+	ConfigOnly bool
+	IPAM       struct {
 		Driver string
 		Config []struct {
 			Subnet             netip.Prefix
@@ -91,13 +92,16 @@ func ListDockerNetworkIDs(ctx context.Context, socketPath string, subnet netip.P
 	return ids, nil
 }
 
-// mayHavePool is false if subnet is valid, and n lists other subnets of its family instead,
-// or an auxiliary address in it beside auxiliary.
+// mayHavePool is false if subnet is valid, and n requests no pool from a remote driver, lists
+// other subnets of its family instead, or lists an auxiliary address in it beside auxiliary.
 func (n dockerNetwork) mayHavePool(subnet netip.Prefix, auxiliary []netip.Addr) bool {
+	if subnet.IsValid() && (n.ConfigOnly || n.IPAM.Driver == "default") {
+		return false
+	}
 	hasFamily := false
 	for _, config := range n.IPAM.Config {
 		hasFamily = hasFamily || (subnet.IsValid() && config.Subnet.Addr().BitLen() == subnet.Addr().BitLen())
-		if !config.Subnet.Overlaps(subnet) {
+		if !subnet.IsValid() || config.Subnet.Masked() != subnet {
 			continue
 		}
 		for _, text := range config.AuxiliaryAddresses {

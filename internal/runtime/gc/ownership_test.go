@@ -74,7 +74,7 @@ func TestListOfAPIAllocationsCoversNoImport(t *testing.T) {
 
 func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
 	for config, expected := range map[string]bool{
-		``: true, `{"Subnet":"fd00::/64"}`: true, `{"Subnet":"172.30.0.0/24"}`: false,
+		``: true, `{"Subnet":"fd00::/64"}`: true, `{"Subnet":"172.30.0.0/24"}`: false, `{"Subnet":"10.32.0.0/23"}`: false,
 		`{"Subnet":"172.30.0.0/24"},{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8"}}`: true,
 		`{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8","b":"10.32.0.9"}}`:            false,
 	} {
@@ -82,6 +82,14 @@ func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(`{"IPAM":{"Config":[`+config+`]}}`), &network))
 		require.Equal(t, expected, network.mayHavePool(netip.MustParsePrefix("10.32.0.0/24"), []netip.Addr{netip.MustParseAddr("10.32.0.8")}), config)
 		require.True(t, network.mayHavePool(netip.Prefix{}, nil), config)
+	}
+}
+
+func TestNetworkWithoutARemotePoolEndsNoCreation(t *testing.T) {
+	for _, text := range []string{`{"ConfigOnly":true}`, `{"IPAM":{"Driver":"default"}}`} {
+		var network dockerNetwork
+		require.NoError(t, json.Unmarshal([]byte(text), &network))
+		require.False(t, network.mayHavePool(netip.MustParsePrefix("10.32.0.0/24"), nil), text)
 	}
 }
 
