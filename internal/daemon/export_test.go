@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"net/netip"
 	"time"
 
 	"ringlet/internal/protocol/membership"
@@ -54,4 +55,17 @@ func (d *Daemon) RunFenceHook() {
 	i, finished := d.current.Load(), make(chan struct{})
 	i.loop.Post(func() { i.runFenceHook(membership.HookQuery{}, func(membership.HookResult) { close(finished) }) })
 	<-finished
+}
+
+// ReserveAuxiliaryAddress is the part of an --aux-address request that follows its lookup.
+func (d *Daemon) ReserveAuxiliaryAddress(address netip.Addr) error {
+	i := d.current.Load()
+	return dockerHost{i.requests, i}.reserveUnlessHeld(netip.PrefixFrom(address, address.BitLen()), address)
+}
+
+// IsReserved reports whether the host's plan has a reservation of address that is not static.
+func (d *Daemon) IsReserved(address netip.Addr) bool {
+	plan := d.current.Load().node.Allocator.Plan()
+	offset, _ := plan.ToOffset(address)
+	return plan.IsReserved(offset)
 }

@@ -100,6 +100,11 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 		return fmt.Errorf("--aux-address %s is inside a static reservation, where a container could request it; "+
 			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
 	}
+	return h.reserveUnlessHeld(prefix, address)
+}
+
+// reserveUnlessHeld reserves prefix, the IPv4 form of address, and undoes that if a container has got it since the lookup.
+func (h dockerHost) reserveUnlessHeld(prefix netip.Prefix, address netip.Addr) error {
 	result, err := h.instance.changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})
 	for _, holder := range result.Holders {
 		if isHeldByContainer(holder.AllocationID, holder.Name) {
