@@ -87,7 +87,7 @@ type Allocator struct {
 	// static holds the static addresses of the plan, and pinned the owned ones whose latest holder requested them.
 	static, pinned block.Set
 	// requested holds the addresses that are pinned once the host adopts them.
-	requested block.Set
+	requested delayQueue
 	// deferred holds the owned addresses of SetDeferred that have had no new holder since.
 	deferred block.Set
 
@@ -197,6 +197,10 @@ func (a *Allocator) AllocateIn(id string, allowed *block.Set) (Allocation, error
 func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.claimOffset(id, offset)
+}
+
+func (a *Allocator) claimOffset(id string, offset block.Offset) (Allocation, error) {
 	existing, holder := a.byID[id], a.byOffset[offset]
 	switch {
 	case existing != nil && existing == holder:
@@ -294,15 +298,21 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 
 // freeOffset starts the reuse delay of an address that is on no interface.
 func (a *Allocator) freeOffset(offset block.Offset) {
+	now, delays := a.loop.Now(), &a.free.withheld
+	delays.removeExpired(now, nil)
 	switch {
-	case !a.owned.Contains(offset) || a.unavailable.Contains(offset):
+	case !a.owned.Contains(offset):
+		return
+	case a.unavailable.Contains(offset):
 	case a.pinned.Contains(offset):
 		a.free.pinned.Add(offset)
 	case a.deferred.Contains(offset):
 		a.free.deferred.Add(offset)
 	default:
-		a.free.addDelayed(offset, a.loop.Now()+a.reuseDelay)
+		a.free.removeOffset(offset)
+		delays = &a.free.delayQueue
 	}
+	delays.addDelayed(offset, now+a.reuseDelay)
 }
 
 func (a *Allocator) markRequested(allocation *Allocation) Allocation {

@@ -7,14 +7,13 @@ import "ringlet/internal/core/block"
 func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.free.ready.Or(&a.free.deferred.Bitmap)
 	a.deferred = *block.NewSet(spans...).CopyIntersection(&a.owned)
 	free := a.deferred.CopyIntersection(&a.free.ready)
+	free.Or(&a.free.deferred.Bitmap)
+	free.Or(&a.deferred.CopyIntersection(&a.free.delayed).Bitmap)
 	a.free.ready.AndNot(&free.Bitmap)
-	for _, offset := range a.deferred.CopyIntersection(&a.free.delayed).ToArray() {
-		a.free.removeOffset(offset)
-		free.Add(offset)
-	}
-	a.free.deferred = *free
+	a.free.moveDelays(free, &a.free.withheld)
+	a.free.deferred = block.Set{}
+	a.freeOffsets(free)
 	a.checkWatch()
 }

@@ -21,23 +21,17 @@ func (a *Allocator) ListDelays(selected *block.Set) []Delay {
 	defer a.mutex.Unlock()
 	now := a.loop.Now()
 	a.free.expireDelays(now)
-	if !selected.Intersects(&a.free.delayed.Bitmap) {
-		return nil
-	}
+	current := append(a.free.listCurrent(selected), a.free.withheld.listCurrent(selected)...)
+	slices.SortStableFunc(current, compareReadyTimes)
 	countSeconds := func(address delayedAddress) uint32 {
 		return uint32((address.readyAt - now + time.Second - 1) / time.Second)
 	}
 	var delays []Delay
-	for queue := a.free.queue; len(queue) > 0; {
+	for queue := current; len(queue) > 0; {
 		seconds := countSeconds(queue[0])
 		var offsets block.Set
 		for ; len(queue) > 0 && countSeconds(queue[0]) == seconds; queue = queue[1:] {
-			if selected.Contains(queue[0].offset) && a.free.isCurrent(queue[0]) {
-				offsets.Add(queue[0].offset)
-			}
-		}
-		if offsets.IsEmpty() {
-			continue
+			offsets.Add(queue[0].offset)
 		}
 		delays = append(delays, Delay{RemainingSeconds: seconds, Spans: slices.Collect(offsets.Spans())})
 	}

@@ -51,7 +51,7 @@ func (a *Allocator) selectNext() (block.Offset, bool) {
 	}
 	oldest, found := a.free.getOldest()
 	if !found && !a.free.deferred.IsEmpty() {
-		return a.free.deferred.Minimum(), true
+		return a.free.selectWithheld(&a.free.deferred, now)
 	}
 	return oldest.offset, found
 }

@@ -104,7 +104,8 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	// The first scan after a restart covers the unreserved addresses.
 	gated := a.gated.offsets.Copy()
 	gated.AndNot(&a.gated.unreserved.Bitmap)
-	released := slices.Concat(a.free.delayed.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
+	deferred := a.free.deferred.CopyIntersection(&a.free.withheld.delayed)
+	released := slices.Concat(a.free.delayed.ToArray(), deferred.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
 	var located []Allocation
 	for offset, entry := range a.gated.entries {
 		if (entry.Namespace.IsKnown() || entry.configurationTimeout > 0) && a.savesAttributes {

@@ -1,33 +1,36 @@
 package allocator
 
-import "ringlet/internal/core/block"
+import (
+	"time"
 
-// PinAddress records that the holder of allocation, which a request has just returned,
-// named its address. Once released, that address is the last that the host reuses or
-// gives away, so the container can restart while peers are unreachable. The pin ends
-// when the address gets another holder or owner. It returns the updated allocation.
-func (a *Allocator) PinAddress(allocation Allocation) Allocation {
+	"ringlet/internal/core/block"
+)
+
+// lateGrantTimeout is how long after PinOnAdoption an adoption counts as the answer to that request.
+const lateGrantTimeout = 5 * time.Minute
+
+// ClaimAndPin is Claim for a holder that has chosen its address. Once released, that address
+// is the last that the host reuses or gives away, so the container can restart while peers
+// are unreachable. The pin ends when the address gets another holder or owner.
+func (a *Allocator) ClaimAndPin(id string, offset block.Offset) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	existing := a.byID[allocation.ID]
-	if existing == nil || existing.Offset != allocation.Offset || !a.owned.Contains(existing.Offset) {
-		return allocation
+	allocation, err := a.claimOffset(id, offset)
+	if err == nil && a.owned.Contains(offset) && a.pinned.CheckedAdd(offset) && a.savesAttributes {
+		a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))
+		allocation.Sequence, a.byID[id].Sequence = a.lastSequence, a.lastSequence
 	}
-	if a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {
-		a.appendEntry(entryPin, encodeOffset(a.buffer[:0], existing.Offset))
-		existing.Sequence = a.lastSequence
-	}
-	allocation.Sequence = existing.Sequence
-	return allocation
+	return allocation, err
 }
 
-// PinOnAdoption pins offset, which a request has named, when the host adopts it. Its
-// grant can arrive after that request has ended, and must then wait for the repetition.
+// PinOnAdoption pins offset, which a request has named, if the host adopts it within lateGrantTimeout.
+// Its grant can arrive after that request has ended, and must then wait for the repetition.
 func (a *Allocator) PinOnAdoption(offset block.Offset) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.owned.Contains(offset) {
-		a.requested.Add(offset)
+	now := a.loop.Now()
+	if a.requested.removeExpired(now, nil); !a.owned.Contains(offset) {
+		a.requested.addDelayed(offset, now+lateGrantTimeout)
 	}
 }
 
@@ -35,20 +38,20 @@ func (a *Allocator) PinOnAdoption(offset block.Offset) {
 func (a *Allocator) CancelPinOnAdoption(offset block.Offset) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.requested.Remove(offset)
+	a.requested.removeDelayed(offset)
 }
 
 func (a *Allocator) pinRequested(adopted block.Span) {
-	if a.requested.CountInSpan(adopted) == 0 {
+	if a.requested.removeExpired(a.loop.Now(), nil); a.requested.delayed.CountInSpan(adopted) == 0 {
 		return
 	}
-	for _, offset := range a.requested.CopyIntersection(block.NewSet(adopted)).ToArray() {
+	for _, offset := range a.requested.delayed.CopyIntersection(block.NewSet(adopted)).ToArray() {
 		if a.savesAttributes {
 			a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))
 		}
 		a.applyPin(offset)
+		a.requested.removeDelayed(offset)
 	}
-	a.requested.RemoveSpan(adopted)
 }
 
 // AllocatePinned is Allocate for a request that has found no other address on any
@@ -66,10 +69,11 @@ func (a *Allocator) AllocatePinned(id string, allowed *block.Set) (Allocation, e
 	if allowed != nil {
 		candidates = candidates.CopyIntersection(allowed)
 	}
-	if candidates.IsEmpty() {
+	offset, found := a.free.selectWithheld(candidates, a.loop.Now())
+	if !found {
 		return Allocation{}, ErrNoSpace
 	}
-	return a.createAllocation(id, candidates.Minimum()), nil
+	return a.createAllocation(id, offset), nil
 }
 
 // IsPinned reports whether the latest holder of offset requested it.

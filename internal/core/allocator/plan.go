@@ -6,7 +6,7 @@ import "ringlet/internal/core/block"
 func (a *Allocator) Plan() *block.Plan { return a.plan.Load() }
 
 // SetPlan applies a plan that the log already holds. No later request gets an
-// address that it reserves. Existing allocations remain.
+// address that it reserves. Existing allocations remain. The end of a static reservation unpins its unallocated addresses.
 func (a *Allocator) SetPlan(plan *block.Plan) {
 	if plan == a.Plan() {
 		return
@@ -15,9 +15,13 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	unavailable.Or(&static.Bitmap)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	returned := a.unavailable.Copy()
+	returned, unpinned := a.unavailable.Copy(), a.static.CopyIntersection(&a.pinned)
+	unpinned.AndNot(&static.Bitmap)
+	unpinned.AndNot(&a.held.Bitmap)
+	a.pinned.AndNot(&unpinned.Bitmap)
 	a.plan.Store(plan)
 	a.unavailable, a.static = *unavailable, *static
+	a.free.moveDelays(unavailable, &a.free.withheld)
 	for span := range unavailable.Spans() {
 		a.free.removeSpan(span)
 	}
@@ -44,7 +48,7 @@ func (a *Allocator) passUnreserved() {
 	a.gated.unreserved = block.Set{}
 }
 
-// freeOffsets is freeOffset for any number of addresses, without a reuse delay.
+// freeOffsets is freeOffset for any number of addresses, which continue their earlier reuse delay, if any.
 func (a *Allocator) freeOffsets(offsets *block.Set) {
 	freed := offsets.CopyIntersection(&a.owned)
 	freed.AndNot(&a.unavailable.Bitmap)
@@ -52,5 +56,7 @@ func (a *Allocator) freeOffsets(offsets *block.Set) {
 	freed.AndNot(&a.pinned.Bitmap)
 	a.free.deferred.Or(&freed.CopyIntersection(&a.deferred).Bitmap)
 	freed.AndNot(&a.deferred.Bitmap)
+	a.free.withheld.moveDelays(freed, &a.free.delayQueue)
+	freed.AndNot(&a.free.delayed.Bitmap)
 	a.free.ready.Or(&freed.Bitmap)
 }

@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -135,4 +136,44 @@ func TestStartBetweenAdoptionAndClaimLeavesTheClaimedAddress(t *testing.T) {
 	call := host.Claim(offset)
 	host.AllocateIn(block.NewSpan(offset, offset+1))
 	require.NoError(t, call.Wait().Err)
+}
+
+func TestClaimThatHasTimedOutPinsNothingAtAMuchLaterRefill(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := refilltest.FindLowestFree(owner) + 9
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind != messaging.KindClaimRequest {
+			message.Deliver()
+		}
+	}
+	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+	cluster.RunFor(6 * time.Minute)
+	for host.AllocateNext().Wait().Err == nil {
+		cluster.RunFor(time.Second)
+		require.False(t, host.Node.Allocator.IsPinned(offset))
+	}
+	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+}
+
+func TestUnreserveUnpinsOnlyTheUnallocatedAddresses(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host := cluster.Hosts[0]
+	stopped := refilltest.FindLowestFree(host)&^1 + 2
+	running, outside := stopped+1, stopped+2
+	prefix := netip.PrefixFrom(host.Node.Replica.Plan().ToAddress(stopped), 31)
+	require.NoError(t, host.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}).Wait().Err)
+	require.NoError(t, host.Claim(stopped).Wait().Err)
+	require.NoError(t, host.Claim(outside).Wait().Err)
+	host.ReleaseAll()
+	require.NoError(t, host.Claim(running).Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.NoError(t, host.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err)
+	host.ReleaseAll()
+	for _, prepareRestart := range []func(){func() {}, host.Disk.RequestSnapshot, func() {}} {
+		prepareRestart()
+		cluster.RunFor(time.Minute)
+		require.Equal(t, []block.Offset{running, outside}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+		host.Reboot()
+	}
 }

@@ -44,7 +44,7 @@ func releaseContainers(host *simulator.Host, count int) {
 func releaseStaticAddresses(host *simulator.Host, count int) {
 	for _, id := range host.ListContainers()[:count] {
 		allocation, _ := host.Node.Allocator.LookupID(id)
-		host.Node.Allocator.PinAddress(allocation)
+		_, _ = host.Node.Allocator.ClaimAndPin(id, allocation.Offset) // A holder's repeated claim cannot fail.
 	}
 	releaseContainers(host, count)
 }

@@ -33,6 +33,8 @@ type Request struct {
 	// IsClaim selects the specific address at Offset.
 	IsClaim bool
 	Offset  block.Offset
+	// IsStatic means that the claim pins its address.
+	IsStatic bool
 	// MayReplace means that a new container makes the claim, so that the owner releases a holder that is gone.
 	MayReplace bool
 	// Allowed, if not nil, limits a request that is no claim.

@@ -32,6 +32,9 @@ type Allocation struct {
 	AwaitDelivery func(deliver func(send func() (isSent bool)))
 }
 
+// isStatic reports whether the request pins its address. An imported container did not choose its address.
+func (a Allocation) isStatic() bool { return a.IsClaim && !a.IsConfigured }
+
 // Result is the answer to an Allocation.
 type Result struct {
 	allocator.Allocation
@@ -74,6 +77,8 @@ func (c *allocationCall) assignAddress(err error) {
 	default:
 		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
 			switch {
+			case c.isStatic():
+				allocation, err = c.path.node.Allocator.ClaimAndPin(c.ID, c.Offset)
 			case c.IsClaim:
 				allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
 			case c.Allowed != nil:
@@ -102,7 +107,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
+	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, IsStatic: c.isStatic(), MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	// A late event loop has the requests that have timed out at the head of its queue. Their rollbacks would gate a whole grant.
@@ -124,7 +129,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
 		}
-		if c.IsClaim && !c.IsConfigured {
+		if c.isStatic() {
 			p.node.Allocator.PinOnAdoption(c.Offset)
 		}
 		p.node.Enqueue(queued)
@@ -162,10 +167,6 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	}
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
-	}
-	// An imported container did not choose its address.
-	if err == nil && c.IsClaim && !c.IsConfigured {
-		allocation = c.path.node.Allocator.PinAddress(allocation)
 	}
 	c.path.syncResult(allocation.Sequence, err, c.syncDeadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {

@@ -10,7 +10,7 @@ var planMutations = []Mutation{
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
-		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(existing.Offset) && a.savesAttributes {", "a.pinned.CheckedAdd(existing.Offset) && false {"}),
+		Edit{"core/allocator/pin.go", "a.pinned.CheckedAdd(offset) && a.savesAttributes {", "a.pinned.CheckedAdd(offset) && false {"}),
 	removeTestedRule("pinned-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"protocol/refill/handover/defragment.go", " space.Pinned,", ""}),
 	removeTestedRule("static-fragment-returned", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
