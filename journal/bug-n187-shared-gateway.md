@@ -12,10 +12,14 @@ Only the owner's answer changes that. A restart would lose the answer, and resta
 
 A shared address now stays gated, without a finding. If a host that has it takes over the space, it is therefore never free.
 
+A successor that lacked the address could still allocate it. So a host now reserves the address in the plan when the owner's answer shows that it is shared. Reserving it in `reclaim` instead would have missed the fence hook, and `recover` cannot change the plan before it releases.
+
 ## Tests
 
-`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`. `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed` is expected to fail.
+`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`, `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed`, `TestSharedGatewayIsReservedUntilNoInterfaceHasIt`. `TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation` is expected to fail.
 
 ## Cost
 
-A successor that lacks the address can allocate it until another host's next scan has claimed it, normally within 75 s. The same holds for a virtual IP that a migrated host had at its start, if its owner has been silent since. The count of gated addresses now omits those of other owners.
+The end of a migration needs `unreserve` for a shared gateway, and its route is withdrawn.
+
+The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until another host's next scan has claimed it. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"net/netip"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
@@ -24,6 +26,20 @@ func (n *Node) startGate() {
 	n.Gate.Start()
 }
 
+// reserveIfShared follows the claim of offset. The allocation that protects an address of several hosts ends
+// with its owner, whose successor may lack the address. The gate repeats the claim until the plan has the reservation.
+func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
+	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !n.Gate.ListSharedOffsets().Contains(offset) {
+		return
+	}
+	address := n.Replica.Plan().ToAddress(offset)
+	n.Planner.RequestChange(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen())}}, func(err error) {
+		if err == nil {
+			n.environment.Logger.Info("reserved an address that the interfaces of several hosts have", "address", address)
+		}
+	})
+}
+
 func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 	id := fmt.Sprintf("%s/%d", configuredClaimID, offset)
 	n.Enqueue(refill.Request{
@@ -34,6 +50,7 @@ func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 				n.Allocator.ReleaseIfUnchanged(id, allocation.Revision)
 			}
 			done(err)
+			n.reserveIfShared(offset, err)
 		},
 	})
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
 )
 
 // shareAddress allocates an address on owner with the ID kind/ADDRESS, and adds it to an interface of sharer.
@@ -33,19 +35,42 @@ func TestHostLeavesWithASharedGatewayButNoOtherAddress(t *testing.T) {
 	})
 }
 
+// checkGatewaysAfterReclaim returns an error if a gateway that hosts share can be allocated once its owner is reclaimed.
+func (s *script) checkGatewaysAfterReclaim(hosts []*host) error {
+	// Each possible successor lacks one of the gateways.
+	first, second := s.shareAddress("interface", hosts[2], hosts[0]), s.shareAddress("interface", hosts[2], hosts[1])
+	ownerID := hosts[2].ID()
+	hosts[2].Destroy()
+	s.RunFor(5 * time.Minute)
+	s.NoError(hosts[0].Reclaim(true, ownerID).Wait().Err)
+	if hosts[1].Claim(first).Wait().Err == nil || hosts[0].Claim(second).Wait().Err == nil {
+		return errors.New("a container has the address of another host's interface")
+	}
+	return nil
+}
+
 func TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) { s.NoError(s.checkGatewaysAfterReclaim(s.startGateHosts())) })
+}
+
+func TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
-		// Each possible successor lacks one of the gateways.
-		first, second := s.shareAddress("interface", hosts[2], hosts[0]), s.shareAddress("interface", hosts[2], hosts[1])
-		ownerID := hosts[2].ID()
-		hosts[2].Destroy()
-		s.RunFor(5 * time.Minute)
-		s.NoError(hosts[0].Reclaim(true, ownerID).Wait().Err)
-		var err error
-		if hosts[1].Claim(first).Wait().Err == nil || hosts[0].Claim(second).Wait().Err == nil {
-			err = errors.New("a container has the address of another host's interface")
+		s.InterceptMessage = func(message *simulator.Message) {
+			if message.Kind != messaging.KindPlanProposal {
+				message.Deliver()
+			}
 		}
-		knownbug.ExpectFailure(t, "N187", err)
+		knownbug.ExpectFailure(t, "N187", s.checkGatewaysAfterReclaim(hosts))
+	})
+}
+
+func TestOnlyASharedGatewayIsReserved(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		gateway, duplicate := s.shareAddress("interface", hosts[0], hosts[1]), s.shareAddress("web", hosts[2], hosts[1])
+		plan := hosts[2].Node.Replica.Plan()
+		s.True(plan.IsReserved(gateway))
+		s.False(plan.IsReserved(duplicate))
 	})
 }
