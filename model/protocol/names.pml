@@ -12,7 +12,8 @@ mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
-  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap
+  retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap,
+  joiner_retired_in_gap
 };
 
 /* Rules of the ring. */

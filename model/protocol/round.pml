@@ -87,7 +87,11 @@ inline retire_members() {
   for (host_index : 0 .. MEMBER_COUNT - 1) {
     WHEN(!CONTAINS(retained, host_index))
       rows[host_index].last_answered = 0;
-      rows[host_index].last_eligible = 0
+      rows[host_index].last_eligible = 0;
+      WHEN(CONTAINS(NEXT.members | epochs[newest].retired_in_gap, host_index) && CONTAINS(NEXT.gaps, hosts[host_index].identity_epoch))
+        report_event(joiner_retired_in_gap);
+        ADD(NEXT.retired_in_gap, host_index)
+      END_WHEN
     END_WHEN
   }
   NEXT.members = retained;

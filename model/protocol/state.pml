@@ -57,7 +57,8 @@ typedef Epoch {
   unsigned members : 3;
   unsigned active_members : 3;
   unsigned fenced_members : 3;
-  unsigned gaps : 7 /* The epochs that have a gap. */
+  unsigned gaps : 7; /* The epochs that have a gap. */
+  unsigned retired_in_gap : 3 /* The former members whose identity's epoch has a gap. */
 }
 
 typedef Row {
@@ -107,7 +108,8 @@ hidden short written, inserted, displaced;
 #define IS_RETIRED(host, number) \
   (!CONTAINS(epochs[number].members, host) && \
    (number) >= hosts[host].identity_epoch + 1 + IS_ENFORCED(retire_after_two_epochs) && \
-   !(IS_ENFORCED(gap_keeps_absent_identity) && CONTAINS(epochs[number].gaps, hosts[host].identity_epoch)))
+   !(IS_ENFORCED(gap_keeps_absent_identity) && CONTAINS(epochs[number].gaps, hosts[host].identity_epoch) && \
+     !CONTAINS(epochs[number].retired_in_gap, host)))
 /* Every majority shares two voters with the set. */
 #define HAS_SPARE_VOTER(set, voter_set) (COUNT((voter_set) & ~(set)) < COUNT(voter_set) / 2)
 #define HAS_ENDED(host, number) (CONTAINS(epochs[number].fenced_members, host) || IS_RETIRED(host, number))

@@ -117,7 +117,7 @@ func (e *Epoch) IsEligible(id hostid.ID, eligibleEpoch uint32) bool {
 // IsRetired reports whether id, an identity of e's domain, is retired in e. A
 // completed first admission is in the table two epochs later at the latest, unless its epoch has a Gap.
 func (e *Epoch) IsRetired(id hostid.ID) bool {
-	return uint64(e.Number) >= uint64(id.Epoch)+2 && e.FindMember(id) == nil && !e.HasGapAt(id.Epoch)
+	return uint64(e.Number) >= uint64(id.Epoch)+2 && e.FindMember(id) == nil && !e.mayHaveLostAdmission(id)
 }
 
 // IsFencedOrRetired reports whether id, an identity of e's domain, has ended.

@@ -27,6 +27,8 @@ type VoterBoot struct {
 type Gap struct {
 	Epoch        uint32 `cbor:"1,keyasint"`
 	SilentVoters Voters `cbor:"2,keyasint"`
+	// Retired holds the identities of Epoch that have had a row and retired. Any other absent one may have a lost admission.
+	Retired []hostid.ID `cbor:"3,keyasint,omitempty"`
 }
 
 // IsClosedBy reports whether nodes includes one of the silent voters.
@@ -49,6 +51,19 @@ func (e *Epoch) HasGap() bool { return len(e.Gaps) > 0 }
 // HasGapAt reports whether the epoch with the given number has a Gap.
 func (e *Epoch) HasGapAt(number uint32) bool {
 	return slices.ContainsFunc(e.Gaps, func(gap Gap) bool { return gap.Epoch == number })
+}
+
+// mayHaveLostAdmission reports whether a Gap explains why id has no row.
+func (e *Epoch) mayHaveLostAdmission(id hostid.ID) bool {
+	return slices.ContainsFunc(e.Gaps, func(gap Gap) bool { return gap.Epoch == id.Epoch && !slices.Contains(gap.Retired, id) })
+}
+
+func (e *Epoch) recordRetirementInGap(id hostid.ID) {
+	for index, gap := range e.Gaps {
+		if gap.Epoch == id.Epoch {
+			e.Gaps[index].Retired = append(slices.Clip(gap.Retired), id)
+		}
+	}
 }
 
 // followsGaps reports whether the epoch with the given number already had every Gap of e.
@@ -116,7 +131,7 @@ func (e *Epoch) FindNewGaps(bootTokens map[hostid.Node]uint64) (gaps []Gap) {
 			}
 		}
 		if hasRebootedVoter && !voters.HasSpareVoter(answered) {
-			gaps = append(gaps, Gap{e.Number - uint32(age), voters.listSilent(answered)})
+			gaps = append(gaps, Gap{Epoch: e.Number - uint32(age), SilentVoters: voters.listSilent(answered)})
 		}
 	}
 	return gaps

@@ -33,6 +33,7 @@ func (e *Epoch) removeRetired(previous *Epoch) {
 		if !e.isBlockedByGap(set) && canRetire(set, previous) {
 			for _, member := range set {
 				isRetired[member] = true
+				e.recordRetirementInGap(member.ID)
 			}
 		}
 	}

@@ -150,3 +150,25 @@ func TestNoWitnessRevealsAnAdmissionThatARestoredVoterHasLost(t *testing.T) {
 		d.True(hasAdopted(joiner, span))
 	})
 }
+
+func TestHostThatWasAdmittedUnderAGapIsReclaimed(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "poll" }
+		joiner := d.AddHost("a")
+		d.waitUntil("the joiner is admitted", joiner.IsServing)
+		simulator.DestroyHosts(d.a[2])
+		d.a[1].Reboot()
+		d.shouldDrop = nil
+		d.RunFor(promisedTimeout)
+		operator, joinerID, span := d.a[0], joiner.ID(), selectSpan(d.a[0], 0)
+		d.True(getEpoch(operator, joinerID).HasGapAt(joinerID.Epoch))
+		d.True(d.transferSpan(operator, joiner, span))
+		d.waitUntil("the span arrives", func() bool { return hasAdopted(joiner, span) })
+
+		simulator.DestroyHosts(joiner)
+		d.Equal(membership.NeedsNothing, d.getReport(operator, true, joinerID).Missing)
+		d.waitForTakeover(operator, joinerID)
+		d.NoError(operator.Recover().Wait().Err)
+		d.requireRecovery()
+	})
+}
