@@ -1,13 +1,15 @@
-# N217: an original sets its state aside after its clone was confirmed
+# N217: an original lost its allocations after its clone was confirmed
 
 **Found by.** A model that acted as a tester, reviewing the fixes for old disks on the real executables.
 
-**Symptom.** A clone was confirmed while its original was cut off. After the heal the original lost its identity and its 13 allocations, as on a80d4a5. The clone may now give the identity up too.
+**Symptom.** A clone was confirmed while its original was cut off. After the heal the original lost its identity and its 13 allocations, as on a80d4a5. A reclaim of that identity then reissued those that no interface showed.
 
-**Cause.** The clone has answered a round, which proves that the original's log is incomplete. That proof ignores the order of boots.
+**Cause.** The clone has answered a round, which proves that the original's log is incomplete. The host then set everything aside. It cannot keep the identity: the clone may have given away addresses that the original still counts as free, and has voted under it.
 
-**Fix.** Open, and no fix was attempted. Ignoring the proof would be unsafe: the clone may have given away addresses that the original still counts as free, and has voted under its identity. A fix must move the original's allocations to a new identity, which changes the protocol. The old identity keeps its space until it is reclaimed.
+**Fix.** A confirmed state that proves stale passes its allocations to the next state, through a synced file (`node/inheritance.go`). The new identity holds them without owning them, as a host does after false evidence, and claims them back. If the clone still runs, it grants each that it has not used. `reclaim` and `recover` now refuse to take over an address that a reachable host holds in that way, which also protects a host after false evidence.
 
-**Test.** The expected failure `TestOriginalKeepsItsStateAfterItsCloneWasConfirmed`.
+**What remains.** If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
 
-**Cost.** None.
+**Tests.** `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, in the simulator and on real daemons, and `TestOriginalGetsItsAddressesBackFromARunningClone`. `TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded` is the expected failure.
+
+**Cost.** The old identity can be reclaimed only after those allocations are released. A restored image that was confirmed and proves stale later passes on its outdated allocations too, until they are collected or released.

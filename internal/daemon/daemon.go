@@ -189,6 +189,9 @@ func (d *Daemon) replaceInstance() error {
 // abandonInstance archives a stale state and starts an empty one.
 func (d *Daemon) abandonInstance(stale *instance) error {
 	d.logger.Error("the saved state is an old copy or a clone; rejoining under a new identity", "reason", stale.staleReason)
+	if err := stale.saveInheritance(); err != nil {
+		return fmt.Errorf("save the allocations of the stale state for the next identity: %w", err)
+	}
 	if err := stale.recordAbandonedAllocations(); err != nil {
 		d.logger.Error("cannot save the allocations of the old identity for the conflict check", "error", err)
 	}

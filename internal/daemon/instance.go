@@ -67,6 +67,7 @@ type instance struct {
 	verified, left, stale chan struct{}
 	staleReason           string
 	hasClone              bool
+	inheritance           node.Inheritance
 	startLastAlive        sync.Once
 
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
@@ -156,7 +157,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
 			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
-			i.staleReason = reason
+			i.staleReason, i.inheritance = reason, i.node.BuildInheritance()
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
@@ -173,7 +174,10 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
-	if err := i.node.Start(i.verifyMirror(progress)); err != nil {
+	if err = i.node.Start(i.verifyMirror(progress)); err == nil {
+		err = i.loadInheritance()
+	}
+	if err != nil {
 		// No link event may reach a node that has not started.
 		i.transport.Shutdown()
 		return err

@@ -27,7 +27,8 @@ type Inspection struct {
 	// Restriction, if not empty, says why the host's daemon may not inspect every namespace.
 	Restriction string
 	// Unprotected lists addresses that an interface has, and that the host neither holds nor keeps gated as
-	// their owner. Only a claim can protect such an address, and it may arrive after the owner has allocated it.
+	// their owner, and those that it holds without owning them. Only a claim can protect such an address,
+	// and it may arrive after the owner has allocated it.
 	Unprotected []netip.Addr
 	Overlaps    overlap.Findings
 	LacksIPv6   bool
@@ -81,6 +82,11 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		_, wasInside := plan.ToOffset(address)
 		if _, isHeld := a.local.LookupHolder(offset); !wasInside || (!isHeld && (isGated || !wasUsable)) {
 			unprotected = append(unprotected, address)
+		}
+	}
+	for _, allocation := range a.local.ListUnowned() {
+		if len(unprotected) < MaxSuspectCount {
+			unprotected = append(unprotected, plan.ToAddress(allocation.Offset))
 		}
 	}
 	return unprotected

@@ -28,7 +28,7 @@ func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func
 	switch {
 	case len(configured) > 0:
 		return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
-			"first stop those containers or remove the addresses", formatList("%s", configured))
+			"first stop those containers or remove the addresses, and release any allocation that holds one", formatList("%s", configured))
 	case len(incomplete) > 0:
 		return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
 			"retry once their scans succeed", formatList("%s", incomplete))

@@ -130,6 +130,7 @@ func (g *Gate) Start() {
 func (g *Gate) LatestScan() Scan { return g.latest }
 
 // MayHaveUnprotectedAddress is false if the latest scan is complete, covers every block, and found no gated address that the host neither holds nor owns.
+// The host must also own the address of each of its allocations.
 func (g *Gate) MayHaveUnprotectedAddress() bool {
 	for offset := range g.latest.Configured {
 		_, isGated := g.local.LookupGated(offset)
@@ -137,7 +138,7 @@ func (g *Gate) MayHaveUnprotectedAddress() bool {
 			return true
 		}
 	}
-	return g.scannedSize < g.local.Plan().Size() || g.latest.Err != nil
+	return g.scannedSize < g.local.Plan().Size() || g.latest.Err != nil || len(g.local.ListUnowned()) > 0
 }
 
 // GetScanError returns an error if the running scan is overdue, or else that of the latest scan.

@@ -1,27 +1,86 @@
 package verification_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
 )
 
-// The clone has answered a round, which the original's log lacks.
-func TestOriginalKeepsItsStateAfterItsCloneWasConfirmed(t *testing.T) {
-	cluster, original, clone := cloneCutOffHost(t)
+func listOffsetsByID(host *simulator.Host) map[string]block.Offset {
+	allocations, _ := host.Node.Allocator.ListAllocations()
+	offsets := map[string]block.Offset{}
+	for _, allocation := range allocations {
+		offsets[allocation.ID] = allocation.Offset
+	}
+	return offsets
+}
+
+// healOriginal returns the serving successor of original, whose log lacks the clone's answer to a round.
+func healOriginal(t *testing.T, cluster *simulator.Cluster, original, clone *simulator.Host) *simulator.Host {
 	require.Equal(t, original.ID(), clone.ID())
 	require.NoError(t, clone.Node.CheckConfirmed())
-	clone.Destroy()
-	var violation error
-	// The simulator reports an intact disk that is set aside, unless it has been restored before.
-	original.Counters.Increment("simulator.disk_rolled_back")
+	original.MayDiscardIntactDisk = true
 	cluster.Heal()
-	if cluster.RunUntil(time.Minute, func() bool { return original.Successor != nil }) {
-		violation = errors.New("the original has set its state and its allocations aside")
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return original.Successor != nil && original.Successor.IsServing() }))
+	return original.Successor
+}
+
+func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
+	cluster, original, clone := cloneCutOffHost(t)
+	expected, previousID, peer := listOffsetsByID(original), original.ID(), cluster.Hosts[0]
+	require.NotEmpty(t, expected)
+	clone.CutPower()
+	successor := healOriginal(t, cluster, original, clone)
+	require.Equal(t, expected, listOffsetsByID(successor))
+	cluster.RunFor(time.Second)
+	successor.Reboot()
+	cluster.RunFor(30 * time.Second)
+	require.Equal(t, expected, listOffsetsByID(successor))
+
+	clone.Destroy()
+	require.ErrorContains(t, peer.ReclaimSkippingSilent(previousID).Wait().Err, "release any allocation")
+	for id := range expected {
+		require.NoError(t, successor.Release(id).Wait().Err)
 	}
-	knownbug.ExpectFailure(t, "N217", violation)
+	original.Destroy()
+	require.NoError(t, peer.Reclaim(true, previousID).Wait().Err)
+}
+
+func TestOriginalGetsItsAddressesBackFromARunningClone(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	original := hosts[2]
+	expected := original.Allocate("web").Wait().Result
+	image := original.Disk.CopyImage()
+	cluster.Isolate(original)
+	original.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	clone := original.Clone(image)
+	clone.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, clone.Release("web").Wait().Err)
+	clone.Crash()
+	successor := healOriginal(t, cluster, original, clone)
+	require.ErrorIs(t, successor.Allocate("web").Wait().Err, allocator.ErrAddressInUse)
+	clone.Start()
+	cluster.RunFor(30 * time.Second)
+	repeated := successor.Allocate("web").Wait()
+	require.NoError(t, repeated.Err)
+	require.Equal(t, expected, repeated.Result)
+	require.Empty(t, successor.Node.Ownership.ListConflicts())
+}
+
+// No running host owns the addresses, so none can grant them to the successor.
+func TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded(t *testing.T) {
+	cluster, original, clone := cloneCutOffHost(t)
+	id := original.ListContainers()[0]
+	clone.CutPower()
+	successor := healOriginal(t, cluster, original, clone)
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "N217", successor.Allocate(id).Wait().Err)
 }

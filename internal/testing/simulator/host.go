@@ -64,6 +64,8 @@ type Host struct {
 	isRolledBack bool
 	isExcluded   bool
 	destroyedAt  time.Duration
+	// inherited holds the allocations of the stale predecessor until the log has them.
+	inherited []node.InheritedAllocation
 
 	// containers holds the acknowledged allocations that no release has been requested for.
 	containers map[string]block.Offset
@@ -154,6 +156,9 @@ func (h *Host) Start() {
 	if err != nil {
 		c.ReportViolation(Durability, "%s cannot start from its disk: %v", h, err)
 	}
+	if h.inherited != nil {
+		h.Node.InheritAllocations(h.inherited, func() { h.inherited = nil })
+	}
 	if id := h.Node.Peer().Node; c.byNode[id] == nil {
 		// A clone does not displace its original.
 		c.byNode[id] = h
@@ -180,7 +185,8 @@ func (h *Host) completeConfig() node.Config {
 		if !h.wasEverRolledBack() && !h.MayDiscardIntactDisk {
 			h.cluster.ReportViolation(Durability, "%s discards an intact disk as stale: %s", h, reason)
 		}
-		h.cluster.AfterFunc(0, func() { h.WipeDisk() })
+		inheritance := h.Node.BuildInheritance()
+		h.cluster.AfterFunc(0, func() { h.replaceStaleState(inheritance) })
 	}
 	return config
 }

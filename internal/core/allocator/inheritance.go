@@ -1,0 +1,19 @@
+package allocator
+
+// InheritAllocation records an allocation that an earlier state of this host has made, unless its ID or
+// address has a holder. It adopts nothing, so the allocation is in ListUnowned until its owner grants the address.
+func (a *Allocator) InheritAllocation(inherited Allocation) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.byID[inherited.ID] != nil || a.byOffset[inherited.Offset] != nil {
+		return
+	}
+	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], inherited.ID, inherited.Offset))
+	a.applyAssign(inherited.ID, inherited.Offset)
+	allocation := a.byID[inherited.ID]
+	allocation.Attributes, allocation.Boot = inherited.Attributes, inherited.Boot
+	if a.savesAttributes {
+		a.appendEntry(entryAttributes, encodeAttributes(a.buffer[:0], allocation))
+		allocation.Sequence = a.lastSequence
+	}
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"net/netip"
+	"slices"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/verification"
+)
+
+// A confirmed state that proves stale has acknowledged allocations whose containers still run. The next state
+// holds them without owning their addresses, as a host does after false evidence: it claims each from its
+// owner, and the guard of reclaim and recover refuses to take one over.
+
+// Inheritance holds the allocations that a stale state passes to the state that replaces it.
+type Inheritance struct {
+	// Node is that of the stale state.
+	Node        hostid.Node           `cbor:"1,keyasint"`
+	Allocations []InheritedAllocation `cbor:"2,keyasint"`
+}
+
+// InheritedAllocation has an address instead of an offset, because an empty state lacks the added blocks.
+type InheritedAllocation struct {
+	ID         string               `cbor:"1,keyasint"`
+	Address    netip.Addr           `cbor:"2,keyasint"`
+	Boot       allocator.Boot       `cbor:"3,keyasint"`
+	Attributes allocator.Attributes `cbor:"4,keyasint"`
+}
+
+// BuildInheritance runs on a stale node. It omits what may belong to another machine: every allocation of
+// an unconfirmed state, and those that a superseded clone has not served during this boot.
+func (n *Node) BuildInheritance() Inheritance {
+	inheritance := Inheritance{Node: n.stored.Node}
+	if n.Verifier.Progress().Phase != verification.Confirmed {
+		return inheritance
+	}
+	allocations, _ := n.Allocator.ListAllocations()
+	for _, allocation := range allocations {
+		if n.Verifier.SupersededReason() == "" || allocation.Boot == n.config.Boot {
+			address := n.Allocator.Plan().ToAddress(allocation.Offset)
+			inheritance.Allocations = append(inheritance.Allocations, InheritedAllocation{allocation.ID, address, allocation.Boot, allocation.Attributes})
+		}
+	}
+	return inheritance
+}
+
+// InheritAllocations must run in the same event as Start, after it. It calls done once the log
+// holds every allocation whose address is in a block, and the driver must keep them until then.
+func (n *Node) InheritAllocations(allocations []InheritedAllocation, done func()) {
+	pending, isFinished := slices.Clone(allocations), false
+	var syncLog func()
+	syncLog = func() {
+		n.config.SyncLog(n.Allocator.GetLastSequence(), func(err error) {
+			if err != nil {
+				n.environment.AfterFunc(verification.WitnessTimeout, syncLog)
+			} else {
+				done()
+			}
+		})
+	}
+	inheritPending := func() {
+		if isFinished {
+			return
+		}
+		pending = slices.DeleteFunc(pending, func(inherited InheritedAllocation) bool {
+			offset, isInside := n.Allocator.Plan().ToOffset(inherited.Address)
+			if isInside {
+				n.Allocator.InheritAllocation(allocator.Allocation{ID: inherited.ID, Offset: offset, Boot: inherited.Boot, Attributes: inherited.Attributes})
+			}
+			return isInside
+		})
+		// An admitted host has its cluster's plan, and has logged the attributes.
+		if isFinished = !n.Membership.Self().IsZero(); isFinished {
+			syncLog()
+		}
+	}
+	n.Replica.Subscribe(func(replica.Change) { inheritPending() })
+	n.Membership.Subscribe(inheritPending)
+	inheritPending()
+}
