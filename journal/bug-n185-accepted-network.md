@@ -8,7 +8,7 @@ The fix of N86 inferred the acceptance from members' endpoints, which show only 
 
 ## Fix
 
-That part is undone. The cluster does not record `--allow-routed`, so a joiner has the same input whether or not the network was accepted. The refusal had no remedy, and stopped a correctly configured fleet from growing. Recording the accepted networks in the plan is left to try; it changes the protocol.
+That part is undone. The cluster does not record `--allow-routed`, so a joiner has the same input whether or not the network was accepted. The refusal had no remedy, and stopped a correctly configured fleet from growing. [N86](bug-n86-join-overlap.md) has since recorded it for new blocks.
 
 ## Tests
 
@@ -16,4 +16,4 @@ That part is undone. The cluster does not record `--allow-routed`, so a joiner h
 
 ## Cost
 
-That part of N86 is open again.
+That part of N86 is open for older blocks.

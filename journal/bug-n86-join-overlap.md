@@ -10,14 +10,14 @@ The tolerance for the old allocator's bridges never ended. A network around the 
 
 The tolerance ends with the import, except for former members (N191).
 
-A network around the block remains undetected. Refusing it unless a member's endpoint was on it caused N185, and was undone.
+A first fix refused a network around the block unless a member's endpoint was on it. That caused N185, and was undone. From cluster version 4, the genesis and the plan record each block for which the operator has accepted no route. A joiner refuses the route to one of its interfaces' networks that contains such a block. `init --allow-routed` on that host accepts it. For an older block, or one with an import, nothing shows whether the operator has accepted the network, so it is not checked.
 
 A foreign bridge with exactly the block's gateway and prefix length remains undetected. The documents tell operators to prepare their containers' bridge with those values, and the kernel shows the same for both.
 
 ## Tests
 
-`TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport`. `TestBridgeOfAnotherAllocatorWithTheBlocksGatewayIsAFinding` and `TestHostDoesNotJoinOnAnUnacceptedNetworkAroundTheBlock` are expected to fail.
+`TestHostWithAnOverlappingNetworkDoesNotJoinAfterAnImport`. `TestHostDoesNotJoinOnAnUnacceptedNetworkAroundTheBlock`, `TestJoinerWaitsOnlyOnAnUnacceptedNetworkAroundABlock`. `TestBridgeOfAnotherAllocatorWithTheBlocksGatewayIsAFinding` and `TestJoinerWaitsOnANetworkAroundABlockOfAnEarlierVersion` are expected to fail.
 
 ## Cost
 
-Such a host now waits until the network is removed or reserved.
+Such a host now waits until the network is removed, reserved or accepted. The genesis, a block's entry and a plan change have one more optional field.

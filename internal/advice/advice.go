@@ -59,6 +59,7 @@ var nextSteps = map[Cause]string{
 	CauseNoDonor:            "release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts",
 	CauseNoCluster:          "check that a --join seed of the cluster is reachable, or run `ringlet init` once to found a new cluster",
 	CauseJoinOverlap:        "change the host's network, or run `ringlet reserve CIDR` for it on a member",
+	CauseJoinRouteOverlap:   "change the host's network or, if no other machine uses the block's addresses, run `ringlet init --allow-routed` on this host",
 	CauseImporting:          "run `ringlet import --finish` once every host has imported",
 	CauseLeft:               "run `ringlet reset` to join again under a new identity",
 	CauseVotersUnreached:    "start more hosts of the site or restore their links or, if you are certain that no disk is an old copy, run `ringlet confirm-state` on one host",

@@ -39,6 +39,7 @@ const (
 	CauseNoDonor            Cause = "no_donor"
 	CauseNoCluster          Cause = "no_cluster"
 	CauseJoinOverlap        Cause = "join_overlap"
+	CauseJoinRouteOverlap   Cause = "join_route_overlap"
 	CauseImporting          Cause = "importing"
 	CauseLeft               Cause = "left"
 	CauseVotersUnreached    Cause = "voters_unreached"

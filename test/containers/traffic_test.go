@@ -1,15 +1,12 @@
 package containers
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestMasqueradeTreatsExcludedAndReservedAddressesAsOtherMachines(t *testing.T) {
@@ -149,14 +146,15 @@ func TestHostDoesNotJoinOnAnUnacceptedNetworkAroundTheBlock(t *testing.T) {
 		startHost(t, nil, append(flags, "--name", "a-001", "--listen", "127.0.0.1:6790", "--scan", "off")...).runRinglet("init")
 		addBridge(t, "around", "10.32.1.5/23")
 		joiner := startHost(t, nil, append(flags, "--name", "a-002", "--listen", "127.0.0.1:6791")...)
-		var err error
-		waitUntil(t, "the joiner serves or names the bridge", func() bool {
-			if joiner.getState() == "serving" {
-				err = errors.New("the host has joined")
-			}
-			return err != nil || strings.Contains(joiner.runRinglet("status"), `on the interface "around`)
+		waitUntil(t, "the joiner names the network", func() bool {
+			require.NotEqual(t, "serving", joiner.getState())
+			return strings.Contains(joiner.runRinglet("status"), "the route to 10.32.0.0/23")
 		})
-		knownbug.ExpectFailure(t, "N86", err)
+		require.Contains(t, joiner.runRinglet("status"), "ringlet init --allow-routed")
+		joiner.runRinglet("init", "--allow-routed")
+		joiner.waitUntilServing()
+		joiner.restartDaemon()
+		joiner.waitUntilServing()
 	})
 }
 

@@ -17,12 +17,14 @@ const (
 	MinIPv6PrefixLength = 32
 )
 
-// Change is one operator's command on a plan. Exactly one field is set.
+// Change is one operator's command on a plan. Exactly one of the first four fields is set.
 type Change struct {
 	AddedBlock *Block       `cbor:"1,keyasint,omitempty"`
 	IPv6Prefix netip.Prefix `cbor:"2,keyasint,omitzero"`
 	Reserved   *Reservation `cbor:"3,keyasint,omitempty"`
 	Unreserved netip.Prefix `cbor:"4,keyasint,omitzero"`
+	// IsUnrouted is the Entry.IsUnrouted of AddedBlock.
+	IsUnrouted bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Apply returns a copy of p with change, under the same Revision, or p itself if
@@ -33,7 +35,7 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 	var err error
 	switch {
 	case change.AddedBlock != nil:
-		hasChanged, err = next.addBlock(*change.AddedBlock)
+		hasChanged, err = next.addBlock(*change.AddedBlock, change.IsUnrouted)
 	case change.IPv6Prefix.IsValid():
 		hasChanged, err = next.enableIPv6(change.IPv6Prefix)
 	case change.Reserved != nil:
@@ -49,7 +51,7 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 	return &next, nil
 }
 
-func (p *Plan) addBlock(added Block) (hasChanged bool, err error) {
+func (p *Plan) addBlock(added Block, isUnrouted bool) (hasChanged bool, err error) {
 	if err := added.checkFields(); err != nil {
 		return false, err
 	}
@@ -73,7 +75,7 @@ func (p *Plan) addBlock(added Block) (hasChanged bool, err error) {
 	case spanCount > MaxReservationCount:
 		return false, fmt.Errorf("all blocks together would have %d excluded ranges; the limit is %d", spanCount, MaxReservationCount)
 	}
-	p.Entries = append(slices.Clip(p.Entries), Entry{Base: p.Size(), Block: added})
+	p.Entries = append(slices.Clip(p.Entries), Entry{Base: p.Size(), Block: added, IsUnrouted: isUnrouted})
 	return true, nil
 }
 
@@ -147,7 +149,7 @@ func (p *Plan) Validate() error {
 	}
 	rebuilt, err := NewPlan(p.Entries[0].Block), p.Entries[0].Block.checkFields()
 	for index := 1; index < len(p.Entries) && err == nil; index++ {
-		_, err = rebuilt.addBlock(p.Entries[index].Block)
+		_, err = rebuilt.addBlock(p.Entries[index].Block, p.Entries[index].IsUnrouted)
 	}
 	if err == nil && p.IPv6Prefix.IsValid() {
 		_, err = rebuilt.enableIPv6(p.IPv6Prefix)

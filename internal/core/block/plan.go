@@ -30,6 +30,8 @@ type Plan struct {
 type Entry struct {
 	Base  Offset `cbor:"1,keyasint,omitempty"`
 	Block Block  `cbor:"2,keyasint"`
+	// IsUnrouted means that the operator has accepted no route to the block when it was added.
+	IsUnrouted bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Span returns the offsets of the entry's block.

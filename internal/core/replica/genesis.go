@@ -24,6 +24,8 @@ type Genesis struct {
 	NeedsImport bool `cbor:"3,keyasint,omitempty"`
 	// PlanDomain decides the address plan. It is 0 in a cluster that was founded at Version1.
 	PlanDomain hostid.Domain `cbor:"4,keyasint,omitempty"`
+	// IsUnrouted is the block.Entry.IsUnrouted of Block.
+	IsUnrouted bool `cbor:"5,keyasint,omitempty"`
 	// Extensions holds the fields of later releases.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -69,5 +71,5 @@ func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
 
 func (r *Replica) setGenesis(genesis *Genesis) {
 	r.genesis, r.plan = genesis, block.NewPlan(r.Block())
-	r.plan.Domain = genesis.PlanDomain
+	r.plan.Domain, r.plan.Entries[0].IsUnrouted = genesis.PlanDomain, genesis.IsUnrouted
 }

@@ -65,6 +65,8 @@ const (
 	FeatureChangeCounts = Feature(Version4)
 	// FeatureDeferredSpace logs the addresses that a rebooted host uses last.
 	FeatureDeferredSpace = Feature(Version4)
+	// FeatureUnroutedBlocks records for a new block that the operator has accepted no route to it.
+	FeatureUnroutedBlocks = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -58,6 +58,7 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	for _, peer := range peers {
 		state.Version = min(state.Version, peer.MaxVersion)
 	}
+	state.Genesis.IsUnrouted = options.Tolerated == 0 && state.Version.Supports(replica.FeatureUnroutedBlocks)
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
 		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
 	}

@@ -16,12 +16,16 @@ type InitRequest struct {
 
 // InitCluster founds a cluster, unless the host has one. It refuses if any seed does not answer.
 // Another silent host is no founder, and runs the overlap check when it joins.
+// On such a host, request.AllowsRouted accepts a network around a block.
 func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult, error)) {
 	// The same configuration on the next host would found another cluster.
 	if request.LacksSeeds && !request.IsStandalone && r.node.Replica.Genesis() == nil {
 		done(bootstrap.InitResult{}, api.NewRefusal(api.InvalidRequest, advice.CauseNoSeeds, "the daemon has no --join seeds, so init would found a cluster of this host alone, "+
 			"beside any other on %s; set `join` and restart the daemon", r.node.Replica.Block().Prefix))
 		return
+	}
+	if request.AllowsRouted {
+		r.node.AllowSurroundingNetworks()
 	}
 	options := bootstrap.InitOptions{NeedsImport: request.NeedsImport}
 	if request.NeedsImport {

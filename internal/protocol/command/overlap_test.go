@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -12,7 +13,9 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -127,4 +130,40 @@ func TestToleratedOverlapsDoNotHideAnother(t *testing.T) {
 	cluster.RunFor(time.Second)
 	_, err := runCommand(t, cluster, hosts[0], hosts[0].Commands.InitCluster, command.InitRequest{InitRequest: api.InitRequest{NeedsImport: true}})
 	requireRefusal(t, err, advice.CauseOverlap, "docker0")
+}
+
+func TestJoinerWaitsOnlyOnAnUnacceptedNetworkAroundABlock(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "172.16.0.0/15"}, 3)
+	operator := sites[0][0]
+	require.NoError(t, operator.AddBlock("10.1.0.0/24").Wait().Err)
+	accepted, err := block.New(netip.MustParsePrefix("10.2.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	_, err = runCommand(t, cluster, operator, operator.Commands.ChangePlan, command.PlanRequest{Change: block.Change{AddedBlock: &accepted}, AllowsRouted: true})
+	require.NoError(t, err)
+	for _, test := range []struct {
+		address   string
+		isRefused bool
+	}{{"172.20.0.9/12", true}, {"10.1.5.9/16", true}, {"10.2.5.9/16", false}, {"172.16.0.1/12", false}, {"10.3.5.9/16", false}} {
+		joiner := cluster.AddHost("a")
+		addInterface(joiner, "eth1", test.address)
+		joiner.Kernel.Network.Routes = append(joiner.Kernel.Network.Routes, netip.MustParsePrefix("10.0.0.0/8"))
+		require.Equal(t, test.isRefused, !cluster.RunUntil(time.Minute, joiner.IsServing), test.address)
+		if test.isRefused {
+			require.ErrorContains(t, joiner.AllocateNext().Wait().Err, netip.MustParsePrefix(test.address).Masked().String())
+			_, err = runCommand(t, cluster, joiner, joiner.Commands.InitCluster, command.InitRequest{InitRequest: api.InitRequest{AllowsRouted: true}})
+			require.NoError(t, err)
+			require.True(t, cluster.RunUntil(10*time.Second, joiner.IsServing), test.address)
+		}
+	}
+}
+
+func TestJoinerWaitsOnANetworkAroundABlockOfAnEarlierVersion(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "172.16.0.0/15", FoundingVersion: replica.Version3}, 3)
+	joiner := cluster.AddHost("a")
+	addInterface(joiner, "eth1", "172.20.0.9/12")
+	var violation error
+	if cluster.RunUntil(time.Minute, joiner.IsServing) {
+		violation = errors.New("the host has joined")
+	}
+	knownbug.ExpectFailure(t, "N86", violation)
 }

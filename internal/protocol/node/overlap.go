@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"ringlet/internal/advice"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/overlap"
 )
@@ -16,6 +19,8 @@ const joinCheckInterval = 2 * time.Second
 type joinCheck struct {
 	refusal error
 	expiry  *env.Task
+	// allowsSurrounding is set by AllowSurroundingNetworks.
+	allowsSurrounding bool
 }
 
 // ReadNetwork is an overlap.Reader that also sets the endpoint. It is safe for concurrent use.
@@ -41,11 +46,38 @@ func (n *Node) mayJoin() bool {
 		if n.Replica.IsImporting() || (n.hasImported() && n.hasMemberName()) {
 			tolerated = overlap.InterfaceNetwork
 		}
-		n.joinCheck.refusal = overlap.ComputeAddition(nil, n.Replica.Plan()).FindOverlaps(n.ReadNetwork(nil)).CheckTolerated(n.config.Name, tolerated)
+		addition, network := overlap.ComputeAddition(nil, n.Replica.Plan()), n.ReadNetwork(nil)
+		n.joinCheck.refusal = addition.FindOverlaps(network).CheckTolerated(n.config.Name, tolerated)
+		if n.joinCheck.refusal == nil && !n.joinCheck.allowsSurrounding && !n.hasMemberName() {
+			n.joinCheck.refusal = n.checkSurroundingNetworks(addition, network.Interfaces)
+		}
 		n.joinCheck.expiry.Reschedule(joinCheckInterval)
 	}
 	return n.joinCheck.refusal == nil
 }
+
+// checkSurroundingNetworks refuses the route to a network of interfaces that contains a block, as the command
+// that added the block would have. Any other route may be a summary that was added for the containers.
+func (n *Node) checkSurroundingNetworks(addition overlap.Addition, interfaces []overlap.Interface) error {
+	var surrounding []netip.Prefix
+	for _, configured := range interfaces {
+		if slices.ContainsFunc(n.Replica.Plan().Entries, func(entry block.Entry) bool {
+			return entry.IsUnrouted && configured.Address.Bits() < entry.Block.Prefix.Bits() && configured.Address.Overlaps(entry.Block.Prefix)
+		}) {
+			surrounding = append(surrounding, configured.Address.Masked())
+		}
+	}
+	if len(surrounding) == 0 {
+		return nil
+	}
+	findings := addition.FindOverlaps(n.ReadNetwork(func(route netip.Prefix) bool { return slices.Contains(surrounding, route) }))
+	return slices.DeleteFunc(findings, func(finding overlap.Finding) bool {
+		return finding.Kind != overlap.Route || !slices.Contains(surrounding, finding.Prefix)
+	}).CheckTolerated(n.config.Name, 0)
+}
+
+// AllowSurroundingNetworks lets the host join, until the daemon ends, although one of its networks contains a block.
+func (n *Node) AllowSurroundingNetworks() { n.joinCheck.allowsSurrounding = true }
 
 // hasImported reports whether the cluster has finished an import.
 func (n *Node) hasImported() bool {
@@ -73,5 +105,9 @@ func (n *Node) retryJoin() {
 }
 
 func (n *Node) explainJoinRefusal() string {
-	return advice.CauseJoinOverlap.Explainf("the host does not join, because %v", n.joinCheck.refusal)
+	cause := advice.CauseJoinOverlap
+	if refusal, isOverlap := errors.AsType[*overlap.Error](n.joinCheck.refusal); isOverlap && refusal.HasOnlyRoutes() {
+		cause = advice.CauseJoinRouteOverlap
+	}
+	return cause.Explainf("the host does not join, because %v", n.joinCheck.refusal)
 }
