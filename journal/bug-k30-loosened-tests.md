@@ -23,4 +23,16 @@
 
 `TestReplayOfEveryOp` and `TestMultiMachineRunResumes` passed three runs each with the limit of 2 s, on ext4 and a busy machine. That shows no hidden fault, but is too few runs to call the strict forms reliable.
 
+## Tests that the fixes made looser
+
+| Test | What it now permits | Why |
+|---|---|---|
+| The campaign's operator | Runs `recover` for a gap that cannot close, and `confirm-state` after a site has lost most voters | The costs of the fixes of K5 and K3; see [N218](bug-n218-reboot-stops-reclaim.md) |
+| The campaign's restores | Omit two histories | Both have proofs and expected failures: [K4](bug-k4-unseen-grant.md), and [K32](bug-k32-forgotten-export.md) below version 4 |
+| The campaign's reclaims and plan changes | Pass `--skip-silent` | That was the default on a80d4a5, so the same changes happen during faults. Scenarios test the new refusals. |
+| `TestRecoveryFinishesWhileHostsAreReplaced` | Waits while every inventory lists a destroyed machine | The old test required an unsafe release; see [K1](bug-k1-name-matching.md) |
+| Two refill tests | Apply a limit to the mean of several seeds | The limits lay inside the spread; see [K29](bug-k29-pinned-seeds.md) |
+
+Two more were made strict again. `TestMemoryIsReleasedAfterEachPeak` allowed 4 of 8 MiB to remain instead of 1, because the runtime keeps several MiB; it now allows 4 of 32. `TestSyncsSurvivePowerLoss` compared device numbers across mounts, and failed when another test took the loop device. It now compares them across the rename, and the rest of the file's ID across the power losses.
+
 **Cost.** None in the product.
