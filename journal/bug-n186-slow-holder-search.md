@@ -14,11 +14,11 @@ In one run of the tester's script each, the first ADD succeeded after 0.41 s, an
 
 Scans that no request needed still waited for the search, and then paused as long. That delayed all other gated addresses, and made starts late on a nearly full host ([figures](cost-of-the-fixes.md)). Such a scan now only starts the search.
 
-The first scan's gap has no complete fix. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug.
+The first scan's gap has no complete fix. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug. The gap is narrower since the search visits 128 threads and descriptors of every process first, then the mount tables, and the rest last. A few large processes thus hide only the namespaces that they hold themselves.
 
 ## Tests
 
-`TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest`, `TestScanFollowsABackgroundSearch`, `TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`. `TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated` is expected to fail.
+`TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest`, `TestScanFollowsABackgroundSearch`, `TestSlowHolderSearchDelaysOnlyOneScanBriefly`, `TestPendingSearchDelaysOnlyTheReleasesThatNeedIt`, `TestSearchVisitsAProcessWithManyDescriptorsLast`. `TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated` is expected to fail.
 
 ## Cost
 

@@ -8,7 +8,7 @@
 
 **Fix.** Partial. An IPv6 address that is requested together with its IPv4 address no longer makes IPv6 mandatory.
 
-**Alternatives.** The reserved case stays open, and no change was tried. The reload's DEL equals that of a stop, so it must release. `lookup` then shows no holder, and the operator may give the reserved address to another machine. Granting the ADD could therefore create a duplicate.
+**Alternatives.** The reserved case has no safe fix. A reload is an ordinary DEL, and then an ADD that names the address, in a namespace that still exists. A disconnect followed by a connect with that address makes the same calls. So the DEL must release. `lookup` then shows no holder, and the operator may give the reserved address to another machine. Ringlet cannot see that machine, so granting the ADD would create a duplicate, and break the promise that no host allocates from a reservation.
 
 **Test.** `TestStaticAddressPairDoesNotRequireIPv6`. The expected failure is `TestNetworkReloadKeepsAReservedAddress`.
 

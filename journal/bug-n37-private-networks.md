@@ -22,4 +22,4 @@ A dump by peer ID would give all links in one numbering, but gives the host a pe
 
 A scan reads the links of each namespace that has an unexplained address of the block. A container with `CAP_NET_ADMIN` can still take addresses by putting them on its own connected interface, where they would be real duplicates.
 
-This fix caused N184. Since that was fixed, a VPN on an open Ethernet tap takes its address again, unless its namespace is unprivileged. `TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN` is expected to fail.
+This fix caused N184. Since that was fixed, a VPN on an open Ethernet tap takes its address again, unless its namespace is unprivileged. No scan can fix both. A VPN client in the container whose server bridges its frames to a network elsewhere, and the same client whose server bridges them to the containers' network, leave the same state in this kernel. Ignoring the address gives a duplicate in the second case. `TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -146,5 +147,24 @@ func TestScanProbesPeerIDsBeyondTheFirstGap(t *testing.T) {
 		runScript(t, "for id in 16000 17000; do ip netns add $id; ip netns set $id $id; done")
 		require.NoError(t, scanner.index.applyEvents())
 		require.Equal(t, []peerID{16000, 17000}, scanner.index.getSocket().probePeerIDs(fullDumpCount))
+	})
+}
+
+// The kernel assigns peer IDs in the order in which the search finds the namespaces.
+func TestSearchVisitsAProcessWithManyDescriptorsLast(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, "ip netns add large; ip netns add small")
+		large, err := Identify("/run/netns/large")
+		require.NoError(t, err)
+		small, err := Identify("/run/netns/small")
+		require.NoError(t, err)
+		file, err := os.Open("/run/netns/large")
+		require.NoError(t, err)
+		holder := exec.Command("sleep", "600")
+		holder.ExtraFiles = append(slices.Repeat([]*os.File{os.Stdin}, 300), file)
+		require.NoError(t, errors.Join(holder.Start(), file.Close()))
+		runScript(t, "exec 3</run/netns/small; sleep 600 >/dev/null 2>&1 & ip netns delete large; ip netns delete small")
+		require.NoError(t, scanner.TrackHeldNamespaces())
+		require.Less(t, scanner.index.findEntry(small).id, scanner.index.findEntry(large).id)
 	})
 }

@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
+
+// firstPassEntryCount is the number of threads, and of descriptors, that a search visits in every process before it visits more in any.
+const firstPassEntryCount = 128
 
 // holderSearch finds the namespaces that only a thread, a descriptor or a mount of another mount
 // namespace keeps alive. Its cost grows with the host's threads and descriptors.
@@ -42,12 +46,19 @@ func (s *Scanner) TrackHeldNamespaces() error {
 	// Every search reads these mount tables.
 	search.markMountsRead("/proc/self")
 	search.markMountsRead("/proc/1")
+	// A scan may stop waiting for the search, so what one process can make slow comes last.
+	names = slices.DeleteFunc(names, func(name string) bool { return name[0] > '9' })
+	var largeProcesses []string
 	for _, name := range names {
-		if name[0] <= '9' {
-			search.visitDirectory("/proc/"+name+"/task", "/ns/net")
-			search.visitDirectory("/proc/"+name+"/fd", "")
-			search.visitMounts("/proc/" + name)
+		if search.visitProcess("/proc/"+name, firstPassEntryCount) {
+			largeProcesses = append(largeProcesses, "/proc/"+name)
 		}
+	}
+	for _, name := range names {
+		search.visitMounts("/proc/" + name)
+	}
+	for _, process := range largeProcesses {
+		search.visitProcess(process, 0)
 	}
 	return search.err
 }
@@ -77,14 +88,20 @@ func (h *holderSearch) findNewNamespace(directory int, path string) (inode uint6
 	return status.Ino
 }
 
-// visitDirectory visits the name of each entry of the directory at path, followed by suffix.
-func (h *holderSearch) visitDirectory(path, suffix string) {
+// visitProcess visits maxEntryCount threads and descriptors, or all if that is 0.
+func (h *holderSearch) visitProcess(process string, maxEntryCount int) (mayHaveMore bool) {
+	threadCount, descriptorCount := h.visitDirectory(process+"/task", "/ns/net", maxEntryCount), h.visitDirectory(process+"/fd", "", maxEntryCount)
+	return max(threadCount, descriptorCount) == maxEntryCount
+}
+
+// visitDirectory visits the name of each entry of the directory at path, followed by suffix. It stops after maxEntryCount, unless that is 0.
+func (h *holderSearch) visitDirectory(path, suffix string, maxEntryCount int) (entryCount int) {
 	directory, err := os.Open(path)
 	if h.recordError(path, err); err != nil {
-		return
+		return 0
 	}
 	defer directory.Close()
-	names, err := directory.Readdirnames(0)
+	names, err := directory.Readdirnames(maxEntryCount)
 	h.recordError(path, err)
 	descriptor := int(directory.Fd())
 	for _, name := range names {
@@ -93,6 +110,7 @@ func (h *holderSearch) visitDirectory(path, suffix string) {
 			h.visitLocation(path+"/"+name+suffix, location, err)
 		}
 	}
+	return len(names)
 }
 
 // markMountsRead reports whether the mount namespace of process has been marked before, or is unknown.

@@ -37,17 +37,19 @@ func (l link) isOpenEthernet() bool {
 }
 
 // newCopyLookup returns a function that reports whether key is a tap with the address of another of holders that
-// reaches the host's network and is no tap. pasta copies an address of the host or of a container in that way.
-// The function visits the holders of each address once.
+// reaches the host's network and is no tap. pasta copies an address of the host or of a container in that way,
+// and keeps running in the namespace of the original. The function visits the holders of each address once.
 func (t *topology) newCopyLookup(holders map[netip.Addr][]linkKey) func(key linkKey, address netip.Addr) bool {
 	isTap := func(holder linkKey) bool { return t.getLinks(holder.entry).byIndex[holder.index].kind == "tun" }
-	hasOriginal := map[netip.Addr]bool{}
+	hasOriginal, readers := map[netip.Addr]bool{}, tapReaders{}
 	return func(key linkKey, address netip.Addr) bool {
 		if len(holders[address]) == 1 || t.isHostNetwork(key.entry) || !isTap(key) {
 			return false
 		}
 		if _, isCached := hasOriginal[address]; !isCached {
-			hasOriginal[address] = slices.ContainsFunc(holders[address], func(holder linkKey) bool { return !isTap(holder) && t.reachesHost(holder) })
+			hasOriginal[address] = slices.ContainsFunc(holders[address], func(holder linkKey) bool {
+				return !isTap(holder) && t.reachesHost(holder) && (t.isHostNetwork(holder.entry) || readers.mayHaveReader(holder.entry.Reference))
+			})
 		}
 		return hasOriginal[address]
 	}

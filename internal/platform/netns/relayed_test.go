@@ -21,6 +21,13 @@ func addOpenTap(t *testing.T, namespace string) {
 	runScript(t, "ip link set tap0 netns "+namespace+" up")
 }
 
+// startTapReader starts a process in namespace that has /dev/net/tun open, as pasta has.
+func startTapReader(t *testing.T, namespace string) {
+	runScript(t, `mkfifo /run/reader
+		ip netns exec `+namespace+` sh -c 'exec 3<>/dev/net/tun; echo >/run/reader; exec sleep 600' >/dev/null 2>&1 &
+		cat /run/reader`)
+}
+
 func TestScanProtectsTheAddressesOfTapsThatTheHostMayServe(t *testing.T) {
 	runIsolated(t, func() {
 		runScript(t, connectFunction+`ip netns add only; ip netns add bridged; ip netns add copy; connect "" second 10.32.0.2; connect "" machine 10.32.0.3
@@ -30,6 +37,7 @@ func TestScanProtectsTheAddressesOfTapsThatTheHostMayServe(t *testing.T) {
 		for _, name := range []string{"only", "bridged", "copy", "second", "machine", "unprivileged"} {
 			addOpenTap(t, name)
 		}
+		startTapReader(t, "second")
 		runScript(t, `ip -n only address add 10.32.0.4 dev tap0; ip -n only address add 10.32.0.5 dev lo
 			ip -n second address add 10.32.0.6 dev tap0; ip -n copy address add 10.32.0.2 dev tap0
 			for name in bridged machine; do ip -n $name link add lan up type bridge; ip -n $name link set tap0 master lan; done
@@ -116,6 +124,18 @@ func TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN(t *testing.T) {
 func TestScanReportsOneAddressOnATapAndAVethInterface(t *testing.T) {
 	runIsolated(t, func() {
 		runScript(t, connectFunction+`connect "" web 10.32.0.2; ip netns add legacy`)
+		addOpenTap(t, "legacy")
+		runScript(t, "ip -n legacy address add 10.32.0.2 dev tap0")
+		runScript(t, `mkfifo /run/ready; ip netns exec web sh -c 'echo >/run/ready; exec sleep 600' >/dev/null 2>&1 & cat /run/ready`)
+		require.Equal(t, 2, countNamespaces(t, scanner.ReadNamespaces(Request{IsThorough: true}), "10.32.0.2"))
+		startTapReader(t, "web")
+		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{IsThorough: true}), "10.32.0.2"), "web may run pasta")
+	})
+}
+
+func TestScanReportsOneAddressOnATapAndAnInterfaceOfTheHost(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, `ip address add 10.32.0.2 dev lo; ip netns add legacy`)
 		addOpenTap(t, "legacy")
 		runScript(t, "ip -n legacy address add 10.32.0.2 dev tap0")
 		namespaceCount := countNamespaces(t, scanner.ReadNamespaces(Request{IsThorough: true}), "10.32.0.2")

@@ -64,6 +64,7 @@ func TestScanReportsNetworksInsideContainersAsPrivate(t *testing.T) {
 			mkfifo /run/pid
 			unshare --user --map-root-user --net sh -c 'ip address add 10.32.0.7 dev lo; echo $$ >/run/pid; exec sleep 600' >/dev/null 2>&1 &
 			ip netns attach unprivileged $(cat /run/pid)`)
+		startTapReader(t, "pod")
 		recorded, err := Identify("/run/netns/isolated")
 		require.NoError(t, err)
 		namespaces := map[netip.Addr]Reference{netip.MustParseAddr("10.32.0.5"): recorded, netip.MustParseAddr("10.32.0.3"): recorded}
