@@ -28,8 +28,8 @@ type agent struct {
 	directories *nodeDirectories
 	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
 	recordedID, joinedID string
-	// confirmedInstallationID is the last settings.InstallationID under which the record named joinedID, or "".
-	confirmedInstallationID string
+	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".
+	installationID, confirmedInstallationID string
 	// fallback is nil unless this pod runs the daemon of a previous one.
 	fallback *process
 	// isRunningDaemon is true during runDaemon. waitForSuccessor reads it concurrently.

@@ -46,12 +46,12 @@ type fakeAPIServer struct {
 	data       map[string]map[string]string
 	version    int
 	retryAfter string
-	// pods holds the items of every list of pods.
-	pods          string
-	refusesRecord bool
-	serviceCIDR   string
-	hasThrottled  atomic.Bool
-	// installationCount determines the UID of the DaemonSet.
+	// pods holds the items of every list of pods. A list without a field selector also has podsOfOtherNodes.
+	pods, podsOfOtherNodes string
+	refusesRecord          bool
+	serviceCIDR            string
+	hasThrottled           atomic.Bool
+	// installationCount determines the UID in the token of a new agent.
 	installationCount int
 }
 
@@ -93,7 +93,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case strings.Contains(request.URL.Path, "/nodes/"):
 		fmt.Fprint(writer, f.node)
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
-		fmt.Fprintf(writer, `{"metadata": {"uid": "uid-%d"}, "status": {"desiredNumberScheduled": %d}}`, f.installationCount, len(f.podStates))
+		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
 	case name == "servicecidrs":
 		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":
@@ -106,6 +106,8 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 			}
 		}
 		fmt.Fprint(writer, "]}]}")
+	case name == "pods" && request.FormValue("fieldSelector") == "":
+		fmt.Fprintf(writer, `{"items": [%s]}`, strings.Trim(f.pods+","+f.podsOfOtherNodes, ","))
 	case name == "pods":
 		fmt.Fprintf(writer, `{"items": [%s]}`, f.pods)
 	case name == recordName && request.Method == http.MethodPatch && f.refusesRecord:
@@ -132,7 +134,8 @@ func newAgent(t *testing.T, fake *fakeAPIServer) *agent {
 	server := httptest.NewServer(fake)
 	t.Cleanup(server.Close)
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(directory+"/token", nil, 0o600))
+	claims := fmt.Appendf(nil, `{"kubernetes.io": {"serviceaccount": {"uid": "uid-%d"}}}`, fake.installationCount)
+	require.NoError(t, os.WriteFile(directory+"/token", []byte("header."+base64.RawURLEncoding.EncodeToString(claims)+".signature"), 0o600))
 	values := &options{
 		nodeName: "n1", hostIP: fake.getNodeAddress(1), siteLabel: "zone", peerPort: "16790", metricsPort: "0", tokenDirectory: directory, dataDirectory: directory,
 		recordName: recordName, keySecretName: "ringlet-key", generatesKey: true, dryRunTimeout: livenessTimeout,
@@ -282,7 +285,7 @@ func TestSettingsFollowTheNodeAndItsReadyPeers(t *testing.T) {
 	fake := newFakeAPIServer("Ready", "Running", "Ready")
 	local := newAgent(t, fake)
 	require.NoError(t, local.prepareSettings(t.Context()))
-	require.Equal(t, settings{InstallationID: "uid-0", Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
+	require.Equal(t, settings{Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
 
 	require.NoError(t, local.options.saveSettings(local.settings))
 	fake.node = `{"metadata": {"labels": {"zone": "b"}}}`

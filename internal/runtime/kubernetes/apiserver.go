@@ -139,7 +139,6 @@ func (s *apiServer) listPods(ctx context.Context, nodeName string) (pods []pod, 
 }
 
 type daemonSet struct {
-	Metadata struct{ UID string }
 	// DesiredNumberScheduled is the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
 	Status struct{ DesiredNumberScheduled int }
 }

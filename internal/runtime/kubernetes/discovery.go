@@ -45,7 +45,7 @@ func (a *agent) drawDiscoveryDelay() time.Duration {
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
 	a.settings = a.options.loadSettings()
-	a.confirmedInstallationID = a.settings.InstallationID
+	a.installationID, a.confirmedInstallationID = a.options.readInstallationID(), a.settings.InstallationID
 	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, cmp.Or(a.options.readMountedRecord(), a.settings.ConflictingID)
 	hasCopy, timeout := a.settings.Site != "", livenessTimeout
 	if hasCopy {
@@ -95,11 +95,6 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 	if found.ServiceCIDRs, err = a.server.listServiceCIDRs(ctx); err != nil {
 		return found, err
 	}
-	installed, err := a.server.getDaemonSet(ctx)
-	if err != nil && !errors.Is(err, errNotFound) {
-		return found, err
-	}
-	found.InstallationID = installed.Metadata.UID
 	if found.peers, err = a.listPeers(ctx); err != nil {
 		return found, err
 	}
@@ -108,6 +103,12 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady && other.address != a.options.hostIP }) {
 		// A cluster serves, and this node's may be another. Its members restore the record.
 		candidate = ""
+	} else if a.joinedID != "" && a.recordedID == "" && !a.isMembershipConfirmed() {
+		// The members of this installation's cluster may be cut off or powered off.
+		if err := a.requireNoServingPod(ctx); err != nil {
+			a.logWarning(err)
+			candidate = ""
+		}
 	}
 	err = a.initializeRecord(ctx, candidate)
 	if found.ClusterID = a.selectClusterID(); found.ClusterID == "" {

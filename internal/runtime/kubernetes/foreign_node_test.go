@@ -1,7 +1,10 @@
 package kubernetes
 
 import (
+	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -63,5 +66,73 @@ func TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted(t *testing.T) {
 	fake.editObjects(func() { fake.data[recordName] = map[string]string{clusterIDField: joinedID} })
 	confirmed.waitUntilReady(t).stop()
 	fake.editObjects(deleteRecord)
+	node.startPod(podSpec{}).waitUntilReady(t)
+}
+
+const servingPod = `{"metadata": {"name": "other"}, "status": {"conditions": [{"type": "ContainersReady", "status": "True"}]}}`
+
+func newNodeOfEarlierInstallation(t *testing.T) *testNode {
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.mountKey()
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	node.fake.editObjects(func() { node.fake.installationCount++ })
+	return node
+}
+
+// waitForReadinessOrLog reports whether the pod became ready before it logged message.
+func (p *testPod) waitForReadinessOrLog(t *testing.T, message string) (isReady bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(p.options.readyFile)
+		isReady = err == nil
+		return isReady || strings.Contains(readFile(p.logPath), message)
+	}, 2*time.Minute, 20*time.Millisecond)
+	return isReady
+}
+
+func TestForeignNodeStaysUnreadyWithoutARecord(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*testing.T, *testNode){
+		"state of an earlier release": func(t *testing.T, node *testNode) {
+			nodeOptions := &options{dataDirectory: node.directory + "/data"}
+			saved := nodeOptions.loadSettings()
+			saved.InstallationID = ""
+			require.NoError(t, nodeOptions.saveSettings(saved))
+			node.fake.data[recordName], node.fake.podStates = nil, []string{"Running", "Ready"}
+		},
+		"API server does not answer": func(_ *testing.T, node *testNode) { node.fake.retryAfter = "0" },
+		"members are cut off": func(_ *testing.T, node *testNode) {
+			node.fake.data[recordName], node.fake.podsOfOtherNodes = map[string]string{}, servingPod
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := newNodeOfEarlierInstallation(t)
+			node.fake.editObjects(func() { prepare(t, node) })
+			foreign := node.startPod(podSpec{})
+			require.False(t, foreign.waitForReadinessOrLog(t, "waiting for a ready pod"))
+			node.fake.setRecord(otherClusterID)
+			node.fake.editObjects(func() { node.fake.retryAfter = "" })
+			foreign.waitForLog(t, "but --cluster-id is")
+			foreign.stop()
+			require.False(t, foreign.hasBeenReady)
+		})
+	}
+}
+
+func TestUnconfirmedNodeStartsBesideAReadyPredecessor(t *testing.T) {
+	t.Parallel()
+	node := newNodeOfEarlierInstallation(t)
+	node.fake.editObjects(func() {
+		node.fake.data[recordName], node.fake.podStates, node.fake.pods = nil, []string{"Ready", "Ready"}, servingPod
+	})
+	node.startPod(podSpec{}).waitUntilReady(t)
+}
+
+func TestConfirmedNodeStartsWithoutTheRecordAndTheAPIServer(t *testing.T) {
+	t.Parallel()
+	node := newNodeOfEarlierInstallation(t)
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	node.fake.editObjects(func() { node.fake.retryAfter = "0" })
 	node.startPod(podSpec{}).waitUntilReady(t)
 }

@@ -92,26 +92,16 @@ func TestCNIVersionThatAChainedPluginLacksHaltsTheRollout(t *testing.T) {
 	knownbug.ExpectFailure(t, "N75", violation)
 }
 
-func TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted(t *testing.T) {
+// The second pod stands for a member whose container has just restarted.
+func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 	t.Parallel()
-	fake := newFakeAPIServer("Running")
-	node := newTestNode(t, fake, 1, buildExecutables(t))
-	node.startPod(podSpec{}).waitUntilReady(t).stop()
-	// An earlier release saved no InstallationID.
-	nodeOptions := &options{dataDirectory: node.directory + "/data"}
-	saved := nodeOptions.loadSettings()
-	saved.InstallationID = ""
-	require.NoError(t, nodeOptions.saveSettings(saved))
-	// The ready pod is no member of the node's cluster.
-	fake.editObjects(func() { fake.data[recordName], fake.podStates = nil, []string{"Running", "Ready"} })
-	foreign := node.startPod(podSpec{})
+	node := newNodeOfEarlierInstallation(t)
+	node.fake.setRecord("")
+	node.fake.editObjects(func() { node.fake.podStates = []string{"Running", "Running"} })
 	var violation error
-	require.Eventually(t, func() bool {
-		if _, err := os.Stat(foreign.options.readyFile); err == nil {
-			violation = errors.New("nodes of two clusters are ready")
-		}
-		return violation != nil || strings.Contains(readFile(foreign.logPath), "waiting for a ready pod")
-	}, 2*time.Minute, tickInterval)
+	if node.startPod(podSpec{}).waitForReadinessOrLog(t, "waiting for a ready pod") {
+		violation = errors.New("the node has recorded the cluster of an earlier installation")
+	}
 	knownbug.ExpectFailure(t, "N226", violation)
 }
 

@@ -46,31 +46,36 @@ func (a *agent) getConflictingID() string {
 	return ""
 }
 
-// waitForRecord delays the first daemon while the record is empty and other pods are ready, since the node's
-// state may be an earlier cluster's. It has a timeout, because those pods may need this node to restore the record.
-// A node that this installation's record has never confirmed waits for that record without a timeout.
+// waitForRecord delays the first daemon while the record is empty, since the node's state may be an earlier cluster's.
+// For a confirmed member it has a timeout, because the ready pods may need this node to restore the record.
 func (a *agent) waitForRecord(ctx context.Context) {
 	if a.joinedID == "" || a.recordedID != "" || a.options.clusterID != "" {
 		return
 	}
-	if current := a.settings.InstallationID; current != "" && a.confirmedInstallationID != "" && current != a.confirmedInstallationID {
-		a.logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists and has a cluster's ID", "name", a.options.recordName)
-	} else {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, recordRestoreTimeout)
-		defer cancel()
-		if a.initializeRecord(ctx, "") != nil {
-			return
-		}
+	defer func() { a.settings.ClusterID = a.selectClusterID() }()
+	if !a.isMembershipConfirmed() {
+		a.logger.Warn("the node's state predates this installation or release, so the daemon waits until the ConfigMap exists and has a cluster's ID", "name", a.options.recordName)
+		a.retryUntilSuccess(ctx, func(ctx context.Context) error {
+			if a.confirmByPredecessor(ctx) {
+				return nil
+			}
+			return a.requireRecord(ctx)
+		})
 	}
-	a.retryUntilSuccess(ctx, func(ctx context.Context) error {
-		// This records a.joinedID if no other pod is ready.
-		if _, err := a.discoverSettings(ctx, ""); a.recordedID == "" {
-			return errors.Join(fmt.Errorf("waiting for a ready pod to restore the ConfigMap %s", a.options.recordName), err)
-		}
-		return nil
-	})
-	a.settings.ClusterID = a.selectClusterID()
+	ctx, cancel := context.WithTimeout(ctx, recordRestoreTimeout)
+	defer cancel()
+	if a.recordedID == "" && a.initializeRecord(ctx, "") == nil {
+		a.retryUntilSuccess(ctx, a.requireRecord)
+	}
+}
+
+// requireRecord returns an error while the record is empty. It records a.joinedID if no other pod serves.
+func (a *agent) requireRecord(ctx context.Context) error {
+	if _, err := a.discoverSettings(ctx, ""); a.recordedID == "" {
+		return errors.Join(fmt.Errorf("waiting for a ready pod to restore the ConfigMap %s; if none does, store the cluster's ID in its field %s",
+			a.options.recordName, clusterIDField), err)
+	}
+	return nil
 }
 
 // contradictsRecord reports whether id, unless it is empty, is another cluster than the recorded one.

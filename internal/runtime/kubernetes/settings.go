@@ -24,7 +24,7 @@ type settings struct {
 	IsFounding bool `json:"founding,omitempty"`
 	// ConflictingID, which is set only in the node's copy, is the last recorded ID if that differs from ClusterID.
 	ConflictingID string `json:"conflicting_id,omitempty"`
-	// InstallationID is the UID of the DaemonSet. The node's copy saves agent.confirmedInstallationID. The daemon does not use it.
+	// InstallationID, which is set only in the node's copy, saves agent.confirmedInstallationID.
 	InstallationID string `json:"installation_id,omitempty"`
 }
 
@@ -51,7 +51,7 @@ func (o *options) saveSettings(values settings) error {
 // saveNodeSettings saves no cluster's ID before the daemon has joined it, because it may be a wrong value.
 func (a *agent) saveNodeSettings() error {
 	if a.recordedID == a.joinedID {
-		a.confirmedInstallationID = cmp.Or(a.settings.InstallationID, a.confirmedInstallationID)
+		a.confirmedInstallationID = cmp.Or(a.installationID, a.confirmedInstallationID)
 	}
 	saved := a.settings
 	saved.InstallationID = a.confirmedInstallationID
