@@ -22,6 +22,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/daemon"
 	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/platform/nodemount"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/runtime/routes"
 )
@@ -106,7 +107,8 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	config.Storage.RuntimeDirectory, config.Version, config.Seeds = runtimeDirectory, getVersion(), splitList(config.Seeds)
 	config.Name, config.Site = strings.TrimSpace(config.Name), strings.TrimSpace(config.Site)
 	config.InstallRoutes = routes.Mode(strings.ToLower(strings.TrimSpace(string(config.InstallRoutes))))
-	var clusterErr, blockErr, nameErr, hookErr error
+	var clusterErr, blockErr, nameErr, hookErr, mountErr error
+	config.Storage.FileSystem, mountErr = nodemount.NewFileSystem()
 	config.Block, blockErr = f.parseBlock()
 	config.ClusterID, clusterErr = parseClusterID(strings.TrimSpace(f.clusterID))
 	for _, text := range splitList(f.serviceCIDRs) {
@@ -122,7 +124,7 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	if config.FenceHook.Path != "" {
 		config.FenceHook.Path, hookErr = filepath.Abs(config.FenceHook.Path)
 	}
-	return config, errors.Join(clusterErr, blockErr, nameErr, hookErr)
+	return config, errors.Join(clusterErr, blockErr, nameErr, hookErr, mountErr)
 }
 
 func (f *daemonFlags) parseBlock() (block.Block, error) {

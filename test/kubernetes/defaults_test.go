@@ -95,14 +95,12 @@ func (c *cluster) checkReplacedLinkTarget() {
 	node := c.nodes["a-1"]
 	agentPID := node.runCommand("busybox", "pidof", "ringlet-kubernetes")
 	node.runCommand("sh", "-ec", "kill -STOP "+agentPID+"; cd /opt/disk; mv data replaced; cp -a replaced data")
-	var violation error
-	if _, err := node.tryCommand("ringlet", "allocate", "before-remount"); err == nil {
-		_, violation = node.tryCommand("grep", "-qF", "before-remount", "/opt/disk/data/state.log")
-	}
+	_, err := node.tryCommand("ringlet", "allocate", "before-remount")
 	node.runCommand("sh", "-ec", "kill -CONT "+agentPID)
-	knownbug.ExpectFailure(c.t, "N11", violation)
-	node.waitForOutput("", "grep", "-qF", "before-remount", "/opt/disk/data/state.log")
+	require.ErrorContains(c.t, err, "was deleted or replaced")
 	node.waitForOutput("10.", "ringlet", "allocate", "after-remount")
+	node.runCommand("grep", "-qF", "after-remount", "/opt/disk/data/state.log")
+	node.waitForOutput("unmounted", "ringlet", "allocations")
 }
 
 // The DaemonSet controller deletes an old pod in this way when the kubelet restarts.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 )
@@ -22,21 +21,29 @@ type dataDisk struct {
 // checkDataDisk precedes each start of the daemon, and fails while the disk of a linked data directory is
 // unmounted. A new container then has the directory under the mount point, which the daemon cannot see from the pod.
 func (a *agent) checkDataDisk() error {
-	index := slices.IndexFunc(a.directories.mounts, func(mount *directoryMount) bool { return mount.podPath == a.options.dataDirectory })
-	if index < 0 {
+	mount, path := a.directories.findMount(a.options.dataDirectory), filepath.Join(a.options.runtimeDirectory, dataDiskFileName)
+	if mount == nil {
 		return nil
 	}
-	mount, path := a.directories.mounts[index], filepath.Join(a.options.runtimeDirectory, dataDiskFileName)
 	var previous dataDisk
 	if encoded, err := os.ReadFile(path); err == nil && json.Unmarshal(encoded, &previous) == nil &&
-		previous.TargetPath == mount.targetPath && len(mount.diskPath) < len(previous.MountPoint) {
+		previous.TargetPath == mount.targetPath && len(mount.DiskPath) < len(previous.MountPoint) {
 		return fmt.Errorf("the data directory's disk is not mounted; mount a working disk at %s on the node, "+
 			"or, if no boot will mount one there again, delete %s", previous.MountPoint, path)
 	}
-	encoded, err := json.Marshal(dataDisk{mount.targetPath, mount.diskPath})
+	encoded, err := json.Marshal(dataDisk{mount.targetPath, mount.DiskPath})
 	if err == nil {
 		err = renameio.WriteFile(path, encoded, 0o600)
 	}
 	a.logWarning(err) // A full runtime directory must not prevent the start.
+	return nil
+}
+
+// listGuardVariables returns the variables that keep the daemon from acknowledging a
+// change between a replacement of a linked data directory and renewMounts.
+func (a *agent) listGuardVariables() []string {
+	if mount := a.directories.findMount(a.options.dataDirectory); mount != nil && mount.isVisibleToDaemon {
+		return []string{mount.FormatVariable()}
+	}
 	return nil
 }

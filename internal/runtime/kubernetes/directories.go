@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/nodemount"
 )
 
 // nodeDirectories keeps the pod's hostPath mounts on the directories that their paths name on
@@ -21,26 +23,23 @@ type nodeDirectories struct {
 }
 
 type directoryMount struct {
-	podPath, nodePath string
-	mode              os.FileMode
-	// targetPath is nodePath without symbolic links, and diskPath the mount point of its filesystem.
-	targetPath, diskPath string
+	nodemount.Mount
+	mode os.FileMode
+	// targetPath is NodePath without symbolic links.
+	targetPath string
+	// isVisibleToDaemon means that nodemount.StatInNodeRoot resolves NodePath as the node does.
+	isVisibleToDaemon bool
 }
 
 // locateDisk runs on the node.
 func (m *directoryMount) locateDisk() (err error) {
-	if m.targetPath, err = filepath.EvalSymlinks(m.nodePath); err != nil {
+	if m.targetPath, err = filepath.EvalSymlinks(m.NodePath); err != nil {
 		return err
 	}
-	for m.diskPath = m.targetPath; !isMountPoint(m.diskPath); {
-		m.diskPath = filepath.Dir(m.diskPath)
+	for m.DiskPath = m.targetPath; !nodemount.IsMountPoint(os.Stat, m.DiskPath); {
+		m.DiskPath = filepath.Dir(m.DiskPath)
 	}
 	return nil
-}
-
-func isMountPoint(path string) bool {
-	var own, parent unix.Stat_t
-	return path == filepath.Dir(path) || (unix.Stat(path, &own) == nil && unix.Stat(filepath.Dir(path), &parent) == nil && own.Dev != parent.Dev)
 }
 
 // openNodeDirectories follows the mounts of o.nodePaths. It skips one that differs from the
@@ -62,8 +61,9 @@ func (o *options) openNodeDirectories() (*nodeDirectories, error) {
 		if err != nil || (hasDataParent && podPath == o.dataDirectory) {
 			continue
 		}
-		mount := &directoryMount{podPath: podPath, nodePath: nodePath, mode: info.Mode().Perm()}
+		mount := &directoryMount{Mount: nodemount.Mount{PodPath: podPath, NodePath: nodePath}, mode: info.Mode().Perm()}
 		if d.runOnNode(mount.locateDisk) == nil && !d.isStale(mount) {
+			mount.isVisibleToDaemon = !mount.IsStale(nodemount.StatInNodeRoot)
 			d.mounts = append(d.mounts, mount)
 		}
 	}
@@ -118,18 +118,23 @@ func (d *nodeDirectories) runOnNode(call func() error) error {
 }
 
 func (d *nodeDirectories) isStale(mount *directoryMount) bool {
-	var onNode os.FileInfo
-	err := d.runOnNode(func() (err error) {
-		// The next boot mounts the disk again, and would hide what was written below its mount point.
-		if !isMountPoint(mount.diskPath) {
-			return unix.ENODEV
-		}
-		onNode, err = os.Stat(mount.nodePath)
-		return err
+	return mount.IsStale(func(path string) (info os.FileInfo, err error) {
+		err = d.runOnNode(func() (err error) {
+			info, err = os.Stat(path)
+			return err
+		})
+		return info, err
 	})
-	inPod, _ := os.Stat(mount.podPath)
-	// Another error, as of a failing disk, is the daemon's to handle.
-	return errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(onNode, inPod))
+}
+
+// findMount returns nil unless d follows the mount at podPath.
+func (d *nodeDirectories) findMount(podPath string) *directoryMount {
+	for _, mount := range d.mounts {
+		if mount.PodPath == podPath {
+			return mount
+		}
+	}
+	return nil
 }
 
 // hasStaleMount stays true until replaceStaleMounts.
@@ -146,7 +151,7 @@ func (d *nodeDirectories) replaceStaleMounts() error {
 			continue
 		}
 		if err := d.replaceMount(mount); err != nil {
-			return fmt.Errorf("mount the node's directory %s again: %w", mount.nodePath, err)
+			return fmt.Errorf("mount the node's directory %s again: %w", mount.NodePath, err)
 		}
 	}
 	return nil
@@ -155,11 +160,11 @@ func (d *nodeDirectories) replaceStaleMounts() error {
 func (d *nodeDirectories) replaceMount(mount *directoryMount) error {
 	var tree int
 	err := d.runOnNode(func() (err error) {
-		if _, err := os.Stat(mount.nodePath); err != nil {
+		if _, err := os.Stat(mount.NodePath); err != nil {
 			_ = os.MkdirAll(mount.targetPath, mount.mode) // locateDisk reports a failure.
 		}
 		if err = mount.locateDisk(); err == nil {
-			tree, err = unix.OpenTree(unix.AT_FDCWD, mount.nodePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+			tree, err = unix.OpenTree(unix.AT_FDCWD, mount.NodePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		}
 		return err
 	})
@@ -167,11 +172,11 @@ func (d *nodeDirectories) replaceMount(mount *directoryMount) error {
 		return err
 	}
 	defer func() { _ = unix.Close(tree) }()
-	if err := unix.Unmount(mount.podPath, unix.MNT_DETACH); err != nil {
+	if err := unix.Unmount(mount.PodPath, unix.MNT_DETACH); err != nil {
 		return err
 	}
-	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, mount.podPath, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+	if err := unix.MoveMount(tree, "", unix.AT_FDCWD, mount.PodPath, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 		return err
 	}
-	return unix.Mount("", mount.podPath, "", unix.MS_PRIVATE, "")
+	return unix.Mount("", mount.PodPath, "", unix.MS_PRIVATE, "")
 }

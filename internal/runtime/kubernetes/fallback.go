@@ -82,7 +82,7 @@ func (a *agent) startFallback(ctx context.Context, variables []string) {
 	a.logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
 	command := a.newRingletCommand(context.WithoutCancel(ctx), "daemon")
 	command.Path = filepath.Join(cmp.Or(a.options.commandDirectory, a.options.executableDirectory), "ringlet")
-	command.Env = slices.Concat(slices.DeleteFunc(os.Environ(), isDaemonVariable), variables, []string{"RINGLET_KEY_FILE=" + a.keys.getPath()})
+	command.Env = slices.Concat(slices.DeleteFunc(os.Environ(), isDaemonVariable), variables, a.listGuardVariables(), []string{"RINGLET_KEY_FILE=" + a.keys.getPath()})
 	var err error
 	if a.fallback, err = startProcess(command); err != nil {
 		a.logWarning(err)

@@ -41,7 +41,9 @@ func (a *agent) runDaemon(ctx context.Context) error {
 	a.withdrawForeignNode()
 	a.copyMountedKeys()
 	defer a.serveServiceCIDRs(ctx)()
-	daemon, err := startProcess(a.newRingletCommand(context.WithoutCancel(ctx), "daemon"))
+	command := a.newRingletCommand(context.WithoutCancel(ctx), "daemon")
+	command.Env = append(command.Env, a.listGuardVariables()...)
+	daemon, err := startProcess(command)
 	if err != nil {
 		return err
 	}
