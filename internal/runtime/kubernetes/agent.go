@@ -74,6 +74,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		return nil
 	}
 	a.waitForRecord(ctx)
+	a.logWarning(a.saveRevisionOfEarlierRelease(ctx))
 	a.acquireLock(ctx)
 	for ctx.Err() == nil {
 		switch {

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -55,9 +57,27 @@ type node struct {
 }
 
 type pod struct {
-	Metadata struct{ Name, DeletionTimestamp string }
-	Spec     struct{ NodeName string }
-	Status   struct{ Conditions []podCondition }
+	Metadata struct {
+		Name, DeletionTimestamp string
+		Labels                  map[string]string
+	}
+	Spec struct {
+		NodeName string
+		// Affinity names the node of a DaemonSet's pod that is not scheduled yet.
+		Affinity struct {
+			NodeAffinity struct {
+				RequiredDuringSchedulingIgnoredDuringExecution struct {
+					NodeSelectorTerms []struct{ MatchFields []struct{ Values []string } }
+				}
+			}
+		}
+		Containers []struct {
+			Args      []string
+			Env       []struct{ Name, Value string }
+			Resources struct{ Requests map[string]string }
+		}
+	}
+	Status struct{ Conditions []podCondition }
 }
 
 type podCondition struct{ Type, Status string }
@@ -69,7 +89,9 @@ func (p pod) hasCondition(name string) bool {
 // endpoint is one pod in an EndpointSlice.
 type endpoint struct {
 	Addresses  []netip.Addr
-	Conditions struct{ Ready bool }
+	Conditions struct{ Ready, Terminating bool }
+	NodeName   string
+	TargetRef  struct{ Name string }
 }
 
 // dataObject is a ConfigMap or a Secret.
@@ -118,24 +140,49 @@ func (s *apiServer) listEndpoints(ctx context.Context, token string) (endpoints 
 }
 
 // listPods returns the Ringlet pods of one node, from the API server's cache. An empty
-// nodeName selects those of all nodes, from etcd, which is only for a founding.
-func (s *apiServer) listPods(ctx context.Context, nodeName string) (pods []pod, _ error) {
-	query := url.Values{"labelSelector": {"app.kubernetes.io/name=ringlet"}, "limit": {"200"}}
-	if nodeName != "" {
-		query.Set("fieldSelector", "spec.nodeName="+nodeName)
-		query.Set("resourceVersion", "0")
+// nodeName selects those of all nodes, from etcd, which is only for rare decisions.
+func (s *apiServer) listPods(ctx context.Context, nodeName string) ([]pod, error) {
+	if nodeName == "" {
+		return collectPods(s.iteratePods(ctx, nil))
 	}
-	for {
-		var list struct {
-			Metadata struct{ Continue string }
-			Items    []pod
+	return s.listCachedPods(ctx, nodeName)
+}
+
+// listCachedPods returns the Ringlet pods with spec.nodeName. An empty nodeName selects the unscheduled ones.
+func (s *apiServer) listCachedPods(ctx context.Context, nodeName string) ([]pod, error) {
+	return collectPods(s.iteratePods(ctx, url.Values{"fieldSelector": {"spec.nodeName=" + nodeName}, "resourceVersion": {"0"}}))
+}
+
+// iteratePods requests the Ringlet pods that match selection, one page at a time. It ends with the first error.
+func (s *apiServer) iteratePods(ctx context.Context, selection url.Values) iter.Seq2[pod, error] {
+	return func(yield func(pod, error) bool) {
+		query := url.Values{"labelSelector": {"app.kubernetes.io/name=ringlet"}, "limit": {"200"}}
+		maps.Copy(query, selection)
+		for {
+			var list struct {
+				Metadata struct{ Continue string }
+				Items    []pod
+			}
+			if err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/api/v1", "pods?"+query.Encode()), nil, &list); err != nil {
+				yield(pod{}, err)
+				return
+			}
+			if slices.ContainsFunc(list.Items, func(item pod) bool { return !yield(item, nil) }) || list.Metadata.Continue == "" {
+				return
+			}
+			query.Set("continue", list.Metadata.Continue)
 		}
-		err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/api/v1", "pods?"+query.Encode()), nil, &list)
-		if pods = append(pods, list.Items...); err != nil || list.Metadata.Continue == "" {
+	}
+}
+
+func collectPods(sequence iter.Seq2[pod, error]) (pods []pod, _ error) {
+	for item, err := range sequence {
+		if err != nil {
 			return pods, err
 		}
-		query.Set("continue", list.Metadata.Continue)
+		pods = append(pods, item)
 	}
+	return pods, nil
 }
 
 type daemonSet struct {

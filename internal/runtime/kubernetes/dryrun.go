@@ -51,7 +51,7 @@ func (a *agent) performDryRun(ctx context.Context, running api.Status) error {
 }
 
 func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) error {
-	calls, err := a.options.listPluginCalls()
+	calls, _, err := a.options.listPluginCalls()
 	if err != nil {
 		return err
 	}

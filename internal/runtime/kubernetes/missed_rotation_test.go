@@ -1,17 +1,15 @@
 package kubernetes
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -29,20 +27,28 @@ func TestNodeAcceptsAKeyThatWasRotatedInAnotherSecret(t *testing.T) {
 	}
 	pods[0].waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Zero(t, status.NeighborCount) })
 
-	next := nodes[0].startPod(rotated)
-	isRefused := func() bool { return strings.Contains(readFile(next.logPath), "do not match") }
-	require.Eventually(t, func() bool {
-		_, err := os.Stat(next.options.readyFile)
-		return err == nil || isRefused()
-	}, 2*time.Minute, tickInterval)
-	var violation error
-	if isRefused() {
-		violation = errors.New("the new pod refuses the cluster's current key")
-		// The documented recovery: update the previous Secret, and delete the new pod.
-		require.NoError(t, os.WriteFile(pods[0].options.keyFile, []byte(newKey), 0o600))
-		pods[0].waitForNeighbor(t)
-		next.stop()
-		nodes[0].startPod(rotated).waitUntilReady(t)
+	setOtherPods := func(secretNames ...string) {
+		var items []string
+		for index, name := range secretNames {
+			items = append(items, formatReadyPod(fmt.Sprint("n", index+2), "2", name))
+		}
+		nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = strings.Join(items, ",") })
 	}
-	knownbug.ExpectFailure(t, "N241", violation)
+	setOtherPods("second-key", "ringlet-key")
+	early := nodes[0].startPod(rotated)
+	require.False(t, early.waitForReadinessOrLog(t, "do not match"), "half of the other nodes must not suffice")
+	early.stop()
+
+	setOtherPods("second-key")
+	next := nodes[0].startPod(rotated)
+	require.True(t, next.waitForReadinessOrLog(t, "do not match"))
+	next.waitForNeighbor(t)
+}
+
+func TestNodeWithANeighborRefusesTheKeyOfMostNodes(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	nodes, _ := startLinkedNodes(t, 2)
+	nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = formatReadyPod("n3", "2", "other-key") })
+	require.False(t, nodes[0].startPod(newWrongKeySpec(t)).waitForReadinessOrLog(t, "do not match"))
 }

@@ -16,6 +16,9 @@ type pluginCall struct {
 	config     []byte
 }
 
+// nodePlugin is another plugin than pluginNames, and the cniVersion with which it is called.
+type nodePlugin struct{ executable, cniVersion string }
+
 // checkRuntimeSupport returns an error if runtime, which is NAME://VERSION, cannot use the
 // network configuration. The dry run cannot tell, because it calls the plugins itself.
 func (o *options) checkRuntimeSupport(runtime string) error {
@@ -39,40 +42,43 @@ func (o *options) checkRuntimeSupport(runtime string) error {
 }
 
 // listPluginCalls returns the calls of Ringlet's plugins that the network configuration
-// causes. It fails if the node lacks another plugin that the configuration needs.
-func (o *options) listPluginCalls() (calls []pluginCall, _ error) {
+// causes, and the other plugins that it needs. It fails if the node lacks one of those.
+func (o *options) listPluginCalls() (calls []pluginCall, nodePlugins []nodePlugin, _ error) {
 	if o.networkConfigFile == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	entries, err := splitNetworkConfig([]byte(o.networkConfig), filepath.Ext(o.networkConfigFile) == ".conflist")
 	if err != nil {
-		return nil, fmt.Errorf("cni.config: %w", err)
+		return nil, nil, fmt.Errorf("cni.config: %w", err)
 	}
 	for _, entry := range entries {
 		var fields struct {
-			Type         string
-			IPAM         struct{ Type string }
-			Capabilities map[string]bool
+			Type, CNIVersion string
+			IPAM             struct{ Type string }
+			Capabilities     map[string]bool
 		}
 		if err := json.Unmarshal(entry, &fields); err != nil {
-			return nil, fmt.Errorf("cni.config: %w", err)
+			return nil, nil, fmt.Errorf("cni.config: %w", err)
 		}
-		executables := []string{fields.Type}
+		plugins := []nodePlugin{{fields.Type, fields.CNIVersion}}
 		if fields.IPAM.Type != "" {
-			executables = append(executables, fields.IPAM.Type)
+			plugins = append(plugins, nodePlugin{fields.IPAM.Type, fields.CNIVersion})
 		}
 		if fields.Type == "ringlet-veth" && fields.Capabilities["portMappings"] {
-			executables = append(executables, "portmap")
+			// ringlet-veth never calls portmap with a later version.
+			plugins = append(plugins, nodePlugin{"portmap", min(fields.CNIVersion, "1.0.0")})
 		}
-		for _, executable := range executables {
-			if slices.Contains(pluginNames, executable) {
+		for _, plugin := range plugins {
+			if executable := plugin.executable; slices.Contains(pluginNames, executable) {
 				calls = append(calls, pluginCall{executable, entry})
 			} else if _, err := exec.LookPath(filepath.Join(o.pluginDirectory, executable)); err != nil {
-				return nil, fmt.Errorf("cni.config needs the plugin %q in the node's cni.pluginDirectory: %w", executable, err)
+				return nil, nil, fmt.Errorf("cni.config needs the plugin %q in the node's cni.pluginDirectory: %w", executable, err)
+			} else {
+				nodePlugins = append(nodePlugins, plugin)
 			}
 		}
 	}
-	return calls, nil
+	return calls, nodePlugins, nil
 }
 
 // splitNetworkConfig returns the configuration of each plugin, as a container runtime derives it.

@@ -30,6 +30,9 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 	if err := a.options.checkRuntimeSupport(a.settings.Runtime); err != nil {
 		return err
 	}
+	if err := a.checkPluginVersions(ctx); err != nil {
+		return err
+	}
 	return a.performDryRun(ctx, running)
 }
 
@@ -97,6 +100,10 @@ func (a *agent) checkKeys(ctx context.Context, running api.Status) error {
 	}
 	isPresented := func(key clusterkey.Key) bool { return key.Fingerprint() == expected[0] }
 	if a.hasMatchingKeys = slices.Contains(expected, keys[0].Fingerprint()) && slices.ContainsFunc(keys, isPresented); !a.hasMatchingKeys {
+		// A node that was cut off has missed a rotation in the new Secret.
+		if running.NeighborCount == 0 && a.isSecretOfMostNodes(ctx) {
+			return nil
+		}
 		return fmt.Errorf("the keys in the Secret %s do not match those of the running daemon, %s; check keySecret", a.options.keySecretName, expected)
 	}
 	return nil

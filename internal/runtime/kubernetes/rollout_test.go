@@ -81,12 +81,13 @@ func TestDeletedPodServesUntilItsSuccessorIsReady(t *testing.T) {
 	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
 }
 
+func setRevision(revision string) func(*options) {
+	return func(o *options) { o.revision, o.commandDirectory = revision, o.pluginDirectory }
+}
+
 func TestBadPodWithoutAPredecessorRunsThePreviousDaemon(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
-	setRevision := func(revision string) func(*options) {
-		return func(o *options) { o.revision, o.commandDirectory = revision, o.pluginDirectory }
-	}
 	node.startPod(podSpec{configure: setRevision("1")}).waitUntilReady(t).stop()
 	next := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("2")})
 	node.waitForAllocation()
@@ -180,4 +181,17 @@ func TestUpgradeToAnotherPortPassesOnlyIfAPeerReachesIt(t *testing.T) {
 	})
 	blocked.waitForLog(t, "no peer has reached the new endpoint")
 	require.NoFileExists(t, blocked.options.readyFile)
+}
+
+func TestCNIVersionThatAChainedPluginLacksHaltsTheRollout(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	plugin := "#!/bin/sh\n" + `echo '{"cniVersion": "0.4.0", "supportedVersions": ["0.3.1", "0.4.0"]}'`
+	require.NoError(t, os.WriteFile(node.directory+"/plugins/bandwidth", []byte(plugin), 0o700))
+	node.startPod(podSpec{configure: editNetworkConfig("1.0.0", "0.4.0")}).waitUntilReady(t)
+	next := node.startPod(podSpec{})
+	require.False(t, next.waitForReadinessOrLog(t, "supports only 0.3.1, 0.4.0"))
+	next.stop()
+	node.startPod(podSpec{configure: editNetworkConfig("1.0.0", "0.3.1")}).waitUntilReady(t)
 }

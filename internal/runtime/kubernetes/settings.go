@@ -61,9 +61,19 @@ func (a *agent) saveNodeSettings() error {
 
 // formatEnvironment returns the daemon's variables.
 func (o *options) formatEnvironment(values settings) []string {
+	return o.appendVariables(os.Environ(), values)
+}
+
+// appendVariables adds the node's settings to the variables of a pod.
+func (o *options) appendVariables(variables []string, values settings) []string {
 	// The value settings.service-cidr may name the Services of other sites.
-	serviceCIDRs := strings.Trim(strings.Join(values.ServiceCIDRs, ",")+","+os.Getenv("RINGLET_SERVICE_CIDR"), ",")
-	return append(os.Environ(),
+	serviceCIDRs := strings.Join(values.ServiceCIDRs, ",")
+	for _, variable := range variables {
+		if configured, isFound := strings.CutPrefix(variable, "RINGLET_SERVICE_CIDR="); isFound {
+			serviceCIDRs = strings.Trim(serviceCIDRs+","+configured, ",")
+		}
+	}
+	return append(variables,
 		"RINGLET_NAME="+o.nodeName, "RINGLET_SITE="+values.Site, "RINGLET_MACHINE_ID="+values.MachineID,
 		"RINGLET_CLUSTER_ID="+values.ClusterID, "RINGLET_JOIN="+strings.Join(values.Seeds, ","),
 		"RINGLET_LISTEN="+o.formatPeerEndpoint(o.hostIP), "RINGLET_METRICS_LISTEN="+net.JoinHostPort(o.hostIP.String(), o.metricsPort),

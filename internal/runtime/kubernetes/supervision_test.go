@@ -75,7 +75,7 @@ func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
 		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
 	} {
 		values := options{networkConfigFile: "10-pods.conflist", networkConfig: `{"plugins": [` + plugins + "]}", pluginDirectory: t.TempDir()}
-		_, err := values.listPluginCalls()
+		_, _, err := values.listPluginCalls()
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -35,24 +34,20 @@ func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
 	hasSuccessor, isLogged, delay := false, false, time.Duration(0)
 	var firstReadyTime time.Time
 	for absentCount := 0; absentCount < absentSuccessorCheckCount && sleepFor(ctx, delay); {
-		pods, err := server.listPods(ctx, a.options.nodeName)
-		pods = slices.DeleteFunc(pods, func(other pod) bool {
-			return other.Metadata.Name == a.options.podName || other.Metadata.DeletionTimestamp != ""
-		})
-		hasReadyPod := slices.ContainsFunc(pods, func(other pod) bool { return other.hasCondition("Ready") })
-		if !hasReadyPod {
+		successors, err := a.findSuccessors(ctx, server)
+		if !successors.hasReadyPod {
 			firstReadyTime = time.Time{}
 		} else if firstReadyTime.IsZero() {
 			firstReadyTime = time.Now()
 		}
 		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which never requests it.
-		isReplaced := hasReadyPod && (!a.isRunningDaemon.Load() || time.Since(firstReadyTime) >= stableReadinessDuration)
+		isReplaced := successors.hasReadyPod && (!a.isRunningDaemon.Load() || time.Since(firstReadyTime) >= stableReadinessDuration)
 		// An uninstallation removes the service account.
 		if errors.Is(err, errNotPermitted) || isReplaced {
 			return
 		}
 		if err == nil {
-			hasSuccessor = len(pods) > 0
+			hasSuccessor = successors.hasPod
 		}
 		if !hasSuccessor {
 			absentCount, delay = absentCount+1, time.Second

@@ -1,0 +1,71 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// successors describes the other Ringlet pods of the node that are not deleted.
+type successors struct{ hasPod, hasReadyPod bool }
+
+func (s *successors) addPod(isReady bool) { s.hasPod, s.hasReadyPod = true, s.hasReadyPod || isReady }
+
+// findSuccessors returns errNotPermitted only after an uninstallation.
+func (a *agent) findSuccessors(ctx context.Context, server *apiServer) (found successors, _ error) {
+	pods, err := server.listPods(ctx, a.options.nodeName)
+	if errors.Is(err, errNotPermitted) {
+		return a.findSuccessorEndpoints(ctx, server)
+	}
+	var self pod
+	for _, other := range pods {
+		if other.Metadata.Name == a.options.podName {
+			self = other
+		} else if other.Metadata.DeletionTimestamp == "" {
+			found.addPod(other.hasCondition("Ready"))
+		}
+	}
+	if err != nil || found.hasPod {
+		return found, err
+	}
+	pods, err = server.listCachedPods(ctx, "")
+	// A successor with this pod's requests fits once this pod has ended, and may need it to end.
+	found.hasPod = slices.ContainsFunc(pods, func(other pod) bool {
+		return other.Metadata.DeletionTimestamp == "" && other.requiresNode(a.options.nodeName) && !maps.Equal(other.getRequests(), self.getRequests())
+	})
+	return found, err
+}
+
+// findSuccessorEndpoints works after a rollback to a chart whose role cannot list pods.
+func (a *agent) findSuccessorEndpoints(ctx context.Context, server *apiServer) (found successors, _ error) {
+	for token := ""; ; {
+		endpoints, nextToken, err := server.listEndpoints(ctx, token)
+		for _, other := range endpoints {
+			if other.NodeName == a.options.nodeName && other.TargetRef.Name != a.options.podName && !other.Conditions.Terminating {
+				found.addPod(other.Conditions.Ready)
+			}
+		}
+		if token = nextToken; err != nil || token == "" {
+			return found, err
+		}
+	}
+}
+
+func (p pod) requiresNode(nodeName string) bool {
+	for _, term := range p.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms {
+		for _, requirement := range term.MatchFields {
+			if slices.Contains(requirement.Values, nodeName) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (p pod) getRequests() map[string]string {
+	if len(p.Spec.Containers) == 0 {
+		return nil
+	}
+	return p.Spec.Containers[0].Resources.Requests
+}

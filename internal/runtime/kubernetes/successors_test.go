@@ -1,0 +1,69 @@
+package kubernetes
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
+	t.Parallel()
+	const self = `{"metadata": {"name": "previous"}, "spec": {"containers": [{"resources": {"requests": {"cpu": "500m"}}}]}}`
+	formatPendingPod := func(nodeName, cpu string) string {
+		return fmt.Sprintf(`{"metadata": {"name": "next"}, "spec": {"containers": [{"resources": {"requests": {"cpu": %q}}}],
+			"affinity": {"nodeAffinity": {"requiredDuringSchedulingIgnoredDuringExecution":
+			{"nodeSelectorTerms": [{"matchFields": [{"key": "metadata.name", "operator": "In", "values": [%q]}]}]}}}}}`, cpu, nodeName)
+	}
+	formatEndpoints := func(nodeName, conditions string) string {
+		return fmt.Sprintf(`{"endpoints": [{"nodeName": "n1", "targetRef": {"name": "previous"}},
+			{"nodeName": %q, "targetRef": {"name": "next"}, "conditions": {%s}}]}`, nodeName, conditions)
+	}
+	for name, test := range map[string]struct {
+		// A list of pods is forbidden without a pendingPod, and one of EndpointSlices without an endpointSlice.
+		pendingPod, endpointSlice string
+		keepsServing              bool
+	}{
+		"unschedulable successor":             {pendingPod: formatPendingPod("n1", "500"), keepsServing: true},
+		"successor needs this pod's requests": {pendingPod: formatPendingPod("n1", "500m")},
+		"unschedulable pod of another node":   {pendingPod: formatPendingPod("n2", "500")},
+		"older chart, unready successor":      {endpointSlice: formatEndpoints("n1", ""), keepsServing: true},
+		"older chart, ready successor":        {endpointSlice: formatEndpoints("n1", `"ready": true`)},
+		"older chart, deleted successor":      {endpointSlice: formatEndpoints("n1", `"terminating": true`)},
+		"older chart, no successor":           {endpointSlice: formatEndpoints("n2", "")},
+		"uninstallation":                      {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			checkCount := 0
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				items := test.pendingPod
+				if path.Base(request.URL.Path) == "endpointslices" {
+					items = test.endpointSlice
+				} else if request.FormValue("fieldSelector") == "spec.nodeName=n1" {
+					if checkCount++; checkCount > absentSuccessorCheckCount {
+						cancel()
+					}
+					if items != "" {
+						items = self
+					}
+				}
+				if items == "" {
+					writer.WriteHeader(http.StatusForbidden)
+				}
+				fmt.Fprintf(writer, `{"items": [%s]}`, items)
+			}))
+			defer server.Close()
+			local := newAgent(t, newFakeAPIServer())
+			local.server.url, local.options.podName = server.URL, "previous"
+			local.waitForSuccessor(ctx, local.server)
+			require.Equal(t, test.keepsServing, ctx.Err() != nil)
+		})
+	}
+}
