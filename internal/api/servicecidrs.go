@@ -1,6 +1,12 @@
 package api
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"time"
+)
+
+// ServiceCIDRTimeout is how long the Kubernetes agent repeats a failed request before it replies with the error.
+const ServiceCIDRTimeout = 10 * time.Second
 
 // GetServiceCIDRSocketPath names the Unix socket of the Kubernetes agent, which
 // answers each connection with one ServiceCIDRReply. Other hosts have no such socket.

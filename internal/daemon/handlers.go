@@ -41,7 +41,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.ImportScanPath:     newOperationHandler(d, (*instance).scanForImport),
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
 		api.ClusterVersionPath: newOperationHandler(d, (*instance).serveClusterVersion),
-		api.PlanChangePath:     newOperationHandler(d, (*instance).changePlanWithServiceCIDRs),
+		api.PlanChangePath:     newOperationHandler(d, (*instance).changePlan),
 		api.KeysReloadPath:     d.serveKeyReload,
 	} {
 		localServer.AddRoute(fasthttp.MethodPost, path, handler)

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,11 +44,9 @@ type instance struct {
 	node        *node.Node
 	requests    *request.Service
 	commands    *command.Runner
-	// agentServiceCIDRs is the last result of readServiceCIDRs, or nil.
-	agentServiceCIDRs atomic.Pointer[[]netip.Prefix]
-	abandoned         *abandonedList
-	routeWatch        routeWatch
-	runtimes          runtimes
+	abandoned   *abandonedList
+	routeWatch  routeWatch
+	runtimes    runtimes
 	// fenceHookErr is the result of the last run, at fenceHookRunAt. Only the event loop uses them.
 	fenceHookErr   error
 	fenceHookRunAt time.Duration
@@ -169,7 +166,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
-	i.commands = command.NewRunner(i.environment, i.node, command.Driver{GetState: i.getDriverState, RunInBackground: i.runInBackground})
+	i.commands = command.NewRunner(i.environment, i.node, command.Driver{GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
 	i.watchRoutes()
 	i.startHistory()
 	i.logRingChanges()

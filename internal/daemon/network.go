@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"net/netip"
-	"slices"
 
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/platform/hostnetwork"
@@ -15,11 +14,6 @@ func (i *instance) newNetworkReader(readsKernel bool) overlap.Reader {
 			network = hostnetwork.ReadNetwork(isRelevant)
 		}
 		network.ServiceCIDRs = i.config.ServiceCIDRs
-		if prefixes := i.agentServiceCIDRs.Load(); prefixes != nil {
-			network.ServiceCIDRs = slices.Concat(network.ServiceCIDRs, slices.DeleteFunc(slices.Clone(*prefixes), func(prefix netip.Prefix) bool {
-				return slices.Contains(i.config.ServiceCIDRs, prefix)
-			}))
-		}
 		return network
 	}
 }

@@ -59,7 +59,7 @@ func (e *Error) Error() string {
 	texts := make([]string, len(e.Findings))
 	for index, finding := range e.Findings {
 		if finding.Kind == Unreadable {
-			return fmt.Sprintf("host %q cannot read its interfaces and routes: %.200s", e.HostName, finding.Detail)
+			return fmt.Sprintf("host %q cannot list the addresses in use: %.200s", e.HostName, finding.Detail)
 		}
 		texts[index] = finding.describeUse(e.HostName)
 	}

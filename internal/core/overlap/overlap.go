@@ -4,6 +4,7 @@ package overlap
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -40,8 +41,17 @@ type Network struct {
 	Routes []netip.Prefix
 	// LacksIPv6 means that a new interface gets no IPv6.
 	LacksIPv6 bool
-	// Err is not nil if Interfaces or Routes are incomplete.
+	// Err is not nil if ServiceCIDRs, Interfaces or Routes are incomplete.
 	Err error
+}
+
+// AddServiceCIDRs adds the result of a request to Kubernetes.
+func (n *Network) AddServiceCIDRs(prefixes []netip.Prefix, err error) {
+	if err != nil && n.Err == nil {
+		n.Err = fmt.Errorf("cannot read the address ranges of the Kubernetes Services: %w", err)
+	}
+	isKnown := func(prefix netip.Prefix) bool { return slices.Contains(n.ServiceCIDRs, prefix) }
+	n.ServiceCIDRs = slices.Concat(n.ServiceCIDRs, slices.DeleteFunc(prefixes, isKnown))
 }
 
 // Interface is one address of an interface, with its prefix length.

@@ -70,7 +70,7 @@ func TestOnlyUsesOfNewlyUsableAddressesAreFindings(t *testing.T) {
 		{overlap.Network{Routes: []netip.Prefix{parse("10.0.0.0/8"), parse("10.0.0.0/8")}}, overlap.Route, `the route to 10.0.0.0/8 on host "h"`},
 		{overlap.Network{Endpoint: "10.48.2.9:7000"}, overlap.Endpoint, `10.48.2.9, the address of host "h"`},
 		{overlap.Network{ServiceCIDRs: []netip.Prefix{parse("10.96.0.0/12"), parse("10.0.0.0/9")}}, overlap.ServiceCIDR, "the Service CIDR 10.0.0.0/9"},
-		{overlap.Network{Err: errors.New("interrupted")}, overlap.Unreadable, "cannot read its interfaces and routes: interrupted"},
+		{overlap.Network{Err: errors.New("interrupted")}, overlap.Unreadable, "cannot list the addresses in use: interrupted"},
 	} {
 		findings := overlap.ComputeAddition(previous, next).FindOverlaps(test.network)
 		require.NoError(t, findings.CheckTolerated("h", test.kind))

@@ -7,6 +7,7 @@ package command
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"ringlet/internal/advice"
@@ -37,6 +38,8 @@ type Driver struct {
 	GetState func() DriverState
 	// RunInBackground runs work, which may block, and then done on the event loop.
 	RunInBackground func(work, done func())
+	// ReadServiceCIDRs asks Kubernetes for the current ranges, and blocks. It may be nil.
+	ReadServiceCIDRs func() ([]netip.Prefix, error)
 }
 
 // Runner runs the commands of one host. Each calls its done function once.
@@ -84,6 +87,9 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 		if next, _ := plan.Apply(change); next != plan {
 			addition := overlap.ComputeAddition(plan, next)
 			network := r.node.ReadNetwork(addition.OverlapsRoute)
+			if r.driver.ReadServiceCIDRs != nil && !addition.IsEmpty() {
+				network.AddServiceCIDRs(r.driver.ReadServiceCIDRs())
+			}
 			state.Overlaps, state.LacksIPv6 = addition.FindOverlaps(network), network.LacksIPv6
 		}
 	}, func() {

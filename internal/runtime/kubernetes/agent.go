@@ -32,6 +32,8 @@ type agent struct {
 	installationID, confirmedInstallationID string
 	// fallback is nil unless this pod runs the daemon of a previous one.
 	fallback *process
+	// stopFallbackSocket ends the fallback's serveServiceCIDRs.
+	stopFallbackSocket func()
 	// isRunningDaemon is true during runDaemon. waitForSuccessor reads it concurrently.
 	isRunningDaemon atomic.Bool
 	// readyTime is when a daemon that has replaced another has worked for long enough.

@@ -50,7 +50,7 @@ type fakeAPIServer struct {
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
 	serviceCIDR            string
-	hasThrottled           atomic.Bool
+	throttledCount         atomic.Int32
 	// installationCount determines the UID in the token of a new agent.
 	installationCount int
 }
@@ -87,7 +87,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	defer f.mutex.Unlock()
 	switch name := path.Base(request.URL.Path); {
 	case f.retryAfter != "":
-		f.hasThrottled.Store(true)
+		f.throttledCount.Add(1)
 		writer.Header().Set("Retry-After", f.retryAfter)
 		writer.WriteHeader(http.StatusTooManyRequests)
 	case strings.Contains(request.URL.Path, "/nodes/"):

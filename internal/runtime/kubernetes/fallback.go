@@ -88,7 +88,9 @@ func (a *agent) startFallback(ctx context.Context, variables []string) {
 		a.logWarning(err)
 		a.lock.releaseLock()
 		sleepFor(ctx, restartDelay)
+		return
 	}
+	a.stopFallbackSocket = a.serveServiceCIDRs(ctx)
 }
 
 // stopFallback also releases the lock, if the fallback runs.
@@ -96,6 +98,7 @@ func (a *agent) stopFallback() {
 	if a.fallback != nil {
 		a.fallback.Stop()
 		a.fallback = nil
+		a.stopFallbackSocket()
 		a.lock.releaseLock()
 	}
 }

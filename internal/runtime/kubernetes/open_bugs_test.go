@@ -2,15 +2,12 @@ package kubernetes
 
 import (
 	"errors"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/api"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -70,18 +67,4 @@ func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 		violation = errors.New("the node has recorded the cluster of an earlier installation")
 	}
 	knownbug.ExpectFailure(t, "N226", violation)
-}
-
-func TestBlockAddWithoutAnAgentRefusesANewServiceCIDR(t *testing.T) {
-	t.Parallel()
-	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
-	node.startPod(podSpec{}).waitUntilReady(t)
-	require.NoError(t, os.Remove(api.GetServiceCIDRSocketPath(node.directory+"/run")))
-	// The throttling extends the time until the agent's next read.
-	node.fake.editObjects(func() { node.fake.serviceCIDR, node.fake.retryAfter = "203.0.113.0/24", "200" })
-	var violation error
-	if runToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "add", "203.0.113.0/24", "--runtime-dir", node.directory+"/run")) == nil {
-		violation = errors.New("block add accepted the ServiceCIDR 203.0.113.0/24")
-	}
-	knownbug.ExpectFailure(t, "N133", violation)
 }

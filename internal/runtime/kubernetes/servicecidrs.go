@@ -3,8 +3,10 @@ package kubernetes
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net"
 	"os"
+	"time"
 
 	"ringlet/internal/api"
 )
@@ -22,13 +24,24 @@ func (a *agent) serveServiceCIDRs(ctx context.Context) (stop func()) {
 	server := *a.server // Its retryTime is not safe for concurrent use.
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			var reply api.ServiceCIDRReply
-			if reply.CIDRs, err = server.listServiceCIDRs(ctx); err != nil {
-				reply.Error = err.Error()
-			}
-			_ = json.NewEncoder(connection).Encode(reply) // The daemon reports a missing reply.
-			_ = connection.Close()
+			go replyWithServiceCIDRs(ctx, server, connection)
 		}
 	}()
 	return func() { _ = listener.Close() }
+}
+
+// replyWithServiceCIDRs retries, because all nodes send this request at once, and the API server may throttle them.
+func replyWithServiceCIDRs(ctx context.Context, server apiServer, connection net.Conn) {
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, api.ServiceCIDRTimeout)
+	defer cancel()
+	cidrs, err := server.listServiceCIDRs(ctx)
+	for err != nil && sleepFor(ctx, max(time.Until(server.retryTime), 0)+rand.N(2*minDiscoveryInterval)) {
+		cidrs, err = server.listServiceCIDRs(ctx)
+	}
+	reply := api.ServiceCIDRReply{CIDRs: cidrs}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	_ = json.NewEncoder(connection).Encode(reply) // The daemon reports a missing reply.
 }
