@@ -19,6 +19,8 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 			c.nodes["a-1"].runCommand("sh", "-ec", "mkdir /opt/disk; mount -t tmpfs disk /opt/disk; mkdir /opt/disk/data; ln -s /opt/disk/data /var/lib/ringlet")
 			c.installDefaultChart()
 			c.waitForReadyNodes()
+			installationID := c.runKubectl("--namespace", "kube-system", "get", "serviceaccount/ringlet", "--output", "jsonpath={.metadata.uid}")
+			c.nodes["a-2"].waitForOutput(`"installation_id":"`+installationID+`"`, "cat", "/var/lib/ringlet/kubernetes.json")
 		}},
 		{"deleted and replaced directories", c.checkDirectories},
 		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
@@ -38,6 +40,8 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 				require.Equal(t, "20-ringlet.conflist", node.runCommand("ls", "/etc/cni/net.d"))
 			}
 		}},
+		{"cniVersion that a chained plugin lacks", c.checkChainedPluginVersion},
+		{"deletion beside an unschedulable successor", c.checkUnschedulableSuccessor},
 		{"lost predecessor of a pod without an image", c.checkMissingImage},
 	})
 }
@@ -116,6 +120,28 @@ func (c *cluster) checkDeletedPredecessor() {
 			return nil
 		})
 		node.runCommand("ringlet", "allocate", "halted")
+	}
+}
+
+// The plugin's interpreter exists only on the node, as do the libraries of a dynamically linked plugin.
+func (c *cluster) checkChainedPluginVersion() {
+	const plugin = "#!/bin/bash\n" + `echo '{"cniVersion": "0.4.0", "supportedVersions": ["0.4.0"]}'`
+	for _, node := range c.nodes {
+		node.runCommand("sh", "-ec", `printf '%s\n' "$0" >/opt/cni/bin/outdated; chmod +x /opt/cni/bin/outdated`, plugin)
+	}
+	c.installDefaultChart("--set-json", `cni.config.plugins=[{"type": "ringlet-veth"}, {"type": "outdated"}]`)
+	c.control.waitForOutput("supports only 0.4.0", "kubectl", "--namespace", "kube-system", "logs", "--selector", "app.kubernetes.io/name=ringlet", "--ignore-errors")
+}
+
+func (c *cluster) checkUnschedulableSuccessor() {
+	c.installDefaultChart("--set", "resources.requests.cpu=10000")
+	// The controller replaces the unready pod of the previous step.
+	c.control.waitForOutput("", "sh", "-ec", `test "$(kubectl --namespace kube-system get pods --no-headers | awk '{print $2 $3}' | sort -u | xargs)" = "0/1Pending 1/1Running"`)
+	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "status.phase=Running", "--wait=false")
+	for _, node := range c.nodes {
+		c.control.waitForOutput("keeps serving", "sh", "-ec",
+			`kubectl --namespace kube-system logs "$(kubectl --namespace kube-system get pods --field-selector spec.nodeName=$0 --output name)"`, node.name)
+		node.runCommand("ringlet", "allocate", "unschedulable")
 	}
 }
 

@@ -133,11 +133,15 @@ func (c *cluster) checkUninstallation() {
 	scripts := regexp.MustCompile("(?s)## Uninstall.*?```sh(.*?)```.*?```sh(.*?)```").FindStringSubmatch(string(manual))
 	key := c.readClusterKey()
 	c.control.runCommand("sh", "-ec", scripts[1])
+	c.nodes["a-1"].runCommand("sh", "-ec", "mv /var/lib/ringlet /opt/linked; ln -s /opt/linked /var/lib/ringlet")
 	for _, node := range c.nodes {
+		// A killed daemon leaves the table of its peer port, and a disk at /var/lib/ringlet has a mount record.
+		node.runCommand("sh", "-ec", "nft add table ip ringlet_port_6790; nft add table ip6 ringlet_port_7000; touch /var/lib/.ringlet-mount-ringlet")
 		node.runCommand("sh", "-ec", scripts[2])
 		require.NotRegexp(c.t, `ringlet|10\.32\.`, node.runCommand("sh", "-c",
-			"ls /var/lib /run /etc/cni/net.d /opt/cni/bin /usr/local/bin; nft list tables; ip route show table all; busybox ps -o comm"))
+			"ls -A /var/lib /run /etc/cni/net.d /opt/cni/bin /usr/local/bin; nft list tables; ip route show table all; busybox ps -o comm"))
 	}
+	require.Empty(c.t, c.nodes["a-1"].runCommand("ls", "-A", "/opt/linked"))
 	c.installChart(newVersion, "cidr=10.80.0.0/22", "cni.mtu=1400")
 	c.waitForReadyNodes()
 	c.runKubectl("apply", "--filename", "testdata/churn.yaml")
