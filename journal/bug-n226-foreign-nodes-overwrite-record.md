@@ -16,4 +16,6 @@
 
 **Second fix.** A foreign node that was never refused still started if the record was deleted, or stayed empty for 2 minutes. A node now saves the UID of the DaemonSet under which the record last named its cluster. Under another UID it starts no daemon until the record has an ID. This cannot deadlock the members, whose UID is the current one. It costs one more request at each start. The test is `TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted`.
 
-**Still open.** The old behaviour remains for the state of an earlier release, which has no UID, and for a start without an answer from the API server. In both, a true member has the same inputs and must serve. The expected failure is `TestForeignNodeStaysUnreadyWhileTheRecordIsDeleted`. While no pod is ready, any node can also fill an empty record.
+**Third fix.** A model that read the code found that the UID came from a request with a timeout of one second, and that the guard was skipped without it. It is now the ServiceAccount's UID, which the pod's token names, so the API server need not answer. A node without a saved UID counts as unconfirmed, unless it has another ready pod. An unconfirmed node records nothing while any pod was last reported with ready containers, as on a node that is cut off. The test is `TestForeignNodeStaysUnreadyWithoutARecord`. The cost: if the record is empty during the first upgrade from a80d4a5, and a node has lost its old pod, that node waits until an upgraded member or the operator fills the record.
+
+**Still open.** If the record is empty and no pod's containers are reported as ready, a foreign node fills it. No fix is possible that keeps the promise that a new installation continues the nodes' cluster: there the node has the same state, token, record and pods, and must fill it. The expected failure is `TestForeignNodeStaysUnreadyWhileNoPodIsReady`.

@@ -12,4 +12,8 @@
 
 **Test.** `TestRollbackRestoresTheKeyOfRebootedNodes`.
 
-**Cost.** A field in `kubernetes-revision.json`. If no node has the correct key any more, or the halted upgrade was the first from a80d4a5, the pods with the wrong key must be deleted with `--now`, and their successors too.
+**Second fix.** An agent of a80d4a5 saves no Secret's name, so the corrected value was refused after a halted first upgrade. The name now comes from a ready pod of that release (see N227). The test is `TestCorrectedKeyIsAcceptedAfterRebootsDuringTheFirstUpgrade`.
+
+**Still open.** If no node has the original key any more, the rollback halts, because its first daemon reaches no peer. All nodes then share the other key, and serve. No fix is possible without losing the check: a node that was off during a valid rotation in another Secret has the same files and peers, and there the return to the old key is wrong and would isolate it. Keep the new Secret, or copy its key into the original one. The expected failure is `TestRollbackRestoresTheKeyAfterEveryNodeHasRebooted`.
+
+**Cost.** A field in `kubernetes-revision.json`.

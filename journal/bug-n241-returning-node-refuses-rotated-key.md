@@ -1,4 +1,4 @@
-# N241 (open): a node that missed a rotation in another Secret refuses the current key
+# N241: a node that missed a rotation in another Secret refuses the current key
 
 **Found by.** A model that acted as a tester, on the unchanged chart.
 
@@ -6,10 +6,10 @@
 
 **Cause.** If the running daemon has no neighbour, `listExpectedFingerprints` uses the saved fingerprints. A rotation in another Secret does not update them.
 
-**Fix.** None. No change was attempted; the alternatives were rejected by reasoning. To recover, copy the current key into the previous Secret, and delete the node's new pod once the old one has a peer.
+**Fix.** If the running daemon has no neighbour, and more than half of the other nodes have a ready pod with the new Secret, that Secret counts as the cluster's.
 
-**Alternatives.** Undoing the check restores N232, which is worse: a wrong key separates a node from the cluster while its pod is ready, whereas this bug halts the rollout with an error. Skipping the check when peers refuse the running daemon's key would also pass a wrong key that those peers have adopted after a reboot. A fix needs evidence that the new key succeeded the old one.
+**Alternatives.** Undoing the check restores N232, in which a wrong key separates a node from the cluster while its pod is ready. Skipping the check when peers refuse the running daemon's key would pass a wrong key that a few rebooted peers have adopted.
 
-**Test.** Expected failure: `TestNodeAcceptsAKeyThatWasRotatedInAnotherSecret`, which also checks the recovery.
+**Test.** `TestNodeAcceptsAKeyThatWasRotatedInAnotherSecret`, `TestNodeWithANeighborRefusesTheKeyOfMostNodes`.
 
-**Cost.** None.
+**Cost.** Each attempt of such a pod lists all Ringlet pods. If most nodes have adopted a wrong key through reboots, an isolated node follows them.

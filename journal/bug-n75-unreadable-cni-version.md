@@ -8,4 +8,8 @@
 
 **Test.** `TestUpgradeThatOnlyKubernetesShowsToBeBadHalts`, `TestNetworkConfigMustSuitTheRuntime`.
 
-**Cost.** None. The versions that other runtimes and other chained plugins support are not checked.
+**Second fix.** Before an upgrade, the agent calls each of the node's plugins that the configuration needs with VERSION, in the node's mount namespace. A list without the version halts the rollout. The tests are `TestCNIVersionThatAChainedPluginLacksHaltsTheRollout` and `TestChartWithItsDefaultValuesSurvivesFaults`.
+
+**Still open.** Other runtimes than containerd are not checked. The CRI reports no CNI versions, so each runtime needs a table of its releases, and none was verified. The expected failure is `TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout`.
+
+**Cost.** One call per plugin and upgrade.
