@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 )
 
@@ -17,14 +18,22 @@ const (
 	guestSampleSize     = 256
 )
 
-// guestProber finds the gated addresses that a virtual machine has, or may have while it is paused.
+// guestTap is what the scans have shown about the guest of one tap interface.
+type guestTap struct {
+	// answered holds the addresses that the guest has answered for. One leaves only if a scan finds
+	// it on an interface, or if it is gated and a netns.Guest that IsCurrent lacks it.
+	answered block.Set
+	// candidates is nil while the guest reads its probes. It holds the other addresses that the guest may have:
+	// those that were assigned when a scan first found it paused, and that no scan has found since.
+	candidates *block.Set
+}
+
+// guestProber finds the gated addresses that a virtual machine has, or may have while it is paused or busy.
 type guestProber struct {
 	// findAddresses is netns.Scanner.FindGuestAddresses.
-	findAddresses func([]netip.Addr) (answered []netip.Addr, pausedTaps []int, _ error)
-	// candidates holds, by the index of its tap, the addresses that a paused guest may have: those that
-	// were assigned when a scan first found it paused, and that no scan has found elsewhere since.
-	candidates map[int]*block.Set
-	sampledAt  time.Time
+	findAddresses func([]netip.Addr) (map[int]netns.Guest, error)
+	taps          map[int]*guestTap
+	sampledAt     time.Time
 	// nextOffset is the start of the next sample.
 	nextOffset block.Offset
 }
@@ -41,29 +50,54 @@ func (g *guestProber) addGuestAddresses(scan *gate.Scan, ticket allocator.ScanTi
 	if len(ticket.Commands) > 0 || time.Since(g.sampledAt) >= guestSampleInterval {
 		probed.AddMany(g.selectSample(unseen.ToArray()))
 	}
+	for _, tap := range g.taps {
+		// An answer for one of its other addresses shows that a busy guest has handled the probes.
+		if tap.answered.And(&unseen.Bitmap); tap.answered.Intersects(&gated.Bitmap) {
+			probed.Or(&tap.answered.Bitmap)
+		}
+	}
 	var addresses []netip.Addr
 	for _, offset := range probed.ToArray() {
 		addresses = append(addresses, plan.ToAddress(offset))
 	}
-	answered, pausedTaps, err := g.findAddresses(addresses)
-	scan.Err = cmp.Or(scan.Err, err)
-	for _, address := range answered {
-		offset, _ := plan.ToOffset(address)
-		if unseen.Remove(offset); gated.Contains(offset) {
-			scan.Configured[offset] = []allocator.Namespace{{Path: "the guest of a tap interface"}}
+	guests, err := g.findAddresses(addresses)
+	if scan.Err = cmp.Or(scan.Err, err); len(addresses) > 0 && err == nil {
+		g.recordGuests(guests, &gated, unseen, plan)
+	}
+	markConfigured := func(offsets *block.Set, path string) {
+		for _, offset := range offsets.CopyIntersection(&gated).ToArray() {
+			scan.Configured[offset] = []allocator.Namespace{{Path: path}}
 		}
 	}
-	if len(addresses) > 0 && err == nil {
-		previous := g.candidates
-		g.candidates = map[int]*block.Set{}
-		for _, index := range pausedTaps {
-			g.candidates[index] = cmp.Or(previous[index], unseen)
+	for _, tap := range g.taps {
+		unseen.AndNot(&tap.answered.Bitmap)
+		markConfigured(&tap.answered, "the guest of a tap interface")
+	}
+	for _, tap := range g.taps {
+		if tap.candidates != nil {
+			tap.candidates.And(&unseen.Bitmap)
+			markConfigured(tap.candidates, "possibly the paused guest of a tap interface")
 		}
 	}
-	for index, candidates := range g.candidates {
-		g.candidates[index] = candidates.CopyIntersection(unseen)
-		for _, offset := range g.candidates[index].CopyIntersection(&gated).ToArray() {
-			scan.Configured[offset] = []allocator.Namespace{{Path: "possibly the paused guest of a tap interface"}}
+}
+
+// recordGuests forgets the taps that guests lacks, which are closed.
+func (g *guestProber) recordGuests(guests map[int]netns.Guest, gated, unseen *block.Set, plan *block.Plan) {
+	previous := g.taps
+	g.taps = make(map[int]*guestTap, len(guests))
+	for index, guest := range guests {
+		tap := cmp.Or(previous[index], &guestTap{})
+		if g.taps[index] = tap; guest.IsCurrent {
+			tap.answered.AndNot(&gated.Bitmap)
+		}
+		for _, address := range guest.Addresses {
+			offset, _ := plan.ToOffset(address)
+			tap.answered.Add(offset)
+		}
+		if guest.IsReading {
+			tap.candidates = nil
+		} else if tap.candidates == nil {
+			tap.candidates = unseen.Copy()
 		}
 	}
 }

@@ -3,16 +3,17 @@ package containers
 import (
 	"bytes"
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/testing/knownbug"
 )
 
@@ -27,52 +28,76 @@ func openTap(t *testing.T, name string) (descriptor int) {
 	return descriptor
 }
 
-// startKernelGuest connects a new tap interface to a namespace that has address only as a local route, which no scan lists.
-// The kernel answers each ARP probe while it is sent, whereas a descheduled startGuest can miss the scan's timeout.
-func startKernelGuest(t *testing.T, name, address string) {
-	openTap(t, name)
-	relay := name + "-relay"
-	netnstest.Create(t, "/run", name).Run("sh", "-ec", "ip link add eth0 up type veth peer name "+relay+" netns 1; ip link set lo up; ip route add local "+address+" dev lo")
-	runCommand(t, "ip", "link", "set", relay, "up")
-	waitForSuccess(t, "sh", "-c", "ip link show "+relay+" | grep 'state UP'")
-	redirectFrames := func(direction, source, target string) {
-		runCommand(t, "tc", "qdisc", "add", "dev", source, "clsact")
-		runCommand(t, "tc", "filter", "add", "dev", source, direction, "u32", "match", "u32", "0", "0", "action", "mirred", direction, "redirect", "dev", target)
-	}
-	redirectFrames("egress", name, relay)
-	redirectFrames("ingress", relay, name)
+// guest models a virtual machine. It answers a frame before it reads the next, so a scan sees its answer or its delay.
+type guest struct {
+	// isPaused ends the reading, and pausesAfterAnswer sets it.
+	isPaused, pausesAfterAnswer atomic.Bool
+	// isThrottled limits the guest to 500 frames per second.
+	isThrottled atomic.Bool
 }
 
-// startGuest answers ARP for address on a new tap interface, as a virtual machine does. It reads no further frame once isPaused.
-func startGuest(t *testing.T, name, address string) (isPaused *atomic.Bool) {
-	descriptor := openTap(t, name)
-	isPaused = new(atomic.Bool)
+// startGuest answers ARP for address on a new tap interface.
+func startGuest(t *testing.T, name, address string) *guest {
+	descriptor, machine := openTap(t, name), new(guest)
 	go func() {
 		octets, mac, frame := netip.MustParseAddr(address).AsSlice(), []byte{2, 0, 0, 0, 0, 1}, make([]byte, 2048)
-		for !isPaused.Load() {
-			if count, _ := unix.Read(descriptor, frame); count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !isPaused.Load() {
+		for !machine.isPaused.Load() {
+			if count, _ := unix.Read(descriptor, frame); count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !machine.isPaused.Load() {
 				_, _ = unix.Write(descriptor, slices.Concat(frame[6:12], mac, frame[12:21], []byte{2}, mac, octets, frame[22:32]))
+				machine.isPaused.CompareAndSwap(false, machine.pausesAfterAnswer.Load())
+			}
+			if machine.isThrottled.Load() {
+				time.Sleep(2 * time.Millisecond)
 			}
 		}
 	}()
-	return isPaused
+	return machine
+}
+
+// sendFrames queues count frames of 1,000 bytes for the tap interface name.
+func sendFrames(t *testing.T, name string, count int) {
+	tap, err := net.InterfaceByName(name)
+	require.NoError(t, err)
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	require.NoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 1<<26))
+	for range count {
+		require.NoError(t, unix.Sendto(descriptor, make([]byte, 1000), 0, &unix.SockaddrLinklayer{Ifindex: tap.Index}))
+	}
+	require.NoError(t, unix.Close(descriptor))
+}
+
+// requireGated checks that every request for address fails until a scan has found it. One whose deadline precedes the end of its scan fails with not_ready.
+func (h *host) requireGated(address string) {
+	waitUntil(h.t, "a scan has found "+address, func() bool {
+		return strings.Contains(h.failRinglet("allocate", "next-"+address, "--address", address), "in use")
+	})
+}
+
+// sampleGuests gives a guest that is descheduled during one scan further scans to answer.
+func (h *host) sampleGuests() {
+	for range 4 {
+		h.runRinglet("check")
+	}
 }
 
 func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) {
-	runIsolated(t, []string{"tc"}, func() {
+	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
 		runCommand(t, "ip", "link", "add", "guests", "up", "type", "bridge")
 		for name, address := range map[string]string{"routed": "10.32.0.8", "bridged": "10.32.0.9"} {
 			host.runRinglet("allocate", name, "--address", address)
-			startKernelGuest(t, name, address)
+			startGuest(t, name, address)
 			if name == "bridged" {
 				runCommand(t, "ip", "link", "set", name, "master", "guests")
 				waitForSuccess(t, "sh", "-c", "ip -details link show bridged | grep 'state forwarding'")
 			}
 			host.runRinglet("release", name)
-			// Every attempt must fail. One whose deadline precedes the end of its scan fails with not_ready.
-			waitUntil(t, "a scan has found "+address, func() bool {
-				return strings.Contains(host.failRinglet("allocate", name+"-next", "--address", address), "in use")
+			host.requireGated(address)
+			// The guest has answered, and was not merely found to be late.
+			waitUntil(t, "check names the guest", func() bool {
+				report, _ := newCommand(host.formatCommand("check")...).CombinedOutput()
+				return strings.Contains(string(report), "the guest of a tap interface")
 			})
 			runCommand(t, "ip", "link", "set", name, "down")
 			waitForSuccess(t, host.formatCommand("allocate", name+"-next", "--address", address)...)
@@ -81,14 +106,14 @@ func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) 
 }
 
 func TestReleasedAddressOfAPausedVirtualMachineStaysGated(t *testing.T) {
-	runIsolated(t, []string{"tc"}, func() {
+	runIsolated(t, nil, func() {
 		const address = "10.32.0.8"
 		host := startSingleHost(t, fleetBlock)
 		host.runRinglet("allocate", "machine", "--address", address)
-		startGuest(t, "tap0", address).Store(true)
+		startGuest(t, "tap0", address).isPaused.Store(true)
 		host.runRinglet("allocate", "running", "--address", "10.32.0.9")
-		startKernelGuest(t, "running", "10.32.0.9")
-		host.runRinglet("check")
+		startGuest(t, "running", "10.32.0.9")
+		host.sampleGuests()
 		host.runRinglet("allocate", "later", "--address", "10.32.0.10")
 		runCommand(t, "ip", "link", "set", "running", "down")
 		for _, id := range []string{"machine", "running", "later"} {
@@ -123,5 +148,49 @@ func TestReleasedAddressOfAGuestWithItsTapInAnotherNamespaceStaysGated(t *testin
 			err = errors.New("the address was allocated again")
 		}
 		knownbug.ExpectFailure(t, "K13", err)
+	})
+}
+
+func TestReleasedAddressOfAGuestBehindABandwidthLimitStaysGated(t *testing.T) {
+	runIsolated(t, []string{"tc"}, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "machine", "--address", address)
+		startGuest(t, "tap0", address)
+		runCommand(t, "tc", "qdisc", "add", "dev", "tap0", "root", "tbf", "rate", "2mbit", "burst", "4k", "limit", "20m")
+		sendFrames(t, "tap0", 10000)
+		host.runRinglet("release", "machine")
+		host.requireGated(address)
+	})
+}
+
+func TestReleasedAddressOfAGuestThatPausesAfterAnAnswerStaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "machine", "--address", address)
+		machine := startGuest(t, "tap0", address)
+		machine.pausesAfterAnswer.Store(true)
+		host.runRinglet("release", "machine")
+		host.requireGated(address)
+		waitUntil(t, "the guest has paused", machine.isPaused.Load)
+		host.requireGated(address)
+	})
+}
+
+func TestReleasedAddressOfAGuestWithAReceiveBacklogStaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("allocate", "machine", "--address", address)
+		machine := startGuest(t, "tap0", address)
+		host.sampleGuests()
+		machine.isThrottled.Store(true)
+		runCommand(t, "ip", "link", "set", "tap0", "txqueuelen", "20000")
+		sendFrames(t, "tap0", 10000)
+		host.runRinglet("release", "machine")
+		host.requireGated(address)
+		runCommand(t, "ip", "link", "set", "tap0", "down")
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }

@@ -89,7 +89,7 @@ type Snapshot struct {
 	allocations     []Allocation
 	boot            Boot
 	savesAttributes bool
-	// located holds the released allocations whose namespace the gate needs.
+	// located holds the released allocations that the gate still checks.
 	located []Allocation
 	changes changeCounter
 }
@@ -108,7 +108,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	released := slices.Concat(a.free.delayed.ToArray(), deferred.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
 	var located []Allocation
 	for offset, entry := range a.gated.entries {
-		if (entry.Namespace.IsKnown() || entry.configurationTimeout > 0) && a.savesAttributes {
+		if entry.ReleasedID != "" {
 			attributes := Attributes{Namespace: entry.Namespace, ConfigurationTimeout: entry.configurationTimeout}
 			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: attributes, Boot: entry.boot})
 		}
@@ -128,7 +128,9 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	sortByOffset(s.located)
 	for _, released := range s.located {
 		emit(entryAssign, encodeAssignment(buffer, released.ID, released.Offset))
-		emit(entryAttributes, encodeAttributes(buffer, &released))
+		if s.savesAttributes {
+			emit(entryAttributes, encodeAttributes(buffer, &released))
+		}
 		emit(entryRelease, encodeOffset(buffer, released.Offset))
 	}
 	sortByOffset(s.allocations)

@@ -1,9 +1,9 @@
 package netns
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,47 +20,66 @@ const (
 	batchInterval     = 2 * time.Millisecond
 )
 
-// FindGuestAddresses returns those of the IPv4 addresses for which a virtual machine behind a tap interface
-// of the caller's namespace answers ARP, and the indexes of the taps whose guest has not read all probes.
-// It returns at once if there is no such interface.
-func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (answered []netip.Addr, pausedTaps []int, _ error) {
+// Guest is the reaction of the virtual machine behind one tap interface to ARP probes.
+type Guest struct {
+	// Addresses holds those of the probed addresses that the guest has.
+	Addresses []netip.Addr
+	// IsReading means that the tap has queued every probe, and that in each round the guest has read as many frames.
+	IsReading bool
+	// IsCurrent means that, besides, no older frames can have delayed the probes: the guest
+	// has read nothing else, or has answered two rounds.
+	IsCurrent bool
+}
+
+// FindGuestAddresses probes the IPv4 addresses on each open tap interface of the caller's namespace,
+// and returns the guests by the index of their tap. It returns at once if there is no such interface.
+func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, error) {
 	if len(addresses) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
 	taps, err := s.listTaps()
 	if len(taps) == 0 || err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	protocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ARP))
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, int(protocol))
+	socket, err := openProbeSocket()
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EAFNOSUPPORT) {
-		return nil, nil, nil
+		return nil, nil
 	} else if err != nil {
-		return nil, nil, fmt.Errorf("open a socket for ARP probes: %w", err)
+		return nil, fmt.Errorf("open a socket for ARP probes: %w", err)
 	}
-	defer unix.Close(descriptor)
-	hasAnswered := map[netip.Addr]bool{}
+	defer unix.Close(socket.descriptor)
+	isLate, isBusy := map[int]bool{}, map[int]bool{}
 	for range probeCount {
 		for batch := range slices.Chunk(addresses, maxProbeBatchSize) {
 			for index, tap := range taps {
-				broadcast := unix.SockaddrLinklayer{Protocol: protocol, Ifindex: index, Halen: 6, Addr: [8]byte{255, 255, 255, 255, 255, 255}}
 				for _, address := range batch {
-					// RFC 5227: a request without a sender's address, which changes no ARP cache.
-					packet := slices.Concat([]byte{0, unix.ARPHRD_ETHER, 8, 0, 6, 4, 0, 1}, tap.hardwareAddress[:], make([]byte, 10), address.AsSlice())
-					_ = unix.Sendto(descriptor, packet, 0, &broadcast) // The guest may have stopped.
+					isLate[index] = socket.sendProbe(tap, address) != nil || isLate[index]
 				}
 			}
-			receiveSenders(descriptor, taps, hasAnswered, batchInterval)
+			socket.receiveSenders(taps, batchInterval)
 		}
-		receiveSenders(descriptor, taps, hasAnswered, probeInterval)
-	}
-	probedTaps, err := s.listTaps()
-	for index, tap := range probedTaps {
-		if before, wasProbed := taps[index]; wasProbed && tap.sentCount-before.sentCount < uint32(probeCount*len(addresses)) {
-			pausedTaps = append(pausedTaps, index)
+		socket.receiveSenders(taps, probeInterval)
+		previous := taps
+		if taps, err = s.listTaps(); err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(taps, func(index int, _ link) bool { return previous[index].index == 0 })
+		for index, tap := range taps {
+			readCount := int(tap.sentCount - previous[index].sentCount)
+			isLate[index], isBusy[index] = isLate[index] || readCount < len(addresses), isBusy[index] || readCount > len(addresses)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(addresses), func(address netip.Addr) bool { return !hasAnswered[address] }), pausedTaps, err
+	guests := make(map[int]Guest, len(taps))
+	for index := range taps {
+		guest := Guest{IsReading: !isLate[index], IsCurrent: !isLate[index] && !isBusy[index]}
+		for _, address := range addresses {
+			if replyCount, isSender := socket.replyCounts[guestAddress{index, address}]; isSender {
+				guest.Addresses, guest.IsCurrent = append(guest.Addresses, address), guest.IsCurrent || (guest.IsReading && replyCount > 1)
+			}
+		}
+		guests[index] = guest
+	}
+	return guests, nil
 }
 
 // listTaps returns, by index, the tap interfaces that a process has open.
@@ -83,28 +102,4 @@ func (s *Scanner) listTaps() (map[int]link, error) {
 		}
 	}
 	return taps, err
-}
-
-// receiveSenders adds to senders the source of each ARP packet that arrives on one of taps within timeout.
-func receiveSenders(descriptor int, taps map[int]link, senders map[netip.Addr]bool, timeout time.Duration) {
-	const senderOffset = 14
-	isGuestLink := map[int]bool{}
-	for index, tap := range taps {
-		// The packet of a bridged guest arrives on the bridge.
-		isGuestLink[index], isGuestLink[int(tap.masterIndex)] = true, true
-	}
-	var packet [senderOffset + 4]byte
-	for deadline := time.Now().Add(timeout); ; {
-		count, from, err := unix.Recvfrom(descriptor, packet[:], 0)
-		if origin, isLink := from.(*unix.SockaddrLinklayer); isLink && count == len(packet) && isGuestLink[origin.Ifindex] {
-			senders[netip.AddrFrom4([4]byte(packet[senderOffset:]))] = true
-		}
-		// A late reader still empties the queue, unless a flood keeps filling it.
-		remaining := time.Until(deadline)
-		if (err != nil && remaining <= 0) || remaining < -timeout {
-			return
-		} else if err != nil {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, int(remaining.Milliseconds())+1)
-		}
-	}
 }
