@@ -28,9 +28,9 @@ const (
 	batchDelay = 20 * time.Millisecond
 	// sendInterval separates two reports of one sort, and saveInterval two syncs of other hosts' counts.
 	sendInterval = 250 * time.Millisecond
-	saveInterval = 2 * time.Second
+	saveInterval = 500 * time.Millisecond
 	// syncDelay lets a busy host's next change sync those counts. A sync of their own would delay that change.
-	syncDelay = time.Second
+	syncDelay = 200 * time.Millisecond
 	// periodicInterval replaces sendInterval for the counts that their own hosts send to the fleet.
 	periodicInterval = time.Second
 	// A host does that periodicDelayPerMember for each member after a change, so the fleet sends 10 a second.
