@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -38,11 +39,20 @@ func TestDonorThatHasLostAnExportNeverServes(t *testing.T) {
 				d.waitUntil("the verification ends", func() bool { return restored.Successor != nil || restored.IsServing() })
 				d.NotNil(restored.Successor)
 				d.shouldDrop = nil
+				restored.Destroy()
 				if history.losesQuorum {
-					return // The donor is gone and a second voter must reboot, so a reclaim does not finish.
+					d.a[2].Start()
+					d.RunFor(promisedTimeout)
 				}
 				d.RunFor(settleTime)
 				d.NoError(d.a[1].Reclaim(true, previousID).Wait().Err)
+				if history.losesQuorum {
+					// N218: a voter has rebooted without a spare one, and only the donor's identity could close that gap.
+					gaps := getEpoch(d.a[1], previousID).Gaps
+					d.Len(gaps, 1)
+					d.EqualValues(epoch.Voters{previousID}, gaps[0].SilentVoters)
+					d.NoError(d.a[1].Recover().Wait().Err)
+				}
 				d.requireRecovery()
 			})
 		})
