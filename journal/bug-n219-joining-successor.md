@@ -6,12 +6,14 @@
 
 **Cause.** Nothing recorded a host that had not joined, so the fleet forgot it when its links timed out.
 
-**Fix.** Each host remembers the peers without a row that have a member's name, endpoint or machine ID (`audit/joiners.go`), and reports them with its scan. The reclaim is refused while one is silent. An entry ends when the joiner gets a row, or the member is fenced or answers a later round.
+**Fix.** Each host remembers the peers without a row that have a member's name, endpoint or machine ID (`protocol/joiners`), and reports them with its scan. The reclaim is refused while one is silent. An entry ends when the joiner gets a row, or the member is fenced or answers a later round.
 
-The entries are in memory, so the bug remains once every peer of the joiner has restarted or is silent too. A successor that never had a link equals [K31](bug-k31-false-declaration.md).
+The first fix kept the entries in memory, so the bug remained once every peer of the joiner had restarted or was silent too. From cluster version 4 they are in the log, and a peer floods one that is 1 to 2 s old.
 
-**Alternatives.** Logging the entries would cover restarts. It needs a new kind of log entry, and was not tried.
+**What remains.** The joiner and all its peers go silent before that flood. The other hosts have then received nothing that depends on the joiner, which equals [K31](bug-k31-false-declaration.md). A flood at once would leave only the network's delay, but would cost every host a sync for each ordinary reinstallation.
 
-**Test.** `TestReclaimWaitsForASuccessorThatHasNotJoined`, and the mutation `reclaim-ignores-silent-joiner`. `TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted` is the expected failure for the rest.
+**The other kinds of evidence.** `recover` waits for every machine of its inventory, so also for a joiner's: `TestRecoveryWaitsForASuccessorThatHasNotJoined`. The fence hook reports on machines and runs no scan. Its report that the joiner's machine is destroyed would be false evidence.
 
-**Cost.** One optional field in a report. A joiner has no identity to declare, so if it is gone too, the reclaim needs `--skip-silent`. The campaign's operator always passes that flag.
+**Tests.** `TestReclaimWaitsForASuccessorThatHasNotJoined`, `TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted`, `TestReclaimWaitsForAJoinerWhosePeersAreSilentToo`, and three mutations. `TestReclaimWaitsForAJoinerThatIsCutOffWithItsPeersAtOnce` is the expected failure.
+
+**Cost.** One optional field in a report, one kind of message and one kind of log entry. A joiner has no identity to declare, so if it is gone too, the reclaim needs `--skip-silent`. The campaign's operator always passes that flag.

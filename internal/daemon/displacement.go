@@ -12,13 +12,14 @@ import (
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/changecount"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/node"
 )
 
 // isReplicatedEntry implements storage.Options.IsReplicatedEntry. Every other kind records
 // the host's own state or a promise to a peer, such as a vote, and so must not be forgotten.
 func isReplicatedEntry(kind env.EntryKind) bool {
-	return kind&env.ComponentMask == env.ReplicaEntries || kind == changecount.EntryPeerCounts
+	return kind&env.ComponentMask == env.ReplicaEntries || kind == changecount.EntryPeerCounts || kind == joiners.EntryJoiner
 }
 
 // checkDisplacement implements storage.Options.CheckDisplacement.

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/changecount"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -20,6 +21,7 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 	for kind, expected := range map[env.EntryKind]storage.Outcome{
 		env.ReplicaEntries:          storage.IntactWithoutMirror,
 		changecount.EntryPeerCounts: storage.IntactWithoutMirror,
+		joiners.EntryJoiner:         storage.IntactWithoutMirror,
 		env.NodeEntries:             storage.StateArchived,
 		verification.EntryDeferral:  storage.StateArchived,
 		env.AllocatorEntries:        storage.StateArchived,

@@ -94,6 +94,11 @@ const (
 	KindEndpoint Kind = 0x70
 )
 
+// Package joiners.
+const (
+	KindJoiners Kind = 0x74
+)
+
 // Package overlay.
 const (
 	KindChallenge       Kind = 0x80

@@ -67,6 +67,8 @@ const (
 	FeatureDeferredSpace = Feature(Version4)
 	// FeatureUnroutedBlocks records for a new block that the operator has accepted no route to it.
 	FeatureUnroutedBlocks = Feature(Version4)
+	// FeatureDurableJoiners logs and floods the daemons that may have replaced a member, and have not joined.
+	FeatureDurableJoiners = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

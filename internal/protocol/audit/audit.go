@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/query"
 )
 
@@ -48,6 +49,7 @@ type Refusal struct {
 // Host is the rest of the local host.
 type Host struct {
 	DescribeSelf func() Self
+	ListJoiners  func() []joiners.Joiner
 	// ReadKernel calls done after a new scan, which Self.Kernel then describes. change may be zero.
 	ReadKernel func(change block.Change, done func(KernelState))
 }
@@ -77,8 +79,6 @@ type Auditor struct {
 	delayedReportCount int
 	// awaitsScan holds the IDs of the requests that wait for a scan.
 	awaitsScan map[uint64]bool
-	// joiners is in the order of the links.
-	joiners []Joiner
 }
 
 // New registers the auditor's handlers with network.
@@ -89,7 +89,5 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	messaging.Register(network, messaging.KindAuditPoll, a.handlePoll)
 	messaging.Register(network, messaging.KindAuditReport, a.handleReport)
-	network.Subscribe(messaging.Observer{Connected: a.recordJoiner})
-	state.Subscribe(a.pruneJoiners)
 	return a
 }

@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/view"
 )
 
@@ -32,7 +33,7 @@ type Inspection struct {
 	Unprotected []netip.Addr
 	Overlaps    overlap.Findings
 	LacksIPv6   bool
-	Joiners     []Joiner
+	Joiners     []joiners.Joiner
 }
 
 // InspectFleet has every host scan its namespaces, and judge them under the plan after change, which may

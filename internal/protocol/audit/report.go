@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/query"
 )
 
@@ -72,7 +73,7 @@ type report struct {
 	Fleet    fleetView `cbor:"13,keyasint,omitzero"`
 	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
 	// Joiners accompanies Unprotected, except from those daemons.
-	Joiners []Joiner `cbor:"15,keyasint,omitempty"`
+	Joiners []joiners.Joiner `cbor:"15,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -136,7 +137,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
-		answer.Overlaps, answer.LacksIPv6, answer.Joiners = kernel.Overlaps, kernel.LacksIPv6, a.joiners
+		answer.Overlaps, answer.LacksIPv6, answer.Joiners = kernel.Overlaps, kernel.LacksIPv6, a.host.ListJoiners()
 	}
 	space := a.local.CopySpace()
 	space.Held.AndNot(&space.Gated.Bitmap)

@@ -57,7 +57,7 @@ type Runner struct {
 // NewRunner must precede the start of host.
 func NewRunner(environment *env.Environment, host *node.Node, driver Driver) *Runner {
 	r := &Runner{environment: environment, node: host, driver: driver}
-	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ReadKernel: r.readKernel})
+	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ListJoiners: host.Joiners.ListJoiners, ReadKernel: r.readKernel})
 	return r
 }
 

@@ -3,12 +3,14 @@ package command_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/advice"
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
@@ -85,15 +87,58 @@ func TestReclaimSkipsADestroyedJoinerOnRequest(t *testing.T) {
 }
 
 func TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted(t *testing.T) {
-	cluster, hosts, previousID, _ := pauseJoiningSuccessor(t)
+	cluster, hosts, previousID, successor := pauseJoiningSuccessor(t)
 	for _, host := range hosts {
-		host.Crash()
-		host.Start()
+		host.Reboot()
 	}
 	cluster.RunFor(time.Minute)
+	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
+}
+
+// cutOffJoinerWithItsPeer returns a member, and an identity whose successor has had a link only to
+// one other member, for linkDuration. Both are now cut off.
+func cutOffJoinerWithItsPeer(t *testing.T, linkDuration time.Duration) (*simulator.Host, hostid.ID) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+	hosts, wiped := sites[0][:6], sites[0][6]
+	cluster.RunFor(10 * time.Second)
+	previousID, successor := wiped.ID(), wiped.WipeDisk()
+	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	wiped.Destroy()
+	cluster.Partition([]*simulator.Host{successor}, hosts[1:])
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(hosts[0].Node.Joiners.ListJoiners()) > 0 }))
+	cluster.RunFor(linkDuration)
+	cluster.ReplaceCuts(func() { cluster.Isolate(successor, hosts[0]) })
+	cluster.RunFor(time.Minute)
+	require.Zero(t, successor.ID())
+	return hosts[1], previousID
+}
+
+func TestReclaimWaitsForAJoinerWhosePeersAreSilentToo(t *testing.T) {
+	operator, previousID := cutOffJoinerWithItsPeer(t, 2500*time.Millisecond)
+	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+}
+
+// No reachable host has received a message that depends on the joiner.
+func TestReclaimWaitsForAJoinerThatIsCutOffWithItsPeersAtOnce(t *testing.T) {
+	operator, previousID := cutOffJoinerWithItsPeer(t, 0)
 	var violation error
-	if hosts[0].Reclaim(true, previousID).Wait().Err == nil {
+	if operator.Reclaim(true, previousID).Wait().Err == nil {
 		violation = fmt.Errorf("%s was declared destroyed without a scan of its machine", previousID)
 	}
 	knownbug.ExpectFailure(t, "N219", violation)
+}
+
+// The inventory lists the joiner's machine, so a recovery needs no list of joiners.
+func TestRecoveryWaitsForASuccessorThatHasNotJoined(t *testing.T) {
+	cluster, hosts, previousID, successor := pauseJoiningSuccessor(t)
+	simulator.DestroyHosts(hosts[2:]...)
+	cluster.RunFor(time.Minute)
+	waiting := hosts[0].Recover().Wait()
+	require.ErrorIs(t, waiting.Err, simulator.ErrRecoveryIncomplete)
+	require.True(t, slices.ContainsFunc(waiting.Result.Awaited, func(wait api.RecoverWait) bool { return wait.Name == successor.Config.Name }))
+	require.Positive(t, hosts[0].Node.Replica.Ring().CountOwned(previousID))
+	successor.Kernel.Network = overlap.Network{}
+	successor.Resume()
+	require.NoError(t, hosts[0].Recover().Wait().Err)
+	require.Zero(t, hosts[0].Node.Replica.Ring().CountOwned(previousID))
 }

@@ -24,6 +24,7 @@ import (
 	"ringlet/internal/protocol/claims"
 	"ringlet/internal/protocol/endpoints"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
@@ -97,6 +98,7 @@ type Node struct {
 	Endpoints  *endpoints.Directory
 
 	ChangeCounts *changecount.Table
+	Joiners      *joiners.List
 
 	config      Config
 	environment *env.Environment
@@ -154,6 +156,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
+	n.Joiners = joiners.New(environment, n.Network, n.Replica)
 	return n
 }
 
@@ -196,6 +199,7 @@ func (n *Node) Start(progress verification.Progress) error {
 	n.restrictUnconfirmed()
 	n.ChangeCounts.Start(self.Node, progress.Phase == verification.Confirmed)
 	n.deferral.Start()
+	n.Joiners.Start()
 	n.Overlay.Start(self)
 	n.Founder.Start(self)
 	n.Membership.Start(self)

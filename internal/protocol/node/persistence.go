@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/changecount"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/verification"
 )
 
@@ -28,6 +29,8 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 		return n.Founder.Restore(payload)
 	case changecount.EntryPeerCounts:
 		return n.ChangeCounts.Restore(payload)
+	case joiners.EntryJoiner:
+		return n.Joiners.Restore(payload)
 	case verification.EntryDeferral:
 		return n.deferral.Restore(payload)
 	}
@@ -63,4 +66,5 @@ func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
 	n.Ownership.EmitSnapshot(emit)
 	n.ChangeCounts.EmitSnapshot(emit)
 	n.deferral.EmitSnapshot(emit)
+	n.Joiners.EmitSnapshot(emit)
 }

@@ -1,0 +1,203 @@
+// Package joiners remembers the daemons that may have replaced a member on its machine, and have no
+// row yet. No member table names such a daemon, so only this list tells that it exists once it is silent.
+package joiners
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+)
+
+// EntryJoiner holds a change as CBOR.
+const EntryJoiner = env.NodeEntries + 3
+
+const (
+	// maxJoinerCount limits the joiners that one host remembers.
+	maxJoinerCount = 4096
+	maxFieldBytes  = 1024
+	// A peer floods a joiner that has no row after once to twice floodDelay, unless another peer has.
+	floodDelay = time.Second
+)
+
+// Joiner is a daemon without a row that has had a link, and may run on the machine of a member.
+type Joiner struct {
+	Node     hostid.Node `cbor:"1,keyasint"`
+	Name     string      `cbor:"2,keyasint"`
+	Endpoint string      `cbor:"3,keyasint"`
+	// Predecessor is that member.
+	Predecessor hostid.ID `cbor:"4,keyasint"`
+	// LinkedEpoch is the number of the newest epoch of the predecessor's domain when the link opened.
+	LinkedEpoch uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+// change ends the entry with the predecessor and endpoint of Joiner, and adds Joiner unless IsRemoved.
+type change struct {
+	Joiner    Joiner `cbor:"1,keyasint"`
+	IsRemoved bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// List holds the joiners that this host or a peer has had a link to.
+type List struct {
+	environment *env.Environment
+	network     messaging.Network
+	state       *replica.Replica
+	floodTask   *env.Task
+	// joiners is in the order of their arrival. unflooded holds those that only their own peers know.
+	joiners, unflooded []Joiner
+}
+
+// New registers the list's handlers with network.
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica) *List {
+	l := &List{environment: environment, network: network, state: state}
+	l.floodTask = env.NewTask(environment, l.floodJoiners)
+	messaging.Register(network, messaging.KindJoiners, l.handleFlood)
+	network.Subscribe(messaging.Observer{Connected: l.recordLink})
+	return l
+}
+
+// Start follows the replay of the log.
+func (l *List) Start() {
+	l.pruneJoiners()
+	l.state.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil {
+			l.pruneJoiners()
+		}
+	})
+}
+
+// ListJoiners returns a copy of the list.
+func (l *List) ListJoiners() []Joiner { return slices.Clone(l.joiners) }
+
+func (l *List) recordLink(peer messaging.Peer) {
+	if l.state.HasMember(peer.Node) {
+		return
+	}
+	for _, newest := range l.state.Epochs() {
+		for _, predecessor := range listPredecessors(newest, peer) {
+			joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, newest.Number}
+			if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
+				if l.unflooded = append(l.unflooded, joiner); !l.floodTask.IsScheduled() {
+					l.floodTask.Reschedule(floodDelay + l.environment.DrawDelay(floodDelay))
+				}
+			}
+		}
+	}
+}
+
+func (l *List) floodJoiners() {
+	l.unflooded = slices.DeleteFunc(l.unflooded, func(joiner Joiner) bool { return !slices.Contains(l.joiners, joiner) })
+	if len(l.unflooded) == 0 {
+		return
+	}
+	if delay := l.network.DrawFloodDelay(); delay > 0 {
+		l.floodTask.Reschedule(delay)
+		return
+	}
+	l.network.Broadcast(messaging.Fleet, messaging.KindJoiners, l.unflooded)
+	l.unflooded = nil
+}
+
+func (l *List) handleFlood(_ hostid.Node, flooded *[]Joiner) error {
+	isTooLong := func(joiner Joiner) bool { return max(len(joiner.Name), len(joiner.Endpoint)) > maxFieldBytes }
+	if len(*flooded) > maxJoinerCount || slices.ContainsFunc(*flooded, isTooLong) {
+		return errors.New("joiners: a flood exceeds maxJoinerCount, or a name or endpoint exceeds maxFieldBytes")
+	}
+	for _, joiner := range *flooded {
+		l.addJoiner(joiner)
+		l.unflooded = slices.DeleteFunc(l.unflooded, func(own Joiner) bool { return own == joiner })
+	}
+	return nil
+}
+
+// addJoiner reports whether joiner is new. A later process with the same endpoint replaces an earlier one.
+func (l *List) addJoiner(joiner Joiner) bool {
+	isLater := func(known Joiner) bool { return hasSameKey(known, joiner) && known.LinkedEpoch > joiner.LinkedEpoch }
+	if l.isObsolete(joiner) || slices.Contains(l.joiners, joiner) || slices.ContainsFunc(l.joiners, isLater) {
+		return false
+	}
+	l.commitChange(change{Joiner: joiner})
+	return true
+}
+
+func hasSameKey(first, second Joiner) bool {
+	return first.Predecessor == second.Predecessor && first.Endpoint == second.Endpoint
+}
+
+func (l *List) commitChange(next change) {
+	l.applyChange(next)
+	if l.state.Supports(replica.FeatureDurableJoiners) {
+		l.environment.Log.AppendDurable(EntryJoiner, codec.Encode(next))
+	}
+}
+
+func (l *List) applyChange(next change) {
+	l.joiners = slices.DeleteFunc(l.joiners, func(known Joiner) bool { return hasSameKey(known, next.Joiner) })
+	if !next.IsRemoved {
+		l.joiners = append(l.joiners, next.Joiner)
+		l.joiners = l.joiners[max(0, len(l.joiners)-maxJoinerCount):]
+	}
+}
+
+// listPredecessors returns the members with the name, endpoint or machine ID of peer. A machine ID
+// of members with different names was copied with an image, and identifies none.
+func listPredecessors(newest *epoch.Epoch, peer messaging.Peer) (predecessors []hostid.ID) {
+	var onMachine []hostid.ID
+	namesOnMachine := map[string]bool{}
+	for _, member := range newest.Members {
+		if strings.EqualFold(member.Name, peer.Name) || member.Endpoint == peer.Endpoint {
+			predecessors = append(predecessors, member.ID)
+		}
+		if newest.Site == peer.Site && peer.MachineID != "" && member.MachineID == peer.MachineID {
+			onMachine, namesOnMachine[member.Name] = append(onMachine, member.ID), true
+		}
+	}
+	if len(namesOnMachine) == 1 {
+		predecessors = append(predecessors, onMachine...)
+	}
+	return predecessors
+}
+
+func (l *List) pruneJoiners() {
+	for _, joiner := range l.ListJoiners() {
+		if l.isObsolete(joiner) {
+			l.commitChange(change{Joiner: joiner, IsRemoved: true})
+		}
+	}
+}
+
+// isObsolete reports whether joiner has a row, or its predecessor is fenced or has run after the link opened.
+func (l *List) isObsolete(joiner Joiner) bool {
+	newest := l.state.Epoch(joiner.Predecessor.Domain)
+	if l.state.HasMember(joiner.Node) || newest == nil {
+		return true
+	}
+	member := newest.FindMember(joiner.Predecessor)
+	return member == nil || member.State == epoch.Fenced || newest.GetInterval(member).LastAnswered > joiner.LinkedEpoch+1
+}
+
+// Restore replays an EntryJoiner.
+func (l *List) Restore(payload []byte) error {
+	var saved change
+	err := codec.Decode(payload, &saved)
+	if err == nil {
+		l.applyChange(saved)
+	}
+	return err
+}
+
+// EmitSnapshot emits the list, unless an older daemon may have to read the log.
+func (l *List) EmitSnapshot(emit env.Emit) {
+	if l.state.Supports(replica.FeatureDurableJoiners) {
+		for _, joiner := range l.joiners {
+			emit(EntryJoiner, codec.Encode(change{Joiner: joiner}))
+		}
+	}
+}
