@@ -1,13 +1,15 @@
-# N102: a borrowed voter cannot leave while the borrowing site is cut off
+# N102: a borrowed voter could not leave while the borrowing site was cut off
 
 **Found by.** A model that acted as a tester, and had written none of the code.
 
-**Symptom.** `leave` on a host of a healthy site is refused, because a site of two hosts has borrowed it as its third voter.
+**Symptom.** `leave` on a host of a healthy site was refused, because a site of two hosts had borrowed it as its third voter. The documents promise that another site's lost quorum prevents no leave.
 
-**Cause.** The host waits until every domain in which it votes has replaced it.
+**Cause.** The host waited until every domain in which it votes had replaced it.
 
-**Fix.** None; the bug is open. Let the voters be b-1, b-2 and the leaver. If both others are only cut off, they keep their quorum without it. If b-1 is destroyed and b-2 is cut off, its leave ends that quorum for good, and the site needs `recover`. The leaver sees the same silence in both cases. So no rule for when to leave both lets it go and never costs a site its quorum. Handing its vote to another host without a round would, but that changes the consensus protocol, and was not attempted.
+**Fix.** It does not wait for another domain that fails the poll before the leave, if that domain's own active members are a quorum. To that domain the leaver is a destroyed voter, which no safety rule excludes. The condition counts no other borrowed voter, so it holds if several leave at once.
 
-**Test.** `TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff` is an expected failure.
+A site of one host needs both borrowed voters or its own host to replace one. The leave is still refused if that host and the other borrowed voter are both silent, because the site would otherwise depend on a host that may be leaving too. It is also refused if the cut begins after the poll, and then succeeds when it is repeated.
 
-**Cost.** None.
+**Tests.** `TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff` and `TestBorrowedVoterCompletesItsLeaveAfterARestart`.
+
+**Cost.** If one of the two hosts is destroyed before the site has replaced the leaver, the site needs `recover`: `TestRecoveryServesASiteThatLosesAHostAfterItsBorrowedVoterHasLeft`. The leaver sees the same silence in both cases, so only a handover of its vote without a round could avoid that.
