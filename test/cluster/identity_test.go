@@ -103,7 +103,7 @@ func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
 func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
-	require.NoError(t, seed.EraseState())
+	f.reinstallHost(seed)
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
 	foreignID := f.getClusterID(seed)

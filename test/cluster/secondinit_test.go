@@ -2,17 +2,40 @@ package cluster_test
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/daemon"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/testbed/cluster"
 )
+
+// reinstallHost leaves host only its key and its settings.
+func (f *fixture) reinstallHost(host *cluster.Host) {
+	require.NoError(f.t, host.EraseState())
+	require.NoError(f.t, os.RemoveAll(host.Flags["key-file"]+daemon.FoundingRecordSuffix))
+}
+
+func TestInitOnACutOffFounderThatHasLostItsDataDirectoryFoundsNothing(t *testing.T) {
+	t.Parallel()
+	f, seed := startClusterWithOneSeed(t)
+	expected := f.getClusterID(seed)
+	require.NoError(t, seed.EraseState())
+	f.isolateHosts(seed.Name)
+	require.NoError(t, seed.Start(f.newContext()))
+	_, err := seed.RunCommand(f.newContext(), "init")
+	require.ErrorContains(t, err, "belonged to cluster "+expected)
+	require.NoError(t, f.Heal())
+	require.NoError(t, seed.WaitUntilServing(f.newContext()))
+	require.Equal(t, expected, f.getClusterID(seed))
+}
 
 func TestInitOnACutOffReinstalledSeedFoundsNothing(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
-	require.NoError(t, seed.EraseState())
+	f.reinstallHost(seed)
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
 	var violation error
