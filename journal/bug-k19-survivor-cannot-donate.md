@@ -8,6 +8,8 @@
 
 **Why some lock is needed.** The release rests on reports, and a host that has reported cannot tell whether the release has been decided behind a cut. So it must not move those ranges until it learns the result.
 
-**Not tried.** The lock could start later, once every machine has answered a first poll. A machine in repair would then lock nothing, though one that fails between the two polls still would. That adds a phase to the protocol that has given the most duplicates, to shorten a stall that ends with the release.
+**Second attempt.** A prototype closed no domain while a listed machine was silent. The survivor then donated, but `recover` never finished in a fleet that always has a host in repair: `TestInventoryOfNamesFinishesWhileSomeHostIsAlwaysInRepair` failed. It was not landed.
+
+**Why no later lock can work.** The documents promise that `recover` finishes once every listed machine has answered once, at any time. Two survivors may answer and be cut off together before the last machine does. The release must then rest on those first answers, and the survivors cannot tell that history from one in which the last machine is still in repair. So the lock must begin with the first answer.
 
 **What changed.** The refusal advised adding a block. It now says that a site is closed, and that `recover` must finish. Expected failure: `TestSurvivorDonatesBeforeTheRelease`.

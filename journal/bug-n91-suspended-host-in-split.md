@@ -15,7 +15,9 @@
 
 S is suspended. X later goes silent, and is destroyed. In one history S is switched off throughout. In the other it runs beside X behind a cut, and gets addresses from it. The majority sees the same messages in both. P11 and P48 require it to reclaim X in the first, which gives duplicates in the second.
 
-The other direction has no such proof. S could donate if its own reclaim waited for every host that has gone silent since its suspension. That weakens P48 for every host that is declared late, and needs directed links in the retirement rule. It was not built.
+## Why it cannot donate
+
+S is suspended. Much later X is cut off, and stays so. In one history S was destroyed when it went silent. In the other it starts beside X, gives it addresses, and is destroyed then. The majority sees the same messages in both, and the evidence against S is true in both. P48 makes only a host that went silent at about the same time a blocker, so P46 requires the reclaim of S in the first, which gives duplicates in the second. A donation is thus possible only with a weaker promise: that every host that has gone silent since blocks the reclaim.
 
 ## What changed
 

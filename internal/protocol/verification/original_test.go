@@ -84,3 +84,26 @@ func TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	knownbug.ExpectFailure(t, "N217", successor.Allocate(id).Wait().Err)
 }
+
+// The successor's empty state learns of the block only from a peer.
+func TestOriginalKeepsAnAllocationOfAnAddedBlock(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	original := hosts[2]
+	require.NoError(t, hosts[0].AddBlock("10.64.0.0/24").Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, original.Claim(cluster.Block.Size()+9).Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	expected := listOffsetsByID(original)
+	cluster.Isolate(original)
+	original.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	clone := original.Clone(original.Disk.CopyImage())
+	clone.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	clone.CutPower()
+	successor := healOriginal(t, cluster, original, clone)
+	cluster.RunFor(time.Second)
+	successor.Crash()
+	successor.Start()
+	require.Equal(t, expected, listOffsetsByID(successor))
+}
