@@ -8,8 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/daemon"
+	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/testing/knownbug"
 )
+
+// foundSecondCluster gives a host without its disk an identity. It first removes the record that prevents that.
+func foundSecondCluster(t *testing.T, host *daemontest.Host) *daemontest.Host {
+	require.NoError(t, os.Remove(host.Config.KeyFile+daemon.FoundingRecordSuffix))
+	return host.InitCluster()
+}
 
 // Renames leave no mount record.
 func TestLateMountKeepsTheAllocationsOfBothStates(t *testing.T) {
@@ -20,7 +28,7 @@ func TestLateMountKeepsTheAllocationsOfBothStates(t *testing.T) {
 	directory := host.Config.Storage.DataDirectory
 	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
 	rebootHost(t, host)
-	later := host.InitCluster().MustAllocate("later")
+	later := foundSecondCluster(t, host).MustAllocate("later")
 	host.Stop()
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, directory+"-unmounted", unix.RENAME_EXCHANGE))
 	addresses := host.Start().ListAddresses()

@@ -56,7 +56,7 @@ func TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk(t *testing.T
 		rebootHost(t, host)
 	}
 	rebootOnOtherDirectory("second-boot")
-	host.InitCluster().MustAllocate("without-disk")
+	foundSecondCluster(t, host).MustAllocate("without-disk")
 	rebootOnOtherDirectory("third-boot")
 	host.WaitUntilServing()
 	expected := host.MustAllocate("on-disk")
