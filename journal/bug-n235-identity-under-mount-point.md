@@ -8,7 +8,7 @@
 
 Every late-mount bug (N10, N108, N193, N196, N234 and this one) has the same deeper cause: a daemon serves from the directory under the mount point. Two states then hold acknowledged entries, and no choice between them is right.
 
-**Fix.** Before the store acknowledges a local entry on a mounted disk, it writes a *mount record* beside the mount point, on the parent filesystem. `Open` fails with `ErrUnmounted` while a record names the data directory and nothing is mounted there. systemd and the Kubernetes agent repeat the start. `reset` and `adopt-state` remove the record.
+**Fix.** Before the store acknowledges a local entry on a mounted disk, it writes a *mount record* beside the mount point, on the parent filesystem. `Open` fails with `ErrUnmounted` while a record names the data directory and nothing is mounted there. systemd and the Kubernetes agent repeat the start. `adopt-state` removes the record; for `reset`, see [N262](bug-n262-reset-before-mount.md).
 
 **Proof.** A fork needs a local entry on the disk, and a later one under the mount point. The record is durable before the first. Every start checks it before the second, and a running daemon refuses an unmount (N9). So the second entry needs an operator's command.
 

@@ -36,8 +36,14 @@ func (d *directories) checkMounted(current location) error {
 		return nil
 	}
 	if d.location.isUncovered(current) {
-		return newUnmountedError(d.location.MountPoint)
+		return fmt.Errorf("%w; mount a working disk at %s, or, if no boot will mount one there again, stop the daemon and run `ringlet adopt-state`, "+
+			"or `ringlet reset` if the state is lost", ErrUnmounted, d.location.MountPoint)
 	}
+	return d.checkMountRecords(current)
+}
+
+// checkMountRecords returns ErrUnmounted if a mount record names a disk that is missing at current.
+func (d *directories) checkMountRecords(current location) error {
 	for _, mountPoint := range listRecordableMountPoints(current.ResolvedPath) {
 		if len(mountPoint) <= len(current.MountPoint) {
 			break
@@ -45,15 +51,12 @@ func (d *directories) checkMounted(current location) error {
 		if isRecorded, err := d.hasMountRecord(mountPoint, current.ResolvedPath); err != nil {
 			return err
 		} else if isRecorded {
-			return fmt.Errorf("according to %s, %w", formatMountRecordPath(mountPoint), newUnmountedError(mountPoint))
+			return fmt.Errorf("%w; mount a working disk at %s. If no boot will mount one there again, copy its files to %s and run `ringlet adopt-state`; "+
+				"or delete %s, and then run `ringlet reset` unless an older release has already adopted that copy",
+				ErrUnmounted, mountPoint, d.dataDirectory, formatMountRecordPath(mountPoint))
 		}
 	}
 	return nil
-}
-
-func newUnmountedError(mountPoint string) error {
-	return fmt.Errorf("%w; mount a working disk at %s, or, if no boot will mount one there again, stop the daemon and run `ringlet adopt-state`, "+
-		"or `ringlet reset` if the state is lost", ErrUnmounted, mountPoint)
 }
 
 // recordMount must precede the acknowledgement of a local entry at d.location. A failure is

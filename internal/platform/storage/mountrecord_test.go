@@ -92,7 +92,8 @@ func TestHostContinuesWithoutItsRecordedDisk(t *testing.T) {
 		host.requireSurvivesReboot()
 	})
 	t.Run("reset", func(t *testing.T) {
-		host, _ := rebootWithoutDisk(t, "ringlet")
+		host, disk := rebootWithoutDisk(t, "ringlet")
+		require.NoError(t, os.Remove(formatMountRecordPath(disk.mountPoint)))
 		require.NoError(t, Reset(host.options))
 		host.openStore(Fresh)
 		host.requireSurvivesReboot()
@@ -104,6 +105,30 @@ func TestHostContinuesWithoutItsRecordedDisk(t *testing.T) {
 		host.openStore(IntactWithoutMirror)
 		host.requireSurvivesReboot()
 	})
+}
+
+func TestResetIsRefusedWhileTheRecordedDiskIsNotMounted(t *testing.T) {
+	host, disk := rebootWithoutDisk(t, "ringlet")
+	err := Reset(host.options)
+	require.ErrorIs(t, err, ErrUnmounted)
+	require.ErrorContains(t, err, "delete "+formatMountRecordPath(disk.mountPoint))
+	disk.mountDisk()
+	require.NoError(t, Reset(host.options))
+	host.openStore(Fresh)
+}
+
+// A release without mount records leaves the record when it adopts a state.
+func TestStateThatAnOlderReleaseHasMovedOffItsDiskOpensWithoutTheRecord(t *testing.T) {
+	host, disk := rebootWithoutDisk(t, "")
+	recordPath := formatMountRecordPath(disk.mountPoint)
+	record, err := os.ReadFile(recordPath)
+	require.NoError(t, err)
+	host.runScript(fmt.Sprintf("cp -a %q/. data", disk.source))
+	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+	require.ErrorContains(t, AdoptState(host.options), "delete "+recordPath)
+	require.NoError(t, os.Remove(recordPath))
+	host.openStore(IntactWithoutMirror)
 }
 
 func TestBindMountOfASandboxIsNotRecorded(t *testing.T) {

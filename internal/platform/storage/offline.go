@@ -13,11 +13,18 @@ import (
 var ErrAmbiguousAdoption = errors.New("nothing was changed, because the data directory holds two states")
 
 // Reset archives the state and removes the mirror, so that the next Open
-// reports Fresh. It fails with ErrLocked while the daemon runs.
+// reports Fresh. It fails with ErrLocked while the daemon runs, and with
+// ErrUnmounted while a recorded disk, whose state it would miss, is not mounted.
 func Reset(options Options) error {
 	return runOffline(options, func(w *writer) error {
-		_, err := w.abandonState(causeReplaced, "the operator reset the state")
+		directory, err := w.readLocation()
+		if err == nil {
+			err = w.checkMountRecords(directory)
+		}
 		if err != nil {
+			return err
+		}
+		if _, err := w.abandonState(causeReplaced, "the operator reset the state"); err != nil {
 			return err
 		}
 		return errors.Join(w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName)), w.removeMountRecords())
@@ -36,8 +43,8 @@ func AdoptState(options Options) error {
 		if err != nil {
 			return err
 		}
-		isUnmounted := w.checkMounted(directory) != nil
-		if isUnmounted {
+		mountErr := w.checkMounted(directory)
+		if mountErr != nil {
 			w.isUnmountAccepted = true
 			_, isOwnMirror, err := w.readMirror(directory)
 			if err != nil {
@@ -69,9 +76,8 @@ func AdoptState(options Options) error {
 			return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
 				"is the one that you moved, and is no clone of another host, add `--set-aside %s`", ErrAmbiguousAdoption, archivePath, filepath.Base(archivePath))
 		}
-		if current.cause == "" && isUnmounted {
-			return fmt.Errorf("cannot adopt the state in %s: it was under the mount point, and the unmounted disk has the current one; "+
-				"copy that here, or run `ringlet reset`", w.dataDirectory)
+		if current.cause == "" && mountErr != nil {
+			return fmt.Errorf("cannot adopt the state in %s, which may be an old one from under the mount point: %w", w.dataDirectory, mountErr)
 		}
 		if current.cause == "" {
 			return nil
