@@ -90,7 +90,10 @@ func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle f
 func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	result := make(chan gate.Scan, 1)
 	s.scans <- func() {
-		result <- s.readNamespaces(ticket)
+		scan := s.readNamespaces(ticket)
+		s.instance.recordStaleFlows(ticket, scan)
+		s.instance.awaitPortRemoval(ticket, scan)
+		result <- scan
 		s.instance.loop.Post(func() {
 			if len(result) > 0 {
 				done(<-result)

@@ -2,8 +2,12 @@ package daemon
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +29,7 @@ const (
 	shortFlowRetention = 2 * time.Second
 	// flowCheckInterval limits how long flows remain after their address has moved to another host.
 	flowCheckInterval = 100 * time.Millisecond
-	// flowDeletionTimeout limits the wait for a deletion, from a request's arrival or the end of a leave.
+	// flowDeletionTimeout limits the wait for a deletion, from a request's arrival or the stop of the instance.
 	flowDeletionTimeout = time.Second
 )
 
@@ -36,6 +40,8 @@ type staleFlows struct {
 	mutex    sync.Mutex
 	byOffset map[block.Offset]*flowOwner
 	wakeups  chan struct{}
+	// directory, unless empty, has a file for each element of byOffset, so that a crash loses none.
+	directory string
 }
 
 // flowOwner describes the last holder of an address.
@@ -51,15 +57,21 @@ func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, 
 	for _, released := range gated {
 		switch offset := released.Offset; {
 		// An earlier scan may have missed the address, because its search was pending.
-		case len(scan.Configured[offset]) > 0 || slices.Contains(scan.Attached, offset):
+		case isFoundInScan(offset, scan):
 			f.mutex.Lock()
-			delete(f.byOffset, offset)
+			if owner := f.byOffset[offset]; owner != nil {
+				f.removeOwner(offset, owner)
+			}
 			f.mutex.Unlock()
 		// A restart gates addresses again that have long been in use on other hosts.
 		case scan.Err == nil && ownsOffset(local, offset):
 			f.addOwner(offset, released.ReleasedID)
 		}
 	}
+}
+
+func isFoundInScan(offset block.Offset, scan gate.Scan) bool {
+	return len(scan.Configured[offset]) > 0 || slices.Contains(scan.Attached, offset)
 }
 
 // listUnlocatedAddresses returns the gated addresses without a recorded namespace, which include those of a restored snapshot.
@@ -84,13 +96,39 @@ func (f *staleFlows) addOwner(offset block.Offset, id string) {
 		f.requestCheck()
 	}
 	f.byOffset[offset] = &flowOwner{id, time.Now(), make(chan struct{})}
+	if f.directory != "" && os.MkdirAll(f.directory, 0o700) == nil {
+		// A full runtime directory must not keep the address gated.
+		_ = os.WriteFile(f.getPath(offset), []byte(id), 0o600)
+	}
 }
 
-// removeOwner requires the mutex.
+// removeOwner requires the mutex. A repeated call does nothing.
 func (f *staleFlows) removeOwner(offset block.Offset, owner *flowOwner) {
-	if close(owner.removed); f.byOffset[offset] == owner {
-		delete(f.byOffset, offset)
+	if !isClosed(owner.removed) {
+		close(owner.removed)
 	}
+	if f.byOffset[offset] == owner {
+		if delete(f.byOffset, offset); f.directory != "" {
+			_ = os.Remove(f.getPath(offset))
+		}
+	}
+}
+
+func (f *staleFlows) getPath(offset block.Offset) string {
+	return filepath.Join(f.directory, strconv.FormatUint(uint64(offset), 10))
+}
+
+// loadOwners restores the owners that an earlier instance has left in directory. It precedes every other call.
+func (f *staleFlows) loadOwners(directory string) {
+	f.wakeups = make(chan struct{}, 1)
+	files, _ := os.ReadDir(directory)
+	for _, file := range files {
+		if offset, err := strconv.ParseUint(file.Name(), 10, 32); err == nil {
+			id, _ := os.ReadFile(filepath.Join(directory, file.Name()))
+			f.addOwner(block.Offset(offset), string(id))
+		}
+	}
+	f.directory = directory
 }
 
 func (f *staleFlows) requestCheck() {
@@ -134,25 +172,28 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 	return due
 }
 
-// deleteDueFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
-func (f *staleFlows) deleteDueFlows(local *allocator.Allocator) (remainingCount int, _ error) {
-	due := f.selectDueOwners(local)
-	err := conntrack.DeleteFlows(listFlowAddresses(due, local.Plan()))
+// deleteFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
+func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block.Plan) (remainingCount int, _ error) {
+	err := conntrack.DeleteFlows(listFlowAddresses(owners, plan))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for offset, owner := range due {
+	for offset, owner := range owners {
 		f.removeOwner(offset, owner)
 	}
 	return len(f.byOffset), err
 }
 
-// deleteAllFlows follows a leave, after which no daemon on this host would delete them.
+// deleteAllFlows runs when the instance stops. No daemon follows a leave, and one of an older release
+// would leave the files in place until they name the addresses of running containers.
 func (f *staleFlows) deleteAllFlows(plan *block.Plan) error {
 	f.mutex.Lock()
-	addresses := listFlowAddresses(f.byOffset, plan)
+	owners := maps.Clone(f.byOffset)
 	f.mutex.Unlock()
 	result := make(chan error, 1)
-	go func() { result <- conntrack.DeleteFlows(addresses) }()
+	go func() {
+		_, err := f.deleteFlows(owners, plan)
+		result <- err
+	}()
 	select {
 	case err := <-result:
 		return err
@@ -163,6 +204,10 @@ func (f *staleFlows) deleteAllFlows(plan *block.Plan) error {
 
 func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (addresses []netip.Addr) {
 	for offset := range owners {
+		// A loaded offset may be of another cluster's plan.
+		if offset >= plan.Size() {
+			continue
+		}
 		if addresses = append(addresses, plan.ToAddress(offset)); plan.IPv6Prefix.IsValid() {
 			addresses = append(addresses, plan.ToIPv6Address(offset))
 		}
@@ -170,33 +215,31 @@ func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (ad
 	return addresses
 }
 
-// startFlowDeletion returns scanner, which may be nil, extended by recordScan.
+// startFlowDeletion loads the saved owners unless scanner is nil, and returns scanner.
 func (i *instance) startFlowDeletion(scanner gate.Scanner) gate.Scanner {
-	if scanner == nil {
-		return nil
+	if scanner != nil {
+		i.runtimes.flows.loadOwners(filepath.Join(i.config.Storage.RuntimeDirectory, "stale-flows"))
 	}
-	i.runtimes.flows.wakeups = make(chan struct{}, 1)
-	// The instance does not wait for this goroutine, which the kernel can block.
-	go i.runFlowDeletion()
-	return func(ticket allocator.ScanTicket, done func(gate.Scan)) {
-		scanner(ticket, func(scan gate.Scan) {
-			gated := ticket.Located
-			// With --scan peers, other daemons share the conntrack table, so only a namespace shows that a flow is this host's.
-			if strings.EqualFold(i.config.Runtimes.Scan, "all") {
-				gated = append(listUnlocatedAddresses(ticket, i.node.Allocator), gated...)
-			}
-			i.runtimes.flows.recordScan(gated, scan, i.node.Allocator)
-			done(scan)
-		})
-	}
+	return scanner
 }
 
+// recordStaleFlows runs off the event loop, before scan passes any address through the gate.
+func (i *instance) recordStaleFlows(ticket allocator.ScanTicket, scan gate.Scan) {
+	gated := ticket.Located
+	// With --scan peers, other daemons share the conntrack table, so only a namespace shows that a flow is this host's.
+	if strings.EqualFold(i.config.Runtimes.Scan, "all") {
+		gated = append(listUnlocatedAddresses(ticket, i.node.Allocator), gated...)
+	}
+	i.runtimes.flows.recordScan(gated, scan, i.node.Allocator)
+}
+
+// runFlowDeletion requires the restored state.
 func (i *instance) runFlowDeletion() {
 	flows, failureLog := &i.runtimes.flows, rate.Sometimes{Interval: time.Hour}
 	timer := time.AfterFunc(time.Hour, flows.requestCheck)
 	timer.Stop()
 	consumeQueue(i.lifetime.Done(), flows.wakeups, func(struct{}) {
-		remainingCount, err := flows.deleteDueFlows(i.node.Allocator)
+		remainingCount, err := flows.deleteFlows(flows.selectDueOwners(i.node.Allocator), i.node.Allocator.Plan())
 		if err != nil {
 			failureLog.Do(func() { i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
 		}

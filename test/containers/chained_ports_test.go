@@ -1,11 +1,13 @@
 package containers
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,6 +103,28 @@ func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
 			host.attachContainer(next)
 			require.NotContains(t, listNATRules(t), "--to-destination")
 			host.deleteContainer(next)
+		}
+	})
+}
+
+func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t)
+		// The daemon's periodic removal can precede one move, but not all.
+		for index, mainPlugin := range []string{"ptp", vethPlugin, "ptp"} {
+			hostPort := fmt.Sprint(8081 + index)
+			namespace, _ := publishThroughChain(t, local, mainPlugin, hostPort)
+			address := local.listAllocations()["cni/pods/"+hostPort+"/eth0"]
+			namespace.Run("ip", "link", "delete", "eth0")
+			startTime := time.Now()
+			require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+			next := pluginCall{command: "ADD", containerID: hostPort, arguments: "IP=" + address}
+			waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
+			// On a busy machine, portmap can outlast the daemon's wait of 0.5 s.
+			if time.Since(startTime) < 500*time.Millisecond {
+				require.NotContains(t, listNATRules(t), "--to-destination")
+			}
+			waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
 		}
 	})
 }

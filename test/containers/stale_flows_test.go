@@ -61,6 +61,22 @@ func TestFlowsEndWhenTheAddressMovesToAnotherHost(t *testing.T) {
 	})
 }
 
+func TestFlowsEndAfterARestartThatFollowsTheMove(t *testing.T) {
+	for _, signal := range []os.Signal{os.Kill, os.Interrupt} {
+		t.Run(signal.String(), func(t *testing.T) {
+			runIsolated(t, nil, func() {
+				local, peer := startHostPair(t)
+				local.deleteContainer(attachContainerWithFlow(t, local))
+				waitForSuccess(t, peer.formatCommand("allocate", "next", "--address", flowAddress)...)
+				if local.stopWithSignal(signal); signal == os.Kill {
+					local.restartDaemon()
+				}
+				waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
+			})
+		})
+	}
+}
+
 func TestFlowsOfAFreeAddressEnd(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)

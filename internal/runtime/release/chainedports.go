@@ -49,13 +49,7 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 			continue
 		}
 		attempts.latestAt = time.Now()
-		invocation, err := pending.ReadFile()
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err == nil {
-			err = runRemoval(ctx, invocation, portrecord.ChainedRemovalCommand, pending.RemoveFile)
-		}
-		if err != nil {
+		if err := removeChainedMappings(ctx, pending); err != nil {
 			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount {
 				err = errors.Join(err, pending.RemoveFile())
 			}
@@ -63,4 +57,15 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 		}
 	}
 	return lastErr
+}
+
+// removeChainedMappings does nothing if pending has had its DEL.
+func removeChainedMappings(ctx context.Context, pending portrecord.PendingDelete) error {
+	invocation, err := pending.ReadFile()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return runRemoval(ctx, invocation, portrecord.ChainedRemovalCommand, pending.RemoveFile)
 }

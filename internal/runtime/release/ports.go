@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,22 +21,67 @@ import (
 
 const (
 	portRemovalTimeout = time.Minute
+	// removalWaitTimeout limits AwaitRemoval, so that a request that waits for it can still meet its deadline.
+	removalWaitTimeout     = 500 * time.Millisecond
+	maxRemovalRequestCount = 16
 	// unknownCommandMessage is how a plugin that was rolled back to an older release refuses every removal.
 	unknownCommandMessage = "expected ADD, DEL, CHECK"
 	// hostRoot is the root directory of the runtimes, which a daemon in a container does not share.
 	hostRoot = "/proc/1/root"
 )
 
-// RunPortRemoval removes the port mappings of containers that have ended without a DEL, until
-// ctx is done. They would lead to the next holder of the address, on whichever host.
-func RunPortRemoval(ctx context.Context, runtimeDirectory string, local *allocator.Allocator, logger *slog.Logger) {
+// PortRemover removes the port mappings of containers that have ended without a DEL.
+// They would lead to the next holder of the address, on whichever host.
+type PortRemover struct {
+	runtimeDirectory string
+	requests         chan removalRequest
+}
+
+type removalRequest struct {
+	paths    []portrecord.PendingDelete
+	finished chan struct{}
+}
+
+// NewPortRemover returns a PortRemover that does nothing until Run.
+func NewPortRemover(runtimeDirectory string) *PortRemover {
+	return &PortRemover{runtimeDirectory, make(chan removalRequest, maxRemovalRequestCount)}
+}
+
+// AwaitRemoval returns once portmap has had the DEL of each of paths that exists, or after removalWaitTimeout.
+// The periodic pass of Run repeats a removal that fails. It is safe for concurrent use.
+func (r *PortRemover) AwaitRemoval(paths []portrecord.PendingDelete) {
+	paths = slices.DeleteFunc(paths, func(path portrecord.PendingDelete) bool { return unix.Access(string(path), unix.F_OK) != nil })
+	if len(paths) == 0 {
+		return
+	}
+	request := removalRequest{paths, make(chan struct{})}
+	select {
+	case r.requests <- request:
+	default:
+		return
+	}
+	select {
+	case <-request.finished:
+	case <-time.After(removalWaitTimeout):
+	}
+}
+
+// Run serves AwaitRemoval, and looks for other mappings every pollInterval, until ctx is done.
+func (r *PortRemover) Run(ctx context.Context, local *allocator.Allocator, logger *slog.Logger) {
+	runtimeDirectory := r.runtimeDirectory
 	chained := chainedPortRemover{runtimeDirectory: runtimeDirectory, local: local}
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	for {
+	for nextPass := time.Now().Add(pollInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pollInterval):
+		case request := <-r.requests:
+			for _, path := range request.paths {
+				_ = removeChainedMappings(ctx, path)
+			}
+			close(request.finished)
+			continue
+		case <-time.After(time.Until(nextPass)):
 		}
 		for _, record := range portrecord.ListRecords(runtimeDirectory) {
 			if err := removeMappingsIfAbandoned(ctx, runtimeDirectory, record); err != nil && ctx.Err() == nil {
@@ -47,6 +93,7 @@ func RunPortRemoval(ctx context.Context, runtimeDirectory string, local *allocat
 		if err := chained.removeMappings(ctx); err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { logger.Warn("cannot run portmap for a container that has ended without a DEL", "error", err) })
 		}
+		nextPass = time.Now().Add(pollInterval)
 	}
 }
 
