@@ -25,6 +25,10 @@ func TestMasqueradeCoversAReservedMachineBehindABridgeUplink(t *testing.T) {
 		clientAddress := host.addContainer(call)
 		waitForSuccess(t, "nft", "list set ip ringlet unrouted")
 		require.Equal(t, uplinkAddress, getSourceAddress(client, routerAddress))
+		require.Equal(t, uplinkAddress, getSourceAddress(client, reservedServer))
+
+		t.Log("the machine is on the bridge's own link")
+		runCommand(t, "ip", "route", "add", reservedServer, "dev", "external")
 		var err error
 		if source := getSourceAddress(client, reservedServer); source != uplinkAddress {
 			require.Equal(t, clientAddress, source)

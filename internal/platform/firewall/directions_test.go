@@ -1,17 +1,20 @@
 package firewall
 
 import (
-	"fmt"
+	"errors"
+	"net/netip"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/prerequisite"
 )
 
 func countPolicyNotices(t *testing.T, rules Firewall, rule string) int {
 	runNft(t, "flush ruleset; add table inet site { chain routed { type filter hook forward priority 0; policy drop; ct state established accept; "+rule+"; }; }")
-	return len(rules.ExplainDroppingPolicies(testBlocks, "uplink"))
+	return len(rules.ExplainDroppingPolicies(testBlocks, Topology{Uplinks: []Interface{{Name: "uplink"}}}))
 }
 
 func TestDroppingPolicyIsEvaluatedInBothDirectionsOfTheUplink(t *testing.T) {
@@ -42,11 +45,52 @@ func TestDroppingPolicyIsEvaluatedForMarksMapsAndTheWholeBlock(t *testing.T) {
 		"ip saddr . ip daddr { 10.32.0.0/12 . 10.32.0.0/12, 10.32.0.0/12 . 192.0.2.0/24 } accept": 0,
 		"ct state vmap { new : accept, invalid : drop }":                                          0,
 		"ip saddr { 10.32.0.0/16, 10.47.0.0/16 } accept":                                          1,
+		"ip saddr 10.32.0.0/13 meta mark set 1; meta mark 1 accept":                               1, "meta mark 1 accept; meta mark set 1": 1,
+		"ip saddr 10.32.0.0/12 ct mark set 5; meta mark set ct mark; meta mark & 4 != 0 accept":   0,
+		"meta mark set ip saddr map { 10.32.0.0/12 : 1, 10.99.0.0/16 : 2 }; meta mark 1 accept":   0,
+		"meta mark set ip saddr map { 10.32.0.0/12 : 1, 10.99.0.0/16 : 2 }; meta mark 2 accept":   1,
+		"ip saddr . ip daddr { 10.32.0.0/12 . 192.0.2.0/24, 10.32.0.0/13 . 10.32.0.0/12 } accept": 1,
+		"ct state vmap { established : accept, invalid : drop }":                                  1, "ip protocol { tcp, udp } accept": 0,
+		"ip saddr 10.32.0.0-10.47.255.255 accept": 0, "ip saddr != 10.40.0.5-10.40.0.9 accept": 1, "ip saddr != 10.40.0.0/21 accept": 1,
+		"ip saddr 10.32.0.0/16 accept; ip saddr 10.47.0.0/16 accept": 1, "ip saddr 10.32.0.0/13 accept; ip saddr 10.40.0.0/13 accept": 0,
+		"ip saddr 10.32.0.0/14 accept; ip saddr 10.40.0.0/13 accept": 1,
 	} {
-		var err error
-		if noticeCount := countPolicyNotices(t, rules, rule); noticeCount != expectedCount {
-			err = fmt.Errorf("the rule %q causes %d notices, expected %d", rule, noticeCount, expectedCount)
-		}
-		knownbug.ExpectFailure(t, "N190", err)
+		require.Equal(t, expectedCount, countPolicyNotices(t, rules, rule), rule)
 	}
+}
+
+func TestDroppingPolicyIsEvaluatedForBridgesIndexesAndUnroutedAddresses(t *testing.T) {
+	rules := openIsolated(t)
+	topology := Topology{
+		Uplinks: []Interface{{"lo", 1}}, BridgeByBlock: map[netip.Prefix]Interface{testBlocks[0]: {"cni0", 9}},
+		Unrouted: []netip.Prefix{netip.MustParsePrefix("10.40.0.0/24")},
+	}
+	for rule, expectedCount := range map[string]int{
+		"iifname cni0 accept; oifname cni0 accept": 0, "iifname cni0 accept": 1, `iifname "veth*" accept; oifname "veth*" accept`: 1,
+		"iifname . oifname { cni0 . lo, lo . cni0 } accept": 0, "iif lo accept; oif lo accept": 0, "iif != lo accept": 1,
+		"ip saddr != 10.40.0.0/24 accept": 0, "ip saddr != 10.40.0.0/23 accept": 1,
+	} {
+		countPolicyNotices(t, rules, rule)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks, topology), expectedCount, rule)
+	}
+}
+
+func TestDroppingPolicyIsEvaluatedForTheMarksOfIptables(t *testing.T) {
+	prerequisite.RequirePrograms(t, "iptables-nft")
+	rules := openIsolated(t)
+	for source, expectedCount := range map[string]int{"10.32.0.0/12": 0, "10.32.0.0/13": 1} {
+		runNft(t, "flush ruleset")
+		output, err := exec.Command("sh", "-ec", `iptables-nft -P FORWARD DROP; iptables-nft -A FORWARD -m mark --mark 8/8 -j ACCEPT
+			iptables-nft -t mangle -A PREROUTING -s $0 -j MARK --set-xmark 9/15`, source).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}), expectedCount, source)
+	}
+}
+
+func TestConditionThatEveryPacketMeetsCausesNoNotice(t *testing.T) {
+	var violation error
+	if countPolicyNotices(t, openIsolated(t), "ip saddr 10.32.0.0/12 ip ttl > 0 accept") > 0 {
+		violation = errors.New("a test of the time to live causes a notice")
+	}
+	knownbug.ExpectFailure(t, "N190", violation)
 }

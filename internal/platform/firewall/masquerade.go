@@ -41,7 +41,7 @@ func (c *chain) addRule(matches []expr.Any, actions ...expr.Any) {
 }
 
 // buildChains returns the table for blocks. Only a connection's first packet traverses it.
-func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet) []*chain {
+func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet, hasOutputKind bool) []*chain {
 	// The first translation of a connection is final. So "egress" runs after the
 	// operator's own rules, and "internal" before the rules of the standard
 	// plugins' ipMasq, which exempt only a container's own block.
@@ -57,8 +57,12 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	// Only a packet of the host's own processes has a socket's owner.
 	f.addSetRule(egress, f.sourceOffset, unrouted, &expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{255, 255, 255, 255}}, returnVerdict)
 	f.addSetRule(translate, f.destinationOffset, excluded, masquerade)
-	// A reserved address behind a bridge or a veth interface may be a container's.
-	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: metaKeyOutputKind, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("bridge\x00")}, returnVerdict)
+	// A reserved address may be a container's if it is behind a veth interface, or on a bridge without a router between.
+	onLink := []expr.Any{&expr.Rt{Key: f.nextHopKey, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: unrouted.name}}
+	if hasOutputKind {
+		onLink = append(onLink, &expr.Meta{Key: metaKeyOutputKind, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("bridge\x00")})
+	}
+	f.addSetRule(translate, f.destinationOffset, unrouted, append(onLink, returnVerdict)...)
 	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte("veth")}, masquerade)
 	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
@@ -82,20 +86,26 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 // address. It atomically replaces the table "ringlet" of a family if that differs, and
 // deletes it if blocks has no prefix of the family.
 func (f Firewall) SetMasquerade(blocks []netip.Prefix, foreign Foreign) error {
+	err := f.installMasquerade(blocks, foreign, true)
+	if errors.Is(err, unix.EOPNOTSUPP) && len(foreign.Unrouted) > 0 {
+		// The kernel lacks metaKeyOutputKind.
+		return f.installMasquerade(blocks, foreign, false)
+	}
+	return err
+}
+
+func (f Firewall) installMasquerade(blocks []netip.Prefix, foreign Foreign, hasOutputKind bool) error {
 	for _, ipFamily := range families {
 		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
 		if len(selected) > 0 {
 			unrouted, excluded := ipFamily.newAddressSet("unrouted", foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
-			if err := f.ensureTable(table, ipFamily.buildChains(selected, unrouted, excluded), unrouted, excluded); err != nil {
+			if err := f.ensureTable(table, ipFamily.buildChains(selected, unrouted, excluded, hasOutputKind), unrouted, excluded); err != nil {
 				return err
 			}
 		} else {
 			f.deleteTableIfPresent(table)
 		}
-		if err := f.connection.Flush(); errors.Is(err, unix.EOPNOTSUPP) && len(foreign.Unrouted) > 0 {
-			// The kernel lacks metaKeyOutputKind.
-			return f.SetMasquerade(blocks, Foreign{Excluded: foreign.Excluded})
-		} else if err != nil {
+		if err := f.connection.Flush(); err != nil {
 			return err
 		}
 	}
@@ -113,6 +123,8 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...ad
 		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
 		// The first three expressions of a rule with a match are that match.
 		return err != nil || !slices.EqualFunc(rules, expected.rules, func(rule *nftables.Rule, expressions []expr.Any) bool {
+			// GetRules omits the expression rt.
+			expressions = slices.DeleteFunc(slices.Clone(expressions), func(expression expr.Any) bool { _, isRoute := expression.(*expr.Rt); return isRoute })
 			return len(rule.Exprs) == len(expressions) && (len(expressions) < 3 || reflect.DeepEqual(rule.Exprs[:3], expressions[:3]))
 		})
 	}

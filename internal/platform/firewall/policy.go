@@ -1,49 +1,48 @@
 package firewall
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 )
 
-// maxVisitedChainCount limits the search for accepting rules below one policy.
-const maxVisitedChainCount = 256
+// Topology describes where the containers' packets pass.
+type Topology struct {
+	// Uplinks lead to the containers of other hosts.
+	Uplinks []Interface
+	// BridgeByBlock has the blocks whose local containers are on a bridge. The others use veth interfaces.
+	BridgeByBlock map[netip.Prefix]Interface
+	// Unrouted holds the prefixes from which no container gets an address.
+	Unrouted []netip.Prefix
+}
 
 // ExplainDroppingPolicies describes, with its remedy, each forward chain whose policy
 // is to drop and which has no rule that accepts the traffic of one of blocks.
-// uplinks names the interfaces that lead to the containers of other hosts.
-func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, uplinks ...string) (explanations []string) {
+func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topology) (explanations []string) {
 	socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
 		return nil
 	}
 	defer socket.Close()
 	chains, _ := f.connection.ListChains()
+	tables := map[nftables.Table]*foreignTable{}
 	for _, ipFamily := range families {
-		for _, candidate := range chains {
-			if !isDroppingForwardChain(candidate) || (candidate.Table.Family != ipFamily.tableFamily && candidate.Table.Family != nftables.TableFamilyINet) {
+		var path []baseChain
+		for _, candidate := range ipFamily.sortForwardingPath(chains) {
+			if tables[*candidate.Table] == nil {
+				tables[*candidate.Table] = newForeignTable(socket, *candidate.Table)
+			}
+			if path = append(path, baseChain{tables[*candidate.Table], candidate.Name}); !isDroppingForwardChain(candidate) {
 				continue
 			}
-			rulesByChain := map[string][]filterRule{}
-			getRules := func(chainName string) []filterRule {
-				if _, isListed := rulesByChain[chainName]; !isListed {
-					rulesByChain[chainName] = listRules(socket, candidate.Table, chainName)
-				}
-				return rulesByChain[chainName]
-			}
-			isInSet := f.newSetLookup(candidate.Table)
-			isDropped := func(packet samplePacket) bool {
-				packet.isInSet = isInSet
-				return !acceptsPacket(candidate.Name, packet, getRules)
-			}
 			for _, block := range ipFamily.selectPrefixes(blocks) {
-				if slices.ContainsFunc(ipFamily.listSamplePackets(block, uplinks), isDropped) {
+				if ipFamily.dropsBlock(path, block, topology) {
 					explanations = append(explanations, ipFamily.explainPolicy(candidate, block))
 					break
 				}
@@ -53,19 +52,65 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, uplinks ...stri
 	return explanations
 }
 
-// listSamplePackets covers the first and last address of block, TCP and UDP, and both directions of each of uplinks.
-func (f family) listSamplePackets(block netip.Prefix, uplinks []string) (packets []samplePacket) {
-	directions := []bool{false, true}
-	if len(uplinks) == 0 {
-		// Only outbound connections are known to exist. No real interface has this name.
-		uplinks, directions = []string{"/"}, []bool{false}
+type baseChain struct {
+	table *foreignTable
+	name  string
+}
+
+// sortForwardingPath returns the filter chains that a packet traverses up to the end of the forward hook, in order.
+func (f family) sortForwardingPath(chains []*nftables.Chain) []*nftables.Chain {
+	path := slices.DeleteFunc(slices.Clone(chains), func(candidate *nftables.Chain) bool {
+		return candidate == nil || candidate.Hooknum == nil || candidate.Priority == nil || candidate.Type != nftables.ChainTypeFilter ||
+			(*candidate.Hooknum != *nftables.ChainHookPrerouting && *candidate.Hooknum != *nftables.ChainHookForward) ||
+			(candidate.Table.Family != f.tableFamily && candidate.Table.Family != nftables.TableFamilyINet)
+	})
+	slices.SortStableFunc(path, func(left, right *nftables.Chain) int {
+		return cmp.Or(cmp.Compare(*left.Hooknum, *right.Hooknum), cmp.Compare(*left.Priority, *right.Priority))
+	})
+	return path
+}
+
+// dropsBlock reports whether the last chain of path drops a packet of block. The earlier ones can mark it.
+// It evaluates the first and last address of block, and those at which the result of a comparison can change.
+func (f family) dropsBlock(path []baseChain, block netip.Prefix, topology Topology) bool {
+	samples := addressSamples{block: block, unrouted: topology.Unrouted, isSampled: map[*foreignSet]bool{}}
+	samples.addAddress(block.Addr())
+	samples.addAddress(netipx.PrefixLastIP(block))
+	// The evaluation appends to samples.
+	for index := 0; ; index++ {
+		if index == len(samples.addresses) {
+			return false
+		}
+		for _, packet := range f.listSamplePackets(block, topology) {
+			packet.address, packet.recordBoundary = samples.addresses[index], samples.addBoundaries
+			isAccepted := false
+			for _, current := range path {
+				packet.visitedChainCount = 0
+				isAccepted = packet.isAcceptedBy(current.table, current.name)
+			}
+			if !isAccepted {
+				return true
+			}
+		}
+		for _, current := range path {
+			samples.addSetBoundaries(current.table)
+		}
 	}
-	for _, address := range []netip.Addr{block.Addr(), netipx.PrefixLastIP(block)} {
-		for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
-			for _, uplink := range uplinks {
-				for _, isInbound := range directions {
-					packets = append(packets, samplePacket{family: f, address: address, uplink: uplink, isInbound: isInbound, protocol: protocol})
-				}
+}
+
+// listSamplePackets covers TCP and UDP in both directions of each uplink.
+func (f family) listSamplePackets(block netip.Prefix, topology Topology) (packets []samplePacket) {
+	// No real interface has a name with a slash, but veth/ matches the wildcard veth*.
+	local, uplinks := cmp.Or(topology.BridgeByBlock[block], Interface{Name: "veth/"}), topology.Uplinks
+	if len(uplinks) == 0 {
+		uplinks = []Interface{{Name: "/"}}
+	}
+	for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+		for _, uplink := range uplinks {
+			packets = append(packets, samplePacket{family: f, input: local, output: uplink, protocol: protocol})
+			// Without an uplink, only outbound connections are known to exist.
+			if len(topology.Uplinks) > 0 {
+				packets = append(packets, samplePacket{family: f, input: uplink, output: local, isInbound: true, protocol: protocol})
 			}
 		}
 	}
@@ -89,21 +134,4 @@ func (f family) explainPolicy(dropping *nftables.Chain, block netip.Prefix) stri
 		remedy = fmt.Sprintf("nft add rule %[1]s %[2]s saddr %[3]s accept && nft add rule %[1]s %[2]s daddr %[3]s accept", path, f.keyword, block)
 	}
 	return fmt.Sprintf("the policy of the %s drops the traffic of containers in %s; run `%s`, and add those rules to the firewall's configuration", name, block, remedy)
-}
-
-// acceptsPacket reports whether start, or a chain to which it passes packet, has a rule that accepts it.
-func acceptsPacket(start string, packet samplePacket, getRules func(chainName string) []filterRule) bool {
-	names := []string{start}
-	for index := 0; index < len(names) && index < maxVisitedChainCount; index++ {
-		for _, rule := range getRules(names[index]) {
-			switch verdict := rule.verdict; {
-			case !packet.matchesRule(rule):
-			case verdict.Kind == expr.VerdictAccept:
-				return true
-			case verdict.Chain != "" && !slices.Contains(names, verdict.Chain):
-				names = append(names, verdict.Chain)
-			}
-		}
-	}
-	return false
 }

@@ -42,7 +42,7 @@ func TestDroppingPolicyIsReportedUnlessARuleAcceptsTheWholeBlock(t *testing.T) {
 		"ip saddr 10.32.0.0/12 drop": 1, "ip saddr 10.32.0.0/12 counter": 1, "ip saddr { 192.0.2.1, 192.0.2.9 } accept": 1, "@th,96,8 10 accept": 1,
 	} {
 		runNft(t, "flush chain inet site routed; add rule inet site routed "+rule)
-		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}), problemCount, rule)
 	}
 }
 

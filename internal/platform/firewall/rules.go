@@ -6,9 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/rtnetlink"
@@ -17,133 +15,221 @@ import (
 const (
 	// Keys of the expression ct, from linux/netfilter/nf_tables.h.
 	connectionSourceIPv4, connectionSourceIPv6 = 19, 21
-	// registerBytes is NFT_DATA_VALUE_MAXLEN.
-	registerBytes = 64
+	// registerBytes is the size of all data registers, and wordBytes that of the smallest.
+	registerBytes, wordBytes = 64, unix.NFT_REG32_SIZE
+	// maxVisitedChainCount limits the search for accepting rules for one packet.
+	maxVisitedChainCount = 1024
 )
 
-// filterRule is a rule of another program that accepts packets or passes them to another chain.
-type filterRule struct {
-	conditions []rtnetlink.Attributes
-	verdict    expr.Verdict
-}
-
-// listRules does not use nftables.Conn.GetRules, which fails for a whole chain if it cannot decode one expression.
-func listRules(socket *netlink.Conn, table *nftables.Table, chainName string) (rules []filterRule) {
-	header := rtnetlink.Attributes{byte(table.Family), unix.NFNETLINK_V0, 0, 0}
-	messages, _ := socket.Execute(netlink.Message{ // The chain may be gone.
-		Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETRULE, Flags: netlink.Request | netlink.Dump},
-		Data:   header.AddString(unix.NFTA_RULE_TABLE, table.Name).AddString(unix.NFTA_RULE_CHAIN, chainName),
-	})
-	for _, message := range messages {
-		expressions, _ := netlink.UnmarshalAttributes(rtnetlink.Attributes(message.Data[len(header):]).Find(unix.NFTA_RULE_EXPRESSIONS))
-		var rule filterRule
-		for _, attribute := range expressions {
-			if name, data := splitExpression(attribute.Data); name != "immediate" {
-				rule.conditions = append(rule.conditions, attribute.Data)
-			} else if data.Find(unix.NFTA_IMMEDIATE_DATA).Find(unix.NFTA_DATA_VERDICT) != nil {
-				_ = expr.Unmarshal(byte(table.Family), data, &rule.verdict) // The zero value drops.
-			}
-		}
-		if rule.verdict.Kind == expr.VerdictAccept || rule.verdict.Chain != "" {
-			rules = append(rules, rule)
-		}
-	}
-	return rules
-}
-
-func splitExpression(expression rtnetlink.Attributes) (name string, data rtnetlink.Attributes) {
-	return unix.ByteSliceToString(expression.Find(unix.NFTA_EXPR_NAME)), expression.Find(unix.NFTA_EXPR_DATA)
+// Interface is a network interface of the host.
+type Interface struct {
+	Name  string
+	Index int
 }
 
 // samplePacket is the first packet of a connection between two containers, with address as its source and destination.
 type samplePacket struct {
 	family
-	address netip.Addr
-	isInSet func(setName string, key []byte) bool
-	// uplink is the interface to the other host, on which the packet arrives if isInbound.
-	uplink    string
+	address       netip.Addr
+	input, output Interface
+	// isInbound means that the packet comes from another host.
 	isInbound bool
 	protocol  byte
+	// recordBoundary receives each constant that a rule compares, with a mask of its significant bits.
+	recordBoundary func(value, mask []byte)
 
-	// register holds the value that the rule has loaded last.
-	register                  [registerBytes]byte
+	mark, connectionMark uint32
+	visitedChainCount    int
+	ruleState
+}
+
+// ruleState is the part of a samplePacket that lasts for one rule.
+type ruleState struct {
+	registers [registerBytes]byte
+	// mask is that of the latest bitwise expression, until the next load.
+	mask                      []byte
+	verdict                   expr.Verdict
 	testsSource, mayNeedReply bool
 }
 
-// matchesRule is false if rule has a condition that only some such packets may meet, such as a port.
-func (p samplePacket) matchesRule(rule filterRule) bool {
-	for _, condition := range rule.conditions {
-		if !p.evaluateExpression(splitExpression(condition)) {
-			return false
-		}
+// isAcceptedBy reports whether chainName, or a chain to which it passes the packet, has a rule that accepts it. It
+// skips a rule with a condition that only some such packets may meet, such as a port, and every other verdict.
+func (p *samplePacket) isAcceptedBy(table *foreignTable, chainName string) bool {
+	if p.visitedChainCount++; p.visitedChainCount > maxVisitedChainCount {
+		return false
 	}
-	return rule.verdict.Kind != expr.VerdictAccept || p.testsSource || !p.mayNeedReply
+	return slices.ContainsFunc(table.getRules(chainName), func(rule []expression) bool {
+		p.ruleState = ruleState{}
+		switch {
+		case slices.ContainsFunc(rule, func(next expression) bool { return !p.evaluateExpression(table, next) }):
+			return false
+		case p.verdict.Kind == expr.VerdictAccept:
+			return p.testsSource || !p.mayNeedReply
+		}
+		return p.verdict.Chain != "" && p.isAcceptedBy(table, p.verdict.Chain)
+	})
 }
 
-func (p *samplePacket) loadRegister(value []byte) {
-	clear(p.register[copy(p.register[:], value):])
+// getRegister returns the registers from the one that the attribute of kind names.
+func (p *samplePacket) getRegister(data rtnetlink.Attributes, kind uint16) []byte {
+	number := int(findInteger(data, kind))
+	offset := (number - unix.NFT_REG_1) * unix.NFT_REG_SIZE
+	if number >= unix.NFT_REG32_00 {
+		offset = (number - unix.NFT_REG32_00) * wordBytes
+	}
+	return p.registers[min(max(offset, 0), registerBytes-wordBytes):]
+}
+
+func padToRegister(length int) int { return (length + wordBytes - 1) / wordBytes * wordBytes }
+
+func (p *samplePacket) loadRegister(data rtnetlink.Attributes, kind uint16, value []byte) {
+	register := p.getRegister(data, kind)
+	clear(register[:min(padToRegister(len(value)), len(register))])
+	copy(register, value)
+	p.mask = nil
+}
+
+// loadData loads a constant or the result of a map, either of which may be a verdict.
+func (p *samplePacket) loadData(data rtnetlink.Attributes, kind uint16, value rtnetlink.Attributes) {
+	if verdict := value.Find(unix.NFTA_DATA_VERDICT); verdict != nil {
+		p.verdict = expr.Verdict{Kind: expr.VerdictKind(int32(findInteger(verdict, unix.NFTA_VERDICT_CODE))), Chain: unix.ByteSliceToString(verdict.Find(unix.NFTA_VERDICT_CHAIN))}
+	} else {
+		p.loadRegister(data, kind, value.Find(unix.NFTA_DATA_VALUE))
+	}
+}
+
+// compareRegister compares the register that the attribute of kind names with value.
+func (p *samplePacket) compareRegister(data rtnetlink.Attributes, kind uint16, value []byte) int {
+	p.recordBoundary(value, p.mask)
+	register := p.getRegister(data, kind)
+	return bytes.Compare(register[:min(len(value), len(register))], value)
 }
 
 // evaluateExpression reports whether the evaluation of the rule continues.
-func (p *samplePacket) evaluateExpression(name string, data rtnetlink.Attributes) bool {
-	decode := func(target expr.Any) bool { return expr.Unmarshal(byte(p.tableFamily), data, target) == nil }
-	switch name {
+func (p *samplePacket) evaluateExpression(table *foreignTable, next expression) bool {
+	switch data := next.data; next.name {
+	case "immediate":
+		p.loadData(data, unix.NFTA_IMMEDIATE_DREG, data.Find(unix.NFTA_IMMEDIATE_DATA))
+		return true
 	case "payload":
-		var load expr.Payload
-		isInHeader := decode(&load) && load.Base == expr.PayloadBaseNetworkHeader
-		p.loadRegister(p.address.AsSlice())
-		// A test of the destination suffices for an inbound packet.
-		p.testsSource, p.mayNeedReply = p.testsSource || p.isInbound || load.Offset == p.sourceOffset, true
-		return isInHeader && (load.Offset == p.sourceOffset || load.Offset == p.destinationOffset)
+		return p.evaluatePayload(data)
 	case "ct":
-		// With a source register, ct and meta are statements that set a value.
-		return data.Find(unix.NFTA_CT_SREG) != nil || p.loadConnectionKey(data)
+		return p.evaluateConnectionKey(data)
 	case "meta":
-		var load expr.Meta
-		return data.Find(unix.NFTA_META_SREG) != nil || (decode(&load) && p.loadMetaKey(load.Key))
+		return p.evaluateMetaKey(data)
 	case "fib":
 		// Both containers have a route.
-		p.loadRegister([]byte{1})
-		return binary.BigEndian.Uint32(data.Find(unix.NFTA_FIB_FLAGS))&unix.NFTA_FIB_F_PRESENT != 0
+		p.loadRegister(data, unix.NFTA_FIB_DREG, []byte{1})
+		return findInteger(data, unix.NFTA_FIB_FLAGS)&unix.NFTA_FIB_F_PRESENT != 0
 	case "bitwise":
-		var operation expr.Bitwise
-		isKnown := decode(&operation) && len(operation.Mask) > 0
-		for index := range min(len(operation.Mask), len(operation.Xor)) {
-			p.register[index] = p.register[index]&operation.Mask[index] ^ operation.Xor[index]
+		mask, xor, source := findValue(data, unix.NFTA_BITWISE_MASK), findValue(data, unix.NFTA_BITWISE_XOR), p.getRegister(data, unix.NFTA_BITWISE_SREG)
+		result := make([]byte, min(len(mask), len(xor), len(source)))
+		for index := range result {
+			result[index] = source[index]&mask[index] ^ xor[index]
 		}
-		return isKnown
+		p.loadRegister(data, unix.NFTA_BITWISE_DREG, result)
+		p.mask = mask
+		return len(mask) > 0
 	case "cmp":
-		var comparison expr.Cmp
-		return decode(&comparison) && comparison.Op <= expr.CmpOpNeq && bytes.HasPrefix(p.register[:], comparison.Data) == (comparison.Op == expr.CmpOpEq)
+		order := p.compareRegister(data, unix.NFTA_CMP_SREG, findValue(data, unix.NFTA_CMP_DATA))
+		resultByOperator := []bool{unix.NFT_CMP_EQ: order == 0, unix.NFT_CMP_NEQ: order != 0, unix.NFT_CMP_LT: order < 0, unix.NFT_CMP_LTE: order <= 0, unix.NFT_CMP_GT: order > 0, unix.NFT_CMP_GTE: order >= 0}
+		operator := int(findInteger(data, unix.NFTA_CMP_OP))
+		return operator < len(resultByOperator) && resultByOperator[operator]
+	case "range":
+		fromOrder := p.compareRegister(data, unix.NFTA_RANGE_SREG, findValue(data, unix.NFTA_RANGE_FROM_DATA))
+		toOrder := p.compareRegister(data, unix.NFTA_RANGE_SREG, findValue(data, unix.NFTA_RANGE_TO_DATA))
+		return (fromOrder >= 0 && toOrder <= 0) == (findInteger(data, unix.NFTA_RANGE_OP) == unix.NFT_RANGE_EQ)
 	case "lookup":
-		var lookup expr.Lookup
-		return decode(&lookup) && p.isInSet(lookup.SetName, p.register[:]) != lookup.Invert
+		element := table.getSet(unix.ByteSliceToString(data.Find(unix.NFTA_LOOKUP_SET))).findElement(p.getRegister(data, unix.NFTA_LOOKUP_SREG))
+		if element != nil && data.Find(unix.NFTA_LOOKUP_DREG) != nil {
+			p.loadData(data, unix.NFTA_LOOKUP_DREG, element.data)
+		}
+		return (element != nil) == (findInteger(data, unix.NFTA_LOOKUP_FLAGS)&unix.NFT_LOOKUP_F_INV == 0)
 	case "match":
-		extension := unix.ByteSliceToString(data.Find(unix.NFTA_MATCH_NAME))
-		p.mayNeedReply = p.mayNeedReply || extension != "comment"
-		return slices.Contains([]string{"comment", "conntrack", "state"}, extension)
+		return p.evaluateExtension(unix.ByteSliceToString(data.Find(unix.NFTA_MATCH_NAME)), data.Find(unix.NFTA_MATCH_INFO))
+	case "target":
+		// The options of the iptables target MARK are its value and its mask.
+		if options := data.Find(unix.NFTA_TARGET_INFO); unix.ByteSliceToString(data.Find(unix.NFTA_TARGET_NAME)) == "MARK" {
+			p.mark = p.mark&^options.GetUint32(1) ^ options.GetUint32(0)
+		}
+		return false
 	}
-	return name == "counter" || name == "log" || name == "dynset"
+	return next.name == "counter" || next.name == "log" || next.name == "dynset"
 }
 
-func (p *samplePacket) loadConnectionKey(data rtnetlink.Attributes) (isKnown bool) {
-	key := binary.BigEndian.Uint32(data.Find(unix.NFTA_CT_KEY))
-	if key == unix.NFT_CT_STATE {
-		p.loadRegister(binary.NativeEndian.AppendUint32(nil, expr.CtStateBitNEW))
+// evaluateExtension evaluates a match of iptables.
+func (p *samplePacket) evaluateExtension(name string, options rtnetlink.Attributes) bool {
+	if name == "mark" {
+		// Its options are a value, a mask and a byte that inverts the result.
+		const invertOffset = 8
+		return len(options) > invertOffset && (p.mark&options.GetUint32(1) == options.GetUint32(0)) == (options[invertOffset] == 0)
+	}
+	p.mayNeedReply = p.mayNeedReply || name != "comment"
+	return name == "comment" || name == "conntrack" || name == "state"
+}
+
+func (p *samplePacket) evaluatePayload(data rtnetlink.Attributes) (isKnown bool) {
+	offset, length := findInteger(data, unix.NFTA_PAYLOAD_OFFSET), findInteger(data, unix.NFTA_PAYLOAD_LEN)
+	if findInteger(data, unix.NFTA_PAYLOAD_BASE) != unix.NFT_PAYLOAD_NETWORK_HEADER || data.Find(unix.NFTA_PAYLOAD_DREG) == nil {
+		return false
+	}
+	if offset == p.protocolOffset && length == 1 {
+		p.loadRegister(data, unix.NFTA_PAYLOAD_DREG, []byte{p.protocol})
 		return true
 	}
-	p.loadRegister(p.address.AsSlice())
-	p.testsSource = true
-	return (key == connectionSourceIPv4 || key == connectionSourceIPv6) && bytes.Equal(data.Find(unix.NFTA_CT_DIRECTION), []byte{0})
+	// The destination follows the source, and one load can cover both.
+	p.loadRegister(data, unix.NFTA_PAYLOAD_DREG, bytes.Repeat(p.address.AsSlice(), 2)[:min(length, 2*p.addressBytes)])
+	// A test of the destination suffices for an inbound packet.
+	p.testsSource, p.mayNeedReply = p.testsSource || p.isInbound || offset == p.sourceOffset, true
+	return offset == p.sourceOffset || offset == p.destinationOffset
 }
 
-func (p *samplePacket) loadMetaKey(key expr.MetaKey) (isKnown bool) {
-	// No real interface has the name veth/, but it matches the wildcard veth*.
-	input, output := []byte("veth/"), []byte(p.uplink)
-	if p.isInbound {
-		input, output = output, input
+func encodeWord(value uint32) []byte { return binary.NativeEndian.AppendUint32(nil, value) }
+
+func (p *samplePacket) evaluateConnectionKey(data rtnetlink.Attributes) (isKnown bool) {
+	switch key := findInteger(data, unix.NFTA_CT_KEY); {
+	// With a source register, the expression is a statement that sets a value.
+	case data.Find(unix.NFTA_CT_SREG) != nil:
+		if key == unix.NFT_CT_MARK {
+			p.connectionMark = binary.NativeEndian.Uint32(p.getRegister(data, unix.NFTA_CT_SREG))
+		}
+	case key == unix.NFT_CT_MARK:
+		p.loadRegister(data, unix.NFTA_CT_DREG, encodeWord(p.connectionMark))
+	case key == unix.NFT_CT_STATE:
+		p.loadRegister(data, unix.NFTA_CT_DREG, encodeWord(expr.CtStateBitNEW))
+	default:
+		p.loadRegister(data, unix.NFTA_CT_DREG, p.address.AsSlice())
+		p.testsSource = true
+		return (key == connectionSourceIPv4 || key == connectionSourceIPv6) && bytes.Equal(data.Find(unix.NFTA_CT_DIRECTION), []byte{0})
 	}
-	value, isKnown := map[expr.MetaKey][]byte{expr.MetaKeyNFPROTO: {byte(p.tableFamily)}, expr.MetaKeyL4PROTO: {p.protocol}, expr.MetaKeyIIFNAME: input, expr.MetaKeyOIFNAME: output}[key]
-	p.loadRegister(value)
-	return isKnown
+	return true
+}
+
+func (p *samplePacket) evaluateMetaKey(data rtnetlink.Attributes) (isKnown bool) {
+	key := findInteger(data, unix.NFTA_META_KEY)
+	if data.Find(unix.NFTA_META_SREG) != nil {
+		if key == unix.NFT_META_MARK {
+			p.mark = binary.NativeEndian.Uint32(p.getRegister(data, unix.NFTA_META_SREG))
+		}
+		return true
+	}
+	value, device := []byte(nil), p.input
+	if key == unix.NFT_META_OIFNAME || key == unix.NFT_META_OIF {
+		device = p.output
+	}
+	switch key {
+	case unix.NFT_META_NFPROTO:
+		value = []byte{byte(p.tableFamily)}
+	case unix.NFT_META_L4PROTO:
+		value = []byte{p.protocol}
+	case unix.NFT_META_MARK:
+		value = encodeWord(p.mark)
+	case unix.NFT_META_IIF, unix.NFT_META_OIF:
+		value = encodeWord(uint32(device.Index))
+	case unix.NFT_META_IIFNAME, unix.NFT_META_OIFNAME:
+		value = make([]byte, unix.IFNAMSIZ)
+		copy(value, device.Name)
+	}
+	p.loadRegister(data, unix.NFTA_META_DREG, value)
+	return value != nil
 }

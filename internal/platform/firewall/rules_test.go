@@ -12,10 +12,10 @@ func TestDroppingPolicyOfAnyChainIsReportedWithItsRemedy(t *testing.T) {
 	rules := openIsolated(t)
 	runNft(t, "add table ip filter { chain forward { type filter hook forward priority 0; policy drop; }; }")
 	runNft(t, "add table ip6 filter { chain forward { type filter hook forward priority 0; policy drop; }; }")
-	explanations := rules.ExplainDroppingPolicies(testBlocks)
+	explanations := rules.ExplainDroppingPolicies(testBlocks, Topology{})
 	require.Len(t, explanations, 1)
 	require.NoError(t, exec.Command("sh", "-ec", strings.Split(explanations[0], "`")[1]).Run())
-	require.Empty(t, rules.ExplainDroppingPolicies(testBlocks))
+	require.Empty(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}))
 }
 
 func TestRuleForOtherTrafficDoesNotHideADroppingPolicy(t *testing.T) {
@@ -29,7 +29,7 @@ func TestRuleForOtherTrafficDoesNotHideADroppingPolicy(t *testing.T) {
 		"ip saddr 10.32.0.0/12 ct state new,established accept":                                       0, `iifname "veth*" ip saddr 10.32.0.0/12 accept`: 0,
 	} {
 		runNft(t, "flush chain inet site routed; add rule inet site routed "+rule)
-		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}), problemCount, rule)
 	}
 }
 
@@ -44,6 +44,6 @@ func TestDroppingPolicyIsJudgedByStatesNegationsAndSets(t *testing.T) {
 		"ip saddr { 10.32.0.0/13, 10.99.0.0/16 } accept": 1, "ip saddr != { 10.32.0.0/12, 10.99.0.0/16 } accept": 1, "ip daddr != 10.32.0.0/12 jump pods": 1,
 	} {
 		runNft(t, "flush chain inet site routed; add rule inet site routed "+rule)
-		require.Len(t, rules.ExplainDroppingPolicies(testBlocks), problemCount, rule)
+		require.Len(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}), problemCount, rule)
 	}
 }

@@ -64,29 +64,3 @@ func (f Firewall) addSet(table *nftables.Table, expected addressSet) (err error)
 	}
 	return err
 }
-
-// newSetLookup returns a function that reports whether a set of table has the start of key. It reads each set once.
-func (f Firewall) newSetLookup(table *nftables.Table) func(setName string, key []byte) bool {
-	sets, elements := map[string]*nftables.Set{}, map[string][]nftables.SetElement{}
-	return func(name string, key []byte) bool {
-		if sets[name] == nil {
-			set, err := f.connection.GetSetByName(table, name)
-			if err != nil {
-				return false
-			}
-			sets[name] = set
-			elements[name], _ = f.connection.GetSetElements(set) // The set may be gone.
-		}
-		openCount := 0
-		for _, element := range elements[name] {
-			switch order := bytes.Compare(element.Key, key[:len(element.Key)]); {
-			case order > 0 || (order < 0 && !sets[name].Interval):
-			case !element.IntervalEnd:
-				openCount++
-			case len(bytes.Trim(element.Key, "\x00")) > 0: // nft adds an end at zero, which closes no interval.
-				openCount--
-			}
-		}
-		return openCount > 0
-	}
-}

@@ -1,12 +1,31 @@
 package routetable
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
-// ListUplinks returns the sorted names of the interfaces on which the kernel sends one of destinations to a gateway.
-func (t *Table) ListUplinks(destinations []netip.Addr) (names []string) {
+// Interface is a network interface of the host.
+type Interface struct {
+	Name  string
+	Index int
+}
+
+// FindActiveBridge returns the bridge whose network contains prefix, as of the last Reload, if one of its ports is up.
+func (t *Table) FindActiveBridge(prefix netip.Prefix) (_ Interface, found bool) {
+	if index := t.FindConnectedDevice(prefix); index != 0 {
+		if bridge := t.findBridge(index); bridge != nil && bridge.RawFlags&unix.IFF_RUNNING != 0 {
+			return Interface{bridge.Name, index}, true
+		}
+	}
+	return Interface{}, false
+}
+
+// ListUplinks returns the interfaces on which the kernel sends one of destinations to a gateway, sorted by index.
+func (t *Table) ListUplinks(destinations []netip.Addr) (uplinks []Interface) {
 	isListed := map[int]bool{}
 	for _, destination := range destinations {
 		routes, _ := t.handle.RouteGet(destination.AsSlice()) // A blackhole or a missing route is an error.
@@ -16,10 +35,10 @@ func (t *Table) ListUplinks(destinations []netip.Addr) (names []string) {
 			}
 			isListed[route.LinkIndex] = true
 			if link, err := t.handle.LinkByIndex(route.LinkIndex); err == nil {
-				names = append(names, link.Attrs().Name)
+				uplinks = append(uplinks, Interface{link.Attrs().Name, route.LinkIndex})
 			}
 		}
 	}
-	slices.Sort(names)
-	return names
+	slices.SortFunc(uplinks, func(left, right Interface) int { return cmp.Compare(left.Index, right.Index) })
+	return uplinks
 }

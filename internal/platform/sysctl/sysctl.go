@@ -53,11 +53,14 @@ func EnableIPv4Forwarding() error {
 	return WriteValue(ipv4Forwarding, "1")
 }
 
+// IsUnforwarded reports whether the interface name exists, and its IPv4 forwarding is disabled.
+func IsUnforwarded(name string) bool { return readValue("ipv4/conf/"+name+"/forwarding") == "0" }
+
 // ListUnforwardedInterfaces returns the interfaces, and possibly "default", whose IPv4 forwarding is disabled.
 func ListUnforwardedInterfaces() (names []string) {
 	interfaces, _ := os.ReadDir(rootDirectory + "ipv4/conf") // EnableIPv4Forwarding reports a missing /proc.
 	for _, entry := range interfaces {
-		if readValue("ipv4/conf/"+entry.Name()+"/forwarding") == "0" {
+		if IsUnforwarded(entry.Name()) {
 			names = append(names, entry.Name())
 		}
 	}

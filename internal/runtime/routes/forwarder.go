@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,10 @@ const firewallSpacingFactor = 20
 // uplinkSampleCount is the number of route lookups per block. A dump of all routes would delay the firewall's repair.
 const uplinkSampleCount = 16
 
+// establishedUplinkAge is how long an uplink must have forwarded before that is restored. Until a routing
+// daemon has converged, a wider route can lead through a management interface, whose forwarding must stay off.
+const establishedUplinkAge = time.Minute
+
 // forwarder keeps forwarding enabled and the masquerading rules installed.
 type forwarder struct {
 	config   Config
@@ -28,9 +33,11 @@ type forwarder struct {
 	schedule schedule
 	// blocks, uplinks, problems and err are the input and the result of the latest update.
 	blocks   []netip.Prefix
-	uplinks  []string
+	uplinks  []routetable.Interface
 	problems []string
 	err      error
+	// forwardingSince has the time from which each uplink has been one, with its forwarding enabled.
+	forwardingSince map[routetable.Interface]time.Time
 }
 
 func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix, foreign *firewall.Foreign) {
@@ -49,12 +56,36 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 	}
 	startTime := time.Now()
 	if f.blocks = blocks; len(blocks) > 0 {
-		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(f.isContainerRoute, f.config.Masquerades))
+		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(f.isContainerRoute, f.config.Masquerades), f.checkUplinkForwarding())
 	}
 	if slices.ContainsFunc(blocks, isIPv6) {
 		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
 	}
 	f.schedule.recordUpdate(startTime, firewallSpacingFactor, f.err != nil)
+}
+
+// checkUplinkForwarding restores the forwarding of each established uplink, and adds a problem for any other that has none.
+// In the mode All, every uplink of containers has a route that isContainerRoute selects.
+func (f *forwarder) checkUplinkForwarding() (err error) {
+	if f.config.Mode == All {
+		return nil
+	}
+	earlier := f.forwardingSince
+	f.forwardingSince = map[routetable.Interface]time.Time{}
+	for _, uplink := range f.uplinks {
+		since, hasForwarded := earlier[uplink]
+		switch {
+		case !sysctl.IsUnforwarded(uplink.Name):
+		case hasForwarded && time.Since(since) >= establishedUplinkAge:
+			err = errors.Join(err, sysctl.WriteValue("ipv4/conf/"+uplink.Name+"/forwarding", "1"))
+		default:
+			f.problems = append(f.problems, fmt.Sprintf("forwarding is disabled on %s, through which the kernel routes to other hosts' containers; "+
+				"run `sysctl -w net/ipv4/conf/%[1]s/forwarding=1`, or route the blocks through another interface", uplink.Name))
+			continue
+		}
+		f.forwardingSince[uplink] = cmp.Or(since, time.Now())
+	}
+	return err
 }
 
 // isContainerRoute is false for a route that is wider than a block, because narrower ones may take all containers' traffic.
@@ -66,7 +97,7 @@ func (f *forwarder) isContainerRoute(destination netip.Prefix) bool {
 }
 
 // listUplinks returns the interfaces that lead to other hosts, for evenly spaced addresses of the IPv4 blocks.
-func (f *forwarder) listUplinks(blocks []netip.Prefix) []string {
+func (f *forwarder) listUplinks(blocks []netip.Prefix) []routetable.Interface {
 	var destinations []netip.Addr
 	for _, prefix := range slices.DeleteFunc(slices.Clone(blocks), isIPv6) {
 		for index := range uint64(uplinkSampleCount) {
@@ -82,10 +113,11 @@ func (f *forwarder) listUplinks(blocks []netip.Prefix) []string {
 }
 
 func (f *forwarder) updateFirewall() error {
+	f.problems = nil
 	rules, err := firewall.Open()
 	if err == nil {
 		defer rules.Close()
-		f.problems = rules.ExplainDroppingPolicies(f.blocks, f.uplinks...)
+		f.problems = rules.ExplainDroppingPolicies(f.blocks, f.describeTopology())
 		var masqueraded []netip.Prefix
 		if f.config.Masquerades {
 			masqueraded = f.blocks
@@ -96,6 +128,19 @@ func (f *forwarder) updateFirewall() error {
 		return fmt.Errorf("install the rules of --masquerade, which needs nftables with NAT: %w", err)
 	}
 	return nil
+}
+
+func (f *forwarder) describeTopology() firewall.Topology {
+	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, Unrouted: f.foreign.Unrouted}
+	for _, uplink := range f.uplinks {
+		topology.Uplinks = append(topology.Uplinks, firewall.Interface(uplink))
+	}
+	for _, prefix := range f.blocks {
+		if bridge, found := f.table.FindActiveBridge(prefix); found {
+			topology.BridgeByBlock[prefix] = firewall.Interface(bridge)
+		}
+	}
+	return topology
 }
 
 func isIPv6(prefix netip.Prefix) bool { return prefix.Addr().Is6() }

@@ -2,13 +2,17 @@ package routes
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/firewall"
 	"ringlet/internal/platform/netwatch"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/prerequisite"
 )
 
 // isForwardingRestored reports whether the daemon enables forwarding on an interface that has route.
@@ -36,4 +40,40 @@ func TestForwardingReturnsOnTheSummaryRouteToOtherHosts(t *testing.T) {
 		err = errors.New("forwarding is still disabled")
 	}
 	knownbug.ExpectFailure(t, "K23", err)
+}
+
+func TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother(t *testing.T) {
+	for age, isRestored := range map[time.Duration]bool{0: false, establishedUplinkAge: true} {
+		t.Run(age.String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.runScript("echo 1 >/proc/sys/net/ipv4/ip_forward; ip route add 10.0.0.0/8 via 192.0.2.100")
+			forwarding, blocks := forwarder{config: Config{Mode: Own}, table: f.table}, parsePrefixes("10.64.0.0/12")
+			forwarding.updateForwarding(netwatch.Changes{}, blocks, nil)
+			require.Empty(t, forwarding.problems)
+			for uplink, since := range forwarding.forwardingSince {
+				forwarding.forwardingSince[uplink] = since.Add(-age)
+			}
+			f.runScript("echo 0 >/proc/sys/net/ipv4/conf/uplink/forwarding")
+			forwarding.schedule = schedule{}
+			forwarding.updateForwarding(netwatch.Changes{HasForwardingChanged: true}, blocks, nil)
+			require.NoError(t, forwarding.err)
+			require.Equal(t, isRestored, f.runScript("cat /proc/sys/net/ipv4/conf/uplink/forwarding") == "1\n")
+			require.Equal(t, !isRestored, strings.Contains(fmt.Sprint(forwarding.problems), "forwarding is disabled on uplink"))
+		})
+	}
+}
+
+func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
+	prerequisite.RequirePrograms(t, "nft")
+	f := newFixture(t)
+	f.runScript(`ip link add cni0 up type bridge; ip address add 10.32.0.1/16 dev cni0; ip link set switch master cni0
+		nft 'add table inet site { chain routed { type filter hook forward priority 0; policy drop; iifname cni0 accept; oifname cni0 accept; }; }'`)
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	forwarding := forwarder{config: Config{Mode: All}, table: f.table, blocks: f.ownership.Blocks}
+	// The kernel handles the bridge's carrier in the background.
+	for deadline := time.Now().Add(time.Minute); len(forwarding.describeTopology().BridgeByBlock) == 0; time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting for the bridge")
+	}
+	require.NoError(t, forwarding.updateFirewall())
+	require.Empty(t, forwarding.problems)
 }
