@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
@@ -126,6 +127,30 @@ func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
 			}
 			waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
 		}
+	})
+}
+
+func TestChainedPortMappingEndsAlthoughItsNamespacePathIsReused(t *testing.T) {
+	runIsolated(t, nil, func() {
+		// Without a scan, only the next ADD removes the mapping and the flows.
+		host := startSingleHost(t, fleetBlock, "--scan", "off")
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		runCommand(t, "ip6tables", "-A", "OUTPUT", "-m", "conntrack", "--ctstate", "NEW")
+		namespace, _ := publishThroughChain(t, host, vethPlugin, "8080")
+		const id = "cni/pods/8080/eth0"
+		address := host.listAllocations()[id]
+		ipv6Address, _, _ := strings.Cut(strings.Fields(namespace.Run("ip", "-6", "-brief", "address", "show", "eth0", "scope", "global"))[2], "/")
+		runCommand(t, "bash", "-c", "echo >/dev/udp/"+ipv6Address+"/7000")
+		require.Contains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=7000")
+		namespace.Run("ip", "link", "delete", "eth0")
+		namespace.Unmount()
+
+		_, next := newVethContainer(t, "8080")
+		next.containerID, next.arguments = "next", "IP="+address
+		host.runRinglet("release", id)
+		waitUntil(t, "the next holder starts", func() bool { return host.runPluginCommand("ADD", next).Code == 0 })
+		assert.NotContains(t, listNATRules(t), "--to-destination")
+		assert.NotContains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=7000")
 	})
 }
 

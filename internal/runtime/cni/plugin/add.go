@@ -61,7 +61,7 @@ func (c *invocation) runAllocation(request *addRequest, attach func() error) err
 	}
 	defer lock.Close()
 	if err = attach(); err == nil {
-		c.recordPendingDelete(request.id, request.granted[0].Addr())
+		c.recordPendingDelete(request)
 	} else if request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
 		// After an error here, the runtime's DEL or garbage collection releases the address.
 		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {

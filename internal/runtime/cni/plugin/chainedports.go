@@ -1,30 +1,54 @@
 package plugin
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
+	"strings"
 	"time"
 
+	"ringlet/internal/platform/netns"
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/portrecord"
 )
 
+// These variables of a pending delete hold its namespace's inode and cookie, and its addresses. An older release omits them.
+const (
+	savedNamespaceVariable = "RINGLET_NAMESPACE_ID"
+	savedAddressesVariable = "RINGLET_ADDRESSES"
+)
+
+func formatNamespaceID(namespace netns.Reference) string {
+	if namespace.Inode == 0 {
+		return ""
+	}
+	return fmt.Sprint(namespace.Inode, namespace.Cookie)
+}
+
 // recordPendingDelete follows a successful ADD. Neither a full runtime directory nor a broken portmap may fail the start.
-func (c *invocation) recordPendingDelete(id string, address netip.Addr) {
+func (c *invocation) recordPendingDelete(request *addRequest) {
 	if c.findPlugin("portmap") == "" {
 		return
 	}
+	id, address := request.id, request.granted[0].Addr()
 	addressText := address.String()
 	for _, pending := range portrecord.ListPendingDeletes(c.runtimeDirectory) {
 		if _, pendingAddress := pending.ParseName(); pendingAddress != addressText {
 			continue
 		}
 		if earlier, err := pending.ReadFile(); err == nil && earlier.ID != id {
-			_ = c.removeChainedMappings(earlier.ID, earlier.GetVariable("CNI_NETNS"))
+			_ = c.removeChainedMappings(earlier.ID, earlier.GetVariable)
 		}
 	}
-	environment := []string{saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id}
+	var addresses []string
+	for _, assigned := range request.granted {
+		addresses = append(addresses, assigned.Addr().String())
+	}
+	environment := []string{
+		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id,
+		savedNamespaceVariable + "=" + formatNamespaceID(request.namespace), savedAddressesVariable + "=" + strings.Join(addresses, " "),
+	}
 	for _, name := range []string{"PATH", "CNI_PATH", "CNI_NETNS", "CNI_IFNAME"} {
 		environment = append(environment, name+"="+c.getenv(name))
 	}
@@ -42,7 +66,7 @@ func (c *invocation) loadRemovalEnvironment() (id string) {
 
 // removeChainedMappings sends portmap the DEL of id, if that has ended. A chained portmap adds its
 // rules after the allocation, so under the lock, those of an ID without one are not a new attachment's.
-func (c *invocation) removeChainedMappings(id, namespacePath string) error {
+func (c *invocation) removeChainedMappings(id string, getVariable func(name string) string) error {
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err
@@ -52,14 +76,17 @@ func (c *invocation) removeChainedMappings(id, namespacePath string) error {
 		return err
 	}
 	attachment, _ := cni.ParseAllocationID(id)
-	pair, err := veth.Open(id, namespacePath, attachment.Interface)
+	pair, err := veth.Open(id, getVariable("CNI_NETNS"), attachment.Interface)
 	if err != nil {
 		return err
 	}
 	defer pair.Close()
 	// A container runs without an allocation after a wrong release, or on a host that has lost its state.
 	if _, hasInterface := pair.FindContainerMAC(); hasInterface {
-		return nil
+		// The path may now be that of another container's namespace.
+		if savedID := getVariable(savedNamespaceVariable); savedID == "" || savedID == formatNamespaceID(pair.Namespace.Reference) {
+			return nil
+		}
 	}
 	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
 		return err
@@ -68,6 +95,11 @@ func (c *invocation) removeChainedMappings(id, namespacePath string) error {
 		return err
 	}
 	addresses, err := portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	for text := range strings.FieldsSeq(getVariable(savedAddressesVariable)) {
+		if address, parseErr := netip.ParseAddr(text); parseErr == nil {
+			addresses = append(addresses, address)
+		}
+	}
 	deleteFlows(addresses)
 	return err
 }

@@ -92,7 +92,7 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 	case portrecord.RemovalCommand:
 		return nil, c.removeAbandonedMappings()
 	case portrecord.ChainedRemovalCommand:
-		return nil, c.removeChainedMappings(c.loadRemovalEnvironment(), c.getenv("CNI_NETNS"))
+		return nil, c.removeChainedMappings(c.loadRemovalEnvironment(), c.getenv)
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }
