@@ -109,11 +109,7 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case isClosed(current.left):
 			d.logger.Info("left the cluster")
 			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
-			shutdownErr := d.shutDown("the host left the cluster")
-			if err := current.runtimes.flows.deleteAllFlows(current.node.Allocator.Plan()); err != nil {
-				d.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err)
-			}
-			return errors.Join(markerErr, shutdownErr)
+			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
 		case isClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
 			if err := d.restartInstance(); err != nil {

@@ -146,7 +146,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.node = node.New(node.Config{
-		Scanner: i.startFlowDeletion(scanner), ReadNetwork: i.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
+		Scanner: scanner, ReadNetwork: i.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,

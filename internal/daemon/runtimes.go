@@ -65,6 +65,8 @@ func (i *instance) startRuntimes() (err error) {
 	// The instance does not wait for this goroutine, which the kernel can block.
 	go i.runFlowDeletion()
 	i.goroutines.Go(i.protectPeerPort)
+	// Entering a namespace can block, so the instance does not wait for this goroutine.
+	go i.followMACChanges()
 	if err := i.startGC(); err != nil {
 		return err
 	}
@@ -82,9 +84,7 @@ func (i *instance) stopRuntimes() {
 	if i.runtimes.releaser == nil {
 		return
 	}
-	// This spares the flows of each ID that has its address again.
-	i.runtimes.flows.selectDueOwners(i.node.Allocator)
-	if err := i.runtimes.flows.deleteAllFlows(i.node.Allocator.Plan()); err != nil {
+	if err := i.runtimes.flows.deleteAllFlows(i.node.Allocator); err != nil {
 		i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err)
 	}
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,7 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	}
 	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
+	i.runtimes.flows.loadOwners(filepath.Join(i.config.Storage.RuntimeDirectory, "stale-flows"))
 	s.guests.findAddresses = s.FindGuestAddresses
 	s.holders = holderSearcher{
 		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1), backgroundRequests: make(chan struct{}, 1),
@@ -88,6 +90,9 @@ func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle f
 // startScan implements gate.Scanner. It normally ends the first scan before it returns,
 // so that the first requests need not wait.
 func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate.Scan)) {
+	if !s.hasStarted {
+		s.instance.runtimes.flows.restoredAt = s.instance.loop.Now()
+	}
 	result := make(chan gate.Scan, 1)
 	s.scans <- func() {
 		scan := s.readNamespaces(ticket)

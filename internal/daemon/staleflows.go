@@ -42,6 +42,8 @@ type staleFlows struct {
 	wakeups  chan struct{}
 	// directory, unless empty, has a file for each element of byOffset, so that a crash loses none.
 	directory string
+	// restoredAt is the loop time of the first scan. The addresses that were gated until then come from the log.
+	restoredAt time.Duration
 }
 
 // flowOwner describes the last holder of an address.
@@ -63,7 +65,8 @@ func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, 
 				f.removeOwner(offset, owner)
 			}
 			f.mutex.Unlock()
-		// A restart gates addresses again that have long been in use on other hosts.
+		// A restart gates addresses again that have long been in use on other hosts, or on the machine that they are reserved for.
+		case released.Since <= f.restoredAt && local.Plan().IsReserved(offset):
 		case scan.Err == nil && ownsOffset(local, offset):
 			f.addOwner(offset, released.ReleasedID)
 		}
@@ -185,13 +188,15 @@ func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block
 
 // deleteAllFlows runs when the instance stops. No daemon follows a leave, and one of an older release
 // would leave the files in place until they name the addresses of running containers.
-func (f *staleFlows) deleteAllFlows(plan *block.Plan) error {
+func (f *staleFlows) deleteAllFlows(local *allocator.Allocator) error {
+	// This spares the flows of each ID that has its address again.
+	f.selectDueOwners(local)
 	f.mutex.Lock()
 	owners := maps.Clone(f.byOffset)
 	f.mutex.Unlock()
 	result := make(chan error, 1)
 	go func() {
-		_, err := f.deleteFlows(owners, plan)
+		_, err := f.deleteFlows(owners, local.Plan())
 		result <- err
 	}()
 	select {
@@ -213,14 +218,6 @@ func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (ad
 		}
 	}
 	return addresses
-}
-
-// startFlowDeletion loads the saved owners unless scanner is nil, and returns scanner.
-func (i *instance) startFlowDeletion(scanner gate.Scanner) gate.Scanner {
-	if scanner != nil {
-		i.runtimes.flows.loadOwners(filepath.Join(i.config.Storage.RuntimeDirectory, "stale-flows"))
-	}
-	return scanner
 }
 
 // recordStaleFlows runs off the event loop, before scan passes any address through the gate.

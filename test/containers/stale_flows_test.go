@@ -77,6 +77,21 @@ func TestFlowsEndAfterARestartThatFollowsTheMove(t *testing.T) {
 	}
 }
 
+func TestRestartKeepsTheFlowsOfAReservedAddress(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.deleteContainer(attachContainerWithFlow(t, host))
+		waitUntil(t, "the flow has ended", func() bool { return !hasFlow(t) })
+		host.runRinglet("reserve", flowAddress+"/32")
+		runCommand(t, "bash", "-c", "iptables -A OUTPUT -m conntrack --ctstate NEW; echo >/dev/udp/"+flowAddress+"/7000")
+		require.True(t, hasFlow(t))
+		host.restartDaemon()
+		// A stop deletes every flow whose deletion is pending.
+		host.stopWithSignal(os.Interrupt)
+		require.True(t, hasFlow(t))
+	})
+}
+
 func TestFlowsOfAFreeAddressEnd(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)

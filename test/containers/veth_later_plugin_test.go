@@ -1,23 +1,40 @@
 package containers
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
 	runIsolated(t, nil, func() {
 		createUplink(t)
 		host := startSingleHost(t, fleetBlock)
-		container, call := newVethContainer(t, "web")
-		tuning, _ := host.attachContainer(call)
-		container.Run(formatPing(uplinkAddress)...)
-		tuning.mainPlugin, tuning.fields = "tuning", tuning.fields+`"mac": "`+requestedMAC+`",`
-		host.attachContainer(tuning)
-		knownbug.ExpectFailure(t, "K23", container.Command(formatPing(uplinkAddress)...).Run())
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		client, clientCall := newVethContainer(t, "client")
+		host.attachContainer(clientCall)
+		for name, arguments := range map[string]string{"plain": "", "requested": "MAC=02:00:00:00:00:07", "stopped": ""} {
+			container, call := newVethContainer(t, name)
+			call.arguments = arguments
+			attached, addresses := host.attachContainer(call)
+			container.Run(formatPing(uplinkAddress)...)
+			if name == "stopped" {
+				host.stopWithSignal(os.Kill)
+			}
+			tuning := attached
+			tuning.mainPlugin, tuning.arguments, tuning.fields = "tuning", "", tuning.fields+`"mac": "`+requestedMAC+`",`
+			if host.attachContainer(tuning); name == "stopped" {
+				require.Contains(t, host.runPluginCommand("CHECK", attached).Msg, "neighbor entry")
+				host.restartDaemon()
+			}
+			require.Contains(t, container.Run("ip", "link", "show", "eth0"), requestedMAC)
+			for _, address := range addresses {
+				waitUntil(t, "the container answers", func() bool { return client.Command(formatPing(address)...).Run() == nil })
+			}
+			container.Run(formatPing(uplinkAddress)...)
+			require.Zero(t, host.runPluginCommand("CHECK", attached))
+		}
 	})
 }
 

@@ -334,7 +334,8 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 
 func TestVethCheckFindsEachDamage(t *testing.T) {
 	runIsolated(t, nil, func() {
-		host := startSingleHost(t, fleetBlock)
+		// With the default scan, the daemon would repair a new MAC address.
+		host := startSingleHost(t, fleetBlock, "--scan", "peers")
 		namespace, call := newVethContainer(t, "web")
 		call.arguments = "IP=10.32.0.9"
 		for damage, expected := range map[string]string{

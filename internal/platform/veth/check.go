@@ -1,7 +1,6 @@
 package veth
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -46,13 +45,9 @@ func (p *Pair) ListNeighbors() (addresses []netip.Addr) {
 	if err != nil {
 		return nil
 	}
-	const stateOffset = 8
-	query := make(rtnetlink.Attributes, unix.SizeofNdMsg).AddUint32(unix.NDA_IFINDEX, hostEnd.index)
-	_ = p.host.Send(rtnetlink.Request{Kind: unix.RTM_GETNEIGH, Flags: unix.NLM_F_DUMP, Payload: query, Visit: func(reply []byte) {
-		if rtnetlink.Attributes(reply).GetUint32(1) == hostEnd.index && binary.NativeEndian.Uint16(reply[stateOffset:]) == unix.NUD_PERMANENT {
-			addresses = append(addresses, rtnetlink.Attributes(reply[unix.SizeofNdMsg:]).FindAddress(unix.NDA_DST))
-		}
-	}})
+	for _, entry := range listPermanentNeighbors(p.host, hostEnd.index) {
+		addresses = append(addresses, entry.address)
+	}
 	return addresses
 }
 
@@ -81,7 +76,7 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 			return fmt.Errorf("the host does not route %s to it", address)
 		}
 		if hostEnd.index == containerEnd.peerIndex && needsNeighborEntry {
-			if err := p.checkGateway(containerEnd.index, GetGateway(address)); err != nil {
+			if err := p.checkGateway(containerEnd.index, GetGateway(address), hostEnd.mac); err != nil {
 				return err
 			}
 		}
@@ -89,10 +84,10 @@ func (p *Pair) Check(addresses []netip.Addr, destinations []netip.Prefix) error 
 	return p.checkRoutes(containerEnd.index, destinations)
 }
 
-func (p *Pair) checkGateway(index uint32, gateway netip.Addr) error {
+func (p *Pair) checkGateway(index uint32, gateway netip.Addr, hostMAC MAC) error {
 	isFound := false
 	err := p.dumpContainer(unix.RTM_GETNEIGH, unix.SizeofNdMsg, func(header, attributes rtnetlink.Attributes) {
-		isFound = isFound || (header.GetUint32(1) == index && attributes.FindAddress(unix.NDA_DST) == gateway && slices.Equal([]byte(attributes.Find(unix.NDA_LLADDR)), p.HostMAC[:]))
+		isFound = isFound || (header.GetUint32(1) == index && attributes.FindAddress(unix.NDA_DST) == gateway && slices.Equal([]byte(attributes.Find(unix.NDA_LLADDR)), hostMAC[:]))
 	})
 	if err == nil && !isFound {
 		return fmt.Errorf("it lacks the neighbor entry of the gateway %s, which a change of its MAC address deletes", gateway)

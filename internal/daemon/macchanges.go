@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"ringlet/internal/platform/rtnetlink"
+	"ringlet/internal/platform/veth"
+)
+
+const (
+	// linkEventBufferBytes holds the messages of a few hundred starts.
+	linkEventBufferBytes = 2 << 20
+	// linkOverflowDelay spaces the inspections of all pairs while messages are being lost.
+	linkOverflowDelay = time.Second
+)
+
+// followMACChanges keeps the traffic of a container of ringlet-veth flowing after it gets another MAC address.
+func (i *instance) followMACChanges() {
+	if !strings.EqualFold(i.config.Runtimes.Scan, "all") {
+		return
+	}
+	failureLog := rate.Sometimes{Interval: time.Hour}
+	logFailure := func(err error) {
+		if err != nil && i.lifetime.Err() == nil {
+			failureLog.Do(func() { i.logger.Warn("cannot follow the MAC addresses of containers", "error", err) })
+		}
+	}
+	logFailure(watchContainerLinks(i.lifetime, logFailure))
+}
+
+func watchContainerLinks(ctx context.Context, logFailure func(error)) error {
+	host, err := rtnetlink.Open(make([]byte, rtnetlink.DatagramBytes))
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	events, err := netlink.Dial(unix.NETLINK_ROUTE, &netlink.Config{Groups: unix.RTMGRP_LINK})
+	if err != nil {
+		return err
+	}
+	defer events.Close()
+	defer context.AfterFunc(ctx, func() { _ = events.SetReadDeadline(time.Now()) })()
+	if err := errors.Join(events.SetOption(netlink.ListenAllNSID, true), events.SetReadBuffer(linkEventBufferBytes)); err != nil {
+		return err
+	}
+	logFailure(veth.FollowAllMACChanges(host))
+	for ctx.Err() == nil {
+		messages, err := events.Receive()
+		if errors.Is(err, unix.ENOBUFS) {
+			// The kernel reports no further loss until the queue has been empty.
+			for _ = events.SetReadDeadline(time.Now().Add(linkOverflowDelay)); err == nil || errors.Is(err, unix.ENOBUFS); {
+				_, err = events.Receive()
+			}
+			_ = events.SetReadDeadline(time.Time{})
+			logFailure(veth.FollowAllMACChanges(host))
+		} else if err != nil {
+			return err
+		}
+		for _, message := range messages {
+			if message.Header.Type == unix.RTM_NEWLINK {
+				logFailure(veth.FollowMACChange(host, message.Data))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package veth
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/core/attachment"
+	"ringlet/internal/platform/netns"
+	"ringlet/internal/platform/rtnetlink"
+)
+
+// FollowMACChange repairs the pair whose container's end linkMessage, an RTM_NEWLINK of any namespace, may describe.
+// A new MAC address, as from the plugin tuning, deletes the container's neighbor entries and outdates the host's.
+// The message only selects a pair, whose state is then read from the kernel.
+func FollowMACChange(host rtnetlink.Socket, linkMessage []byte) error {
+	announced := parseLink(linkMessage)
+	if isHostEnd := decodeAlias(announced.alias).Inode != 0; !announced.isVeth || !announced.isUp || isHostEnd {
+		return nil
+	}
+	if !hasOtherMAC(listPermanentNeighbors(host, announced.peerIndex), announced.mac) {
+		return nil
+	}
+	hostEnd, err := getLink(host, announced.peerIndex, "")
+	if err != nil {
+		return nil // The pair is gone.
+	}
+	return repairNeighbors(host, hostEnd)
+}
+
+// FollowAllMACChanges is FollowMACChange for every pair.
+func FollowAllMACChanges(host rtnetlink.Socket) error {
+	var links []link
+	err := host.Send(rtnetlink.Request{Kind: unix.RTM_GETLINK, Flags: unix.NLM_F_DUMP, Payload: newLinkQuery(0), Visit: func(reply []byte) {
+		links = append(links, parseLink(reply))
+	}})
+	for _, hostEnd := range links {
+		err = errors.Join(err, repairNeighbors(host, hostEnd))
+	}
+	return err
+}
+
+// repairNeighbors ignores an interface that is no pair's hostEnd, and a pair whose namespace is not visible.
+func repairNeighbors(host rtnetlink.Socket, hostEnd link) error {
+	recorded := decodeAlias(hostEnd.alias)
+	if recorded.Inode == 0 {
+		return nil
+	}
+	namespace, err := netns.OpenHandle(recorded.Path, make([]byte, rtnetlink.DatagramBytes))
+	if errors.Is(err, netns.ErrNotVisible) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	if !attachment.Namespace(recorded).IsNamedBy(attachment.Namespace(namespace.Reference)) {
+		return nil
+	}
+	// This query waits for the end of a change that is in progress.
+	containerEnd, err := getLink(namespace.Socket, hostEnd.peerIndex, "")
+	neighbors := listPermanentNeighbors(host, hostEnd.index)
+	if err != nil || containerEnd.peerIndex != hostEnd.index || !hasOtherMAC(neighbors, containerEnd.mac) {
+		return nil
+	}
+	for _, entry := range neighbors {
+		// The host's entry goes last, so that the next call completes an interrupted repair.
+		if err = namespace.Socket.Send(newNeighborRequest(containerEnd.index, GetGateway(entry.address), hostEnd.mac)); err == nil {
+			err = host.Send(newNeighborRequest(hostEnd.index, entry.address, containerEnd.mac))
+		}
+		if err != nil && !errors.Is(err, unix.ENODEV) {
+			return fmt.Errorf("follow the MAC address %s of %s in %q: %w", containerEnd.mac, entry.address, recorded.Path, err)
+		}
+	}
+	return nil
+}
+
+type neighbor struct {
+	address netip.Addr
+	mac     MAC
+}
+
+func hasOtherMAC(neighbors []neighbor, expected MAC) bool {
+	return slices.ContainsFunc(neighbors, func(entry neighbor) bool { return entry.mac != expected })
+}
+
+func listPermanentNeighbors(socket rtnetlink.Socket, index uint32) (neighbors []neighbor) {
+	const stateOffset = 8
+	query := make(rtnetlink.Attributes, unix.SizeofNdMsg).AddUint32(unix.NDA_IFINDEX, index)
+	_ = socket.Send(rtnetlink.Request{Kind: unix.RTM_GETNEIGH, Flags: unix.NLM_F_DUMP, Payload: query, Visit: func(reply []byte) {
+		if rtnetlink.Attributes(reply).GetUint32(1) == index && binary.NativeEndian.Uint16(reply[stateOffset:]) == unix.NUD_PERMANENT {
+			attributes := rtnetlink.Attributes(reply[unix.SizeofNdMsg:])
+			entry := neighbor{address: attributes.FindAddress(unix.NDA_DST)}
+			copy(entry.mac[:], attributes.Find(unix.NDA_LLADDR))
+			neighbors = append(neighbors, entry)
+		}
+	}})
+	return neighbors
+}
