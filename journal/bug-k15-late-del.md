@@ -6,7 +6,7 @@ It was a known limit, recorded in the documents by the models that wrote the cod
 
 **Fix.** The entry keeps the path, which must be the attachment's. `/var/run` equals `/run`.
 
-A DEL with an empty `CNI_NETNS`, or with a path that the new namespace has reused, still applies. It equals the current attachment's own DEL, which must be honoured.
+**Why the rest stays.** A DEL with an empty `CNI_NETNS`, or with a path that the new namespace has reused, still applies. After ADD, DEL and ADD, the current attachment's own DEL and a repetition of the first have equal variables and input, and meet equal state. The specification makes `CNI_NETNS` optional for DEL, and requires the former to release. `prevResult` does not tell them apart either: libcni reads it from a cache whose key is the network, the container ID and the interface, which the second ADD has overwritten. The expected failure is `TestLateDeleteWithoutANamespaceKeepsTheNewAttachment`.
 
 **Test.** `TestDeleteOfAnotherNamespaceChangesNothing` and `TestEntryAppliesOnlyToItsNamespace`. The test harness used an invented path for "no namespace"; it now sends an empty `CNI_NETNS`.
 

@@ -8,14 +8,20 @@ The reconciler compared only rules and the global forwarding setting, watched no
 
 ## Fix
 
-The table's flags are compared. Forwarding returns on each interface with a route inside a block, or with the default route if the host masquerades. A wider route counted too, which caused N188; asking the kernel for its route to each peer's addresses is left to try, but until a routing daemon has converged that route can be the management interface's. A deleted next hop causes a reload. Addresses released within the last minute are announced when they move. Every interface gets the route to its gateway that `sbr` needs.
+The table's flags are compared. Forwarding returns on each interface with a route inside a block, or with the default route if the host masquerades. A deleted next hop causes a reload. Addresses released within the last minute are announced when they move. Every interface gets the route to its gateway that `sbr` needs.
 
-`tuning` with its own `mac` remains, and no fix was built. Only dynamic ARP survives that change. It needs an address on every host end, and its entries count towards the kernel's limit of 1,024 for all namespaces together, which 600 containers exceed. That would trade a rare configuration for losses in plain use. By hand, `NOARP` with equal MAC addresses did not survive the change either. Traffic returned once the host's end and its neighbour entry got the new address, so a daemon that follows the containers' link events could repair it. That is left to try.
+For `tuning` with its own `mac`, the daemon follows the link events of the containers, and writes both neighbour entries again. It inspects every pair at its start and after lost events. Dynamic ARP was rejected: its entries count towards the kernel's limit of 1,024 for all namespaces together, which 600 containers exceed.
+
+An interface that only a wider route uses gets its forwarding back if it has led to other hosts, with forwarding on, for a minute. Otherwise `status` reports it.
+
+## Why the rest stays
+
+Restoring it in every case caused [N188](bug-n188-management-forwarding.md). A summary route through an uplink without forwarding, and one through a management interface before a routing daemon has converged, are the same kernel state, and need opposite results. `TestForwardingReturnsOnTheSummaryRouteToOtherHosts` is the expected failure.
 
 ## Tests
 
-`TestDormantTableIsRepaired`, `TestVethAsFirstInterfaceWithSBR`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`. `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` and `TestForwardingReturnsOnTheSummaryRouteToOtherHosts` are expected to fail.
+`TestDormantTableIsRepaired`, `TestVethAsFirstInterfaceWithSBR`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`, `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` and `TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother`.
 
 ## Cost
 
-Each update of the firewall reads one setting per interface, and each ADD adds one more route.
+Each update of the firewall reads one setting per interface, and each ADD adds one more route. Each start of a container wakes the daemon for a few lookups of neighbours. The repair of a MAC address follows the change, so the first packets can be lost. It needs `scan = "all"` and a namespace path that the daemon sees.

@@ -8,12 +8,12 @@ The fix of N69 exempted only output interfaces named `veth*`.
 
 ## Fix
 
-A reserved destination behind any bridge is exempt too. An excluded one is always masqueraded, since no container has it.
+A reserved destination is exempt too if it leaves through a bridge and its next hop is a reserved address, as it is on the bridge's own link. An excluded one is always masqueraded, since no container has it. The first fix lacked the condition on the next hop, so a bridge as the uplink ended masquerading towards every reserved machine.
 
 ## Tests
 
-`TestBridgedContainerWithAReservedAddressSeesItsClientsAddress`. `TestMasqueradeCoversAReservedMachineBehindABridgeUplink` is expected to fail.
+`TestBridgedContainerWithAReservedAddressSeesItsClientsAddress`, and `TestMasqueradeCoversAReservedMachineBehindABridgeUplink`, whose last step is expected to fail.
 
-## Cost
+## What remains
 
-A host whose uplink is a bridge does not masquerade connections to reserved machines, as before N69's fix. The match needs Linux 5.1; an older kernel gets only the rules for exclusions. That path was tried by hand with an unknown key, not on such a kernel.
+A machine on the bridge's own link has the same route and interface as a bridged container, so no rule at this hook tells them apart. The host's allocations do not either, since another allocator's containers have none. A rule cannot compare the next hop with the destination, so a router with a reserved address has the same effect. Before Linux 5.1, which cannot match a bridge, any link counts. That path was not run on such a kernel.

@@ -8,12 +8,16 @@ The fix of N142 recognized a few shapes of condition, and took all others for re
 
 ## Fix
 
-The rules are evaluated for two sample packets: new connections with the block's first and its last address. That covers masks, negations and sets alike, and also reports a rule that accepts only established connections.
+The rules are evaluated in order for sample packets, with the kernel's registers, sets, concatenations, maps and marks. The chains of the prerouting and forward hooks that precede the policy can set those marks. The samples are new connections with the block's first and last address, and with each address at which a compared range begins or ends. They pass through the block's bridge if that has a port, and otherwise through a veth interface.
 
 ## Tests
 
-`TestDroppingPolicyIsJudgedByStatesNegationsAndSets`. `TestDroppingPolicyIsEvaluatedForMarksMapsAndTheWholeBlock` is expected to fail.
+`TestDroppingPolicyIsJudgedByStatesNegationsAndSets`, the tests in `directions_test.go`, and `TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem`.
 
 ## Cost
 
-A rule that omits only the middle of a block is not reported. A condition that the samples lack, such as a mark or a bridge's name, still causes the notice.
+A host with a dropping policy evaluates up to 64 addresses per block instead of two, and also reads the earlier chains.
+
+## What remains
+
+A condition that the samples lack, such as an ipset or the time to live, still causes the notice, because a missing notice is worse. `TestConditionThatEveryPacketMeetsCausesNoNotice` is the expected failure. Routed containers beside an active bridge are not sampled.

@@ -10,11 +10,11 @@ The samples of N190's fix were all outbound, through an interface with no real n
 
 Route lookups for 16 addresses of each IPv4 block name the uplinks. The samples cover TCP and UDP in both directions of each uplink. Statements that set a value or update a set are skipped, and `fib ... exists` is true.
 
-A concatenation, a verdict map, a mark or a bridge's name still causes a false notice. The earlier fixes stay, because a missing notice is worse. Modelling all registers and maps is left to try.
+[N190](bug-n190-false-policy-notice.md) describes the evaluation, and what it still lacks.
 
 ## Tests
 
-`TestDroppingPolicyIsEvaluatedInBothDirectionsOfTheUplink`, `TestExpressionThatRestrictsNoContainerCausesNoNotice`, `TestStatusReportsAPolicyThatDropsOnlyInboundConnections`. `TestDroppingPolicyIsEvaluatedForMarksMapsAndTheWholeBlock` is expected to fail.
+`TestDroppingPolicyIsEvaluatedInBothDirectionsOfTheUplink`, `TestExpressionThatRestrictsNoContainerCausesNoNotice`, `TestStatusReportsAPolicyThatDropsOnlyInboundConnections`.
 
 ## Cost
 

@@ -14,6 +14,8 @@ The daemon has no record for a container of an older plugin, for one that starte
 
 **Second fix, for a chained `portmap`.** Each ADD of either plugin leaves a file that its DEL removes. For a file without an allocation, the daemon runs the plugin, which locks the ID, confirms that it has neither an allocation nor an interface, and sends `portmap` a DEL. That covers collection, CNI GC and `ringlet release` in one rule. The tests are `TestChainedPortMappingEndsWithItsAllocation` and `TestDaemonRemovesTheChainedPortMappingsOfGoneContainersOnly`. It costs one small file in the runtime directory per container.
 
-The daemon looks only every 5 s, so an ADD that finds another ID's file for its address does the same at once (`TestChainedPortMappingEndsBeforeAnImmediateReuse`). Each ADD and DEL therefore lists the files. A static address that moves to another host is exposed until the daemon looks.
+The daemon looks only every 5 s, so an ADD that finds another ID's file for its address does the same at once (`TestChainedPortMappingEndsBeforeAnImmediateReuse`). Each ADD and DEL therefore lists the files.
 
 A reviewing model saw that one failure of `portmap` ended the attempts, and that flows outlived the mapping. The daemon now tries for 10 minutes, and a success deletes the IPv4 flows (`TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows`).
+
+**Third fix, for a move.** A static address could reach another host up to 5 s before its mapping ended. A scan that is about to pass an address with such a file now runs the plugin first, and waits up to 0.5 s for it (`TestPortMappingEndsBeforeItsAddressMovesToAnotherHost`). That costs such a move the run of `portmap`, about 0.25 s on a busy machine, and delays the other addresses of that scan as long. A longer wait would fail requests, so a slower `portmap` still ends after the move.
