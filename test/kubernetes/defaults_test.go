@@ -25,6 +25,7 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 		{"deleted and replaced directories", c.checkDirectories},
 		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
 		{"allocation before a replaced link target is mounted", c.checkReplacedLinkTarget},
+		{"disk that is mounted while the container starts", c.checkMountDuringStart},
 		{"emptied record", func() {
 			expected := c.getRecordedClusterID()
 			c.installDefaultChart("--force-replace", "--server-side=false")
@@ -105,6 +106,27 @@ func (c *cluster) checkReplacedLinkTarget() {
 	node.waitForOutput("10.", "ringlet", "allocate", "after-remount")
 	node.runCommand("grep", "-qF", "after-remount", "/opt/disk/data/state.log")
 	node.waitForOutput("unmounted", "ringlet", "allocations")
+}
+
+// The container's creation precedes the agent's start, which a wrapper of the node's runc delays until the mount.
+func (c *cluster) checkMountDuringStart() {
+	const wrapper = `#!/bin/sh
+case " $* " in *" start "*)
+	for id; do :; done
+	if grep -qs /host/data-parent /run/containerd/*/k8s.io/$id/config.json && rm /opt/mount-pending; then mount --bind /opt/late "$(realpath /var/lib/ringlet)"; fi
+esac
+exec /opt/runc "$@"`
+	for name, node := range c.nodes {
+		node.runCommand("sh", "-ec", `cp "$(command -v runc)" /opt/runc; printf '%s\n' "$0" >/opt/wrapper; chmod +x /opt/wrapper; mount --bind /opt/wrapper "$(command -v runc)"
+			mkdir /opt/late; mount -t tmpfs late /opt/late; touch /opt/mount-pending`, wrapper)
+		c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "spec.nodeName="+name, "--now")
+	}
+	for _, node := range c.nodes {
+		node.waitForOutput("", "mountpoint", "/var/lib/ringlet")
+		node.waitForOutput("10.", "ringlet", "allocate", "after-late-mount")
+		node.runCommand("grep", "-qF", "after-late-mount", "/opt/late/state.log")
+	}
+	c.waitForReadyNodes()
 }
 
 // The DaemonSet controller deletes an old pod in this way when the kubelet restarts.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	securejoin "github.com/cyphar/filepath-securejoin"
 )
 
 // Mount is a directory of the node that is mounted in a pod.
@@ -42,23 +42,11 @@ func (m Mount) IsStale(stat StatFunc) bool {
 	return errors.Is(err, os.ErrNotExist) || (err == nil && !os.SameFile(onNode, inPod))
 }
 
-// StatInNodeRoot is a StatFunc that resolves symbolic links within the root directory of process 1. It needs Linux 5.6.
+// StatInNodeRoot is a StatFunc that resolves symbolic links within the root directory of process 1.
 func StatInNodeRoot(path string) (os.FileInfo, error) {
-	root, err := unix.Open("/proc/1/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+	resolved, err := securejoin.SecureJoin("/proc/1/root", path)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = unix.Close(root) }()
-	for {
-		descriptor, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
-		// EAGAIN follows a concurrent rename or mount anywhere on the node.
-		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		file := os.NewFile(uintptr(descriptor), path)
-		info, err := file.Stat()
-		return info, errors.Join(err, file.Close())
-	}
+	return os.Stat(resolved)
 }

@@ -26,6 +26,9 @@ type agent struct {
 	keys        *memoryFile
 	settings    settings
 	directories *nodeDirectories
+	// savedSettings is what this agent has last read from or written to the node's copy.
+	savedSettings        settings
+	wereSettingsReplaced bool
 	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
 	recordedID, joinedID string
 	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".
@@ -75,15 +78,20 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	if !a.retryUntilSuccess(ctx, a.prepareSettings) || !a.retryUntilSuccess(ctx, a.prepareKeys) {
 		return nil
 	}
-	a.waitForRecord(ctx)
-	a.logWarning(a.saveRevisionOfEarlierRelease(ctx))
-	a.acquireLock(ctx)
+	a.prepareDaemon(ctx)
 	for ctx.Err() == nil {
 		switch {
-		case a.directories.hasStaleMount():
+		case a.needsRenewedMounts():
 			// After an error the kubelet restarts the container, with new mounts.
 			if err := a.renewMounts(ctx); err != nil {
 				return err
+			}
+		case a.hasReplacedSettings():
+			a.logger.Warn("the data directory now has other settings, as after a late mount; reading them")
+			a.lock.releaseLock()
+			a.logWarning(a.options.setReadiness(false))
+			if a.retryUntilSuccess(ctx, a.prepareSettings) {
+				a.prepareDaemon(ctx)
 			}
 		case a.lock.isRequested():
 			a.yieldToSuccessor(ctx)
@@ -105,9 +113,24 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	return nil
 }
 
+// prepareDaemon follows prepareSettings, and ends like acquireLock.
+func (a *agent) prepareDaemon(ctx context.Context) {
+	a.waitForRecord(ctx)
+	a.logWarning(a.saveRevisionOfEarlierRelease(ctx))
+	a.acquireLock(ctx)
+}
+
+// needsRenewedMounts stays true until renewMounts.
+func (a *agent) needsRenewedMounts() bool {
+	return a.directories.hasStaleMount() || a.lock.isUnlinked()
+}
+
+// hasOutdatedNode reports whether manageNode must renew the mounts or the settings before any daemon runs.
+func (a *agent) hasOutdatedNode() bool { return a.needsRenewedMounts() || a.hasReplacedSettings() }
+
 // renewMounts returns once this pod has the lock in the node's current runtime directory, or ctx has ended.
 func (a *agent) renewMounts(ctx context.Context) (err error) {
-	a.logger.Warn("a directory of the node was deleted or replaced; mounting it again")
+	a.logger.Warn("a directory of the node was deleted, emptied or replaced; mounting it again")
 	a.lock.Close()
 	if err = a.directories.replaceStaleMounts(); err != nil {
 		return err

@@ -44,6 +44,7 @@ func (m *directoryMount) locateDisk() (err error) {
 
 // openNodeDirectories follows the mounts of o.nodePaths. It skips one that differs from the
 // start, because the kubelet may resolve paths in another mount namespace than process 1.
+// A link to the data directory that both see excludes that: its disk was mounted while the container started.
 func (o *options) openNodeDirectories() (*nodeDirectories, error) {
 	d := &nodeDirectories{calls: make(chan func())}
 	if len(o.nodePaths) == 0 {
@@ -62,7 +63,7 @@ func (o *options) openNodeDirectories() (*nodeDirectories, error) {
 			continue
 		}
 		mount := &directoryMount{Mount: nodemount.Mount{PodPath: podPath, NodePath: nodePath}, mode: info.Mode().Perm()}
-		if d.runOnNode(mount.locateDisk) == nil && !d.isStale(mount) {
+		if d.runOnNode(mount.locateDisk) == nil && (!d.isStale(mount) || (podPath == o.dataDirectory && d.hasSameEntry(nodePath, o.getDataEntryPath()))) {
 			mount.isVisibleToDaemon = !mount.IsStale(nodemount.StatInNodeRoot)
 			d.mounts = append(d.mounts, mount)
 		}
@@ -70,11 +71,26 @@ func (o *options) openNodeDirectories() (*nodeDirectories, error) {
 	return d, nil
 }
 
+// getDataEntryPath names the node's data directory, or its symbolic link, in the mount of its parent.
+func (o *options) getDataEntryPath() string {
+	return filepath.Join(o.dataParentDirectory, filepath.Base(o.dataDirectory))
+}
+
+// hasSameEntry reports whether nodePath and podPath are one file, without following a symbolic link.
+func (d *nodeDirectories) hasSameEntry(nodePath, podPath string) bool {
+	var onNode os.FileInfo
+	err := d.runOnNode(func() (err error) {
+		onNode, err = os.Lstat(nodePath)
+		return err
+	})
+	inPod, _ := os.Lstat(podPath)
+	return err == nil && os.SameFile(onNode, inPod)
+}
+
 // mountDataParent covers the parent of the data directory with the node's. The daemon then sees a change
 // of that directory itself, before it acknowledges anything. A symbolic link would dangle in the pod, so it keeps its mount.
 func (o *options) mountDataParent() (isMounted bool, _ error) {
-	onNode, _ := os.Lstat(filepath.Join(o.dataParentDirectory, filepath.Base(o.dataDirectory)))
-	if inPod, _ := os.Stat(o.dataDirectory); !os.SameFile(onNode, inPod) {
+	if entry, err := os.Lstat(o.getDataEntryPath()); o.dataParentDirectory == "" || (err == nil && entry.Mode()&os.ModeSymlink != 0) {
 		return false, nil
 	}
 	covered, err := os.Open(o.dataDirectory)
@@ -153,6 +169,7 @@ func (d *nodeDirectories) replaceStaleMounts() error {
 		if err := d.replaceMount(mount); err != nil {
 			return fmt.Errorf("mount the node's directory %s again: %w", mount.NodePath, err)
 		}
+		mount.isVisibleToDaemon = mount.isVisibleToDaemon || !mount.IsStale(nodemount.StatInNodeRoot)
 	}
 	return nil
 }

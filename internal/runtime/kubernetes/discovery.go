@@ -45,6 +45,7 @@ func (a *agent) drawDiscoveryDelay() time.Duration {
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
 	a.settings = a.options.loadSettings()
+	a.savedSettings, a.wereSettingsReplaced = a.settings, false
 	a.installationID, a.confirmedInstallationID = a.options.readInstallationID(), a.settings.InstallationID
 	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, cmp.Or(a.options.readMountedRecord(), a.settings.ConflictingID)
 	hasCopy, timeout := a.settings.Site != "", livenessTimeout

@@ -26,6 +26,16 @@ type savedRevision struct {
 	Keys      savedKeys `json:"keys"`
 }
 
+// getClusterID returns the --cluster-id of that pod's daemon.
+func (r savedRevision) getClusterID() (clusterID string) {
+	for _, variable := range r.Variables {
+		if value, isFound := strings.CutPrefix(variable, "RINGLET_CLUSTER_ID="); isFound {
+			clusterID = value
+		}
+	}
+	return clusterID
+}
+
 func (o *options) getSavedRevisionPath() string {
 	return filepath.Join(o.dataDirectory, "kubernetes-revision.json")
 }
@@ -49,22 +59,22 @@ func (o *options) loadRevision() (saved savedRevision) {
 // loadFallbackVariables returns nil unless the daemon of another revision may run.
 func (a *agent) loadFallbackVariables() []string {
 	saved := a.options.loadRevision()
-	if saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) {
+	if saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) || a.contradictsRecord(saved.getClusterID()) {
 		return nil
 	}
 	return saved.Variables
 }
 
-// serveFallback returns after duration. Meanwhile it runs a.fallback if no daemon has
+// serveFallback returns after duration, or once hasOutdatedNode is true. Meanwhile it runs a.fallback if no daemon has
 // answered for fallbackDelay, and no other process has or requests the lock.
 func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 	answerTime := time.Now()
-	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval); {
+	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode(); {
 		if _, err := a.getStatus(ctx); err == nil {
 			answerTime = time.Now()
 		}
 		switch variables := a.loadFallbackVariables(); {
-		case variables == nil || a.lock.isRequested() || a.directories.hasStaleMount():
+		case variables == nil || a.lock.isRequested():
 			a.stopFallback()
 		case a.fallback != nil && a.fallback.hasExited():
 			a.stopFallback()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,6 +32,14 @@ func openDaemonLock(runtimeDirectory string) (*daemonLock, error) {
 func (l *daemonLock) Close() {
 	_ = l.holder.Close()
 	_ = l.request.Close()
+}
+
+// isUnlinked reports whether a file of the lock was deleted, so that another pod would create its own.
+func (l *daemonLock) isUnlinked() bool {
+	return slices.ContainsFunc([]*os.File{l.holder, l.request}, func(file *os.File) bool {
+		var status unix.Stat_t
+		return unix.Fstat(int(file.Fd()), &status) == nil && status.Nlink == 0
+	})
 }
 
 func tryLock(file *os.File, mode int) bool {

@@ -56,7 +56,20 @@ func (a *agent) saveNodeSettings() error {
 	saved := a.settings
 	saved.InstallationID = a.confirmedInstallationID
 	saved.ClusterID, saved.IsFounding, saved.ConflictingID = a.joinedID, a.hasSeenNoCluster, a.getConflictingID()
-	return a.options.saveSettings(saved)
+	err := a.options.saveSettings(saved)
+	if err == nil {
+		a.savedSettings = saved
+	}
+	return err
+}
+
+// hasReplacedSettings reports whether the node's copy has another cluster or site than this agent
+// knows, as after a late mount of the data directory's disk. It stays true until prepareSettings.
+func (a *agent) hasReplacedSettings() bool {
+	if current := a.options.loadSettings(); current.ClusterID != "" && (current.ClusterID != a.savedSettings.ClusterID || current.Site != a.savedSettings.Site) {
+		a.wereSettingsReplaced = true
+	}
+	return a.wereSettingsReplaced
 }
 
 // formatEnvironment returns the daemon's variables.

@@ -49,7 +49,7 @@ func (a *agent) runDaemon(ctx context.Context) error {
 	}
 	defer daemon.Stop()
 	state := &supervision{daemon: daemon, startTime: time.Now(), answerTime: time.Now()}
-	for !a.lock.isRequested() && !a.directories.hasStaleMount() {
+	for !a.lock.isRequested() && !a.needsRenewedMounts() {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -78,6 +78,9 @@ func isServing(status api.Status) bool { return status.State == "serving" && sta
 // checkDaemon returns an error if the daemon must stop.
 func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	status, err := a.getStatus(ctx)
+	if a.hasReplacedSettings() {
+		return errRestart
+	}
 	if regression := findRegression(a.previousStatus, status); regression != nil {
 		if time.Since(state.startTime) > upgradeTimeout {
 			return regression

@@ -32,10 +32,10 @@ func (a *agent) acquireLock(ctx context.Context) {
 	a.replaceDaemon(ctx)
 }
 
-// replaceDaemon repeats checkUpgrade until it passes, and then takes the lock. It also returns if a mount is stale.
+// replaceDaemon repeats checkUpgrade until it passes, and then takes the lock. It also returns once hasOutdatedNode is true.
 func (a *agent) replaceDaemon(ctx context.Context) {
 	defer a.stopFallback()
-	for ctx.Err() == nil && !a.directories.hasStaleMount() {
+	for ctx.Err() == nil && !a.hasOutdatedNode() {
 		err := a.checkUpgrade(ctx)
 		if err == nil {
 			a.previousStatus, _ = a.getStatus(ctx) // It is zero if no daemon answers.
