@@ -12,6 +12,6 @@ The first version also followed a linked directory below the mount point of an u
 
 **Test.** `TestChartWithItsDefaultValuesSurvivesFaults`.
 
-**Second fix.** A linked `/var/lib/ringlet` gets the second mechanism, so an allocation between a replacement and the remount was acknowledged from the old directory. The agent now passes that mount to the daemon, and each commit resolves the node's path with `openat2` and `RESOLVE_IN_ROOT`, which keeps absolute links within the node's root. The commit fails while the mount is stale. The same test asserts it, with a stopped agent.
+**Second fix.** A linked `/var/lib/ringlet` gets the second mechanism, so an allocation between a replacement and the remount was acknowledged from the old directory. The agent now passes that mount to the daemon, and each commit resolves the node's path below `/proc/1/root`, keeping absolute links within that root. The commit fails while the mount is stale. The same test asserts it, with a stopped agent.
 
-**Cost.** The pod sees the mounts below `/var/lib`, which must be on a shared mount. With a linked directory, each commit makes about 60 more system calls, and changes fail with `storage_failed` between a replacement and the remount. Before Linux 5.6 the daemon cannot make this check, and only the agent's applies.
+**Cost.** The pod sees the mounts below `/var/lib`, which must be on a shared mount. With a linked directory, each commit makes a few dozen more system calls, and changes fail with `storage_failed` between a replacement and the remount.
