@@ -41,16 +41,21 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 				require.Equal(t, "20-ringlet.conflist", node.runCommand("ls", "/etc/cni/net.d"))
 			}
 		}},
+		{"upgrade to an absent image", c.checkAbsentImageIsRefused},
 		{"cniVersion that a chained plugin lacks", c.checkChainedPluginVersion},
 		{"deletion beside an unschedulable successor", c.checkUnschedulableSuccessor},
 		{"lost predecessor of a pod without an image", c.checkMissingImage},
 	})
 }
 
-// installDefaultChart lowers only the CPU request, so that a small test machine has room for a surge.
+// formatDefaultInstallation lowers only the CPU request, so that a small test machine has room for a surge.
+func (c *cluster) formatDefaultInstallation(flags ...string) []string {
+	return append([]string{"helm", "upgrade", "--install", "ringlet", c.sharedDirectory + "/ringlet-" + newVersion + ".tgz",
+		"--namespace", "kube-system", "--set", "resources.requests.cpu=10m"}, flags...)
+}
+
 func (c *cluster) installDefaultChart(flags ...string) {
-	c.control.runCommand(append([]string{"helm", "upgrade", "--install", "ringlet", c.sharedDirectory + "/ringlet-" + newVersion + ".tgz",
-		"--namespace", "kube-system", "--set", "resources.requests.cpu=10m"}, flags...)...)
+	c.control.runCommand(c.formatDefaultInstallation(flags...)...)
 }
 
 func (c *cluster) checkDirectories() {
@@ -145,6 +150,12 @@ func (c *cluster) checkDeletedPredecessor() {
 	}
 }
 
+func (c *cluster) checkAbsentImageIsRefused() {
+	_, err := c.control.tryCommand(c.formatDefaultInstallation("--set", "image.tag=absent", "--timeout", "5s")...)
+	require.ErrorContains(c.t, err, "ringlet-image-check")
+	require.NotContains(c.t, c.runKubectl("--namespace", "kube-system", "get", "daemonset/ringlet", "--output", "wide"), "absent")
+}
+
 // The plugin's interpreter exists only on the node, as do the libraries of a dynamically linked plugin.
 func (c *cluster) checkChainedPluginVersion() {
 	const plugin = "#!/bin/bash\n" + `echo '{"cniVersion": "0.4.0", "supportedVersions": ["0.4.0"]}'`
@@ -167,9 +178,9 @@ func (c *cluster) checkUnschedulableSuccessor() {
 	}
 }
 
-// A reboot during the halted rollout also ends the old pod at once.
+// A reboot during the halted rollout also ends the old pod at once. --no-hooks stands for a pull that fails only on some nodes.
 func (c *cluster) checkMissingImage() {
-	c.installDefaultChart("--set", "image.tag=absent")
+	c.installDefaultChart("--set", "image.tag=absent", "--no-hooks")
 	c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
 	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "status.phase=Running", "--now")
 	_, violation := c.nodes["a-1"].tryCommand("ringlet", "allocate", "rebooted")

@@ -43,7 +43,7 @@ spec:
       tolerations: {{ toJson .Values.tolerations }}
       containers:
         - name: ringlet
-          image: {{ printf "%s:%s" (required "set image.repository" .Values.image.repository) (.Values.image.tag | default (replace "+" "_" .Chart.AppVersion)) | quote }}
+          image: {{ include "ringlet.image" . | quote }}
           # A node that restarts during a split cannot reach the registry.
           imagePullPolicy: IfNotPresent
           command: [ringlet-kubernetes, run]

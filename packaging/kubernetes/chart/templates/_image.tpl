@@ -1,0 +1,3 @@
+{{- define "ringlet.image" -}}
+{{ required "set image.repository" .Values.image.repository }}:{{ .Values.image.tag | default (replace "+" "_" .Chart.AppVersion) }}
+{{- end }}

@@ -1,0 +1,44 @@
+{{- /*
+While a rollout has halted, a node that reboots gets only the new pod. If that pod's image does not start, nothing
+can run the previous daemon. So an upgrade first runs a new image on one node that has a ready pod.
+*/ -}}
+{{- $image := include "ringlet.image" . }}
+{{- $nodeName := "" }}
+{{- if .Release.IsUpgrade }}
+  {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
+  {{- if and $installed (ne $image (first $installed.spec.template.spec.containers).image) }}
+    {{- range (lookup "discovery.k8s.io/v1" "EndpointSlice" .Release.Namespace "").items }}
+      {{- if eq (dig "metadata" "labels" "kubernetes.io/service-name" "" .) "ringlet-peers" }}
+        {{- range .endpoints }}
+          {{- if .conditions.ready }}{{ $nodeName = .nodeName }}{{ end }}
+        {{- end }}
+      {{- end }}
+    {{- end }}
+  {{- end }}
+{{- end }}
+{{- if $nodeName }}
+apiVersion: v1
+kind: Pod
+metadata:
+  name: ringlet-image-check
+  namespace: {{ .Release.Namespace }}
+  annotations: {helm.sh/hook: pre-upgrade, helm.sh/hook-delete-policy: "before-hook-creation,hook-succeeded,hook-failed"}
+spec:
+  nodeName: {{ quote $nodeName }}
+  tolerations: [{operator: Exists}]
+  priorityClassName: system-node-critical
+  hostNetwork: true
+  serviceAccountName: ringlet
+  automountServiceAccountToken: false
+  restartPolicy: Never
+  # This includes the pull, and is below Helm's default timeout.
+  activeDeadlineSeconds: 240
+  # The deletion must not wait for a node that has died meanwhile.
+  terminationGracePeriodSeconds: 0
+  imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
+  containers:
+    - name: ringlet
+      image: {{ quote $image }}
+      imagePullPolicy: IfNotPresent
+      command: [ringlet-kubernetes, --help]
+{{- end }}
