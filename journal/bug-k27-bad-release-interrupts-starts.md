@@ -6,7 +6,7 @@
 
 **Fix.** Partial. A wrong key, API server or `cniVersion` is now found before it.
 
-**Still open.** One process at a time may own the state and the peer port. A release that works until it owns them, and then hangs, equals a good one up to the takeover, and a slow one until a timeout. A dry run on a copy of the state would narrow that class but not empty it, and was not built. A rollback to commit cc51cfe runs that release's agent, which has no dry run.
+**Still open, and no fix is possible.** Two processes that own one state could give out one address twice, so the old daemon must stop before the new one owns it. A release can behave like a good one in every check, also on a copy of the state, and hang once it owns the real state and port. From then on it equals a slow good release until a timeout, and no daemon serves meanwhile. A timeout below the 2 s of an ADD would halt good rollouts on busy nodes. A rollback to commit cc51cfe runs that release's agent, which has no dry run.
 
 **Test.** `TestReleaseThatHangsOnlyOnTheNodeInterruptsNoStart` is the expected failure.
 

@@ -5,10 +5,15 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 )
 
 // successors describes the other Ringlet pods of the node that are not deleted.
-type successors struct{ hasPod, hasReadyPod bool }
+type successors struct {
+	hasPod, hasReadyPod bool
+	// hasGracePeriodEnded refers to this pod. The kubelet does not shorten a termination that has begun.
+	hasGracePeriodEnded bool
+}
 
 func (s *successors) addPod(isReady bool) { s.hasPod, s.hasReadyPod = true, s.hasReadyPod || isReady }
 
@@ -21,7 +26,8 @@ func (a *agent) findSuccessors(ctx context.Context, server *apiServer) (found su
 	var self pod
 	for _, other := range pods {
 		if other.Metadata.Name == a.options.podName {
-			self = other
+			deadline, err := time.Parse(time.RFC3339, other.Metadata.DeletionTimestamp)
+			self, found.hasGracePeriodEnded = other, err == nil && time.Now().After(deadline)
 		} else if other.Metadata.DeletionTimestamp == "" {
 			found.addPod(other.hasCondition("Ready"))
 		}

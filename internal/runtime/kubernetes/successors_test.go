@@ -67,3 +67,17 @@ func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedPodStopsWhenItsGracePeriodIsShortened(t *testing.T) {
+	t.Parallel()
+	for deadline, keepsServing := range map[string]bool{"2000-01-01T00:00:00Z": false, "3000-01-01T00:00:00Z": true} {
+		fake := newFakeAPIServer()
+		fake.pods = fmt.Sprintf(`{"metadata": {"name": "previous", "deletionTimestamp": %q}}, {"metadata": {"name": "next"}}`, deadline)
+		local := newAgent(t, fake)
+		local.options.podName = "previous"
+		ctx, cancel := context.WithTimeout(t.Context(), apiTimeout)
+		local.waitForSuccessor(ctx, local.server)
+		require.Equal(t, keepsServing, ctx.Err() != nil, deadline)
+		cancel()
+	}
+}

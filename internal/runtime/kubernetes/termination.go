@@ -29,7 +29,7 @@ func (a *agent) delayTermination(ctx context.Context) (context.Context, context.
 	return lifetime, cancel
 }
 
-// waitForSuccessor returns once another pod on the node is ready, or there is none. It runs beside the agent's other methods.
+// waitForSuccessor returns once another pod on the node is ready, there is none, or the grace period has ended. It runs beside the agent's other methods.
 func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
 	hasSuccessor, isLogged, delay := false, false, time.Duration(0)
 	var firstReadyTime time.Time
@@ -43,7 +43,7 @@ func (a *agent) waitForSuccessor(ctx context.Context, server *apiServer) {
 		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which never requests it.
 		isReplaced := successors.hasReadyPod && (!a.isRunningDaemon.Load() || time.Since(firstReadyTime) >= stableReadinessDuration)
 		// An uninstallation removes the service account.
-		if errors.Is(err, errNotPermitted) || isReplaced {
+		if errors.Is(err, errNotPermitted) || isReplaced || successors.hasGracePeriodEnded {
 			return
 		}
 		if err == nil {

@@ -1,0 +1,13 @@
+# N261: `kubectl delete pod --now` did not stop a terminating pod
+
+**Found by.** A model that acted as a fixer, from a slow step of a test on Kubernetes.
+
+**Symptom.** A deleted pod that waited for its successor served for over a minute after the command that the manual gives to stop it.
+
+**Cause.** The kubelet does not shorten a termination that has begun, and the agent did not read its own deadline.
+
+**Fix.** The agent stops once its pod's `deletionTimestamp` has passed. It reads that at least every 15 s.
+
+**Test.** `TestDeletedPodStopsWhenItsGracePeriodIsShortened`.
+
+**Cost.** None. After a rollback to a chart whose role cannot list pods, the delay remains.
