@@ -10,8 +10,8 @@
 
 Each tap also keeps the addresses that its guest has answered for. Such an address passes only when the tap closes, or when the guest is silent about it although no backlog can be the cause: it has read the probes and nothing else, or has answered two rounds for another address.
 
-**Remainder.** A guest that no scan has reached since the daemon's start, and that keeps reading from a tap with a backlog of over 150 ms, looks like a busy guest without the address. The kernel does not show the length of that queue. Gating for every busy guest would drain the block.
+**Remainder.** A guest that no scan has reached since the daemon's start, and that keeps reading from a tap with a backlog of over 150 ms, looks like a busy guest without the address. The kernel does not show the length of that queue. Gating for every busy guest would drain the block. A restart also forgets a paused guest's address that was released before the raise to cluster version 4 ([N260](bug-n260-restart-gates-old-releases.md)).
 
-**Tests.** `TestSnapshotKeepsAReleaseWithoutANamespaceUnseen`, `TestReleasedAddressOfAGuestBehindABandwidthLimitStaysGated`, `TestReleasedAddressOfAGuestThatPausesAfterAnAnswerStaysGated`, `TestReleasedAddressOfAGuestWithAReceiveBacklogStaysGated`. `TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated` is expected to fail. Two older tests took the probes from the tap with a filter that is now bypassed, and use a guest in user space instead.
+**Tests.** `TestSnapshotKeepsAReleaseWithoutANamespaceUnseen`, `TestReleasedAddressOfAGuestBehindABandwidthLimitStaysGated`, `TestReleasedAddressOfAGuestThatPausesAfterAnAnswerStaysGated`, `TestReleasedAddressOfAGuestWithAReceiveBacklogStaysGated`. `TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated` is expected to fail, as is one case of `TestReplayKeepsOnlyAReleaseThatHasNotPassedTheGateUnseen`. Two older tests took the probes from the tap with a filter that is now bypassed, and use a guest in user space instead.
 
 **Cost.** While a scan probes, a short filter runs on each frame that the host receives. An address that a busy guest has given up stays gated until a scan finds the guest idle, unless it has another allocated address.

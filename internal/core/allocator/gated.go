@@ -65,7 +65,9 @@ type gatedEntry struct {
 	boot Boot
 	// isUnlocated means that the holder has no recorded namespace, and isUnseen that no scan has found it either.
 	isUnlocated, isUnseen bool
-	configurationTimeout  time.Duration
+	// hasPassed means that the release was replayed, and had passed the gate before the restart or predates logsPasses.
+	hasPassed            bool
+	configurationTimeout time.Duration
 	GatedAddress
 }
 
@@ -185,7 +187,26 @@ func (a *Allocator) addGated(released *Allocation) {
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
 	// Docker moves each interface from the host, which gives its namespace a peer ID.
 	isUnlocated := !released.Namespace.IsKnown() && released.Kind != KindDocker
-	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
+	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), false, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
+}
+
+// logsPasses reports whether the log has cluster version 4, from which it has a change count.
+func (a *Allocator) logsPasses() bool { return a.changes.count > 0 }
+
+// logPass keeps a restart from taking entry for an address that a paused virtual machine may have. No request
+// waits for the log entry, whose loss only prolongs the gate.
+func (a *Allocator) logPass(entry gatedEntry) {
+	if entry.isUnlocated && entry.ReleasedID != "" && !entry.hasPassed && a.logsPasses() {
+		a.log.Append(entryPass, encodeOffset(a.buffer[:0], entry.Offset))
+	}
+}
+
+// applyPass replays an entryPass. The address still waits for the first scan.
+func (a *Allocator) applyPass(offset block.Offset) {
+	if entry, isGated := a.gated.entries[offset]; isGated && entry.isUnlocated {
+		entry.hasPassed = true
+		a.gated.entries[offset] = entry
+	}
 }
 
 func (a *Allocator) requestScanIfNeeded() {

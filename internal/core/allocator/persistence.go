@@ -21,6 +21,8 @@ const (
 	entryDisown
 	// entryChangeCount is a count of 8 bytes and a countingState, from cluster version 4.
 	entryChangeCount
+	// entryPass is an offset that has passed the gate after a release without a namespace, from cluster version 4.
+	entryPass
 )
 
 const offsetBytes = 4
@@ -61,7 +63,12 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	case kind == entryAssign && a.byID[string(rest)] == nil:
 		a.applyAssign(string(rest), offset)
 	case kind == entryRelease && len(rest) == 0:
-		a.applyRelease(offset)
+		// A log without passes must not let a paused guest keep all its releases gated.
+		if a.applyRelease(offset); !a.logsPasses() {
+			a.applyPass(offset)
+		}
+	case kind == entryPass && len(rest) == 0:
+		a.applyPass(offset)
 	case (kind == entryAdopt || kind == entryDisown) && len(rest) == offsetBytes:
 		span := block.NewSpan(offset, binary.LittleEndian.Uint32(rest))
 		if err := span.Validate(a.Plan().Size()); err != nil {
@@ -108,7 +115,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	released := slices.Concat(a.free.delayed.ToArray(), deferred.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
 	var located []Allocation
 	for offset, entry := range a.gated.entries {
-		if entry.ReleasedID != "" {
+		if entry.ReleasedID != "" && (!entry.hasPassed || entry.configurationTimeout > 0) {
 			attributes := Attributes{Namespace: entry.Namespace, ConfigurationTimeout: entry.configurationTimeout}
 			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: attributes, Boot: entry.boot})
 		}
@@ -119,6 +126,10 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 // EmitEntries emits the log entries that reproduce the snapshot.
 func (s Snapshot) EmitEntries(emit env.Emit) {
 	buffer := make([]byte, 0, 512)
+	// This shows the replay that the releases below have not passed the gate.
+	if s.changes.count > 0 {
+		emit(entryChangeCount, s.changes.encodeEntry(buffer))
+	}
 	for _, span := range s.owned {
 		emit(entryAdopt, encodeSpan(buffer, span))
 	}

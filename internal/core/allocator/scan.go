@@ -18,7 +18,7 @@ type ScanTicket struct {
 	Unlocated []block.Offset
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
 	Assigned, Gated *block.Set
-	// Unseen holds those of Assigned that no scan has found on an interface, except the gated ones outside Unlocated.
+	// Unseen holds those of Assigned that no scan has found on an interface, except the gated ones outside Unlocated or from an earlier pass.
 	Unseen *block.Set
 	// IsAwaited means that a caller of AwaitScan or AwaitFastScan needs the state of the whole host.
 	IsAwaited bool
@@ -99,7 +99,7 @@ func (a *Allocator) BeginScan() ScanTicket {
 			ticket.Unlocated = append(ticket.Unlocated, entry.Offset)
 		}
 		if entry.number == key.number && entry.ReleasedID != "" {
-			if ticket.Assigned.Add(entry.Offset); entry.isUnseen {
+			if ticket.Assigned.Add(entry.Offset); entry.isUnseen && !entry.hasPassed {
 				ticket.Unseen.Add(entry.Offset)
 			}
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {
@@ -145,6 +145,7 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		isFound := configured.Contains(entry.Offset) && (entry.ReleasedID != "" || !a.Plan().IsReserved(entry.Offset))
 		awaitsSearch := ticket.IsSearchPending && ticket.needsSearch(entry)
 		if isComplete && !isFound && !awaitsSearch && entry.number <= ticket.entryCount {
+			a.logPass(entry)
 			a.gated.removeOffset(entry.Offset)
 			a.freeOffset(entry.Offset)
 			continue

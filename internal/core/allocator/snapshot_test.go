@@ -1,12 +1,14 @@
 package allocator
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestSnapshotCutExcludesAllocations(t *testing.T) {
@@ -21,6 +23,7 @@ func TestSnapshotCutExcludesAllocations(t *testing.T) {
 // A paused virtual machine can have only the addresses of ScanTicket.Unseen.
 func TestSnapshotKeepsAReleaseWithoutANamespaceUnseen(t *testing.T) {
 	f, restored := newFixture(t, block.NewSpan(10, 20)), newFixture(t)
+	f.ResumeChangeCount()
 	f.allocateOffset(t, "passed")
 	f.Release("passed")
 	offset := block.Offset(f.allocateOffset(t, "machine"))
@@ -29,4 +32,40 @@ func TestSnapshotKeepsAReleaseWithoutANamespaceUnseen(t *testing.T) {
 	f.Release("machine")
 	f.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { require.NoError(t, restored.Restore(kind, payload)) })
 	require.Equal(t, []block.Offset{offset}, restored.BeginScan().Unseen.ToArray())
+}
+
+func TestReplayKeepsOnlyAReleaseThatHasNotPassedTheGateUnseen(t *testing.T) {
+	for _, hasChangeCounts := range []bool{true, false} {
+		f, restored := newFixture(t, block.NewSpan(10, 20)), newFixture(t)
+		f.EnableGate(func(bool) {})
+		restored.EnableGate(func(bool) {})
+		if hasChangeCounts {
+			f.ResumeChangeCount()
+		}
+		f.allocateOffset(t, "passed")
+		offset := block.Offset(f.allocateOffset(t, "machine"))
+		f.Release("passed")
+		f.FinishScan(f.BeginScan(), block.NewSet(), true)
+		f.Release("machine")
+		for _, entry := range f.entries {
+			require.NoError(t, restored.Restore(entry.kind, entry.payload))
+		}
+		ticket := restored.BeginScan()
+		require.Equal(t, 2, ticket.Gated.Count())
+		require.Subset(t, []block.Offset{offset}, ticket.Unseen.ToArray())
+		var violation error
+		if !ticket.Unseen.Contains(offset) {
+			violation = errors.New("the address of a paused guest would pass the gate")
+		}
+		if !hasChangeCounts {
+			knownbug.ExpectFailure(t, "N256", violation)
+			continue
+		}
+		require.NoError(t, violation)
+		restored.FinishScan(ticket, block.NewSet(), true)
+		require.Len(t, restored.entries, 1, "a restart logs no pass twice")
+		expectedCount, _ := f.GetChangeCount()
+		count, _ := restored.GetChangeCount()
+		require.Equal(t, expectedCount, count)
+	}
 }
