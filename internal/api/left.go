@@ -13,10 +13,15 @@ func GetLeftMarkerPath(dataDirectory string) string { return filepath.Join(dataD
 // archives the state and removes its mirror, so a file beside either comes from a backup
 // or from an interrupted leave, which the daemon resumes.
 func HasLeft(dataDirectory, runtimeDirectory string) bool {
-	isPresent := func(path string) bool {
-		_, err := os.Stat(path)
-		return err == nil
-	}
-	return isPresent(GetLeftMarkerPath(dataDirectory)) &&
-		!isPresent(filepath.Join(dataDirectory, "state.log")) && !isPresent(filepath.Join(runtimeDirectory, "mirror", "state.log"))
+	return isPresent(GetLeftMarkerPath(dataDirectory)) && !HasState(dataDirectory, runtimeDirectory)
+}
+
+// HasState reports whether a state file or its mirror exists.
+func HasState(dataDirectory, runtimeDirectory string) bool {
+	return isPresent(filepath.Join(dataDirectory, "state.log")) || isPresent(filepath.Join(runtimeDirectory, "mirror", "state.log"))
+}
+
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }

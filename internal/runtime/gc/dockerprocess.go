@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sys/unix"
+	"ringlet/internal/platform/unixsocket"
 )
 
 // FindDockerProcessID returns the process that serves the API at socketPath, or 0 if that is unknown.
@@ -19,20 +19,9 @@ func FindDockerProcessID(socketPath string) int {
 	if runtimeSocket(socketPath).checkActivation() != nil {
 		return 0
 	}
-	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return 0
-	}
-	defer unix.Close(descriptor)
-	if unix.Connect(descriptor, &unix.SockaddrUnix{Name: socketPath}) != nil {
-		return 0
-	}
-	listener, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
-	if err != nil {
-		return 0
-	}
-	if isFromSystemd := listener.Pid == 1; !isFromSystemd {
-		return int(listener.Pid)
+	listenerPID, err := unixsocket.ReadListenerPID(socketPath)
+	if isFromSystemd := listenerPID == 1; err != nil || !isFromSystemd {
+		return listenerPID
 	}
 	return findListeningDockerd(socketPath)
 }

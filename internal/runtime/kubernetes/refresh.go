@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,18 @@ func (a *agent) followNodeAddress(ctx context.Context) error {
 	}
 	a.logWarning(errors.Join(fmt.Errorf("the node has lost its address %s; waiting for its Node to list another", a.options.hostIP), err))
 	return nil
+}
+
+// refreshSite precedes each start of the daemon. A node that was reset joins as a new host, so its saved site no longer applies.
+func (a *agent) refreshSite(ctx context.Context) {
+	if a.options.site != "" || a.joinedID == "" || api.HasState(a.options.dataDirectory, a.options.runtimeDirectory) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, startupDiscoveryTimeout)
+	defer cancel()
+	self, err := a.server.getNode(ctx)
+	a.logWarning(err)
+	a.settings.Site = cmp.Or(self.Metadata.Labels[a.options.siteLabel], a.settings.Site)
 }
 
 // refreshAfterFailure rereads the settings that can keep a daemon from starting.

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/hostnetwork"
+	"ringlet/internal/platform/unixsocket"
 )
 
 const (
@@ -26,7 +27,9 @@ type supervision struct {
 	daemon                           *process
 	startTime, answerTime, checkTime time.Time
 	// isInstalled means that the node has this pod's executables.
-	isInstalled  bool
+	isInstalled bool
+	// hasOwnSocket means that daemon has been seen listening on the API socket.
+	hasOwnSocket bool
 	hasSaveError bool
 }
 
@@ -38,6 +41,7 @@ func (a *agent) runDaemon(ctx context.Context) error {
 		a.needsReset = false
 		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))
 	}
+	a.refreshSite(ctx)
 	a.withdrawForeignNode()
 	a.copyMountedKeys()
 	defer a.serveServiceCIDRs(ctx)()
@@ -73,11 +77,26 @@ func (a *agent) getStatus(ctx context.Context) (api.Status, error) {
 	return client.Get[api.Status](ctx, a.client, api.StatusPath)
 }
 
+// getOwnStatus fails while another process than state.daemon listens on the API socket.
+func (a *agent) getOwnStatus(ctx context.Context, state *supervision) (api.Status, error) {
+	if !state.hasOwnSocket {
+		pid, err := unixsocket.ReadListenerPID(api.GetSocketPath(a.options.runtimeDirectory))
+		if err == nil && pid != state.daemon.Pid {
+			err = fmt.Errorf("process %d listens on the API socket, but the daemon is process %d", pid, state.daemon.Pid)
+		}
+		if err != nil {
+			return api.Status{}, err
+		}
+		state.hasOwnSocket = true
+	}
+	return a.getStatus(ctx)
+}
+
 func isServing(status api.Status) bool { return status.State == "serving" && status.StorageError == "" }
 
 // checkDaemon returns an error if the daemon must stop.
 func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
-	status, err := a.getStatus(ctx)
+	status, err := a.getOwnStatus(ctx, state)
 	if a.hasReplacedSettings() {
 		return errRestart
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
@@ -91,4 +92,27 @@ func TestSavedSettingsApplyWithoutTheAPIServerButValuesOverrideThem(t *testing.T
 	local.options.site, local.options.clusterID = "configured", "2"
 	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, settings{Site: "configured", ClusterID: "2"}, local.settings)
+}
+
+func TestPodIsNotReadyWhileAnotherDaemonAnswers(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.startPod(podSpec{}).waitUntilReady(t)
+	// A new lock lets the next pod start its daemon beside the running one.
+	for _, name := range []string{"agent.lock", "agent-request.lock"} {
+		path := previous.options.runtimeDirectory + "/" + name
+		require.NoError(t, os.Rename(path, path+".old"))
+	}
+	require.False(t, node.startPod(podSpec{}).waitForReadinessOrLog(t, "the daemon has failed"))
+}
+
+func TestResetNodeJoinsTheSiteOfItsCurrentLabel(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	running := node.startPod(podSpec{}).waitUntilReady(t)
+	node.fake.editObjects(func() { node.fake.node = `{"metadata": {"labels": {"zone": "b"}}}` })
+	offline := newOfflineCommand(running.options)
+	offline.SetArgs([]string{node.executableDirectory + "/ringlet", "reset", "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
+	require.NoError(t, offline.ExecuteContext(t.Context()))
+	running.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
 }

@@ -1,0 +1,13 @@
+# N265: a node that was reset joined its former site
+
+**Found by.** A model that acted as a tester, on the unchanged chart.
+
+**Symptom.** After `leave` and `reset`, a relabelled node joined as a new host in the site of its old label.
+
+**Cause.** The agent's saved site outlives the daemon's state, and always overrode the label.
+
+**Fix.** Before it starts a daemon on a node without a state, the agent reads the label again.
+
+**Test.** `TestResetNodeJoinsTheSiteOfItsCurrentLabel`.
+
+**Cost.** One request. If the API server does not answer within a second, the saved site still applies.
