@@ -187,6 +187,6 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		d.pairs.recordIPv4(call.PoolID, ipv4Request{id: allocation.ID, offset: result.Offset, isPairable: allocation.IsClaim, hasKnownEngine: d.host.IsKnownEngine(call.caller)})
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
-	d.releases.originByOffset.Store(result.Offset, allocationOrigin{allocation.ID, call.PoolID})
+	d.releases.originByOffset.Store(result.Offset, allocationOrigin{allocation.ID, call.PoolID, allocation.IsClaim})
 	return pools[index], address, nil
 }

@@ -31,7 +31,10 @@ type releaseState struct {
 	originByOffset sync.Map
 }
 
-type allocationOrigin struct{ id, poolID string }
+type allocationOrigin struct {
+	id, poolID string
+	isStatic   bool
+}
 
 // findOrigin returns the PoolID of the allocation id at offset, or "" unless that is known and names one network.
 func (s *releaseState) findOrigin(offset block.Offset, id string) (poolID string) {
@@ -40,6 +43,13 @@ func (s *releaseState) findOrigin(offset block.Offset, id string) (poolID string
 		return origin.poolID
 	}
 	return ""
+}
+
+// isStatic reports whether the allocation id at offset is known to be that of an --ip.
+func (s *releaseState) isStatic(offset block.Offset, id string) bool {
+	stored, _ := s.originByOffset.Load(offset)
+	origin, _ := stored.(allocationOrigin)
+	return origin.id == id && origin.isStatic
 }
 
 func (d *Driver) releaseHolder(offset block.Offset, id string) error {
@@ -74,8 +84,9 @@ func (s *releaseState) consumeRelease(offset block.Offset, holderID string) (isA
 	return expectedID != holderID
 }
 
-// deferRelease calls release after delay, unless a release of id is deferred already.
-func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.Duration, release func()) {
+// deferRelease calls release after delay, unless a release of id is deferred already. If isGone
+// is not nil, it runs in the background, and ends the delay if it returns true.
+func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.Duration, isGone func() bool, release func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.deferred[offset].id == id {
@@ -83,7 +94,7 @@ func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.D
 	}
 	pending := deferredRelease{id, make(chan struct{})}
 	s.deferred[offset] = pending
-	time.AfterFunc(delay, func() {
+	timer := time.AfterFunc(delay, func() {
 		release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -91,6 +102,13 @@ func (s *releaseState) deferRelease(offset block.Offset, id string, delay time.D
 			delete(s.deferred, offset)
 		}
 	})
+	if isGone != nil {
+		s.inquiries.Go(func() {
+			if isGone() && timer.Stop() {
+				timer.Reset(0)
+			}
+		})
+	}
 }
 
 // allocateAfterRelease lets a container with a static address restart although its release is deferred.
@@ -166,10 +184,15 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 			d.releaseIfUnlisted(holder)
 		}
 	case delay > 0 && !holder.Namespace.IsKnown():
-		d.releases.deferRelease(offset, holder.ID, delay, releaseUnlessInUse)
+		// Docker can settle only before the next start with this --ip begins, because that waits for the release.
+		var isGone func() bool
+		if d.releases.isStatic(offset, holder.ID) && d.host.IsKnownEngine(call.caller) {
+			isGone = func() bool { return d.host.LacksEndpoint(offset, true) }
+		}
+		d.releases.deferRelease(offset, holder.ID, delay, isGone, releaseUnlessInUse)
 	case isInUse():
 		// The kernel may still be destroying the namespace.
-		d.releases.deferRelease(offset, holder.ID, configurationDelay, releaseUnlessInUse)
+		d.releases.deferRelease(offset, holder.ID, configurationDelay, nil, releaseUnlessInUse)
 	default:
 		err = d.releaseHolder(holder.Offset, holder.ID)
 	}

@@ -25,7 +25,7 @@ func TestEachHolderHasOneDeferredReleaseAndShutdownAwaitsTheNewest(t *testing.T)
 		driver := Driver{releases: releaseState{deferred: map[block.Offset]deferredRelease{}}}
 		released := make(chan string, 3)
 		for index, id := range []string{"first", "first", "second"} {
-			driver.releases.deferRelease(2, id, time.Duration(1+index)*time.Second, func() { released <- id })
+			driver.releases.deferRelease(2, id, time.Duration(1+index)*time.Second, nil, func() { released <- id })
 		}
 		require.Equal(t, "first", <-released)
 		synctest.Wait()

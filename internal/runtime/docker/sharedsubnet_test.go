@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/testing/knownbug"
 )
@@ -96,19 +97,38 @@ func TestCreationIsRefusedWhileAnotherOneKeepsReserving(t *testing.T) {
 	})
 }
 
+// unsettledHost simulates a dockerd that is busy with the next start, and so answers no query that awaits starts.
+type unsettledHost struct{ *mockHost }
+
+func (h unsettledHost) LacksEndpoint(_ block.Offset, awaitsStarts bool) bool { return !awaitsStarts }
+
+// measureRestartOnAnotherNetwork returns the time for which the second request of one --ip waits.
+func (f fixture) measureRestartOnAnotherNetwork() time.Duration {
+	defer f.AwaitReleases()
+	callFirst, callSecond, startTime := f.createListedNetwork(), f.createListedNetwork(), time.Now()
+	require.Empty(f.t, callFirst("RequestAddress").Err)
+	require.Empty(f.t, callFirst("ReleaseAddress").Err)
+	synctest.Wait()
+	require.Empty(f.t, callSecond("RequestAddress").Err)
+	return time.Since(startTime)
+}
+
 func TestRestartOnAnotherNetworkIsAnsweredInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newGrownFixture(t)
 		f.host.lacksEndpoint = true
-		callFirst, callSecond, startTime := f.createListedNetwork(), f.createListedNetwork(), time.Now()
-		require.Empty(t, callFirst("RequestAddress").Err)
-		require.Empty(t, callFirst("ReleaseAddress").Err)
-		require.Empty(t, callSecond("RequestAddress").Err)
+		require.Zero(t, f.measureRestartOnAnotherNetwork())
+	})
+}
+
+func TestRestartOnAnotherNetworkIsAnsweredInTimeWhileDockerIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newGrownFixture(t)
+		f.Driver = NewDriver(unsettledHost{f.host})
 		var violation error
-		if delay := time.Since(startTime); delay > request.Timeout {
+		if delay := f.measureRestartOnAnotherNetwork(); delay > request.Timeout {
 			violation = fmt.Errorf("the request took %s, expected at most %s", delay, request.Timeout)
 		}
-		f.AwaitReleases()
 		knownbug.ExpectFailure(t, "N155", violation)
 	})
 }
