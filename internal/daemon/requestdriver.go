@@ -8,8 +8,7 @@ import (
 	"ringlet/internal/protocol/request"
 )
 
-// shortageLifetime is how long a refusal shows that no space is in reach. It must end, because
-// only a request searches for space, and a runtime sends none while CNI STATUS fails.
+// shortageLifetime is how long a refusal shows that no space is in reach. It spaces the searches of CNI STATUS.
 const shortageLifetime = 30 * time.Second
 
 // requestDriver runs package request on the callers' goroutines, and counts its

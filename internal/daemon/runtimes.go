@@ -109,6 +109,7 @@ func (i *instance) awaitPortRemoval(ticket allocator.ScanTicket, scan gate.Scan)
 func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, d.serveAttachmentRelease)
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
+	server.AddRoute(fasthttp.MethodPost, spool.SpaceSearchPath, newOperationHandler(d, (*instance).searchForSpace))
 	server.AddRoute(fasthttp.MethodGet, portrecord.DaemonPortsPath, newOperationHandler(d, (*instance).listListeners))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))

@@ -1,7 +1,6 @@
 package containers
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
@@ -24,6 +22,9 @@ func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
 		local.runRinglet("init")
 		for _, member := range hosts {
 			member.waitUntilServing()
+		}
+		for _, id := range []string{"first", "second", "third"} {
+			waitForSuccess(t, hosts[1].formatCommand("allocate", id)...)
 		}
 		for _, member := range hosts[2:] {
 			member.stopWithSignal(os.Kill)
@@ -45,10 +46,20 @@ func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
 		t.Log("no request has been refused recently")
 		local.restartDaemon()
 		waitForMissingCounts()
-		var violation error
-		if local.callPlugin(status).Code == 0 {
-			violation = errors.New("STATUS succeeds, although no reachable host has space")
+		allocationCount := len(local.listAllocations())
+		// The search can outlast the plugin's deadline on a busy machine, and then answers the next STATUS.
+		waitUntil(t, "STATUS fails", func() bool { return local.callPlugin(status).Code == 50 })
+		require.Len(t, local.listAllocations(), allocationCount)
+
+		t.Log("the only neighbor has space, which no count shows")
+		local.stopWithSignal(os.Kill)
+		for id := range hosts[1].listAllocations() {
+			hosts[1].runRinglet("release", id)
 		}
-		knownbug.ExpectFailure(t, "N169", violation)
+		local.restartDaemon()
+		waitForMissingCounts()
+		waitUntil(t, "STATUS succeeds", func() bool { return local.callPlugin(status).Code == 0 })
+		require.Len(t, local.listAllocations(), allocationCount)
+		local.addContainer(pluginCall{containerID: "last"})
 	})
 }

@@ -80,10 +80,18 @@ func (c *invocation) checkStatus() error {
 }
 
 // isBlockFull reports whether every site is known to have no free address in reach.
-// Where the counts are missing, as during a split, a recent refusal shows that.
+// Where the counts are missing, as during a split, a recent refusal or a new search shows that.
 func (c *invocation) isBlockFull() bool {
 	overview, err := c.callDaemon("GET", "/v1/overview", "")
-	return err == nil && !slices.ContainsFunc(overview.GetArray("sites"), func(site *fastjson.Value) bool {
-		return !site.Exists("free_estimate") || (site.GetBool("free_unknown") && !overview.GetBool("recent_shortage")) || site.GetInt("free_estimate") > 0
-	})
+	sites := overview.GetArray("sites")
+	if err != nil || slices.ContainsFunc(sites, func(site *fastjson.Value) bool {
+		return !site.Exists("free_estimate") || site.GetInt("free_estimate") > 0
+	}) {
+		return false
+	}
+	if overview.GetBool("recent_shortage") || !slices.ContainsFunc(sites, func(site *fastjson.Value) bool { return site.GetBool("free_unknown") }) {
+		return true
+	}
+	search, err := c.callDaemon("POST", spool.SpaceSearchPath, "{}")
+	return err == nil && search.GetBool("full")
 }

@@ -32,7 +32,9 @@ const (
 	// InspectionPath is the API path at which a POST of a netns.Reference asks
 	// whether the daemon can inspect that namespace.
 	InspectionPath = "/v1/cni/inspections"
-	entrySuffix    = ".release"
+	// SpaceSearchPath is the API path at which a POST makes the daemon search its peers for free addresses.
+	SpaceSearchPath = "/v1/cni/space-searches"
+	entrySuffix     = ".release"
 	// bootSuffix names the symbolic link, beside that of LocateDurable, whose target is Entry.Boot.
 	bootSuffix = ".boot"
 	// entryFormat holds the format version, the ID, and the namespace's inode and path.
