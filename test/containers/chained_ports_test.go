@@ -154,6 +154,24 @@ func TestChainedPortMappingEndsAlthoughItsNamespacePathIsReused(t *testing.T) {
 	})
 }
 
+func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock, "--scan", "off")
+		// The daemon's periodic removal can precede one restart, but not all.
+		for _, hostPort := range []string{"8081", "8082", "8083"} {
+			id := "cni/pods/" + hostPort + "/eth0"
+			namespace, _ := publishThroughChain(t, host, vethPlugin, hostPort)
+			earlierAddress := host.listAllocations()[id]
+			namespace.Run("ip", "link", "delete", "eth0")
+			namespace.Unmount()
+			host.runRinglet("release", id)
+			publishThroughChain(t, host, vethPlugin, hostPort)
+			require.NotContains(t, listNATRules(t), earlierAddress+":80")
+			require.Contains(t, listNATRules(t), host.listAllocations()[id]+":80")
+		}
+	})
+}
+
 func TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows(t *testing.T) {
 	runIsolated(t, nil, func() {
 		// Without a scan, the daemon deletes no flow itself.

@@ -2,7 +2,10 @@ package containers
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/testing/knownbug"
 )
@@ -20,5 +23,24 @@ func TestNetworkReloadKeepsAReservedAddress(t *testing.T) {
 			violation = fmt.Errorf("the ADD of the reload failed: %+v", result)
 		}
 		knownbug.ExpectFailure(t, "N243", violation)
+	})
+}
+
+func TestNetworkReloadWithBothFamiliesAttachesAContainerThatHasDisabledIPv6(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		namespace, call := newVethContainer(t, "web")
+		call.fields = `"ipFamilies": ["IPv4", "IPv6"],`
+		_, addresses := host.attachContainer(call)
+		namespace.Run("busybox", "sysctl", "-w", "net.ipv6.conf.all.disable_ipv6=1")
+		host.deleteContainer(call)
+		reload := call
+		reload.arguments = "IP=" + strings.Join(addresses, ",")
+		_, reloaded := host.attachContainer(reload)
+		require.Equal(t, addresses[:1], reloaded)
+
+		host.deleteContainer(call)
+		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "requires IPv6")
 	})
 }

@@ -55,9 +55,12 @@ func (r *Route) newRequest(index uint32) rtnetlink.Request {
 	}}
 }
 
+// CanHostUseIPv6 is CanUseIPv6 for the host's end.
+func (p *Pair) CanHostUseIPv6() bool { return p.hostEnd.supportsIPv6 && !p.hostEnd.isIPv6Disabled }
+
 // CanUseIPv6 reports whether both ends of a created pair accept IPv6 addresses.
 func (p *Pair) CanUseIPv6() bool {
-	if !p.hostEnd.supportsIPv6 || p.hostEnd.isIPv6Disabled {
+	if !p.CanHostUseIPv6() {
 		return false
 	}
 	containerEnd, err := getLink(p.Namespace.Socket, p.hostEnd.peerIndex, "")

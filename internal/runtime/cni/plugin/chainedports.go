@@ -32,13 +32,24 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 		return
 	}
 	id, address := request.id, request.granted[0].Addr()
-	addressText := address.String()
+	addressText, idHash := address.String(), portrecord.HashID(id)
 	for _, pending := range portrecord.ListPendingDeletes(c.runtimeDirectory) {
-		if _, pendingAddress := pending.ParseName(); pendingAddress != addressText {
+		// A file that has both is that of a repeated ADD, whose mappings stay valid.
+		pendingHash, pendingAddress := pending.ParseName()
+		if (pendingHash == idHash) == (pendingAddress == addressText) {
 			continue
 		}
-		if earlier, err := pending.ReadFile(); err == nil && earlier.ID != id {
+		_, isVeth := c.driver.(vethDriver)
+		switch earlier, err := pending.ReadFile(); {
+		case err != nil:
+		case earlier.ID != id:
 			_ = c.removeChainedMappings(earlier.ID, earlier.GetVariable)
+		case isVeth && len(c.getPortMappings().GetArray()) > 0:
+			// publishPorts has replaced the earlier mappings.
+			_ = pending.RemoveFile()
+		default:
+			// This ID has had another address, to which a chained portmap would keep its rules.
+			_ = c.sendChainedDelete(id, earlier.GetVariable)
 		}
 	}
 	var addresses []string
@@ -91,6 +102,11 @@ func (c *invocation) removeChainedMappings(id string, getVariable func(name stri
 	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
 		return err
 	}
+	return c.sendChainedDelete(id, getVariable)
+}
+
+// sendChainedDelete requires the lock of id, whose pending delete has getVariable.
+func (c *invocation) sendChainedDelete(id string, getVariable func(name string) string) error {
 	if err := c.runPortmap(id, nil); err != nil {
 		return err
 	}

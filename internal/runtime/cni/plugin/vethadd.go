@@ -142,6 +142,11 @@ func (d vethDriver) configurePair(pair *veth.Pair, mtu uint32, request *addReque
 	if err := ensurePair(pair, mtu); err != nil {
 		return nil, err
 	}
+	// A network reload requests both addresses, and must not detach a container that has itself disabled IPv6.
+	isReload := len(request.families) == len(families) && request.static[0].IsValid() && request.static[ipv6Index].IsValid()
+	if isReload && pair.CanHostUseIPv6() && !pair.CanUseIPv6() {
+		request.families = nil
+	}
 	if assignments, err = request.selectFamilies(assignments, pair.CanUseIPv6); err != nil {
 		return nil, err
 	}
