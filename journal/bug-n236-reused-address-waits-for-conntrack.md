@@ -18,4 +18,6 @@
 
 **Alternatives.** Neither was tried. Deleting at the release would bring back N206, and answering before the deletion would bring back [N119](bug-n119-udp-flow.md) for the duration of a dump.
 
-**Why the wait stays.** Until the request arrives, the daemon cannot tell a reload, whose flows must stay, from a reuse, whose flows must end before the reply. The kernel indexes flows only by their whole tuple, so finding those of one address visits the whole table between the request and the reply. A kernel-side filter could shorten that visit, but not remove it.
+**Why the wait stays.** Until the request arrives, the daemon cannot tell a reload, whose flows must stay, from a reuse, whose flows must end before the reply. The kernel indexes flows only by their whole tuple, so finding those of one address visits the whole table between the request and the reply. Only a copy of the table in the daemon, fed by an event for every connection of the host, would avoid that. It was not tried.
+
+**Failed attempt.** With the kernel's dump filter, the two passes for one IPv4 address took 118 to 138 ms over 100,000 flows on a busy machine, instead of 290 to 300 ms. That is still far above 10 ms, and it grows with each address and family, so it was not kept.
