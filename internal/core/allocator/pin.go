@@ -25,20 +25,23 @@ func (a *Allocator) ClaimAndPin(id string, offset block.Offset) (Allocation, err
 
 // PinOnAdoption pins offset, which a request has named, if the host adopts it within lateGrantTimeout.
 // Its grant can arrive after that request has ended, and must then wait for the repetition.
-func (a *Allocator) PinOnAdoption(offset block.Offset) {
+// cancel follows the owner's refusal of that request. It does nothing after a later call for offset.
+func (a *Allocator) PinOnAdoption(offset block.Offset) (cancel func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.loop.Now()
-	if a.requested.removeExpired(now, nil); !a.owned.Contains(offset) {
-		a.requested.addDelayed(offset, now+lateGrantTimeout)
+	if a.requested.removeExpired(now, nil); a.owned.Contains(offset) {
+		return func() {}
 	}
-}
-
-// CancelPinOnAdoption follows the owner's refusal of offset, after which no grant is expected.
-func (a *Allocator) CancelPinOnAdoption(offset block.Offset) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.requested.removeDelayed(offset)
+	a.requested.addDelayed(offset, now+lateGrantTimeout)
+	registration := delayedAddress{offset: offset, number: a.requested.lastNumber}
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.requested.isCurrent(registration) {
+			a.requested.removeDelayed(offset)
+		}
+	}
 }
 
 func (a *Allocator) pinRequested(adopted block.Span) {

@@ -177,3 +177,30 @@ func TestUnreserveUnpinsOnlyTheUnallocatedAddresses(t *testing.T) {
 		host.Reboot()
 	}
 }
+
+func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := owner.AllocateNext().Wait().Result
+	var deliverReply func()
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindClaimReply && deliverReply == nil {
+			deliverReply = message.Deliver
+		} else {
+			message.Deliver()
+		}
+	}
+	first := host.Claim(offset)
+	cluster.RunFor(50 * time.Millisecond)
+	owner.ReleaseAll()
+	cluster.RunFor(50 * time.Millisecond)
+	owner.Pause()
+	second := host.Claim(offset)
+	cluster.RunFor(50 * time.Millisecond)
+	host.RunOnLoop("receive the late reply", deliverReply)
+	require.ErrorIs(t, first.Wait().Err, allocator.ErrAddressInUse)
+	require.ErrorIs(t, second.Wait().Err, allocator.ErrNotOwned)
+	owner.Resume()
+	cluster.RunFor(time.Second)
+	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+}
