@@ -26,7 +26,7 @@ var daemonMutations = []Mutation{
 		"outcome != storage.Intact && outcome != storage.RestoredFromMirror", "outcome == storage.Fresh || outcome == storage.StateArchived"),
 	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
 		Edit{"daemon/runtimes.go", "result, err := i.requests.Allocate(", "allocation.IsConfigured = i.node.Allocator.Mode() == allocator.ClaimsOnly; result, err := i.requests.Allocate("}),
-	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scanner.go", "if !s.hasStarted {", "if false {"),
+	removeDaemonRule("first-scan-in-background", "TestFirstScan", "scanner.go", "if !s.hasStarted {\n\t\ts.hasStarted = true", "if false {"),
 	removeDaemonRule("operation-reads-earlier-barrier", "TestOperationWaitsForItsOwn", "loopcall.go",
 		"start(func(value Result, err error) {\n\t\t\tbarrier = i.environment.Log.Barrier()",
 		"barrier = i.environment.Log.Barrier(); start(func(value Result, err error) {"),
