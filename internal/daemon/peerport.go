@@ -3,10 +3,12 @@ package daemon
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/firewall"
 	"ringlet/internal/runtime/cni/portrecord"
 )
@@ -34,7 +36,7 @@ func (i *instance) protectPeerPort() {
 	}
 	for isNeeded := false; ; {
 		// The rule would turn on connection tracking on a host without NAT.
-		isNeeded = isNeeded || (len(portrecord.ListPendingDeletes(i.config.Storage.RuntimeDirectory)) > 0 && hasNAT())
+		isNeeded = isNeeded || (i.hasCNIContainer() && hasNAT())
 		if isNeeded {
 			setExemption(true)
 		}
@@ -47,6 +49,17 @@ func (i *instance) protectPeerPort() {
 			return
 		}
 	}
+}
+
+// hasCNIContainer also reads the allocations, which outlast a deletion of the runtime directory.
+func (i *instance) hasCNIContainer() bool {
+	if len(portrecord.ListPendingDeletes(i.config.Storage.RuntimeDirectory)) > 0 {
+		return true
+	}
+	allocations, _ := i.node.Allocator.ListAllocations()
+	return slices.ContainsFunc(allocations, func(allocation allocator.Allocation) bool {
+		return allocation.Kind == allocator.KindCNI && allocation.Namespace.IsKnown()
+	})
 }
 
 func hasNAT() bool {

@@ -84,6 +84,12 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 					return router.Command("timeout", "2", "bash", "-c", ": </dev/tcp/"+uplinkAddress+"/6790").Run() == nil
 				})
 				require.Equal(t, routerAddress, getSourceAddress(router, uplinkAddress+":8080"))
+
+				t.Log("the exemption returns without the files of the runtime directory")
+				host.stopWithSignal(syscall.SIGTERM)
+				require.NoError(t, os.RemoveAll(host.runtimeDirectory+"/pending-deletes"))
+				host.restartDaemon()
+				waitForSuccess(t, "nft", "list table ip ringlet_port_6790")
 				host.stopWithSignal(syscall.SIGTERM)
 				require.NotContains(t, runCommand(t, "nft", "list", "tables"), "ringlet_port")
 			})
