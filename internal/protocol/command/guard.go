@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -79,9 +80,11 @@ func (r *Runner) convertOverlapError(err error) error {
 	if !isOverlap {
 		return err
 	}
-	cause := advice.CauseOverlap
+	cause, remedy := advice.CauseOverlap, "choose other addresses, or exclude those"
 	if refusal.HasOnlyRoutes() {
 		cause = advice.CauseRouteOverlap
+	} else if slices.ContainsFunc(refusal.Findings, func(finding overlap.Finding) bool { return finding.Kind == overlap.Unreadable }) {
+		remedy = "correct that, and repeat the command"
 	}
-	return r.refuseCommand(cause, "nothing was changed, because %v; choose other addresses, or exclude those", err)
+	return r.refuseCommand(cause, "nothing was changed, because %v; %s", err, remedy)
 }

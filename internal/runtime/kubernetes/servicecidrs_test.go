@@ -19,7 +19,7 @@ func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
 	// One throttled request stops the agent's periodic reads.
 	fake.editObjects(func() { fake.serviceCIDR, fake.retryAfter = "203.0.113.0/24", "200" })
 	require.Eventually(t, func() bool { return fake.throttledCount.Load() > 0 }, livenessTimeout, tickInterval)
-	require.ErrorContains(t, addBlock("203.0.113.0/24"), "cannot read the address ranges")
+	require.Regexp(t, "cannot read the address ranges(?s:.*)repeat the command", addBlock("203.0.113.0/24"))
 	fake.editObjects(func() { fake.retryAfter = "" })
 	require.ErrorContains(t, addBlock("203.0.113.0/24"), "would overlap")
 	require.NoError(t, addBlock("192.0.2.0/24"))
