@@ -159,6 +159,9 @@ func (c *Claims) processClaims() {
 		}
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
 		if canReceive && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
+			if owner.Node == pending.askedNode {
+				c.host.Network.ExpireRoute(owner.Node)
+			}
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 			mayReplace[pending.Offset] = mayReplace[pending.Offset] || pending.MayReplace
