@@ -13,3 +13,5 @@ A site of one host needs both borrowed voters or its own host to replace one. Th
 **Tests.** `TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff` and `TestBorrowedVoterCompletesItsLeaveAfterARestart`.
 
 **Cost.** If one of the two hosts is destroyed before the site has replaced the leaver, the site needs `recover`: `TestRecoveryServesASiteThatLosesAHostAfterItsBorrowedVoterHasLeft`. The leaver sees the same silence in both cases, so only a handover of its vote without a round could avoid that.
+
+**Still open.** The expected failures for the two refusals are `TestBorrowedVoterLeavesWhileBothOtherVotersOfASiteOfOneHostAreSilent` and `TestBorrowedVoterLeavesIfTheBorrowingSiteIsCutOffAfterThePoll`. No further fix was attempted.

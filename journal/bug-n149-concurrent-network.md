@@ -9,3 +9,5 @@ A model acting as a tester found it. The remaining addresses were allocated to t
 **Tests.** `TestConcurrentDockerNetworksReserveEveryAuxiliaryAddress` runs dockerd; 3 of its 100 addresses were reserved without the wait. The others are `TestOnlyANetworkThatCanHaveThePoolEndsItsCreation` and those in `sharedsubnet_test.go`.
 
 **Cost.** Such networks are created one at a time, and one fails after it has waited for 20 s. Docker sends no `ReleasePool` after a crash, so a creation that has been idle for 10 s delays no other. A dockerd that stalls for longer within one creation, while it serves another, therefore keeps the old exposure. So does a network without `--subnet` if a third such network is removed during its creation, because those share one pool ID.
+
+**Still open.** The expected failures for those two cases are `TestStalledCreationReservesItsAuxiliaryAddress` and `TestRemovalOfAThirdNetworkPreventsNoReservation`. No further fix was attempted.

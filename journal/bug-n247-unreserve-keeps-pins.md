@@ -6,8 +6,8 @@
 
 **Cause.** Only a new holder or owner ended a pin.
 
-**Fix.** The end of a static reservation unpins its unallocated addresses. The replay of the plan's log entry does the same, so the log has no new entry. A running container keeps its pin.
+**Failed attempt.** The end of a static reservation unpinned its unallocated addresses. A container that was stopped at that moment could then lose its address to any start, although a static address is promised to go last. That was worse than the wait, and is undone.
 
-**Test.** `TestUnreserveUnpinsOnlyTheUnallocatedAddresses`.
+**Still open.** Every pin comes from a container's request, and the host cannot tell a stopped container from a removed one. So a start may take such an address only after the search for another has failed. The wait happens once per address, and only while no reachable host has another. Ending the search once every reachable host has answered could shorten it; that changes the refill protocol, and was not attempted.
 
-**Cost.** A container that is stopped during `unreserve` can lose its address to any start. Before, that needed a full block.
+**Tests.** `TestUnreserveKeepsEveryPin` fails with the attempt. `TestStartThatNeedsAFormerlyStaticAddressDoesNotWait` is the expected failure.

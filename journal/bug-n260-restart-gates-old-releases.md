@@ -11,3 +11,5 @@
 **Test.** `TestReplayKeepsOnlyAReleaseThatHasNotPassedTheGateUnseen`.
 
 **Cost.** One log entry of 6 bytes per such release, which no request waits for. A crash loses the passes since the last sync, and a paused guest then keeps those addresses gated. A release from before the raise to version 4 counts as passed, since an upgrade would otherwise cause this bug. So a restart ends its protection by a paused guest, which earlier releases never had (N256).
+
+**Still open.** The expected failure for the crash is `TestCrashKeepsTheRecordThatAReleaseHasPassedTheGate`. A sync after each pass would only shorten the interval, and was not attempted.

@@ -19,3 +19,5 @@ The daemon looks only every 5 s, so an ADD that finds another ID's file for its 
 A reviewing model saw that one failure of `portmap` ended the attempts, and that flows outlived the mapping. The daemon now tries for 10 minutes, and a success deletes the IPv4 flows (`TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows`).
 
 **Third fix, for a move.** A static address could reach another host up to 5 s before its mapping ended. A scan that is about to pass an address with such a file now runs the plugin first, and waits up to 0.5 s for it (`TestPortMappingEndsBeforeItsAddressMovesToAnotherHost`). That costs such a move the run of `portmap`, about 0.25 s on a busy machine, and delays the other addresses of that scan as long. A longer wait would fail requests, so a slower `portmap` still ends after the move.
+
+**Still open.** The expected failure for that is `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow`. Keeping only that address gated until `portmap` ends was not attempted; it would refuse the move meanwhile.

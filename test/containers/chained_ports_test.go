@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/portrecord"
+	"ringlet/internal/testing/knownbug"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -133,6 +135,30 @@ func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
 			}
 			waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
 		}
+	})
+}
+
+func TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t)
+		namespace, _ := publishThroughChain(t, local, "ptp", "8080")
+		address := local.listAllocations()["cni/pods/8080/eth0"]
+		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nuntil test -e /run/resume; do sleep 0.1; done\nexec "+pluginDirectory+"/real-portmap\n")
+		require.NoError(t, os.Chmod(pluginDirectory+"/portmap", 0o755))
+		namespace.Run("ip", "link", "delete", "eth0")
+		require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+		resume := func() { assert.NoError(t, os.WriteFile("/run/resume", nil, 0o600)) }
+		defer time.AfterFunc(waitTimeout/2, resume).Stop()
+		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}
+		waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
+		var violation error
+		if strings.Contains(listNATRules(t), "--to-destination") {
+			violation = errors.New("the published port leads to the address's next holder")
+		}
+		resume()
+		knownbug.ExpectFailure(t, "N39", violation)
+		waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
 	})
 }
 

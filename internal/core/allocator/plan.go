@@ -6,7 +6,7 @@ import "ringlet/internal/core/block"
 func (a *Allocator) Plan() *block.Plan { return a.plan.Load() }
 
 // SetPlan applies a plan that the log already holds. No later request gets an
-// address that it reserves. Existing allocations remain. The end of a static reservation unpins its unallocated addresses.
+// address that it reserves. Existing allocations remain.
 func (a *Allocator) SetPlan(plan *block.Plan) {
 	if plan == a.Plan() {
 		return
@@ -15,10 +15,7 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	unavailable.Or(&static.Bitmap)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	returned, unpinned := a.unavailable.Copy(), a.static.CopyIntersection(&a.pinned)
-	unpinned.AndNot(&static.Bitmap)
-	unpinned.AndNot(&a.held.Bitmap)
-	a.pinned.AndNot(&unpinned.Bitmap)
+	returned := a.unavailable.Copy()
 	a.plan.Store(plan)
 	a.unavailable, a.static = *unavailable, *static
 	a.free.moveDelays(unavailable, &a.free.withheld)

@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -156,7 +158,7 @@ func TestClaimThatHasTimedOutPinsNothingAtAMuchLaterRefill(t *testing.T) {
 	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
 }
 
-func TestUnreserveUnpinsOnlyTheUnallocatedAddresses(t *testing.T) {
+func TestUnreserveKeepsEveryPin(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host := cluster.Hosts[0]
 	stopped := refilltest.FindLowestFree(host)&^1 + 2
@@ -173,9 +175,30 @@ func TestUnreserveUnpinsOnlyTheUnallocatedAddresses(t *testing.T) {
 	for _, prepareRestart := range []func(){func() {}, host.Disk.RequestSnapshot, func() {}} {
 		prepareRestart()
 		cluster.RunFor(time.Minute)
-		require.Equal(t, []block.Offset{running, outside}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+		require.Equal(t, []block.Offset{stopped, running, outside}, host.Node.Allocator.CopySpace().Pinned.ToArray())
 		host.Reboot()
 	}
+}
+
+func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/26", 3)
+	host := cluster.Hosts[0]
+	offset := refilltest.FindLowestFree(host)
+	prefix := netip.PrefixFrom(host.Node.Replica.Plan().ToAddress(offset), 32)
+	require.NoError(t, host.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}).Wait().Err)
+	require.NoError(t, host.Claim(offset).Wait().Err)
+	host.ReleaseAll()
+	require.Less(t, host.AllocateMany(64), 64)
+	require.NoError(t, host.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err)
+	cluster.RunFor(time.Minute)
+	call := host.AllocateNext().Wait()
+	require.NoError(t, call.Err)
+	require.Equal(t, offset, call.Result)
+	var violation error
+	if call.Latency > 100*time.Millisecond {
+		violation = fmt.Errorf("the start took %s, expected at most 100ms", call.Latency)
+	}
+	knownbug.ExpectFailure(t, "N247", violation)
 }
 
 func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {

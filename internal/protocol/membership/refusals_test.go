@@ -98,6 +98,29 @@ func TestBorrowedVoterLeavesWhileASiteOfOneHostIsCutOff(t *testing.T) {
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }
 
+func TestBorrowedVoterLeavesIfTheBorrowingSiteIsCutOffAfterThePoll(t *testing.T) {
+	cluster, leaver := createBorrowedVoter(t)
+	pollCount := countEvents(cluster, "round_for_request")
+	call := leaver.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return countEvents(cluster, "round_for_request") > pollCount }))
+	cluster.IsolateSite("b")
+	knownbug.ExpectFailure(t, "N102", call.Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, leaver.Leave().Wait().Err)
+}
+
+func TestBorrowedVoterLeavesWhileBothOtherVotersOfASiteOfOneHostAreSilent(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 1)
+	borrowed := slices.DeleteFunc(slices.Clone(sites[0]), func(host *simulator.Host) bool { return !getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })
+	require.Len(t, borrowed, 2)
+	cluster.IsolateSite("b")
+	borrowed[1].Crash()
+	knownbug.ExpectFailure(t, "N102", borrowed[0].Leave().Wait().Err)
+	borrowed[1].Start()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, borrowed[0].Leave().Wait().Err)
+}
+
 func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
 	leaver := sites[0][3]

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
@@ -94,6 +95,36 @@ func TestCreationIsRefusedWhileAnotherOneKeepsReserving(t *testing.T) {
 		go f.createNetwork("10.32.0.0/24")("10.32.0.8", endpointOptions)
 		require.Contains(t, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).Err, "still being created")
 		time.Sleep(host.reservationDelay)
+	})
+}
+
+// checkReservationAfterListing lists another network, and then requests an auxiliary address through requestAddress.
+func (f fixture) checkReservationAfterListing(host *concurrentHost, requestAddress func(address string) string) error {
+	host.listedCount.Add(1)
+	require.Empty(f.t, requestAddress("10.32.0.9"))
+	if !f.host.Plan().IsReserved(9) {
+		return errors.New("the auxiliary address 10.32.0.9 is not reserved")
+	}
+	return nil
+}
+
+func TestStalledCreationReservesItsAuxiliaryAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		requestAddress := f.createNetwork("10.32.0.0/24")
+		time.Sleep(creationIdleTimeout)
+		require.Empty(t, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).Err)
+		knownbug.ExpectFailure(t, "N149", f.checkReservationAfterListing(host, func(address string) string { return requestAddress(address, endpointOptions).Err }))
+	})
+}
+
+// The networks without --subnet share a PoolID, so the removal of an older one ends the creation of a new one.
+func TestRemovalOfAThirdNetworkPreventsNoReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		f.sendCall("ReleasePool", fmt.Sprintf(`{"PoolID":%q}`, f.sendCall("RequestPool", `{}`).PoolID))
+		requestAddress := f.createNetwork("10.32.0.0/24")
+		knownbug.ExpectFailure(t, "N149", f.checkReservationAfterListing(host, func(address string) string { return requestAddress(address, endpointOptions).Err }))
 	})
 }
 

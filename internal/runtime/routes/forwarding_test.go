@@ -63,11 +63,13 @@ func TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother(t *testing
 	}
 }
 
-func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
+// listProblemsOfBridgePolicy runs script on a host whose policy accepts only the traffic of its bridge.
+func listProblemsOfBridgePolicy(t *testing.T, script string) []string {
 	prerequisite.RequirePrograms(t, "nft")
 	f := newFixture(t)
 	f.runScript(`ip link add cni0 up type bridge; ip address add 10.32.0.1/16 dev cni0; ip link set switch master cni0
 		nft 'add table inet site { chain routed { type filter hook forward priority 0; policy drop; iifname cni0 accept; oifname cni0 accept; }; }'`)
+	f.runScript(script)
 	f.applyChanges(netwatch.Changes{IsIncomplete: true})
 	forwarding := forwarder{config: Config{Mode: All}, table: f.table, blocks: f.ownership.Blocks}
 	// The kernel handles the bridge's carrier in the background.
@@ -75,5 +77,17 @@ func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting for the bridge")
 	}
 	require.NoError(t, forwarding.updateFirewall())
-	require.Empty(t, forwarding.problems)
+	return forwarding.problems
+}
+
+func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
+	require.Empty(t, listProblemsOfBridgePolicy(t, "true"))
+}
+
+func TestPolicyThatDropsRoutedContainersBesideABridgeCausesAProblem(t *testing.T) {
+	var violation error
+	if len(listProblemsOfBridgePolicy(t, "ip link add veth1 up type veth peer name eth1; ip link set eth1 up; ip route add 10.32.0.9/32 dev veth1")) == 0 {
+		violation = errors.New("no problem is reported, although the policy drops the traffic of veth1")
+	}
+	knownbug.ExpectFailure(t, "N223", violation)
 }

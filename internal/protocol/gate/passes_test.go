@@ -1,0 +1,41 @@
+package gate_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// A paused virtual machine keeps the addresses of ScanTicket.Unseen gated.
+func TestCrashKeepsTheRecordThatAReleaseHasPassedTheGate(t *testing.T) {
+	for _, isSynced := range []bool{true, false} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 1)
+		host := sites[0][0]
+		allocation := host.Allocate("passed").Wait()
+		require.NoError(t, allocation.Err)
+		// The release's own sync must precede the pass.
+		host.Kernel.ScanDuration = time.Second
+		require.NoError(t, host.Release("passed").Wait().Err)
+		require.Equal(t, 1, host.Node.Allocator.Counts().Gated)
+		require.True(t, cluster.RunUntil(time.Minute, func() bool { return host.Node.Allocator.Counts().Gated == 0 }))
+		if isSynced {
+			require.NoError(t, host.AllocateNext().Wait().Err)
+		}
+		host.CrashKeeping(0)
+		host.Start()
+		var violation error
+		if host.Node.Allocator.BeginScan().Unseen.Contains(allocation.Result) {
+			violation = errors.New("a paused guest would keep the free address gated")
+		}
+		if isSynced {
+			require.NoError(t, violation)
+		} else {
+			knownbug.ExpectFailure(t, "N260", violation)
+		}
+	}
+}
