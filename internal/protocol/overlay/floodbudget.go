@@ -18,6 +18,9 @@ const (
 	floodAllowance = 500 * time.Millisecond
 	// maxFloodBacklog bounds how long one peak postpones later floods.
 	maxFloodBacklog = 3 * time.Second
+	// maxRelayDelay is the delay of the event loop from which a host relays no search. The query,
+	// the offer and the order would each be as late, and together miss the request's deadline.
+	maxRelayDelay = 500 * time.Millisecond
 )
 
 type floodBudget struct {
@@ -25,6 +28,32 @@ type floodBudget struct {
 	dials *dialBudget
 	// backlogEnd is when the floods seen so far stop counting against the budget.
 	backlogEnd time.Duration
+	// isProbing means that a callback, posted at probedAt, measures the delay of the event loop.
+	isProbing bool
+	probedAt  time.Duration
+	// lateUntil is when the last delay of maxRelayDelay or more stops counting.
+	lateUntil time.Duration
+}
+
+// allowRelay reports whether the host relays a flood of kind. The bucket cannot protect a host that
+// has less processor time than it assumes, and whose queue would outlast the searches that fill it.
+func (b *floodBudget) allowRelay(kind messaging.Kind) bool {
+	if kind != messaging.KindSearch && kind != messaging.KindOfferList {
+		return true
+	}
+	now := b.environment.Now()
+	if !b.isProbing {
+		b.isProbing, b.probedAt = true, now
+		b.environment.Post(b.completeProbe)
+	}
+	return now >= b.lateUntil && now-b.probedAt < maxRelayDelay
+}
+
+func (b *floodBudget) completeProbe() {
+	b.isProbing = false
+	if now := b.environment.Now(); now-b.probedAt >= maxRelayDelay {
+		b.lateUntil = now + maxRelayDelay
+	}
 }
 
 // chargeFlood adds a flood that this host sends or relays to the backlog.

@@ -2,9 +2,11 @@ package overlay
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
 
@@ -24,4 +26,25 @@ func TestFloodsOverBudgetPostponeOnlyTheirScopeAndOnlyBriefly(t *testing.T) {
 	assert.Zero(t, otherSite.DrawFloodDelay())
 	f.runFor(maxFloodBacklog)
 	assert.Zero(t, sameSite.DrawFloodDelay())
+}
+
+func TestLateHostDropsOnlySearchesAndOnlyBriefly(t *testing.T) {
+	f := startCluster(t, 1, smallCIDR, 2)
+	relay := f.hosts[0]
+	assert.True(t, relay.floodBudget.allowRelay(messaging.KindSearch))
+	relay.loop.ChargeTime(maxRelayDelay)
+	f.runFor(maxRelayDelay + time.Millisecond)
+	assert.False(t, relay.floodBudget.allowRelay(messaging.KindSearch))
+	assert.False(t, relay.floodBudget.allowRelay(messaging.KindOfferList))
+	assert.True(t, relay.floodBudget.allowRelay(messaging.KindPoll))
+
+	hasReceivedQuery := false
+	f.hosts[1].SetHandler(messaging.KindSearch, func(hostid.Node, []byte) error {
+		hasReceivedQuery = true
+		return nil
+	})
+	relay.Broadcast(messaging.Fleet, messaging.KindSearch, 0)
+	f.runFor(maxRelayDelay)
+	assert.True(t, hasReceivedQuery, "the host still sends its own query")
+	assert.True(t, relay.floodBudget.allowRelay(messaging.KindSearch))
 }

@@ -212,6 +212,10 @@ func (r *router) forwardMessage(source *link, m *message) {
 		return
 	}
 	r.floodBudget.chargeFlood(m.Scope)
+	if source != nil && !r.floodBudget.allowRelay(m.Kind) {
+		r.countEvent("overlay.searches_dropped")
+		return
+	}
 	frame := encodeFrame(frameMessage, m)
 	for _, l := range r.links.gossip {
 		if l != source && l.peer.Node != m.Origin && (m.Scope == messaging.Fleet || l.peer.Site == r.self.Site) {

@@ -9,7 +9,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/refill"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -44,12 +43,10 @@ func allocateAfterSearches(t *testing.T, seed uint64, searchDuration time.Durati
 }
 
 func TestOverloadEndsWithTheSearchesThatCauseIt(t *testing.T) {
-	var violation error
 	for seed := range uint64(128) {
-		if allocateAfterSearches(t, seed, 20*time.Second) != nil && allocateAfterSearches(t, seed, 0) == nil {
-			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
-			break
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, allocateAfterSearches(t, seed, 20*time.Second), "a start beside free addresses, 5 s after the load has ended")
+		})
 	}
-	knownbug.ExpectFailure(t, "K28", violation)
 }
