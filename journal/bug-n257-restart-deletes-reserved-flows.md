@@ -9,3 +9,5 @@ A model acting as a tester found it. The address had once had an allocation, and
 **Test.** `TestRestartKeepsTheFlowsOfAReservedAddress`.
 
 **Cost.** If a reserved address is released, and the daemon restarts before the next scan, its old flows remain.
+
+**Still open.** The expected failure for that is `TestFlowsOfAReservedAddressEndIfARestartPrecedesItsPass`. No further fix was attempted.

@@ -11,3 +11,5 @@
 **Test.** `TestResetNodeJoinsTheSiteOfItsCurrentLabel`.
 
 **Cost.** One request. If the API server does not answer within a second, the saved site still applies.
+
+**Still open.** The expected failure for that is `TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling`. Waiting for the answer would keep a node that has lost its state from joining during an outage of the API server, and was not attempted.

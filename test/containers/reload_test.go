@@ -35,12 +35,14 @@ func TestNetworkReloadWithBothFamiliesAttachesAContainerThatHasDisabledIPv6(t *t
 		_, addresses := host.attachContainer(call)
 		namespace.Run("busybox", "sysctl", "-w", "net.ipv6.conf.all.disable_ipv6=1")
 		host.deleteContainer(call)
-		reload := call
-		reload.arguments = "IP=" + strings.Join(addresses, ",")
-		_, reloaded := host.attachContainer(reload)
-		require.Equal(t, addresses[:1], reloaded)
-
-		host.deleteContainer(call)
+		// Each reload requests the addresses of the preceding result.
+		for _, requested := range [][]string{addresses, addresses[:1]} {
+			reload := call
+			reload.arguments = "IP=" + strings.Join(requested, ",")
+			_, reloaded := host.attachContainer(reload)
+			require.Equal(t, addresses[:1], reloaded)
+			host.deleteContainer(call)
+		}
 		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "requires IPv6")
 	})
 }

@@ -1,12 +1,15 @@
 package containers
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 const flowAddress = "10.40.0.9"
@@ -89,6 +92,26 @@ func TestRestartKeepsTheFlowsOfAReservedAddress(t *testing.T) {
 		// A stop deletes every flow whose deletion is pending.
 		host.stopWithSignal(os.Interrupt)
 		require.True(t, hasFlow(t))
+	})
+}
+
+func TestFlowsOfAReservedAddressEndIfARestartPrecedesItsPass(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		call := attachContainerWithFlow(t, host)
+		host.runRinglet("reserve", flowAddress+"/32")
+		host.runRinglet("release", "cni/pods/web/eth0")
+		host.stopWithSignal(os.Kill)
+		runCommand(t, "nsenter", "--net="+call.namespacePath, "ip", "link", "delete", "eth0")
+		host.process = startProcess(t, host.arguments...)
+		host.waitUntilServing()
+		// A stop deletes every flow whose deletion is pending.
+		host.stopWithSignal(os.Interrupt)
+		var violation error
+		if hasFlow(t) {
+			violation = errors.New("the previous holder's flow remains")
+		}
+		knownbug.ExpectFailure(t, "N257", violation)
 	})
 }
 

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/testing/knownbug"
 )
 
 func newStatus(state, storageError string, neighborCount int) (status api.Status) {
@@ -115,4 +117,21 @@ func TestResetNodeJoinsTheSiteOfItsCurrentLabel(t *testing.T) {
 	offline.SetArgs([]string{node.executableDirectory + "/ringlet", "reset", "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
 	require.NoError(t, offline.ExecuteContext(t.Context()))
 	running.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
+}
+
+func TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	running := node.startPod(podSpec{}).waitUntilReady(t)
+	node.fake.editObjects(func() { node.fake.node, node.fake.retryAfter = `{"metadata": {"labels": {"zone": "b"}}}`, "1" })
+	offline := newOfflineCommand(running.options)
+	offline.SetArgs([]string{node.executableDirectory + "/ringlet", "reset", "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
+	require.NoError(t, offline.ExecuteContext(t.Context()))
+	var site string
+	running.waitForStatus(t, func(_ *assert.CollectT, status api.Status) { site = status.Site })
+	var violation error
+	if site != "b" {
+		violation = fmt.Errorf("the new host has the site %q, expected b", site)
+	}
+	knownbug.ExpectFailure(t, "N265", violation)
 }

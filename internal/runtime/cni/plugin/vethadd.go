@@ -142,8 +142,8 @@ func (d vethDriver) configurePair(pair *veth.Pair, mtu uint32, request *addReque
 	if err := ensurePair(pair, mtu); err != nil {
 		return nil, err
 	}
-	// A network reload requests both addresses, and must not detach a container that has itself disabled IPv6.
-	isReload := len(request.families) == len(families) && request.static[0].IsValid() && request.static[ipv6Index].IsValid()
+	// A network reload requests the addresses of the last result, and must not detach a container that has itself disabled IPv6.
+	isReload := len(request.families) == len(families) && request.static[0].IsValid()
 	if isReload && pair.CanHostUseIPv6() && !pair.CanUseIPv6() {
 		request.families = nil
 	}
