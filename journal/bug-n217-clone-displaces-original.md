@@ -8,8 +8,10 @@
 
 **Fix.** A confirmed state that proves stale passes its allocations to the next state, through a synced file (`node/inheritance.go`). The new identity holds them without owning them, as a host does after false evidence, and claims them back. If the clone still runs, it grants each that it has not used. `reclaim` and `recover` now refuse to take over an address that a reachable host holds in that way, which also protects a host after false evidence.
 
+A second tester found that an original which had booted behind the cut still lost everything, because its state was only provisional. Such a state now passes on the allocations that it has served during its boot. Earlier ones may be a snapshot's, whose containers are gone or elsewhere.
+
 **What remains.** If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
 
-**Tests.** `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, in the simulator and on real daemons, and `TestOriginalGetsItsAddressesBackFromARunningClone`. `TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded` is the expected failure.
+**Tests.** `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, in the simulator and on real daemons, `TestProvisionalOriginalKeepsTheAllocationsOfItsBoot` and `TestOriginalGetsItsAddressesBackFromARunningClone`. `TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded` is the expected failure.
 
 **Cost.** The old identity can be reclaimed only after those allocations are released. A restored image that was confirmed and proves stale later passes on its outdated allocations too, until they are collected or released.

@@ -10,7 +10,7 @@ import (
 	"ringlet/internal/protocol/verification"
 )
 
-// A confirmed state that proves stale has acknowledged allocations whose containers still run. The next state
+// A state that has served and then proves stale has acknowledged allocations whose containers still run. The next state
 // holds them without owning their addresses, as a host does after false evidence: it claims each from its
 // owner, and the guard of reclaim and recover refuses to take one over.
 
@@ -29,16 +29,18 @@ type InheritedAllocation struct {
 	Attributes allocator.Attributes `cbor:"4,keyasint"`
 }
 
-// BuildInheritance runs on a stale node. It omits what may belong to another machine: every allocation of
-// an unconfirmed state, and those that a superseded clone has not served during this boot.
+// BuildInheritance runs on a stale node. It omits what may belong to another machine: every allocation of a state
+// that has not served, and those that a provisional state or a superseded clone has not served during this boot.
 func (n *Node) BuildInheritance() Inheritance {
 	inheritance := Inheritance{Node: n.stored.Node}
-	if n.Verifier.Progress().Phase != verification.Confirmed {
+	phase := n.Verifier.Progress().Phase
+	if !phase.AllowsAllocation() {
 		return inheritance
 	}
+	isOriginal := phase == verification.Confirmed && n.Verifier.SupersededReason() == ""
 	allocations, _ := n.Allocator.ListAllocations()
 	for _, allocation := range allocations {
-		if n.Verifier.SupersededReason() == "" || allocation.Boot == n.config.Boot {
+		if isOriginal || allocation.Boot == n.config.Boot {
 			address := n.Allocator.Plan().ToAddress(allocation.Offset)
 			inheritance.Allocations = append(inheritance.Allocations, InheritedAllocation{allocation.ID, address, allocation.Boot, allocation.Attributes})
 		}

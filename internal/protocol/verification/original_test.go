@@ -52,6 +52,24 @@ func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
 	require.NoError(t, peer.Reclaim(true, previousID).Wait().Err)
 }
 
+func TestProvisionalOriginalKeepsTheAllocationsOfItsBoot(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	original := hosts[2]
+	original.CutPower()
+	cluster.Isolate(original)
+	original.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	clone := original.Clone(original.Disk.CopyImage())
+	clone.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	original.Start()
+	cluster.RunFor(10 * time.Second)
+	require.Equal(t, 10, original.AllocateMany(10))
+	expected := listOffsetsByID(original)
+	clone.CutPower()
+	require.Equal(t, expected, listOffsetsByID(healOriginal(t, cluster, original, clone)))
+}
+
 func TestOriginalGetsItsAddressesBackFromARunningClone(t *testing.T) {
 	cluster, hosts := startCluster(t, 3)
 	original := hosts[2]
