@@ -35,4 +35,31 @@
 
 Two more were made strict again. `TestMemoryIsReleasedAfterEachPeak` allowed 4 of 8 MiB to remain instead of 1, because the runtime keeps several MiB; it now allows 4 of 32. `TestSyncsSurvivePowerLoss` compared device numbers across mounts, and failed when another test took the loop device. It now compares them across the rename, and the rest of the file's ID across the power losses.
 
+## Review of the changes since 4258a34
+
+A model that had written none of them read the changed lines of the older tests. These were weaker:
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` | The first packet after the change had to arrive. | That is an expected failure of K23, with the daemon stopped. |
+| `TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit` | It accepted any number of wrong successes. | Only a STATUS that reaches its deadline may succeed. |
+| `TestPortMappingEndsBeforeItsAddressMovesToAnotherHost` | A slow run checks no order. | `TestMoveOfAnAddressWaitsForASlowPortmap` requires the wait on any machine. A slower `portmap` is an expected failure of N39. |
+| `TestChainedPortMappingEndsBeforeAnImmediateReuse` | The case of `ringlet-veth` and `release`. The old form was wrong: it failed in its set-up, because such a release is gated for 3 s. | `TestChainedPortMappingEndsBeforeTheReuseOfAReleasedAddress` |
+| `TestCheckFindsARingDifferenceThatKeepsChanging` | Its rings differed before the check. | `TestCheckFindsARingDifferenceThatBeginsDuringTheCheck` has the old history. |
+| `recovery/baseline_test.go`, before 4258a34 | Three cases that must not release | `TestAnswerOfALaterNodeCompletesNoBaseline` |
+| The scripts of N10 and N108 | The daemon's test compared only the number of allocations. | `TestRepeatedLateMountsKeepEveryAllocation` compares IDs and addresses. |
+| The script of N115 | No test ran real daemons. | `TestRefusedStaticRequestAfterARebootKeepsTheHolder` has both variants. |
+
+These are as strict, or a right fix made the old form obsolete:
+
+- `TestSyncsSurvivePowerLoss` and `TestMemoryIsReleasedAfterEachPeak`, as described above.
+- `TestVethCheckFindsEachDamage` asserts the same; the default scan would repair one damage.
+- The guest tests now also require `check` to name the guest. The pasta tests lacked pasta's process.
+- `TestHostContinuesWithoutItsRecordedDisk`: `reset` without the disk was unsafe, and its refusal has a test.
+- `TestDonorThatHasLostAnExportNeverServes` asserts the exact gap before it runs `recover`. The stall is the expected failure of N218.
+- `TestProofThatAWitnessPushesLaterEndsTheVerification` keeps its case, and adds two.
+- The tests that delete the founding record or pass `--skip-silent` reach the same states as before. Other tests require the new refusals.
+- `test/kubernetes`: `--no-hooks` keeps the old fault, and the refused upgrade is a new step.
+- Before 4258a34: the tests of `netns` and `gate` follow the rule that only addresses that reach the host's network are protected. Those of the disk's serial moved, and `decision_test.go`, `movement_test.go` and `upgrade_test.go` lost nothing but the limits per seed of [K29](bug-k29-pinned-seeds.md).
+
 **Cost.** None in the product.

@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"testing"
 
@@ -35,13 +36,14 @@ func requireStartNeedsDisk(t *testing.T, host *daemontest.Host) {
 func TestRepeatedLateMountsKeepEveryAllocation(t *testing.T) {
 	t.Parallel()
 	disk, host := loopdisk.Mount(t), daemontest.NewHost(t, "a-1", testCIDR)
-	runWithDisk(t, host, disk, func() { host.Start().InitCluster().MustAllocate("first") })
-	for index, id := range []string{"second", "third"} {
+	expected := map[string]netip.Addr{}
+	runWithDisk(t, host, disk, func() { expected["first"] = host.Start().InitCluster().MustAllocate("first") })
+	for _, id := range []string{"second", "third"} {
 		requireStartNeedsDisk(t, host)
 		runWithDisk(t, host, disk, func() {
 			host.Start().WaitUntilServing()
-			require.Len(t, host.ListAddresses(), index+1)
-			host.MustAllocate(id)
+			require.Equal(t, expected, host.ListAddresses())
+			expected[id] = host.MustAllocate(id)
 		})
 	}
 }

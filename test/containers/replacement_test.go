@@ -40,6 +40,45 @@ func TestStaticAddressOfAGoneContainerMovesToAnotherHost(t *testing.T) {
 	})
 }
 
+func TestRefusedStaticRequestAfterARebootKeepsTheHolder(t *testing.T) {
+	for _, cause := range []string{"unconfirmed host", "claimant has an address"} {
+		t.Run(cause, func(t *testing.T) {
+			runIsolated(t, nil, func() {
+				local, peer := startHostPair(t)
+				namespace, web := newVethContainer(t, "web")
+				address := local.addContainer(web)
+				lastAlivePath := local.dataDirectory + "/last-alive"
+				waitForSuccess(t, "test", "-e", lastAlivePath)
+				local.stopWithSignal(os.Kill)
+				namespace.Run("ip", "link", "delete", "eth0")
+				namespace.Unmount()
+				require.NoError(t, os.RemoveAll(local.runtimeDirectory))
+				_, other := newVethContainer(t, "other")
+				if cause == "unconfirmed host" {
+					peer.stopWithSignal(os.Kill)
+					require.NoError(t, os.Chtimes(lastAlivePath, time.Time{}, time.Now().Add(-time.Hour)))
+					local.startDaemon()
+					waitUntil(t, "the host is unconfirmed", func() bool { return local.getState() == "unconfirmed" })
+				} else {
+					local.restartDaemon()
+					local.addContainer(other)
+				}
+
+				time.Sleep(4 * time.Second) // A holder that is under 3 s old is never replaced.
+				other.arguments = "IP=" + address
+				require.NotZero(t, local.runPluginCommand("ADD", other).Code)
+				if cause == "unconfirmed host" {
+					peer.restartDaemon()
+					local.waitUntilServing()
+				}
+				require.Equal(t, address, local.listAllocations()["cni/pods/web/eth0"])
+				_, web = newVethContainer(t, "web")
+				require.Equal(t, address, local.addContainer(web))
+			})
+		})
+	}
+}
+
 func TestPrivateAddressOfAnotherContainerCancelsNoDockerRelease(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startDockerHost(t, fleetBlock)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,7 +49,12 @@ func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
 		waitForMissingCounts()
 		allocationCount := len(local.listAllocations())
 		// The search can outlast the plugin's deadline on a busy machine, and then answers the next STATUS.
-		waitUntil(t, "STATUS fails", func() bool { return local.callPlugin(status).Code == 50 })
+		waitUntil(t, "STATUS fails", func() bool {
+			startTime := time.Now()
+			code := local.callPlugin(status).Code
+			require.True(t, code == 50 || time.Since(startTime) >= 1900*time.Millisecond, "STATUS returned code %d before its deadline, expected 50", code)
+			return code == 50
+		})
 		require.Len(t, local.listAllocations(), allocationCount)
 
 		t.Log("the only neighbor has space, which no count shows")

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
@@ -26,6 +28,8 @@ func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
 			tuning.mainPlugin, tuning.arguments, tuning.fields = "tuning", "", tuning.fields+`"mac": "`+requestedMAC+`",`
 			if host.attachContainer(tuning); name == "stopped" {
 				require.Contains(t, host.runPluginCommand("CHECK", attached).Msg, "neighbor entry")
+				// Only the daemon follows the change, so packets are lost until it has.
+				knownbug.ExpectFailure(t, "K23", container.Command(formatPing("-W", "1", uplinkAddress)...).Run())
 				host.restartDaemon()
 			}
 			require.Contains(t, container.Run("ip", "link", "show", "eth0"), requestedMAC)

@@ -93,6 +93,15 @@ func TestCheckFindsARingDifferenceThatKeepsChanging(t *testing.T) {
 	require.Equal(t, []api.Host{fleet.hosts[4].self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
 }
 
+func TestCheckFindsARingDifferenceThatBeginsDuringTheCheck(t *testing.T) {
+	fleet := newTestFleet(t)
+	diverging := fleet.hosts[4]
+	for index := range block.Offset(10) {
+		fleet.scheduler.AfterFunc(time.Duration(index)*time.Second, func() { diverging.mergeGrant(40000+index, diverging.id) })
+	}
+	require.False(t, runOperation(fleet, fleet.hosts[0].Check).HasPassed)
+}
+
 func TestCheckFindsAHostThatMergesNoMoreRecords(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.hosts[5].mergeGrant(40100, fleet.hosts[4].id)

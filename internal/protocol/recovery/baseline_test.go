@@ -117,6 +117,33 @@ func TestBaselineExcusesNoDepartureByAnAnswerBeforeTheReading(t *testing.T) {
 	h.requireAwaited(listNames(1, 2, 3), "h3")
 }
 
+func TestAnswerOfALaterNodeCompletesNoBaseline(t *testing.T) {
+	for name, test := range map[string]struct {
+		line      string
+		delay     time.Duration
+		lineCount int
+	}{
+		"late answer":             {"h9", MaxPollAge + time.Second, 1},
+		"name of a closed member": {"h4", 0, 1},
+		"second machine":          {"h9", 0, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newSettledHost(t)
+			h.finishPoll(1, 2, 3)
+			inventory := append(listNames(1, 2, 3), test.line)
+			h.requireAwaited(inventory, test.line)
+			h.runFor(test.delay)
+			h.addMember(9)
+			if test.lineCount == 2 {
+				h.finishPoll(1, 2, 9)
+				h.requireAwaited(append(slices.Clone(inventory), test.line), test.line)
+			}
+			h.finishPoll(1, 2, 9).answers[9].Name = test.line
+			h.requireAwaited(inventory, "h3")
+		})
+	}
+}
+
 func TestBaselineNeedsASettledRowOfASilentIdentity(t *testing.T) {
 	h := newMockHost(t)
 	h.addClosure(1)
