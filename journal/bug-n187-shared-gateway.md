@@ -20,6 +20,6 @@ A successor that lacked the address could still allocate it. So a host now reser
 
 ## Cost
 
-The end of a migration needs `unreserve` for a shared gateway, and its route is withdrawn.
+The end of a migration needs `unreserve` for a shared gateway, which does not check the interfaces. The reservation is static since [N270](bug-n270-moved-host-address-reserved.md), so a request that names the address can still get it, until another host's next scan has claimed it. `TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed` is expected to fail.
 
 The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until another host's next scan has claimed it. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.

@@ -20,4 +20,4 @@ A host with a dropping policy evaluates up to 64 addresses per block instead of 
 
 ## What remains
 
-A condition that the samples lack, such as an ipset or the time to live, still causes the notice, because a missing notice is worse. `TestConditionThatEveryPacketMeetsCausesNoNotice` is the expected failure. Routed containers beside an active bridge are not sampled.
+A condition that the samples lack, such as an ipset or the time to live, still causes the notice, because a missing notice is worse. `TestConditionThatEveryPacketMeetsCausesNoNotice` is the expected failure. So does a large set that accepts the block, since [N272](bug-n272-blocklist-delays-repair.md). Routed containers beside an active bridge are not sampled.

@@ -18,4 +18,4 @@ A tap with an address of the host's own namespace remains a copy. There, pasta a
 
 ## Cost
 
-While a tap has a container's address, each scan makes one `statx` per process of the host, and up to 256 per process of that container.
+While a tap has a container's address, each scan makes one `statx` per process of the host, and up to 4,096 per process of that container. A process with a larger table of descriptors counts as having the tap open ([N271](bug-n271-pasta-many-ports.md)).

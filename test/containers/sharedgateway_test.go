@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,8 +18,13 @@ func TestSharedGatewayIsReservedUntilNoInterfaceHasIt(t *testing.T) {
 		waitUntil(t, "the address is reserved", func() bool { return strings.Contains(remote.runRinglet("reservations"), address+"/32") })
 		waitForSuccess(t, local.formatCommand("check")...)
 		remote.runRinglet("release", "interface/"+address)
-		remote.failRinglet("allocate", "web", "--address", address)
-		require.Contains(t, remote.failRinglet("unreserve", address+"/32"), address+" on host")
+		require.Contains(t, remote.runRinglet("reservations"), "on request")
+		// The block is a /29, so these requests exhaust it.
+		for index := range 8 {
+			output, _ := newCommand(remote.formatCommand("allocate", fmt.Sprint("filler", index))...).Output()
+			require.NotContains(t, string(output), address)
+		}
+		remote.failRinglet("allocate", "web")
 		runCommand(t, "ip", "address", "delete", address+"/32", "dev", "lo")
 		remote.runRinglet("unreserve", address+"/32")
 		waitForSuccess(t, remote.formatCommand("allocate", "web", "--address", address)...)

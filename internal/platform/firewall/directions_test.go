@@ -2,11 +2,16 @@ package firewall
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os/exec"
+	"strings"
 	"testing"
 
+	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
@@ -91,6 +96,46 @@ func TestConditionThatEveryPacketMeetsCausesNoNotice(t *testing.T) {
 	var violation error
 	if countPolicyNotices(t, openIsolated(t), "ip saddr 10.32.0.0/12 ip ttl > 0 accept") > 0 {
 		violation = errors.New("a test of the time to live causes a notice")
+	}
+	knownbug.ExpectFailure(t, "N190", violation)
+}
+
+// addLargeSet adds the set large, with 10,000 addresses outside testBlocks, to the table site.
+func addLargeSet(t *testing.T) {
+	runNft(t, "add table inet site; add set inet site large { type ipv4_addr; flags interval; }")
+	for high := range 100 {
+		var addresses []string
+		for low := range 100 {
+			addresses = append(addresses, fmt.Sprintf("11.%d.%d.1", high, low))
+		}
+		runNft(t, "add element inet site large { "+strings.Join(addresses, ",")+" }")
+	}
+}
+
+// The time of a dump grows with the square of the element count, and delays every repair of the routes.
+func TestEvaluationReadsNoSetOfADroppingRuleAndNoLargeSet(t *testing.T) {
+	openIsolated(t)
+	addLargeSet(t)
+	runNft(t, `add table inet site { set small { type ipv4_addr; elements = { 192.0.2.1 }; }
+		chain early { ip saddr @small counter drop; ip saddr @small reject; ip saddr != @large accept; }; }`)
+	socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
+	require.NoError(t, err)
+	defer socket.Close()
+	table := newForeignTable(socket, nftables.Table{Family: nftables.TableFamilyINet, Name: "site"})
+	packet := samplePacket{family: families[0], address: testBlocks[0].Addr(), recordBoundary: func(_, _ []byte) {}}
+	require.True(t, packet.isAcceptedBy(table, "early"))
+	require.Zero(t, len(table.sets["large"].elements))
+	require.NotContains(t, table.sets, "small")
+}
+
+func TestLargeSetThatAcceptsTheBlockCausesNoNotice(t *testing.T) {
+	rules := openIsolated(t)
+	addLargeSet(t)
+	runNft(t, `add element inet site large { 10.32.0.0/12 }
+		add table inet site { chain routed { type filter hook forward priority 0; policy drop; ip saddr @large accept; }; }`)
+	var violation error
+	if len(rules.ExplainDroppingPolicies(testBlocks, Topology{})) > 0 {
+		violation = errors.New("a large set that contains the block causes a notice")
 	}
 	knownbug.ExpectFailure(t, "N190", violation)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,9 @@ const (
 	concatenationAttribute, fieldLengthAttribute = 2, 1
 	catchAllFlag                                 = 2
 )
+
+// maxSetElementCount limits the dump of a set, whose time grows with the square of its size. A range has two elements.
+const maxSetElementCount = 8192
 
 // foreignTable reads each chain and set of another program's table once. It does not use
 // nftables.Conn, which fails for a whole chain or set if it cannot decode one expression or type.
@@ -30,6 +34,12 @@ type foreignTable struct {
 type expression struct {
 	name string
 	data rtnetlink.Attributes
+}
+
+// isRefusal reports whether e drops or rejects the packet.
+func (e expression) isRefusal() bool {
+	verdict := e.data.Find(unix.NFTA_IMMEDIATE_DATA).Find(unix.NFTA_DATA_VERDICT)
+	return e.name == "reject" || (e.name == "immediate" && verdict != nil && expr.VerdictKind(findInteger(verdict, unix.NFTA_VERDICT_CODE)) == expr.VerdictDrop)
 }
 
 type foreignSet struct {
@@ -51,9 +61,13 @@ func newForeignTable(socket *netlink.Conn, table nftables.Table) *foreignTable {
 	return &foreignTable{socket, table, map[string][][]expression{}, map[string]*foreignSet{}}
 }
 
+func (t *foreignTable) newHeader() rtnetlink.Attributes {
+	return rtnetlink.Attributes{byte(t.table.Family), unix.NFNETLINK_V0, 0, 0}
+}
+
 // queryObjects returns nothing if the object name is gone. Every kind of request has the table's name as its first attribute.
 func (t *foreignTable) queryObjects(kind netlink.HeaderType, flags netlink.HeaderFlags, nameAttribute uint16, name string) (replies []rtnetlink.Attributes) {
-	header := rtnetlink.Attributes{byte(t.table.Family), unix.NFNETLINK_V0, 0, 0}
+	header := t.newHeader()
 	messages, _ := t.socket.Execute(netlink.Message{
 		Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | kind, Flags: netlink.Request | flags},
 		Data:   header.AddString(unix.NFTA_RULE_TABLE, t.table.Name).AddString(nameAttribute, name),
@@ -72,7 +86,10 @@ func (t *foreignTable) getRules(chainName string) [][]expression {
 			for _, encoded := range splitList(reply.Find(unix.NFTA_RULE_EXPRESSIONS)) {
 				rule = append(rule, expression{unix.ByteSliceToString(encoded.Find(unix.NFTA_EXPR_NAME)), encoded.Find(unix.NFTA_EXPR_DATA)})
 			}
-			rules = append(rules, rule)
+			// Such a rule accepts nothing, so its sets need no dump.
+			if !slices.ContainsFunc(rule, expression.isRefusal) {
+				rules = append(rules, rule)
+			}
 		}
 		t.rulesByChain[chainName] = rules
 	}
@@ -90,16 +107,38 @@ func (t *foreignTable) getSet(name string) *foreignSet {
 			set.fieldLengths = append(set.fieldLengths, padToRegister(int(findInteger(field, fieldLengthAttribute))))
 		}
 	}
-	for _, reply := range t.queryObjects(unix.NFT_MSG_GETSETELEM, netlink.Dump, unix.NFTA_SET_ELEM_LIST_SET, name) {
-		for _, encoded := range splitList(reply.Find(unix.NFTA_SET_ELEM_LIST_ELEMENTS)) {
-			set.elements = append(set.elements, setElement{
-				flags: findInteger(encoded, unix.NFTA_SET_ELEM_FLAGS), data: encoded.Find(unix.NFTA_SET_ELEM_DATA),
-				key: findValue(encoded, unix.NFTA_SET_ELEM_KEY), lastKey: findValue(encoded, nftables.NFTA_SET_ELEM_KEY_END),
-			})
-		}
-	}
+	set.elements = t.listElements(name)
 	t.sets[name] = set
 	return set
+}
+
+// listElements returns nothing for a set of over maxSetElementCount elements, which usually lists public networks.
+func (t *foreignTable) listElements(setName string) (elements []setElement) {
+	socket, err := rtnetlink.OpenProtocol(unix.NETLINK_NETFILTER, make([]byte, rtnetlink.DatagramBytes))
+	if err != nil {
+		return nil
+	}
+	defer socket.Close()
+	header := t.newHeader()
+	isTooLarge := func() bool { return len(elements) > maxSetElementCount }
+	// The set may be gone.
+	_ = socket.Send(rtnetlink.Request{
+		Kind: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETSETELEM, Flags: unix.NLM_F_DUMP, IsComplete: isTooLarge,
+		Payload: header.AddString(unix.NFTA_SET_ELEM_LIST_TABLE, t.table.Name).AddString(unix.NFTA_SET_ELEM_LIST_SET, setName),
+		Visit: func(payload []byte) {
+			reply := rtnetlink.Attributes(bytes.Clone(payload[len(header):]))
+			for _, encoded := range splitList(reply.Find(unix.NFTA_SET_ELEM_LIST_ELEMENTS)) {
+				elements = append(elements, setElement{
+					flags: findInteger(encoded, unix.NFTA_SET_ELEM_FLAGS), data: encoded.Find(unix.NFTA_SET_ELEM_DATA),
+					key: findValue(encoded, unix.NFTA_SET_ELEM_KEY), lastKey: findValue(encoded, nftables.NFTA_SET_ELEM_KEY_END),
+				})
+			}
+		},
+	})
+	if isTooLarge() {
+		return nil
+	}
+	return elements
 }
 
 // findElement returns the element that has the start of key, or nil.

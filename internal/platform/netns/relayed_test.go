@@ -133,6 +133,18 @@ func TestScanReportsOneAddressOnATapAndAVethInterface(t *testing.T) {
 	})
 }
 
+// pasta opens one socket per published port before its tap.
+func TestScanFindsATapReaderAtAHighDescriptor(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" web 10.32.0.2; ip netns add copy`)
+		addOpenTap(t, "copy")
+		runScript(t, `ip -n copy address add 10.32.0.2 dev tap0; mkfifo /run/reader
+			ip netns exec web bash -c 'exec 418<>/dev/net/tun; echo >/run/reader; exec sleep 600' >/dev/null 2>&1 &
+			cat /run/reader`)
+		require.Equal(t, 1, countNamespaces(t, scanner.ReadNamespaces(Request{IsThorough: true}), "10.32.0.2"))
+	})
+}
+
 func TestScanReportsOneAddressOnATapAndAnInterfaceOfTheHost(t *testing.T) {
 	runIsolated(t, func() {
 		runScript(t, `ip address add 10.32.0.2 dev lo; ip netns add legacy`)

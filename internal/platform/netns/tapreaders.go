@@ -2,8 +2,11 @@ package netns
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,8 +14,8 @@ import (
 const (
 	// tunMajor and tunMinor are the device numbers of /dev/net/tun.
 	tunMajor, tunMinor = 10, 200
-	// tapDescriptorLimit bounds the work that one process can cause. pasta opens its tap at its start.
-	tapDescriptorLimit = 256
+	// tapDescriptorLimit bounds the work that one process can cause. pasta opens its tap after one socket per port.
+	tapDescriptorLimit = 4096
 )
 
 // tapReaders tells, during one scan, in which network namespaces a process has a tap open. The zero value is ready.
@@ -22,7 +25,7 @@ type tapReaders struct {
 	isIncomplete bool
 }
 
-// mayHaveReader is false only if every process is readable, and none in namespace has a tap open.
+// mayHaveReader is false only if every process is readable, and none in namespace has a tap open or exceeds tapDescriptorLimit.
 func (r *tapReaders) mayHaveReader(namespace Reference) bool {
 	if r.processes == nil {
 		r.listProcesses()
@@ -31,7 +34,11 @@ func (r *tapReaders) mayHaveReader(namespace Reference) bool {
 		return true
 	}
 	for _, process := range r.processes[namespace.Inode] {
-		for descriptor := range tapDescriptorLimit {
+		tableSize := readDescriptorTableSize(process)
+		if tableSize > tapDescriptorLimit {
+			return true
+		}
+		for descriptor := range tableSize {
 			var status unix.Statx_t
 			err := readCachedStatus(unix.AT_FDCWD, process+"/fd/"+strconv.Itoa(descriptor), &status)
 			if errors.Is(err, fs.ErrPermission) || (status.Mode&unix.S_IFMT == unix.S_IFCHR && status.Rdev_major == tunMajor && status.Rdev_minor == tunMinor) {
@@ -40,6 +47,14 @@ func (r *tapReaders) mayHaveReader(namespace Reference) bool {
 		}
 	}
 	return false
+}
+
+// readDescriptorTableSize returns a number above every descriptor of process, or 0 if it has ended.
+func readDescriptorTableSize(process string) (size int) {
+	status, _ := os.ReadFile(process + "/status")
+	_, field, _ := strings.Cut(string(status), "\nFDSize:")
+	_, _ = fmt.Sscan(field, &size)
+	return size
 }
 
 func (r *tapReaders) listProcesses() {

@@ -48,6 +48,8 @@ type Request struct {
 	Payload     []byte
 	// Visit, unless nil, receives the payload of each reply, which is valid until it returns.
 	Visit func(payload []byte)
+	// IsComplete, unless nil, can end a dump early. The socket then serves no further request.
+	IsComplete func() bool
 	// HandleError, unless nil, replaces the error of a failed request, possibly with nil.
 	HandleError func(error) error
 }
@@ -82,10 +84,11 @@ func (s Socket) Send(requests ...Request) error {
 			return err
 		}
 		for _, message := range messages {
-			if err := requests[message.Header.Seq].handleReply(message); firstErr == nil {
+			request := &requests[message.Header.Seq]
+			if err := request.handleReply(message); firstErr == nil {
 				firstErr = err
 			}
-			if message.Header.Type == unix.NLMSG_DONE {
+			if message.Header.Type == unix.NLMSG_DONE || (request.IsComplete != nil && request.IsComplete()) {
 				return firstErr
 			}
 		}

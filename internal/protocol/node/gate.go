@@ -27,15 +27,19 @@ func (n *Node) startGate() {
 }
 
 // reserveIfShared follows the claim of offset. The allocation that protects an address of several hosts ends
-// with its owner, whose successor may lack the address. The gate repeats the claim until the plan has the reservation.
+// with its owner, whose successor may lack the address. The gate repeats the claim.
+// The reservation is static, and so keeps the route, because the address may be a virtual IP that has moved here.
 func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
 	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !n.Gate.ListSharedOffsets().Contains(offset) {
 		return
 	}
+	if _, static := n.Replica.Plan().ListUnavailable(); static.Contains(offset) {
+		return
+	}
 	address := n.Replica.Plan().ToAddress(offset)
-	n.Planner.RequestChange(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen())}}, func(err error) {
+	n.Planner.RequestChange(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true}}, func(err error) {
 		if err == nil {
-			n.environment.Logger.Info("reserved an address that the interfaces of several hosts have", "address", address)
+			n.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", address)
 		}
 	})
 }

@@ -35,15 +35,21 @@ func TestHostLeavesWithASharedGatewayButNoOtherAddress(t *testing.T) {
 	})
 }
 
-// checkGatewaysAfterReclaim returns an error if a gateway that hosts share can be allocated once its owner is reclaimed.
-func (s *script) checkGatewaysAfterReclaim(hosts []*host) error {
+// reclaimGatewayOwner returns two gateways of hosts[2]. hosts[0] shares the first, and hosts[1] the second.
+func (s *script) reclaimGatewayOwner(hosts []*host) (first, second block.Offset) {
 	// Each possible successor lacks one of the gateways.
-	first, second := s.shareAddress("interface", hosts[2], hosts[0]), s.shareAddress("interface", hosts[2], hosts[1])
+	first, second = s.shareAddress("interface", hosts[2], hosts[0]), s.shareAddress("interface", hosts[2], hosts[1])
 	ownerID := hosts[2].ID()
 	hosts[2].Destroy()
 	s.RunFor(5 * time.Minute)
 	s.NoError(hosts[0].Reclaim(true, ownerID).Wait().Err)
-	if hosts[1].Claim(first).Wait().Err == nil || hosts[0].Claim(second).Wait().Err == nil {
+	return first, second
+}
+
+// checkGatewaysAfterReclaim returns an error if an ordinary start can get a shared gateway once its owner is reclaimed.
+func (s *script) checkGatewaysAfterReclaim(hosts []*host) error {
+	first, second := s.reclaimGatewayOwner(hosts)
+	if hosts[1].AllocateIn(block.NewSpan(first, first+1)).Wait().Err == nil || hosts[0].AllocateIn(block.NewSpan(second, second+1)).Wait().Err == nil {
 		return errors.New("a container has the address of another host's interface")
 	}
 	return nil
@@ -51,6 +57,30 @@ func (s *script) checkGatewaysAfterReclaim(hosts []*host) error {
 
 func TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) { s.NoError(s.checkGatewaysAfterReclaim(s.startGateHosts())) })
+}
+
+func TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		first, second := s.reclaimGatewayOwner(hosts)
+		var violation error
+		if hosts[1].Claim(first).Wait().Err == nil || hosts[0].Claim(second).Wait().Err == nil {
+			violation = errors.New("a container has the address of another host's interface")
+		}
+		knownbug.ExpectFailure(t, "N187", violation)
+	})
+}
+
+// The second host cannot tell such a virtual IP from a shared gateway. A reservation that is not static has no route.
+func TestImportedAddressThatMovesToAnotherHostStaysRoutable(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		offset := s.shareAddress("interface", hosts[0], hosts[1])
+		s.False(hosts[2].Node.Replica.Plan().IsReserved(offset))
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Minute)
+		s.Equal(1, hosts[1].Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+	})
 }
 
 func TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation(t *testing.T) {
@@ -69,8 +99,8 @@ func TestOnlyASharedGatewayIsReserved(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
 		gateway, duplicate := s.shareAddress("interface", hosts[0], hosts[1]), s.shareAddress("web", hosts[2], hosts[1])
-		plan := hosts[2].Node.Replica.Plan()
-		s.True(plan.IsReserved(gateway))
-		s.False(plan.IsReserved(duplicate))
+		reserved, static := hosts[2].Node.Replica.Plan().ListUnavailable()
+		s.Equal([]block.Offset{gateway}, static.ToArray())
+		s.False(reserved.Contains(duplicate))
 	})
 }
