@@ -59,7 +59,7 @@ func (o *options) loadRevision() (saved savedRevision) {
 // loadFallbackVariables returns nil unless the daemon of another revision may run.
 func (a *agent) loadFallbackVariables() []string {
 	saved := a.options.loadRevision()
-	if saved.Revision == a.options.revision || a.contradictsRecord(a.joinedID) || a.contradictsRecord(saved.getClusterID()) {
+	if saved.Revision == a.options.revision || a.isForeignCluster(a.joinedID) || a.isForeignCluster(saved.getClusterID()) {
 		return nil
 	}
 	return saved.Variables

@@ -136,3 +136,36 @@ func TestConfirmedNodeStartsWithoutTheRecordAndTheAPIServer(t *testing.T) {
 	node.fake.editObjects(func() { node.fake.retryAfter = "0" })
 	node.startPod(podSpec{}).waitUntilReady(t)
 }
+
+// startPodWithClusterID starts a pod of a new revision whose --cluster-id differs from the node's cluster.
+func (n *testNode) startPodWithClusterID() *testPod {
+	return n.startPod(podSpec{configure: func(o *options) { o.revision, o.clusterID = "2", otherClusterID }})
+}
+
+func TestForeignNodeObeysTheClusterIDValueWithoutARecord(t *testing.T) {
+	t.Parallel()
+	for name, record := range map[string]map[string]string{"deleted record": nil, "empty record": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := newNodeWithSavedRevision(t)
+			node.fake.editObjects(func() { node.fake.installationCount++; node.fake.data[recordName] = record })
+			foreign := node.startPodWithClusterID()
+			require.Eventually(t, func() bool {
+				log := readFile(foreign.logPath)
+				return strings.Contains(log, "no previous pod runs") || strings.Count(log, "the daemon has failed") > 1
+			}, time.Minute, tickInterval)
+			foreign.stop()
+			require.Empty(t, node.fake.getRecordAndKey()[0])
+			require.NotContains(t, readFile(foreign.logPath), "no previous pod runs")
+			require.Contains(t, readFile(foreign.logPath), "but --cluster-id is")
+		})
+	}
+}
+
+func TestMemberRunsTheFallbackDespiteAWrongClusterIDValue(t *testing.T) {
+	t.Parallel()
+	node := newNodeWithSavedRevision(t)
+	node.fake.editObjects(func() { node.fake.data[recordName] = nil })
+	node.startPodWithClusterID().waitForLog(t, "no previous pod runs")
+	node.waitForAllocation()
+}

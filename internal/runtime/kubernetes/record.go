@@ -27,7 +27,7 @@ func (o *options) readMountedRecord() string {
 // initializeRecord updates a.recordedID. It first stores candidate if no ID is recorded.
 // A node that the record has contradicted stores nothing, and ignores an empty record.
 func (a *agent) initializeRecord(ctx context.Context, candidate string) error {
-	if a.contradictsRecord(a.joinedID) {
+	if a.contradictsRecord(a.joinedID) || a.isForeignCluster(candidate) {
 		candidate = ""
 	}
 	recorded, err := a.server.initializeField(ctx, "configmaps/"+a.options.recordName, clusterIDField, candidate)
@@ -81,6 +81,15 @@ func (a *agent) requireRecord(ctx context.Context) error {
 // contradictsRecord reports whether id, unless it is empty, is another cluster than the recorded one.
 func (a *agent) contradictsRecord(id string) bool {
 	return id != "" && a.recordedID != "" && id != a.recordedID
+}
+
+// isForeignCluster reports whether cluster id must neither serve nor be recorded. While the record is empty,
+// options.clusterID replaces it, unless the node is a confirmed member, for which that value may be wrong.
+func (a *agent) isForeignCluster(id string) bool {
+	if a.recordedID != "" || a.isMembershipConfirmed() {
+		return a.contradictsRecord(id)
+	}
+	return id != "" && a.options.clusterID != "" && id != a.options.clusterID
 }
 
 // selectClusterID returns the daemon's --cluster-id.
