@@ -10,4 +10,6 @@
 
 **Test.** `TestDeletedPodStopsWhenItsGracePeriodIsShortened`.
 
-**Cost.** None. After a rollback to a chart whose role cannot list pods, the delay remains.
+**Cost.** None.
+
+**Still open.** After a rollback to the chart of a80d4a5, a terminating pod of this release ignores that command while its successor is unready. That role reads no pods, and an EndpointSlice has no deadline, so the agent cannot tell the command from the deletion that it must outlast (N227). No fix was tried. The expected failure is `TestDeletedPodStopsAtItsDeadlineAfterARollback`.

@@ -1,7 +1,12 @@
 package kubernetes
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -67,4 +72,32 @@ func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 		violation = errors.New("the node has recorded the cluster of an earlier installation")
 	}
 	knownbug.ExpectFailure(t, "N226", violation)
+}
+
+// The role of commit a80d4a5's chart reads no pods, and an EndpointSlice has no deletionTimestamp.
+func TestDeletedPodStopsAtItsDeadlineAfterARollback(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	checkCount := 0
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if path.Base(request.URL.Path) != "endpointslices" {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		if checkCount++; checkCount > absentSuccessorCheckCount {
+			cancel()
+		}
+		fmt.Fprint(writer, `{"items": [{"endpoints": [{"nodeName": "n1", "targetRef": {"name": "previous"}, "conditions": {"terminating": true}},
+			{"nodeName": "n1", "targetRef": {"name": "next"}}]}]}`)
+	}))
+	defer server.Close()
+	local := newAgent(t, newFakeAPIServer())
+	local.server.url, local.options.podName = server.URL, "previous"
+	local.waitForSuccessor(ctx, local.server)
+	var violation error
+	if ctx.Err() != nil {
+		violation = errors.New("the pod keeps serving after `kubectl delete pod --now`")
+	}
+	knownbug.ExpectFailure(t, "N261", violation)
 }
