@@ -1,17 +1,15 @@
-# N102: a borrowed voter could not leave while the borrowing site was cut off
+# N102: a borrowed voter cannot leave while the borrowing site is cut off
 
 **Found by.** A model that acted as a tester, and had written none of the code.
 
-**Symptom.** `leave` on a host of a healthy site was refused, because a site of two hosts had borrowed it as its third voter. The documents promise that another site's lost quorum prevents no leave.
+**Symptom.** `leave` on a host of a healthy site is refused, because a site of two hosts has borrowed it as its third voter.
 
-**Cause.** The host waited until every domain in which it votes had replaced it.
+**Cause.** The host waits until every domain in which it votes has replaced it.
 
-**Fix.** It does not wait for another domain that fails the poll before the leave, if that domain's own active members are a quorum. To that domain the leaver is a destroyed voter, which no safety rule excludes. The condition counts no other borrowed voter, so it holds if several leave at once.
+**Fix.** None; the bug is open. Let the voters be b-1, b-2 and the leaver. If both others are only cut off, they keep their quorum without it. If b-1 is destroyed and b-2 is cut off, its leave ends that quorum for good, and the site needs `recover`. The leaver sees the same silence in both cases. So no rule for when to leave both lets it go and never costs a site its quorum. Handing its vote to another host without a round would, but that changes the consensus protocol, and was not attempted.
 
-A site of one host needs both borrowed voters or its own host to replace one. The leave is still refused if that host and the other borrowed voter are both silent, because the site would otherwise depend on a host that may be leaving too. It is also refused if the cut begins after the poll, and then succeeds when it is repeated.
+**Failed attempt.** Commit 0022ab3 let the host leave without that site, if the site's own members were a quorum. A second tester then showed that a power loss of the site, with both disks intact, left a [gap](bug-n218-reboot-stops-reclaim.md) whose only silent voter had left. A dead host's addresses then returned only with `recover`. A refusal that ends with the heal is the smaller harm, so the change was undone.
 
-**Tests.** `TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff` and `TestBorrowedVoterCompletesItsLeaveAfterARestart`.
+**Test.** `TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff` is an expected failure.
 
-**Cost.** If one of the two hosts is destroyed before the site has replaced the leaver, the site needs `recover`: `TestRecoveryServesASiteThatLosesAHostAfterItsBorrowedVoterHasLeft`. The leaver sees the same silence in both cases, so only a handover of its vote without a round could avoid that.
-
-**Still open.** The expected failures for the two refusals are `TestBorrowedVoterLeavesWhileBothOtherVotersOfASiteOfOneHostAreSilent` and `TestBorrowedVoterLeavesIfTheBorrowingSiteIsCutOffAfterThePoll`. No further fix was attempted.
+**Cost.** None.

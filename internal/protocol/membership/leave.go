@@ -33,21 +33,17 @@ type leaver struct {
 	poller   *poller
 	exports  *exporter
 	waitList *waitList
-
-	// unreached holds the epochs of other domains that the latest leave has found without a quorum, and does not wait for.
-	unreached []*epoch.Epoch
 }
 
 // Drain gives the host's space away, and calls done once.
 type Drain = func(done func(error))
 
 func (l *leaver) startLeave(drain Drain, done func(error)) {
-	l.unreached = nil
 	switch err := l.checkLeave(); {
 	case err != nil:
 		done(err)
 	case l.identity.hasLeft():
-		l.pollVoters(l.listVotingEpochs(), func([]*epoch.Epoch) { l.publishLeave(done) })
+		l.publishLeave(done)
 	default:
 		l.pollBeforeLeave(drain, done)
 	}
@@ -76,50 +72,21 @@ func (l *leaver) isLastHost() bool {
 
 // pollBeforeLeave refuses a leave that a domain could not record, while it can still be undone.
 func (l *leaver) pollBeforeLeave(drain Drain, done func(error)) {
-	l.pollVoters(append(l.listVotingEpochs(), l.identity.findOwnDomain()), func(blocking []*epoch.Epoch) {
-		if len(blocking) > 0 {
-			l.refuseLeave(errors.New(l.reporter.explainMissingQuorum(blocking[0])), done)
-		} else {
-			l.awaitReplacement(drain, done)
-		}
-	})
-}
-
-// pollVoters sets unreached, and passes the other epochs without a quorum to done.
-func (l *leaver) pollVoters(epochs []*epoch.Epoch, done func(blocking []*epoch.Epoch)) {
-	listWithoutQuorum := func(answered paxos.NodeSet) []*epoch.Epoch {
-		return slices.DeleteFunc(slices.Clone(epochs), func(polled *epoch.Epoch) bool { return l.freezer.hasReachedQuorum(polled, answered) })
-	}
-	if len(epochs) == 0 {
-		done(nil)
-		return
+	epochs := append(l.listVotingEpochs(), l.identity.findOwnDomain())
+	findWithoutQuorum := func(answered paxos.NodeSet) int {
+		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
 	}
 	l.poller.startPoll(&LivenessPoll{
 		Targets: ListRecentVoters(epochs...), Timeout: quorumTimeout,
-		IsSufficient: func(answered paxos.NodeSet) bool { return len(listWithoutQuorum(answered)) == 0 },
+		IsSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
 		Done: func(answers LivenessAnswers) {
-			var blocking []*epoch.Epoch
-			for _, polled := range listWithoutQuorum(answers.CollectNodes()) {
-				if polled.Domain != l.identity.ID.Domain && hasQuorumOfOwnMembers(polled) {
-					l.unreached = append(l.unreached, polled)
-				} else {
-					blocking = append(blocking, polled)
-				}
+			if index := findWithoutQuorum(answers.CollectNodes()); index >= 0 {
+				l.refuseLeave(errors.New(l.reporter.explainMissingQuorum(epochs[index])), done)
+			} else {
+				l.awaitReplacement(drain, done)
 			}
-			done(blocking)
 		},
 	})
-}
-
-// hasQuorumOfOwnMembers reports whether the domain can replace all of its borrowed voters without them.
-func hasQuorumOfOwnMembers(newest *epoch.Epoch) bool {
-	active := paxos.NodeSet{}
-	for _, member := range newest.Members {
-		if member.State == epoch.Active {
-			active[member.ID.Node] = true
-		}
-	}
-	return newest.IsPollQuorum(active)
 }
 
 func (l *leaver) refuseLeave(cause error, done func(error)) {
@@ -154,7 +121,7 @@ func (l *leaver) requestVote(domain hostid.Domain, lastNumber uint32, attemptCou
 func (l *leaver) listVotingEpochs() []*epoch.Epoch {
 	return slices.DeleteFunc(slices.Clone(l.replica.Epochs()), func(newest *epoch.Epoch) bool {
 		mayVote := newest.IsRecentVoter(l.self.Node) || l.identity.mayBeVoter(newest)
-		return !mayVote || slices.Contains(l.unreached, newest) || newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
+		return !mayVote || newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
 	})
 }
 

@@ -57,68 +57,7 @@ func TestHostVotesAgainAfterACrashDuringItsLeave(t *testing.T) {
 func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
 	cluster, leaver := createBorrowedVoter(t)
 	cluster.IsolateSite("b")
-	require.NoError(t, leaver.Leave().Wait().Err)
-	require.True(t, cluster.RunUntil(time.Second, leaver.IsDestroyed))
-	joiner := cluster.AddHost("b")
-	cluster.Heal()
-	require.True(t, cluster.RunUntil(time.Minute, joiner.IsServing))
-	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
-	require.Len(t, joiner.Node.Replica.Epochs(), 2)
-}
-
-func TestBorrowedVoterCompletesItsLeaveAfterARestart(t *testing.T) {
-	cluster, leaver := createBorrowedVoter(t)
-	cluster.IsolateSite("b")
-	leaver.Leave()
-	require.True(t, cluster.RunUntil(time.Minute, func() bool { return leaver.Node.Membership.HasLeft() && leaver.Disk.CountUnsynced() == 0 }))
-	leaver.Crash()
-	leaver.Start()
-	cluster.RunFor(time.Second)
-	require.NoError(t, leaver.Leave().Wait().Err)
-}
-
-func TestRecoveryServesASiteThatLosesAHostAfterItsBorrowedVoterHasLeft(t *testing.T) {
-	cluster, leaver := createBorrowedVoter(t)
-	cluster.IsolateSite("b")
-	cluster.Hosts[5].Destroy()
-	require.NoError(t, leaver.Leave().Wait().Err)
-	cluster.Heal()
-	cluster.RunFor(30 * time.Second)
-	require.NoError(t, cluster.Hosts[6].Recover().Wait().Err)
-	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
-}
-
-// The two borrowed voters are a majority, and replace the leaver without the site's only host.
-func TestBorrowedVoterLeavesWhileASiteOfOneHostIsCutOff(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 1)
-	index := slices.IndexFunc(sites[0], func(host *simulator.Host) bool { return getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })
-	cluster.IsolateSite("b")
-	require.NoError(t, sites[0][index].Leave().Wait().Err)
-	cluster.Heal()
-	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
-}
-
-func TestBorrowedVoterLeavesIfTheBorrowingSiteIsCutOffAfterThePoll(t *testing.T) {
-	cluster, leaver := createBorrowedVoter(t)
-	pollCount := countEvents(cluster, "round_for_request")
-	call := leaver.Leave()
-	require.True(t, cluster.RunUntil(time.Minute, func() bool { return countEvents(cluster, "round_for_request") > pollCount }))
-	cluster.IsolateSite("b")
-	knownbug.ExpectFailure(t, "N102", call.Wait().Err)
-	cluster.RunFor(10 * time.Second)
-	require.NoError(t, leaver.Leave().Wait().Err)
-}
-
-func TestBorrowedVoterLeavesWhileBothOtherVotersOfASiteOfOneHostAreSilent(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 1)
-	borrowed := slices.DeleteFunc(slices.Clone(sites[0]), func(host *simulator.Host) bool { return !getEpoch(sites[1][0]).Voters.Contains(host.ID().Node) })
-	require.Len(t, borrowed, 2)
-	cluster.IsolateSite("b")
-	borrowed[1].Crash()
-	knownbug.ExpectFailure(t, "N102", borrowed[0].Leave().Wait().Err)
-	borrowed[1].Start()
-	cluster.RunFor(time.Minute)
-	require.NoError(t, borrowed[0].Leave().Wait().Err)
+	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err)
 }
 
 func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
