@@ -86,6 +86,24 @@ func TestReclaimSkipsADestroyedJoinerOnRequest(t *testing.T) {
 	require.NoError(t, hosts[0].ReclaimSkippingSilent(previousID).Wait().Err)
 }
 
+// The hosts that get no link to the second installation before its row keep their entry of the first.
+func TestReclaimIgnoresAJoinerThatAMemberHasReplaced(t *testing.T) {
+	cluster, hosts, previousID, first := pauseJoiningSuccessor(t)
+	hosts[1].Pause()
+	second := first.WipeDisk()
+	second.Kernel.Network = overlap.Network{}
+	first.Destroy()
+	cluster.RunFor(time.Minute)
+	require.True(t, second.IsServing())
+	hosts[1].Resume()
+	cluster.RunFor(time.Minute)
+	second.Pause()
+	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseSuccessorSilent, previousID.String())
+	second.Resume()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[0].Reclaim(true, previousID).Wait().Err)
+}
+
 func TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted(t *testing.T) {
 	cluster, hosts, previousID, successor := pauseJoiningSuccessor(t)
 	for _, host := range hosts {

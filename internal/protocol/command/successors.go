@@ -74,7 +74,13 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 
 // checkJoiners is checkSuccessors for the daemons that have lost their links before they joined.
 func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, inspections []audit.Inspection) error {
-	isCovered := survey.CollectNodes()
+	isCovered, isScannedEndpoint := survey.CollectNodes(), map[string]bool{}
+	// A member that answers at a joiner's endpoint has replaced that joiner, and has scanned its machine.
+	for _, newest := range r.node.Replica.Epochs() {
+		for _, member := range newest.Members {
+			isScannedEndpoint[member.Endpoint] = isScannedEndpoint[member.Endpoint] || isCovered[member.ID.Node]
+		}
+	}
 	for host := range declared {
 		id, _ := hostid.Parse(host) // CheckIdentities has accepted it.
 		isCovered[id.Node] = true
@@ -82,7 +88,7 @@ func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, in
 	var successors []string
 	for _, inspection := range inspections {
 		for _, joiner := range inspection.Joiners {
-			if declared[joiner.Predecessor.String()] && !isCovered[joiner.Node] && !r.node.Replica.HasMember(joiner.Node) {
+			if declared[joiner.Predecessor.String()] && !isCovered[joiner.Node] && !isScannedEndpoint[joiner.Endpoint] && !r.node.Replica.HasMember(joiner.Node) {
 				isCovered[joiner.Node] = true
 				successors = append(successors, fmt.Sprintf("%q at %s may have replaced %s", joiner.Name, joiner.Endpoint, joiner.Predecessor))
 			}
