@@ -113,13 +113,20 @@ func (f *fixture) requireGated(t *testing.T, offset int) {
 }
 
 func TestSnapshotKeepsAReleasedAddressGated(t *testing.T) {
-	saved, restored := newFixture(t, block.NewSpan(10, 11)), newFixture(t)
-	saved.EnableGate(func(bool) {})
-	saved.allocateOffset(t, "web")
-	saved.Release("web")
-	restored.EnableGate(func(bool) {})
-	saved.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { require.NoError(t, restored.Restore(kind, payload)) })
-	restored.requireGated(t, 10)
+	// Only the first snapshot names the released ID.
+	for _, restartCount := range []int{1, 2} {
+		saved := newFixture(t, block.NewSpan(10, 11))
+		saved.EnableGate(func(bool) {})
+		saved.allocateOffset(t, "web")
+		saved.Release("web")
+		for range restartCount {
+			restored := newFixture(t)
+			restored.EnableGate(func(bool) {})
+			saved.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { require.NoError(t, restored.Restore(kind, payload)) })
+			saved = restored
+		}
+		saved.requireGated(t, 10)
+	}
 }
 
 func TestUnreservedAddressIsGated(t *testing.T) {
