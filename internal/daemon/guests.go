@@ -18,11 +18,26 @@ const (
 	guestSampleSize     = 256
 )
 
+// A guest whose virtual processor stalls still appears to read its probes. So one that answers
+// for no address must be silent for minGuestSilence, and in minSilentScanCount scans.
+const (
+	minGuestSilence    = 20 * time.Second
+	minSilentScanCount = 4
+)
+
+// guestSilence describes the scans since a guest's last answer for an address.
+type guestSilence struct {
+	startTime time.Time
+	scanCount int
+}
+
 // guestTap is what the scans have shown about the guest of one tap interface.
 type guestTap struct {
 	// answered holds the addresses that the guest has answered for. One leaves only if a scan finds
-	// it on an interface, or if it is gated and a netns.Guest that IsCurrent lacks it.
+	// it on an interface, or if it is gated and recordSilence removes it.
 	answered block.Set
+	// silenceByOffset has the gated addresses of answered that the latest scans have missed.
+	silenceByOffset map[block.Offset]guestSilence
 	// candidates is nil while the guest reads its probes. It holds the other addresses that the guest may have:
 	// those that were assigned when a scan first found it paused, and that no scan has found since.
 	candidates *block.Set
@@ -87,17 +102,35 @@ func (g *guestProber) recordGuests(guests map[int]netns.Guest, gated, unseen *bl
 	g.taps = make(map[int]*guestTap, len(guests))
 	for index, guest := range guests {
 		tap := cmp.Or(previous[index], &guestTap{})
-		if g.taps[index] = tap; guest.IsCurrent {
-			tap.answered.AndNot(&gated.Bitmap)
-		}
+		g.taps[index] = tap
+		tap.recordSilence(guest, gated)
 		for _, address := range guest.Addresses {
 			offset, _ := plan.ToOffset(address)
 			tap.answered.Add(offset)
+			delete(tap.silenceByOffset, offset)
 		}
 		if guest.IsReading {
 			tap.candidates = nil
 		} else if tap.candidates == nil {
 			tap.candidates = unseen.Copy()
+		}
+	}
+}
+
+// recordSilence removes the gated addresses that guest has given up from answered. The caller then adds the guest's answers.
+func (t *guestTap) recordSilence(guest netns.Guest, gated *block.Set) {
+	previous := t.silenceByOffset
+	t.silenceByOffset = map[block.Offset]guestSilence{}
+	for _, offset := range t.answered.CopyIntersection(gated).ToArray() {
+		silence := cmp.Or(previous[offset], guestSilence{startTime: time.Now()})
+		if guest.IsCurrent {
+			silence.scanCount++
+		}
+		isLong := silence.scanCount >= minSilentScanCount && time.Since(silence.startTime) >= minGuestSilence
+		if guest.IsCurrent && (isLong || len(guest.Addresses) > 0) {
+			t.answered.Remove(offset)
+		} else if silence.scanCount > 0 {
+			t.silenceByOffset[offset] = silence
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,11 +33,41 @@ func scanWithGuest(t *testing.T, prober *guestProber, guest netns.Guest) (isGate
 func TestAddressThatAGuestHasAnsweredForPassesOnlyIfTheGuestIsCurrent(t *testing.T) {
 	released, other := netip.MustParseAddr("10.32.0.8"), netip.MustParseAddr("10.32.0.9")
 	var prober guestProber
-	for index, guest := range []netns.Guest{{Addresses: []netip.Addr{released, other}}, {}, {IsReading: true}, {IsReading: true, IsCurrent: true}} {
+	current := netns.Guest{IsReading: true, IsCurrent: true, Addresses: []netip.Addr{other}}
+	for index, guest := range []netns.Guest{{Addresses: []netip.Addr{released, other}}, {}, {IsReading: true}, current} {
 		isGated, probed := scanWithGuest(t, &prober, guest)
 		require.Equal(t, !guest.IsCurrent, isGated, "scan %d", index)
 		require.True(t, slices.Contains(probed, other), "scan %d", index)
 	}
+}
+
+// QEMU reads the probes even while the guest's virtual processor does not run.
+func TestAddressThatAGuestHasAnsweredForPassesOnlyAfterALongSilence(t *testing.T) {
+	answering := netns.Guest{IsReading: true, IsCurrent: true, Addresses: []netip.Addr{netip.MustParseAddr("10.32.0.8")}}
+	silent := netns.Guest{IsReading: true, IsCurrent: true}
+	for interval, gatedScanCount := range map[time.Duration]int{time.Second: 20, time.Minute: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			var prober guestProber
+			for range 2 {
+				scanWithGuest(t, &prober, answering)
+				for index := range gatedScanCount {
+					isGated, _ := scanWithGuest(t, &prober, silent)
+					require.True(t, isGated, "scan %d, interval %s", index, interval)
+					time.Sleep(interval)
+				}
+			}
+			isGated, _ := scanWithGuest(t, &prober, silent)
+			require.False(t, isGated, "interval %s", interval)
+		})
+	}
+}
+
+func TestAddressOfAGuestWhoseProcessorStallsInItsFirstScanStaysGated(t *testing.T) {
+	var violation error
+	if isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsReading: true, IsCurrent: true}); !isGated {
+		violation = errors.New("the address passes the gate")
+	}
+	knownbug.ExpectFailure(t, "N274", violation)
 }
 
 func TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated(t *testing.T) {

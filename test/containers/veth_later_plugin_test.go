@@ -38,6 +38,12 @@ func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
 			}
 			container.Run(formatPing(uplinkAddress)...)
 			require.Zero(t, host.runPluginCommand("CHECK", attached))
+
+			// The kernel deletes the container's neighbor entries for an equal MAC address too.
+			container.Run("ip", "link", "set", "eth0", "address", requestedMAC)
+			for _, address := range addresses {
+				waitUntil(t, "the container answers again", func() bool { return client.Command(formatPing(address)...).Run() == nil })
+			}
 		}
 	})
 }

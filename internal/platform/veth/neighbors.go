@@ -16,13 +16,14 @@ import (
 
 // FollowMACChange repairs the pair whose container's end linkMessage, an RTM_NEWLINK of any namespace, may describe.
 // A new MAC address, as from the plugin tuning, deletes the container's neighbor entries and outdates the host's.
+// Setting the current address again deletes the former too.
 // The message only selects a pair, whose state is then read from the kernel.
 func FollowMACChange(host rtnetlink.Socket, linkMessage []byte) error {
 	announced := parseLink(linkMessage)
 	if isHostEnd := decodeAlias(announced.alias).Inode != 0; !announced.isVeth || !announced.isUp || isHostEnd {
 		return nil
 	}
-	if !hasOtherMAC(listPermanentNeighbors(host, announced.peerIndex), announced.mac) {
+	if len(listPermanentNeighbors(host, announced.peerIndex)) == 0 {
 		return nil
 	}
 	hostEnd, err := getLink(host, announced.peerIndex, "")
@@ -63,10 +64,15 @@ func repairNeighbors(host rtnetlink.Socket, hostEnd link) error {
 	// This query waits for the end of a change that is in progress.
 	containerEnd, err := getLink(namespace.Socket, hostEnd.peerIndex, "")
 	neighbors := listPermanentNeighbors(host, hostEnd.index)
-	if err != nil || containerEnd.peerIndex != hostEnd.index || !hasOtherMAC(neighbors, containerEnd.mac) {
+	if err != nil || containerEnd.peerIndex != hostEnd.index {
 		return nil
 	}
+	gateways := listPermanentNeighbors(namespace.Socket, containerEnd.index)
 	for _, entry := range neighbors {
+		hasGateway := slices.ContainsFunc(gateways, func(gateway neighbor) bool { return gateway.address == GetGateway(entry.address) })
+		if hasGateway && entry.mac == containerEnd.mac {
+			continue
+		}
 		// The host's entry goes last, so that the next call completes an interrupted repair.
 		if err = namespace.Socket.Send(newNeighborRequest(containerEnd.index, GetGateway(entry.address), hostEnd.mac)); err == nil {
 			err = host.Send(newNeighborRequest(hostEnd.index, entry.address, containerEnd.mac))
@@ -81,10 +87,6 @@ func repairNeighbors(host rtnetlink.Socket, hostEnd link) error {
 type neighbor struct {
 	address netip.Addr
 	mac     MAC
-}
-
-func hasOtherMAC(neighbors []neighbor, expected MAC) bool {
-	return slices.ContainsFunc(neighbors, func(entry neighbor) bool { return entry.mac != expected })
 }
 
 func listPermanentNeighbors(socket rtnetlink.Socket, index uint32) (neighbors []neighbor) {
