@@ -8,7 +8,7 @@
 
 **Fix.** A snapshot keeps the ID of every gated release. Probes bypass the queueing discipline, and answers are read on the tap, before any filter or bridge. A guest counts as reading only if no probe was dropped and it read in each round.
 
-Each tap also keeps the addresses that its guest has answered for. Such an address passes only when the tap closes, or when the guest is silent about it although no backlog can be the cause: it has read the probes and nothing else, or has answered two rounds for another address.
+Each tap also keeps the addresses that its guest has answered for. Such an address passes only when the tap closes, or when the guest is silent about it although no backlog can be the cause: it has read the probes and nothing else, or has answered two rounds for another address. [N274](bug-n274-starved-guest.md) has since required a longer silence.
 
 **Remainder.** A guest that no scan has reached since the daemon's start, and that keeps reading from a tap with a backlog of over 150 ms, looks like a busy guest without the address. The kernel does not show the length of that queue. Gating for every busy guest would drain the block. A restart also forgets a paused guest's address that was released before the raise to cluster version 4 ([N260](bug-n260-restart-gates-old-releases.md)).
 
