@@ -12,6 +12,8 @@ A second tester found that an original which had booted behind the cut still los
 
 **What remains.** If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
 
+**The campaign.** Seed 620015864, 1 of 100,000, was the first to inherit an allocation, and failed in the simulator's own checks. They took the predecessor's record for one that supersedes the successor, and gave the fence hook true evidence while the inherited containers ran. The simulator now withholds that evidence until the campaign's operator has released them. The check that no two hosts hold an address is unchanged.
+
 **Tests.** `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, in the simulator and on real daemons, `TestProvisionalOriginalKeepsTheAllocationsOfItsBoot` and `TestOriginalGetsItsAddressesBackFromARunningClone`. `TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded` is the expected failure.
 
 **Cost.** The old identity can be reclaimed only after those allocations are released. A restored image that was confirmed and proves stale later passes on its outdated allocations too, until they are collected or released.

@@ -101,6 +101,28 @@ func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
 	knownbug.ExpectFailure(t, "N41", violation)
 }
 
+// The former neighbors relay the count only once their links have failed.
+func TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate(t *testing.T) {
+	cluster, hosts := startCluster(t, 40)
+	restored := hosts[39]
+	cluster.RunFor(time.Minute)
+	image := restored.Disk.CopyImage()
+	forgotten := restored.AllocateNext().Wait()
+	cluster.RunFor(500 * time.Millisecond)
+	var neighbors []*simulator.Host
+	for _, peer := range restored.Node.Overlay.Neighbors() {
+		neighbors = append(neighbors, cluster.FindHost(peer.Node))
+	}
+	cluster.Partition([]*simulator.Host{restored}, neighbors)
+	restored.ExcludeFromLedger()
+	restored.RestoreDisk(image)
+	var violation error
+	if repeated := restored.AllocateNext().Wait(); repeated.Err == nil && repeated.Result == forgotten.Result {
+		violation = fmt.Errorf("offset %d was allocated twice", forgotten.Result)
+	}
+	knownbug.ExpectFailure(t, "N41", violation)
+}
+
 func TestFalseDeclarationAboutACutOffHostCausesNoDuplicate(t *testing.T) {
 	cluster, hosts := startCluster(t, 3)
 	declared := hosts[2]

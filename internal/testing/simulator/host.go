@@ -66,6 +66,8 @@ type Host struct {
 	destroyedAt  time.Duration
 	// inherited holds the allocations of the stale predecessor until the log has them.
 	inherited []node.InheritedAllocation
+	// passed holds the allocations that the Successor has inherited.
+	passed []node.InheritedAllocation
 
 	// containers holds the acknowledged allocations that no release has been requested for.
 	containers map[string]block.Offset

@@ -48,6 +48,12 @@ func (r *run) runOperatorCommands() {
 		case host.IsRunning() && host.Node.Membership.HasLeft():
 			host.Leave()
 		}
+		// The runbook retires a former identity only after its containers have stopped.
+		for _, id := range host.ListPassedContainers() {
+			if host.Successor.IsRunning() {
+				host.Successor.Release(id)
+			}
+		}
 	}
 	r.confirmLastMembers()
 	if host := r.drawHost(); host.IsRunning() && r.needsRecovery(host) {
