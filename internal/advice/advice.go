@@ -29,7 +29,7 @@ func SuggestDeclaration(identity fmt.Stringer) string {
 
 var nextSteps = map[Cause]string{
 	CauseNotJoined:            "`ringlet status` says what the host waits for.",
-	CauseEarlierCluster:       "The host joins that cluster once it reaches a member. If that cluster and all its containers are gone for good, delete that file and repeat the command.",
+	CauseEarlierCluster:       "The host joins that cluster once it reaches a member. If all of that cluster's hosts are reset or gone for good, and its containers have ended or `init --import` will import them, delete that file and repeat the command.",
 	CauseNoSeeds:              "If this is the block's only cluster, run `ringlet init --standalone`.",
 	CauseFoundedWithoutImport: "`ringlet import PATH` still works, and reports the addresses that are taken.",
 	CauseNoQuorum:             "`ringlet check` names the hosts that do not answer, and the next step.",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
@@ -30,12 +31,12 @@ func AdoptState(options storage.Options) error {
 	return storage.AdoptState(options)
 }
 
-// ResetState is storage.Reset. It also lets a host that has left join again.
+// ResetState is storage.Reset. It also discards inherited allocations, and lets a host that has left join again.
 func ResetState(options storage.Options) error {
 	if err := storage.Reset(options); err != nil {
 		return err
 	}
-	return os.RemoveAll(api.GetLeftMarkerPath(options.DataDirectory))
+	return errors.Join(os.RemoveAll(filepath.Join(options.DataDirectory, inheritanceFileName)), os.RemoveAll(api.GetLeftMarkerPath(options.DataDirectory)))
 }
 
 func requireNoAllocations(replay storage.ReplayFunc) error {

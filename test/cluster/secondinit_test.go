@@ -45,3 +45,20 @@ func TestInitOnACutOffReinstalledSeedFoundsNothing(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K8", violation)
 }
+
+// These are the steps of docs/migration.md.
+func TestForgottenImportIsRepeatedAsTheRefusalAdvises(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1)
+	host := f.FindHost("a1")
+	require.NoError(t, host.Kill())
+	_, err := host.RunCommand(f.newContext(), "reset", "--data-dir", host.DataDirectory)
+	require.NoError(t, err)
+	require.NoError(t, host.Start(f.newContext()))
+	_, err = host.RunCommand(f.newContext(), "init", "--import")
+	require.ErrorContains(t, err, "`init --import` will import them, delete that file")
+	require.NoError(t, os.Remove(host.Flags["key-file"]+daemon.FoundingRecordSuffix))
+	output, err := host.RunCommand(f.newContext(), "init", "--import")
+	require.NoError(t, err)
+	require.Contains(t, output, "Founded cluster")
+}

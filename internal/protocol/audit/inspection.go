@@ -53,6 +53,10 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {
 				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
 			}
+			// The list may be truncated, so it does not prove that any other address is protected.
+			if len(answer.Unprotected) >= maxUnprotectedCount {
+				kernel.ScanError = cmp.Or(kernel.ScanError, fmt.Sprintf("it uses at least %d addresses that it does not own", maxUnprotectedCount))
+			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,
 				Unprotected: answer.Unprotected, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
@@ -73,7 +77,7 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 	next, _ := plan.Apply(change) // After an error it is plan.
 	for _, address := range configured {
 		offset, isUsable := next.ToUsableOffset(address)
-		if !isUsable || len(unprotected) == MaxSuspectCount {
+		if !isUsable || len(unprotected) == maxUnprotectedCount {
 			continue
 		}
 		// During an import, the gate omits the usable addresses of the host's own interfaces.
@@ -86,7 +90,7 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		}
 	}
 	for _, allocation := range a.local.ListUnowned() {
-		if len(unprotected) < MaxSuspectCount {
+		if len(unprotected) < maxUnprotectedCount {
 			unprotected = append(unprotected, plan.ToAddress(allocation.Offset))
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	maxDelayedReportCount = 64
 )
 
+// maxUnprotectedCount keeps a report of IPv6 addresses below messaging.MaxPayloadBytes.
+const maxUnprotectedCount = 1 << 16
+
 // segmentCount is the number of parts of the ring that are compared separately.
 const segmentCount = 64
 
@@ -64,7 +67,7 @@ type report struct {
 	MaxVersion replica.Version `cbor:"20,keyasint,omitempty"`
 	// Kernel is set after a scan, if it has findings, suspected leaks or a restriction.
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
-	// Unprotected holds the first MaxSuspectCount addresses that NeedsUnprotected asks for.
+	// Unprotected holds the first maxUnprotectedCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
 	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`

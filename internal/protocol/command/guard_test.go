@@ -1,6 +1,8 @@
 package command_test
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
@@ -26,6 +29,28 @@ func TestReclaimGuardsEverySpellingOfAnIdentity(t *testing.T) {
 		requireRefusal(t, err, advice.CauseAddressConfigured, cluster.Block.ToAddress(offset).String())
 	}
 	require.NoError(t, operator.Reclaim(true, destroyedID).Wait().Err, "no interface has an address of this identity")
+}
+
+func TestReclaimGuardsAHostWithManyUnprotectedAddresses(t *testing.T) {
+	for _, test := range []struct {
+		cidr           string
+		unrelatedCount uint32
+		expected       advice.Cause
+	}{{"10.32.0.0/18", 1024, advice.CauseAddressConfigured}, {"10.32.0.0/13", 1 << 16, advice.CauseScanIncomplete}} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: test.cidr}, 5)
+		hosts := slices.Clone(sites[0])
+		getFirstOwned := func(host *simulator.Host) block.Offset { return host.Node.Allocator.CopySpace().Owned.Minimum() }
+		slices.SortFunc(hosts, func(left, right *simulator.Host) int { return cmp.Compare(getFirstOwned(left), getFirstOwned(right)) })
+		holder, unrelatedOffset, targetOffset := hosts[0], getFirstOwned(hosts[3]), getFirstOwned(hosts[4])
+		destroyedIDs := simulator.DestroyHosts(hosts[3:]...)
+		cluster.RunFor(30 * time.Second)
+		for index := range test.unrelatedCount {
+			holder.Kernel.Configured.Add(unrelatedOffset + index)
+		}
+		holder.ExcludeFromLedger()
+		holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "inherited", Offset: targetOffset})
+		requireRefusal(t, hosts[1].Reclaim(true, destroyedIDs[1]).Wait().Err, test.expected, holder.Config.Name)
+	}
 }
 
 func TestReservationBecomesStaticOnlyWithoutAConfiguredAddress(t *testing.T) {

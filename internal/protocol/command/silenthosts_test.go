@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -56,7 +57,11 @@ func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
 
 // pauseJoiningSuccessor returns the running hosts, and an identity whose successor was paused before it could join.
 func pauseJoiningSuccessor(t *testing.T) (*simulator.Cluster, []*simulator.Host, hostid.ID, *simulator.Host) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+	return pauseJoiningSuccessorAtVersion(t, replica.MaxVersion)
+}
+
+func pauseJoiningSuccessorAtVersion(t *testing.T, version replica.Version) (*simulator.Cluster, []*simulator.Host, hostid.ID, *simulator.Host) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 7)
 	wiped := sites[0][6]
 	previousID, successor := wiped.ID(), wiped.WipeDisk()
 	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
@@ -110,6 +115,23 @@ func TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted(t *testing.T) {
 		host.Reboot()
 	}
 	cluster.RunFor(time.Minute)
+	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
+}
+
+func TestVersionRaiseLogsAndFloodsKnownJoiners(t *testing.T) {
+	cluster, hosts, previousID, successor := pauseJoiningSuccessorAtVersion(t, replica.Version3)
+	hosts[1].Reboot()
+	cluster.RunFor(time.Minute)
+	require.Empty(t, hosts[1].Node.Joiners.ListJoiners())
+	require.NoError(t, hosts[0].ForceVersion().Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	for _, host := range hosts {
+		host.Reboot()
+	}
+	cluster.RunFor(time.Minute)
+	for _, host := range hosts {
+		require.Len(t, host.Node.Joiners.ListJoiners(), 1, host.String())
+	}
 	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
 }
 

@@ -49,14 +49,15 @@ type List struct {
 	environment *env.Environment
 	network     messaging.Network
 	state       *replica.Replica
+	syncLog     func(sequence uint64, done func(error))
 	floodTask   *env.Task
 	// joiners is in the order of their arrival. unflooded holds those that only their own peers know.
 	joiners, unflooded []Joiner
 }
 
 // New registers the list's handlers with network.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica) *List {
-	l := &List{environment: environment, network: network, state: state}
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, syncLog func(sequence uint64, done func(error))) *List {
+	l := &List{environment: environment, network: network, state: state, syncLog: syncLog}
 	l.floodTask = env.NewTask(environment, l.floodJoiners)
 	messaging.Register(network, messaging.KindJoiners, l.handleFlood)
 	network.Subscribe(messaging.Observer{Connected: l.recordLink})
@@ -66,11 +67,24 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 // Start follows the replay of the log.
 func (l *List) Start() {
 	l.pruneJoiners()
+	isDurable := l.state.Supports(replica.FeatureDurableJoiners)
 	l.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
 			l.pruneJoiners()
 		}
+		if !isDurable && l.state.Supports(replica.FeatureDurableJoiners) {
+			isDurable = true
+			l.publishJoiners()
+		}
 	})
+}
+
+// publishJoiners logs and floods the entries from before the cluster version had replica.FeatureDurableJoiners.
+func (l *List) publishJoiners() {
+	for _, joiner := range l.ListJoiners() {
+		l.commitChange(change{Joiner: joiner})
+		l.scheduleFlood(joiner)
+	}
 }
 
 // ListJoiners returns a copy of the list.
@@ -84,11 +98,15 @@ func (l *List) recordLink(peer messaging.Peer) {
 		for _, predecessor := range listPredecessors(newest, peer) {
 			joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, newest.Number}
 			if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
-				if l.unflooded = append(l.unflooded, joiner); !l.floodTask.IsScheduled() {
-					l.floodTask.Reschedule(floodDelay + l.environment.DrawDelay(floodDelay))
-				}
+				l.scheduleFlood(joiner)
 			}
 		}
+	}
+}
+
+func (l *List) scheduleFlood(joiner Joiner) {
+	if l.unflooded = append(l.unflooded, joiner); !l.floodTask.IsScheduled() {
+		l.floodTask.Reschedule(floodDelay + l.environment.DrawDelay(floodDelay))
 	}
 }
 
@@ -135,6 +153,10 @@ func (l *List) commitChange(next change) {
 	l.applyChange(next)
 	if l.state.Supports(replica.FeatureDurableJoiners) {
 		l.environment.Log.AppendDurable(EntryJoiner, codec.Encode(next))
+		// The barrier alone syncs only before the next frame, which an idle host may not send.
+		if !next.IsRemoved {
+			l.syncLog(l.environment.Log.Barrier(), func(error) {})
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
@@ -66,13 +67,20 @@ func (n *Node) InheritAllocations(allocations []InheritedAllocation, done func()
 		if isFinished {
 			return
 		}
+		plan, hasInherited := n.Allocator.Plan(), false
 		pending = slices.DeleteFunc(pending, func(inherited InheritedAllocation) bool {
-			offset, isInside := n.Allocator.Plan().ToOffset(inherited.Address)
-			if isInside {
+			offset, isInside := plan.ToOffset(inherited.Address)
+			// An allocation that an earlier start has recorded may have been released since.
+			if isInside && offset >= n.stored.InheritedEnd {
+				hasInherited = true
 				n.Allocator.InheritAllocation(allocator.Allocation{ID: inherited.ID, Offset: offset, Boot: inherited.Boot, Attributes: inherited.Attributes})
 			}
 			return isInside
 		})
+		if hasInherited {
+			n.stored.InheritedEnd = plan.Size()
+			n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
+		}
 		// An admitted host has its cluster's plan, and has logged the attributes.
 		if isFinished = !n.Membership.Self().IsZero(); isFinished {
 			syncLog()

@@ -156,7 +156,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
 	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
-	n.Joiners = joiners.New(environment, n.Network, n.Replica)
+	n.Joiners = joiners.New(environment, n.Network, n.Replica, config.SyncLog)
 	return n
 }
 

@@ -18,6 +18,8 @@ const entryNode = env.NodeEntries
 type storedNode struct {
 	Node hostid.Node `cbor:"1,keyasint"`
 	Site string      `cbor:"2,keyasint"`
+	// InheritedEnd is the offset below which the log has recorded every inherited allocation.
+	InheritedEnd uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // Restore replays one log entry. It does not retain payload.

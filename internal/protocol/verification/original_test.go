@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -50,6 +52,25 @@ func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
 	}
 	original.Destroy()
 	require.NoError(t, peer.Reclaim(true, previousID).Wait().Err)
+}
+
+func TestReleaseOfAnInheritedAllocationSurvivesARestartBeforeAdmission(t *testing.T) {
+	cluster, original, clone := cloneCutOffHost(t)
+	expected, releasedID := listOffsetsByID(original), original.ListContainers()[0]
+	clone.CutPower()
+	original.MayDiscardIntactDisk = true
+	cluster.Heal()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return original.Successor != nil }))
+	successor := original.Successor
+	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{cluster.Block.Prefix}}
+	cluster.RunFor(10 * time.Second)
+	require.Zero(t, successor.ID())
+	require.NoError(t, successor.Release(releasedID).Wait().Err)
+	delete(expected, releasedID)
+	cluster.RunFor(time.Second)
+	successor.Crash()
+	successor.Start()
+	require.Equal(t, expected, listOffsetsByID(successor))
 }
 
 func TestProvisionalOriginalKeepsTheAllocationsOfItsBoot(t *testing.T) {

@@ -50,7 +50,7 @@ var identityMutations = []Mutation{
 	removeTestedRule("original-forgets-its-allocations", verificationTests,
 		returnEarly("core/allocator/inheritance.go", "InheritAllocation(inherited Allocation)", "")),
 	removeTestedRule("reclaim-ignores-unowned-allocations", verificationTests,
-		Edit{"protocol/audit/inspection.go", "if len(unprotected) < MaxSuspectCount {", "if false {"}),
+		Edit{"protocol/audit/inspection.go", "if len(unprotected) < maxUnprotectedCount {", "if false {"}),
 	removeTestedRule("vote-unconfirmed", verificationTests,
 		Edit{"protocol/node/verification.go", "n.heldNetwork.SetHolding(isRestricted)", ""}),
 	removeTestedRule("write-unconfirmed", verificationTests,
