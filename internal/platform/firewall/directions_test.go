@@ -139,3 +139,20 @@ func TestLargeSetThatAcceptsTheBlockCausesNoNotice(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N190", violation)
 }
+
+// Some versions of Docker end the chain DOCKER-USER with such a rule, and an appended rule follows it.
+func TestAcceptAfterAnUnconditionalReturnCausesANotice(t *testing.T) {
+	rules := openIsolated(t)
+	for chain, expectedCount := range map[string]int{"counter return; accept": 1, "return; accept": 1, "accept; return": 0, "tcp dport 22 return; accept": 0} {
+		require.Equal(t, expectedCount, countPolicyNotices(t, rules, "jump user; }; chain user { "+chain), chain)
+	}
+	require.Zero(t, countPolicyNotices(t, rules, "jump user; accept; }; chain user { return"))
+}
+
+func TestAcceptAfterAMatchingDropCausesANotice(t *testing.T) {
+	var violation error
+	if countPolicyNotices(t, openIsolated(t), "ip saddr 10.0.0.0/8 drop; accept") == 0 {
+		violation = errors.New("an unreachable rule ends the notice")
+	}
+	knownbug.ExpectFailure(t, "N283", violation)
+}

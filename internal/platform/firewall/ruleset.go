@@ -36,10 +36,18 @@ type expression struct {
 	data rtnetlink.Attributes
 }
 
-// isRefusal reports whether e drops or rejects the packet.
-func (e expression) isRefusal() bool {
+func (e expression) hasVerdict(kind expr.VerdictKind) bool {
 	verdict := e.data.Find(unix.NFTA_IMMEDIATE_DATA).Find(unix.NFTA_DATA_VERDICT)
-	return e.name == "reject" || (e.name == "immediate" && verdict != nil && expr.VerdictKind(findInteger(verdict, unix.NFTA_VERDICT_CODE)) == expr.VerdictDrop)
+	return e.name == "immediate" && verdict != nil && expr.VerdictKind(int32(findInteger(verdict, unix.NFTA_VERDICT_CODE))) == kind
+}
+
+// isRefusal reports whether e drops or rejects the packet.
+func (e expression) isRefusal() bool { return e.name == "reject" || e.hasVerdict(expr.VerdictDrop) }
+
+// isUnconditionalReturn reports whether no packet reaches the rules after rule.
+func isUnconditionalReturn(rule []expression) bool {
+	index := slices.IndexFunc(rule, func(next expression) bool { return next.name != "counter" && next.name != "log" })
+	return index >= 0 && rule[index].hasVerdict(expr.VerdictReturn)
 }
 
 type foreignSet struct {
@@ -85,6 +93,9 @@ func (t *foreignTable) getRules(chainName string) [][]expression {
 			var rule []expression
 			for _, encoded := range splitList(reply.Find(unix.NFTA_RULE_EXPRESSIONS)) {
 				rule = append(rule, expression{unix.ByteSliceToString(encoded.Find(unix.NFTA_EXPR_NAME)), encoded.Find(unix.NFTA_EXPR_DATA)})
+			}
+			if isUnconditionalReturn(rule) {
+				break
 			}
 			// Such a rule accepts nothing, so its sets need no dump.
 			if !slices.ContainsFunc(rule, expression.isRefusal) {
