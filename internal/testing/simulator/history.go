@@ -137,7 +137,7 @@ func (c *Cluster) checkNotSuperseded(record ring.Record) {
 	owner := c.byNode[record.Owner.Node]
 	for offset := record.First; offset < record.End; offset++ {
 		adopter := c.ledger[offset]
-		if adopter != nil && adopter != owner && !adopter.hasInheritedFrom(owner) && adopter.Node.Replica.Ring().Lookup(offset).Version.Compare(record.Version) <= 0 {
+		if adopter != nil && adopter != owner && (!adopter.hasInheritedFrom(owner) || !owner.passedOffsets.Contains(offset)) && adopter.Node.Replica.Ring().Lookup(offset).Version.Compare(record.Version) <= 0 {
 			c.ReportViolation(Uniqueness, "offset %d is adopted by %s, but record %s supersedes it", offset, adopter, c.formatValue(record))
 		}
 	}

@@ -67,7 +67,8 @@ type Host struct {
 	// inherited holds the allocations of the stale predecessor until the log has them.
 	inherited []node.InheritedAllocation
 	// passed holds the allocations that the Successor has inherited.
-	passed []node.InheritedAllocation
+	passed        []node.InheritedAllocation
+	passedOffsets block.Set
 
 	// containers holds the acknowledged allocations that no release has been requested for.
 	containers map[string]block.Offset

@@ -17,6 +17,7 @@ func (h *Host) replaceStaleState(inheritance node.Inheritance) {
 	adopted, held := h.adopted.Copy(), h.held.Copy()
 	for _, allocation := range inheritance.Allocations {
 		offset, _ := h.Node.Replica.Plan().ToOffset(allocation.Address)
+		h.passedOffsets.Add(offset)
 		adopted.Remove(offset)
 		held.Remove(offset)
 		delete(h.containers, allocation.ID)
