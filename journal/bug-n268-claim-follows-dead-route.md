@@ -6,8 +6,10 @@
 
 **Cause.** For 5 s after a message from the owner, a host sends along that message's reverse path. A paused relay on it took the claim and both of its repetitions.
 
-**Fix.** A repetition expires the path, and so dials the owner. A search for space already did that. Queries repeat through a multicast, and quorum writes through another voter.
+**Fix.** A repetition follows the path once more, expires it, and dials the owner too. Queries repeat through a multicast, and quorum writes through another voter.
 
-**Test.** `TestClaimReachesItsOwnerAlthoughARelayIsPaused`.
+**Regression.** The first fix only dialed. A second tester showed refusals where just the direct link was cut, and the first request was lost.
+
+**Tests.** `TestClaimReachesItsOwnerAlthoughARelayIsPaused` and `TestRepeatedClaimStillFollowsTheOnlyRoute`.
 
 **Cost.** One dial for a claim that is unanswered after 0.6 s.

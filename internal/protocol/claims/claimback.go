@@ -51,7 +51,7 @@ func (b *claimBack) sendClaims() {
 		node := b.host.State.Ring().Lookup(allocation.Offset).Owner.Node
 		batches[node] = append(batches[node], addressHolder{Offset: allocation.Offset, ContainerID: allocation.ID})
 	}
-	batches.sendRequests(b.host, nil)
+	batches.sendRequests(b.host, nil, nil)
 	b.task.Reschedule(b.interval)
 	b.interval = min(2*b.interval, maxClaimBackInterval)
 }

@@ -140,7 +140,7 @@ func (c *Claims) completeClaims() {
 func (c *Claims) processClaims() {
 	c.completeClaims()
 	now, canReceive := c.host.Now(), c.host.Owner.CanReceive()
-	batches, mayReplace, hasFailure := claimBatches{}, map[block.Offset]bool{}, false
+	batches, mayReplace, isRepeated, hasFailure := claimBatches{}, map[block.Offset]bool{}, map[hostid.Node]bool{}, false
 	if now >= c.pacingEnd {
 		c.askedOwnerCount, c.pacingEnd = 0, now+claimPacingInterval
 	}
@@ -159,9 +159,7 @@ func (c *Claims) processClaims() {
 		}
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
 		if canReceive && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
-			if owner.Node == pending.askedNode {
-				c.host.Network.ExpireRoute(owner.Node)
-			}
+			isRepeated[owner.Node] = isRepeated[owner.Node] || owner.Node == pending.askedNode
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 			mayReplace[pending.Offset] = mayReplace[pending.Offset] || pending.MayReplace
@@ -169,7 +167,7 @@ func (c *Claims) processClaims() {
 		nextAt = min(nextAt, timeoutAt)
 	}
 	c.askedOwnerCount += len(batches)
-	batches.sendRequests(c.host, mayReplace)
+	batches.sendRequests(c.host, mayReplace, isRepeated)
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)
 	}
@@ -179,8 +177,9 @@ func (c *Claims) processClaims() {
 }
 
 // sendRequests skips the addresses of pools and of this host's earlier
-// identities, which a takeover must first give to a running host.
-func (batches claimBatches) sendRequests(host *transfer.Host, mayReplace map[block.Offset]bool) {
+// identities, which a takeover must first give to a running host. It sends a repetition along
+// the reverse path and over a new link, because either may be broken.
+func (batches claimBatches) sendRequests(host *transfer.Host, mayReplace map[block.Offset]bool, isRepeated map[hostid.Node]bool) {
 	self, _ := host.Owner.DescribeSelf()
 	delete(batches, 0)
 	delete(batches, self.ID.Node)
@@ -194,6 +193,10 @@ func (batches claimBatches) sendRequests(host *transfer.Host, mayReplace map[blo
 				}
 			}
 			host.Network.Send(node, messaging.KindClaimRequest, request)
+			if isRepeated[node] {
+				host.Network.ExpireRoute(node)
+				host.Network.Send(node, messaging.KindClaimRequest, request)
+			}
 		}
 	}
 }
