@@ -10,7 +10,11 @@
 
 A second tester found that an original which had booted behind the cut still lost everything, because its state was only provisional. Such a state now passes on the allocations that it has served during its boot. Earlier ones may be a snapshot's, whose containers are gone or elsewhere.
 
-**What remains.** If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
+A third tester lost those again by deleting the runtime directory, which alone held the phase. The log now records the boot in which a state became provisional, until it is confirmed: `TestProvisionalOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory`. A backup of a provisional state that is restored in the same boot therefore passes on its outdated allocations too.
+
+**What remains.** A confirmed original that restarts without its runtime directory, and proves stale before it serves again, passes on nothing. Its files equal those of a backup that was restored within the boot, whose allocations may have been released (`TestBackupOfTheCurrentBootPassesOnNoAllocation`). `TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory` is the expected failure.
+
+If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
 
 **The campaign.** Seed 620015864, 1 of 100,000, was the first to inherit an allocation, and failed in the simulator's own checks. They took the predecessor's record for one that supersedes the successor, and gave the fence hook true evidence while the inherited containers ran. The simulator now withholds that evidence until the campaign's operator has released them. The check that no two hosts hold an address is unchanged.
 

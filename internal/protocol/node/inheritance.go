@@ -30,12 +30,25 @@ type InheritedAllocation struct {
 	Attributes allocator.Attributes `cbor:"4,keyasint"`
 }
 
+// recordProvisionalBoot logs the phase, which the loss of the runtime directory would otherwise erase.
+func (n *Node) recordProvisionalBoot() {
+	phase, boot := n.Verifier.Progress().Phase, n.config.Boot
+	if phase == verification.Confirmed {
+		boot = 0
+	}
+	if phase.AllowsAllocation() && n.stored.ProvisionalBoot != boot {
+		n.stored.ProvisionalBoot = boot
+		n.environment.Log.Append(entryNode, codec.Encode(n.stored))
+	}
+}
+
 // BuildInheritance runs on a stale node. It omits what may belong to another machine: every allocation of a state
 // that has not served, and those that a provisional state or a superseded clone has not served during this boot.
 func (n *Node) BuildInheritance() Inheritance {
 	inheritance := Inheritance{Node: n.stored.Node}
 	phase := n.Verifier.Progress().Phase
-	if !phase.AllowsAllocation() {
+	wasProvisional := n.stored.ProvisionalBoot != 0 && n.stored.ProvisionalBoot == n.config.Boot
+	if !phase.AllowsAllocation() && !wasProvisional {
 		return inheritance
 	}
 	isOriginal := phase == verification.Confirmed && n.Verifier.SupersededReason() == ""

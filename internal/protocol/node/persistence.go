@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
@@ -20,12 +21,15 @@ type storedNode struct {
 	Site string      `cbor:"2,keyasint"`
 	// InheritedEnd is the offset below which the log has recorded every inherited allocation.
 	InheritedEnd uint32 `cbor:"3,keyasint,omitempty"`
+	// ProvisionalBoot is the boot in which the state has last become provisional, and zero after a confirmation.
+	ProvisionalBoot allocator.Boot `cbor:"4,keyasint,omitempty"`
 }
 
 // Restore replays one log entry. It does not retain payload.
 func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 	switch kind {
 	case entryNode:
+		n.stored = storedNode{} // Decode keeps the fields that payload omits.
 		return codec.Decode(payload, &n.stored)
 	case bootstrap.EntryInitVote:
 		return n.Founder.Restore(payload)

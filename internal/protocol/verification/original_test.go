@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -89,6 +90,80 @@ func TestProvisionalOriginalKeepsTheAllocationsOfItsBoot(t *testing.T) {
 	expected := listOffsetsByID(original)
 	clone.CutPower()
 	require.Equal(t, expected, listOffsetsByID(healOriginal(t, cluster, original, clone)))
+}
+
+// CutPower with an unchanged Config.Boot erases only the runtime directory.
+func TestProvisionalOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	original := hosts[2]
+	original.CutPower()
+	cluster.Isolate(original)
+	original.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	clone := original.Clone(original.Disk.CopyImage())
+	clone.ExcludeFromLedger()
+	cluster.RunFor(10 * time.Second)
+	original.Config.Boot = 1
+	original.Start()
+	cluster.RunFor(10 * time.Second)
+	require.Equal(t, 10, original.AllocateMany(10))
+	expected := listOffsetsByID(original)
+	clone.CutPower()
+	original.CutPower()
+	original.Start()
+	require.Equal(t, expected, listOffsetsByID(healOriginal(t, cluster, original, clone)))
+}
+
+// restartConfirmedHostWithoutRuntimeDirectory allocates on a host that was provisional and then confirmed in this
+// boot. It returns the successor that the host has after makeStale, which must restart it.
+func restartConfirmedHostWithoutRuntimeDirectory(t *testing.T, makeStale func(*simulator.Cluster, *simulator.Host)) *simulator.Host {
+	cluster, hosts := startCluster(t, 3)
+	host := hosts[2]
+	host.CutPower()
+	cluster.Isolate(host)
+	host.Config.Boot = 1
+	host.Start()
+	cluster.RunFor(10 * time.Second)
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, host.Node.CheckConfirmed())
+	require.NoError(t, host.Allocate("web").Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	host.ExcludeFromLedger()
+	host.MayDiscardIntactDisk = true
+	makeStale(cluster, host)
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return host.Successor != nil && host.Successor.IsServing() }))
+	return host.Successor
+}
+
+func TestBackupOfTheCurrentBootPassesOnNoAllocation(t *testing.T) {
+	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
+		image := host.Disk.CopyImage()
+		require.NoError(t, host.Release("web").Wait().Err)
+		cluster.RunFor(10 * time.Second)
+		host.RestoreDisk(image)
+	})
+	require.Empty(t, listOffsetsByID(successor))
+}
+
+// The host's files equal those of the backup in the previous test.
+func TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory(t *testing.T) {
+	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
+		cluster.Isolate(host)
+		cluster.RunFor(10 * time.Second)
+		clone := host.Clone(host.Disk.CopyImage())
+		clone.ExcludeFromLedger()
+		cluster.RunFor(10 * time.Second)
+		clone.CutPower()
+		host.CutPower()
+		cluster.Heal()
+		host.Start()
+	})
+	var violation error
+	if _, isKept := listOffsetsByID(successor)["web"]; !isKept {
+		violation = errors.New(`the successor lacks the acknowledged allocation "web"`)
+	}
+	knownbug.ExpectFailure(t, "N217", violation)
 }
 
 func TestOriginalGetsItsAddressesBackFromARunningClone(t *testing.T) {
