@@ -63,15 +63,11 @@ func TestConcurrentDockerNetworksReserveEveryAuxiliaryAddress(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		const auxiliaryCount = 100
 		host := startDockerHost(t, fleetBlock)
-		formatCreation := func(name string, flags ...string) []string {
-			runCommand(t, "ip", "link", "add", name, "up", "type", "veth")
-			return slices.Concat(strings.Fields("docker network create --driver macvlan --ipam-driver ringlet"), flags, []string{"--opt", "parent=" + name, name})
-		}
 		flags := []string{"--subnet", fleetBlock}
 		for index := range auxiliaryCount {
 			flags = append(flags, fmt.Sprintf("--aux-address=router%d=10.40.%[1]d.9", index))
 		}
-		first, second := newCommand(formatCreation("first", flags...)...), formatCreation("second", "--subnet", fleetBlock)
+		first, second := newCommand(prepareMacvlanCreation(t, "first", flags...)...), prepareMacvlanCreation(t, "second", "--subnet", fleetBlock)
 		require.NoError(t, first.Start())
 		waitUntil(t, "the first address is reserved", func() bool { return strings.Contains(host.runRinglet("reservations"), ".9/32") })
 		runCommand(t, second...)
@@ -97,4 +93,40 @@ func dropFirstDockerRequest(t *testing.T, command *exec.Cmd) error {
 	defer connection.Close()
 	_, err = http.ReadRequest(bufio.NewReader(connection))
 	return err
+}
+
+func TestConcurrentDockerNetworkWithoutIPv6PreventsNoIPv6Reservation(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		const auxiliaryCount = 100
+		host := startDockerHost(t, fleetBlock)
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		flags := []string{"--subnet", fleetBlock, "--ipv6", "--subnet", ipv6Prefix}
+		for index := range auxiliaryCount {
+			flags = append(flags, fmt.Sprintf("--aux-address=router%d=%s%x09", index, strings.Split(ipv6Prefix, "/")[0], index))
+		}
+		first, second := newCommand(prepareMacvlanCreation(t, "first", flags...)...), prepareMacvlanCreation(t, "second", "--subnet", "10.0.0.0/8")
+		require.NoError(t, first.Start())
+		waitUntil(t, "the first address is reserved", func() bool { return strings.Contains(host.runRinglet("reservations"), ".9/32") })
+		runCommand(t, second...)
+		require.NoError(t, first.Wait())
+		require.Equal(t, auxiliaryCount, strings.Count(host.runRinglet("reservations"), ".9/32"))
+	})
+}
+
+// The driver recognizes the end of a creation only if Docker lists its auxiliary addresses.
+func TestDockerNetworkFromAConfigurationReservesOnlyItsAuxiliaryAddress(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, fleetBlock)
+		runCommand(t, "docker", "network", "create", "--config-only", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router=10.40.0.8", "template")
+		runCommand(t, "docker", "network", "create", "--config-from", "template", "pods")
+		runCommand(t, "docker", "run", "--rm", "--network", "pods", "--ip", "10.40.0.9", imageName, "sleep", "0")
+		require.Contains(t, host.runRinglet("reservations"), "10.40.0.8")
+		require.NotContains(t, host.runRinglet("reservations"), "10.40.0.9")
+	})
+}
+
+// prepareMacvlanCreation adds a parent interface, and returns the command that creates the network name on it.
+func prepareMacvlanCreation(t *testing.T, name string, flags ...string) []string {
+	runCommand(t, "ip", "link", "add", name, "up", "type", "veth")
+	return slices.Concat(strings.Fields("docker network create --driver macvlan --ipam-driver ringlet"), flags, []string{"--opt", "parent=" + name, name})
 }

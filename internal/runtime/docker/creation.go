@@ -2,9 +2,9 @@ package docker
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -29,6 +29,7 @@ type creationState struct {
 
 	mutex sync.Mutex
 	// creationByID maps the PoolID of each network that may be in creation to its creation.
+	// The networks without --subnet share one creation, whose key is their subnet.
 	creationByID map[string]creation
 }
 
@@ -36,26 +37,31 @@ type creation struct {
 	subnet netip.Prefix
 	// earlierIDs holds the networks that existed at the RequestPool.
 	earlierIDs []string
-	// networkCount exceeds 1 only for a PoolID that networks without --subnet share. Those have no
+	// poolIDs has several elements only for networks without --subnet. Those have no
 	// auxiliary addresses, and do not wait for each other, because Docker repeats their RequestPool.
-	networkCount int
-	// auxiliary holds the addresses that have been requested since.
+	poolIDs []string
+	// concurrentCount counts the creations with subnet that have begun while this one was idle, and not known to be listed.
+	concurrentCount int
+	// auxiliary holds the distinct addresses that have been requested since.
 	auxiliary []netip.Addr
 	// activeAt is the end of the latest call, unless isReserving.
 	activeAt    time.Time
 	isReserving bool
 }
 
-// isListed reports whether Docker lists networkCount new networks that can be those of c.
-func (c creation) isListed(host Host) (bool, error) {
-	ids, err := host.ListNetworkIDs(c.subnet, c.auxiliary)
-	newIDs := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(c.earlierIDs, id) })
-	return len(newIDs) >= c.networkCount, err
+func (c creation) isIdle() bool {
+	return !c.isReserving && time.Since(c.activeAt) >= creationIdleTimeout
 }
 
-// beginCreation returns once no other PoolID with subnet is in creation.
-func (s *creationState) beginCreation(poolID string, subnet netip.Prefix, host Host) error {
-	for startTime := time.Now(); !s.tryBeginCreation(poolID, subnet, host); time.Sleep(creationPollInterval) {
+// countListed returns the number of new networks in Docker's list that can be those of c.
+func (c creation) countListed(host Host) (int, error) {
+	ids, err := host.ListNetworkIDs(c.subnet, c.auxiliary)
+	return len(slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(c.earlierIDs, id) })), err
+}
+
+// beginCreation returns once no creation with subnet and another key is active.
+func (s *creationState) beginCreation(key, poolID string, subnet netip.Prefix, host Host) error {
+	for startTime := time.Now(); !s.tryBeginCreation(key, poolID, subnet, host); time.Sleep(creationPollInterval) {
 		if time.Since(startTime) > creationWaitTimeout {
 			return fmt.Errorf("another network with the subnet %s is still being created; run the docker command again", subnet)
 		}
@@ -63,68 +69,86 @@ func (s *creationState) beginCreation(poolID string, subnet netip.Prefix, host H
 	return nil
 }
 
-func (s *creationState) tryBeginCreation(poolID string, subnet netip.Prefix, host Host) (isAdmitted bool) {
+func (s *creationState) tryBeginCreation(key, poolID string, subnet netip.Prefix, host Host) (isAdmitted bool) {
 	s.admission.Lock()
 	defer s.admission.Unlock()
 	isJoining := false
-	for otherID, other := range s.selectActive(subnet) {
-		switch isListed, err := other.isListed(host); {
+	// An abandoned creation stays recorded, and must not cost every later one a query.
+	needsQuery := func(other creation) bool {
+		return other.subnet == subnet && (other.concurrentCount == 0 || !other.isIdle())
+	}
+	for otherKey, other := range s.selectCreations(needsQuery) {
+		switch listedCount, err := other.countListed(host); {
 		case err != nil:
+			s.recordConcurrency(key, subnet)
 			return true
-		case isListed:
-			s.endCreation(otherID)
-		case otherID != poolID:
+		case listedCount >= len(other.poolIDs)+other.concurrentCount:
+			s.endCreation(otherKey)
+		case other.isIdle():
+		case otherKey != key:
 			return false
 		default:
 			isJoining = true
 		}
 	}
-	if isJoining && s.updateCreation(poolID, func(shared *creation) { shared.networkCount++ }) {
+	s.recordConcurrency(key, subnet)
+	if isJoining && s.updateCreation(key, func(shared *creation) { shared.poolIDs = append(slices.Clip(shared.poolIDs), poolID) }) {
 		return true
 	}
 	if ids, err := host.ListNetworkIDs(netip.Prefix{}, nil); err == nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.creationByID[poolID] = creation{subnet: subnet, earlierIDs: ids, networkCount: 1, activeAt: time.Now()}
+		s.creationByID[key] = creation{subnet: subnet, earlierIDs: ids, poolIDs: []string{poolID}, activeAt: time.Now()}
 	}
 	return true
 }
 
-// selectActive returns the creations with subnet that have not been idle for creationIdleTimeout.
-func (s *creationState) selectActive(subnet netip.Prefix) map[string]creation {
+// recordConcurrency records that Docker may list the network of key before those of the other creations with subnet.
+func (s *creationState) recordConcurrency(key string, subnet netip.Prefix) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	active := map[string]creation{}
-	for poolID, pending := range s.creationByID {
-		if pending.subnet == subnet && (pending.isReserving || time.Since(pending.activeAt) < creationIdleTimeout) {
-			active[poolID] = pending
+	for otherKey, other := range s.creationByID {
+		if otherKey != key && other.subnet == subnet {
+			other.concurrentCount++
+			s.creationByID[otherKey] = other
 		}
 	}
-	return active
 }
 
-// updateCreation records a call for the creation of poolID, and reports whether there is one.
-func (s *creationState) updateCreation(poolID string, update func(*creation)) (found bool) {
+func (s *creationState) selectCreations(isSelected func(creation) bool) map[string]creation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	pending, found := s.creationByID[poolID]
+	selected := maps.Clone(s.creationByID)
+	maps.DeleteFunc(selected, func(_ string, pending creation) bool { return !isSelected(pending) })
+	return selected
+}
+
+// updateCreation records a call for the creation with key, and reports whether there is one.
+func (s *creationState) updateCreation(key string, update func(*creation)) (found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending, found := s.creationByID[key]
 	if !found {
 		return false
 	}
 	update(&pending)
 	pending.activeAt = time.Now()
-	if s.creationByID[poolID] = pending; pending.networkCount == 0 {
-		delete(s.creationByID, poolID)
+	if s.creationByID[key] = pending; len(pending.poolIDs) == 0 {
+		delete(s.creationByID, key)
 	}
 	return true
 }
 
-func (s *creationState) endCreation(poolID string) {
-	s.updateCreation(poolID, func(pending *creation) { pending.networkCount = 0 })
+func (s *creationState) endCreation(key string) {
+	s.updateCreation(key, func(pending *creation) { pending.poolIDs = nil })
 }
 
 func (s *creationState) recordPoolRelease(poolID string) {
-	s.updateCreation(poolID, func(pending *creation) { pending.networkCount-- })
+	for key := range s.selectCreations(func(pending creation) bool { return slices.Contains(pending.poolIDs, poolID) }) {
+		s.updateCreation(key, func(pending *creation) {
+			pending.poolIDs = slices.DeleteFunc(slices.Clone(pending.poolIDs), func(id string) bool { return id == poolID })
+		})
+	}
 }
 
 // reserveIfCreating reserves address if it is valid, and Docker has listed no new network that can be the one of poolID.
@@ -132,19 +156,24 @@ func (s *creationState) reserveIfCreating(poolID string, address netip.Addr, hos
 	s.mutex.Lock()
 	pending, found := s.creationByID[poolID]
 	s.mutex.Unlock()
-	if !found || !strings.Contains(poolID, poolIDSeparator) {
+	if !found {
 		return false, nil
-	}
-	if isAuxiliary = address.IsValid(); isAuxiliary {
-		isListed, err := pending.isListed(host)
-		isAuxiliary = err == nil && !isListed
-	}
-	if !isAuxiliary {
+	} else if !address.IsValid() {
 		s.endCreation(poolID)
 		return false, nil
 	}
+	if listedCount, err := pending.countListed(host); err != nil || listedCount > pending.concurrentCount {
+		s.endCreation(poolID)
+		return false, nil
+	} else if listedCount > 0 {
+		// The request can be of either kind. A refusal ends a creation, so any later request for poolID is a container's.
+		s.endCreation(poolID)
+		return true, fmt.Errorf("networks with the subnet %s were created at the same time, so %s can be an --aux-address or an --ip; run the docker command again", pending.subnet, address)
+	}
 	s.updateCreation(poolID, func(pending *creation) {
-		pending.auxiliary, pending.isReserving = append(slices.Clip(pending.auxiliary), address), true
+		if pending.isReserving = true; !slices.Contains(pending.auxiliary, address) {
+			pending.auxiliary = append(slices.Clip(pending.auxiliary), address)
+		}
 	})
 	defer s.updateCreation(poolID, func(pending *creation) { pending.isReserving = false })
 	return true, host.ReserveAddress(address)

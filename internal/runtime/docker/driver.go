@@ -51,7 +51,7 @@ type Host interface {
 	// IsKnownEngine reports whether caller is certainly the engine that the following methods ask.
 	IsKnownEngine(caller request.Caller) bool
 	// ListNetworkIDs returns Docker's networks. If subnet is valid, it omits those that
-	// certainly lack subnet as a pool of this driver, or have an auxiliary address in it beside auxiliary.
+	// certainly lack subnet as a pool of this driver, or have other auxiliary addresses in it than auxiliary.
 	ListNetworkIDs(subnet netip.Prefix, auxiliary []netip.Addr) ([]string, error)
 	// ListSubnets returns the subnets of each of them.
 	ListSubnets() ([][]netip.Prefix, error)
@@ -107,11 +107,15 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 	}
 	poolID := addressSpace + "/" + selected.String()
 	// A plan without a deciding domain cannot change, and a daemon of cluster version 1 refuses the suffix.
-	if plan.Domain != 0 && call.Pool != "" {
+	if plan.Domain != 0 {
 		poolID += poolIDSeparator + rand.Text()
 	}
 	if plan.Domain != 0 && d.host.IsKnownEngine(call.caller) {
-		err = d.creations.beginCreation(poolID, selected.Prefix, d.host)
+		key := poolID
+		if call.Pool == "" {
+			key = selected.String()
+		}
+		err = d.creations.beginCreation(key, poolID, selected.Prefix, d.host)
 	}
 	return response{"PoolID": poolID, "Pool": selected.String()}, err
 }

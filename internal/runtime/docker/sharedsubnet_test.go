@@ -108,23 +108,59 @@ func (f fixture) checkReservationAfterListing(host *concurrentHost, requestAddre
 	return nil
 }
 
-func TestStalledCreationReservesItsAuxiliaryAddress(t *testing.T) {
+func TestStalledCreationGetsNoUnreservedAuxiliaryAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, host := newConcurrentFixture(t)
 		requestAddress := f.createNetwork("10.32.0.0/24")
 		time.Sleep(creationIdleTimeout)
-		require.Empty(t, f.sendCall("RequestPool", `{"Pool":"10.32.0.0/24"}`).Err)
+		requestOther := f.createNetwork("10.32.0.0/24")
+		host.listedCount.Add(1)
+		require.Empty(t, requestOther("10.32.0.8", endpointOptions).Err)
+		require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "run the docker command again")
+		require.Empty(t, f.createNetwork("10.32.0.0/24")("10.32.0.9", endpointOptions).Err)
+		require.True(t, f.host.Plan().IsReserved(9))
+		require.False(t, f.host.Plan().IsReserved(8))
+	})
+}
+
+func TestContainerOnAStalledNetworkGetsNoReservation(t *testing.T) {
+	// Docker lists one network if the concurrent creation has failed.
+	for listedCount, refusalCount := range map[int32]int{1: 1, 2: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, host := newConcurrentFixture(t)
+			requestAddress := f.createNetwork("10.32.0.0/24")
+			f.createNetwork("10.32.0.0/24")
+			host.listedCount.Add(listedCount)
+			for range refusalCount {
+				require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "run the docker command again")
+			}
+			require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
+			require.False(t, f.host.Plan().IsReserved(9))
+		})
+	}
+}
+
+func TestCreationReservesItsAuxiliaryAddressAfterAStalledOneIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		f.createNetwork("10.32.0.0/24")
+		requestAddress := f.createNetwork("10.32.0.0/24")
 		knownbug.ExpectFailure(t, "N149", f.checkReservationAfterListing(host, func(address string) string { return requestAddress(address, endpointOptions).Err }))
 	})
 }
 
-// The networks without --subnet share a PoolID, so the removal of an older one ends the creation of a new one.
 func TestRemovalOfAThirdNetworkPreventsNoReservation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, host := newConcurrentFixture(t)
-		f.sendCall("ReleasePool", fmt.Sprintf(`{"PoolID":%q}`, f.sendCall("RequestPool", `{}`).PoolID))
+		removedID := f.sendCall("RequestPool", `{}`).PoolID
+		host.listedCount.Add(1)
+		f.sendCall("RequestPool", `{}`)
+		time.AfterFunc(time.Second, func() { host.listedCount.Add(1) })
+		f.sendCall("ReleasePool", fmt.Sprintf(`{"PoolID":%q}`, removedID))
 		requestAddress := f.createNetwork("10.32.0.0/24")
-		knownbug.ExpectFailure(t, "N149", f.checkReservationAfterListing(host, func(address string) string { return requestAddress(address, endpointOptions).Err }))
+		time.Sleep(2 * time.Second)
+		require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
+		require.True(t, f.host.Plan().IsReserved(9))
 	})
 }
 

@@ -21,7 +21,9 @@ func listPodmanIDs(ctx context.Context, socket runtimeSocket) ([]string, error) 
 type dockerNetwork struct {
 	ID, Scope  string
 	ConfigOnly bool
-	IPAM       struct {
+	// EnableIPv4 is nil before Docker 28.
+	EnableIPv4, EnableIPv6 *bool
+	IPAM                   struct {
 		Driver string
 		Config []struct {
 			Subnet             netip.Prefix
@@ -92,26 +94,36 @@ func ListDockerNetworkIDs(ctx context.Context, socketPath string, subnet netip.P
 	return ids, nil
 }
 
-// mayHavePool is false if subnet is valid, and n requests no pool from a remote driver, lists
-// other subnets of its family instead, or lists an auxiliary address in it beside auxiliary.
+// mayHavePool is false if subnet is valid, and n requests no pool from a remote driver, has its family
+// disabled, lists other subnets of that family instead, or lists other auxiliary addresses in it than auxiliary.
 func (n dockerNetwork) mayHavePool(subnet netip.Prefix, auxiliary []netip.Addr) bool {
-	if subnet.IsValid() && (n.ConfigOnly || n.IPAM.Driver == "default") {
+	if !subnet.IsValid() {
+		return true
+	} else if n.ConfigOnly || n.IPAM.Driver == "default" {
 		return false
 	}
 	hasFamily := false
 	for _, config := range n.IPAM.Config {
-		hasFamily = hasFamily || (subnet.IsValid() && config.Subnet.Addr().BitLen() == subnet.Addr().BitLen())
-		if !subnet.IsValid() || config.Subnet.Masked() != subnet {
-			continue
+		hasFamily = hasFamily || config.Subnet.Addr().BitLen() == subnet.Addr().BitLen()
+		if config.Subnet.Masked() == subnet && matchesAuxiliary(config.AuxiliaryAddresses, subnet, auxiliary) {
+			return true
 		}
-		for _, text := range config.AuxiliaryAddresses {
-			if address, _ := netip.ParseAddr(text); subnet.Contains(address) && !slices.Contains(auxiliary, address) {
-				return false
-			}
-		}
-		return true
 	}
-	return !hasFamily
+	isEnabled := n.EnableIPv4
+	if subnet.Addr().Is6() {
+		isEnabled = n.EnableIPv6
+	}
+	return !hasFamily && (isEnabled == nil || *isEnabled)
+}
+
+// matchesAuxiliary reports whether listed can be the complete list of a pool subnet that has requested the distinct addresses of auxiliary.
+func matchesAuxiliary(listed map[string]string, subnet netip.Prefix, auxiliary []netip.Addr) bool {
+	for _, text := range listed {
+		if address, _ := netip.ParseAddr(text); subnet.Contains(address) && !slices.Contains(auxiliary, address) {
+			return false
+		}
+	}
+	return len(listed) >= len(auxiliary)
 }
 
 func (n dockerNetwork) addAddresses(names map[netip.Addr]string) error {

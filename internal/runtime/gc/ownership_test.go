@@ -75,6 +75,7 @@ func TestListOfAPIAllocationsCoversNoImport(t *testing.T) {
 func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
 	for config, expected := range map[string]bool{
 		``: true, `{"Subnet":"fd00::/64"}`: true, `{"Subnet":"172.30.0.0/24"}`: false, `{"Subnet":"10.32.0.0/23"}`: false,
+		`{"Subnet":"10.32.0.0/24"}`: false, `{"Subnet":"10.32.0.0/24"},{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8"}}`: true,
 		`{"Subnet":"172.30.0.0/24"},{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8"}}`: true,
 		`{"Subnet":"10.32.0.0/24","AuxiliaryAddresses":{"a":"10.32.0.8","b":"10.32.0.9"}}`:            false,
 	} {
@@ -86,7 +87,7 @@ func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {
 }
 
 func TestNetworkWithoutARemotePoolEndsNoCreation(t *testing.T) {
-	for _, text := range []string{`{"ConfigOnly":true}`, `{"IPAM":{"Driver":"default"}}`} {
+	for _, text := range []string{`{"ConfigOnly":true}`, `{"IPAM":{"Driver":"default"}}`, `{"EnableIPv4":false,"EnableIPv6":true,"IPAM":{"Config":[{"Subnet":"fd00::/64"}]}}`} {
 		var network dockerNetwork
 		require.NoError(t, json.Unmarshal([]byte(text), &network))
 		require.False(t, network.mayHavePool(netip.MustParsePrefix("10.32.0.0/24"), nil), text)

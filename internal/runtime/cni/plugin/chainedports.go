@@ -107,15 +107,15 @@ func (c *invocation) removeChainedMappings(id string, getVariable func(name stri
 
 // sendChainedDelete requires the lock of id, whose pending delete has getVariable.
 func (c *invocation) sendChainedDelete(id string, getVariable func(name string) string) error {
-	if err := c.runPortmap(id, nil); err != nil {
-		return err
-	}
-	addresses, err := portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	addresses := portrecord.ListPendingAddresses(c.runtimeDirectory, id)
 	for text := range strings.FieldsSeq(getVariable(savedAddressesVariable)) {
 		if address, parseErr := netip.ParseAddr(text); parseErr == nil {
 			addresses = append(addresses, address)
 		}
 	}
+	if err := c.removeMappingsTo(id, addresses); err != nil {
+		return err
+	}
 	deleteFlows(addresses)
-	return err
+	return portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
 }

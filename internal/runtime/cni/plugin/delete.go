@@ -42,7 +42,7 @@ func (c *invocation) deleteAttachment() error {
 		return err
 	}
 	// A runtime sends DEL to the later entries of a chain first. After an error, the daemon repeats that of portmap.
-	_, _ = portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	_ = portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
 	var daemonErr error
 	if !isDeleted {
 		daemonErr = c.removeUnobservableAddress(entry)

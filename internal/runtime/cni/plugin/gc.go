@@ -2,6 +2,7 @@ package plugin
 
 import (
 	"errors"
+	"net/netip"
 
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
@@ -22,7 +23,7 @@ func (c *invocation) collectGarbage() error {
 	for _, allocation := range reply.GetArray("allocations") {
 		id := string(allocation.GetStringBytes("id"))
 		if attachment, isAttachment := cni.ParseAllocationID(id); isAttachment && attachment.Network == c.network && !isValid[attachment] {
-			if err := c.spoolStaleAttachment(id); firstErr == nil {
+			if err := c.spoolStaleAttachment(id, listAllocatedAddresses(allocation)); firstErr == nil {
 				firstErr = err
 			}
 		}
@@ -30,13 +31,13 @@ func (c *invocation) collectGarbage() error {
 	return errors.Join(firstErr, c.notifyDaemon())
 }
 
-func (c *invocation) spoolStaleAttachment(id string) error {
+func (c *invocation) spoolStaleAttachment(id string, addresses []netip.Addr) error {
 	lock, err := c.lockAttachment(id)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := c.driver.deleteStaleInterface(id); err != nil {
+	if err := c.driver.deleteStaleInterface(id, addresses); err != nil {
 		return err
 	}
 	return c.spoolRelease(spool.Entry{ID: id})

@@ -2,6 +2,7 @@ package plugin
 
 import (
 	"io"
+	"net/netip"
 
 	"github.com/valyala/fastjson"
 
@@ -41,6 +42,6 @@ func (d ipamDriver) attachContainer(request *addRequest, result *fastjson.Value)
 
 func (ipamDriver) detachContainer(spool.Entry) (bool, error) { return false, nil }
 
-func (ipamDriver) deleteStaleInterface(string) error { return nil }
+func (ipamDriver) deleteStaleInterface(string, []netip.Addr) error { return nil }
 
 func (ipamDriver) checkInterface(string, *fastjson.Value) error { return nil }

@@ -9,6 +9,7 @@ package plugin
 import (
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -30,8 +31,8 @@ type interfaceDriver interface {
 	// detachContainer precedes the release of entry by DEL, and reports whether it has deleted the
 	// interface that it made. It may return errOtherNamespace.
 	detachContainer(entry spool.Entry) (isDeleted bool, err error)
-	// deleteStaleInterface precedes the release of id by GC.
-	deleteStaleInterface(id string) error
+	// deleteStaleInterface precedes the release of id, which holds addresses, by GC.
+	deleteStaleInterface(id string, addresses []netip.Addr) error
 	// checkInterface compares the kernel's state with previousResult, which may be nil.
 	checkInterface(id string, previousResult *fastjson.Value) error
 }

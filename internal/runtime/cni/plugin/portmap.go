@@ -23,6 +23,11 @@ func (c *invocation) getPortMappings() *fastjson.Value {
 // runPortmap runs the standard plugin portmap for the attachment id. As an entry of the chain,
 // portmap would cost every container a second process. result is that of the ADD, or nil for a DEL.
 func (c *invocation) runPortmap(id string, result *fastjson.Value) error {
+	return c.runPortmapBackend(id, result, "")
+}
+
+// runPortmapBackend is runPortmap with portmap's option backend, unless that is empty.
+func (c *invocation) runPortmapBackend(id string, result *fastjson.Value, backend string) error {
 	attachment, _ := cni.ParseAllocationID(id)
 	command, portMappings := "ADD", c.getPortMappings()
 	if result == nil {
@@ -42,6 +47,9 @@ func (c *invocation) runPortmap(id string, result *fastjson.Value) error {
 	config.Set("name", c.arena.NewString(attachment.Network))
 	config.Set("type", c.arena.NewString("portmap"))
 	config.Set("runtimeConfig", mappings)
+	if backend != "" {
+		config.Set("backend", c.arena.NewString(backend))
+	}
 	if result != nil {
 		result.Set("cniVersion", version)
 		config.Set("prevResult", result)

@@ -109,16 +109,19 @@ func listAllocatedAddresses(allocation *fastjson.Value) (addresses []netip.Addr)
 	return addresses
 }
 
-func (d vethDriver) deleteStaleInterface(id string) error {
+func (d vethDriver) deleteStaleInterface(id string, addresses []netip.Addr) error {
 	pair, err := veth.Open(id, "", "")
 	if err != nil {
 		return err
 	}
 	defer pair.Close()
 	hasCapability := findMember(findMember(d.config, "capabilities"), "portMappings").GetBool()
-	if !hasCapability {
-		_ = d.runPortmap(id, nil) // portmap may be chained, and ignores GC. The daemon repeats this DEL, and logs its failure.
+	if len(d.listPortRecords(pair)) == 0 {
+		// Without the capability, portmap may be chained, and ignores GC. The daemon repeats that DEL, and logs its failure.
+		if err := d.removeMappingsTo(id, addresses); err != nil && hasCapability {
+			return err
+		}
 	}
-	_, err = d.deletePair(id, pair, hasCapability)
+	_, err = d.deletePair(id, pair, false)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -61,16 +62,29 @@ func (p PendingDelete) ReadFile() (Invocation, error) { return readInvocation(st
 // RemoveFile deletes the file, if it exists.
 func (p PendingDelete) RemoveFile() error { return os.RemoveAll(string(p)) }
 
-// RemovePendingDeletes deletes the files of id, and returns their addresses.
-func RemovePendingDeletes(runtimeDirectory, id string) (addresses []netip.Addr, err error) {
+func selectPendingDeletes(runtimeDirectory, id string) []PendingDelete {
 	expectedHash := HashID(id)
-	for _, pending := range ListPendingDeletes(runtimeDirectory) {
-		if idHash, text := pending.ParseName(); idHash == expectedHash {
-			if address, parseErr := netip.ParseAddr(text); parseErr == nil {
-				addresses = append(addresses, address)
-			}
-			err = errors.Join(err, pending.RemoveFile())
+	return slices.DeleteFunc(ListPendingDeletes(runtimeDirectory), func(pending PendingDelete) bool {
+		idHash, _ := pending.ParseName()
+		return idHash != expectedHash
+	})
+}
+
+// ListPendingAddresses returns the address of each file of id.
+func ListPendingAddresses(runtimeDirectory, id string) (addresses []netip.Addr) {
+	for _, pending := range selectPendingDeletes(runtimeDirectory, id) {
+		_, text := pending.ParseName()
+		if address, err := netip.ParseAddr(text); err == nil {
+			addresses = append(addresses, address)
 		}
 	}
-	return addresses, err
+	return addresses
+}
+
+// RemovePendingDeletes deletes the files of id.
+func RemovePendingDeletes(runtimeDirectory, id string) (err error) {
+	for _, pending := range selectPendingDeletes(runtimeDirectory, id) {
+		err = errors.Join(err, pending.RemoveFile())
+	}
+	return err
 }

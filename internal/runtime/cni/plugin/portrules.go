@@ -1,0 +1,84 @@
+package plugin
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/runtime/cni"
+)
+
+// removeMappingsTo sends portmap a DEL of id that no runtime has asked for, unless all of the container's rules lead to
+// other addresses. Those belong to another attachment: portmap ignores the interface, and with nftables the network too.
+func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err error) {
+	attachment, _ := cni.ParseAllocationID(id)
+	iptablesDestinations, nftablesDestinations := listIPTablesDestinations(attachment), listNFTablesDestinations(attachment)
+	// A failed listing is empty too.
+	if len(iptablesDestinations)+len(nftablesDestinations) == 0 || len(addresses) == 0 {
+		return c.runPortmap(id, nil)
+	}
+	for backend, destinations := range map[string][]netip.Addr{"iptables": iptablesDestinations, "nftables": nftablesDestinations} {
+		if hasCommonAddress(destinations, addresses) {
+			err = errors.Join(err, c.runPortmapBackend(id, nil, backend))
+		}
+	}
+	return err
+}
+
+// listIPTablesDestinations returns the destinations of the rules that a DEL of attachment removes from iptables.
+func listIPTablesDestinations(attachment cni.Attachment) (destinations []netip.Addr) {
+	comment := fmt.Sprintf(" --comment %q ", fmt.Sprintf("dnat name: %q id: %q", attachment.Network, attachment.ContainerID))
+	for _, program := range []string{"iptables", "ip6tables"} {
+		_, remainder, _ := strings.Cut(readProgramOutput(program, "-w", "-t", "nat", "-S", "CNI-HOSTPORT-DNAT"), comment)
+		if chain := findWordAfter(remainder, "-j "); chain != "" {
+			for rule := range strings.Lines(readProgramOutput(program, "-w", "-t", "nat", "-S", chain)) {
+				destinations = appendDestination(destinations, findWordAfter(rule, " --to-destination "))
+			}
+		}
+	}
+	return destinations
+}
+
+// listNFTablesDestinations is listIPTablesDestinations for the other backend, which portmap has from release 1.6.
+func listNFTablesDestinations(attachment cni.Attachment) (destinations []netip.Addr) {
+	comment := fmt.Sprintf(" comment %q", attachment.ContainerID)
+	for _, family := range []string{"ip", "ip6"} {
+		for rule := range strings.Lines(readProgramOutput("nft", "list", "table", family, "cni_hostport")) {
+			if strings.Contains(rule, comment) {
+				destinations = appendDestination(destinations, findWordAfter(rule, " dnat to "))
+			}
+		}
+	}
+	return destinations
+}
+
+// findWordAfter returns "" if text lacks prefix.
+func findWordAfter(text, prefix string) string {
+	_, remainder, _ := strings.Cut(text, prefix)
+	for word := range strings.FieldsSeq(remainder) {
+		return word
+	}
+	return ""
+}
+
+func appendDestination(destinations []netip.Addr, addressAndPort string) []netip.Addr {
+	if parsed, err := netip.ParseAddrPort(addressAndPort); err == nil {
+		return append(destinations, parsed.Addr())
+	}
+	return destinations
+}
+
+// readProgramOutput returns "" if program is absent or fails.
+func readProgramOutput(program string, arguments ...string) string {
+	child := exec.Command(program, arguments...)
+	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	output, err := child.Output()
+	if err != nil {
+		return ""
+	}
+	return string(output)
+}
