@@ -148,7 +148,7 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	require.Empty(t, host.ListAddresses())
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "ringlet adopt-state")
 
-	host.InitCluster().MustAllocate("web-2")
+	foundSecondCluster(t, host).MustAllocate("web-2")
 	host.Stop()
 	selecting := host.Config.Storage
 	selecting.ArchiveName = "set-aside-000001-moved"

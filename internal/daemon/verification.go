@@ -30,7 +30,7 @@ const (
 // the host allocates. The mirror does not show that: the store creates it before
 // the verification, and the daemon may be killed in between.
 func (i *instance) getProgressPath() string {
-	return filepath.Join(i.config.Storage.RuntimeDirectory, "verified-"+i.config.Storage.Machine.BootID)
+	return filepath.Join(i.config.Storage.RuntimeDirectory, storage.VerificationFilePrefix+i.config.Storage.Machine.BootID)
 }
 
 // getRestoreMarkerPath names an empty file that exists from a restore from
@@ -49,11 +49,6 @@ func (i *instance) getLongDowntimePath() string {
 
 // loadProgress returns the progress from which the node starts.
 func (i *instance) loadProgress() (verification.Progress, error) {
-	if outcome := i.recovery.Outcome; outcome != storage.Intact && outcome != storage.RestoredFromMirror {
-		if err := os.RemoveAll(i.getProgressPath()); err != nil {
-			return verification.Progress{}, err
-		}
-	}
 	if i.recovery.Outcome == storage.RestoredFromMirror {
 		if err := os.WriteFile(i.getRestoreMarkerPath(), nil, 0o600); err != nil {
 			i.logger.Warn("cannot record the restore from the mirror", "error", err)

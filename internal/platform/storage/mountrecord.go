@@ -6,12 +6,22 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"ringlet/internal/platform/storage/filesystem"
 )
 
 // A mount record is a file beside the mount point of the data directory's disk, and holds that directory's
 // resolved path. A boot without the disk can read it, and so can distinguish a late mount from a new installation.
+
+// recordedCopy follows the path in a mount record, and identifies the copy of the state that is in use. It is zero if that is unknown.
+type recordedCopy struct {
+	stateID, markerBirth uint64
+	// firstSequence is location.FirstSequence of that copy.
+	firstSequence uint64
+}
+
+const recordedCopyFormat = "\n%d %d %d"
 
 func formatMountRecordPath(mountPoint string) string {
 	return filepath.Join(filepath.Dir(mountPoint), ".ringlet-mount-"+filepath.Base(mountPoint))
@@ -22,12 +32,18 @@ func listRecordableMountPoints(resolvedPath string) []string {
 	return slices.DeleteFunc([]string{resolvedPath, filepath.Dir(resolvedPath)}, func(path string) bool { return path == "/" })
 }
 
-func (d *directories) hasMountRecord(mountPoint, resolvedPath string) (bool, error) {
+func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded recordedCopy, isRecorded bool, err error) {
 	content, err := d.readFile(formatMountRecordPath(mountPoint))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return recorded, false, nil
 	}
-	return string(content) == resolvedPath, err
+	rest, isRecorded := strings.CutPrefix(string(content), resolvedPath)
+	if isRecorded && rest != "" {
+		if _, parseErr := fmt.Sscanf(rest, recordedCopyFormat, &recorded.stateID, &recorded.markerBirth, &recorded.firstSequence); parseErr != nil {
+			recorded, isRecorded = recordedCopy{}, false
+		}
+	}
+	return recorded, isRecorded, err
 }
 
 // checkMounted returns ErrUnmounted if this boot or an earlier one has saved the state on a disk that covered current.
@@ -45,10 +61,10 @@ func (d *directories) checkMounted(current location) error {
 // checkMountRecords returns ErrUnmounted if a mount record names a disk that is missing at current.
 func (d *directories) checkMountRecords(current location) error {
 	for _, mountPoint := range listRecordableMountPoints(current.ResolvedPath) {
-		if len(mountPoint) <= len(current.MountPoint) {
-			break
+		if len(mountPoint) <= len(current.MountPoint) && !d.isOnParentFilesystem(mountPoint, current) {
+			continue
 		}
-		if isRecorded, err := d.hasMountRecord(mountPoint, current.ResolvedPath); err != nil {
+		if _, isRecorded, err := d.readMountRecord(mountPoint, current.ResolvedPath); err != nil {
 			return err
 		} else if isRecorded {
 			return fmt.Errorf("%w; mount a working disk at %s. If no boot will mount one there again, copy its files to %s and run `ringlet adopt-state`; "+
@@ -59,22 +75,58 @@ func (d *directories) checkMountRecords(current location) error {
 	return nil
 }
 
-// recordMount must precede the acknowledgement of a local entry at d.location. A failure is
-// only logged, because the daemon may lack write access beside the mount point.
-func (d *directories) recordMount() {
-	mountPoint, resolvedPath := d.location.MountPoint, d.location.ResolvedPath
-	// No later mount can bring back the state on a tmpfs, such as that of the Kubernetes agent's dry run.
-	if !slices.Contains(listRecordableMountPoints(resolvedPath), mountPoint) || filesystem.IsTmpfs(mountPoint) {
+// isOnParentFilesystem reports whether a mount at mountPoint is at most a bind mount, such as that of a service's sandbox.
+func (d *directories) isOnParentFilesystem(mountPoint string, current location) bool {
+	parentID, err := d.fileSystem.ReadFileID(filepath.Dir(mountPoint))
+	return err == nil && parentID.Device == current.FileID.Device
+}
+
+// isMountRecordable excludes a tmpfs, such as that of the Kubernetes agent's dry run, because no later mount can bring back its state.
+func (d *directories) isMountRecordable(current location) bool {
+	return slices.Contains(listRecordableMountPoints(current.ResolvedPath), current.MountPoint) &&
+		!filesystem.IsTmpfs(current.MountPoint) && !d.isOnParentFilesystem(current.MountPoint, current)
+}
+
+// checkRecordedCopy returns ErrUnmounted if the mount record shows that data, which is at current, was continued on another disk.
+func (d *directories) checkRecordedCopy(data inspection, current location) error {
+	if (data.cause != "" && data.cause != CauseStale) || !d.isMountRecordable(current) {
+		return nil
+	}
+	recorded, _, _ := d.readMountRecord(current.MountPoint, current.ResolvedPath) // An unreadable record shows nothing.
+	isOtherCopy := recorded.stateID == data.contents.Header.StateID && recorded.markerBirth != data.marker.fileID.Birth
+	// A copy with later entries was continued without an update of the record, as by an older release.
+	if recorded.markerBirth == 0 || !isOtherCopy || data.getAcknowledgedSequence() > recorded.firstSequence {
+		return nil
+	}
+	return fmt.Errorf("%w; the disk at %s holds an earlier copy of the state, so mount the disk that replaced it. "+
+		"If that one is lost, delete %s, and then run `ringlet reset`", ErrUnmounted, current.MountPoint, formatMountRecordPath(current.MountPoint))
+}
+
+// recordMount must precede the acknowledgement of a local entry of the state stateID at w.location.
+func (w *writer) recordMount(stateID uint64) {
+	if !w.isMountRecordable(w.location) {
 		return
 	}
-	path := formatMountRecordPath(mountPoint)
-	parentID, err := d.fileSystem.ReadFileID(filepath.Dir(path))
-	// An equal Device means a bind mount, such as that of a service's sandbox.
-	if isRecorded, _ := d.hasMountRecord(mountPoint, resolvedPath); err == nil && !isRecorded && parentID.Device != d.location.FileID.Device {
-		err = d.writeFile(filepath.Dir(path), filepath.Base(path), []byte(resolvedPath))
+	current := recordedCopy{stateID, w.marker.fileID.Birth, w.location.FirstSequence}
+	recorded, isRecorded, _ := w.readMountRecord(w.location.MountPoint, w.location.ResolvedPath)
+	if !isRecorded || (current.markerBirth != 0 && current.markerBirth != recorded.markerBirth) {
+		w.writeMountRecord(current)
 	}
-	if err != nil {
-		d.logger.Info("cannot record the mount point, so a boot without the mount will not wait for it", "mount_point", mountPoint, "error", err)
+}
+
+// clearRecordedCopy replaces recordMount while the previous disk stays usable. It keeps checkRecordedCopy from refusing the present one.
+func (w *writer) clearRecordedCopy() {
+	if recorded, isRecorded, _ := w.readMountRecord(w.location.MountPoint, w.location.ResolvedPath); isRecorded && w.location.FirstSequence <= recorded.firstSequence {
+		w.writeMountRecord(recordedCopy{})
+	}
+}
+
+// writeMountRecord only logs a failure, because the daemon may lack write access beside the mount point.
+func (d *directories) writeMountRecord(recorded recordedCopy) {
+	path := formatMountRecordPath(d.location.MountPoint)
+	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence)
+	if err := d.writeFile(filepath.Dir(path), filepath.Base(path), content); err != nil {
+		d.logger.Info("cannot record the mount point, so a boot without the mount will not wait for it", "mount_point", d.location.MountPoint, "error", err)
 	}
 }
 
@@ -86,7 +138,7 @@ func (d *directories) removeMountRecords() error {
 	}
 	for _, mountPoint := range listRecordableMountPoints(resolvedPath) {
 		// checkMounted reports an unreadable record if that matters.
-		if isRecorded, _ := d.hasMountRecord(mountPoint, resolvedPath); isRecorded {
+		if _, isRecorded, _ := d.readMountRecord(mountPoint, resolvedPath); isRecorded {
 			err = errors.Join(err, d.removeIfPresent(formatMountRecordPath(mountPoint)), d.fileSystem.SyncDirectory(filepath.Dir(mountPoint)))
 		}
 	}

@@ -24,6 +24,10 @@ func Reset(options Options) error {
 		if err != nil {
 			return err
 		}
+		data, _ := w.inspectState(w.dataDirectory) // An unreadable state can be reset.
+		if err := w.checkRecordedCopy(data, directory); err != nil {
+			return err
+		}
 		if _, err := w.abandonState(causeReplaced, "the operator reset the state"); err != nil {
 			return err
 		}
@@ -80,7 +84,7 @@ func AdoptState(options Options) error {
 			return fmt.Errorf("cannot adopt the state in %s, which may be an old one from under the mount point: %w", w.dataDirectory, mountErr)
 		}
 		if current.cause == "" {
-			return nil
+			return w.checkRecordedCopy(current, directory)
 		}
 		if err := w.checkAdoptable(current); err != nil {
 			return err
@@ -235,6 +239,9 @@ func (w *writer) adoptArchive(directory string, current inspection) error {
 // rebindState binds contents to this machine and directory. It leaves no mirror,
 // so the next Open reports IntactWithoutMirror and the daemon asks its peers.
 func (w *writer) rebindState(contents logformat.Contents) error {
+	if err := w.removeVerification(); err != nil {
+		return err
+	}
 	if err := w.rewriteState(splitState(&contents)); err != nil {
 		return err
 	}

@@ -123,6 +123,9 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 		}
 		return recoveredState{Recovery{Outcome: RestoredFromMirror, Cause: CauseMissing, Reason: "its disk was unmounted"}, *mirror, err}, nil
 	}
+	if err := w.checkRecordedCopy(data, current); err != nil && !isOwnMirror {
+		return recovered, err
+	}
 
 	hasOtherState := mirror != nil && w.isOtherState(data, current, splitState(mirror))
 	switch {
@@ -187,6 +190,14 @@ func (w *writer) recoverWithMirror(data inspection, mirror *logformat.Contents) 
 // data directory from the mirror, so that the restore is known after a kill. The caller removes it.
 const RestoreMarkerFileName = "restored-from-mirror"
 
+// VerificationFilePrefix and the boot ID name the file in the runtime directory in which the caller records that peers have verified the state.
+const VerificationFilePrefix = "verified-"
+
+// removeVerification must precede the use of a state that the mirror does not contain, because the Open after a kill can report Intact.
+func (w *writer) removeVerification() error {
+	return w.removeIfPresent(filepath.Join(filepath.Dir(w.mirrorDirectory), VerificationFilePrefix+w.machine.BootID))
+}
+
 // restoreFromMirror first archives the data directory's state, unless archiveCause is empty.
 func (w *writer) restoreFromMirror(mirror *logformat.Contents, recovery Recovery, archiveCause Cause) recoveredState {
 	var err error
@@ -207,6 +218,9 @@ func (w *writer) restoreFromMirror(mirror *logformat.Contents, recovery Recovery
 // It archives unusedMirror unless that is nil.
 func (w *writer) recoverWithoutMirror(data inspection, unusedMirror *logformat.Contents) (recovered recoveredState, err error) {
 	recovered.Outcome, w.mirrorSalt = Fresh, rand.Uint64()
+	if err := w.removeVerification(); err != nil {
+		return recovered, err
+	}
 	if data.cause != "" && data.cause != CauseMissing {
 		archiveData := w.abandonState
 		if unusedMirror != nil {

@@ -88,12 +88,16 @@ func (w *writer) archiveOtherState(state stateFrames) error {
 	return errDisplaced
 }
 
+// getAcknowledgedSequence returns a lower bound. A power loss can leave the marker behind, but only the last frame can be unacknowledged.
+func (result *inspection) getAcknowledgedSequence() uint64 {
+	return max(result.marker.sequence, result.contents.PreviousSequence)
+}
+
 // findReasonToKeep decides between the running state and a usable one in another directory. It
 // returns "" only if found has entries that running lacks, and nothing needs those that found lacks.
 func (d *directories) findReasonToKeep(running stateFrames, found inspection) string {
 	isCopy := found.contents.Header.StateID == running.id
-	// A power loss can leave the marker behind, but only the last frame can be unacknowledged.
-	if isCopy && max(found.marker.sequence, found.contents.PreviousSequence) <= d.location.FirstSequence {
+	if isCopy && found.getAcknowledgedSequence() <= d.location.FirstSequence {
 		return "an older copy of the running state appeared in the data directory"
 	}
 	if err := d.checkDisplacement(running.visitEntries, splitState(&found.contents).visitEntries, isCopy); err != nil {
@@ -204,7 +208,7 @@ func (w *writer) supersedePreviousFiles(entries []byte) {
 	if len(entries) == 0 || (areReplicated && err == nil) {
 		return
 	}
-	w.recordMount()
+	w.recordMount(w.log.header.StateID)
 	for _, file := range w.previousFiles {
 		w.closeSuperseded(file, w.log.header.StateID)
 	}

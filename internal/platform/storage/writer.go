@@ -141,7 +141,9 @@ func (w *writer) rewriteMirror(state stateFrames) error {
 		}
 	}
 	if len(w.previousFiles) == 0 {
-		w.recordMount()
+		w.recordMount(state.id)
+	} else {
+		w.clearRecordedCopy()
 	}
 	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
 }
