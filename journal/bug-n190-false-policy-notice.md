@@ -18,6 +18,10 @@ The rules are evaluated in order for sample packets, with the kernel's registers
 
 A host with a dropping policy evaluates up to 64 addresses per block instead of two, and also reads the earlier chains.
 
-## What remains
+## Second fix
 
-A condition that the samples lack, such as an ipset or the time to live, still causes the notice, because a missing notice is worse. `TestConditionThatEveryPacketMeetsCausesNoNotice` is the expected failure. So does a large set that accepts the block, since [N272](bug-n272-blocklist-delays-repair.md). Routed containers beside an active bridge are not sampled.
+A condition that the samples lack, such as an ipset, still caused a notice that stated a drop. The evaluation now continues after such a condition. If the rest of that rule applies and could prevent the drop, also through a mark, the notice says that the traffic may be dropped and that Ringlet cannot evaluate a condition. No evaluation can decide a rate limit or a queue to another program.
+
+The samples have a time to live. The kernel now looks up each key of a set, so the sets that [N272](bug-n272-blocklist-delays-repair.md) had excluded count again, and Ringlet's own search of ranges is gone. A ruleset with a set of 100,000 networks took 3 ms. Such a set still adds no sample addresses.
+
+The tests are `TestConditionThatEveryPacketMeetsCausesNoNotice`, `TestLargeSetThatAcceptsTheBlockCausesNoNotice` and `TestNoticeFollowsEachVerdictAndNamesItsUncertainty`.

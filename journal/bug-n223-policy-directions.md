@@ -10,7 +10,7 @@ The samples of N190's fix were all outbound, through an interface with no real n
 
 Route lookups for 16 addresses of each IPv4 block name the uplinks. The samples cover TCP and UDP in both directions of each uplink. Statements that set a value or update a set are skipped, and `fib ... exists` is true.
 
-[N190](bug-n190-false-policy-notice.md) describes the evaluation, and what it still lacks. The expected failure for routed containers beside a bridge is `TestPolicyThatDropsRoutedContainersBesideABridgeCausesAProblem`.
+[N190](bug-n190-false-policy-notice.md) describes the evaluation. Beside a bridge, it also covers a veth interface if a container's route uses one (`TestPolicyThatDropsRoutedContainersBesideABridgeCausesAProblem`). That costs one dump of the routes per update of the firewall, on a host whose policy accepts only the bridge.
 
 ## Tests
 

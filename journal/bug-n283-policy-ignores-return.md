@@ -6,10 +6,10 @@
 
 **Cause.** The evaluation skipped each rule that returns or drops, and continued with the next.
 
-**Fix.** Partial. A chain ends at its first unconditional `return`.
+**Fix.** The first fix ended a chain at an unconditional `return`. The evaluation now obeys `drop`, `reject`, `return` and `goto`. For that it decodes the connection states of iptables, which it had taken as always met. If the packet does not reach the end of the chain, the notice's commands insert their rules instead of appending them.
 
-**Still open.** A rule that drops, or returns under a condition, is still skipped. The evaluation takes every iptables match of a connection state as met, so obeying such rules would report the usual drop of invalid packets. That was not attempted. The expected failure is `TestAcceptAfterAMatchingDropCausesANotice`.
+A rule that drops counts only if it applies to every sampled address of the block. Operators block single containers on purpose, and a notice raises an alert. For the same reason a drop under an unknown condition, such as a blocklist in an ipset, causes no notice.
 
-**Test.** `TestAcceptAfterAnUnconditionalReturnCausesANotice`.
+**Tests.** `TestAcceptAfterAnUnconditionalReturnCausesANotice`, `TestAcceptAfterAMatchingDropCausesANotice`, and those in `verdict_test.go`, which also run each notice's commands.
 
-**Cost.** None.
+**Cost.** None was measurable: 20,000 rules that drop took 0.67 to 0.70 s, and 0.68 to 0.80 s before.

@@ -1,7 +1,6 @@
 package firewall
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"os/exec"
@@ -9,17 +8,23 @@ import (
 	"testing"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
+var uplinkTopology = Topology{Uplinks: []Interface{{Name: "uplink"}}}
+
 func countPolicyNotices(t *testing.T, rules Firewall, rule string) int {
+	return len(listPolicyNotices(t, rules, rule))
+}
+
+func listPolicyNotices(t *testing.T, rules Firewall, rule string) []string {
 	runNft(t, "flush ruleset; add table inet site { chain routed { type filter hook forward priority 0; policy drop; ct state established accept; "+rule+"; }; }")
-	return len(rules.ExplainDroppingPolicies(testBlocks, Topology{Uplinks: []Interface{{Name: "uplink"}}}))
+	return rules.ExplainDroppingPolicies(testBlocks, uplinkTopology)
 }
 
 func TestDroppingPolicyIsEvaluatedInBothDirectionsOfTheUplink(t *testing.T) {
@@ -93,11 +98,7 @@ func TestDroppingPolicyIsEvaluatedForTheMarksOfIptables(t *testing.T) {
 }
 
 func TestConditionThatEveryPacketMeetsCausesNoNotice(t *testing.T) {
-	var violation error
-	if countPolicyNotices(t, openIsolated(t), "ip saddr 10.32.0.0/12 ip ttl > 0 accept") > 0 {
-		violation = errors.New("a test of the time to live causes a notice")
-	}
-	knownbug.ExpectFailure(t, "N190", violation)
+	require.Zero(t, countPolicyNotices(t, openIsolated(t), "ip saddr 10.32.0.0/12 ip ttl > 0 accept"))
 }
 
 // addLargeSet adds the set large, with 10,000 addresses outside testBlocks, to the table site.
@@ -123,7 +124,7 @@ func TestEvaluationReadsNoSetOfADroppingRuleAndNoLargeSet(t *testing.T) {
 	defer socket.Close()
 	table := newForeignTable(socket, nftables.Table{Family: nftables.TableFamilyINet, Name: "site"})
 	packet := samplePacket{family: families[0], address: testBlocks[0].Addr(), recordBoundary: func(_, _ []byte) {}}
-	require.True(t, packet.isAcceptedBy(table, "early"))
+	require.Equal(t, expr.VerdictAccept, packet.evaluateChain(table, "early"))
 	require.Zero(t, len(table.sets["large"].elements))
 	require.NotContains(t, table.sets, "small")
 }
@@ -133,11 +134,7 @@ func TestLargeSetThatAcceptsTheBlockCausesNoNotice(t *testing.T) {
 	addLargeSet(t)
 	runNft(t, `add element inet site large { 10.32.0.0/12 }
 		add table inet site { chain routed { type filter hook forward priority 0; policy drop; ip saddr @large accept; }; }`)
-	var violation error
-	if len(rules.ExplainDroppingPolicies(testBlocks, Topology{})) > 0 {
-		violation = errors.New("a large set that contains the block causes a notice")
-	}
-	knownbug.ExpectFailure(t, "N190", violation)
+	require.Empty(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}))
 }
 
 // Some versions of Docker end the chain DOCKER-USER with such a rule, and an appended rule follows it.
@@ -150,9 +147,5 @@ func TestAcceptAfterAnUnconditionalReturnCausesANotice(t *testing.T) {
 }
 
 func TestAcceptAfterAMatchingDropCausesANotice(t *testing.T) {
-	var violation error
-	if countPolicyNotices(t, openIsolated(t), "ip saddr 10.0.0.0/8 drop; accept") == 0 {
-		violation = errors.New("an unreachable rule ends the notice")
-	}
-	knownbug.ExpectFailure(t, "N283", violation)
+	require.Equal(t, 1, countPolicyNotices(t, openIsolated(t), "ip saddr 10.0.0.0/8 drop; accept"))
 }

@@ -20,8 +20,8 @@ const socketBufferBytes = 4 << 20
 type family struct {
 	tableFamily nftables.TableFamily
 	// The offsets are those of the fields of the IP header.
-	addressBytes, protocolOffset, sourceOffset, destinationOffset uint32
-	nextHopKey                                                    expr.RtKey
+	addressBytes, timeToLiveOffset, protocolOffset, sourceOffset, destinationOffset uint32
+	nextHopKey                                                                      expr.RtKey
 	// multicast includes the broadcast address.
 	multicast []netip.Prefix
 	// keyword names the family in nft, and program is its iptables.
@@ -29,8 +29,8 @@ type family struct {
 }
 
 var families = []family{
-	{nftables.TableFamilyIPv4, net.IPv4len, 9, 12, 16, expr.RtNexthop4, []netip.Prefix{netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("255.255.255.255/32")}, "ip", "iptables"},
-	{nftables.TableFamilyIPv6, net.IPv6len, 6, 8, 24, expr.RtNexthop6, []netip.Prefix{netip.MustParsePrefix("ff00::/8")}, "ip6", "ip6tables"},
+	{nftables.TableFamilyIPv4, net.IPv4len, 8, 9, 12, 16, expr.RtNexthop4, []netip.Prefix{netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("255.255.255.255/32")}, "ip", "iptables"},
+	{nftables.TableFamilyIPv6, net.IPv6len, 7, 6, 8, 24, expr.RtNexthop6, []netip.Prefix{netip.MustParsePrefix("ff00::/8")}, "ip6", "ip6tables"},
 }
 
 func (f family) selectPrefixes(prefixes []netip.Prefix) []netip.Prefix {

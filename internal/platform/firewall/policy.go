@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
@@ -18,12 +19,17 @@ type Topology struct {
 	Uplinks []Interface
 	// BridgeByBlock has the blocks whose local containers are on a bridge. The others use veth interfaces.
 	BridgeByBlock map[netip.Prefix]Interface
+	// HasRoutedContainer, unless nil, reports whether a block of BridgeByBlock also has a container behind a veth interface.
+	HasRoutedContainer func(block netip.Prefix) bool
 	// Unrouted holds the prefixes from which no container gets an address.
 	Unrouted []netip.Prefix
 }
 
+// No real interface has a name with a slash, but veth/ matches the wildcard veth*.
+var anyVeth, unknownUplink = Interface{Name: "veth/"}, Interface{Name: "/"}
+
 // ExplainDroppingPolicies describes, with its remedy, each forward chain whose policy
-// is to drop and which has no rule that accepts the traffic of one of blocks.
+// is to drop and which does not accept the traffic of one of blocks.
 func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topology) (explanations []string) {
 	socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
@@ -42,8 +48,8 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topolo
 				continue
 			}
 			for _, block := range ipFamily.selectPrefixes(blocks) {
-				if ipFamily.dropsBlock(path, block, topology) {
-					explanations = append(explanations, ipFamily.explainPolicy(candidate, block))
+				if drop := ipFamily.findBlockDrop(path, block, topology); drop != nil {
+					explanations = append(explanations, ipFamily.explainDrop(candidate, block, drop))
 					break
 				}
 			}
@@ -70,48 +76,67 @@ func (f family) sortForwardingPath(chains []*nftables.Chain) []*nftables.Chain {
 	return path
 }
 
-// dropsBlock reports whether the last chain of path drops a packet of block. The earlier ones can mark it.
-// It evaluates the first and last address of block, and those at which the result of a comparison can change.
-func (f family) dropsBlock(path []baseChain, block netip.Prefix, topology Topology) bool {
-	samples := addressSamples{block: block, unrouted: topology.Unrouted, isSampled: map[*foreignSet]bool{}}
-	samples.addAddress(block.Addr())
-	samples.addAddress(netipx.PrefixLastIP(block))
-	// The evaluation appends to samples.
-	for index := 0; ; index++ {
-		if index == len(samples.addresses) {
-			return false
-		}
-		for _, packet := range f.listSamplePackets(block, topology) {
-			packet.address, packet.recordBoundary = samples.addresses[index], samples.addBoundaries
-			isAccepted := false
-			for _, current := range path {
-				packet.visitedChainCount = 0
-				isAccepted = packet.isAcceptedBy(current.table, current.name)
-			}
-			if !isAccepted {
-				return true
-			}
-		}
-		for _, current := range path {
-			samples.addSetBoundaries(current.table)
-		}
-	}
+// packetDrop describes why a base chain does not accept a packet.
+type packetDrop struct {
+	// verdict is the result of evaluateChain.
+	verdict     expr.VerdictKind
+	isUncertain bool
 }
 
-// listSamplePackets covers TCP and UDP in both directions of each uplink.
-func (f family) listSamplePackets(block netip.Prefix, topology Topology) (packets []samplePacket) {
-	// No real interface has a name with a slash, but veth/ matches the wildcard veth*.
-	local, uplinks := cmp.Or(topology.BridgeByBlock[block], Interface{Name: "veth/"}), topology.Uplinks
-	if len(uplinks) == 0 {
-		uplinks = []Interface{{Name: "/"}}
+// findBlockDrop returns nil if the last chain of path accepts the traffic of every kind of container that block has.
+func (f family) findBlockDrop(path []baseChain, block netip.Prefix, topology Topology) *packetDrop {
+	bridge, hasBridge := topology.BridgeByBlock[block]
+	drop := findDrop(path, block, topology.Unrouted, f.listSamplePackets(cmp.Or(bridge, anyVeth), topology.Uplinks))
+	if drop != nil || !hasBridge || topology.HasRoutedContainer == nil {
+		return drop
 	}
-	for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
-		for _, uplink := range uplinks {
-			packets = append(packets, samplePacket{family: f, input: local, output: uplink, protocol: protocol})
-			// Without an uplink, only outbound connections are known to exist.
-			if len(topology.Uplinks) > 0 {
-				packets = append(packets, samplePacket{family: f, input: uplink, output: local, isInbound: true, protocol: protocol})
+	// HasRoutedContainer is last, because it reads every route.
+	if drop = findDrop(path, block, topology.Unrouted, f.listSamplePackets(anyVeth, topology.Uplinks)); drop != nil && topology.HasRoutedContainer(block) {
+		return drop
+	}
+	return nil
+}
+
+// findDrop evaluates packets with the ends of block, and with each address at which the result of a comparison can change.
+// A rule that drops counts only if it applies to all of them, since operators block single containers on purpose.
+func findDrop(path []baseChain, block netip.Prefix, unrouted []netip.Prefix, packets []samplePacket) (uncertainDrop *packetDrop) {
+	samples := addressSamples{block: block, unrouted: unrouted, isSampled: map[*foreignSet]bool{}}
+	// A rule may single out the network, the gateway and the broadcast address.
+	for _, address := range []netip.Addr{block.Addr().Next().Next(), block.Addr(), netipx.PrefixLastIP(block)} {
+		samples.addAddress(address)
+	}
+	for _, template := range packets {
+		// The evaluation appends to samples.
+		for index := 0; index != len(samples.addresses); index++ {
+			packet := template
+			packet.address, packet.recordBoundary = samples.addresses[index], samples.addBoundaries
+			verdict := packet.evaluatePath(path)
+			for _, current := range path {
+				samples.addSetBoundaries(current.table)
 			}
+			template.skipsRefusals = verdict != expr.VerdictDrop
+			switch {
+			case verdict == expr.VerdictAccept, verdict == expr.VerdictDrop && index+1 < len(samples.addresses):
+			case packet.isUncertain:
+				uncertainDrop = &packetDrop{verdict, true}
+			default:
+				return &packetDrop{verdict: verdict}
+			}
+		}
+	}
+	return uncertainDrop
+}
+
+// listSamplePackets covers TCP and UDP in both directions between local and each of uplinks.
+func (f family) listSamplePackets(local Interface, uplinks []Interface) (packets []samplePacket) {
+	for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+		// Without an uplink, only outbound connections are known to exist.
+		if len(uplinks) == 0 {
+			packets = append(packets, samplePacket{family: f, input: local, output: unknownUplink, protocol: protocol})
+		}
+		for _, uplink := range uplinks {
+			packets = append(packets, samplePacket{family: f, input: local, output: uplink, protocol: protocol},
+				samplePacket{family: f, input: uplink, output: local, isInbound: true, protocol: protocol})
 		}
 	}
 	return packets
@@ -122,16 +147,28 @@ func isDroppingForwardChain(candidate *nftables.Chain) bool {
 	return isBaseChain && *candidate.Hooknum == *nftables.ChainHookForward && *candidate.Policy == nftables.ChainPolicyDrop
 }
 
-func (f family) explainPolicy(dropping *nftables.Chain, block netip.Prefix) string {
+func (f family) explainDrop(dropping *nftables.Chain, block netip.Prefix, drop *packetDrop) string {
+	option, command := "-A", "add"
+	if drop.verdict != expr.VerdictContinue {
+		// The packet would not reach an appended rule.
+		option, command = "-I", "insert"
+	}
 	name := f.program + " chain FORWARD"
-	remedy := fmt.Sprintf("%[1]s -A FORWARD -s %[2]s -j ACCEPT && %[1]s -A FORWARD -d %[2]s -j ACCEPT", f.program, block)
+	remedy := fmt.Sprintf("%[1]s %[2]s FORWARD -s %[3]s -j ACCEPT && %[1]s %[2]s FORWARD -d %[3]s -j ACCEPT", f.program, option, block)
 	path := f.keyword + " " + dropping.Table.Name + " " + dropping.Name
 	if dropping.Table.Family == nftables.TableFamilyINet {
 		path = "inet " + dropping.Table.Name + " " + dropping.Name
 	}
 	if path != f.keyword+" filter FORWARD" {
 		name = "nftables chain " + path
-		remedy = fmt.Sprintf("nft add rule %[1]s %[2]s saddr %[3]s accept && nft add rule %[1]s %[2]s daddr %[3]s accept", path, f.keyword, block)
+		remedy = fmt.Sprintf("nft %[1]s rule %[2]s %[3]s saddr %[4]s accept && nft %[1]s rule %[2]s %[3]s daddr %[4]s accept", command, path, f.keyword, block)
 	}
-	return fmt.Sprintf("the policy of the %s drops the traffic of containers in %s; run `%s`, and add those rules to the firewall's configuration", name, block, remedy)
+	cause, action := "the policy of the "+name, fmt.Sprintf("run `%s`, and add those rules to the firewall's configuration", remedy)
+	if drop.verdict == expr.VerdictDrop {
+		cause, action = "a rule in or below the "+name, "change that rule, or "+action
+	}
+	if drop.isUncertain {
+		return fmt.Sprintf("%s may drop the traffic of containers in %s, depending on a condition that ringlet cannot evaluate; if that traffic fails, %s", cause, block, action)
+	}
+	return fmt.Sprintf("%s drops the traffic of containers in %s; %s", cause, block, action)
 }

@@ -3,6 +3,7 @@ package firewall
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/google/nftables"
@@ -13,11 +14,8 @@ import (
 	"ringlet/internal/platform/rtnetlink"
 )
 
-// Constants of linux/netfilter/nf_tables.h that package unix lacks.
-const (
-	concatenationAttribute, fieldLengthAttribute = 2, 1
-	catchAllFlag                                 = 2
-)
+// catchAllFlag is NFT_SET_ELEM_CATCHALL, which package unix lacks.
+const catchAllFlag = 2
 
 // maxSetElementCount limits the dump of a set, whose time grows with the square of its size. A range has two elements.
 const maxSetElementCount = 8192
@@ -27,8 +25,17 @@ const maxSetElementCount = 8192
 type foreignTable struct {
 	socket       *netlink.Conn
 	table        nftables.Table
-	rulesByChain map[string][][]expression
+	rulesByChain map[string][]foreignRule
 	sets         map[string]*foreignSet
+	// keyLengthBySet and lookups cache the queries of findElement.
+	keyLengthBySet map[string]int
+	lookups        map[lookupKey]lookupResult
+}
+
+type foreignRule struct {
+	expressions []expression
+	// isRefusal means that the rule drops or rejects.
+	isRefusal bool
 }
 
 type expression struct {
@@ -41,86 +48,81 @@ func (e expression) hasVerdict(kind expr.VerdictKind) bool {
 	return e.name == "immediate" && verdict != nil && expr.VerdictKind(int32(findInteger(verdict, unix.NFTA_VERDICT_CODE))) == kind
 }
 
-// isRefusal reports whether e drops or rejects the packet.
-func (e expression) isRefusal() bool { return e.name == "reject" || e.hasVerdict(expr.VerdictDrop) }
-
-// isUnconditionalReturn reports whether no packet reaches the rules after rule.
-func isUnconditionalReturn(rule []expression) bool {
-	index := slices.IndexFunc(rule, func(next expression) bool { return next.name != "counter" && next.name != "log" })
-	return index >= 0 && rule[index].hasVerdict(expr.VerdictReturn)
+// getTargetName returns "" unless e is a target of iptables.
+func (e expression) getTargetName() string {
+	if e.name != "target" {
+		return ""
+	}
+	return unix.ByteSliceToString(e.data.Find(unix.NFTA_TARGET_NAME))
 }
 
-type foreignSet struct {
-	isInterval bool
-	// fieldLengths has the padded lengths of a concatenated key.
-	fieldLengths []int
-	elements     []setElement
+func (e expression) isRefusal() bool {
+	return e.name == "reject" || e.hasVerdict(expr.VerdictDrop) || e.getTargetName() == "REJECT"
 }
+
+func (e expression) isVerdictMap() bool {
+	return e.name == "lookup" && e.data.Find(unix.NFTA_LOOKUP_DREG) != nil && findInteger(e.data, unix.NFTA_LOOKUP_DREG) == unix.NFT_REG_VERDICT
+}
+
+// foreignSet holds the elements from which sample addresses are taken.
+type foreignSet struct{ elements []setElement }
 
 type setElement struct {
-	flags uint32
 	// lastKey is nil unless the element is a range of a concatenated key.
 	key, lastKey []byte
 	// data is that of a map.
 	data rtnetlink.Attributes
 }
 
+type lookupKey struct{ setName, key string }
+
+type lookupResult struct {
+	element *setElement
+	isKnown bool
+}
+
 func newForeignTable(socket *netlink.Conn, table nftables.Table) *foreignTable {
-	return &foreignTable{socket, table, map[string][][]expression{}, map[string]*foreignSet{}}
+	return &foreignTable{socket, table, map[string][]foreignRule{}, map[string]*foreignSet{}, map[string]int{}, map[lookupKey]lookupResult{}}
 }
 
 func (t *foreignTable) newHeader() rtnetlink.Attributes {
 	return rtnetlink.Attributes{byte(t.table.Family), unix.NFNETLINK_V0, 0, 0}
 }
 
-// queryObjects returns nothing if the object name is gone. Every kind of request has the table's name as its first attribute.
-func (t *foreignTable) queryObjects(kind netlink.HeaderType, flags netlink.HeaderFlags, nameAttribute uint16, name string) (replies []rtnetlink.Attributes) {
+// queryObjects fails with ENOENT if the object is gone. Every kind of request has the table's name as its first attribute.
+func (t *foreignTable) queryObjects(kind netlink.HeaderType, flags netlink.HeaderFlags, selector rtnetlink.Attributes) (replies []rtnetlink.Attributes, _ error) {
 	header := t.newHeader()
-	messages, _ := t.socket.Execute(netlink.Message{
+	messages, err := t.socket.Execute(netlink.Message{
 		Header: netlink.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | kind, Flags: netlink.Request | flags},
-		Data:   header.AddString(unix.NFTA_RULE_TABLE, t.table.Name).AddString(nameAttribute, name),
+		Data:   append(header.AddString(unix.NFTA_RULE_TABLE, t.table.Name), selector...),
 	})
 	for _, message := range messages {
 		replies = append(replies, message.Data[len(header):])
 	}
-	return replies
+	return replies, err
 }
 
-func (t *foreignTable) getRules(chainName string) [][]expression {
+func (t *foreignTable) getRules(chainName string) []foreignRule {
 	rules, isListed := t.rulesByChain[chainName]
 	if !isListed {
-		for _, reply := range t.queryObjects(unix.NFT_MSG_GETRULE, netlink.Dump, unix.NFTA_RULE_CHAIN, chainName) {
-			var rule []expression
+		replies, _ := t.queryObjects(unix.NFT_MSG_GETRULE, netlink.Dump, rtnetlink.Attributes{}.AddString(unix.NFTA_RULE_CHAIN, chainName)) // The chain may be gone.
+		for _, reply := range replies {
+			var expressions []expression
 			for _, encoded := range splitList(reply.Find(unix.NFTA_RULE_EXPRESSIONS)) {
-				rule = append(rule, expression{unix.ByteSliceToString(encoded.Find(unix.NFTA_EXPR_NAME)), encoded.Find(unix.NFTA_EXPR_DATA)})
+				expressions = append(expressions, expression{unix.ByteSliceToString(encoded.Find(unix.NFTA_EXPR_NAME)), encoded.Find(unix.NFTA_EXPR_DATA)})
 			}
-			if isUnconditionalReturn(rule) {
-				break
-			}
-			// Such a rule accepts nothing, so its sets need no dump.
-			if !slices.ContainsFunc(rule, expression.isRefusal) {
-				rules = append(rules, rule)
-			}
+			rules = append(rules, foreignRule{expressions, slices.ContainsFunc(expressions, expression.isRefusal)})
 		}
 		t.rulesByChain[chainName] = rules
 	}
 	return rules
 }
 
-func (t *foreignTable) getSet(name string) *foreignSet {
-	if t.sets[name] != nil {
-		return t.sets[name]
+// loadSet adds the set name to t.sets.
+func (t *foreignTable) loadSet(name string) {
+	if t.sets[name] == nil {
+		t.sets[name] = &foreignSet{t.listElements(name)}
 	}
-	set := &foreignSet{}
-	for _, reply := range t.queryObjects(unix.NFT_MSG_GETSET, 0, unix.NFTA_SET_NAME, name) {
-		set.isInterval = findInteger(reply, unix.NFTA_SET_FLAGS)&unix.NFT_SET_INTERVAL != 0
-		for _, field := range splitList(reply.Find(unix.NFTA_SET_DESC).Find(concatenationAttribute)) {
-			set.fieldLengths = append(set.fieldLengths, padToRegister(int(findInteger(field, fieldLengthAttribute))))
-		}
-	}
-	set.elements = t.listElements(name)
-	t.sets[name] = set
-	return set
 }
 
 // listElements returns nothing for a set of over maxSetElementCount elements, which usually lists public networks.
@@ -137,13 +139,7 @@ func (t *foreignTable) listElements(setName string) (elements []setElement) {
 		Kind: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETSETELEM, Flags: unix.NLM_F_DUMP, IsComplete: isTooLarge,
 		Payload: header.AddString(unix.NFTA_SET_ELEM_LIST_TABLE, t.table.Name).AddString(unix.NFTA_SET_ELEM_LIST_SET, setName),
 		Visit: func(payload []byte) {
-			reply := rtnetlink.Attributes(bytes.Clone(payload[len(header):]))
-			for _, encoded := range splitList(reply.Find(unix.NFTA_SET_ELEM_LIST_ELEMENTS)) {
-				elements = append(elements, setElement{
-					flags: findInteger(encoded, unix.NFTA_SET_ELEM_FLAGS), data: encoded.Find(unix.NFTA_SET_ELEM_DATA),
-					key: findValue(encoded, unix.NFTA_SET_ELEM_KEY), lastKey: findValue(encoded, nftables.NFTA_SET_ELEM_KEY_END),
-				})
-			}
+			elements = append(elements, decodeElements(bytes.Clone(payload[len(header):]))...)
 		},
 	})
 	if isTooLarge() {
@@ -152,39 +148,54 @@ func (t *foreignTable) listElements(setName string) (elements []setElement) {
 	return elements
 }
 
-// findElement returns the element that has the start of key, or nil.
-func (s *foreignSet) findElement(key []byte) (found *setElement) {
-	// preceding is the last start or end of an interval up to key. A start follows an equal end.
-	var preceding *setElement
-	for index := range s.elements {
-		switch element := &s.elements[index]; {
-		case element.flags&catchAllFlag != 0:
-			found = element
-		case len(element.key) > len(key):
-		case s.isInterval && len(s.fieldLengths) < 2:
-			isAfter := preceding == nil || bytes.Compare(element.key, preceding.key) > 0 || (bytes.Equal(element.key, preceding.key) && !element.isEnd())
-			if isAfter && bytes.Compare(element.key, key[:len(element.key)]) <= 0 {
-				preceding = element
-			}
-		case bytes.HasPrefix(key, element.key) || s.isInRange(element, key):
-			return element
-		}
+func decodeElements(reply rtnetlink.Attributes) (elements []setElement) {
+	for _, encoded := range splitList(reply.Find(unix.NFTA_SET_ELEM_LIST_ELEMENTS)) {
+		elements = append(elements, setElement{
+			key: findValue(encoded, unix.NFTA_SET_ELEM_KEY), lastKey: findValue(encoded, nftables.NFTA_SET_ELEM_KEY_END), data: encoded.Find(unix.NFTA_SET_ELEM_DATA),
+		})
 	}
-	if preceding != nil && !preceding.isEnd() {
-		return preceding
-	}
-	return found
+	return elements
 }
 
-func (e *setElement) isEnd() bool { return e.flags&unix.NFT_SET_ELEM_INTERVAL_END != 0 }
+// findElement asks the kernel for the element of setName that has the start of registers, so it needs no dump. It returns nil if there is none.
+func (t *foreignTable) findElement(setName string, registers []byte) (_ *setElement, isKnown bool) {
+	key := registers[:min(t.getKeyLength(setName), len(registers))]
+	result, isCached := t.lookups[lookupKey{setName, string(key)}]
+	if !isCached {
+		element, err := t.queryElement(setName, rtnetlink.Attributes{}.Add(unix.NLA_F_NESTED|unix.NFTA_SET_ELEM_KEY, rtnetlink.Attributes{}.Add(unix.NFTA_DATA_VALUE, key)))
+		if errors.Is(err, unix.ENOENT) {
+			// A kernel without catch-all elements refuses the flag.
+			element, _ = t.queryElement(setName, rtnetlink.Attributes{}.Add(unix.NFTA_SET_ELEM_FLAGS, binary.BigEndian.AppendUint32(nil, catchAllFlag)))
+			err = nil
+		}
+		result = lookupResult{element, err == nil}
+		t.lookups[lookupKey{setName, string(key)}] = result
+	}
+	return result.element, result.isKnown
+}
 
-func (s *foreignSet) isInRange(element *setElement, key []byte) bool {
-	start := 0
-	return element.lastKey != nil && !slices.ContainsFunc(s.fieldLengths, func(length int) bool {
-		from, to := min(start, len(element.key)), min(start+length, len(element.key))
-		start += length
-		return bytes.Compare(key[from:to], element.key[from:to]) < 0 || bytes.Compare(key[from:to], element.lastKey[from:to]) > 0
-	})
+func (t *foreignTable) getKeyLength(setName string) int {
+	length, isCached := t.keyLengthBySet[setName]
+	if !isCached {
+		replies, _ := t.queryObjects(unix.NFT_MSG_GETSET, 0, rtnetlink.Attributes{}.AddString(unix.NFTA_SET_NAME, setName)) // The set may be gone.
+		for _, reply := range replies {
+			length = int(findInteger(reply, unix.NFTA_SET_KEY_LEN))
+		}
+		t.keyLengthBySet[setName] = length
+	}
+	return length
+}
+
+func (t *foreignTable) queryElement(setName string, element rtnetlink.Attributes) (*setElement, error) {
+	list := rtnetlink.Attributes{}.Add(unix.NLA_F_NESTED|unix.NFTA_LIST_ELEM, element)
+	replies, err := t.queryObjects(unix.NFT_MSG_GETSETELEM, 0,
+		rtnetlink.Attributes{}.AddString(unix.NFTA_SET_ELEM_LIST_SET, setName).Add(unix.NLA_F_NESTED|unix.NFTA_SET_ELEM_LIST_ELEMENTS, list))
+	for _, reply := range replies {
+		if elements := decodeElements(reply); len(elements) > 0 {
+			return &elements[0], nil
+		}
+	}
+	return nil, err
 }
 
 func splitList(list rtnetlink.Attributes) (elements []rtnetlink.Attributes) {

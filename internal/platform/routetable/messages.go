@@ -89,7 +89,10 @@ func parseRoute(payload []byte) kernelRoute {
 // isDeviceRoute selects the routes to a network without a gateway. It excludes
 // this package's routes, and the routes that each container's veth brings.
 func (r kernelRoute) isDeviceRoute() bool {
-	isDirect := r.routeType == unix.RTN_UNICAST && !r.Gateway.IsValid() && r.DeviceIndex != 0
-	isNetwork := r.Prefix.IsValid() && !r.Prefix.IsSingleIP() && !r.Prefix.Addr().IsLinkLocalUnicast()
-	return isDirect && isNetwork && r.protocol != Protocol && r.table == unix.RT_TABLE_MAIN
+	return r.isDirect() && r.Prefix.IsValid() && !r.Prefix.IsSingleIP() && !r.Prefix.Addr().IsLinkLocalUnicast()
+}
+
+// isDirect selects the routes without a gateway that other programs have in the main table.
+func (r kernelRoute) isDirect() bool {
+	return r.routeType == unix.RTN_UNICAST && !r.Gateway.IsValid() && r.DeviceIndex != 0 && r.protocol != Protocol && r.table == unix.RT_TABLE_MAIN
 }

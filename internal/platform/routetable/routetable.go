@@ -136,18 +136,24 @@ func (t *Table) RestoreRoutes(prefixes []netip.Prefix) error {
 	return err
 }
 
+func (t *Table) visitRoutes(visit func(kernelRoute)) error {
+	return t.socket.Send(rtnetlink.Request{
+		Kind: unix.RTM_GETROUTE, Flags: unix.NLM_F_DUMP, Payload: make([]byte, unix.SizeofRtMsg), Visit: func(payload []byte) { visit(parseRoute(payload)) },
+	})
+}
+
 // Reload reads the installed routes and the connected networks from the kernel.
 func (t *Table) Reload() error {
 	installed := t.installed[:0]
 	var networks []network
-	err := t.socket.Send(rtnetlink.Request{Kind: unix.RTM_GETROUTE, Flags: unix.NLM_F_DUMP, Payload: make([]byte, unix.SizeofRtMsg), Visit: func(payload []byte) {
-		switch route := parseRoute(payload); {
+	err := t.visitRoutes(func(route kernelRoute) {
+		switch {
 		case route.protocol == Protocol && route.Prefix.IsValid() && route.metric == route.getMetric() && route.table == route.getTable():
 			installed = append(installed, route.Route)
 		case route.isDeviceRoute():
 			networks = append(networks, network{route.Prefix, route.DeviceIndex, route.protocol != unix.RTPROT_KERNEL})
 		}
-	}})
+	})
 	if err != nil {
 		t.installed = nil
 		return fmt.Errorf("list the kernel's routes: %w", err)

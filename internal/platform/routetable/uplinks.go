@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,21 @@ func (t *Table) FindActiveBridge(prefix netip.Prefix) (_ Interface, found bool) 
 		}
 	}
 	return Interface{}, false
+}
+
+// HasRoutedContainer reports whether a single address of prefix has a route through a container's veth interface.
+func (t *Table) HasRoutedContainer(prefix netip.Prefix) bool {
+	var deviceIndexes []int
+	// A partial list is still useful.
+	_ = t.visitRoutes(func(route kernelRoute) {
+		if route.isDirect() && route.Prefix.IsSingleIP() && prefix.Contains(route.Prefix.Addr()) {
+			deviceIndexes = append(deviceIndexes, route.DeviceIndex)
+		}
+	})
+	return slices.ContainsFunc(deviceIndexes, func(index int) bool {
+		link, err := t.handle.LinkByIndex(index)
+		return err == nil && strings.HasPrefix(link.Attrs().Name, "veth")
+	})
 }
 
 // ListUplinks returns the interfaces on which the kernel sends one of destinations to a gateway, sorted by index.

@@ -131,7 +131,7 @@ func (f *forwarder) updateFirewall() error {
 }
 
 func (f *forwarder) describeTopology() firewall.Topology {
-	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, Unrouted: f.foreign.Unrouted}
+	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, HasRoutedContainer: f.table.HasRoutedContainer, Unrouted: f.foreign.Unrouted}
 	for _, uplink := range f.uplinks {
 		topology.Uplinks = append(topology.Uplinks, firewall.Interface(uplink))
 	}

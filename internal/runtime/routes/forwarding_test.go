@@ -85,9 +85,5 @@ func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
 }
 
 func TestPolicyThatDropsRoutedContainersBesideABridgeCausesAProblem(t *testing.T) {
-	var violation error
-	if len(listProblemsOfBridgePolicy(t, "ip link add veth1 up type veth peer name eth1; ip link set eth1 up; ip route add 10.32.0.9/32 dev veth1")) == 0 {
-		violation = errors.New("no problem is reported, although the policy drops the traffic of veth1")
-	}
-	knownbug.ExpectFailure(t, "N223", violation)
+	require.Len(t, listProblemsOfBridgePolicy(t, "ip link add veth1 up type veth peer name eth1; ip link set eth1 up; ip route add 10.32.0.9/32 dev veth1"), 1)
 }
