@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/prerequisite"
 )
 
 func TestRolledBackPodReturnsTheNodeToItsReadyPredecessor(t *testing.T) {
@@ -23,4 +25,18 @@ func TestRolledBackPodReturnsTheNodeToItsReadyPredecessor(t *testing.T) {
 	// As in yieldToSuccessor, the predecessor waits for the lock without requesting it.
 	require.True(t, predecessor.yieldLock(t.Context(), time.Minute), "the deleted pod did not release the lock")
 	assert.Eventually(t, hasStopped.Load, time.Minute, tickInterval)
+}
+
+// The third pod stands for the previous one, which has the lock after `offline` or a restart of its container.
+func TestUnreadyPodRequestsTheLockAgainAfterYieldingIt(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.startPod(podSpec{}).waitUntilReady(t)
+	next := node.startPod(podSpec{configure: func(o *options) { o.minReadyDuration, o.networkConfigFile = time.Hour, node.directory+"/next.conflist" }})
+	require.Eventually(t, func() bool { return readFile(next.options.networkConfigFile) != "" }, time.Minute, tickInterval)
+	previous.stop()
+	restarted := node.startPod(podSpec{}).waitUntilReady(t)
+	restarted.waitForLog(t, "has taken over")
+	node.waitForAllocation()
 }

@@ -17,7 +17,7 @@ type successors struct {
 
 func (s *successors) addPod(isReady bool) { s.hasPod, s.hasReadyPod = true, s.hasReadyPod || isReady }
 
-// findSuccessors returns errNotPermitted only after an uninstallation.
+// findSuccessors returns errNotPermitted after an uninstallation, or from an API server that is starting.
 func (a *agent) findSuccessors(ctx context.Context, server *apiServer) (found successors, _ error) {
 	pods, err := server.listPods(ctx, a.options.nodeName)
 	if errors.Is(err, errNotPermitted) {

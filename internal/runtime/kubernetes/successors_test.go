@@ -3,10 +3,13 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -79,5 +82,38 @@ func TestDeletedPodStopsWhenItsGracePeriodIsShortened(t *testing.T) {
 		local.waitForSuccessor(ctx, local.server)
 		require.Equal(t, keepsServing, ctx.Err() != nil, deadline)
 		cancel()
+	}
+}
+
+// A starting API server answers 403 until it has read the RoleBindings.
+func TestDeletedPodStopsOnlyAfterALastingDenial(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		// The requests after the first one are forbidden, up to deniedCount.
+		deniedCount  int
+		keepsServing bool
+	}{
+		"restart of the API server": {deniedCount: 2 * absentSuccessorCheckCount, keepsServing: true},
+		"uninstallation":            {deniedCount: math.MaxInt},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			var requestCount atomic.Int64
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				if index := int(requestCount.Add(1)) - 1; index > test.deniedCount {
+					cancel()
+				} else if index > 0 {
+					writer.WriteHeader(http.StatusForbidden)
+				}
+				fmt.Fprint(writer, `{"items": [{"metadata": {"name": "next"}}]}`)
+			}))
+			defer server.Close()
+			local := newAgent(t, newFakeAPIServer())
+			local.server.url, local.options.podName = server.URL, "previous"
+			local.waitForSuccessor(ctx, local.server)
+			require.Equal(t, test.keepsServing, ctx.Err() != nil)
+		})
 	}
 }

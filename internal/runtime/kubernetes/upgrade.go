@@ -52,11 +52,15 @@ func (a *agent) replaceDaemon(ctx context.Context) {
 // yieldToSuccessor returns once this pod has the lock again, or ctx has ended. It requests the
 // lock if no daemon answers, since an agent of commit cc51cfe keeps it although its daemon fails.
 //
-// The pod stays ready. Otherwise the DaemonSet controller would delete it and continue the rollout.
+// A ready pod stays ready. Otherwise the DaemonSet controller would delete it and continue the rollout.
+// A pod that was never ready may have yielded to its predecessor, which ends only after this pod is ready, so it retries.
 func (a *agent) yieldToSuccessor(ctx context.Context) {
 	a.logger.Info("another pod or command has taken over")
 	for answerTime := time.Now(); !a.lock.yieldLock(ctx, checkInterval) && ctx.Err() == nil; {
-		if _, err := a.getStatus(ctx); err == nil || api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory) {
+		if _, err := a.getStatus(ctx); err == nil && !a.hasBeenReady {
+			a.retryUpgrade(ctx, errors.New("another pod took over before this one was ready"))
+			return
+		} else if err == nil || api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory) {
 			answerTime = time.Now()
 		} else if time.Since(answerTime) > successorTimeout && a.lock.takeOver(ctx, checkInterval) == nil {
 			a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())
@@ -102,6 +106,11 @@ func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime tim
 	if !sleepFor(ctx, restartDelay) || a.lock.tryAcquire() {
 		return
 	}
+	a.retryUpgrade(ctx, cause)
+}
+
+// retryUpgrade leaves the lock to another pod until the next attempt is due, and ends like acquireLock.
+func (a *agent) retryUpgrade(ctx context.Context, cause error) {
 	if !a.lock.yieldLock(ctx, a.recordFailedUpgrade(cause)) {
 		a.acquireLock(ctx)
 	}
