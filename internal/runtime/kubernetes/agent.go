@@ -96,7 +96,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		case a.lock.isRequested():
 			a.yieldToSuccessor(ctx)
 		case api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):
-			a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
+			a.withdrawDepartedNode()
 			sleepFor(ctx, tickInterval)
 		default:
 			if err := a.checkDataDisk(); err != nil {
@@ -111,6 +111,11 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		}
 	}
 	return nil
+}
+
+// withdrawDepartedNode makes the node and the pod unready after `leave`.
+func (a *agent) withdrawDepartedNode() {
+	a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
 }
 
 // prepareDaemon follows prepareSettings, and ends like acquireLock.

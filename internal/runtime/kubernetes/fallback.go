@@ -74,6 +74,8 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 			answerTime = time.Now()
 		}
 		switch variables := a.loadFallbackVariables(); {
+		case a.fallback == nil && api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):
+			a.withdrawDepartedNode()
 		case variables == nil || a.lock.isRequested():
 			a.stopFallback()
 		case a.fallback != nil && a.fallback.hasExited():

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -39,4 +40,19 @@ func TestUnreadyPodRequestsTheLockAgainAfterYieldingIt(t *testing.T) {
 	restarted := node.startPod(podSpec{}).waitUntilReady(t)
 	restarted.waitForLog(t, "has taken over")
 	node.waitForAllocation()
+}
+
+func TestNodeIsWithdrawnAfterItsFallbackHasLeft(t *testing.T) {
+	t.Parallel()
+	node := newNodeWithSavedRevision(t)
+	next := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("2")})
+	node.waitForAllocation()
+	require.FileExists(t, next.options.networkConfigFile)
+	// The only host cannot leave, so this command leaves the files as a departure does.
+	offline := newOfflineCommand(next.options)
+	offline.SetArgs([]string{"sh", "-ec", `rm -r "$0/state.log" "$1/mirror"; touch "$2"`,
+		next.options.dataDirectory, next.options.runtimeDirectory, api.GetLeftMarkerPath(next.options.dataDirectory)})
+	require.NoError(t, offline.ExecuteContext(t.Context()))
+	require.Eventually(t, func() bool { return readFile(next.options.networkConfigFile) == "" }, time.Minute, tickInterval)
+	next.waitForLog(t, errLeft.Error())
 }
