@@ -18,4 +18,6 @@
 
 **Third fix.** A model that read the code found that the UID came from a request with a timeout of one second, and that the guard was skipped without it. It is now the ServiceAccount's UID, which the pod's token names, so the API server need not answer. A node without a saved UID counts as unconfirmed, unless it has another ready pod. An unconfirmed node records nothing while any pod was last reported with ready containers, as on a node that is cut off. The test is `TestForeignNodeStaysUnreadyWithoutARecord`. The cost: if the record is empty during the first upgrade from a80d4a5, and a node has lost its old pod, that node waits until an upgraded member or the operator fills the record.
 
-**Still open.** If the record is empty and no pod's containers are reported as ready, a foreign node fills it. No fix is possible that keeps the promise that a new installation continues the nodes' cluster: there the node has the same state, token, record and pods, and must fill it. The expected failure is `TestForeignNodeStaysUnreadyWhileNoPodIsReady`.
+**Fourth fix.** A foreign node, or the founder among new nodes, still filled an empty record while no pod's containers were ready. An earlier proof called that unavoidable, but assumed that nothing else outlasts the record. Every agent that reads an ID now copies it, with the installation's UID, to the ConfigMap `ringlet-cluster-backup`, which Helm does not manage. An unconfirmed node fills an empty record with that ID instead of its own. The tests are `TestForeignNodeIsRefusedWhileEveryMemberRestarts`, `TestNewNodeRecordsNoSecondClusterWhileEveryMemberRestarts` and `TestMemberWritesTheBackupAfterARefusalOrADeletion`. It costs one request at each start of a pod, and the permission to write that ConfigMap.
+
+**Still open.** If no pod of this release has read an ID during this installation, and no pod is ready, the first node with a state fills the record. That takes a reinstallation without the record, or a first upgrade from a80d4a5 that empties it. No fix is possible that keeps the promise that a new installation continues the nodes' cluster: no object then names a cluster, so a foreign node and a rightful one read the same replies, and the rightful one must fill the record. The expected failure is `TestForeignNodeStaysUnreadyWhileNoPodIsReady`.

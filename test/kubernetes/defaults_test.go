@@ -30,6 +30,7 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 			expected := c.getRecordedClusterID()
 			c.installDefaultChart("--force-replace", "--server-side=false")
 			c.control.waitForOutput(expected, "kubectl", "--namespace", "kube-system", "get", "configmap", "ringlet-cluster", "--output", "yaml")
+			c.control.waitForOutput(expected, "kubectl", "--namespace", "kube-system", "get", "configmap", "ringlet-cluster-backup", "--output", "yaml")
 		}},
 		{"deletion during a halted rollout", c.checkDeletedPredecessor},
 		{"upgrade", func() {

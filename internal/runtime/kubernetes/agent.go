@@ -31,6 +31,8 @@ type agent struct {
 	wereSettingsReplaced bool
 	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
 	recordedID, joinedID string
+	// backedUpID is the argument of the last successful backUpRecord.
+	backedUpID string
 	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".
 	installationID, confirmedInstallationID string
 	// fallback is nil unless this pod runs the daemon of a previous one.

@@ -49,6 +49,7 @@ type fakeAPIServer struct {
 	// pods holds the items of every list of pods. A list without a field selector also has podsOfOtherNodes.
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
+	forbidsBackup          bool
 	serviceCIDR            string
 	throttledCount         atomic.Int32
 	// installationCount determines the UID in the token of a new agent.
@@ -112,6 +113,16 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		fmt.Fprintf(writer, `{"items": [%s]}`, f.pods)
 	case name == recordName && request.Method == http.MethodPatch && f.refusesRecord:
 		writer.WriteHeader(http.StatusServiceUnavailable)
+	case name == backupName && request.Method == http.MethodPatch && f.forbidsBackup:
+		writer.WriteHeader(http.StatusForbidden)
+	case name == backupName && request.Method == http.MethodPatch:
+		var applied dataObject
+		_ = json.NewDecoder(request.Body).Decode(&applied)
+		if f.data[name] == nil {
+			writer.WriteHeader(http.StatusCreated)
+		}
+		f.data[name] = applied.Data
+		_ = json.NewEncoder(writer).Encode(applied)
 	case f.data[name] == nil:
 		writer.WriteHeader(http.StatusNotFound)
 	default:

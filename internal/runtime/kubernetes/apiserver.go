@@ -233,12 +233,20 @@ func (s *apiServer) initializeField(ctx context.Context, resource, field, candid
 	return candidate, nil
 }
 
+// manifest is a complete object, for a server-side apply.
+type manifest map[string]any
+
+// applyObject creates or overwrites resource.
+func (s *apiServer) applyObject(ctx context.Context, resource string, object manifest) error {
+	return s.sendRequest(ctx, http.MethodPatch, s.formatNamespacedPath("/api/v1", resource+"?fieldManager=ringlet&force=true"), object, &struct{}{})
+}
+
 func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch, reply any) error {
 	// The kubelet replaces the token before it expires.
 	token, tokenErr := os.ReadFile(filepath.Join(s.options.tokenDirectory, "token"))
 	var body bytes.Buffer
 	if patch != nil {
-		_ = json.NewEncoder(&body).Encode(patch) // A dataObject always encodes.
+		_ = json.NewEncoder(&body).Encode(patch) // Strings always encode.
 	}
 	request, err := http.NewRequestWithContext(ctx, method, s.url+path, &body)
 	if err = errors.Join(tokenErr, err); err != nil {
@@ -246,6 +254,9 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch,
 	}
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	request.Header.Set("Content-Type", "application/merge-patch+json")
+	if _, isManifest := patch.(manifest); isManifest {
+		request.Header.Set("Content-Type", "application/apply-patch+yaml")
+	}
 	response, err := s.client.Do(request)
 	if err != nil {
 		return err
@@ -255,7 +266,7 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, patch,
 		s.retryTime = time.Now().Add(time.Duration(min(seconds, maxRetryAfterSeconds)) * time.Second)
 	}
 	switch response.StatusCode {
-	case http.StatusOK:
+	case http.StatusOK, http.StatusCreated:
 		return json.NewDecoder(response.Body).Decode(reply)
 	case http.StatusNotFound:
 		return fmt.Errorf("%s %s: %w", method, request.URL, errNotFound)

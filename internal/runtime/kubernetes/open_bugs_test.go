@@ -64,7 +64,7 @@ func TestFirstUpgradeOfASingleNodeHasAFallbackAfterAReboot(t *testing.T) {
 	knownbug.ExpectFailure(t, "N227", violation)
 }
 
-// The second pod stands for a member whose container has just restarted.
+// The second pod stands for a restarting member of commit a80d4a5, which writes no backup of the record.
 func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 	t.Parallel()
 	node := newNodeOfEarlierInstallation(t)

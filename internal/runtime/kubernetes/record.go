@@ -24,17 +24,25 @@ func (o *options) readMountedRecord() string {
 	return strings.TrimSpace(string(contents))
 }
 
-// initializeRecord updates a.recordedID. It first stores candidate if no ID is recorded.
+// initializeRecord updates a.recordedID. It first stores candidate, or the backup, if no ID is recorded.
 // A node that the record has contradicted stores nothing, and ignores an empty record.
 func (a *agent) initializeRecord(ctx context.Context, candidate string) error {
 	if a.contradictsRecord(a.joinedID) || a.isForeignCluster(candidate) {
 		candidate = ""
 	}
-	recorded, err := a.server.initializeField(ctx, "configmaps/"+a.options.recordName, clusterIDField, candidate)
+	resource := "configmaps/" + a.options.recordName
+	recorded, err := a.server.initializeField(ctx, resource, clusterIDField, "")
+	if err == nil && recorded == "" && candidate != "" {
+		if candidate, err = a.selectIDToRecord(ctx, candidate); err == nil {
+			a.backedUpID = "" // The backup may be gone too.
+			recorded, err = a.server.initializeField(ctx, resource, clusterIDField, candidate)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("read or record the cluster's ID: %w", err)
 	}
 	a.recordedID = cmp.Or(recorded, a.getConflictingID())
+	a.logWarning(a.backUpRecord(ctx, recorded))
 	return nil
 }
 
@@ -114,7 +122,7 @@ func (a *agent) withdrawForeignNode() {
 
 // hasOutdatedObjects reports whether the mounts call for restoreObjects.
 func (a *agent) hasOutdatedObjects() bool {
-	return a.options.readMountedRecord() != a.joinedID || a.options.lacksMountedKeys()
+	return a.options.readMountedRecord() != a.joinedID || a.backedUpID != a.joinedID || a.options.lacksMountedKeys()
 }
 
 // restoreObjects runs on a member. It fills an emptied ConfigMap or Secret again, and

@@ -46,7 +46,12 @@ func (p *testPod) waitForStatus(t *testing.T, check func(*assert.CollectT, api.S
 
 func (p *testPod) waitUntilItExpectsOtherCluster(t *testing.T) {
 	t.Helper()
-	p.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Contains(t, status.Explanation, otherClusterID) })
+	p.waitUntilItExpectsCluster(t, otherClusterID)
+}
+
+func (p *testPod) waitUntilItExpectsCluster(t *testing.T, clusterID string) {
+	t.Helper()
+	p.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Contains(t, status.Explanation, clusterID) })
 }
 
 func TestPodThatWasCutOffWhileReadyPreventsANewClusterAndANewKey(t *testing.T) {

@@ -12,6 +12,7 @@ rules:
   - {apiGroups: [""], resources: [secrets], resourceNames: [{{ quote .Values.keySecret.name }}], verbs: [get{{ if .Values.keySecret.create }}, patch{{ end }}]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-terminated], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster], verbs: [get, patch]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster-backup], verbs: [get, create, patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole

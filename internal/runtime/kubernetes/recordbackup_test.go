@@ -1,0 +1,63 @@
+package kubernetes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const backupName = recordName + "-backup"
+
+func (f *fakeAPIServer) waitForBackup(t *testing.T, expectedID string) {
+	t.Helper()
+	require.Eventually(t, func() (isEqual bool) {
+		f.editObjects(func() { isEqual = f.data[backupName][clusterIDField] == expectedID })
+		return isEqual
+	}, time.Minute, tickInterval)
+}
+
+// emptyRecordOfStoppedCluster founds a cluster on a node of its own, and returns its ID.
+func (n *testNode) emptyRecordOfStoppedCluster(t *testing.T) string {
+	n.fake.setRecord("")
+	member := newTestNode(t, n.fake, 1, n.executableDirectory)
+	member.mountKey()
+	member.startPod(podSpec{}).waitUntilReady(t).stop()
+	defer n.fake.setRecord("")
+	return n.fake.getRecordAndKey()[0]
+}
+
+func TestForeignNodeIsRefusedWhileEveryMemberRestarts(t *testing.T) {
+	t.Parallel()
+	node := newNodeOfEarlierInstallation(t)
+	expectedID := node.emptyRecordOfStoppedCluster(t)
+	foreign := node.startPod(podSpec{})
+	require.False(t, foreign.waitForReadinessOrLog(t, "but --cluster-id is"))
+	require.NoFileExists(t, foreign.options.networkConfigFile)
+	require.Equal(t, expectedID, node.fake.getRecordAndKey()[0])
+}
+
+func TestNewNodeRecordsNoSecondClusterWhileEveryMemberRestarts(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.mountKey()
+	expectedID := node.emptyRecordOfStoppedCluster(t)
+	added := node.startPod(podSpec{})
+	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, tickInterval)
+	require.Equal(t, expectedID, node.fake.getRecordAndKey()[0])
+	added.waitUntilItExpectsCluster(t, expectedID)
+	require.NoFileExists(t, added.options.networkConfigFile)
+}
+
+func TestMemberWritesTheBackupAfterARefusalOrADeletion(t *testing.T) {
+	t.Parallel()
+	fake := newFakeAPIServer("Running")
+	fake.forbidsBackup = true
+	node := newTestNode(t, fake, 1, buildExecutables(t))
+	node.startPod(podSpec{}).waitUntilReady(t)
+	expectedID := fake.getRecordAndKey()[0]
+	fake.editObjects(func() { fake.forbidsBackup = false })
+	fake.waitForBackup(t, expectedID)
+	fake.editObjects(func() { fake.data[recordName], fake.data[backupName] = map[string]string{}, nil })
+	fake.waitForBackup(t, expectedID)
+}
