@@ -1,4 +1,4 @@
-# N227 (partly open): three kinds of halted rollout can still lose a daemon
+# N227: three kinds of halted rollout lost a daemon
 
 **Found by.** A model that acted as a tester, on the unchanged chart of 47f5172.
 
@@ -8,8 +8,8 @@
 
 **Fix.** A deleted pod ignores a ready successor while it runs the daemon itself. It also counts an unscheduled pod for its node as a successor, unless that has the same resource requests and so fits once the deleted pod has ended. After a 403 it reads its successors from the EndpointSlices, which every chart's role can list. A pod whose node has no saved settings takes them from a ready pod of another revision.
 
-**Still open.** If no pod of the earlier release is ready anywhere, as after the reboot of a single node, the first upgrade has no fallback. The DaemonSet's ControllerRevisions have the settings, but do not say which revision worked; that was not attempted.
+**Second fix.** If no pod of the earlier release was ready anywhere, as after the reboot of a single node, the first upgrade had no fallback. The agent now takes the newest template of an earlier release from the DaemonSet's ControllerRevisions. It also repeats a search that failed, because the API server is often out of reach just after a reboot. The history does not say whether that template worked. If it did not, the fallback fails as that release's own pod would have after a reboot.
 
-**Test.** `TestDeletedPodServesUntilItsSuccessorIsReady`, `TestDeletedPodServesWhileItCannotListItsSuccessor`, `TestFirstUpgradeHasAFallbackAfterAReboot`, `TestChartWithItsDefaultValuesSurvivesFaults`. Expected failure: `TestFirstUpgradeOfASingleNodeHasAFallbackAfterAReboot`.
+**Test.** `TestDeletedPodServesUntilItsSuccessorIsReady`, `TestDeletedPodServesWhileItCannotListItsSuccessor`, `TestFirstUpgradeHasAFallbackAfterAReboot`, `TestChartWithItsDefaultValuesSurvivesFaults`, `TestFirstUpgradeOfASingleNodeHasAFallbackAfterAReboot`.
 
-**Cost.** A deleted pod stays beside an unscheduled successor with other requests even if its end would make room; `kubectl delete pod --now` stops it. In the first upgrade, each pod lists pods once, and without the API server starts up to 5 s later.
+**Cost.** A deleted pod stays beside an unscheduled successor with other requests even if its end would make room; `kubectl delete pod --now` stops it. In the first upgrade, each pod lists pods once, and without the API server starts up to 5 s later. The role may list ControllerRevisions.

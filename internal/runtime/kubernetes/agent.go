@@ -37,6 +37,9 @@ type agent struct {
 	installationID, confirmedInstallationID string
 	// fallback is nil unless this pod runs the daemon of a previous one.
 	fallback *process
+	// needsEarlierRevision means that saveRevisionOfEarlierRelease is to search, from revisionSearchTime on.
+	needsEarlierRevision bool
+	revisionSearchTime   time.Time
 	// stopFallbackSocket ends the fallback's serveServiceCIDRs.
 	stopFallbackSocket func()
 	// isRunningDaemon is true during runDaemon. waitForSuccessor reads it concurrently.
@@ -123,7 +126,8 @@ func (a *agent) withdrawDepartedNode() {
 // prepareDaemon follows prepareSettings, and ends like acquireLock.
 func (a *agent) prepareDaemon(ctx context.Context) {
 	a.waitForRecord(ctx)
-	a.logWarning(a.saveRevisionOfEarlierRelease(ctx))
+	a.needsEarlierRevision, a.revisionSearchTime = a.joinedID != "", time.Time{}
+	a.saveRevisionOfEarlierRelease(ctx)
 	a.acquireLock(ctx)
 }
 

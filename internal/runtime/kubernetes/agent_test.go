@@ -49,6 +49,7 @@ type fakeAPIServer struct {
 	// pods holds the items of every list of pods. A list without a field selector also has podsOfOtherNodes.
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
+	controllerRevisions    []string
 	forbidsBackup          bool
 	serviceCIDR            string
 	throttledCount         atomic.Int32
@@ -95,6 +96,8 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		fmt.Fprint(writer, f.node)
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
 		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
+	case name == "controllerrevisions":
+		fmt.Fprintf(writer, `{"items": [%s]}`, strings.Join(f.controllerRevisions, ","))
 	case name == "servicecidrs":
 		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":

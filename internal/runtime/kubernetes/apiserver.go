@@ -28,6 +28,7 @@ const (
 	apiTimeout = 5 * time.Second
 	// maxRetryAfterSeconds limits the delay that a Retry-After header can cause.
 	maxRetryAfterSeconds = 300
+	podSelector          = "app.kubernetes.io/name=ringlet"
 )
 
 var (
@@ -156,7 +157,7 @@ func (s *apiServer) listCachedPods(ctx context.Context, nodeName string) ([]pod,
 // iteratePods requests the Ringlet pods that match selection, one page at a time. It ends with the first error.
 func (s *apiServer) iteratePods(ctx context.Context, selection url.Values) iter.Seq2[pod, error] {
 	return func(yield func(pod, error) bool) {
-		query := url.Values{"labelSelector": {"app.kubernetes.io/name=ringlet"}, "limit": {"200"}}
+		query := url.Values{"labelSelector": {podSelector}, "limit": {"200"}}
 		maps.Copy(query, selection)
 		for {
 			var list struct {
@@ -193,6 +194,26 @@ type daemonSet struct {
 func (s *apiServer) getDaemonSet(ctx context.Context) (result daemonSet, err error) {
 	err = s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "daemonsets/ringlet"), nil, &result)
 	return result, err
+}
+
+// listPodTemplates returns the templates in the DaemonSet's history, newest first, each with its revisionLabel.
+func (s *apiServer) listPodTemplates(ctx context.Context) (templates []pod, err error) {
+	type controllerRevision struct {
+		Metadata struct{ Labels map[string]string }
+		Revision int64
+		Data     struct{ Spec struct{ Template pod } }
+	}
+	var list struct{ Items []controllerRevision }
+	query := url.Values{"labelSelector": {podSelector}}
+	if err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "controllerrevisions?"+query.Encode()), nil, &list); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(list.Items, func(left, right controllerRevision) int { return cmp.Compare(right.Revision, left.Revision) })
+	for _, item := range list.Items {
+		item.Data.Spec.Template.Metadata.Labels = item.Metadata.Labels
+		templates = append(templates, item.Data.Spec.Template)
+	}
+	return templates, nil
 }
 
 // listServiceCIDRs returns the ranges of the Services' addresses. Before Kubernetes 1.33 the

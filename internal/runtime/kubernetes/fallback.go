@@ -72,6 +72,8 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode(); {
 		if _, err := a.getStatus(ctx); err == nil {
 			answerTime = time.Now()
+		} else {
+			a.saveRevisionOfEarlierRelease(ctx)
 		}
 		switch variables := a.loadFallbackVariables(); {
 		case a.fallback == nil && api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):

@@ -10,7 +10,6 @@ import (
 	"path"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -46,22 +45,6 @@ func TestRollbackRestoresTheKeyAfterEveryNodeHasRebooted(t *testing.T) {
 		nodes[0].waitForAllocation()
 	}
 	knownbug.ExpectFailure(t, "N228", violation)
-}
-
-// The node is the only one, so no other pod has the previous settings.
-func TestFirstUpgradeOfASingleNodeHasAFallbackAfterAReboot(t *testing.T) {
-	t.Parallel()
-	node := newNodeOfEarlierRelease(t)
-	next := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("2")})
-	hasFallback := func() bool { return strings.Contains(readFile(next.logPath), "no previous pod runs") }
-	require.Eventually(t, func() bool {
-		return hasFallback() || strings.Count(readFile(next.logPath), "the daemon has failed") > 1
-	}, time.Minute, tickInterval)
-	var violation error
-	if !hasFallback() {
-		violation = errors.New("the pod restarts its failing daemon instead of running the previous one")
-	}
-	knownbug.ExpectFailure(t, "N227", violation)
 }
 
 // The second pod stands for a restarting member of commit a80d4a5, which writes no backup of the record.

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 )
@@ -29,29 +28,6 @@ func (p pod) listDaemonVariables() (variables []string) {
 		}
 	}
 	return slices.DeleteFunc(variables, func(variable string) bool { return !isDaemonVariable(variable) })
-}
-
-// saveRevisionOfEarlierRelease saves what the node's previous agent has not, from a ready pod of another revision.
-func (a *agent) saveRevisionOfEarlierRelease(ctx context.Context) error {
-	if a.joinedID == "" || a.options.loadRevision().Variables != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, apiTimeout)
-	defer cancel()
-	for other, err := range a.server.iteratePods(ctx, nil) {
-		if err != nil {
-			return err
-		}
-		if revision := other.Metadata.Labels[revisionLabel]; revision != a.options.revision && other.hasCondition("Ready") {
-			previous, values := *a.options, a.settings
-			previous.peerPort, previous.metricsPort, values.ClusterID = other.getArgument("peer-port"), other.getArgument("metrics-port"), a.joinedID
-			values.Site = a.options.loadSettings().Site
-			variables := previous.appendVariables(other.listDaemonVariables(), values)
-			contents, _ := json.Marshal(savedRevision{revision, variables, savedKeys{SecretName: other.getArgument("key-secret")}}) // Strings always encode.
-			return updateFile(a.options.getSavedRevisionPath(), contents, 0o600)
-		}
-	}
-	return nil
 }
 
 // isSecretOfMostNodes reports whether more than half of the other nodes have a ready pod with this pod's Secret.

@@ -41,6 +41,34 @@ func TestFirstUpgradeHasAFallbackAfterAReboot(t *testing.T) {
 	require.Contains(t, next.options.loadRevision().Variables, "RINGLET_REUSE_DELAY=7s")
 }
 
+func formatControllerRevision(number int, revisionArgument string) string {
+	return fmt.Sprintf(`{"metadata": {"labels": {"controller-revision-hash": "%[1]d"}}, "revision": %[1]d, "data": {"spec": {"template": {"spec": {"containers": [
+		{"args": ["--peer-port=16790", "--metrics-port=0", %[2]q], "env": [{"name": "RINGLET_REUSE_DELAY", "value": "%[1]ds"}]}]}}}}}`, number, revisionArgument)
+}
+
+// The node is the only one, so no other pod has the previous settings.
+func TestFirstUpgradeOfASingleNodeHasAFallbackAfterAReboot(t *testing.T) {
+	t.Parallel()
+	for name, retryAfter := range map[string]string{"API server answers": "", "API server answers late": "0"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := newNodeOfEarlierRelease(t)
+			node.mountKey()
+			node.fake.editObjects(func() {
+				node.fake.retryAfter = retryAfter
+				node.fake.controllerRevisions = []string{formatControllerRevision(1, ""), formatControllerRevision(2, ""),
+					formatControllerRevision(3, "--revision=$(POD_REVISION)"), formatControllerRevision(4, "--revision=$(POD_REVISION)")}
+			})
+			next := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("4")})
+			next.waitForLog(t, "the daemon has failed")
+			node.fake.editObjects(func() { node.fake.retryAfter = "" })
+			node.waitForAllocation()
+			require.NoFileExists(t, next.options.readyFile)
+			require.Contains(t, next.options.loadRevision().Variables, "RINGLET_REUSE_DELAY=2s")
+		})
+	}
+}
+
 func TestCorrectedKeyIsAcceptedAfterRebootsDuringTheFirstUpgrade(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()

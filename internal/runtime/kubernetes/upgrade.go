@@ -96,6 +96,7 @@ func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime tim
 		return
 	}
 	a.lock.releaseLock()
+	a.saveRevisionOfEarlierRelease(ctx)
 	if !a.hasBeenReady && a.loadFallbackVariables() != nil {
 		delay := a.recordFailedUpgrade(cause)
 		sleepFor(ctx, restartDelay)
