@@ -1,19 +1,15 @@
 # N265: a node that was reset joined its former site
 
-**Found by.** A model that acted as a tester, on the unchanged chart.
+**Found by.** Two models that acted as testers, on the unchanged chart.
 
-**Symptom.** After `leave` and `reset`, a relabelled node joined as a new host in the site of its old label.
+**Symptom.** After `leave` and `reset`, a relabelled node joined as a new host in the site of its old label. So did a node whose daemon set its state aside, as with another machine's data directory.
 
 **Cause.** The agent's saved site outlives the daemon's state, and always overrode the label.
 
-**Fix.** Before it starts a daemon on a node without a state, the agent reads the label again.
+**Fix.** The agent passes the label to the daemon, which alone knows whether it keeps its state. A state keeps its site, and a new host joins that of the label. While the label is unknown, a new host does not start. The agent saves the site that the daemon reports.
 
-**Test.** `TestResetNodeJoinsTheSiteOfItsCurrentLabel`.
+**Failed attempts.** Reading the label only on a node without a state file missed a state that is set aside, and kept the old site if the API server did not answer. Reading it whenever the machine ID had changed made the daemon refuse its own state after `adopt-state`.
 
-**Cost.** One request. If the API server does not answer within a second, the saved site still applies.
+**Test.** `TestResetNodeJoinsTheSiteOfItsCurrentLabel`, `TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling`, `TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel`, `TestAdoptedStateKeepsItsSiteOnARelabelledNode`.
 
-**Still open.** The expected failure for that is `TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling`. Waiting for the answer would keep a node that has lost its state from joining during an outage of the API server, and was not attempted.
-
-A second tester, also a model, found that the saved site also applies if the daemon itself sets the state aside, as with another machine's data directory. The expected failure is `TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel`.
-
-**Failed attempt.** The agent read the label whenever the Node's machine ID had changed. The new host then joined the right site, but after `adopt-state` had brought the moved state back, the daemon refused the new site and never started. That is worse, so the change was dropped. A fix needs the daemon to choose between the state's site and the label, which was not attempted.
+**Cost.** A node that has lost its state waits for the API server, as a new node does, unless the value `site` is set or its agent has already read the label.

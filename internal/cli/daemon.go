@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/daemon"
 	"ringlet/internal/platform/fencehook"
@@ -105,6 +106,9 @@ func addDataDirectoryFlag(flags *pflag.FlagSet, path *string) {
 func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error) {
 	config := f.config
 	config.Storage.RuntimeDirectory, config.Version, config.Seeds = runtimeDirectory, getVersion(), splitList(config.Seeds)
+	if site, isSet := os.LookupEnv(api.SiteLabelVariable); isSet {
+		config.Site, config.KeepsStoredSite = site, true
+	}
 	config.Name, config.Site = strings.TrimSpace(config.Name), strings.TrimSpace(config.Site)
 	config.InstallRoutes = routes.Mode(strings.ToLower(strings.TrimSpace(string(config.InstallRoutes))))
 	var clusterErr, blockErr, nameErr, hookErr, mountErr error

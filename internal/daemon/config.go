@@ -33,6 +33,8 @@ type Config struct {
 	// ServiceCIDRs are virtual addresses, which are on no interface and have no route.
 	ServiceCIDRs []netip.Prefix
 	Name, Site   string
+	// KeepsStoredSite is set by api.SiteLabelVariable. It has no flag.
+	KeepsStoredSite bool
 	// MachineID defaults to /etc/machine-id, or else the DMI UUID.
 	MachineID         string
 	Listen, Advertise string
@@ -64,8 +66,10 @@ type Config struct {
 func (c *Config) validateValues() error {
 	problems := []error{
 		api.ValidateText("--name", c.Name, maxNameBytes),
-		api.ValidateText("--site", c.Site, maxSiteBytes),
 		c.InstallRoutes.Validate(),
+	}
+	if c.Site != "" || !c.KeepsStoredSite {
+		problems = append(problems, api.ValidateText("--site", c.Site, maxSiteBytes))
 	}
 	if c.MachineID != "" {
 		problems = append(problems, api.ValidateText("--machine-id", c.MachineID, maxNameBytes))

@@ -75,7 +75,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err := d.startServers(); err != nil {
 		return nil, errors.Join(err, d.shutDown(""))
 	}
-	logger.Info("started", "version", config.Version, "name", config.Name, "site", config.Site, "endpoint", d.Endpoint(), "cidr", config.Block.Prefix)
+	logger.Info("started", "version", config.Version, "name", config.Name, "site", d.current.Load().node.Peer().Site, "endpoint", d.Endpoint(), "cidr", config.Block.Prefix)
 	return d, nil
 }
 

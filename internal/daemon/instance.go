@@ -147,7 +147,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	}
 	i.node = node.New(node.Config{
 		Scanner: scanner, ReadNetwork: i.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
-		Name: i.config.Name, Site: i.config.Site, Endpoint: i.endpoint, MachineID: i.config.MachineID,
+		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
 		SaveProgress: i.saveProgress, SyncLog: i.syncLog, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),

@@ -7,6 +7,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"ringlet/internal/advice"
@@ -42,6 +43,8 @@ const DefaultReuseDelay = 30 * time.Second
 // Config is the configuration of one host.
 type Config struct {
 	Name, Site string
+	// KeepsStoredSite limits Site to a host without a cluster, which does not start if Site is empty.
+	KeepsStoredSite bool
 	// Endpoint is the HOST:PORT that peers dial.
 	Endpoint   string
 	MachineID  string
@@ -131,7 +134,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, config.SyncLog, n.Membership.MarkStale)
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
 	n.Membership.SetChangeCounts(n.ChangeCounts)
-	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[config.Site] != "" })
+	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[n.config.Site] != "" })
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
@@ -163,6 +166,11 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 // Start begins to take part in the cluster. progress is the last one that
 // Config.SaveProgress received during this boot, or else verification.BeginBoot's.
 func (n *Node) Start(progress verification.Progress) error {
+	if n.config.KeepsStoredSite && n.Replica.Genesis() != nil {
+		n.config.Site = n.stored.Site
+	} else if n.config.KeepsStoredSite && n.config.Site == "" {
+		return errors.New("this host must join as a new one, and its site is not known yet; it starts once the Kubernetes agent has read the node's label")
+	}
 	// A host belongs to its domain for life, but may change site until it joins.
 	if n.Replica.Genesis() != nil && n.stored.Site != n.config.Site {
 		return advice.CauseSiteChanged.Errorf("the data directory belongs to site %q, but --site is %q", n.stored.Site, n.config.Site)

@@ -31,6 +31,9 @@ type agent struct {
 	wereSettingsReplaced bool
 	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
 	recordedID, joinedID string
+	// labelSite is the site of the node's label, or "" while that is unknown.
+	labelSite      string
+	labelRetryTime time.Time
 	// backedUpID is the argument of the last successful backUpRecord.
 	backedUpID string
 	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".

@@ -3,16 +3,12 @@ package kubernetes
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	defaultSite = "default"
-	// uninitializedTaint is on a node until its cloud controller has added the zone label.
-	uninitializedTaint = "node.cloudprovider.kubernetes.io/uninitialized"
 	// Requests to the API server back off between these intervals.
 	minDiscoveryInterval = time.Second
 	maxDiscoveryInterval = 15 * time.Second
@@ -80,15 +76,12 @@ func (a *agent) setSettings(values settings) {
 // localClusterID is the running daemon's cluster, if any, which is recorded if no other is.
 func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (discovery, error) {
 	var found discovery
-	self, err := a.server.getNode(ctx)
+	self, err := a.readNode(ctx)
 	if err != nil {
 		return found, err
 	}
-	if slices.ContainsFunc(self.Spec.Taints, func(taint struct{ Key string }) bool { return taint.Key == uninitializedTaint }) {
-		return found, errors.New("the cloud controller has not initialized the node, so its zone is unknown")
-	}
 	// A site is permanent, so a label that changes later does not apply.
-	found.Site = cmp.Or(a.options.site, a.settings.Site, self.Metadata.Labels[a.options.siteLabel], defaultSite)
+	found.Site = cmp.Or(a.options.site, a.settings.Site, a.labelSite)
 	info := self.Status.NodeInfo
 	found.Runtime = info.ContainerRuntimeVersion
 	found.MachineID = map[string]string{"machineID": info.MachineID, "systemUUID": info.SystemUUID, "providerID": self.Spec.ProviderID}[a.options.machineIDSource]

@@ -82,6 +82,7 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 			a.stopFallback()
 		case a.fallback != nil && a.fallback.hasExited():
 			a.stopFallback()
+			a.readUnknownLabel(ctx)
 			sleepFor(ctx, restartDelay)
 		case a.fallback == nil && time.Since(answerTime) > fallbackDelay && a.lock.tryAcquire():
 			a.startFallback(ctx, variables)
@@ -96,7 +97,7 @@ func (a *agent) startFallback(ctx context.Context, variables []string) {
 	a.logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
 	command := a.newRingletCommand(context.WithoutCancel(ctx), "daemon")
 	command.Path = filepath.Join(cmp.Or(a.options.commandDirectory, a.options.executableDirectory), "ringlet")
-	command.Env = slices.Concat(slices.DeleteFunc(os.Environ(), isDaemonVariable), variables, a.listGuardVariables(), []string{"RINGLET_KEY_FILE=" + a.keys.getPath()})
+	command.Env = slices.Concat(slices.DeleteFunc(os.Environ(), isDaemonVariable), variables, a.listGuardVariables(), a.prepareSiteVariables(ctx), []string{"RINGLET_KEY_FILE=" + a.keys.getPath()})
 	var err error
 	if a.fallback, err = startProcess(command); err != nil {
 		a.logWarning(err)

@@ -6,15 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/api"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -86,23 +80,4 @@ func TestDeletedPodStopsAtItsDeadlineAfterARollback(t *testing.T) {
 		violation = errors.New("the pod keeps serving after `kubectl delete pod --now`")
 	}
 	knownbug.ExpectFailure(t, "N261", violation)
-}
-
-// A corrupt state stands for one from another machine, since the daemon sets both aside.
-func TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel(t *testing.T) {
-	t.Parallel()
-	node := newNodeWithSavedRevision(t)
-	require.NoError(t, os.RemoveAll(node.directory+"/run/mirror"))
-	require.NoError(t, os.WriteFile(node.directory+"/data/state.log", []byte(strings.Repeat("corrupt", 1000)), 0o600))
-	node.fake.editObjects(func() { node.fake.node = `{"metadata": {"labels": {"zone": "b"}}}` })
-	var site string
-	node.startPod(podSpec{configure: setRevision("1")}).waitForStatus(t, func(t *assert.CollectT, status api.Status) {
-		site = status.Site
-		assert.Empty(t, status.ClusterID)
-	})
-	var violation error
-	if site != "b" {
-		violation = fmt.Errorf("the new host has the site %q, expected b", site)
-	}
-	knownbug.ExpectFailure(t, "N265", violation)
 }

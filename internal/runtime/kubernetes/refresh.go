@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,20 +63,9 @@ func (a *agent) followNodeAddress(ctx context.Context) error {
 	return nil
 }
 
-// refreshSite precedes each start of the daemon. A node that was reset joins as a new host, so its saved site no longer applies.
-func (a *agent) refreshSite(ctx context.Context) {
-	if a.options.site != "" || a.joinedID == "" || api.HasState(a.options.dataDirectory, a.options.runtimeDirectory) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, startupDiscoveryTimeout)
-	defer cancel()
-	self, err := a.server.getNode(ctx)
-	a.logWarning(err)
-	a.settings.Site = cmp.Or(self.Metadata.Labels[a.options.siteLabel], a.settings.Site)
-}
-
 // refreshAfterFailure rereads the settings that can keep a daemon from starting.
 func (a *agent) refreshAfterFailure(ctx context.Context) {
+	a.readUnknownLabel(ctx)
 	switch {
 	case hostnetwork.HasLostAddress(a.options.hostIP):
 		_ = a.runDiscoveryStep(func() error { return a.followNodeAddress(ctx) }) // The daemon restarts anyway.

@@ -1,9 +1,11 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/api"
@@ -41,12 +43,11 @@ func (a *agent) runDaemon(ctx context.Context) error {
 		a.needsReset = false
 		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))
 	}
-	a.refreshSite(ctx)
 	a.withdrawForeignNode()
 	a.copyMountedKeys()
 	defer a.serveServiceCIDRs(ctx)()
 	command := a.newRingletCommand(context.WithoutCancel(ctx), "daemon")
-	command.Env = append(command.Env, a.listGuardVariables()...)
+	command.Env = slices.Concat(command.Env, a.listGuardVariables(), a.prepareSiteVariables(ctx))
 	daemon, err := startProcess(command)
 	if err != nil {
 		return err
@@ -127,6 +128,7 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	} else if status.ClusterID == "" {
 		a.hasSeenNoCluster = a.settings.ClusterID == ""
 	}
+	a.settings.Site = cmp.Or(status.Site, a.settings.Site)
 	saveErr := a.saveNodeSettings()
 	// The plugins follow the daemon, since a daemon understands every older plugin.
 	if !state.isInstalled {

@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/testing/knownbug"
 )
 
 func newStatus(state, storageError string, neighborCount int) (status api.Status) {
@@ -112,26 +110,7 @@ func TestResetNodeJoinsTheSiteOfItsCurrentLabel(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
 	running := node.startPod(podSpec{}).waitUntilReady(t)
-	node.fake.editObjects(func() { node.fake.node = `{"metadata": {"labels": {"zone": "b"}}}` })
-	offline := newOfflineCommand(running.options)
-	offline.SetArgs([]string{node.executableDirectory + "/ringlet", "reset", "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
-	require.NoError(t, offline.ExecuteContext(t.Context()))
+	node.fake.relabelNode("b", false)
+	node.runOffline(running, "reset")
 	running.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
-}
-
-func TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling(t *testing.T) {
-	t.Parallel()
-	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
-	running := node.startPod(podSpec{}).waitUntilReady(t)
-	node.fake.editObjects(func() { node.fake.node, node.fake.retryAfter = `{"metadata": {"labels": {"zone": "b"}}}`, "1" })
-	offline := newOfflineCommand(running.options)
-	offline.SetArgs([]string{node.executableDirectory + "/ringlet", "reset", "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
-	require.NoError(t, offline.ExecuteContext(t.Context()))
-	var site string
-	running.waitForStatus(t, func(_ *assert.CollectT, status api.Status) { site = status.Site })
-	var violation error
-	if site != "b" {
-		violation = fmt.Errorf("the new host has the site %q, expected b", site)
-	}
-	knownbug.ExpectFailure(t, "N265", violation)
 }

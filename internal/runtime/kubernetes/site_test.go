@@ -1,0 +1,87 @@
+package kubernetes
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+)
+
+func (f *fakeAPIServer) relabelNode(site string, isThrottling bool) {
+	f.editObjects(func() {
+		if f.node = `{"metadata": {"labels": {"zone": "` + site + `"}}}`; isThrottling {
+			f.retryAfter = "1"
+		}
+	})
+}
+
+func (n *testNode) runOffline(running *testPod, subcommand string) {
+	offline := newOfflineCommand(running.options)
+	offline.SetArgs([]string{n.executableDirectory + "/ringlet", subcommand, "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
+	require.NoError(n.t, offline.ExecuteContext(n.t.Context()))
+}
+
+// readFirstSite returns the site of the first daemon that answers. It ends the throttling once a daemon has refused to start.
+func (n *testNode) readFirstSite(running *testPod) (site string) {
+	require.Eventually(n.t, func() bool {
+		if strings.Contains(readFile(running.logPath), "site is not known yet") {
+			n.fake.editObjects(func() { n.fake.retryAfter = "" })
+		}
+		status, err := running.getStatus(n.t.Context())
+		site = status.Site
+		return err == nil
+	}, time.Minute, 20*time.Millisecond)
+	return site
+}
+
+func TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	running := node.startPod(podSpec{}).waitUntilReady(t)
+	node.fake.relabelNode("b", true)
+	node.runOffline(running, "reset")
+	require.Equal(t, "b", node.readFirstSite(running))
+}
+
+// A corrupt state stands for one from another machine, since the daemon sets both aside.
+func TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		podSpec
+		isThrottling bool
+	}{
+		"API server answers":      {podSpec{configure: setRevision("1")}, false},
+		"API server answers late": {podSpec{configure: setRevision("1")}, true},
+		"fallback":                {podSpec{ringletScript: "exit 9", configure: setRevision("2")}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := newNodeWithSavedRevision(t)
+			require.NoError(t, os.RemoveAll(node.directory+"/run/mirror"))
+			require.NoError(t, os.WriteFile(node.directory+"/data/state.log", []byte(strings.Repeat("corrupt", 1000)), 0o600))
+			node.fake.relabelNode("b", test.isThrottling)
+			require.Equal(t, "b", node.readFirstSite(node.startPod(test.podSpec)))
+		})
+	}
+}
+
+func TestAdoptedStateKeepsItsSiteOnARelabelledNode(t *testing.T) {
+	t.Parallel()
+	original := newNodeWithSavedRevision(t)
+	node := newTestNode(t, original.fake, 1, original.executableDirectory)
+	node.mountKey()
+	require.NoError(t, os.Remove(node.directory+"/data"))
+	require.NoError(t, os.Rename(original.directory+"/data", node.directory+"/data"))
+	node.fake.relabelNode("b", false)
+	running := node.startPod(podSpec{configure: setRevision("1")})
+	require.Equal(t, "b", node.readFirstSite(running))
+	require.Eventually(t, func() bool { return running.options.loadSettings().Site == "b" }, time.Minute, tickInterval)
+	node.runOffline(running, "adopt-state")
+	running.waitUntilReady(t).waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "a", status.Site) })
+	require.Equal(t, "a", running.options.loadSettings().Site)
+}
