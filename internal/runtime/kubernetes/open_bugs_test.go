@@ -54,7 +54,7 @@ func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 	knownbug.ExpectFailure(t, "N226", violation)
 }
 
-// The role of commit a80d4a5's chart reads no pods, and an EndpointSlice has no deletionTimestamp.
+// Without Helm's hooks, only the role of commit a80d4a5's chart remains. It reads no pods, and an EndpointSlice has no deletionTimestamp.
 func TestDeletedPodStopsAtItsDeadlineAfterARollback(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())

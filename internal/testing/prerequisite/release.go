@@ -54,6 +54,11 @@ func ExtractReleasedSource(t testing.TB, parentDirectory string) string {
 	return extractSource(t, parentDirectory, releasedCommit)
 }
 
+// ExtractThirdReleaseSource is ExtractReleasedSource for the release after it.
+func ExtractThirdReleaseSource(t testing.TB, parentDirectory string) string {
+	return extractSource(t, parentDirectory, thirdReleaseCommit)
+}
+
 func extractSource(t testing.TB, parentDirectory, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		ReportMissing(t, "needs git, and commit %s in the history: %v", commit, err)

@@ -1,0 +1,65 @@
+package kubernetes
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/prerequisite"
+)
+
+func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
+	const invalidSetting = "settings.reuse-delay=60"
+	c := startCluster(t)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractThirdReleaseSource(t, c.sharedDirectory), oldVersion)
+	getOnlyPod := func() string {
+		c.waitForReadyNodes()
+		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
+	}
+	c.runSteps([]step{
+		{"install the released chart", func() {
+			c.addNodes("a-1")
+			c.installChart(oldVersion)
+		}},
+		{"loss of every pod during the halted upgrade", func() {
+			previous := getOnlyPod()
+			c.installChart(newVersion, invalidSetting)
+			c.nodes["a-1"].waitForRingletLog("the rollout halts")
+			// The node stands for one that the rollout had not reached before its reboot.
+			c.nodes["a-1"].runCommand("rm", "/var/lib/ringlet/kubernetes-revision.json")
+			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now")
+			c.runKubectl("--namespace", "kube-system", "delete", "pods", "--all", "--now")
+			c.nodes["a-1"].waitForOutput("10.32.", "ringlet", "allocate", "fallback")
+			require.Equal(t, oldVersion, getStatus(c.nodes["a-1"]).Version)
+		}},
+		{"deletion during the halted rollback", func() {
+			c.installChart(newVersion)
+			previous := getOnlyPod()
+			c.installChart(oldVersion, invalidSetting)
+			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
+			c.runKubectl("--namespace", "kube-system", "delete", previous, "--wait=false")
+			c.nodes["a-1"].waitForRingletLog("keeps serving")
+			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now", "--timeout", waitTimeout.String())
+		}},
+		{"uninstall", func() {
+			c.installChart(newVersion)
+			c.waitForReadyNodes()
+			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
+			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
+			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")
+			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
+		}},
+	})
+}
+
+func (m *machine) waitForRingletLog(expected string) {
+	m.t.Helper()
+	waitUntil(m.t, func() error {
+		if !strings.Contains(m.readRingletLog(), expected) {
+			return fmt.Errorf("no Ringlet pod on %s has logged %q", m.name, expected)
+		}
+		return nil
+	})
+}
