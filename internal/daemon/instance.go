@@ -179,6 +179,9 @@ func (i *instance) startNode(progress verification.Progress) error {
 		i.transport.Shutdown()
 		return err
 	}
+	for _, notice := range i.describeServiceOverlaps() {
+		i.logger.Error(notice)
+	}
 	i.loadImportState()
 	i.resumeLeave()
 	return nil

@@ -4,14 +4,33 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/overlap"
 )
+
+// describeServiceOverlaps reports the Service ranges that were created inside a block. It runs on the event loop.
+func (i *instance) describeServiceOverlaps() (notices []string) {
+	plan := i.node.Replica.Plan()
+	overlapsBlock := func(prefix netip.Prefix) bool { return slices.ContainsFunc(plan.ListPrefixes(), prefix.Overlaps) }
+	if i.node.Replica.Genesis() == nil || !slices.ContainsFunc(i.config.ServiceCIDRs, overlapsBlock) {
+		return nil
+	}
+	for _, finding := range overlap.ComputeAddition(nil, plan).FindOverlaps(overlap.Network{ServiceCIDRs: i.config.ServiceCIDRs}) {
+		if finding.Kind == overlap.ServiceCIDR {
+			notices = append(notices, fmt.Sprintf("the Service CIDR %s overlaps the containers' addresses, so a Service and a container can get the same address; "+
+				"remove that range, or run `ringlet reserve` for the addresses that overlap", finding.Prefix))
+		}
+	}
+	return notices
+}
 
 // readServiceCIDRs returns no prefix unless a Kubernetes agent listens in the runtime directory.
 func (i *instance) readServiceCIDRs() ([]netip.Prefix, error) {

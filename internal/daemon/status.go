@@ -34,6 +34,7 @@ func (i *instance) buildOverview() api.Overview {
 			"the saved state was moved to %s (%s), and this host has a new identity; reclaim the old one once its containers are gone, "+
 				"or, after a deliberate move, stop the daemon and run `ringlet adopt-state`", i.recovery.Path, i.recovery.Reason))
 	}
+	overview.Notices = append(overview.Notices, i.describeServiceOverlaps()...)
 	i.reportFenceHook(&overview)
 	if overview.StorageError != "" {
 		// This host cannot answer its peers, so their silence says nothing about them.

@@ -3,11 +3,14 @@ package kubernetes
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 )
 
 func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
@@ -62,4 +65,25 @@ func TestBlockAddOnTheFallbackRefusesANewServiceCIDR(t *testing.T) {
 	node.waitForAllocation()
 	node.fake.editObjects(func() { node.fake.serviceCIDR = "203.0.113.0/24" })
 	require.ErrorContains(t, node.runRinglet("block", "add", "203.0.113.0/24"), "would overlap the Service CIDR")
+}
+
+func TestServiceCIDRInsideABlockIsReportedUntilItIsReserved(t *testing.T) {
+	t.Parallel()
+	const cidr = "198.51.100.128/25"
+	const expectedNotice = "the Service CIDR " + cidr + " overlaps"
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	running := node.startPod(podSpec{}).waitUntilReady(t)
+	waitForNotice := func(isExpected bool) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			overview, err := client.Get[api.Overview](t.Context(), running.client, api.OverviewPath)
+			require.NoError(collector, err)
+			assert.True(collector, isServing(overview.Status))
+			assert.Equal(collector, isExpected, strings.Contains(strings.Join(overview.Notices, "\n"), expectedNotice))
+		}, livenessTimeout, tickInterval)
+	}
+	node.fake.editObjects(func() { node.fake.serviceCIDR = cidr })
+	waitForNotice(true)
+	running.waitForLog(t, expectedNotice)
+	require.NoError(t, node.runRinglet("reserve", cidr))
+	waitForNotice(false)
 }
