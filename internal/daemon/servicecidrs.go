@@ -26,7 +26,7 @@ func (i *instance) describeServiceOverlaps() (notices []string) {
 	for _, finding := range overlap.ComputeAddition(nil, plan).FindOverlaps(overlap.Network{ServiceCIDRs: i.config.ServiceCIDRs}) {
 		if finding.Kind == overlap.ServiceCIDR {
 			notices = append(notices, fmt.Sprintf("the Service CIDR %s overlaps the containers' addresses, so a Service and a container can get the same address; "+
-				"remove that range, or run `ringlet reserve` for the addresses that overlap", finding.Prefix))
+				"remove that range, or run `ringlet reserve CIDR` for the addresses that overlap", finding.Prefix))
 		}
 	}
 	return notices
