@@ -14,10 +14,10 @@ A third tester lost those again by deleting the runtime directory, which alone h
 
 **What remains.** A confirmed original that restarts without its runtime directory, and proves stale before it serves again, passes on nothing. Its files equal those of a backup that was restored within the boot, whose allocations may have been released (`TestBackupOfTheCurrentBootPassesOnNoAllocation`). `TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory` is the expected failure.
 
-If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released. The original cannot know what the clone did with them.
+If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released or the clone's identity is reclaimed. That takeover [gives them to the original](bug-n294-inherited-addresses-reissued.md). Before the evidence, no host can tell an ended clone from one that is cut off and has allocated them, so an answer could confirm a duplicate.
 
-**The campaign.** Seed 620015864, 1 of 100,000, was the first to inherit an allocation, and failed in the simulator's own checks. They took the predecessor's record for one that supersedes the successor, and gave the fence hook true evidence while the inherited containers ran. The simulator now withholds that evidence until the campaign's operator has released them. The check that no two hosts hold an address is unchanged.
+**The campaign.** Seed 620015864, 1 of 100,000, was the first to inherit an allocation, and failed in the simulator's own checks. They took the predecessor's record for one that supersedes the successor, and gave the fence hook true evidence while the inherited containers ran. The simulator now withholds that evidence until the successor has answered a round. The check that no two hosts hold an address is unchanged.
 
 **Tests.** `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, in the simulator and on real daemons, `TestProvisionalOriginalKeepsTheAllocationsOfItsBoot` and `TestOriginalGetsItsAddressesBackFromARunningClone`. `TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded` is the expected failure.
 
-**Cost.** The old identity can be reclaimed only after those allocations are released. A restored image that was confirmed and proves stale later passes on its outdated allocations too, until they are collected or released.
+**Cost.** Below cluster version 4, the old identity can be reclaimed only after those allocations are released. A restored image that was confirmed and proves stale later passes on its outdated allocations too, until they are collected or released.

@@ -136,11 +136,11 @@ inline extend_checkpoint(at) {
   choice = 0
 }
 
-/* The new owner is an active member, or a borrowed voter. */
+/* The new owner is an active member, a suspended one that holds the address, or a borrowed voter. */
 inline select_new_owner() {
   do
   :: new_owner < LAST_HOST -> new_owner++
-  :: new_owner >= FOREIGN || CONTAINS(NEXT.active_members, new_owner) -> break
+  :: new_owner >= FOREIGN || (CONTAINS(NEXT.members, new_owner) && !CONTAINS(NEXT.fenced_members, new_owner)) -> break
   od;
   skip
 }

@@ -17,6 +17,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.NeedsFollowUp = next.NeedsFollowUp || poll.HasOmittedExport || !slices.Equal(e.Voters, next.Voters)
 	next.recordBoots(e, poll)
 	next.recordClosures(e, poll)
+	next.recordUnowned(poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
 	next.recordHookAnswers(e, poll)

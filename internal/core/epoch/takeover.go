@@ -37,7 +37,8 @@ func (e *Epoch) ShouldTakeOver(register ring.Register, polled *Epoch, closures *
 func (e *Epoch) computeRecords(polled *Epoch, poll *PollResult) ring.Records {
 	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
 	retained, spans := e.selectTakeovers(merged, polled, poll)
-	return slices.Concat(exports, retained, e.distributeSpans(spans, merged, e.listNewOwners(poll)))
+	held, spans := e.takeOverForHolders(spans)
+	return slices.Concat(exports, retained, held, e.distributeSpans(spans, merged, e.listNewOwners(poll)))
 }
 
 // applyExports returns a ring that holds checkpoint and exports, and the parts

@@ -69,6 +69,8 @@ const (
 	FeatureUnroutedBlocks = Feature(Version4)
 	// FeatureDurableJoiners logs and floods the daemons that may have replaced a member, and have not joined.
 	FeatureDurableJoiners = Feature(Version4)
+	// FeatureTakeoverForHolders means that every coordinator gives a member the addresses that it holds without owning them.
+	FeatureTakeoverForHolders = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -43,6 +43,7 @@ type claim struct {
 // Claims holds the requests that wait for specific addresses.
 type Claims struct {
 	host      *transfer.Host
+	sender    *transfer.Sender
 	timeouts  Timeouts
 	claimBack *claimBack
 
@@ -65,7 +66,7 @@ type claimBatches map[hostid.Node][]addressHolder
 
 // New registers the handlers of both sides of a claim.
 func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
-	c := &Claims{host: host, timeouts: timeouts, claimBack: newClaimBack(host)}
+	c := &Claims{host: host, sender: sender, timeouts: timeouts, claimBack: newClaimBack(host)}
 	c.task = env.NewTask(host, c.processClaims)
 	local := &owner{host, sender}
 	messaging.Register(host.Network, messaging.KindClaimRequest, local.handleClaimRequest)
@@ -75,6 +76,7 @@ func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claim
 
 // Start follows the start of package ownership.
 func (c *Claims) Start() {
+	watchSilentHolders(c.host, c.sender)
 	c.host.State.Subscribe(func(replica.Change) { c.claimBack.scheduleRetry() })
 	c.host.Member.Subscribe(func() {
 		c.postClaims()

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/view"
@@ -42,6 +43,24 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 	}
 }
 
+// omitRecordedAddresses returns inspections without the addresses that a takeover would give to the inspected host.
+func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.Inspection {
+	state, remaining := r.node.Replica, slices.Clone(inspections)
+	for index, inspection := range inspections {
+		holder, _ := hostid.Parse(inspection.Host.ID) // A host without an identity has no domain.
+		newest := state.Epoch(holder.Domain)
+		if len(inspection.Unprotected) == 0 || newest == nil || !state.Supports(replica.FeatureTakeoverForHolders) {
+			continue
+		}
+		recorded := newest.CollectUnowned(holder)
+		remaining[index].Unprotected = slices.DeleteFunc(slices.Clone(inspection.Unprotected), func(address netip.Addr) bool {
+			offset, isInside := state.Plan().ToOffset(address)
+			return isInside && recorded.Contains(offset) && state.Ring().Lookup(offset).Owner.Domain == holder.Domain
+		})
+	}
+	return remaining
+}
+
 // checkDestroyed refuses if a running container has an address of one of hosts. That
 // happens after a host has lost its state, and has rejoined under a new identity.
 func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]api.UncheckedHost, error)) {
@@ -71,7 +90,7 @@ func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]ap
 	// The wait for the declared hosts gives a successor, which no member table may list yet, the time to answer.
 	r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
-		err := r.checkInterfaces(inspections, isAffected)
+		err := r.checkInterfaces(r.omitRecordedAddresses(inspections), isAffected)
 		if err == nil {
 			err = r.checkSuccessors(declared, survey)
 		}

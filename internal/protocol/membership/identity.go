@@ -3,6 +3,7 @@ package membership
 import (
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -64,6 +65,8 @@ type identityKeeper struct {
 	stalled []header
 	// needsInspection is the argument of SetInspectionCheck, or nil.
 	needsInspection func() bool
+	// unownedSource is the argument of SetUnownedSource, or nil.
+	unownedSource func() []block.Offset
 	// mayJoin, if not nil, is the condition of the first admission.
 	mayJoin   func() bool
 	isLeaving bool
@@ -248,7 +251,7 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 	if !k.hasIdentity() || k.ID.Domain != polled.Domain || isRefused {
 		return result
 	}
-	result.ID = k.ID
+	result.ID, result.Responder.Unowned = k.ID, k.listUnowned(polled)
 	if k.needsDescription(polled) {
 		result.Responder.Description = describePeer(k.self, result.ID)
 	}

@@ -151,7 +151,7 @@ func (n *notifier) recordRoundRequest() {
 func (n *notifier) hasOutdatedRow() bool {
 	newest := n.getNewestEpoch()
 	return n.identity.ID.Domain == n.id && !n.identity.hasLeft() &&
-		newest.HasState(n.identity.getAdmittedID(), epoch.Active) && n.identity.needsDescription(newest)
+		newest.HasState(n.identity.getAdmittedID(), epoch.Active) && (n.identity.needsDescription(newest) || n.identity.hasOutdatedUnowned(newest))
 }
 
 // scheduleDescription replaces the pending request to update this host's row with one after at least minDelay.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -13,7 +14,7 @@ import (
 
 // A state that has served and then proves stale has acknowledged allocations whose containers still run. The next state
 // holds them without owning their addresses, as a host does after false evidence: it claims each from its
-// owner, and the guard of reclaim and recover refuses to take one over.
+// owner, and its epochs list them, so that a takeover gives them to this host.
 
 // Inheritance holds the allocations that a stale state passes to the state that replaces it.
 type Inheritance struct {
@@ -28,6 +29,13 @@ type InheritedAllocation struct {
 	Address    netip.Addr           `cbor:"2,keyasint"`
 	Boot       allocator.Boot       `cbor:"3,keyasint"`
 	Attributes allocator.Attributes `cbor:"4,keyasint"`
+}
+
+func (n *Node) listUnownedOffsets() (offsets []block.Offset) {
+	for _, allocation := range n.Allocator.ListUnowned() {
+		offsets = append(offsets, allocation.Offset)
+	}
+	return offsets
 }
 
 // recordProvisionalBoot logs the phase, which the loss of the runtime directory would otherwise erase.

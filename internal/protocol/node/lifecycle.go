@@ -48,6 +48,8 @@ func (n *Node) startLifecycle() {
 		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
 	}
 	n.Membership.SetInspectionCheck(n.Gate.MayHaveUnprotectedAddress)
+	n.Membership.SetUnownedSource(n.listUnownedOffsets)
+	n.Ownership.Subscribe(n.Membership.HandleAdoption)
 	n.Membership.Subscribe(n.applyState)
 	n.Replica.Subscribe(func(change replica.Change) {
 		if change.Flags != 0 {

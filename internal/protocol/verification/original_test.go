@@ -2,10 +2,13 @@ package verification_test
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
@@ -47,12 +50,65 @@ func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
 	require.Equal(t, expected, listOffsetsByID(successor))
 
 	clone.Destroy()
-	require.ErrorContains(t, peer.ReclaimSkippingSilent(previousID).Wait().Err, "release any allocation")
-	for id := range expected {
-		require.NoError(t, successor.Release(id).Wait().Err)
+	require.NoError(t, peer.ReclaimSkippingSilent(previousID).Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	requireOwnedAllocations(t, successor, expected)
+}
+
+func requireOwnedAllocations(t *testing.T, host *simulator.Host, expected map[string]block.Offset) {
+	for id, offset := range expected {
+		repeated := host.Allocate(id).Wait()
+		require.NoError(t, repeated.Err)
+		require.Equal(t, offset, repeated.Result)
 	}
-	original.Destroy()
-	require.NoError(t, peer.Reclaim(true, previousID).Wait().Err)
+	require.Empty(t, host.Node.Ownership.ListConflicts())
+	require.Empty(t, host.Node.Replica.Epoch(host.ID().Domain).ListUnowned())
+}
+
+func TestInheritedAddressesGoToASilentOriginal(t *testing.T) {
+	for _, event := range []string{"reclaim", "leave", "restart"} {
+		t.Run(event, func(t *testing.T) {
+			cluster, original, clone := cloneCutOffHost(t)
+			expected, previousID, peer := listOffsetsByID(original), original.ID(), cluster.Hosts[0]
+			// A shared machine ID would make the guard of reclaim wait for the original.
+			clone.Crash()
+			clone.Config.MachineID = "clone"
+			clone.Start()
+			cluster.RunFor(10 * time.Second)
+			// With a lower change count than the original's, the clone would prove stale too.
+			for range expected {
+				require.NoError(t, clone.Allocate("web").Wait().Err)
+				require.NoError(t, clone.Release("web").Wait().Err)
+			}
+			clone.Crash()
+			successor := healOriginal(t, cluster, original, clone)
+			cluster.RunFor(10 * time.Second)
+			successor.Crash()
+			inherited := block.NewSet()
+			inherited.AddMany(slices.Collect(maps.Values(expected)))
+			for _, other := range cluster.Hosts[:2] {
+				other.Node.Ownership.Subscribe(func() {
+					assert.False(t, other.Node.Allocator.CopySpace().Owned.Intersects(&inherited.Bitmap), "%s has adopted an inherited address", other)
+				})
+			}
+			if event == "reclaim" {
+				clone.Destroy()
+				require.NoError(t, peer.ReclaimSkippingSilent(previousID).Wait().Err)
+			} else {
+				clone.Start()
+			}
+			if event == "leave" {
+				require.NoError(t, clone.Leave().Wait().Err)
+			}
+			cluster.RunFor(30 * time.Second)
+			for _, offset := range expected {
+				require.Equal(t, successor.ID(), peer.Node.Replica.Ring().Lookup(offset).Owner)
+			}
+			successor.Start()
+			cluster.RunFor(10 * time.Second)
+			requireOwnedAllocations(t, successor, expected)
+		})
+	}
 }
 
 func TestReleaseOfAnInheritedAllocationSurvivesARestartBeforeAdmission(t *testing.T) {

@@ -1,6 +1,10 @@
 package simulator
 
-import "ringlet/internal/protocol/node"
+import (
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/node"
+)
 
 // replaceStaleState is WipeDisk for a stale state. The containers of inheritance pass to the Successor.
 func (h *Host) replaceStaleState(inheritance node.Inheritance) {
@@ -30,8 +34,22 @@ func (h *Host) hasInheritedFrom(predecessor *Host) bool {
 	return predecessor != nil && len(predecessor.passed) > 0 && (predecessor.Successor == h || h.hasInheritedFrom(predecessor.Successor))
 }
 
-// ListPassedContainers returns the IDs of the containers of h that still run under its Successor.
-func (h *Host) ListPassedContainers() (ids []string) {
+// hasAnsweredRound reports whether a decided round of domain has had an answer of h.
+func (h *Host) hasAnsweredRound(domain hostid.Domain) bool {
+	if h.Node == nil || h.IsDestroyed() || h.ID().IsZero() || h.ID().Domain != domain {
+		return false
+	}
+	newest := h.Node.Replica.Epoch(domain)
+	member := newest.FindMember(h.ID())
+	return member != nil && (member.State == epoch.Active || newest.GetInterval(member).LastAnswered > member.ID.Epoch)
+}
+
+// ListUnreportedContainers returns the IDs of the containers of h that still run under its Successor, until
+// that host has answered a round of the same domain. Evidence against h is false while the cluster cannot know of them.
+func (h *Host) ListUnreportedContainers() (ids []string) {
+	if len(h.passed) == 0 || h.Successor.hasAnsweredRound(h.Node.Replica.Ring().Lookup(h.passedOffsets.Minimum()).Owner.Domain) {
+		return nil
+	}
 	for _, allocation := range h.passed {
 		if h.Successor.holdsOrHasPassedID(allocation.ID) {
 			ids = append(ids, allocation.ID)

@@ -92,12 +92,12 @@ func (h *Host) reclaimHosts(description string, request api.ReclaimRequest) *Cal
 	})
 }
 
-// HasEvidence reports whether the inventory lists the host of id as destroyed, which is true only once its containers are gone.
+// HasEvidence reports whether the inventory lists the host of id as destroyed.
 func (c *Cluster) HasEvidence(id hostid.ID) bool {
 	host := c.byNode[id.Node]
 	// A rollback to before the first start ends a node without destroying its host.
 	isReplaced := host.Node != nil && host.Node.Peer().Node != id.Node
-	return isReplaced || (host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay && len(host.ListPassedContainers()) == 0)
+	return isReplaced || (host.IsDestroyed() && c.Now() >= host.destroyedAt+c.Options.EvidenceDelay && len(host.ListUnreportedContainers()) == 0)
 }
 
 func (h *Host) runFenceHook(query membership.HookQuery, done func(membership.HookResult)) {

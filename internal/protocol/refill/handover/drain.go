@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
@@ -134,8 +135,9 @@ func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
 	if sameDomain := slices.DeleteFunc(slices.Clone(recipients), isRemote); len(sameDomain) > 0 {
 		recipients = sameDomain
 	}
-	planned := make(map[hostid.ID][]block.Span)
-	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
+	planned, owned := make(map[hostid.ID][]block.Span), d.host.Allocator.CopySpace().Owned
+	owned.AndNot(&d.sender.SendToHolders(epoch.Active, epoch.Suspended).Bitmap)
+	for span := range owned.Spans() {
 		owners := d.host.ListAdjacentOwners(span)
 		index := slices.IndexFunc(recipients, func(recipient ownership.Recipient) bool { return slices.Contains(owners, recipient.ID) })
 		if index < 0 {

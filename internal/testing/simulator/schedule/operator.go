@@ -48,8 +48,8 @@ func (r *run) runOperatorCommands() {
 		case host.IsRunning() && host.Node.Membership.HasLeft():
 			host.Leave()
 		}
-		// The runbook retires a former identity only after its containers have stopped.
-		for _, id := range host.ListPassedContainers() {
+		// A successor in another domain gets no takeover, so the runbook stops its inherited containers.
+		for _, id := range host.ListUnreportedContainers() {
 			if host.Successor.IsRunning() {
 				host.Successor.Release(id)
 			}

@@ -1,0 +1,24 @@
+# N294: the addresses that a silent original had inherited were reissued
+
+**Found by.** A model, as a lead from reading the fix of [N217](bug-n217-clone-displaces-original.md). Another model reproduced it on real daemons.
+
+**Symptom.** A clone with its own `machine-id` displaced its original, which rejoined with 13 inherited allocations. The original's daemon then stopped, and the clone was destroyed. The fence hook's true report, or `reclaim --destroyed --skip-silent`, gave the addresses to other containers. In the simulator, the clone's `leave` gave them away too. With a shared machine ID, the guard of `reclaim` waited for the original.
+
+**Cause.** Only the original knew of those allocations, and only the guard of two commands asked it.
+
+**Fix.** A host's answer to a poll lists the addresses that it holds without owning them, and the epochs keep that list while it is silent (`core/epoch/unowned.go`). A takeover gives each to its holder. An owner transfers the free ones to a suspended holder, and to any holder when it leaves. The protocol model now lets a takeover name a suspended member, and its invariants hold. The simulator again gives evidence against a predecessor while its containers run, once the successor has answered a round.
+
+**Alternative.** Voiding the hook's reports about a cloned identity would have covered neither `reclaim` nor `leave`. It was not built.
+
+**What remains.** These are cases of K7, in which a clone runs beside an original that the cluster cannot hear:
+
+- The addresses are reclaimed before the original has answered a round under its new identity.
+- A running clone allocates one before it has transferred it.
+- The owner is in another domain, whose takeover names one of its own members. That host passes the address on, but can allocate it first.
+- A domain has over 4,096 such addresses.
+
+In the last two cases, `reclaim` still refuses if the holder answers.
+
+**Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations.
+
+**Cost.** One optional field in an answer, and an extension key of up to 20 kB that is absent from a cluster without such addresses. A holder requests one more round once it owns them. Below cluster version 4, a coordinator of an earlier release ignores the list, so `reclaim` refuses as before.
