@@ -66,7 +66,7 @@ func (d *directories) checkMountRecords(current location) error {
 		}
 		if _, isRecorded, err := d.readMountRecord(mountPoint, current.ResolvedPath); err != nil {
 			return err
-		} else if isRecorded {
+		} else if isRecorded && !filesystem.IsOtherDirectoryMounted(mountPoint) {
 			return fmt.Errorf("%w; mount a working disk at %s. If no boot will mount one there again, copy its files to %s and run `ringlet adopt-state`; "+
 				"or delete %s, and then run `ringlet reset` unless an older release has already adopted that copy",
 				ErrUnmounted, mountPoint, d.dataDirectory, formatMountRecordPath(mountPoint))

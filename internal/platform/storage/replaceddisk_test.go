@@ -68,7 +68,7 @@ func TestDiskThatAnOlderReleaseHasReplacedBoots(t *testing.T) {
 	host.requireSurvivesReboot()
 }
 
-// A container runtime makes such a mount for a daemon that it starts before the disk is mounted.
+// systemd makes such a mount for a sandboxed service that starts before the disk is mounted.
 func TestBindMountOfTheBareMountPointIsNotTheRecordedDisk(t *testing.T) {
 	for _, subdirectory := range []string{"", "ringlet"} {
 		host, disk := rebootWithoutDisk(t, subdirectory)
@@ -80,4 +80,12 @@ func TestBindMountOfTheBareMountPointIsNotTheRecordedDisk(t *testing.T) {
 		sandbox.unmountDisk()
 		host.requireOpenNeedsDisk(disk)
 	}
+}
+
+func TestBindMountOfAnotherDirectoryReplacesTheRecordedDisk(t *testing.T) {
+	host, disk := rebootWithoutDisk(t, "ringlet")
+	disk.source = t.TempDir()
+	disk.mountDisk()
+	host.openStore(Fresh)
+	host.requireSurvivesReboot()
 }
