@@ -13,18 +13,24 @@ import (
 	"ringlet/internal/testing/prerequisite"
 )
 
+// rotateKeyInAnotherSecret replaces running with a pod that has only a new key, and returns its podSpec.
+func (n *testNode) rotateKeyInAnotherSecret(t *testing.T, running *testPod) podSpec {
+	oldKey, newKey := strings.TrimSpace(readFile(running.options.keyFile))+"\n", strings.Repeat("ef", 32)+"\n"
+	keyFile := t.TempDir() + "/cluster.key"
+	rotated := podSpec{configure: func(o *options) { o.revision, o.keySecretName, o.keyFile = "2", "second-key", keyFile }}
+	for _, keys := range []string{oldKey + newKey, newKey + oldKey, newKey} {
+		running.stop()
+		require.NoError(t, os.WriteFile(keyFile, []byte(keys), 0o600))
+		running = n.startPod(rotated).waitUntilReady(t)
+	}
+	return rotated
+}
+
 func TestNodeAcceptsAKeyThatWasRotatedInAnotherSecret(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
 	nodes, pods := startLinkedNodes(t, 2)
-	oldKey, newKey := strings.TrimSpace(readFile(pods[0].options.keyFile))+"\n", strings.Repeat("ef", 32)+"\n"
-	keyFile := t.TempDir() + "/cluster.key"
-	rotated := podSpec{configure: func(o *options) { o.revision, o.keySecretName, o.keyFile = "2", "second-key", keyFile }}
-	for _, keys := range []string{oldKey + newKey, newKey + oldKey, newKey} {
-		pods[1].stop()
-		require.NoError(t, os.WriteFile(keyFile, []byte(keys), 0o600))
-		pods[1] = nodes[1].startPod(rotated).waitUntilReady(t)
-	}
+	rotated := nodes[1].rotateKeyInAnotherSecret(t, pods[1])
 	pods[0].waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Zero(t, status.NeighborCount) })
 
 	setOtherPods := func(secretNames ...string) {
@@ -51,4 +57,17 @@ func TestNodeWithANeighborRefusesTheKeyOfMostNodes(t *testing.T) {
 	nodes, _ := startLinkedNodes(t, 2)
 	nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = formatReadyPod("n3", "2", "other-key") })
 	require.False(t, nodes[0].startPod(newWrongKeySpec(t)).waitForReadinessOrLog(t, "do not match"))
+}
+
+// The first node has the same files as after a reboot with a wrong Secret, but here the original key is the wrong one.
+func TestRollbackToARetiredKeyHaltsOnANodeThatMissedTheRotation(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	nodes, pods := startLinkedNodes(t, 2)
+	pods[0].stop()
+	rotated := nodes[1].rotateKeyInAnotherSecret(t, pods[1])
+	rebooted := nodes[0].startPod(rotated)
+	rebooted.waitForNeighbor(t)
+	require.False(t, nodes[0].startPod(podSpec{}).waitForReadinessOrLog(t, "this one reaches none"))
+	rebooted.waitForNeighbor(t)
 }
