@@ -10,6 +10,10 @@
 
 **Second fix.** Before an upgrade, the agent calls each of the node's plugins that the configuration needs with VERSION, in the node's mount namespace. A list without the version halts the rollout. The tests are `TestCNIVersionThatAChainedPluginLacksHaltsTheRollout` and `TestChartWithItsDefaultValuesSurvivesFaults`.
 
+**Third fix.** From version 1.2, the CNI library calls the plugins with the highest entry of `cniVersions` that it knows. With containerd 2, the check of the node's plugins now uses that version. The test is `TestChainedPluginMustSupportTheNegotiatedCNIVersion`.
+
+**Failed attempt.** The agent refused 1.1.0 for every runtime that is not known to have it. That stopped the bad rollout, but a node that reported any other runtime then never became ready with 1.1.0, even if that runtime supports it. A working fleet could not have upgraded.
+
 **Still open.** Other runtimes than containerd are not checked. The CRI reports no CNI versions, so each runtime needs a table of its releases, and none was verified. The expected failure is `TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout`.
 
 **Cost.** One call per plugin and upgrade.

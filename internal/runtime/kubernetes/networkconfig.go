@@ -19,6 +19,31 @@ type pluginCall struct {
 // nodePlugin is another plugin than pluginNames, and the cniVersion with which it is called.
 type nodePlugin struct{ executable, cniVersion string }
 
+const latestCNIVersion = "1.1.0"
+
+// classifyRuntime reports whether runtime is containerd, and whether it is known to have latestCNIVersion.
+func classifyRuntime(runtime string) (isContainerd, hasLatestCNI bool) {
+	version, isContainerd := strings.CutPrefix(runtime, "containerd://")
+	return isContainerd, isContainerd && !strings.HasPrefix(strings.TrimPrefix(version, "v"), "1.")
+}
+
+// negotiateCNIVersion returns the network configuration, with the cniVersion that runtime selects from its cniVersions.
+func (o *options) negotiateCNIVersion(runtime string) string {
+	var fields map[string]any
+	if _, hasLatestCNI := classifyRuntime(runtime); !hasLatestCNI || filepath.Ext(o.networkConfigFile) != ".conflist" || json.Unmarshal([]byte(o.networkConfig), &fields) != nil {
+		return o.networkConfig
+	}
+	offered, _ := fields["cniVersions"].([]any)
+	for _, element := range offered {
+		selected, _ := fields["cniVersion"].(string)
+		if version, _ := element.(string); version > selected && version <= latestCNIVersion {
+			fields["cniVersion"] = version
+		}
+	}
+	encoded, _ := json.Marshal(fields) // Decoded JSON always encodes.
+	return string(encoded)
+}
+
 // checkRuntimeSupport returns an error if runtime, which is NAME://VERSION, cannot use the
 // network configuration. The dry run cannot tell, because it calls the plugins itself.
 func (o *options) checkRuntimeSupport(runtime string) error {
@@ -29,13 +54,13 @@ func (o *options) checkRuntimeSupport(runtime string) error {
 	if err := json.Unmarshal([]byte(o.networkConfig), &fields); err != nil {
 		return fmt.Errorf("cni.config: %w", err)
 	}
-	version, isContainerd := strings.CutPrefix(runtime, "containerd://")
+	isContainerd, hasLatestCNI := classifyRuntime(runtime)
 	switch {
 	case !hasNetworkConfigExtension(o.networkConfigFile):
 		return fmt.Errorf("cni.configFile %q must end with .conflist, .conf or .json", filepath.Base(o.networkConfigFile))
 	// A result before 0.3.0 names no interface.
 	case isContainerd && slices.Contains([]string{"", "0.1.0", "0.2.0"}, fields.CNIVersion),
-		isContainerd && strings.HasPrefix(strings.TrimPrefix(version, "v"), "1.") && fields.CNIVersion == "1.1.0":
+		isContainerd && !hasLatestCNI && fields.CNIVersion == latestCNIVersion:
 		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0", runtime, fields.CNIVersion)
 	}
 	return nil

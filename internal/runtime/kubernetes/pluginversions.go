@@ -13,7 +13,9 @@ import (
 
 // checkPluginVersions returns an error if a plugin of the node reports that it lacks the cniVersion with which it would be called.
 func (a *agent) checkPluginVersions(ctx context.Context) error {
-	_, nodePlugins, err := a.options.listPluginCalls()
+	negotiated := *a.options
+	negotiated.networkConfig = a.options.negotiateCNIVersion(a.settings.Runtime)
+	_, nodePlugins, err := negotiated.listPluginCalls()
 	for _, plugin := range nodePlugins {
 		if supported := a.listPluginVersions(ctx, plugin); len(supported) > 0 && !slices.Contains(supported, plugin.cniVersion) {
 			return fmt.Errorf("cni.config calls the node's plugin %q with cniVersion %q, but it supports only %s",
