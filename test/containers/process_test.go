@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 const waitTimeout = time.Minute
@@ -43,9 +44,11 @@ func startProcess(t testing.TB, arguments ...string) process {
 	require.NoError(t, command.Start())
 	started := process{Process: command.Process, wait: sync.OnceValue(command.Wait)}
 	t.Cleanup(func() {
+		var exit unix.Siginfo
+		hadExited := unix.Waitid(unix.P_PID, started.Pid, &exit, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) != nil || exit.Signo != 0
 		started.stopWithSignal(os.Kill)
 		if output, err := os.ReadFile(logFile.Name()); err == nil && t.Failed() {
-			t.Logf("output of %q:\n%s", arguments, output[max(0, len(output)-1500):])
+			t.Logf("output of %q (exited before the cleanup: %t, %s):\n%s", arguments, hadExited, command.ProcessState, output[max(0, len(output)-1500):])
 		}
 	})
 	return started
