@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -54,10 +55,15 @@ func TestMemberWritesTheBackupAfterARefusalOrADeletion(t *testing.T) {
 	fake := newFakeAPIServer("Running")
 	fake.forbidsBackup = true
 	node := newTestNode(t, fake, 1, buildExecutables(t))
-	node.startPod(podSpec{}).waitUntilReady(t)
-	expectedID := fake.getRecordAndKey()[0]
+	node.mountKey()
+	node.startPod(podSpec{}).waitUntilReady(t).stop()
+	// With current mounts, only the missing backup causes further requests.
+	expectedID, recordFile := fake.getRecordAndKey()[0], node.directory+"/record"
+	require.NoError(t, os.WriteFile(recordFile, []byte(expectedID), 0o600))
+	node.startPod(podSpec{configure: func(o *options) { o.recordFile = recordFile }}).waitUntilReady(t)
 	fake.editObjects(func() { fake.forbidsBackup = false })
 	fake.waitForBackup(t, expectedID)
 	fake.editObjects(func() { fake.data[recordName], fake.data[backupName] = map[string]string{}, nil })
+	require.NoError(t, os.Remove(recordFile))
 	fake.waitForBackup(t, expectedID)
 }
