@@ -12,6 +12,8 @@ It was a known limit, recorded in the documents by the models that wrote the cod
 
 ## The other parts
 
-At cluster version 1, a second restart within an hour of a reboot still keeps that boot's leaks until the next reboot. That log cannot record a boot, because the first release must open it. No fix was tried: a list beside the log would need a durable update on every repeated request, or it would free a container that has returned, and raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
+At cluster version 1, a restart within an hour of a reboot kept that boot's leaks until the next reboot. That log cannot record a boot, because the first release must open it. A daemon that stops now lists the allocations of earlier boots in the runtime directory, and the next start consumes the list (`TestRestartAtClusterVersion1KeepsTheBootOfEachAllocation`). The list names the mirror's file, so it is void once any other daemon has run (`TestBootsThatWereSavedBeforeAnotherDaemonRanAreIgnored`).
+
+The leaks still stay if an older release runs in between. No fix exists for that: it saves nothing for a repeated request, so a sandbox that has returned equals one that is gone. They also stay after a kill. That would need an update of the list before the reply to each repeated request, and was not attempted; raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
 
 The row that a leaving joiner stranded had been fixed in commit 6d303ef, after the note that listed it.

@@ -68,6 +68,9 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
 		return nil, err
 	}
+	if err := config.removeOutdatedBoots(); err != nil {
+		return nil, err
+	}
 	if err := d.replaceInstance(); err != nil {
 		return nil, err
 	}
@@ -219,7 +222,11 @@ func (d *Daemon) startServers() error {
 // the next start join as a new host.
 func (d *Daemon) shutDown(archiveReason string) error {
 	d.stopAllServers()
-	return d.current.Load().shutDown(archiveReason)
+	current := d.current.Load()
+	if current.lifetime.Err() == nil {
+		defer current.saveBoots()
+	}
+	return current.shutDown(archiveReason)
 }
 
 func (d *Daemon) stopAllServers() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/zeebo/xxh3"
 
@@ -105,4 +106,9 @@ func (d *directories) readMirror(current location) (mirror *logformat.Contents, 
 		return nil, false, fmt.Errorf("read %s: %w", d.mirrorPath, err)
 	}
 	return nil, false, nil
+}
+
+// ReadMirrorID identifies the mirror's file, which every Open that can write replaces.
+func ReadMirrorID(runtimeDirectory string) (filesystem.FileID, error) {
+	return filesystem.OS{}.ReadFileID(filepath.Join(runtimeDirectory, mirrorDirectoryName, stateFileName))
 }

@@ -1,0 +1,12 @@
+package allocator
+
+// RestoreBoots sets the Boot of the allocation of each ID, for a log of cluster version 1, which records none.
+func (a *Allocator) RestoreBoots(boots map[string]Boot) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for id, boot := range boots {
+		if allocation := a.byID[id]; allocation != nil {
+			allocation.Boot = boot
+		}
+	}
+}
