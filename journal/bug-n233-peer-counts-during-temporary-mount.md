@@ -23,4 +23,6 @@
 
 **Second fix.** After a membership round, a transfer or an allocation during the mount, a boot without that disk used to set the covered state aside and take a new identity. With [the mount record](bug-n235-identity-under-mount-point.md) it waits, and mounting the disk again restores everything (`TestHostThatVotedOnACoveringDiskWaitsForThatDisk`).
 
-**Still open.** If the covering filesystem is gone, as a tmpfs is, so is the only current state. Writing to both files was rejected on this argument, without an implementation: the daemon cannot know which disk later boots mount. If a boot accepts the covered file and allocates, the next can mount the other disk, whose file is valid and lacks that allocation. So only one file may stay usable. A mount without any local entry has that risk today, and relies on the verification by peers. `TestCoveredStateSurvivesAMembershipRound` is the expected failure.
+**Third fix.** A tmpfs cannot be mounted again, so every change that was saved on one was lost at the reboot, with the covered state. The store now treats a tmpfs that replaces a disk during a boot as an unmounted disk: it refuses changes until that ends, also after a restart (`TestNothingIsAcknowledgedOnACoveringTmpfs`, `TestHostResumesAfterACoveringTmpfsIsUnmounted`). The host neither allocates nor votes meanwhile. Three tests that used a tmpfs as the second disk now use a loop device.
+
+A covering disk that is destroyed is a lost data disk like any other. Writing to both files was rejected without an implementation: a restarted daemon cannot open the covered file, which would then stay usable although it is outdated.

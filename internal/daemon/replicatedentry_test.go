@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +14,10 @@ import (
 	"ringlet/internal/protocol/changecount"
 	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/verification"
-	"ringlet/internal/testing/prerequisite"
+	"ringlet/internal/testing/loopdisk"
 )
 
 func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
-	prerequisite.RequireRoot(t)
 	t.Parallel()
 	for kind, expected := range map[env.EntryKind]storage.Outcome{
 		env.ReplicaEntries:          storage.IntactWithoutMirror,
@@ -29,15 +30,18 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 		env.MembershipEntries:       storage.StateArchived,
 		env.OwnershipEntries:        storage.StateArchived,
 	} {
-		options := storage.Options{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), IsReplicatedEntry: isReplicatedEntry}
+		options := storage.Options{DataDirectory: filepath.Join(t.TempDir(), "data"), RuntimeDirectory: t.TempDir(), IsReplicatedEntry: isReplicatedEntry}
 		store, _, err := storage.Open(options)
 		require.NoError(t, err)
 		require.NoError(t, store.Sync(store.Append(env.AllocatorEntries, nil)))
-		require.NoError(t, unix.Mount("tmpfs", options.DataDirectory, "tmpfs", 0, "mode=0700"))
-		// The first commit moves the state to the tmpfs.
+		require.NoError(t, unix.Mount(loopdisk.Mount(t).MountPoint, options.DataDirectory, "", unix.MS_BIND, ""))
+		// The first commit moves the state to that disk.
 		err = errors.Join(store.Sync(store.Append(env.ReplicaEntries, nil)), store.Sync(store.Append(kind, nil)), store.Close())
 		require.NoError(t, errors.Join(err, unix.Unmount(options.DataDirectory, unix.MNT_DETACH)))
 
+		if expected == storage.StateArchived {
+			require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "../.ringlet-mount-data"))) // Open would wait for the disk.
+		}
 		options.RuntimeDirectory = t.TempDir()
 		store, recovery, err := storage.Open(options)
 		require.NoError(t, err)

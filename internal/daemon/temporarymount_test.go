@@ -1,43 +1,62 @@
 package daemon_test
 
 import (
-	"fmt"
-	"maps"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/api"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/loopdisk"
 	"ringlet/internal/testing/prerequisite"
 )
 
-// rebootAfterTemporaryMount runs action while a tmpfs covers the data directory of host, and reboots host without it.
+// rebootAfterTemporaryMount runs action, which must stop host, while a tmpfs covers the data directory of host, and reboots host without it.
 func rebootAfterTemporaryMount(t *testing.T, host *daemontest.Host, action func()) {
 	directory := host.Config.Storage.DataDirectory
 	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=0700"))
 	func() {
 		defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
 		action()
-		host.Stop()
 	}()
 	rebootHost(t, host)
 }
 
-func TestCoveredStateSurvivesAMembershipRound(t *testing.T) {
+func TestNothingIsAcknowledgedOnACoveringTmpfs(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
 	host := startSingleHost(t, testCIDR)
 	host.MustAllocate("kept")
 	expected := host.ListAddresses()
-	rebootAfterTemporaryMount(t, host, func() { daemontest.NewHost(t, "a-2", testCIDR, host).Start().WaitUntilServing() })
-	var violation error
-	if addresses := host.ListAddresses(); !maps.Equal(expected, addresses) {
-		violation = fmt.Errorf("the allocations are %v, expected %v", addresses, expected)
-	}
-	knownbug.ExpectFailure(t, "N233", violation)
+	rebootAfterTemporaryMount(t, host, func() {
+		daemontest.NewHost(t, "a-2", testCIDR, host).Start()
+		for _, prepareHost := range []func(){func() {}, func() { host.Start() }} {
+			prepareHost()
+			_, err := host.Allocate(t.Context(), "refused", netip.Addr{})
+			daemontest.RequireCode(t, api.StorageFailed, err)
+			_ = host.StopWithResult() // It fails if the daemon has unsaved entries.
+		}
+	})
+	host.WaitUntilServing()
+	require.Equal(t, expected, host.ListAddresses())
+}
+
+func TestHostResumesAfterACoveringTmpfsIsUnmounted(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	host := startSingleHost(t, testCIDR)
+	directory := host.Config.Storage.DataDirectory
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=0700"))
+	_, err := host.Allocate(t.Context(), "refused", netip.Addr{})
+	require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH))
+	require.ErrorContains(t, err, "tmpfs")
+	waitUntilDiskRecovers(host)
+	expected := map[string]netip.Addr{"web": host.MustAllocate("web")}
+	host.Stop()
+	rebootHost(t, host)
+	require.Equal(t, expected, host.ListAddresses())
 }
 
 func TestHostThatVotedOnACoveringDiskWaitsForThatDisk(t *testing.T) {

@@ -135,12 +135,25 @@ func (h *Host) Stop() {
 // WaitForExit waits until the daemon has stopped without an error.
 func (h *Host) WaitForExit() {
 	h.t.Helper()
+	require.NoError(h.t, h.waitForResult())
+}
+
+// StopWithResult stops the running daemon, and returns its error.
+func (h *Host) StopWithResult() error {
+	h.t.Helper()
+	h.cancel()
+	return h.waitForResult()
+}
+
+func (h *Host) waitForResult() error {
+	h.t.Helper()
 	h.Daemon = nil
 	select {
 	case err := <-h.exited:
-		require.NoError(h.t, err)
+		return err
 	case <-time.After(waitTimeout):
 		h.t.Fatalf("host %s did not exit within %s", h.Config.Name, waitTimeout)
+		return nil
 	}
 }
 

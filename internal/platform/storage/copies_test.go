@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/loopdisk"
 )
 
 func TestOlderCopyNeverDisplacesTheRunningState(t *testing.T) {
@@ -60,13 +62,16 @@ func TestCoveredStateStaysUsableUntilItLacksALocalEntry(t *testing.T) {
 			killStore(host.store)
 			host.options.IsReplicatedEntry = func(uint8) bool { return isReplicated }
 			host.openStore(Intact)
-			require.NoError(t, unix.Mount("tmpfs", disk.MountPoint, "tmpfs", 0, ""))
+			require.NoError(t, unix.Mount(loopdisk.Mount(t).MountPoint, disk.MountPoint, "", unix.MS_BIND, ""))
 			host.store.checkDataDirectory(false)
 			syncError, closeError := host.store.Sync(host.store.Append(testKind, nil)), host.store.Close()
 			require.NoError(t, unix.Unmount(disk.MountPoint, unix.MNT_DETACH))
 			require.NoError(t, syncError)
 			require.NoError(t, closeError)
 			host.rebootMachine()
+			if !isReplicated {
+				require.NoError(t, os.Remove(formatMountRecordPath(disk.MountPoint))) // Open would wait for the covering disk.
+			}
 			host.openStore(expected)
 		})
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	// locationFileName names the file beside the mirror that holds directories.location.
 	locationFileName = "location"
-	locationFormat   = "%q %q %q %q %d %d %d %d %d\n"
+	locationFormat   = "%q %q %q %q %d %d %d %d %d %t\n"
 )
 
 // ErrUnmounted reports that the filesystem of the data directory is no longer mounted.
@@ -26,6 +26,7 @@ type location struct {
 	// FirstSequence is the sequence at which the state with MirrorSalt began to be saved in this directory.
 	// No other directory has received a later entry of it. Both are zero in a result of readLocation.
 	FirstSequence, MirrorSalt uint64
+	IsTmpfs                   bool
 }
 
 func (d *directories) readLocation() (current location, err error) {
@@ -39,6 +40,7 @@ func (d *directories) readLocation() (current location, err error) {
 		return current, err
 	}
 	current.MountPoint, err = d.fileSystem.FindMountPoint(current.ResolvedPath)
+	current.IsTmpfs = filesystem.IsTmpfs(current.MountPoint)
 	return current, err
 }
 
@@ -46,6 +48,11 @@ func (d *directories) readLocation() (current location, err error) {
 // The next boot would mount the disk over whatever is saved there.
 func (l location) isUncovered(current location) bool {
 	return current.ResolvedPath == l.ResolvedPath && current.FileID != l.FileID && len(current.MountPoint) < len(l.MountPoint)
+}
+
+// isCoveredByTmpfs reports whether l's path led to a disk, and now leads to a filesystem that the next boot discards.
+func (l location) isCoveredByTmpfs(current location) bool {
+	return current.Path == l.Path && current.IsTmpfs && !l.IsTmpfs
 }
 
 // isOtherDirectory reports whether current is known to be another directory than l.
@@ -60,7 +67,7 @@ func (d *directories) loadLocation() (saved location) {
 	if err == nil {
 		_, err = fmt.Sscanf(string(content), locationFormat,
 			&bootID, &saved.Path, &saved.ResolvedPath, &saved.MountPoint, &saved.FileID.Device, &saved.FileID.Inode, &saved.FileID.Birth,
-			&saved.FirstSequence, &saved.MirrorSalt)
+			&saved.FirstSequence, &saved.MirrorSalt, &saved.IsTmpfs)
 	}
 	if err != nil || bootID != d.machine.BootID {
 		return location{}
@@ -75,5 +82,5 @@ func (d *directories) saveLocation() error {
 	}
 	return d.writeFile(d.mirrorDirectory, locationFileName, fmt.Appendf(nil, locationFormat,
 		d.machine.BootID, current.Path, current.ResolvedPath, current.MountPoint, current.FileID.Device, current.FileID.Inode, current.FileID.Birth,
-		current.FirstSequence, current.MirrorSalt))
+		current.FirstSequence, current.MirrorSalt, current.IsTmpfs))
 }

@@ -71,7 +71,7 @@ func TestNothingIsSavedUnderTheMountPointOfAFailedDisk(t *testing.T) {
 	host.requireRefusal(ErrUnmounted)
 	require.NoDirExists(t, host.options.DataDirectory)
 
-	require.NoError(t, unix.Mount("tmpfs", disk.MountPoint, "tmpfs", 0, ""))
+	require.NoError(t, unix.Mount(loopdisk.Mount(t).MountPoint, disk.MountPoint, "", unix.MS_BIND, ""))
 	require.NoError(t, beginSnapshotOf(host.store, host.expected).Commit())
 	host.requireSurvivesReboot()
 }

@@ -55,6 +55,10 @@ func (d *directories) checkMounted(current location) error {
 		return fmt.Errorf("%w; mount a working disk at %s, or, if no boot will mount one there again, stop the daemon and run `ringlet adopt-state`, "+
 			"or `ringlet reset` if the state is lost", ErrUnmounted, d.location.MountPoint)
 	}
+	if d.location.isCoveredByTmpfs(current) {
+		return fmt.Errorf("%w; %s is now on the tmpfs %s, which a reboot would erase, so unmount that or mount a working disk there",
+			ErrUnmounted, d.dataDirectory, current.MountPoint)
+	}
 	return d.checkMountRecords(current)
 }
 
@@ -84,7 +88,7 @@ func (d *directories) isOnParentFilesystem(mountPoint string, current location) 
 // isMountRecordable excludes a tmpfs, such as that of the Kubernetes agent's dry run, because no later mount can bring back its state.
 func (d *directories) isMountRecordable(current location) bool {
 	return slices.Contains(listRecordableMountPoints(current.ResolvedPath), current.MountPoint) &&
-		!filesystem.IsTmpfs(current.MountPoint) && !d.isOnParentFilesystem(current.MountPoint, current)
+		!current.IsTmpfs && !d.isOnParentFilesystem(current.MountPoint, current)
 }
 
 // checkRecordedCopy returns ErrUnmounted if the mount record shows that data, which is at current, was continued on another disk.
