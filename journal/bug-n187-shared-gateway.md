@@ -14,12 +14,14 @@ A shared address now stays gated, without a finding. If a host that has it takes
 
 A successor that lacked the address could still allocate it. So a host now reserves the address in the plan when the owner's answer shows that it is shared. Reserving it in `reclaim` instead would have missed the fence hook, and `recover` cannot change the plan before it releases.
 
+That reservation is static since [N270](bug-n270-moved-host-address-reserved.md), so a request could still name the address. From cluster version 4 it has a mark that refuses such a request. A host also repeats its claim as soon as the ring shows a new owner, and not at its next scan up to 75 s later.
+
 ## Tests
 
-`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`, `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed`, `TestSharedGatewayIsReservedUntilNoInterfaceHasIt`. `TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation` is expected to fail.
+`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`, `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed`, `TestSharedGatewayIsReservedUntilNoInterfaceHasIt`, `TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed`, `TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner`, and the mutation `request-gets-shared-gateway`. `TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation` is expected to fail.
 
 ## Cost
 
-The end of a migration needs `unreserve` for a shared gateway, which does not check the interfaces. The reservation is static since [N270](bug-n270-moved-host-address-reserved.md), so a request that names the address can still get it, until another host's next scan has claimed it. `TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed` is expected to fail.
+The end of a migration needs `unreserve` for a shared gateway, which does not check the interfaces. No container can request the address before that, except below cluster version 4 or inside a wider static reservation.
 
-The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until another host's next scan has claimed it. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.
+The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until the claim of a host that has it arrives. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.

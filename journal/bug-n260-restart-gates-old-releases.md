@@ -10,6 +10,8 @@
 
 **Test.** `TestReplayKeepsOnlyAReleaseThatHasNotPassedTheGateUnseen`.
 
-**Cost.** One log entry of 6 bytes per such release, which no request waits for. A crash loses the passes since the last sync, and a paused guest then keeps those addresses gated. A release from before the raise to version 4 counts as passed, since an upgrade would otherwise cause this bug. So a restart ends its protection by a paused guest, which earlier releases never had (N256).
+**Cost.** One log entry of 6 bytes per such release, which no request waits for. A release from before the raise to version 4 counts as passed, since an upgrade would otherwise cause this bug. So a restart ends its protection by a paused guest, which earlier releases never had (N256).
 
-**Still open.** The expected failure for the crash is `TestCrashKeepsTheRecordThatAReleaseHasPassedTheGate`. A sync after each pass would only shorten the interval, and was not attempted.
+**Second fix.** A crash lost the passes since the last sync, which on an idle host could be old. A scan that logs a pass now starts a sync in the background (`TestCrashKeepsTheRecordThatAReleaseHasPassedTheGate`). A request that arrives during that sync waits for it, as for any other.
+
+A crash during that sync leaves the same disk as one just before the scan, when the guest may really have the address. So the restart must keep it gated in both cases.

@@ -36,9 +36,13 @@ type gatedSet struct {
 	// started holds the addresses that a scan has found since their latest request, and
 	// unrequested the allocated ones without a request since the latest scan began.
 	started, unrequested block.Set
+	// exempt holds the argument of PassShared.
+	exempt block.Set
 	// claimants holds the IDs of PermitClaim.
 	claimants   map[block.Offset]string
 	requestScan func(isUrgent bool)
+	// syncPasses is the argument of SetPassSync.
+	syncPasses func(sequence uint64)
 	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
 	isRequested, isUrgent bool
 	// scanWaiters holds the calls of AwaitFastScan, and commands those of AwaitScan.
@@ -136,7 +140,7 @@ func (a *Allocator) LookupHolder(offset block.Offset) (holder string, isHeld boo
 	if allocation := a.byOffset[offset]; allocation != nil {
 		return allocation.ID, true
 	}
-	return "an interface without an allocation", a.gated.entries[offset].IsConfigured && a.owned.Contains(offset)
+	return unallocatedHolder, a.gated.entries[offset].IsConfigured && a.owned.Contains(offset)
 }
 
 // CountUnconfigured returns the number of owned, gated addresses that no scan
@@ -195,10 +199,18 @@ func (a *Allocator) logsPasses() bool { return a.changes.count > 0 }
 
 // logPass keeps a restart from taking entry for an address that a paused virtual machine may have. No request
 // waits for the log entry, whose loss only prolongs the gate.
-func (a *Allocator) logPass(entry gatedEntry) {
+func (a *Allocator) logPass(entry gatedEntry) (sequence uint64) {
 	if entry.isUnlocated && entry.ReleasedID != "" && !entry.hasPassed && a.logsPasses() {
-		a.log.Append(entryPass, encodeOffset(a.buffer[:0], entry.Offset))
+		return a.log.Append(entryPass, encodeOffset(a.buffer[:0], entry.Offset))
 	}
+	return 0
+}
+
+// SetPassSync makes each scan that has logged a pass post syncLog, because an idle host may have no other reason for a sync.
+func (a *Allocator) SetPassSync(syncLog func(sequence uint64)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.gated.syncPasses = syncLog
 }
 
 // applyPass replays an entryPass. The address still waits for the first scan.

@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"fmt"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -15,6 +16,10 @@ const lateGrantTimeout = 5 * time.Minute
 func (a *Allocator) ClaimAndPin(id string, offset block.Offset) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if reservation, _ := a.Plan().LookupReservation(offset); reservation.IsShared && a.byOffset[offset] == nil {
+		return Allocation{}, fmt.Errorf("%w: %s was found on an interface of a host; once no host has it, run `ringlet unreserve %s`",
+			ErrAddressInUse, reservation.Prefix.Addr(), reservation.Prefix)
+	}
 	allocation, err := a.claimOffset(id, offset)
 	if err == nil && a.owned.Contains(offset) && a.pinned.CheckedAdd(offset) && a.savesAttributes {
 		a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))

@@ -117,6 +117,7 @@ func (a *Allocator) BeginScan() ScanTicket {
 func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	configured = a.omitExempt(configured)
 	a.gated.started.Or(&configured.CopyIntersection(&a.gated.unrequested).Bitmap)
 	unallocated := configured.Copy()
 	unallocated.AndNot(&a.held.Bitmap)
@@ -133,6 +134,7 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 	keys := a.gated.order
 	a.gated.order, a.gated.isUnscanned = nil, a.gated.isUnscanned && !isComplete
 	var remainingKeys []gatedKey
+	var passSequence uint64
 	for index, key := range keys {
 		if index%scanBatchSize == scanBatchSize-1 {
 			a.yieldMutex()
@@ -145,7 +147,7 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		isFound := configured.Contains(entry.Offset) && (entry.ReleasedID != "" || !a.Plan().IsReserved(entry.Offset))
 		awaitsSearch := ticket.IsSearchPending && ticket.needsSearch(entry)
 		if isComplete && !isFound && !awaitsSearch && entry.number <= ticket.entryCount {
-			a.logPass(entry)
+			passSequence = max(passSequence, a.logPass(entry))
 			a.gated.removeOffset(entry.Offset)
 			a.freeOffset(entry.Offset)
 			continue
@@ -156,6 +158,10 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 	}
 	a.gated.order = append(remainingKeys, a.gated.order...)
 	a.checkWatch()
+	if syncPasses := a.gated.syncPasses; passSequence > 0 && syncPasses != nil {
+		// The waiters come first, so that their allocations share this sync.
+		defer a.loop.Post(func() { syncPasses(passSequence) })
+	}
 	for _, callback := range ticket.waiters {
 		a.loop.Post(callback)
 	}

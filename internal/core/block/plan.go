@@ -42,6 +42,8 @@ type Reservation struct {
 	Prefix netip.Prefix `cbor:"1,keyasint"`
 	// IsStatic still allows a request that names the address.
 	IsStatic bool `cbor:"2,keyasint,omitempty"`
+	// IsShared marks a static reservation of an address that hosts have on their own interfaces. No new container gets it.
+	IsShared bool `cbor:"3,keyasint,omitempty"`
 }
 
 // NewPlan returns the plan of a cluster that has only its first block.
@@ -154,6 +156,17 @@ func (p *Plan) IsReserved(offset Offset) bool {
 	return entry.Block.IsReserved(offset-entry.Base) || slices.ContainsFunc(p.Reservations, func(reservation Reservation) bool {
 		return !reservation.IsStatic && reservation.Prefix.Contains(address)
 	})
+}
+
+// LookupReservation returns the reservation that contains offset.
+func (p *Plan) LookupReservation(offset Offset) (_ Reservation, isFound bool) {
+	address := p.ToAddress(offset)
+	for _, reservation := range p.Reservations {
+		if reservation.Prefix.Contains(address) {
+			return reservation, true
+		}
+	}
+	return Reservation{}, false
 }
 
 // FormatSpan returns "FIRST-LAST" for each block of span, or the address alone for a part of one.

@@ -16,7 +16,7 @@ func buildBlock(t *testing.T, cidr string, exclusions ...netip.Prefix) *Block {
 }
 
 func newReservation(cidr string, isStatic bool) Change {
-	return Change{Reserved: &Reservation{netip.MustParsePrefix(cidr), isStatic}}
+	return Change{Reserved: &Reservation{Prefix: netip.MustParsePrefix(cidr), IsStatic: isStatic}}
 }
 
 // buildGrownPlan has a block that is larger than the first, and lower in the address space.

@@ -67,6 +67,8 @@ const (
 	FeatureDeferredSpace = Feature(Version4)
 	// FeatureUnroutedBlocks records for a new block that the operator has accepted no route to it.
 	FeatureUnroutedBlocks = Feature(Version4)
+	// FeatureSharedReservations marks the reservation of an address that hosts have on their own interfaces.
+	FeatureSharedReservations = Feature(Version4)
 	// FeatureDurableJoiners logs and floods the daemons that may have replaced a member, and have not joined.
 	FeatureDurableJoiners = Feature(Version4)
 	// FeatureTakeoverForHolders means that every coordinator gives a member the addresses that it holds without owning them.

@@ -19,17 +19,29 @@ func (s Scan) isOnlyOnHost(offset block.Offset) bool {
 	return len(namespaces) == 1 && namespaces[0].Matches(s.Host)
 }
 
-// isShared reports whether the owner of offset protects it for this host too. It stays gated
-// here without a finding, so that it is not free if this host takes over its owner's space.
+// isShared reports whether the owner of offset, or else its reservation, protects it for every host
+// that has it. It stays gated here without a finding, so that it is never free on this host.
 func (g *Gate) isShared(offset block.Offset) bool {
+	if !g.latest.isOnlyOnHost(offset) {
+		return false
+	} else if g.isOwned(offset) {
+		return g.isReservedForHosts(offset)
+	}
 	_, isListed := g.sharedSince[offset]
-	return isListed && g.latest.isOnlyOnHost(offset) && !g.isOwned(offset) && !g.local.Plan().IsReserved(offset)
+	return isListed && !g.local.Plan().IsReserved(offset)
 }
 
-// ListSharedOffsets returns the offsets that another host owns and protects for this host too.
+// isReservedForHosts reports whether offset has the reservation that outlasts the allocation of a shared address.
+// One that was made below cluster version 4 has no IsShared.
+func (g *Gate) isReservedForHosts(offset block.Offset) bool {
+	reservation, _ := g.local.Plan().LookupReservation(offset)
+	return reservation.IsShared || (reservation.IsStatic && reservation.Prefix.IsSingleIP() && g.host.HasImported())
+}
+
+// ListSharedOffsets returns the offsets of this host's interfaces that are protected for every host that has them.
 func (g *Gate) ListSharedOffsets() *block.Set {
 	offsets := block.NewSet()
-	for offset := range g.sharedSince {
+	for offset := range g.latest.Configured {
 		if g.isShared(offset) {
 			offsets.Add(offset)
 		}
@@ -45,13 +57,26 @@ func (g *Gate) ListUnsharedAddresses() []netip.Addr {
 	})
 }
 
+// RepeatSharedClaims claims each shared offset that isSelected, without waiting for a scan. A new owner no longer protects it.
+func (g *Gate) RepeatSharedClaims(isSelected func(block.Offset) bool) {
+	isDue := false
+	for offset := range g.sharedSince {
+		if isSelected(offset) {
+			g.sharedSince[offset], isDue = g.environment.Now()-sharedClaimInterval, true
+		}
+	}
+	if isDue {
+		g.environment.Post(g.claimConfigured)
+	}
+}
+
 // recordClaim takes the result of the claim of offset. Only an answer of the owner changes whether it is shared.
 func (g *Gate) recordClaim(offset block.Offset, err error) {
 	var holder *allocator.RemoteHolderError
 	switch {
 	case errors.Is(err, allocator.ErrGated):
 		g.environment.Counters.Increment("gate.addresses_claimed")
-	case errors.As(err, &holder) && holder.IsHostInterface() && g.latest.isOnlyOnHost(offset):
+	case errors.As(err, &holder) && g.latest.isOnlyOnHost(offset) && (holder.IsHostInterface() || (holder.IsUnallocated() && g.isReservedForHosts(offset))):
 		g.sharedSince[offset] = g.environment.Now()
 	case err != nil:
 		if g.claimErrors[offset] = err; holder != nil {

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill"
 )
@@ -23,7 +24,26 @@ func (n *Node) startGate() {
 	}
 	saveAttributes(replica.Change{})
 	n.Replica.Subscribe(saveAttributes)
+	n.Allocator.SetPassSync(func(sequence uint64) {
+		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
+	})
+	n.followSharedOwners()
 	n.Gate.Start()
+}
+
+// followSharedOwners repeats the claim of a shared address whenever its owner changes.
+func (n *Node) followSharedOwners() {
+	owners := map[block.Offset]hostid.Node{}
+	hasNewOwner := func(offset block.Offset) bool {
+		previous := owners[offset]
+		owners[offset] = n.Replica.Ring().Lookup(offset).Owner.Node
+		return owners[offset] != previous
+	}
+	n.Replica.Subscribe(func(change replica.Change) {
+		if len(change.Changed) > 0 {
+			n.Gate.RepeatSharedClaims(func(offset block.Offset) bool { return offset < n.Replica.Plan().Size() && hasNewOwner(offset) })
+		}
+	})
 }
 
 // reserveIfShared follows the claim of offset. The allocation that protects an address of several hosts ends
@@ -33,14 +53,35 @@ func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
 	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !n.Gate.ListSharedOffsets().Contains(offset) {
 		return
 	}
-	if _, static := n.Replica.Plan().ListUnavailable(); static.Contains(offset) {
+	address := n.Replica.Plan().ToAddress(offset)
+	reservation := block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true, IsShared: n.Replica.Supports(replica.FeatureSharedReservations)}
+	if existing, isFound := n.Replica.Plan().LookupReservation(offset); isFound && (existing == reservation || existing.Prefix != reservation.Prefix) {
 		return
 	}
-	address := n.Replica.Plan().ToAddress(offset)
-	n.Planner.RequestChange(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true}}, func(err error) {
+	n.Planner.RequestChange(block.Change{Reserved: &reservation}, func(err error) {
 		if err == nil {
 			n.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", address)
 		}
+	})
+}
+
+// drainSpace gives all of the host's space away, including the shared addresses, which are gated.
+func (n *Node) drainSpace(done func(error)) {
+	owned := block.NewSet()
+	for _, offset := range n.Gate.ListSharedOffsets().ToArray() {
+		if n.Allocator.CountOwned(block.NewSpan(offset, offset+1)) > 0 {
+			owned.Add(offset)
+		}
+	}
+	if owned.IsEmpty() {
+		n.Refill.Drain(done)
+		return
+	}
+	n.Allocator.PassShared(owned, func() {
+		n.Refill.Drain(func(err error) {
+			done(err)
+			n.Allocator.AwaitFastScan(func() {}) // After a failure, this gates them again.
+		})
 	})
 }
 

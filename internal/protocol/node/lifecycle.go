@@ -167,6 +167,6 @@ func (n *Node) Leave(done func(error)) {
 		}
 		done(err)
 	}
-	drain := func(done func(error)) { n.Membership.AwaitEligibility(func() { n.Refill.Drain(done) }) }
+	drain := func(done func(error)) { n.Membership.AwaitEligibility(func() { n.drainSpace(done) }) }
 	n.Membership.Leave(drain, finishLeave)
 }

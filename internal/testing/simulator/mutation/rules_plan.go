@@ -6,6 +6,8 @@ var planningTests = Test{"internal/protocol/planning", "."}
 
 // planMutations remove the rules of the address plan.
 var planMutations = []Mutation{
+	removeTestedRule("request-gets-shared-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGateway"},
+		Edit{"core/allocator/pin.go", "reservation.IsShared &&", "false &&"}),
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/node"
@@ -63,11 +64,14 @@ func TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed(t *testing.T)
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
 		first, second := s.reclaimGatewayOwner(hosts)
-		var violation error
-		if hosts[1].Claim(first).Wait().Err == nil || hosts[0].Claim(second).Wait().Err == nil {
-			violation = errors.New("a container has the address of another host's interface")
-		}
-		knownbug.ExpectFailure(t, "N187", violation)
+		s.ErrorIs(hosts[1].Claim(first).Wait().Err, allocator.ErrAddressInUse)
+		s.ErrorIs(hosts[0].Claim(second).Wait().Err, allocator.ErrAddressInUse)
+
+		hosts[0].Kernel.HostAddresses.Remove(first)
+		s.RunFor(5 * time.Minute)
+		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(first)
+		s.NoError(hosts[1].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err)
+		s.NoError(hosts[1].Claim(first).Wait().Err)
 	})
 }
 
@@ -87,11 +91,52 @@ func TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation(t *testing
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
 		s.InterceptMessage = func(message *simulator.Message) {
-			if message.Kind != messaging.KindPlanProposal {
-				message.Deliver()
+			// The starts precede the claims that follow the reclaim.
+			if message.Kind != messaging.KindClaimRequest || hosts[2].IsRunning() {
+				dropPlanProposals(message)
 			}
 		}
 		knownbug.ExpectFailure(t, "N187", s.checkGatewaysAfterReclaim(hosts))
+	})
+}
+
+func TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		s.InterceptMessage = dropPlanProposals
+		first, second := s.reclaimGatewayOwner(hosts)
+		s.RunFor(500 * time.Millisecond)
+		s.Equal(1, hosts[0].Node.Allocator.CountOwned(block.NewSpan(first, first+1)))
+		s.Equal(1, hosts[1].Node.Allocator.CountOwned(block.NewSpan(second, second+1)))
+	})
+}
+
+func dropPlanProposals(message *simulator.Message) {
+	if message.Kind != messaging.KindPlanProposal {
+		message.Deliver()
+	}
+}
+
+func TestGatewayStaysSharedWhicheverHostOwnsIt(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		hosts[2].Kernel.HostAddresses.Add(gateway)
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Minute)
+		owner, other := hosts[1], hosts[2]
+		if owner.Node.Allocator.CountOwned(block.NewSpan(gateway, gateway+1)) == 0 {
+			owner, other = other, owner
+		}
+		for _, sharer := range []*host{owner, other} {
+			s.Empty(sharer.Node.Gate.ListFindings())
+			s.False(sharer.Node.Gate.MayHaveUnprotectedAddress())
+		}
+		s.NoError(owner.Leave().Wait().Err)
+		s.Error(hosts[0].Claim(gateway).Wait().Err)
+		s.RunFor(5 * time.Minute)
+		s.Equal(1, other.Node.Allocator.CountOwned(block.NewSpan(gateway, gateway+1)))
+		s.Empty(other.Node.Gate.ListFindings())
 	})
 }
 

@@ -1,0 +1,15 @@
+# N292: a shared gateway blocked commands once its allocation had ended
+
+**Found by.** A model that acted as a tester. The fix of [N270](bug-n270-moved-host-address-reserved.md) had caused it.
+
+**Symptom.** The importer of a gateway of five hosts released it, or was reclaimed. `check` then failed for the others, and their `leave` and the reclaim of the next owner were refused.
+
+**Cause.** An address counted as shared only while another host had the allocation `interface/ADDRESS`. A static reservation, unlike the earlier kind, did not end the findings.
+
+**Fix.** One rule holds whoever owns the address: on a host's own interface, it is shared while that allocation or its reservation exists, unless another allocation has it. The reservation has a mark from cluster version 4. In a migrated cluster, any static reservation of one address counts too. An owner that leaves lets the address pass its gate.
+
+**Rejected.** If the address always passed the gate, the hosts that have it would keep claiming it from each other, and move its route each time.
+
+**Test.** `TestGatewayStaysSharedWhicheverHostOwnsIt`. The tester's script passes in both modes, and when the owner leaves.
+
+**Cost.** In a migrated cluster, `check` accepts a virtual IP on two hosts if it has a static reservation of its own.
