@@ -14,6 +14,8 @@ A model acting as a tester found it. A client kept sending to a published port a
 
 **Narrowed.** With `scan = "all"`, the daemon also deletes the flows of addresses that pass the gate without a namespace: API allocations, releases that a snapshot has restored, and addresses that were on an interface without an allocation. Tests: `TestFlowsEndAfterAReleaseWithoutANamespace`, and for an unknown holder only the unit test `TestFlowsOfAnUnknownHolderAreStaleOnlyWhileNoInterfaceHasTheAddress`. Such addresses now share the wait of [N236](bug-n236-reused-address-waits-for-conntrack.md).
 
-**What remains.** `peers` and `off` are for several daemons on one machine, which share one table, so the change omits them. The expected failure is `TestFlowsEndWithoutAScan`.
+**Narrowed again.** With `peers` or `off`, the daemon now deletes the flows of every allocation with a recorded namespace. If it installs routes or masquerades, it deletes the others too, since no second daemon can then share its network namespace. The tests are `TestFlowsEndWithoutAScan` and `TestFlowsEndAfterAReleaseWithoutANamespace`.
+
+**What remains.** An allocation without a namespace keeps its flows on a daemon that neither scans all namespaces, routes nor masquerades. Deleting them was tried. Such daemons share one table, so a release by one deleted the flow of another's running container, as `TestReleaseWithoutANamespaceKeepsTheFlowsOfAnotherDaemon` shows. A flow has no field that names its daemon. The expected failure is `TestFlowsInASharedTableEndAfterAReleaseWithoutANamespace`.
 
 **Restarts.** The pending deletions were only in memory, so a crash lost one if the address had just been reused or moved. Each now has a file in the runtime directory, which lasts as long as the conntrack table, and is written before the address passes the gate. A daemon that stops deletes all pending flows, so that no file outlasts a rollback and later resets a running container's connections. Tests: `TestFlowsEndAfterARestartThatFollowsTheMove` and `TestFlowOwnersOutlastACrashUntilTheirRemoval`. It costs one small file per recent release, and up to 1 s at a stop that follows one. After a long downtime, the late deletion also resets translated connections from this host to the address's new holder, once.

@@ -8,6 +8,6 @@ A model acting as a tester found it. The address had once had an allocation, and
 
 **Test.** `TestRestartKeepsTheFlowsOfAReservedAddress`.
 
-**Cost.** If a reserved address is released, and the daemon restarts before the next scan, its old flows remain.
+**Second fix.** That also kept the flows of a reserved address whose holder had ended just before the restart. A file in the runtime directory now lists the reserved addresses that have a local holder, from the reservation until they pass the gate. After a restart, those lose their flows. Writing it only in scans failed, because a reservation causes no scan. The test is `TestFlowsOfAReservedAddressEndIfARestartPrecedesItsPass`.
 
-**Still open.** The expected failure for that is `TestFlowsOfAReservedAddressEndIfARestartPrecedesItsPass`. No further fix was attempted.
+**Cost.** One small write when that list changes. An older release does not update it, so a rollback and an upgrade within one boot can reset such connections once.

@@ -18,6 +18,10 @@ The daemon looks only every 5 s, so an ADD that finds another ID's file for its 
 
 A reviewing model saw that one failure of `portmap` ended the attempts, and that flows outlived the mapping. The daemon now tries for 10 minutes, and a success deletes the IPv4 flows (`TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows`).
 
-**Third fix, for a move.** A static address could reach another host up to 5 s before its mapping ended. A scan that is about to pass an address with such a file now runs the plugin first, and waits up to 0.5 s for it (`TestPortMappingEndsBeforeItsAddressMovesToAnotherHost`). That costs such a move the run of `portmap`, about 0.25 s on a busy machine, and delays the other addresses of that scan as long. A longer wait would fail requests, so a slower `portmap` still ends after the move.
+**Third fix, for a move.** A static address could reach another host up to 5 s before its mapping ended. A scan that is about to pass an address with such a file now runs the plugin first, and waits up to 0.5 s for it (`TestPortMappingEndsBeforeItsAddressMovesToAnotherHost`). That costs such a move the run of `portmap`, about 0.25 s on a busy machine, and delays the other addresses of that scan as long.
 
-**Still open.** The expected failure for that is `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow`. Keeping only that address gated until `portmap` ends was not attempted; it would refuse the move meanwhile.
+**Fourth fix, for a slow or failing `portmap`.** A longer wait would fail other requests. Keeping the address gated would refuse local starts too, although a local ADD removes the mapping itself. So the address passes the gate, but the host gives it to no other until the removal has succeeded, or has failed without finding a rule. That also holds after a restart, and with `scan = "off"`. A move or a `leave` is refused meanwhile. After 30 failures in about 10 minutes, the daemon gives up, as before.
+
+The tests are `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow` and `TestAddressStaysOnItsHostOnlyWhileAMappingLeadsToIt`. They replace one that required the move to succeed while `portmap` hung.
+
+**Still open.** Without a record, the daemon knows neither the runtime's plugin directory nor its environment, so it cannot run `portmap`. Failing an ADD that cannot write the record would stop every start on a host with a full runtime directory. The expected failure is `TestPortMappingEndsWithoutARecord`. Before Linux 5.14, a namespace with a reused path and inode cannot be told from the running container's.

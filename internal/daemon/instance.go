@@ -146,7 +146,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.node = node.New(node.Config{
-		Scanner: scanner, ReadNetwork: i.newNetworkReader(scanner != nil), Boot: i.config.getBoot(),
+		Scanner: scanner, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
@@ -168,6 +168,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	}
 	i.commands = command.NewRunner(i.environment, i.node, command.Driver{GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
 	i.watchRoutes()
+	i.watchReservations()
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)

@@ -8,9 +8,9 @@ import (
 )
 
 // newNetworkReader reads the kernel only if the daemon also scans its namespaces.
-func (i *instance) newNetworkReader(readsKernel bool) overlap.Reader {
+func (i *instance) newNetworkReader() overlap.Reader {
 	return func(isRelevant func(netip.Prefix) bool) (network overlap.Network) {
-		if readsKernel {
+		if !i.config.Runtimes.isScanOff() {
 			network = hostnetwork.ReadNetwork(isRelevant)
 		}
 		network.ServiceCIDRs = i.config.ServiceCIDRs

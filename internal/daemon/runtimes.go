@@ -32,6 +32,8 @@ type RuntimesConfig struct {
 	GC     GCConfig
 }
 
+func (c RuntimesConfig) isScanOff() bool { return c.Scan == "" || strings.EqualFold(c.Scan, "off") }
+
 // runtimes is the state of the runtime integration of one instance.
 type runtimes struct {
 	releaser   *release.Releaser
@@ -40,8 +42,8 @@ type runtimes struct {
 	// collector is nil until startRuntimes, while peers can already ask for a report.
 	collector       atomic.Pointer[gc.Collector]
 	dockerAllocated chan struct{}
-	// ports is nil during the first scan, when the plugin could not reach the daemon.
-	ports atomic.Pointer[release.PortRemover]
+	// getPortRemover requires the node.
+	getPortRemover func() *release.PortRemover
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
 	shortageEnd atomic.Int64
 	flows       staleFlows
@@ -59,9 +61,7 @@ func (i *instance) startRuntimes() (err error) {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
-	ports := release.NewPortRemover(i.config.Storage.RuntimeDirectory)
-	i.runtimes.ports.Store(ports)
-	i.goroutines.Go(func() { ports.Run(i.lifetime, i.node.Allocator, i.logger) })
+	i.goroutines.Go(func() { i.runtimes.getPortRemover().Run(i.lifetime, i.logger) })
 	// The instance does not wait for this goroutine, which the kernel can block.
 	go i.runFlowDeletion()
 	i.goroutines.Go(i.protectPeerPort)
@@ -87,23 +87,6 @@ func (i *instance) stopRuntimes() {
 	if err := i.runtimes.flows.deleteAllFlows(i.node.Allocator); err != nil {
 		i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err)
 	}
-}
-
-// awaitPortRemoval delays scan if it is about to pass the address of an attachment that has had no DEL.
-// That attachment's port mappings would lead to the next holder, whose host cannot remove them.
-func (i *instance) awaitPortRemoval(ticket allocator.ScanTicket, scan gate.Scan) {
-	ports := i.runtimes.ports.Load()
-	if ports == nil || scan.Err != nil {
-		return
-	}
-	var candidates []portrecord.PendingDelete
-	for _, released := range ticket.Located {
-		if !isFoundInScan(released.Offset, scan) {
-			address := i.node.Allocator.Plan().ToAddress(released.Offset)
-			candidates = append(candidates, portrecord.LocatePendingDelete(i.config.Storage.RuntimeDirectory, released.ReleasedID, address))
-		}
-	}
-	ports.AwaitRemoval(candidates)
 }
 
 func (d *Daemon) addRuntimesRoutes(server *server.Server) {

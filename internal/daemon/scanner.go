@@ -3,7 +3,6 @@ package daemon
 import (
 	"fmt"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -35,17 +34,16 @@ type namespaceScanner struct {
 	hasStarted bool
 }
 
-// newScanner returns nil if scans are off.
 func (i *instance) newScanner() (gate.Scanner, error) {
 	mode := strings.ToLower(i.config.Runtimes.Scan)
-	if mode == "off" || mode == "" {
-		return nil, nil
+	i.prepareCleanup()
+	if i.config.Runtimes.isScanOff() {
+		return i.startEmptyScan, nil
 	} else if mode != "all" && mode != "peers" {
 		return nil, fmt.Errorf("--scan is %q, expected all, peers or off", i.config.Runtimes.Scan)
 	}
 	s := &namespaceScanner{instance: i, scans: make(chan func(), 1), untracked: make(chan netns.Reference, maxUntrackedCount)}
 	s.ReadsOnlyPeers, i.runtimes.untracked = mode == "peers", s.untracked
-	i.runtimes.flows.loadOwners(filepath.Join(i.config.Storage.RuntimeDirectory, "stale-flows"))
 	s.guests.findAddresses = s.FindGuestAddresses
 	s.holders = holderSearcher{
 		searchHolders: s.TrackHeldNamespaces, requests: make(chan chan error, 1), backgroundRequests: make(chan struct{}, 1),
@@ -90,14 +88,11 @@ func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle f
 // startScan implements gate.Scanner. It normally ends the first scan before it returns,
 // so that the first requests need not wait.
 func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate.Scan)) {
-	if !s.hasStarted {
-		s.instance.runtimes.flows.restoredAt = s.instance.loop.Now()
-	}
+	s.instance.runtimes.flows.recordRestoration(s.instance.loop.Now())
 	result := make(chan gate.Scan, 1)
 	s.scans <- func() {
 		scan := s.readNamespaces(ticket)
-		s.instance.recordStaleFlows(ticket, scan)
-		s.instance.awaitPortRemoval(ticket, scan)
+		s.instance.cleanUpPassingAddresses(ticket, scan)
 		result <- scan
 		s.instance.loop.Post(func() {
 			if len(result) > 0 {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -8,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +44,7 @@ type staleFlows struct {
 	directory string
 	// restoredAt is the loop time of the first scan. The addresses that were gated until then come from the log.
 	restoredAt time.Duration
+	holders    reservedHolders
 }
 
 // flowOwner describes the last holder of an address.
@@ -54,8 +55,11 @@ type flowOwner struct {
 	removed chan struct{}
 }
 
-// recordScan takes those of gated that scan is about to pass through the gate.
-func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, local *allocator.Allocator) {
+// recordRestoration runs at the start of each scan, whose loop time is now.
+func (f *staleFlows) recordRestoration(now time.Duration) { f.restoredAt = cmp.Or(f.restoredAt, now) }
+
+// recordScan takes those of gated that scan is about to pass through the gate, and returns their offsets.
+func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, local *allocator.Allocator) (passed []block.Offset) {
 	for _, released := range gated {
 		switch offset := released.Offset; {
 		// An earlier scan may have missed the address, because its search was pending.
@@ -66,11 +70,13 @@ func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, 
 			}
 			f.mutex.Unlock()
 		// A restart gates addresses again that have long been in use on other hosts, or on the machine that they are reserved for.
-		case released.Since <= f.restoredAt && local.Plan().IsReserved(offset):
+		case released.Since <= f.restoredAt && local.Plan().IsReserved(offset) && !f.holders.containsOffset(offset):
 		case scan.Err == nil && ownsOffset(local, offset):
 			f.addOwner(offset, released.ReleasedID)
+			passed = append(passed, offset)
 		}
 	}
+	return passed
 }
 
 func isFoundInScan(offset block.Offset, scan gate.Scan) bool {
@@ -218,16 +224,6 @@ func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (ad
 		}
 	}
 	return addresses
-}
-
-// recordStaleFlows runs off the event loop, before scan passes any address through the gate.
-func (i *instance) recordStaleFlows(ticket allocator.ScanTicket, scan gate.Scan) {
-	gated := ticket.Located
-	// With --scan peers, other daemons share the conntrack table, so only a namespace shows that a flow is this host's.
-	if strings.EqualFold(i.config.Runtimes.Scan, "all") {
-		gated = append(listUnlocatedAddresses(ticket, i.node.Allocator), gated...)
-	}
-	i.runtimes.flows.recordScan(gated, scan, i.node.Allocator)
 }
 
 // runFlowDeletion requires the restored state.

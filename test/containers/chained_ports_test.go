@@ -1,7 +1,6 @@
 package containers
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni/portrecord"
-	"ringlet/internal/testing/knownbug"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -125,15 +123,10 @@ func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
 			namespace, _ := publishThroughChain(t, local, mainPlugin, hostPort)
 			address := local.listAllocations()["cni/pods/"+hostPort+"/eth0"]
 			namespace.Run("ip", "link", "delete", "eth0")
-			startTime := time.Now()
 			require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
 			next := pluginCall{command: "ADD", containerID: hostPort, arguments: "IP=" + address}
 			waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
-			// On a busy machine, portmap can outlast the daemon's wait of 0.5 s.
-			if time.Since(startTime) < 500*time.Millisecond {
-				require.NotContains(t, listNATRules(t), "--to-destination")
-			}
-			waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
+			require.NotContains(t, listNATRules(t), "--to-destination")
 		}
 	})
 }
@@ -152,19 +145,12 @@ func TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow(t *testing.T)
 		defer time.AfterFunc(waitTimeout/2, resume).Stop()
 		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}
 		waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
-		var violation error
-		if strings.Contains(listNATRules(t), "--to-destination") {
-			violation = errors.New("the published port leads to the address's next holder")
-		}
-		resume()
-		knownbug.ExpectFailure(t, "N39", violation)
-		waitUntil(t, "the mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
+		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }
 
 func TestChainedPortMappingEndsAlthoughItsNamespacePathIsReused(t *testing.T) {
 	runIsolated(t, nil, func() {
-		// Without a scan, only the next ADD removes the mapping and the flows.
 		host := startSingleHost(t, fleetBlock, "--scan", "off")
 		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
 		runCommand(t, "ip6tables", "-A", "OUTPUT", "-m", "conntrack", "--ctstate", "NEW")
@@ -206,7 +192,7 @@ func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) 
 
 func TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows(t *testing.T) {
 	runIsolated(t, nil, func() {
-		// Without a scan, the daemon deletes no flow itself.
+		// The daemon itself deletes the flows of a free address only after 10 s.
 		host := startSingleHost(t, fleetBlock, "--scan", "off")
 		router := createUplink(t)
 		namespace, _ := publishThroughChain(t, host, vethPlugin, "8080")

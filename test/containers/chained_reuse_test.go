@@ -1,13 +1,14 @@
 package containers
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/runtime/cni/portrecord"
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestChainedPortMappingEndsBeforeTheReuseOfAReleasedAddress(t *testing.T) {
@@ -28,23 +29,43 @@ func TestChainedPortMappingEndsBeforeTheReuseOfAReleasedAddress(t *testing.T) {
 	})
 }
 
-func TestMoveOfAnAddressWaitsForASlowPortmap(t *testing.T) {
+func TestPortMappingEndsWithoutARecord(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		namespace, _ := publishThroughChain(t, host, "ptp", "8080")
+		// An older plugin writes no record.
+		require.NoError(t, os.RemoveAll(host.runtimeDirectory+"/pending-deletes"))
+		namespace.Run("ip", "link", "delete", "eth0")
+		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + host.listAllocations()["cni/pods/8080/eth0"]}
+		require.Zero(t, host.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+		waitUntil(t, "the next holder starts", func() bool { return host.callPlugin(next).Code == 0 })
+		var violation error
+		if strings.Contains(listNATRules(t), "--to-destination") {
+			violation = errors.New("the published port leads to the address's next holder")
+		}
+		knownbug.ExpectFailure(t, "N39", violation)
+	})
+}
+
+func TestAddressStaysOnItsHostOnlyWhileAMappingLeadsToIt(t *testing.T) {
 	runIsolated(t, nil, func() {
 		local, peer := startHostPair(t)
-		namespace, _ := publishThroughChain(t, local, "ptp", "8080")
-		pending := portrecord.ListPendingDeletes(local.runtimeDirectory)[0]
-		invocation, err := pending.ReadFile()
-		require.NoError(t, err)
-		writeFile(t, "/run/slow/portmap", "#!/bin/sh\nexec sleep 600\n")
-		require.NoError(t, os.Chmod("/run/slow/portmap", 0o755))
-		invocation.Environment = append(invocation.Environment, "CNI_PATH=/run/slow")
-		require.NoError(t, pending.WriteFile(invocation))
-		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + local.listAllocations()[invocation.ID]}
-		namespace.Run("ip", "link", "delete", "eth0")
-
-		startTime := time.Now()
+		published, _ := publishThroughChain(t, local, "ptp", "8080")
+		unpublished, call := newVethContainer(t, "plain")
+		movable := pluginCall{command: "ADD", containerID: "movable", arguments: "IP=" + local.addContainer(call)}
+		retained := pluginCall{command: "ADD", containerID: "retained", arguments: "IP=" + local.listAllocations()["cni/pods/8080/eth0"]}
+		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+		require.NoError(t, os.Symlink("/bin/false", pluginDirectory+"/portmap"))
+		published.Run("ip", "link", "delete", "eth0")
+		unpublished.Run("ip", "link", "delete", "eth0")
 		require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
-		waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
-		require.GreaterOrEqual(t, time.Since(startTime), 500*time.Millisecond, "the daemon has not waited for portmap")
+		waitUntil(t, "the address without a mapping moves", func() bool { return peer.callPlugin(movable).Code == 0 })
+		require.NotZero(t, peer.callPlugin(retained).Code)
+		local.restartDaemon()
+		require.NotZero(t, peer.callPlugin(retained).Code)
+
+		runCommand(t, "mv", pluginDirectory+"/real-portmap", pluginDirectory+"/portmap")
+		waitUntil(t, "the other address moves", func() bool { return peer.callPlugin(retained).Code == 0 })
+		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }

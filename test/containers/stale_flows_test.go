@@ -1,15 +1,12 @@
 package containers
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/testing/knownbug"
 )
 
 const flowAddress = "10.40.0.9"
@@ -107,11 +104,14 @@ func TestFlowsOfAReservedAddressEndIfARestartPrecedesItsPass(t *testing.T) {
 		host.waitUntilServing()
 		// A stop deletes every flow whose deletion is pending.
 		host.stopWithSignal(os.Interrupt)
-		var violation error
-		if hasFlow(t) {
-			violation = errors.New("the previous holder's flow remains")
-		}
-		knownbug.ExpectFailure(t, "N257", violation)
+		require.False(t, hasFlow(t))
+
+		t.Log("a later restart keeps the flows of the machine that the address is reserved for")
+		runCommand(t, "bash", "-c", "echo >/dev/udp/"+flowAddress+"/7000")
+		require.True(t, hasFlow(t))
+		host.restartDaemon()
+		host.stopWithSignal(os.Interrupt)
+		require.True(t, hasFlow(t))
 	})
 }
 

@@ -90,6 +90,8 @@ type Allocator struct {
 	requested delayQueue
 	// deferred holds the owned addresses of SetDeferred that have had no new holder since.
 	deferred block.Set
+	// retained holds the argument of SetRetained.
+	retained block.Set
 
 	free            freeList
 	packing         packing

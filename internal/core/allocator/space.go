@@ -95,12 +95,19 @@ func (a *Allocator) CopySpace() Space {
 	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.deferred.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned)}
 }
 
-// FilterUnused returns those of offsets that are adopted, and neither allocated nor gated.
+// SetRetained replaces the addresses that the host may allocate, but gives to no other host. It takes ownership of offsets.
+func (a *Allocator) SetRetained(offsets *block.Set) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.retained = *offsets
+}
+
+// FilterUnused returns those of offsets that are adopted, and neither allocated, gated nor retained.
 func (a *Allocator) FilterUnused(offsets *block.Set) *block.Set {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	unused := offsets.CopyIntersection(&a.owned)
-	for _, used := range []*block.Set{&a.held, &a.gated.offsets} {
+	for _, used := range []*block.Set{&a.held, &a.gated.offsets, &a.retained} {
 		// AndNot copies containers even if it removes nothing.
 		if unused.Intersects(&used.Bitmap) {
 			unused.AndNot(&used.Bitmap)

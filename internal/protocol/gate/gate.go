@@ -60,6 +60,9 @@ type Scan struct {
 	Restriction string
 }
 
+// DisabledRestriction is the Restriction of a scan that reads nothing.
+const DisabledRestriction = "--scan is off"
+
 // Scanner starts a scan, and calls done on the event loop.
 type Scanner func(ticket allocator.ScanTicket, done func(Scan))
 
@@ -108,7 +111,7 @@ type Gate struct {
 // New makes local gate its released addresses. A nil scanner finds no namespace.
 func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, host Host) *Gate {
 	if scanner == nil {
-		scanner = func(_ allocator.ScanTicket, done func(Scan)) { done(Scan{Restriction: "--scan is off"}) }
+		scanner = func(_ allocator.ScanTicket, done func(Scan)) { done(Scan{Restriction: DisabledRestriction}) }
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,

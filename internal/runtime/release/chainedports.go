@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"time"
 
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/runtime/cni/portrecord"
 )
 
@@ -26,7 +25,7 @@ type removalAttempts struct {
 // chainedPortRemover sends portmap the DEL of each attachment whose allocation has ended without one.
 type chainedPortRemover struct {
 	runtimeDirectory string
-	local            *allocator.Allocator
+	retained         *retention
 	attempts         map[portrecord.PendingDelete]*removalAttempts
 }
 
@@ -35,7 +34,7 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 	if r.attempts = map[portrecord.PendingDelete]*removalAttempts{}; len(paths) == 0 {
 		return nil
 	}
-	allocations, _ := r.local.ListAllocations()
+	allocations, _ := r.retained.local.ListAllocations()
 	isAllocated := make(map[string]bool, len(allocations))
 	for _, allocation := range allocations {
 		isAllocated[portrecord.HashID(allocation.ID)] = true
@@ -49,7 +48,7 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 			continue
 		}
 		attempts.latestAt = time.Now()
-		if err := removeChainedMappings(ctx, pending); err != nil {
+		if err := r.retained.removeMappings(ctx, pending); err != nil {
 			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount {
 				err = errors.Join(err, pending.RemoveFile())
 			}

@@ -8,13 +8,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/platform/subprocess"
 	"ringlet/internal/runtime/cni/portrecord"
 )
@@ -35,6 +36,8 @@ const (
 type PortRemover struct {
 	runtimeDirectory string
 	requests         chan removalRequest
+	retained         *retention
+	isRunning        atomic.Bool
 }
 
 type removalRequest struct {
@@ -43,14 +46,18 @@ type removalRequest struct {
 }
 
 // NewPortRemover returns a PortRemover that does nothing until Run.
-func NewPortRemover(runtimeDirectory string) *PortRemover {
-	return &PortRemover{runtimeDirectory, make(chan removalRequest, maxRemovalRequestCount)}
+func NewPortRemover(runtimeDirectory string, local *allocator.Allocator) *PortRemover {
+	return &PortRemover{
+		runtimeDirectory: runtimeDirectory, requests: make(chan removalRequest, maxRemovalRequestCount),
+		retained: &retention{local: local, offsetByPath: map[portrecord.PendingDelete]block.Offset{}},
+	}
 }
 
-// AwaitRemoval returns once portmap has had the DEL of each of paths that exists, or after removalWaitTimeout.
-// The periodic pass of Run repeats a removal that fails. It is safe for concurrent use.
-func (r *PortRemover) AwaitRemoval(paths []portrecord.PendingDelete) {
-	paths = slices.DeleteFunc(paths, func(path portrecord.PendingDelete) bool { return unix.Access(string(path), unix.F_OK) != nil })
+// AwaitRemoval returns once portmap has had the DEL of each path of offsetByPath that exists, or after removalWaitTimeout.
+// Until that DEL, the path's offset stays on this host. The periodic pass of Run repeats a removal that fails. It is safe for concurrent use.
+func (r *PortRemover) AwaitRemoval(offsetByPath map[portrecord.PendingDelete]block.Offset) {
+	r.retained.removeObsoletePaths()
+	paths := r.retained.retainAddresses(offsetByPath)
 	if len(paths) == 0 {
 		return
 	}
@@ -60,6 +67,10 @@ func (r *PortRemover) AwaitRemoval(paths []portrecord.PendingDelete) {
 	default:
 		return
 	}
+	// Before Run, the plugin could not reach the daemon.
+	if !r.isRunning.Load() {
+		return
+	}
 	select {
 	case <-request.finished:
 	case <-time.After(removalWaitTimeout):
@@ -67,9 +78,10 @@ func (r *PortRemover) AwaitRemoval(paths []portrecord.PendingDelete) {
 }
 
 // Run serves AwaitRemoval, and looks for other mappings every pollInterval, until ctx is done.
-func (r *PortRemover) Run(ctx context.Context, local *allocator.Allocator, logger *slog.Logger) {
+func (r *PortRemover) Run(ctx context.Context, logger *slog.Logger) {
 	runtimeDirectory := r.runtimeDirectory
-	chained := chainedPortRemover{runtimeDirectory: runtimeDirectory, local: local}
+	chained := chainedPortRemover{runtimeDirectory: runtimeDirectory, retained: r.retained}
+	r.isRunning.Store(true)
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for nextPass := time.Now().Add(pollInterval); ; {
 		select {
@@ -77,7 +89,7 @@ func (r *PortRemover) Run(ctx context.Context, local *allocator.Allocator, logge
 			return
 		case request := <-r.requests:
 			for _, path := range request.paths {
-				_ = removeChainedMappings(ctx, path)
+				_ = r.retained.removeMappings(ctx, path)
 			}
 			close(request.finished)
 			continue
@@ -93,6 +105,7 @@ func (r *PortRemover) Run(ctx context.Context, local *allocator.Allocator, logge
 		if err := chained.removeMappings(ctx); err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { logger.Warn("cannot run portmap for a container that has ended without a DEL", "error", err) })
 		}
+		r.retained.removeObsoletePaths()
 		nextPass = time.Now().Add(pollInterval)
 	}
 }

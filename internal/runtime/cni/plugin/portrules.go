@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/cni/portrecord"
 )
 
 // removeMappingsTo sends portmap a DEL of id that no runtime has asked for, unless all of the container's rules lead to
@@ -17,9 +18,14 @@ import (
 func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err error) {
 	attachment, _ := cni.ParseAllocationID(id)
 	iptablesDestinations, nftablesDestinations := listIPTablesDestinations(attachment), listNFTablesDestinations(attachment)
-	// A failed listing is empty too.
-	if len(iptablesDestinations)+len(nftablesDestinations) == 0 || len(addresses) == 0 {
+	if len(addresses) == 0 {
 		return c.runPortmap(id, nil)
+	}
+	// A failed listing is empty too.
+	if len(iptablesDestinations)+len(nftablesDestinations) == 0 {
+		if err := c.runPortmap(id, nil); err != nil {
+			return fmt.Errorf("%s, and portmap has failed: %w", portrecord.NoMappingMessage, err)
+		}
 	}
 	for backend, destinations := range map[string][]netip.Addr{"iptables": iptablesDestinations, "nftables": nftablesDestinations} {
 		if hasCommonAddress(destinations, addresses) {

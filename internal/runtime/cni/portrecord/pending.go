@@ -14,7 +14,9 @@ import (
 const (
 	// ChainedRemovalCommand is the CNI_COMMAND that sends portmap the DEL of a PendingDelete.
 	ChainedRemovalCommand = "RINGLET_REMOVE_CHAINED_PORTS"
-	pendingDirectoryName  = "pending-deletes"
+	// NoMappingMessage is part of that command's error if portmap has failed, and no rule of the container was found.
+	NoMappingMessage     = "no port mapping was found"
+	pendingDirectoryName = "pending-deletes"
 )
 
 // PendingDelete is the path of a file that exists from an attachment's ADD to its DEL. No plugin
