@@ -10,10 +10,12 @@ The fix of N69 exempted only output interfaces named `veth*`.
 
 A reserved destination is exempt too if it leaves through a bridge and its next hop is a reserved address, as it is on the bridge's own link. An excluded one is always masqueraded, since no container has it. The first fix lacked the condition on the next hop, so a bridge as the uplink ended masquerading towards every reserved machine.
 
+A router with a reserved address had the same effect, since no single rule can compare the next hop with the destination. The chain `next_hop` now compares them bit by bit. That costs up to 64 rules per family, which only the first packet of such a connection traverses.
+
 ## Tests
 
 `TestBridgedContainerWithAReservedAddressSeesItsClientsAddress`, and `TestMasqueradeCoversAReservedMachineBehindABridgeUplink`, whose last step is expected to fail.
 
 ## What remains
 
-A machine on the bridge's own link has the same route and interface as a bridged container, so no rule at this hook tells them apart. The host's allocations do not either, since another allocator's containers have none. A rule cannot compare the next hop with the destination, so a router with a reserved address has the same effect. Before Linux 5.1, which cannot match a bridge, any link counts. That path was not run on such a kernel.
+A machine on the bridge's own link has the same route and interface as a bridged container, so no rule at this hook tells them apart. The host's allocations do not either, since another allocator's containers have none. Before Linux 5.1, which cannot match a bridge, any link counts. That path was not run on such a kernel.

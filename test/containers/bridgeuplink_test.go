@@ -27,8 +27,15 @@ func TestMasqueradeCoversAReservedMachineBehindABridgeUplink(t *testing.T) {
 		require.Equal(t, uplinkAddress, getSourceAddress(client, routerAddress))
 		require.Equal(t, uplinkAddress, getSourceAddress(client, reservedServer))
 
+		t.Log("the router has a reserved address too")
+		for _, reservedRouter := range []string{"10.32.4.4", "10.32.4.133"} {
+			router.Run("ip", "address", "add", reservedRouter, "dev", "lan")
+			runCommand(t, "ip", "route", "replace", reservedServer, "via", reservedRouter, "dev", "external", "onlink")
+			require.Equal(t, uplinkAddress, getSourceAddress(client, reservedServer))
+		}
+
 		t.Log("the machine is on the bridge's own link")
-		runCommand(t, "ip", "route", "add", reservedServer, "dev", "external")
+		runCommand(t, "ip", "route", "replace", reservedServer, "dev", "external")
 		var err error
 		if source := getSourceAddress(client, reservedServer); source != uplinkAddress {
 			require.Equal(t, clientAddress, source)

@@ -62,7 +62,12 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	if hasOutputKind {
 		onLink = append(onLink, &expr.Meta{Key: metaKeyOutputKind, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("bridge\x00")})
 	}
-	f.addSetRule(translate, f.destinationOffset, unrouted, append(onLink, returnVerdict)...)
+	chains := []*chain{translate, egress}
+	if len(unrouted.elements) > 0 {
+		nextHop := f.buildNextHopChain(unrouted, masquerade)
+		chains = slices.Insert(chains, 0, nextHop)
+		f.addSetRule(translate, f.destinationOffset, unrouted, append(onLink, &expr.Verdict{Kind: expr.VerdictGoto, Chain: nextHop.name})...)
+	}
 	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte("veth")}, masquerade)
 	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
@@ -77,9 +82,24 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	}
 	translate.addRule(nil, masquerade)
 	if len(blocks) == 1 {
-		return []*chain{translate, egress}
+		return chains
 	}
-	return []*chain{translate, egress, keepSource, internal}
+	return append(chains, keepSource, internal)
+}
+
+// buildNextHopChain applies action to a packet whose destination and next hop are different members of set.
+// nftables compares only with constants, so there are two rules for each bit in which the members can differ.
+func (f family) buildNextHopChain(set addressSet, action expr.Any) *chain {
+	nextHop, zero := &chain{name: "next_hop"}, make([]byte, f.addressBytes)
+	for bit := set.commonPrefixLength; bit < 8*len(zero); bit++ {
+		mask := slices.Clone(zero)
+		mask[bit/8] = 0x80 >> (bit % 8)
+		for _, value := range [][]byte{zero, mask} {
+			nextHop.addRule(slices.Concat(compareMasked(f.loadAddress(f.destinationOffset), mask, expr.CmpOpEq, value),
+				compareMasked(&expr.Rt{Key: f.nextHopKey, Register: 1}, mask, expr.CmpOpNeq, value)), action)
+		}
+	}
+	return nextHop
 }
 
 // SetMasquerade makes connections from blocks, without foreign, to any other address take the host's source

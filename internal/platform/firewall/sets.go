@@ -18,6 +18,8 @@ type addressSet struct {
 	name string
 	// elements holds the first address of each range and the one after it, in ascending order.
 	elements []nftables.SetElement
+	// commonPrefixLength counts the leading bits that all addresses share.
+	commonPrefixLength int
 }
 
 func (f family) newAddressSet(name string, prefixes []netip.Prefix) addressSet {
@@ -31,6 +33,11 @@ func (f family) newAddressSet(name string, prefixes []netip.Prefix) addressSet {
 		set.elements = append(set.elements, nftables.SetElement{Key: span.From().AsSlice()})
 		if end := span.To().Next(); end.IsValid() {
 			set.elements = append(set.elements, nftables.SetElement{Key: end.AsSlice(), IntervalEnd: true})
+		}
+	}
+	if ranges := addresses.Ranges(); len(ranges) > 0 {
+		for netip.PrefixFrom(ranges[0].From(), set.commonPrefixLength+1).Contains(ranges[len(ranges)-1].To()) {
+			set.commonPrefixLength++
 		}
 	}
 	return set

@@ -64,7 +64,8 @@ func TestNoticeFollowsTheVerdictsOfIPTables(t *testing.T) {
 		"-m conntrack --ctstate INVALID -j DROP; -j ACCEPT": noNotice, "-m state --state INVALID -j DROP; -j ACCEPT": noNotice,
 		"-m conntrack ! --ctstate NEW,ESTABLISHED -j DROP; -j ACCEPT": noNotice, "-p tcp ! --syn -m state --state NEW -j DROP; -j ACCEPT": noNotice,
 		"-m state --state NEW,ESTABLISHED -j ACCEPT": noNotice, "-s 10.32.0.0/12 -m conntrack --ctstate ESTABLISHED -j ACCEPT": policyNotice,
-		"-m conntrack --ctstate NEW -j DROP; -j ACCEPT": ruleNotice, "-j REJECT; -j ACCEPT": ruleNotice,
+		"-i veth+ -s 10.32.0.0/12 -j ACCEPT; -d 10.32.0.0/12 -m conntrack --ctstate RELATED,ESTABLISHED -j ACCEPT": policyNotice,
+		"-m conntrack --ctstate NEW -j DROP; -j ACCEPT":                                                            ruleNotice, "-j REJECT; -j ACCEPT": ruleNotice,
 		"-m addrtype --dst-type UNICAST -j ACCEPT": uncertainNotice, "-m addrtype --dst-type LOCAL -j DROP; -j ACCEPT": noNotice,
 	} {
 		runNft(t, "flush ruleset")
