@@ -8,7 +8,7 @@ The fix of N86 ended the tolerance for such bridges with the import.
 
 ## Fix
 
-The tolerance continues for a host whose name is in a member table.
+The tolerance continues for a host whose name and machine ID are in a member table.
 
 ## Tests
 
@@ -16,4 +16,4 @@ The tolerance continues for a host whose name is in a member table.
 
 ## Cost
 
-In a migrated cluster, a new machine with a member's name is tolerated too.
+In a migrated cluster, a new machine with a member's name and machine ID is tolerated too.

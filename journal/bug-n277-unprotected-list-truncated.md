@@ -6,8 +6,8 @@
 
 **Cause.** A host truncated its list before the command selected the affected addresses.
 
-**Fix.** A report holds up to 65,536 addresses. A full one counts as an incomplete scan, which refuses the command. A daemon of an earlier release still reports only 1,024.
+**Fix.** A report holds up to 65,536 addresses. A full one counts as an incomplete scan, which refuses the command. A daemon of an earlier release reports only 1,024, so its report is full at that length.
 
-**Test.** `TestReclaimGuardsAHostWithManyUnprotectedAddresses`.
+**Test.** `TestReclaimGuardsAHostWithManyUnprotectedAddresses`, `TestFullUnprotectedListOfAnEarlierReleaseIsAnIncompleteScan`.
 
 **Cost.** Such a report can reach 1.1 MB.

@@ -8,8 +8,8 @@
 
 **Fix.** The log records the offset below which it has the file's allocations, and a start skips those. `reset` deletes the file.
 
-**What remains.** An allocation of an added block is recorded only once the new state has learned that block from a peer. A release before then finds nothing, so it must be repeated.
+An allocation of an added block is recorded only once the new state has learned that block from a peer. A release before then found nothing and succeeded, and a lookup omitted it. Until the plan arrives, releases and lookups now fail with `not_ready`, and a CNI DEL stays pending.
 
-**Tests.** `TestReleaseOfAnInheritedAllocationSurvivesARestartBeforeAdmission`, `TestResetDiscardsInheritedAllocations`.
+**Tests.** `TestReleaseOfAnInheritedAllocationSurvivesARestartBeforeAdmission`, `TestInheritedAllocationOfAnUnknownBlockIsNeitherReleasedNorOmitted`, `TestResetDiscardsInheritedAllocations`.
 
 **Cost.** One optional field in a log entry, which earlier releases ignore.

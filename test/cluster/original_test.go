@@ -21,7 +21,7 @@ func (f *fixture) displaceOriginal(original, clone *cluster.Host) (previousID st
 	f.startContainers(original, 13)
 	f.startServing(clone)
 	require.Equal(f.t, previousID, f.getStatus(clone).HostID)
-	f.waitForActiveMember(clone)
+	f.waitForActiveMember(f.FindHost("a1"), clone)
 	// With a lower change count than the original's, the clone would prove stale too.
 	f.startContainers(clone, 13)
 	f.releaseContainers(clone)
@@ -37,13 +37,13 @@ func (f *fixture) displaceOriginal(original, clone *cluster.Host) (previousID st
 		require.NotRegexp(t, `"host_id": ?"`+previousID, status)
 		require.NoFileExists(t, filepath.Join(original.DataDirectory, "inherited-allocations"))
 	})
-	f.waitForActiveMember(original)
+	f.waitForActiveMember(f.FindHost("a1"), original)
 	return previousID
 }
 
-func (f *fixture) waitForActiveMember(host *cluster.Host) {
+func (f *fixture) waitForActiveMember(observer, host *cluster.Host) {
 	f.waitUntil(func(t *assert.CollectT) {
-		members, _ := f.FindHost("a1").RunCommand(f.t.Context(), "members")
+		members, _ := observer.RunCommand(f.t.Context(), "members")
 		require.Regexp(t, `(?m)^.*\b`+host.Name+`\b.*\bactive\b`, members)
 	})
 }
@@ -85,7 +85,7 @@ func TestInheritedAddressesStayWithASilentOriginal(t *testing.T) {
 			clone.Flags["machine-id"], clone.Flags["fence-hook"] = "clone", original.Flags["fence-hook"]
 			previousID := f.displaceOriginal(original, clone)
 			// The rounds of a join end the overlap of the two identities' intervals.
-			f.waitForActiveMember(f.startServing(f.addHost("a7")))
+			f.waitForActiveMember(peer, f.startServing(f.addHost("a7")))
 			require.NoError(t, original.Kill())
 			switch evidence {
 			case "hook":
@@ -95,7 +95,7 @@ func TestInheritedAddressesStayWithASilentOriginal(t *testing.T) {
 				f.destroyHost(clone)
 				f.mustRun(peer, "reclaim", previousID, "--destroyed", "--skip-silent")
 			case "leave":
-				f.waitForActiveMember(f.startServing(clone))
+				f.waitForActiveMember(peer, f.startServing(clone))
 				f.mustRun(clone, "leave")
 			}
 			f.waitUntil(func(t *assert.CollectT) {

@@ -40,3 +40,16 @@ func TestBlocksThatOverlapTheHostsNetworksAreRefused(t *testing.T) {
 		seed.runRinglet(arguments...)
 	})
 }
+
+func TestAnotherMachineWithAMembersNameDoesNotJoinOnANetworkAroundTheBlock(t *testing.T) {
+	runIsolated(t, nil, func() {
+		flags := []string{"--cidr", "10.32.0.0/24", "--join", "127.0.0.1:6790", "--name", "a-001"}
+		startHost(t, nil, append(flags, "--machine-id", "first", "--listen", "127.0.0.1:6790", "--scan", "off")...).runRinglet("init")
+		addBridge(t, "around", "10.32.1.5/23")
+		joiner := startHost(t, nil, append(flags, "--machine-id", "second", "--listen", "127.0.0.1:6791")...)
+		waitUntil(t, "the joiner names the network", func() bool {
+			require.NotEqual(t, "serving", joiner.getState())
+			return strings.Contains(joiner.runRinglet("status"), "the route to 10.32.0.0/23")
+		})
+	})
+}

@@ -96,7 +96,8 @@ const (
 
 // Package joiners.
 const (
-	KindJoiners Kind = 0x74
+	KindJoiners          Kind = 0x74
+	KindPredecessorProbe Kind = 0x75
 )
 
 // Package overlay.

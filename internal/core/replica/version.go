@@ -73,6 +73,8 @@ const (
 	FeatureDurableJoiners = Feature(Version4)
 	// FeatureTakeoverForHolders means that every coordinator gives a member the addresses that it holds without owning them.
 	FeatureTakeoverForHolders = Feature(Version4)
+	// FeatureLongInspections reports more than 1,024 unprotected addresses to an operator's command.
+	FeatureLongInspections = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

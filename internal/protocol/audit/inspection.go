@@ -54,8 +54,8 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
 			}
 			// The list may be truncated, so it does not prove that any other address is protected.
-			if len(answer.Unprotected) >= maxUnprotectedCount {
-				kernel.ScanError = cmp.Or(kernel.ScanError, fmt.Sprintf("it uses at least %d addresses that it does not own", maxUnprotectedCount))
+			if count := len(answer.Unprotected); count >= maxUnprotectedCount || (count >= MaxSuspectCount && !answer.MaxVersion.Supports(replica.FeatureLongInspections)) {
+				kernel.ScanError = cmp.Or(kernel.ScanError, fmt.Sprintf("it uses at least %d addresses that it does not own", count))
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,

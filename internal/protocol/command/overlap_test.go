@@ -167,3 +167,18 @@ func TestJoinerWaitsOnANetworkAroundABlockOfAnEarlierVersion(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N86", violation)
 }
+
+func TestOnlyAMembersOwnMachineRejoinsOnANetworkAroundABlock(t *testing.T) {
+	for _, isSameMachine := range []bool{true, false} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "172.16.0.0/15"}, 4)
+		member, joiner := sites[0][3], cluster.AddHost("a")
+		member.Destroy()
+		joiner.Crash()
+		if joiner.Config.Name = member.Config.Name; isSameMachine {
+			joiner.Config.MachineID = member.Config.MachineID
+		}
+		addInterface(joiner, "eth1", "172.20.0.9/12")
+		joiner.Start()
+		require.Equal(t, isSameMachine, cluster.RunUntil(time.Minute, joiner.IsServing))
+	}
+}

@@ -154,8 +154,10 @@ func cutOffJoinerWithItsPeer(t *testing.T, linkDuration time.Duration) (*simulat
 }
 
 func TestReclaimWaitsForAJoinerWhosePeersAreSilentToo(t *testing.T) {
-	operator, previousID := cutOffJoinerWithItsPeer(t, 2500*time.Millisecond)
-	requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+	for _, linkDuration := range []time.Duration{100 * time.Millisecond, 2500 * time.Millisecond} {
+		operator, previousID := cutOffJoinerWithItsPeer(t, linkDuration)
+		requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+	}
 }
 
 // No reachable host has received a message that depends on the joiner.
@@ -181,4 +183,47 @@ func TestRecoveryWaitsForASuccessorThatHasNotJoined(t *testing.T) {
 	successor.Resume()
 	require.NoError(t, hosts[0].Recover().Wait().Err)
 	require.Zero(t, hosts[0].Node.Replica.Ring().CountOwned(previousID))
+}
+
+// The joiner's only peer has missed the rounds that the predecessor answered, or even its admission.
+func TestReclaimWaitsForAJoinerWhosePeerHadAnOutdatedEpoch(t *testing.T) {
+	for _, hadRow := range []bool{true, false} {
+		t.Run(fmt.Sprint("hadRow=", hadRow), func(t *testing.T) {
+			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+			peer, operator, wiped := sites[0][0], sites[0][1], sites[0][6]
+			peer.Crash()
+			for range 3 {
+				if added := cluster.AddHost("a"); !hadRow {
+					wiped = added
+				}
+				cluster.RunFor(20 * time.Second)
+			}
+			previousID, successor := wiped.ID(), wiped.WipeDisk()
+			successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+			wiped.Destroy()
+			cluster.Isolate(successor, peer)
+			peer.Start()
+			cluster.RunFor(30 * time.Second)
+			require.NotNil(t, successor.Node.Replica.Genesis())
+			successor.Pause()
+			cluster.RunFor(30 * time.Second)
+			cluster.Heal()
+			cluster.RunFor(2 * time.Minute)
+			requireRefusal(t, operator.Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+		})
+	}
+}
+
+func TestJoinerWithTheNameOfARunningMemberIsForgotten(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 3)
+	member, joiner := sites[0][3], cluster.AddHost("a")
+	joiner.Crash()
+	joiner.Config.Name, joiner.Kernel.Network = member.Config.Name, overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	joiner.Start()
+	cluster.RunFor(30 * time.Second)
+	require.Len(t, sites[1][0].Node.Joiners.ListJoiners(), 1)
+	joiner.Destroy()
+	cluster.AddHost("a")
+	cluster.RunFor(time.Minute)
+	require.NoError(t, sites[0][0].Reclaim(true, simulator.DestroyHosts(member)...).Wait().Err)
 }

@@ -3,6 +3,7 @@
 package joiners
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -23,8 +24,10 @@ const (
 	// maxJoinerCount limits the joiners that one host remembers.
 	maxJoinerCount = 4096
 	maxFieldBytes  = 1024
+	// maxUnlistedCount limits List.unlisted.
+	maxUnlistedCount = 64
 	// A peer floods a joiner that has no row after once to twice floodDelay, unless another peer has.
-	floodDelay = time.Second
+	floodDelay = 20 * time.Millisecond
 )
 
 // Joiner is a daemon without a row that has had a link, and may run on the machine of a member.
@@ -51,15 +54,20 @@ type List struct {
 	state       *replica.Replica
 	syncLog     func(sequence uint64, done func(error))
 	floodTask   *env.Task
+	probeTask   *env.Task
 	// joiners is in the order of their arrival. unflooded holds those that only their own peers know.
 	joiners, unflooded []Joiner
+	// unlisted holds the peers without a row that have had a link. A later epoch may have their predecessors.
+	unlisted []messaging.Peer
 }
 
 // New registers the list's handlers with network.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, syncLog func(sequence uint64, done func(error))) *List {
 	l := &List{environment: environment, network: network, state: state, syncLog: syncLog}
 	l.floodTask = env.NewTask(environment, l.floodJoiners)
+	l.probeTask = env.NewTask(environment, l.sendProbes)
 	messaging.Register(network, messaging.KindJoiners, l.handleFlood)
+	messaging.Register(network, messaging.KindPredecessorProbe, l.handleProbe)
 	network.Subscribe(messaging.Observer{Connected: l.recordLink})
 	return l
 }
@@ -71,6 +79,8 @@ func (l *List) Start() {
 	l.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
 			l.pruneJoiners()
+			l.matchNewMembers(change.Previous, change.Epoch)
+			l.scheduleProbes(change.Epoch.Domain)
 		}
 		if !isDurable && l.state.Supports(replica.FeatureDurableJoiners) {
 			isDurable = true
@@ -91,16 +101,35 @@ func (l *List) publishJoiners() {
 func (l *List) ListJoiners() []Joiner { return slices.Clone(l.joiners) }
 
 func (l *List) recordLink(peer messaging.Peer) {
+	l.unlisted = slices.DeleteFunc(l.unlisted, func(known messaging.Peer) bool { return known.Endpoint == peer.Endpoint })
 	if l.state.HasMember(peer.Node) {
 		return
 	}
+	l.unlisted = append(l.unlisted[max(0, len(l.unlisted)+1-maxUnlistedCount):], peer)
 	for _, newest := range l.state.Epochs() {
 		for _, predecessor := range listPredecessors(newest, peer) {
-			joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, newest.Number}
-			if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
-				l.scheduleFlood(joiner)
+			l.recordJoiner(peer, predecessor, newest.Number)
+		}
+	}
+}
+
+// matchNewMembers finds the predecessors that the host's epochs lacked when a link opened. previous may be nil.
+func (l *List) matchNewMembers(previous, newest *epoch.Epoch) {
+	previous = cmp.Or(previous, &epoch.Epoch{})
+	l.unlisted = slices.DeleteFunc(l.unlisted, func(peer messaging.Peer) bool { return l.state.HasMember(peer.Node) })
+	for _, peer := range l.unlisted {
+		for _, predecessor := range listPredecessors(newest, peer) {
+			if previous.FindMember(predecessor) == nil {
+				l.recordJoiner(peer, predecessor, previous.Number)
 			}
 		}
+	}
+}
+
+func (l *List) recordJoiner(peer messaging.Peer, predecessor hostid.ID, linkedEpoch uint32) {
+	joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, linkedEpoch}
+	if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
+		l.scheduleFlood(joiner)
 	}
 }
 
@@ -142,6 +171,7 @@ func (l *List) addJoiner(joiner Joiner) bool {
 		return false
 	}
 	l.commitChange(change{Joiner: joiner})
+	l.scheduleProbes(joiner.Predecessor.Domain)
 	return true
 }
 
@@ -195,14 +225,10 @@ func (l *List) pruneJoiners() {
 	}
 }
 
-// isObsolete reports whether joiner has a row, or its predecessor is fenced or has run after the link opened.
+// isObsolete reports whether joiner has a row, or its predecessor is fenced or retired.
 func (l *List) isObsolete(joiner Joiner) bool {
 	newest := l.state.Epoch(joiner.Predecessor.Domain)
-	if l.state.HasMember(joiner.Node) || newest == nil {
-		return true
-	}
-	member := newest.FindMember(joiner.Predecessor)
-	return member == nil || member.State == epoch.Fenced || newest.GetInterval(member).LastAnswered > joiner.LinkedEpoch+1
+	return l.state.HasMember(joiner.Node) || (newest != nil && newest.IsFencedOrRetired(joiner.Predecessor))
 }
 
 // Restore replays an EntryJoiner.

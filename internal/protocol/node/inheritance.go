@@ -103,7 +103,9 @@ func (n *Node) InheritAllocations(allocations []InheritedAllocation, done func()
 			n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
 		}
 		// An admitted host has its cluster's plan, and has logged the attributes.
-		if isFinished = !n.Membership.Self().IsZero(); isFinished {
+		isFinished = !n.Membership.Self().IsZero()
+		n.published.hasPendingInheritance.Store(len(pending) > 0 && !isFinished)
+		if isFinished {
 			syncLog()
 		}
 	}

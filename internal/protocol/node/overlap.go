@@ -85,11 +85,11 @@ func (n *Node) hasImported() bool {
 	return genesis != nil && genesis.NeedsImport && !n.Replica.IsImporting()
 }
 
-// hasMemberName reports whether a member table has an identity with this host's name.
+// hasMemberName reports whether a member table has an identity with this host's name and machine ID.
 func (n *Node) hasMemberName() bool {
 	for _, newest := range n.Replica.Epochs() {
 		for _, member := range newest.Members {
-			if member.Name == n.config.Name {
+			if member.Name == n.config.Name && member.MachineID == n.config.MachineID {
 				return true
 			}
 		}

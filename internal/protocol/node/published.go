@@ -11,6 +11,8 @@ import (
 // publishedState is the part of the State that requests read outside the event loop.
 type publishedState struct {
 	isVerifying, isStale atomic.Bool
+	// hasPendingInheritance means that an inherited allocation is in a block that the state lacks.
+	hasPendingInheritance atomic.Bool
 	// unconfirmedErr is nil unless the state is Unconfirmed.
 	unconfirmedErr atomic.Pointer[error]
 }
@@ -22,13 +24,21 @@ func (n *Node) IsVerifying() bool { return n.published.isVerifying.Load() }
 func (n *Node) IsStale() bool { return n.published.isStale.Load() }
 
 // CheckAllocationsUsable returns an error while the saved allocations may be those of an old
-// copy, whose addresses other hosts hold by now. It is safe for concurrent use.
+// copy, whose addresses other hosts hold by now, or are incomplete. It is safe for concurrent use.
 func (n *Node) CheckAllocationsUsable() error {
 	if n.IsVerifying() {
 		return fmt.Errorf("%w: %w", allocator.ErrNotReady, verification.ErrPending)
 	}
 	if err := n.published.unconfirmedErr.Load(); err != nil {
 		return *err
+	}
+	return n.CheckAllocationsComplete()
+}
+
+// CheckAllocationsComplete returns an error while the allocator lacks an inherited allocation. It is safe for concurrent use.
+func (n *Node) CheckAllocationsComplete() error {
+	if n.published.hasPendingInheritance.Load() {
+		return fmt.Errorf("%w: its previous identity had allocations in an added block, and no peer has sent the address plan yet; retry shortly", allocator.ErrNotReady)
 	}
 	return nil
 }

@@ -60,6 +60,9 @@ func (a Attachment) matchesAllocation(allocation allocator.Allocation, currentBo
 // ReleaseAttachments durably applies attachments, with one sync.
 func (s *Service) ReleaseAttachments(attachments []Attachment) error {
 	err := s.Commit(func(local *allocator.Allocator) (sequence uint64, _ error) {
+		if err := s.path.node.CheckAllocationsComplete(); err != nil {
+			return 0, err
+		}
 		for _, attachment := range attachments {
 			sequence = max(sequence, attachment.Apply(local))
 		}

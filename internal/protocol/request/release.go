@@ -7,6 +7,9 @@ import "ringlet/internal/core/allocator"
 func (p *Path) Release(id string, caller Caller, done func(wasHeld bool, err error)) {
 	var wasHeld bool
 	p.commitForCaller(caller, func(local *allocator.Allocator) (sequence uint64, err error) {
+		if err := p.node.CheckAllocationsComplete(); err != nil {
+			return 0, err
+		}
 		lastNumber := p.rollback.lastNumber.Load()
 		if isDisconnected(caller) {
 			return 0, ErrDisconnected

@@ -255,22 +255,47 @@ func TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded(t *testing.T) {
 	knownbug.ExpectFailure(t, "N217", successor.Allocate(id).Wait().Err)
 }
 
-// The successor's empty state learns of the block only from a peer.
-func TestOriginalKeepsAnAllocationOfAnAddedBlock(t *testing.T) {
+// cloneHostWithAddedBlock returns a cut-off original with one allocation, which is in an added block, and its ended clone.
+func cloneHostWithAddedBlock(t *testing.T) (cluster *simulator.Cluster, original, clone *simulator.Host) {
 	cluster, hosts := startCluster(t, 3)
-	original := hosts[2]
+	original = hosts[2]
 	require.NoError(t, hosts[0].AddBlock("10.64.0.0/24").Wait().Err)
 	cluster.RunFor(10 * time.Second)
 	require.NoError(t, original.Claim(cluster.Block.Size()+9).Wait().Err)
 	cluster.RunFor(10 * time.Second)
-	expected := listOffsetsByID(original)
 	cluster.Isolate(original)
 	original.ExcludeFromLedger()
 	cluster.RunFor(10 * time.Second)
-	clone := original.Clone(original.Disk.CopyImage())
+	clone = original.Clone(original.Disk.CopyImage())
 	clone.ExcludeFromLedger()
 	cluster.RunFor(10 * time.Second)
 	clone.CutPower()
+	return cluster, original, clone
+}
+
+func TestInheritedAllocationOfAnUnknownBlockIsNeitherReleasedNorOmitted(t *testing.T) {
+	cluster, original, _ := cloneHostWithAddedBlock(t)
+	id := original.ListContainers()[0]
+	original.MayDiscardIntactDisk = true
+	cluster.Heal()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return original.Successor != nil }))
+	successor := original.Successor
+	cluster.Isolate(successor)
+	cluster.RunFor(10 * time.Second)
+	require.Nil(t, successor.Node.Replica.Genesis())
+	require.ErrorIs(t, successor.Release(id).Wait().Err, allocator.ErrNotReady)
+	require.ErrorIs(t, successor.Node.CheckAllocationsUsable(), allocator.ErrNotReady)
+	cluster.Heal()
+	require.True(t, cluster.RunUntil(time.Minute, successor.IsServing))
+	require.Contains(t, listOffsetsByID(successor), id)
+	require.NoError(t, successor.Release(id).Wait().Err)
+	require.Empty(t, listOffsetsByID(successor))
+}
+
+// The successor's empty state learns of the block only from a peer.
+func TestOriginalKeepsAnAllocationOfAnAddedBlock(t *testing.T) {
+	cluster, original, clone := cloneHostWithAddedBlock(t)
+	expected := listOffsetsByID(original)
 	successor := healOriginal(t, cluster, original, clone)
 	cluster.RunFor(time.Second)
 	successor.Crash()
