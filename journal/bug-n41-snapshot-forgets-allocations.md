@@ -18,7 +18,7 @@
 
 **What remains, and why.** An image that lacks only changes whose count reached no host that is now connected. The smallest case: a host is cut off, is imaged, allocates once, and loses power; the link heals, and the image boots. In a second history the same host allocates nothing, and its own disk boots. The disk and every peer's state are equal in both. P31 requires a confirmation in the second, so the host is confirmed in the first. The same holds for the changes of the last 0.3 s before a power loss, if the image has all earlier ones. If its peers lose power too, that is about 3 s. If all of the host's neighbors fail with it, and stay silent or are restored too, that window is 0.1 s per member. To close that, each allocation would have to wait for a peer, against P3.
 
-The model assumes that relays arrive before the next boot, which takes up to 7 s for the link to fail and about 2 s to spread. An image that boots sooner, and whose first two witnesses were no neighbors, is confirmed, and then set aside when the count arrives, unless it has made as many changes by then. `TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate` is the expected failure. Waiting those 10 s at each boot would delay every start after a reboot, and was not tried.
+**A boot within 10 s of the power loss.** A link takes up to 7 s to fail, and its relay about 2 s to spread. The first model assumed that both precede the next boot. An image that booted sooner, and whose first two witnesses were no former neighbors, was confirmed and allocated a duplicate. Now one witness must be next to the host on a cycle of the overlay, or the machine must have been up for 10 s. A host dials those members first, and most machines take longer to boot, so an ordinary reboot waits for nothing more. A fast-booting host that reaches other peers but none of those six refuses requests for up to 10 s after its boot. The rule is `await_neighbor_or_relay`, and its test is `TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate`. An adjacent member that has joined or returned within those seconds may lack the count too.
 
 **Alternatives.** None of these was built. A count in the replica would send every allocation to 1,800 hosts. A flooded question at each boot would exceed the flood budget after a power failure, and the hosts that know the answer may have left. A durable count entry would raise the log's barrier, and delay orders for space on a slow disk. A count that rises at intervals would end an idle fleet's silence, although an idle host's image lacks nothing.
 

@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/cni/spool"
 )
 
 const (
@@ -55,7 +56,7 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 		}
 	}
 	// A daemon of cluster version 1 leaves the file empty.
-	progress := verification.Progress{Phase: verification.Confirmed, IsRecent: true}
+	progress := verification.Progress{Phase: verification.Confirmed, IsRecent: true, Uptime: spool.ReadUptime()}
 	if encoded, err := os.ReadFile(i.getProgressPath()); err == nil && (len(encoded) == 0 || json.Unmarshal(encoded, &progress) == nil) {
 		return progress, nil
 	}
@@ -65,6 +66,7 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 	}
 	lastEndpoint, _ := os.ReadFile(i.getLastAlivePath()) // The member table has the endpoint too.
 	progress = verification.BeginBoot(time.Now(), lastAlive, string(lastEndpoint))
+	progress.Uptime = spool.ReadUptime()
 	if _, err := os.Lstat(i.getLongDowntimePath()); err == nil {
 		progress.IsRecent = false
 	} else if !progress.IsRecent && !lastAlive.IsZero() {

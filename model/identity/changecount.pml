@@ -12,13 +12,14 @@ mtype = { intact_disk_discarded, old_image_confirmed };
 mtype = { stale_detected, state_confirmed, allocated_cut_off };
 mtype = {
   compare_change_count, publish_only_synced, suspend_until_confirmed,
-  relay_after_link_loss, relay_export_count, save_peer_counts, send_count_to_fleet
+  relay_after_link_loss, relay_export_count, save_peer_counts, send_count_to_fleet, await_neighbor_or_relay
 };
 mtype = { off, unconfirmed, confirmed, replaced };
 
 mtype phase = confirmed;
 byte count, synced_count, image_count;
 byte neighbor_count, voter_count, witness_count;
+bool is_relay_pending;
 /* For the invariants only: the highest count that any peer has received, and what the disk is. */
 byte received_count;
 bool was_restored, lacks_received_change;
@@ -41,11 +42,16 @@ active proctype host() {
     count++; synced_count = count; RAISE(voter_count, count); RAISE(received_count, count)
   }
   :: d_step { phase == confirmed -> image_count = synced_count }
-  /* The links fail, and the relays arrive, before the machine has booted again. */
+  /* A voter's relay arrives before the machine has booted again. The links fail later. */
   :: d_step { phase == confirmed || phase == unconfirmed ->
     phase = off; count = synced_count;
-    WHEN(IS_ENFORCED(relay_after_link_loss)) RAISE(witness_count, neighbor_count) END_WHEN;
+    is_relay_pending = true;
     WHEN(IS_ENFORCED(relay_export_count)) RAISE(witness_count, voter_count) END_WHEN
+  }
+  /* The neighbor's relay arrives, or it answers as a witness. */
+  :: d_step { is_relay_pending ->
+    is_relay_pending = false;
+    WHEN(IS_ENFORCED(relay_after_link_loss)) RAISE(witness_count, neighbor_count) END_WHEN
   }
   /* Long after the host's last change, it loses power, and its neighbor's disk is restored. */
   :: d_step { phase == confirmed ->
@@ -58,7 +64,7 @@ active proctype host() {
     count = image_count; synced_count = count; was_restored = true; lacks_received_change = (count < received_count)
   }
   :: d_step { phase == off -> phase = unconfirmed }
-  :: d_step { phase == unconfirmed ->
+  :: d_step { phase == unconfirmed && (!is_relay_pending || !IS_ENFORCED(await_neighbor_or_relay)) ->
     if
     :: witness_count > count && IS_ENFORCED(compare_change_count) ->
       phase = replaced;

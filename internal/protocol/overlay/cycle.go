@@ -127,6 +127,24 @@ func computePosition(node hostid.Node, cycleIndex int) uint64 {
 	return xxh3.HashSeed(buffer[:], uint64(cycleIndex))
 }
 
+// ListAdjacentNodes returns the active members that precede and follow this host on a cycle of its site.
+// Each has a link to the host whenever both run and reach each other.
+func (o *Overlay) ListAdjacentNodes() (adjacent []hostid.Node) {
+	for cycleIndex := range cycleCount {
+		var active []hostid.Node
+		cycle := &walk{epochs: o.state.ListPeerEpochs(), site: o.self.Site, cycleIndex: cycleIndex, start: computePosition(o.self.Node, cycleIndex), excluded: o.self.Node}
+		for _, member := range cycle.iterateSuccessors() {
+			if member.State == epoch.Active {
+				active = append(active, member.ID.Node)
+			}
+		}
+		if len(active) > 0 {
+			adjacent = append(adjacent, active[0], active[len(active)-1])
+		}
+	}
+	return adjacent
+}
+
 // iterateSuccessors yields each member with its rank, nearest first.
 func (w *walk) iterateSuccessors() iter.Seq2[int, successor] {
 	return func(yield func(int, successor) bool) {

@@ -107,7 +107,7 @@ func TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate(t *testing.T)
 	restored := hosts[39]
 	cluster.RunFor(time.Minute)
 	image := restored.Disk.CopyImage()
-	forgotten := restored.AllocateNext().Wait()
+	require.NoError(t, restored.AllocateNext().Wait().Err)
 	cluster.RunFor(500 * time.Millisecond)
 	var neighbors []*simulator.Host
 	for _, peer := range restored.Node.Overlay.Neighbors() {
@@ -116,11 +116,10 @@ func TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate(t *testing.T)
 	cluster.Partition([]*simulator.Host{restored}, neighbors)
 	restored.ExcludeFromLedger()
 	restored.RestoreDisk(image)
-	var violation error
-	if repeated := restored.AllocateNext().Wait(); repeated.Err == nil && repeated.Result == forgotten.Result {
-		violation = fmt.Errorf("offset %d was allocated twice", forgotten.Result)
+	for deadline := cluster.Now() + time.Minute; restored.Successor == nil; cluster.RunFor(time.Millisecond) {
+		require.Less(t, cluster.Now(), deadline)
+		require.Error(t, restored.AllocateNext().Wait().Err)
 	}
-	knownbug.ExpectFailure(t, "N41", violation)
 }
 
 func TestFalseDeclarationAboutACutOffHostCausesNoDuplicate(t *testing.T) {
@@ -143,7 +142,7 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	hosts[0].CutPower()
 	cluster.ReplaceCuts(func() { cluster.Isolate(hosts[:2]...) })
 	hosts[0].RestoreOldDisk(image)
-	cluster.RunFor(verification.PeerTimeout)
+	cluster.RunFor(verification.RelayTimeout)
 	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
 }
 

@@ -25,10 +25,12 @@ const (
 	witnessCount = 2
 	// WitnessTimeout also replaces PeerTimeout on a host that knows of no other host.
 	WitnessTimeout = time.Second
+	// RelayTimeout is the time in which the links of a host without power fail, and its neighbors relay its change count.
+	RelayTimeout = 10 * time.Second
 )
 
 // ErrPending explains the phase Pending.
-var ErrPending = fmt.Errorf("the host has rebooted or restored its state, and is comparing its state with its peers, for up to %s; retry shortly", PeerTimeout)
+var ErrPending = fmt.Errorf("the host has rebooted or restored its state, and is comparing its state with its peers, normally for up to %s; retry shortly", PeerTimeout)
 
 // Phase is the stage of the verification. Values are stored in the runtime directory.
 type Phase string
@@ -58,6 +60,8 @@ type Progress struct {
 	IsRecent bool `json:"-"`
 	// LastEndpoint is the endpoint of the disk's host before this boot, or empty.
 	LastEndpoint string `json:"-"`
+	// Uptime is the time from the machine's boot to the start of the process.
+	Uptime time.Duration `json:"-"`
 }
 
 // BeginBoot returns the progress of a boot's first start. lastAlive is the last
@@ -77,6 +81,7 @@ type Overlay interface {
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
 	HasUnlistedSeed() bool
+	ListAdjacentNodes() []hostid.Node
 	OnSuperseded(handle func(by messaging.Peer))
 	ProbeClone(endpoint string, done func(isUndecided bool))
 }
@@ -222,7 +227,9 @@ func (v *Verifier) updatePhase() {
 	switch {
 	case v.progress.Phase == Confirmed:
 	case !v.isProbing && v.isWitnessed():
-		v.setPhase(Confirmed)
+		if v.hasNewestCount() {
+			v.setPhase(Confirmed)
+		}
 	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
 	case v.progress.IsRecent && !v.isProbing:
 		v.setPhase(Provisional)

@@ -64,6 +64,17 @@ func (v *Verifier) isWitnessed() bool {
 	}
 }
 
+// hasNewestCount reports whether the witnesses have the last change count that the host sent before its boot.
+// Only its former neighbors have it until their links have failed.
+func (v *Verifier) hasNewestCount() bool {
+	if !v.needsAnswers() {
+		return true
+	}
+	adjacent := v.overlay.ListAdjacentNodes()
+	wasNeighbor := func(known witness) bool { return known.hasAnswered && slices.Contains(adjacent, known.node) }
+	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.hasElapsed(v.startedAt-v.progress.Uptime+RelayTimeout)
+}
+
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.
 func (v *Verifier) isAdmitted(node hostid.Node) bool {
 	return v.state.HasPeer(node) || slices.ContainsFunc(v.state.Ring().ListOwners(), func(owner hostid.ID) bool { return owner.Node == node })

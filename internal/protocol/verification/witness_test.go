@@ -24,15 +24,17 @@ type mockOverlay struct {
 	scheduler clock.Scheduler
 	neighbors []messaging.Peer
 	confirmed []hostid.Node
+	adjacent  []hostid.Node
 	probes    []func(isUndecided bool)
 }
 
 var siteByNode = map[hostid.Node]string{2: "a", 3: "a", 4: "b", 5: "b", 9: "b"}
 
-func (o *mockOverlay) Subscribe(messaging.Observer) {}
-func (o *mockOverlay) Neighbors() []messaging.Peer  { return o.neighbors }
-func (o *mockOverlay) HasUnlistedSeed() bool        { return false }
-func (o *mockOverlay) SetBoot(messaging.Boot)       {}
+func (o *mockOverlay) Subscribe(messaging.Observer)     {}
+func (o *mockOverlay) Neighbors() []messaging.Peer      { return o.neighbors }
+func (o *mockOverlay) HasUnlistedSeed() bool            { return false }
+func (o *mockOverlay) ListAdjacentNodes() []hostid.Node { return o.adjacent }
+func (o *mockOverlay) SetBoot(messaging.Boot)           {}
 func (o *mockOverlay) IsNeighborConfirmed(node hostid.Node) bool {
 	return slices.Contains(o.confirmed, node)
 }
@@ -151,4 +153,22 @@ func TestFirstWitnessRepeatsAFinishedProbeAndNothingConfirmsAClone(t *testing.T)
 	o.handleSuperseded(messaging.Peer{})
 	o.probes[1](false)
 	require.Equal(t, Pending, o.Progress().Phase)
+}
+
+func TestOnlyAFreshlyBootedMachineWaitsForAFormerNeighbor(t *testing.T) {
+	for _, test := range []struct {
+		witness  witness
+		uptime   time.Duration
+		expected bool
+	}{
+		{witness{node: 2, hasAnswered: true}, 0, true},
+		{witness{node: 2}, 0, false},
+		{witness{node: 3, hasAnswered: true}, RelayTimeout - time.Second, false},
+		{witness{node: 3, hasAnswered: true}, RelayTimeout, true},
+	} {
+		o := newMockOverlay(t, []hostid.Node{1, 2, 3})
+		require.NoError(t, o.state.RaiseVersion(replica.MaxVersion))
+		o.adjacent, o.witnesses, o.progress.Uptime = []hostid.Node{2}, []witness{test.witness}, test.uptime
+		require.Equal(t, test.expected, o.hasNewestCount(), "%+v", test)
+	}
 }

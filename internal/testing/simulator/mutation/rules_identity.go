@@ -59,6 +59,8 @@ var identityMutations = []Mutation{
 		Edit{"protocol/refill/handover/drain.go", "SendToHolders(epoch.Active, epoch.Suspended)", "SendToHolders(epoch.Fenced)"}),
 	removeTestedRule("reclaim-ignores-unowned-allocations", Test{"internal/protocol/command", "TestReclaimGuardsAHostWithManyUnprotectedAddresses"},
 		Edit{"protocol/audit/inspection.go", "if len(unprotected) < maxUnprotectedCount {", "if false {"}),
+	removeTestedRule("confirm-before-count-is-relayed", Test{"internal/protocol/verification", "TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate"},
+		returnEarly("protocol/verification/witness.go", "hasNewestCount() bool", "true")),
 	removeTestedRule("vote-unconfirmed", verificationTests,
 		Edit{"protocol/node/verification.go", "n.heldNetwork.SetHolding(isRestricted)", ""}),
 	removeTestedRule("write-unconfirmed", verificationTests,
