@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded a host that had not joined, so the fleet forgot it when its links timed out.
 
-**Fix.** Each host remembers the peers without a row that have a member's name, endpoint or machine ID (`protocol/joiners`), and reports them with its scan. The reclaim is refused while one is silent. An entry ends when the joiner gets a row, or the member is fenced or [answers a probe](bug-n301-joiner-outdated-epoch.md).
+**Fix.** Each host remembers the peers without a row that have a member's name, endpoint or machine ID (`protocol/joiners`), and reports them with its scan. The reclaim is refused while one is silent. An entry ends when the joiner gets a row, or the member is fenced or [answers a probe](bug-n296-joiner-outdated-epoch.md).
 
 The first fix kept the entries in memory, so the bug remained once every peer of the joiner had restarted or was silent too. From cluster version 4 they are in the log, and a peer floods one that is 20 to 40 ms old.
 

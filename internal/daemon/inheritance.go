@@ -23,6 +23,7 @@ func (i *instance) getInheritancePath() string {
 
 // saveInheritance runs after i.stale is closed.
 func (i *instance) saveInheritance() error {
+	i.requests.OmitRefused(&i.inheritance)
 	if len(i.inheritance.Allocations) == 0 {
 		return nil
 	}

@@ -1,5 +1,17 @@
 package allocator
 
+import "ringlet/internal/core/block"
+
+// CollectUnowned returns the allocated and the gated addresses that the host does not own.
+func (a *Allocator) CollectUnowned() *block.Set {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	unowned := a.held.Copy()
+	unowned.Or(&a.gated.offsets.Bitmap)
+	unowned.AndNot(&a.owned.Bitmap)
+	return unowned
+}
+
 // InheritAllocation records an allocation that an earlier state of this host has made, unless its ID or
 // address has a holder. It adopts nothing, so the allocation is in ListUnowned until its owner grants the address.
 func (a *Allocator) InheritAllocation(inherited Allocation) {

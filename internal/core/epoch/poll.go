@@ -46,7 +46,7 @@ type Responder struct {
 	IsLeaving bool `cbor:"2,keyasint,omitempty"`
 	// NeedsInspection means that a closure is unreleased, and that an interface of the host may have an address that it does not own.
 	NeedsInspection bool `cbor:"16,keyasint,omitempty"`
-	// Unowned lists the addresses that the host has allocated and does not own.
+	// Unowned lists the addresses that the host has allocated or gated, and does not own.
 	Unowned []block.Offset `cbor:"17,keyasint,omitempty"`
 }
 

@@ -15,8 +15,8 @@ const unownedKey = 56
 // MaxUnownedCount limits the offsets of Responder.Unowned, and those of one epoch.
 const MaxUnownedCount = 4096
 
-// Unowned lists the addresses that a member had allocated without owning them when it last answered.
-// It has inherited them from a stale state, or lost them through false evidence.
+// Unowned lists the addresses that a member had allocated or gated without owning them when it last answered.
+// It has inherited them from a stale state, or lost them with its state or through false evidence.
 type Unowned struct {
 	Holder hostid.ID `cbor:"1,keyasint"`
 	// Offsets is sorted.

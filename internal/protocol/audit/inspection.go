@@ -31,9 +31,11 @@ type Inspection struct {
 	// their owner, and those that it holds without owning them. Only a claim can protect such an address,
 	// and it may arrive after the owner has allocated it.
 	Unprotected []netip.Addr
-	Overlaps    overlap.Findings
-	LacksIPv6   bool
-	Joiners     []joiners.Joiner
+	// Allocated holds the offsets of the host's allocations.
+	Allocated *block.Set
+	Overlaps  overlap.Findings
+	LacksIPv6 bool
+	Joiners   []joiners.Joiner
 }
 
 // InspectFleet has every host scan its namespaces, and judge them under the plan after change, which may
@@ -41,10 +43,10 @@ type Inspection struct {
 // CheckReady must have succeeded.
 func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspection)) {
 	byNode, survey := map[hostid.Node]Inspection{}, newSurvey()
-	request := pollRequest{NeedsUnprotected: true, Change: change}
+	request := pollRequest{NeedsUnprotected: true, NeedsSets: true, Change: change}
 	// An older daemon reports a failed scan only in the first pass of a check.
 	if !a.state.Supports(replica.FeatureHostInspection) {
-		request.NeedsSets, request.NeedsHashes = true, true
+		request.NeedsHashes = true
 	}
 	a.startFleetPoll(poll{
 		request: request, needsCompleteScan: true, survey: survey,
@@ -59,7 +61,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,
-				Unprotected: answer.Unprotected, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
+				Unprotected: answer.Unprotected, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
 			}
 		},
 		done: func(unanswered hostSet) {

@@ -43,7 +43,7 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 	}
 }
 
-// omitRecordedAddresses returns inspections without the addresses that a takeover would give to the inspected host.
+// omitRecordedAddresses returns inspections without the allocated addresses that a takeover would give to the inspected host.
 func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.Inspection {
 	state, remaining := r.node.Replica, slices.Clone(inspections)
 	for index, inspection := range inspections {
@@ -52,7 +52,7 @@ func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.I
 		if len(inspection.Unprotected) == 0 || newest == nil || !state.Supports(replica.FeatureTakeoverForHolders) {
 			continue
 		}
-		recorded := newest.CollectUnowned(holder)
+		recorded := newest.CollectUnowned(holder).CopyIntersection(inspection.Allocated)
 		remaining[index].Unprotected = slices.DeleteFunc(slices.Clone(inspection.Unprotected), func(address netip.Addr) bool {
 			offset, isInside := state.Plan().ToOffset(address)
 			return isInside && recorded.Contains(offset) && state.Ring().Lookup(offset).Owner.Domain == holder.Domain

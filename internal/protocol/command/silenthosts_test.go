@@ -227,3 +227,19 @@ func TestJoinerWithTheNameOfARunningMemberIsForgotten(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.NoError(t, sites[0][0].Reclaim(true, simulator.DestroyHosts(member)...).Wait().Err)
 }
+
+func TestReclaimWaitsForAJoinerWhoseEndpointAnotherMachineHas(t *testing.T) {
+	for _, hasSameName := range []bool{false, true} {
+		cluster, hosts, previousID, joiner := pauseJoiningSuccessor(t)
+		if hasSameName {
+			joiner.Config.MachineID = "other"
+		} else {
+			joiner.Config.Name = "other"
+		}
+		other := joiner.WipeDisk()
+		other.Kernel.Network = overlap.Network{}
+		cluster.RunFor(time.Minute)
+		require.True(t, other.IsServing())
+		requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/joiners"
 )
 
 // memberRow is a member with what its epoch says about it.
@@ -74,11 +75,13 @@ func (r *Runner) checkSuccessors(declared map[string]bool, survey *audit.Survey)
 
 // checkJoiners is checkSuccessors for the daemons that have lost their links before they joined.
 func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, inspections []audit.Inspection) error {
-	isCovered, isScannedEndpoint := survey.CollectNodes(), map[string]bool{}
-	// A member that answers at a joiner's endpoint has replaced that joiner, and has scanned its machine.
+	isCovered, isScanned := survey.CollectNodes(), map[joiners.Machine]bool{}
+	// A member that answers from a joiner's machine has replaced that joiner, and has scanned the machine.
 	for _, newest := range r.node.Replica.Epochs() {
 		for _, member := range newest.Members {
-			isScannedEndpoint[member.Endpoint] = isScannedEndpoint[member.Endpoint] || isCovered[member.ID.Node]
+			if isCovered[member.ID.Node] {
+				isScanned[joiners.Machine{Name: member.Name, Endpoint: member.Endpoint, ID: member.MachineID}] = true
+			}
 		}
 	}
 	for host := range declared {
@@ -88,7 +91,7 @@ func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, in
 	var successors []string
 	for _, inspection := range inspections {
 		for _, joiner := range inspection.Joiners {
-			if declared[joiner.Predecessor.String()] && !isCovered[joiner.Node] && !isScannedEndpoint[joiner.Endpoint] && !r.node.Replica.HasMember(joiner.Node) {
+			if declared[joiner.Predecessor.String()] && !isCovered[joiner.Node] && !isScanned[joiner.GetMachine()] && !r.node.Replica.HasMember(joiner.Node) {
 				isCovered[joiner.Node] = true
 				successors = append(successors, fmt.Sprintf("%q at %s may have replaced %s", joiner.Name, joiner.Endpoint, joiner.Predecessor))
 			}

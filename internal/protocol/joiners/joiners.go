@@ -39,9 +39,16 @@ type Joiner struct {
 	Predecessor hostid.ID `cbor:"4,keyasint"`
 	// LinkedEpoch is the number of the newest epoch of the predecessor's domain when the link opened.
 	LinkedEpoch uint32 `cbor:"5,keyasint,omitempty"`
+	MachineID   string `cbor:"6,keyasint,omitempty"`
 }
 
-// change ends the entry with the predecessor and endpoint of Joiner, and adds Joiner unless IsRemoved.
+// Machine holds what two daemons must share to count as running on one machine. Another machine can have any one of the values.
+type Machine struct{ Name, Endpoint, ID string }
+
+// GetMachine returns the joiner's machine.
+func (j Joiner) GetMachine() Machine { return Machine{j.Name, j.Endpoint, j.MachineID} }
+
+// change ends the entry with the predecessor and machine of Joiner, and adds Joiner unless IsRemoved.
 type change struct {
 	Joiner    Joiner `cbor:"1,keyasint"`
 	IsRemoved bool   `cbor:"2,keyasint,omitempty"`
@@ -101,7 +108,7 @@ func (l *List) publishJoiners() {
 func (l *List) ListJoiners() []Joiner { return slices.Clone(l.joiners) }
 
 func (l *List) recordLink(peer messaging.Peer) {
-	l.unlisted = slices.DeleteFunc(l.unlisted, func(known messaging.Peer) bool { return known.Endpoint == peer.Endpoint })
+	l.unlisted = slices.DeleteFunc(l.unlisted, func(known messaging.Peer) bool { return known.Node == peer.Node })
 	if l.state.HasMember(peer.Node) {
 		return
 	}
@@ -127,7 +134,7 @@ func (l *List) matchNewMembers(previous, newest *epoch.Epoch) {
 }
 
 func (l *List) recordJoiner(peer messaging.Peer, predecessor hostid.ID, linkedEpoch uint32) {
-	joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, linkedEpoch}
+	joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, linkedEpoch, peer.MachineID}
 	if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
 		l.scheduleFlood(joiner)
 	}
@@ -153,9 +160,11 @@ func (l *List) floodJoiners() {
 }
 
 func (l *List) handleFlood(_ hostid.Node, flooded *[]Joiner) error {
-	isTooLong := func(joiner Joiner) bool { return max(len(joiner.Name), len(joiner.Endpoint)) > maxFieldBytes }
+	isTooLong := func(joiner Joiner) bool {
+		return max(len(joiner.Name), len(joiner.Endpoint), len(joiner.MachineID)) > maxFieldBytes
+	}
 	if len(*flooded) > maxJoinerCount || slices.ContainsFunc(*flooded, isTooLong) {
-		return errors.New("joiners: a flood exceeds maxJoinerCount, or a name or endpoint exceeds maxFieldBytes")
+		return errors.New("joiners: a flood exceeds maxJoinerCount, or a name, endpoint or machine ID exceeds maxFieldBytes")
 	}
 	for _, joiner := range *flooded {
 		l.addJoiner(joiner)
@@ -164,7 +173,7 @@ func (l *List) handleFlood(_ hostid.Node, flooded *[]Joiner) error {
 	return nil
 }
 
-// addJoiner reports whether joiner is new. A later process with the same endpoint replaces an earlier one.
+// addJoiner reports whether joiner is new. A later process on the same machine replaces an earlier one.
 func (l *List) addJoiner(joiner Joiner) bool {
 	isLater := func(known Joiner) bool { return hasSameKey(known, joiner) && known.LinkedEpoch > joiner.LinkedEpoch }
 	if l.isObsolete(joiner) || slices.Contains(l.joiners, joiner) || slices.ContainsFunc(l.joiners, isLater) {
@@ -176,7 +185,7 @@ func (l *List) addJoiner(joiner Joiner) bool {
 }
 
 func hasSameKey(first, second Joiner) bool {
-	return first.Predecessor == second.Predecessor && first.Endpoint == second.Endpoint
+	return first.Predecessor == second.Predecessor && first.GetMachine() == second.GetMachine()
 }
 
 func (l *List) commitChange(next change) {

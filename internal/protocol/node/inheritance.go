@@ -31,11 +31,10 @@ type InheritedAllocation struct {
 	Attributes allocator.Attributes `cbor:"4,keyasint"`
 }
 
-func (n *Node) listUnownedOffsets() (offsets []block.Offset) {
-	for _, allocation := range n.Allocator.ListUnowned() {
-		offsets = append(offsets, allocation.Offset)
-	}
-	return offsets
+func (n *Node) listUnownedOffsets() []block.Offset {
+	offsets := n.Allocator.CollectUnowned()
+	offsets.AndNot(&n.Gate.ListSharedOffsets().Bitmap)
+	return offsets.ToArray()
 }
 
 // recordProvisionalBoot logs the phase, which the loss of the runtime directory would otherwise erase.

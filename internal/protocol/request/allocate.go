@@ -173,6 +173,9 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 		if err == nil && isDisconnected(c.Caller) {
 			err = ErrDisconnected
 		}
+		if err == nil {
+			err = c.path.rollback.approveAllocation(allocation, c.path.node.IsStale)
+		}
 		c.finishCall(allocation, err)
 	})
 }

@@ -23,6 +23,8 @@ type rollbackTable struct {
 type rollbackEntry struct {
 	requestCount                      int
 	createdRevision, reportedRevision uint64
+	// approvedRevision is the newest allocation that a request may still report if the state proves stale.
+	approvedRevision uint64
 	// initialRevision precedes every allocation that these requests create.
 	initialRevision uint64
 	// supersededNumber is the newest request that began before a release of the ID.

@@ -13,7 +13,9 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -301,4 +303,40 @@ func TestOriginalKeepsAnAllocationOfAnAddedBlock(t *testing.T) {
 	successor.Crash()
 	successor.Start()
 	require.Equal(t, expected, listOffsetsByID(successor))
+}
+
+func TestReleasedInheritedAddressStaysProtectedWhileItIsConfigured(t *testing.T) {
+	cluster, original, clone := cloneCutOffHost(t)
+	id, previousID, peer := original.ListContainers()[0], original.ID(), cluster.Hosts[0]
+	offset := listOffsetsByID(original)[id]
+	clone.CutPower()
+	successor := healOriginal(t, cluster, original, clone)
+	clone.Destroy()
+	successor.Kernel.Configured.Add(offset)
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, successor.Release(id).Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	require.ErrorContains(t, peer.ReclaimSkippingSilent(previousID).Wait().Err, "an address that an interface has")
+
+	// The fence hook's evidence passes no guard either.
+	peer.Node.Membership.Reclaim([]string{previousID.String()}, true, func(_ []membership.HostReport, err error) { assert.NoError(t, err) })
+	getOwner := func() hostid.ID { return peer.Node.Replica.Ring().Lookup(offset).Owner }
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return getOwner() != previousID }))
+	require.Equal(t, successor.ID(), getOwner())
+	require.True(t, peer.Node.Replica.Epoch(previousID.Domain).CollectUnowned(successor.ID()).Contains(offset))
+}
+
+func TestRequestThatAStaleStateRefusesIsNotInherited(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	host := hosts[2]
+	require.NoError(t, host.Allocate("served").Wait().Err)
+	expected := listOffsetsByID(host)
+	host.Disk.SyncLatency, host.MayDiscardIntactDisk = 100*time.Millisecond, true
+	host.Allocate("refused")
+	host.Allocate("served")
+	cluster.RunFor(10 * time.Millisecond)
+	require.Contains(t, listOffsetsByID(host), "refused")
+	host.Node.Membership.MarkStale("the test has proved it")
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return host.Successor != nil && host.Successor.IsServing() }))
+	require.Equal(t, expected, listOffsetsByID(host.Successor))
 }

@@ -189,6 +189,7 @@ func (h *Host) completeConfig() node.Config {
 			h.cluster.ReportViolation(Durability, "%s discards an intact disk as stale: %s", h, reason)
 		}
 		inheritance := h.Node.BuildInheritance()
+		h.requests.OmitRefused(&inheritance)
 		h.cluster.AfterFunc(0, func() { h.replaceStaleState(inheritance) })
 	}
 	return config

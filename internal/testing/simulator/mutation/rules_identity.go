@@ -53,6 +53,8 @@ var identityMutations = []Mutation{
 		Edit{"core/epoch/unowned.go", "if len(entries) == 0 {", "if true {"}),
 	removeTestedRule("round-forgets-silent-holder", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},
 		Edit{"core/epoch/unowned.go", "offsets := previous[member.ID]", "var offsets []block.Offset"}),
+	removeTestedRule("round-omits-gated-addresses", Test{"internal/protocol/verification", "TestReleasedInheritedAddressStaysProtectedWhileItIsConfigured"},
+		Edit{"core/allocator/inheritance.go", "unowned.Or(&a.gated.offsets.Bitmap)", ""}),
 	removeTestedRule("owner-ignores-silent-holder", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},
 		Edit{"protocol/claims/claims.go", "watchSilentHolders(c.host, c.sender)", ""}),
 	removeTestedRule("drain-ignores-holders", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},

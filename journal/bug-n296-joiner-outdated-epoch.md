@@ -1,4 +1,4 @@
-# N301: a peer with an outdated epoch forgot a joining successor
+# N296: a peer with an outdated epoch forgot a joining successor
 
 **Found by.** A model, as a lead from reading the fix of [N219](bug-n219-joining-successor.md). Another model reproduced it on real daemons.
 
