@@ -79,6 +79,8 @@ type Auditor struct {
 	delayedReportCount int
 	// awaitsScan holds the IDs of the requests that wait for a scan.
 	awaitsScan map[uint64]bool
+	// snapshots is ordered by age, oldest first.
+	snapshots []ringSnapshot
 }
 
 // New registers the auditor's handlers with network.

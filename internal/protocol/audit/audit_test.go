@@ -183,8 +183,11 @@ func TestCheckIgnoresAnAddressThatMovesBetweenReports(t *testing.T) {
 		for _, host := range fleet.hosts {
 			host.mergeGrant(shareSize+5, recipient.id)
 		}
-		recipient.mergeGrant(shareSize+6, recipient.id) // The next record is in transit.
+		recipient.mergeGrant(shareSize+6, recipient.id) // The next record is in transit until after lastPass.
 	})
+	for _, host := range fleet.hosts {
+		fleet.scheduler.AfterFunc(3900*time.Millisecond, func() { host.mergeGrant(shareSize+6, recipient.id) })
+	}
 	result := runOperation(fleet, fleet.hosts[0].Check)
 	require.True(t, result.HasPassed, "%+v", result)
 }

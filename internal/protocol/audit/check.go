@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/view"
 )
 
@@ -50,6 +51,10 @@ type check struct {
 	// holders has a key for each suspect. previousHolders is that of the preceding pass.
 	holders, previousHolders map[block.Offset][]api.Holder
 	differences              differenceSet
+	// initialRing and initialPlan precede the first pass.
+	initialRing *ring.Ring
+	initialPlan *block.Plan
+	snapshotID  uint64
 }
 
 // Check audits the fleet for duplicates and disagreement, and calls done once.
@@ -65,7 +70,7 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 	a.checkCount++
 	c := &check{
 		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: differenceSet{},
-		processes: processSet{},
+		processes: processSet{}, initialRing: a.state.Ring().Clone(), initialPlan: a.state.Plan(),
 	}
 	a.latestCheck = c
 	first := c.beginPass(a.listTargets())
@@ -89,8 +94,11 @@ func (c *check) beginPass(targets hostSet) poll {
 		c.holders[offset] = nil
 	}
 	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
+	if c.pass == lastPass && len(c.differences) > 0 {
+		c.snapshotID = c.environment.Random.Uint64() | 1
+	}
 	return poll{
-		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects},
+		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects, SnapshotID: c.snapshotID},
 		targets: targets, isBroadcast: true, receive: c.receiveReport, done: c.finishPass,
 	}
 }
@@ -102,11 +110,11 @@ func (c *check) countAnswer() {
 func (c *check) receiveReport(from hostid.Node, answer *report) {
 	c.countAnswer()
 	if c.pass > 1 {
-		c.differences.compareHashes(from, c.hashSegments(), answer.Hashes)
+		c.differences.compareHashes(from, hashSegments(c.state.Ring()), answer.Hashes)
 		c.recordHolders(answer)
 		return
 	}
-	c.differences.addFirstHashes(from, c.hashSegments(), answer.Hashes)
+	c.differences.addFirstHashes(from, hashSegments(c.state.Ring()), answer.Hashes)
 	c.answered[from] = answer.describeHost()
 	c.processes.addReport(from, answer)
 	if answer.HasConflicts {

@@ -17,6 +17,8 @@ const lastDifferencePass = 2*lastPass - 1
 //     have merged leaves the amount unchanged.
 //   - One host's hash is unchanged up to lastDifferencePass. The hosts differ in lastPass, so either the
 //     other host still lacks a record from before the first pass, or this one never merges a record of lastPass.
+//
+// Otherwise compareBounds decides.
 type segmentDifference struct {
 	index int
 	// localHash and remoteHash are those of the first pass.
@@ -25,7 +27,12 @@ type segmentDifference struct {
 	hasAmountChanged, hasLocalChanged, hasRemoteChanged bool
 }
 
-// differenceSet holds, for each host, the segments that can still prove a disagreement. No list is empty.
+// isProven reports whether the hashes prove a disagreement after pass, which is at least lastPass.
+func (s segmentDifference) isProven(pass int) bool {
+	return !s.hasAmountChanged || (pass == lastDifferencePass && (!s.hasLocalChanged || !s.hasRemoteChanged))
+}
+
+// differenceSet holds, for each host, the segments that have differed in every pass. No list is empty.
 type differenceSet map[hostid.Node][]segmentDifference
 
 func (d differenceSet) addFirstHashes(from hostid.Node, localHashes, remoteHashes []uint32) {
@@ -44,7 +51,7 @@ func (d differenceSet) compareHashes(from hostid.Node, localHashes, remoteHashes
 		segment.hasAmountChanged = segment.hasAmountChanged || remoteHash-localHash != segment.remoteHash-segment.localHash
 		segment.hasLocalChanged = segment.hasLocalChanged || localHash != segment.localHash
 		segment.hasRemoteChanged = segment.hasRemoteChanged || remoteHash != segment.remoteHash
-		if localHash != remoteHash && (!segment.hasAmountChanged || !segment.hasLocalChanged || !segment.hasRemoteChanged) {
+		if localHash != remoteHash {
 			remaining = append(remaining, segment)
 		}
 	}
@@ -59,19 +66,23 @@ func (c *check) confirmDifferences(pass int, done func()) {
 	unproven := maps.Clone(c.answered)
 	for node := range c.answered {
 		segments := c.differences[node]
-		if segments == nil || slices.ContainsFunc(segments, func(segment segmentDifference) bool { return !segment.hasAmountChanged }) {
+		if segments == nil || slices.ContainsFunc(segments, func(segment segmentDifference) bool { return segment.isProven(pass) }) {
 			delete(unproven, node)
 		}
 	}
-	if len(unproven) == 0 || pass == lastDifferencePass {
+	if len(unproven) == 0 {
 		done()
+		return
+	}
+	if pass == lastDifferencePass {
+		c.compareBounds(unproven, done)
 		return
 	}
 	c.environment.AfterFunc(passInterval, func() {
 		c.startPoll(poll{
 			request: pollRequest{NeedsHashes: true}, targets: unproven,
 			receive: func(from hostid.Node, answer *report) {
-				c.differences.compareHashes(from, c.hashSegments(), answer.Hashes)
+				c.differences.compareHashes(from, hashSegments(c.state.Ring()), answer.Hashes)
 			},
 			done: func(unanswered hostSet) {
 				c.markUnreached(unanswered)

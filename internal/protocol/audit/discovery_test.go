@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/testing/knownbug"
 )
 
 // addProcess adds a daemon with the state of original, which only relay has a link to. It answers last.
@@ -124,15 +122,4 @@ func TestCheckIgnoresTwoSlowRecordsInARow(t *testing.T) {
 	local.mergeGrant(40000, remote.id)
 	result := runOperation(fleet, local.Check)
 	require.True(t, result.HasPassed, "%+v", result)
-}
-
-func TestCheckFindsRingsThatBothKeepDiverging(t *testing.T) {
-	fleet := newTestFleet(t)
-	fleet.mergeGrantEachSecond(40000, fleet.hosts[4])
-	fleet.mergeGrantEachSecond(40100, fleet.hosts...)
-	var violation error
-	if runOperation(fleet, fleet.hosts[0].Check).HasPassed {
-		violation = errors.New("the check passed, although the owner of offset 40000 differed throughout")
-	}
-	knownbug.ExpectFailure(t, "K21", violation)
 }

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/query"
 )
@@ -43,6 +44,9 @@ type pollRequest struct {
 	Change           block.Change `cbor:"31,keyasint,omitzero"`
 	// NeedsFleetView asks for report.Fleet and report.Refusals.
 	NeedsFleetView bool `cbor:"6,keyasint,omitempty"`
+	// SnapshotID, if not 0, names a snapshot of the ring. The host takes it, or compares it with Bounds if that is set.
+	SnapshotID uint64      `cbor:"32,keyasint,omitempty"`
+	Bounds     *ringBounds `cbor:"33,keyasint,omitempty"`
 }
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
@@ -77,6 +81,8 @@ type report struct {
 	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
 	// Joiners accompanies Unprotected, except from those daemons.
 	Joiners []joiners.Joiner `cbor:"15,keyasint,omitempty"`
+	// Comparison answers Bounds, if the host has the snapshot.
+	Comparison *boundsComparison `cbor:"32,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -150,7 +156,12 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		answer.Held, answer.Claimed = encodeSet(space.Held), encodeSet(claimed)
 	}
 	if request.NeedsHashes {
-		answer.Hashes = a.hashSegments()
+		answer.Hashes = hashSegments(a.state.Ring())
+	}
+	if request.Bounds != nil {
+		answer.Comparison = a.compareSnapshot(request.SnapshotID, request.Bounds)
+	} else if request.SnapshotID != 0 {
+		a.takeSnapshot(request.SnapshotID)
 	}
 	for _, offset := range request.Offsets {
 		if allocation, isHeld := a.local.LookupOffset(offset); isHeld || space.Owned.Contains(offset) {
@@ -166,11 +177,15 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	return answer
 }
 
-func (a *Auditor) hashSegments() []uint32 {
-	size := a.state.Plan().Size()
+func getSegmentSpan(registers *ring.Ring, index int) block.Span {
+	size := registers.Span().End
+	return block.NewSpan(size*uint32(index)/segmentCount, size*uint32(index+1)/segmentCount)
+}
+
+func hashSegments(registers *ring.Ring) []uint32 {
 	hashes := make([]uint32, segmentCount)
-	for index := range uint32(segmentCount) {
-		hashes[index] = uint32(a.state.Ring().Hash(block.NewSpan(size*index/segmentCount, size*(index+1)/segmentCount)))
+	for index := range hashes {
+		hashes[index] = uint32(registers.Hash(getSegmentSpan(registers, index)))
 	}
 	return hashes
 }
@@ -179,6 +194,9 @@ func (a *Auditor) hashSegments() []uint32 {
 func (r *report) decodeFields(request *pollRequest, blockSize uint32) error {
 	if (request.NeedsHashes && len(r.Hashes) != segmentCount) || len(r.Holdings) > len(request.Offsets)+request.HeldSpan.Count() {
 		return fmt.Errorf("audit: a report with %d hashes and %d holdings does not match its poll", len(r.Hashes), len(r.Holdings))
+	}
+	if r.Comparison != nil && len(r.Comparison.Hashes) != segmentCount {
+		return fmt.Errorf("audit: a comparison has %d hashes instead of %d", len(r.Comparison.Hashes), segmentCount)
 	}
 	if !request.NeedsSets {
 		return nil

@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+)
+
+// rewriteRegister changes one register every 100 ms. Each host merges each change after getDelay.
+func (f *testFleet) rewriteRegister(getDelay func(*testHost) time.Duration) {
+	for counter := range uint32(200) {
+		owner := f.hosts[counter%8].id
+		record := ring.Record{Span: block.NewSpan(40000, 40001), Register: ring.Register{Version: ring.Version{Generation: 1, Counter: counter + 1}, Owner: owner, Author: owner}}
+		for _, host := range f.hosts {
+			f.scheduler.AfterFunc(time.Duration(counter)*100*time.Millisecond+getDelay(host), func() {
+				require.NoError(f.t, host.state.MergeRecords(ring.Records{record}, replica.Local))
+			})
+		}
+	}
+	for end := f.scheduler.Now() + 6*time.Second; f.scheduler.RunNext(end); {
+		continue
+	}
+}
+
+// newLaggingFleet returns a fleet in which lagging merges the changes of one register after delay.
+func newLaggingFleet(t *testing.T, delay time.Duration) (fleet *testFleet, lagging *testHost) {
+	fleet = newTestFleet(t)
+	delays := map[*testHost]time.Duration{fleet.hosts[4]: delay}
+	fleet.rewriteRegister(func(host *testHost) time.Duration { return delays[host] })
+	return fleet, fleet.hosts[4]
+}
+
+func TestCheckFindsRingsThatBothKeepDiverging(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.mergeGrantEachSecond(40000, fleet.hosts[4])
+	fleet.mergeGrantEachSecond(40100, fleet.hosts...)
+	require.Equal(t, []api.Host{fleet.hosts[4].self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
+}
+
+func TestCheckFindsALagOfEitherHostOnOneChangingRegister(t *testing.T) {
+	fleet, lagging := newLaggingFleet(t, 5*time.Second)
+	require.Equal(t, []api.Host{lagging.self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
+	fleet, lagging = newLaggingFleet(t, 5*time.Second)
+	require.Len(t, runOperation(fleet, lagging.Check).Disagreeing, len(fleet.hosts)-1)
+}
+
+func TestCheckPassesWhileEveryRecordArrivesWithinThreeSeconds(t *testing.T) {
+	for index := range 16 {
+		fleet := newTestFleet(t)
+		fleet.rewriteRegister(func(host *testHost) time.Duration { return time.Duration(host.id.Node%16) * 190 * time.Millisecond })
+		result := runOperation(fleet, fleet.hosts[index].Check)
+		require.True(t, result.HasPassed, "%+v", result)
+		for end := fleet.scheduler.Now() + snapshotLifetime; fleet.scheduler.RunNext(end); {
+			continue
+		}
+		require.Empty(t, fleet.hosts[20].snapshots)
+	}
+}
+
+func TestCheckIsIncompleteIfADifferingHostLosesItsSnapshot(t *testing.T) {
+	fleet, lagging := newLaggingFleet(t, time.Second)
+	fleet.scheduler.AfterFunc(3*passInterval, func() { lagging.snapshots = nil })
+	result := runOperation(fleet, fleet.hosts[0].Check)
+	require.False(t, result.HasFindings)
+	require.Equal(t, []api.Host{lagging.self.Host}, result.Unreached)
+}
+
+func TestCheckUnderLoadPassesBesideAnOlderDaemon(t *testing.T) {
+	fleet, older := newLaggingFleet(t, time.Second)
+	messaging.Register(older, messaging.KindAuditPoll, func(from hostid.Node, request *pollRequest) error {
+		request.SnapshotID, request.Bounds = 0, nil
+		answer := older.buildReport(request, KernelState{})
+		answer.MaxVersion = replica.Version3
+		older.Send(from, messaging.KindAuditReport, answer)
+		return nil
+	})
+	require.True(t, runOperation(fleet, fleet.hosts[0].Check).HasPassed)
+}
