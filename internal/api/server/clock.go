@@ -12,6 +12,10 @@ import (
 // probeInterval is also the error of an arrival time on an idle machine.
 const probeInterval = 50 * time.Millisecond
 
+// idleReadInterval is the time between the readings of an idle server's clock, and so the part of a pause
+// that it can miss. The longest wait for space, probeInterval and this add up to less than the promised 2 s.
+const idleReadInterval = 400 * time.Millisecond
+
 // maxUnreadTime limits the part of a gap that counts for a request that was not read before it.
 // The request may have arrived at the end of the gap, and needs enough time for a grant.
 const maxUnreadTime = 600 * time.Millisecond
@@ -20,7 +24,8 @@ const maxUnreadTime = 600 * time.Millisecond
 //
 // While requests arrive or run, a probe goroutine repeatedly sleeps and then queues behind
 // all runnable goroutines. Once it runs, the requests that had arrived when it was due have
-// been read. So a request that is read now arrived after the last probe was due.
+// been read. So a request that is read now arrived after the last probe was due. On an idle
+// server, a reading every idleReadInterval replaces the probe, and starts it if it is late.
 //
 // The clock stands still while the process is paused, which shows as an api.RequestTimeout in
 // which neither the probe nor any request has run. A shorter gap counts toward the deadlines:
@@ -51,14 +56,40 @@ func newArrivalClock() *arrivalClock {
 	return c
 }
 
+// readWhileIdle returns when stopped is closed.
+func (c *arrivalClock) readWhileIdle(stopped <-chan struct{}) {
+	ticker := time.NewTicker(idleReadInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			c.readTime()
+		case <-stopped:
+			return
+		}
+	}
+}
+
 func (c *arrivalClock) readTimeLocked() time.Duration {
 	now := c.getSystemTime() - c.pausedTime
-	if gap := now - c.lastReadingTime; c.isProbing && gap >= api.RequestTimeout {
+	gap := now - c.lastReadingTime
+	if c.isProbing && gap >= api.RequestTimeout {
 		c.pausedTime += gap
 	} else if c.lastReadingTime = now; gap > maxUnreadTime {
 		c.minArrival = now - maxUnreadTime
 	}
+	if delay := gap - idleReadInterval; delay > probeInterval && delay < api.RequestTimeout {
+		c.startProbingLocked(now - delay)
+	}
 	return c.lastReadingTime
+}
+
+// startProbingLocked does nothing unless the server is idle.
+func (c *arrivalClock) startProbingLocked(earliestArrival time.Duration) {
+	if !c.isProbing {
+		c.isProbing, c.earliestArrival, c.probeDueTime = true, earliestArrival, c.lastReadingTime+probeInterval
+		c.startProbe()
+	}
 }
 
 // readTime returns the clock's time, and the total duration of the pauses that it omits.
@@ -78,10 +109,8 @@ func (c *arrivalClock) estimateArrival() time.Duration {
 }
 
 func (c *arrivalClock) recordRequestLocked() {
-	if c.lastRequestTime = c.readTimeLocked(); !c.isProbing {
-		c.isProbing, c.earliestArrival, c.probeDueTime = true, c.lastRequestTime, c.lastRequestTime+probeInterval
-		c.startProbe()
-	}
+	c.lastRequestTime = c.readTimeLocked()
+	c.startProbingLocked(c.lastRequestTime)
 }
 
 // beginRequest makes the clock notice pauses until endRequest.

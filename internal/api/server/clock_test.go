@@ -31,7 +31,7 @@ func TestARequestArrivedAfterTheLastProbeWasDue(t *testing.T) {
 
 	advance(probeInterval)
 	clock.completeProbe()
-	require.False(t, clock.isProbing, "an idle server must not wake")
+	require.False(t, clock.isProbing, "an idle server must not probe")
 }
 
 func TestTheClockOmitsAPauseButNotStarvation(t *testing.T) {
@@ -56,6 +56,26 @@ func TestRequestAtTheEndOfAPauseHasTimeForAGrant(t *testing.T) {
 		arrival := clock.estimateArrival()
 		now, _ := clock.readTime()
 		require.LessOrEqual(t, now-arrival, 600*time.Millisecond, "after a pause of %s", pause)
+	}
+}
+
+func TestIdleServerCountsAShortPauseTowardTheDeadline(t *testing.T) {
+	const refusalLatency = 1450 * time.Millisecond
+	for pause := time.Duration(0); pause < 3*time.Second; pause += 50 * time.Millisecond {
+		for idleTime := time.Duration(0); idleTime <= idleReadInterval; idleTime += 100 * time.Millisecond {
+			for _, isReadingFirst := range []bool{false, true} {
+				clock := newArrivalClock()
+				controlTime(clock)(idleTime + pause)
+				if isReadingFirst {
+					clock.readTime()
+				}
+				age := idleTime + pause - clock.estimateArrival()
+				require.LessOrEqual(t, age, min(pause, maxUnreadTime))
+				if pause <= 1100*time.Millisecond {
+					require.Less(t, pause+refusalLatency-age, 2*time.Second, "after a pause of %s", pause)
+				}
+			}
+		}
 	}
 }
 

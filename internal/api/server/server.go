@@ -89,11 +89,13 @@ func (s *Server) AllowLongQueries(paths ...string) {
 // Start serves the connections of listener. The returned function closes it, and
 // waits up to shutdownTimeout for running requests.
 func (s *Server) Start(listener net.Listener) (stop func()) {
-	result := make(chan error, 1)
+	result, stopped := make(chan error, 1), make(chan struct{})
+	go s.connections.clock.readWhileIdle(stopped)
 	go func() {
 		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
 	}()
 	return func() {
+		close(stopped)
 		deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		shutdownErr := s.http.ShutdownWithContext(deadline)
