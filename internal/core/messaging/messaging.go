@@ -124,6 +124,8 @@ type Network interface {
 	// Otherwise it returns a random time for which to postpone a flood that many
 	// hosts may send at once, before asking again.
 	DrawFloodDelay() time.Duration
+	// CanFloodClaim reports whether the separate budget for floods of KindClaimRequest allows another.
+	CanFloodClaim() bool
 	// SetHandler registers the handler for a kind. Unknown kinds are dropped.
 	SetHandler(kind Kind, handler Handler)
 	// Subscribe registers an observer.

@@ -34,6 +34,9 @@ type claim struct {
 	// askedNode received the last claimRequest, at askedAt.
 	askedNode hostid.Node
 	askedAt   time.Duration
+	// needsFlood means that askedNode has been asked again, and is not floodedNode.
+	needsFlood  bool
+	floodedNode hostid.Node
 	// redirect is the newest owner that a reply has named.
 	redirect addressOwner
 	// failure is set once the claim cannot succeed.
@@ -162,6 +165,7 @@ func (c *Claims) processClaims() {
 		isWithinPace := batches[owner.Node] != nil || c.askedOwnerCount+len(batches) < maxClaimOwnerCount
 		if canReceive && isWithinPace && (owner.Node != pending.askedNode || now-pending.askedAt >= claimRetryInterval) {
 			isRepeated[owner.Node] = isRepeated[owner.Node] || owner.Node == pending.askedNode
+			pending.needsFlood = owner.Node == pending.askedNode && owner.Node != pending.floodedNode
 			pending.askedNode, pending.askedAt = owner.Node, now
 			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
 			mayReplace[pending.Offset] = mayReplace[pending.Offset] || pending.MayReplace
@@ -170,6 +174,7 @@ func (c *Claims) processClaims() {
 	}
 	c.askedOwnerCount += len(batches)
 	batches.sendRequests(c.host, mayReplace, isRepeated)
+	c.floodRepeatedClaims()
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)
 	}

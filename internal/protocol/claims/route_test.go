@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -50,5 +53,46 @@ func TestRepeatedClaimStillFollowsTheOnlyRoute(t *testing.T) {
 
 func TestClaimWithoutARouteReachesItsOwnerThroughARelay(t *testing.T) {
 	_, owner, requester := cutLinkToOwner(t)
+	require.NoError(t, requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err)
+}
+
+func TestClaimsReachSeveralOwnersThroughAThirdSite(t *testing.T) {
+	t.Parallel()
+	for _, cutAge := range []time.Duration{0, 2 * time.Second, 10 * time.Second, time.Minute} {
+		t.Run(cutAge.String(), func(t *testing.T) {
+			cluster := refilltest.StartCluster(t, "10.32.0.0/20", 8, 8, 8)
+			owners, requesters := cluster.Hosts[:8], cluster.Hosts[8:16]
+			cluster.Partition(owners, requesters)
+			cluster.RunFor(cutAge)
+			var calls []*simulator.Call[block.Offset]
+			for index, requester := range requesters {
+				for _, owner := range owners {
+					calls = append(calls, requester.Claim(refilltest.FindLowestFree(owner)+block.Offset(index)))
+				}
+			}
+			for _, call := range calls {
+				require.NoError(t, call.Wait().Err)
+			}
+			require.LessOrEqual(t, int(cluster.SumCounters()["claims.floods_sent"]), len(requesters))
+		})
+	}
+}
+
+func TestClaimOfADeadHostsAddressIsFloodedOnce(t *testing.T) {
+	cluster, owner, requester := cutLinkToOwner(t)
+	offset := refilltest.FindLowestFree(owner)
+	owner.Crash()
+	require.Error(t, requester.Claim(offset).Wait().Err)
+	require.EqualValues(t, 1, cluster.SumCounters()["claims.floods_sent"])
+}
+
+// Among three hosts, 12,000 floods cost as much of the budget as 20 among 1,800.
+func TestClaimReachesItsOwnerThroughARelayAfterManyOthers(t *testing.T) {
+	_, owner, requester := cutLinkToOwner(t)
+	requester.RunOnLoop("flood claims", func() {
+		for range 12_000 {
+			requester.Node.Overlay.Multicast(messaging.Fleet, []hostid.Node{1}, messaging.KindClaimRequest, struct{}{})
+		}
+	})
 	knownbug.ExpectFailure(t, "N284", requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err)
 }

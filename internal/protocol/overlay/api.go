@@ -37,6 +37,9 @@ func (o *Overlay) Broadcast(scope messaging.Scope, kind messaging.Kind, body any
 // DrawFloodDelay implements messaging.Network.
 func (o *Overlay) DrawFloodDelay() time.Duration { return o.floodBudget.drawDelay() }
 
+// CanFloodClaim implements messaging.Network.
+func (o *Overlay) CanFloodClaim() bool { return o.floodBudget.canFloodClaim() }
+
 // SetHandler implements messaging.Network.
 func (o *Overlay) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	o.router.handlers[kind] = handler

@@ -23,11 +23,22 @@ const (
 	maxRelayDelay = 500 * time.Millisecond
 )
 
+// The claims of unreachable owners' addresses repeat for as long as a fault lasts. They have a
+// bucket of their own, so that they postpone no other flood.
+const (
+	// claimCostFactor gives them a quarter of the rate of the other floods.
+	claimCostFactor = 4
+	// claimAllowance is the backlog from which a host floods no claim.
+	claimAllowance = 2 * time.Second
+	// maxClaimBacklog is the backlog from which it relays none, because many hosts have flooded at once.
+	maxClaimBacklog = 2 * claimAllowance
+)
+
 type floodBudget struct {
 	*localHost
 	dials *dialBudget
 	// backlogEnd is when the floods seen so far stop counting against the budget.
-	backlogEnd time.Duration
+	backlogEnd, claimBacklogEnd time.Duration
 	// isProbing means that a callback, posted at probedAt, measures the delay of the event loop.
 	isProbing bool
 	probedAt  time.Duration
@@ -38,7 +49,7 @@ type floodBudget struct {
 // allowRelay reports whether the host relays a flood of kind. The bucket cannot protect a host that
 // has less processor time than it assumes, and whose queue would outlast the searches that fill it.
 func (b *floodBudget) allowRelay(kind messaging.Kind) bool {
-	if kind != messaging.KindSearch && kind != messaging.KindOfferList {
+	if kind != messaging.KindSearch && kind != messaging.KindOfferList && kind != messaging.KindClaimRequest {
 		return true
 	}
 	now := b.environment.Now()
@@ -56,17 +67,27 @@ func (b *floodBudget) completeProbe() {
 	}
 }
 
-// chargeFlood adds a flood that this host sends or relays to the backlog.
-func (b *floodBudget) chargeFlood(scope messaging.Scope) {
-	now := b.environment.Now()
-	backlog := max(0, b.backlogEnd-now)
-	cost := time.Duration(float64(floodCostPerHost) / max(minFloodShare, 1-b.dials.getFailureShare()))
+// chargeFlood adds a flood that this host sends or relays to the backlog of its kind.
+// isExcess is true for a claim that exceeds maxClaimBacklog.
+func (b *floodBudget) chargeFlood(scope messaging.Scope, kind messaging.Kind) (isExcess bool) {
+	now, cost := b.environment.Now(), time.Duration(0)
+	costPerHost := time.Duration(float64(floodCostPerHost) / max(minFloodShare, 1-b.dials.getFailureShare()))
 	for _, newest := range b.state.Epochs() {
 		if scope == messaging.Fleet || newest.Site == b.self.Site {
-			backlog += time.Duration(len(newest.Members)) * cost
+			cost += time.Duration(len(newest.Members)) * costPerHost
 		}
 	}
-	b.backlogEnd = now + min(backlog, maxFloodBacklog)
+	if kind != messaging.KindClaimRequest {
+		b.backlogEnd = min(max(now, b.backlogEnd)+cost, now+maxFloodBacklog)
+	} else if isExcess = b.claimBacklogEnd-now >= maxClaimBacklog; !isExcess {
+		b.claimBacklogEnd = max(now, b.claimBacklogEnd) + claimCostFactor*cost
+	}
+	return isExcess
+}
+
+func (b *floodBudget) canFloodClaim() bool {
+	now := b.environment.Now()
+	return b.claimBacklogEnd-now < claimAllowance && b.backlogEnd-now <= floodAllowance
 }
 
 // drawDelay is messaging.Network.DrawFloodDelay. The random part keeps the hosts

@@ -28,6 +28,26 @@ func TestFloodsOverBudgetPostponeOnlyTheirScopeAndOnlyBriefly(t *testing.T) {
 	assert.Zero(t, sameSite.DrawFloodDelay())
 }
 
+func TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood(t *testing.T) {
+	f := startCluster(t, 1, smallCIDR, 300)
+	observer, receivedCount := f.hosts[299], 0
+	observer.SetHandler(messaging.KindClaimRequest, func(hostid.Node, []byte) error {
+		receivedCount++
+		assert.Zero(t, observer.DrawFloodDelay())
+		return nil
+	})
+	for _, sender := range f.hosts[:299] {
+		assert.True(t, sender.CanFloodClaim())
+		sender.Multicast(messaging.Fleet, []hostid.Node{observer.peer.Node}, messaging.KindClaimRequest, 0)
+	}
+	f.runFor(500 * time.Millisecond)
+	assert.False(t, observer.CanFloodClaim())
+	assert.Greater(t, receivedCount, 100)
+	assert.Greater(t, int(f.counters["overlay.searches_dropped"]), 100*len(f.hosts), "each host relays about 120 of the 299")
+	f.runFor(maxClaimBacklog)
+	assert.True(t, observer.CanFloodClaim())
+}
+
 func TestLateHostDropsOnlySearchesAndOnlyBriefly(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 2)
 	relay := f.hosts[0]

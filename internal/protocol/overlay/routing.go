@@ -211,8 +211,7 @@ func (r *router) forwardMessage(source *link, m *message) {
 		}
 		return
 	}
-	r.floodBudget.chargeFlood(m.Scope)
-	if source != nil && !r.floodBudget.allowRelay(m.Kind) {
+	if isExcess := r.floodBudget.chargeFlood(m.Scope, m.Kind); source != nil && (isExcess || !r.floodBudget.allowRelay(m.Kind)) {
 		r.countEvent("overlay.searches_dropped")
 		return
 	}
