@@ -49,9 +49,9 @@ func (b *claimBack) sendClaims() {
 	batches := claimBatches{}
 	for _, allocation := range unowned {
 		node := b.host.State.Ring().Lookup(allocation.Offset).Owner.Node
-		batches[node] = append(batches[node], addressHolder{Offset: allocation.Offset, ContainerID: allocation.ID})
+		batches[node] = append(batches[node], claimedAddress{addressHolder: addressHolder{Offset: allocation.Offset, ContainerID: allocation.ID}})
 	}
-	batches.sendRequests(b.host, nil, nil)
+	batches.sendRequests(b.host, nil)
 	b.task.Reschedule(b.interval)
 	b.interval = min(2*b.interval, maxClaimBackInterval)
 }

@@ -43,6 +43,10 @@ type claim struct {
 	failure error
 }
 
+func (c *claim) describeAddress() claimedAddress {
+	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.EnqueuedAt}
+}
+
 // Claims holds the requests that wait for specific addresses.
 type Claims struct {
 	host      *transfer.Host
@@ -65,13 +69,13 @@ type Timeouts interface {
 }
 
 // claimBatches holds the addresses to ask each owner for.
-type claimBatches map[hostid.Node][]addressHolder
+type claimBatches map[hostid.Node][]claimedAddress
 
 // New registers the handlers of both sides of a claim.
 func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
 	c := &Claims{host: host, sender: sender, timeouts: timeouts, claimBack: newClaimBack(host)}
 	c.task = env.NewTask(host, c.processClaims)
-	local := &owner{host, sender}
+	local := &owner{host: host, sender: sender}
 	messaging.Register(host.Network, messaging.KindClaimRequest, local.handleClaimRequest)
 	messaging.Register(host.Network, messaging.KindClaimReply, c.handleClaimReply)
 	return c
@@ -145,7 +149,7 @@ func (c *Claims) completeClaims() {
 func (c *Claims) processClaims() {
 	c.completeClaims()
 	now, canReceive := c.host.Now(), c.host.Owner.CanReceive()
-	batches, mayReplace, isRepeated, hasFailure := claimBatches{}, map[block.Offset]bool{}, map[hostid.Node]bool{}, false
+	batches, isRepeated, hasFailure := claimBatches{}, map[hostid.Node]bool{}, false
 	if now >= c.pacingEnd {
 		c.askedOwnerCount, c.pacingEnd = 0, now+claimPacingInterval
 	}
@@ -167,13 +171,12 @@ func (c *Claims) processClaims() {
 			isRepeated[owner.Node] = isRepeated[owner.Node] || owner.Node == pending.askedNode
 			pending.needsFlood = owner.Node == pending.askedNode && owner.Node != pending.floodedNode
 			pending.askedNode, pending.askedAt = owner.Node, now
-			batches[owner.Node] = append(batches[owner.Node], addressHolder{Offset: pending.Offset})
-			mayReplace[pending.Offset] = mayReplace[pending.Offset] || pending.MayReplace
+			batches[owner.Node] = append(batches[owner.Node], pending.describeAddress())
 		}
 		nextAt = min(nextAt, timeoutAt)
 	}
 	c.askedOwnerCount += len(batches)
-	batches.sendRequests(c.host, mayReplace, isRepeated)
+	batches.sendRequests(c.host, isRepeated)
 	c.floodRepeatedClaims()
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)
@@ -186,19 +189,14 @@ func (c *Claims) processClaims() {
 // sendRequests skips the addresses of pools and of this host's earlier
 // identities, which a takeover must first give to a running host. It sends a repetition along
 // the reverse path and over a new link, because either may be broken.
-func (batches claimBatches) sendRequests(host *transfer.Host, mayReplace map[block.Offset]bool, isRepeated map[hostid.Node]bool) {
+func (batches claimBatches) sendRequests(host *transfer.Host, isRepeated map[hostid.Node]bool) {
 	self, _ := host.Owner.DescribeSelf()
 	delete(batches, 0)
 	delete(batches, self.ID.Node)
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		for addresses := range slices.Chunk(batches[node], maxBatchSize) {
 			host.Counters.Increment("claims.batches_sent")
-			request := claimRequest{Recipient: self, Addresses: addresses, SentAt: host.Now()}
-			for _, address := range addresses {
-				if mayReplace[address.Offset] {
-					request.Replacing = append(request.Replacing, address.Offset)
-				}
-			}
+			request := newClaimRequest(self, host.Now(), addresses)
 			host.Network.Send(node, messaging.KindClaimRequest, request)
 			if isRepeated[node] {
 				host.Network.ExpireRoute(node)

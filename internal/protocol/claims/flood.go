@@ -15,20 +15,18 @@ func (c *Claims) floodRepeatedClaims() {
 		return
 	}
 	self, _ := c.host.Owner.DescribeSelf()
-	request, owners := claimRequest{Recipient: self, SentAt: c.host.Now()}, map[hostid.Node]bool{}
+	var addresses []claimedAddress
+	owners := map[hostid.Node]bool{}
 	for _, pending := range c.queue {
 		isOtherHost := pending.askedNode != 0 && pending.askedNode != self.ID.Node
-		if !pending.needsFlood || pending.failure != nil || !isOtherHost || len(request.Addresses) == maxBatchSize {
+		if !pending.needsFlood || pending.failure != nil || !isOtherHost || len(addresses) == maxBatchSize {
 			continue
 		}
 		pending.needsFlood, pending.floodedNode, owners[pending.askedNode] = false, pending.askedNode, true
-		request.Addresses = append(request.Addresses, addressHolder{Offset: pending.Offset})
-		if pending.MayReplace {
-			request.Replacing = append(request.Replacing, pending.Offset)
-		}
+		addresses = append(addresses, pending.describeAddress())
 	}
 	if len(owners) > 0 {
 		c.host.Counters.Increment("claims.floods_sent")
-		c.host.Network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(owners)), messaging.KindClaimRequest, request)
+		c.host.Network.Multicast(messaging.Fleet, slices.Sorted(maps.Keys(owners)), messaging.KindClaimRequest, newClaimRequest(self, c.host.Now(), addresses))
 	}
 }

@@ -21,6 +21,36 @@ type claimRequest struct {
 	SentAt time.Duration `cbor:"9,keyasint,omitempty"`
 	// Replacing holds those of Addresses whose claim has refill.Request.MayReplace.
 	Replacing []block.Offset `cbor:"10,keyasint,omitempty"`
+	// EnqueuedAt has the claimedAddress.enqueuedAt of each of Addresses. A daemon up to commit a80d4a5 omits it.
+	EnqueuedAt []time.Duration `cbor:"11,keyasint,omitempty"`
+}
+
+// claimedAddress is the sender's form of one element of a claimRequest.
+type claimedAddress struct {
+	addressHolder
+	mayReplace bool
+	// enqueuedAt identifies the claim. It is 0 for one that continues after a refusal.
+	enqueuedAt time.Duration
+}
+
+func newClaimRequest(self ownership.Recipient, now time.Duration, addresses []claimedAddress) claimRequest {
+	request := claimRequest{Recipient: self, SentAt: now}
+	for _, address := range addresses {
+		request.Addresses, request.EnqueuedAt = append(request.Addresses, address.addressHolder), append(request.EnqueuedAt, address.enqueuedAt)
+		if address.mayReplace {
+			request.Replacing = append(request.Replacing, address.Offset)
+		}
+	}
+	return request
+}
+
+// getKey identifies the claim of Addresses[index].
+func (r *claimRequest) getKey(index int) claimKey {
+	key := claimKey{claimant: r.Recipient.ID.Node, offset: r.Addresses[index].Offset}
+	if len(r.EnqueuedAt) > 0 {
+		key.enqueuedAt = r.EnqueuedAt[index]
+	}
+	return key
 }
 
 // claimReply lists the addresses of a claimRequest that are not granted.

@@ -13,8 +13,9 @@ import (
 
 // owner answers the claims of other hosts.
 type owner struct {
-	host   *transfer.Host
-	sender *transfer.Sender
+	host     *transfer.Host
+	sender   *transfer.Sender
+	refusals refusalTable
 }
 
 // SetLeakRelease makes release precede the answer to another host's claim of allocated addresses.
@@ -26,12 +27,16 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Replacing)), maxBatchSize)); err != nil {
 		return err
 	}
+	if count := len(request.EnqueuedAt); count != 0 && count != len(request.Addresses) {
+		return fmt.Errorf("claims: a request has %d times for %d addresses", count, len(request.Addresses))
+	}
 	if o.host.State.Genesis() == nil {
 		return nil // A host without a cluster owns nothing, and lacks the added blocks.
 	}
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
+	request = o.repeatRefusals(from, request)
 	var held []block.Offset
 	for _, address := range request.Addresses {
 		if _, isHeld := o.host.Allocator.LookupOffset(address.Offset); isHeld && slices.Contains(request.Replacing, address.Offset) {
@@ -61,12 +66,14 @@ func (o *owner) answerAfterGate(from hostid.Node, request *claimRequest) {
 }
 
 func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
+	request = o.repeatRefusals(from, request) // Another copy may have overtaken one that waited for a scan.
 	reply := claimReply{RequestSentAt: request.SentAt}
 	var free block.Set
-	for _, address := range request.Addresses {
+	for index, address := range request.Addresses {
 		register := o.host.State.Ring().Lookup(address.Offset)
 		if holder, isHeld := o.host.Allocator.LookupHolder(address.Offset); isHeld {
 			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder})
+			o.refusals.addRefusal(request.getKey(index), refusal{holder, request.SentAt})
 			if address.ContainerID != "" {
 				o.host.Owner.RecordRemoteHolder(address.Offset, findHostName(o.host, from), address.ContainerID)
 			}
