@@ -1,13 +1,15 @@
-# N284: a static request is refused if only a relay reaches the owner (open)
+# N284: a static request was refused if only a relay reached the owner (partly open)
 
 **Found by.** A model that acted as a tester, on real daemons. a80d4a5 has it too.
 
-**Symptom.** Only the link between a host and the owner of a static address is cut. The request gets `no_space`, unless that host has had a message from the owner in the last 5 s.
+**Symptom.** Only the link between a host and the owner of a static address was cut. The request got `no_space`, unless that host had had a message from the owner in the last 5 s.
 
-**Cause.** Without a reverse path, a claim only dials.
+**Cause.** Without a reverse path, a claim only dialed.
 
-**Attempt.** Flooding each repetition, within the fleet's budget, passed the test. It was not kept: the static containers of many dead or cut-off hosts would repeat their claims for as long as the fault lasts, use up that budget, and so delay ordinary searches for space. That effect was not measured. A separate budget for claims is left to try.
+**Fix.** A claim that has no answer after 600 ms is flooded once. One message serves all the waiting claims of a host. The static containers of dead hosts repeat their claims for as long as the fault lasts, so these floods have a bucket of their own, and postpone no search for space. An earlier attempt used the common bucket, and was not kept for that reason.
 
-**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay` is the expected failure.
+**Still open.** Among 1,800 hosts the bucket allows 10 floods at once and 5 a second. A claim that finds it full until its deadline is refused as before. Without a limit, the retries for dead owners would load every host of the fleet, as the searches did in [K28](bug-k28-lasting-overload.md).
 
-**Cost.** None.
+**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay`, `TestClaimsReachSeveralOwnersThroughAThirdSite` and `TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood`. `TestClaimReachesItsOwnerThroughARelayAfterManyOthers` is the expected failure.
+
+**Cost.** Such a start takes 0.6 s. Claims can add a quarter to the fleet's floods. A daemon of an earlier release charges them to its common bucket.
