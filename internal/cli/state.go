@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -22,8 +23,23 @@ func (app *application) newAdoptStateCommand() *cobra.Command {
 		options.ArchiveName = archiveName
 		return daemon.AdoptState(options)
 	}, "The state belongs to this machine. Start the daemon.")
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		if path, _, err := readConfigFile(command.Flag(configFlag), false); err == nil {
+			syncConfigFile(path)
+		}
+	}
 	command.Flags().StringVar(&archiveName, "set-aside", "", "the `name` of the set-aside directory whose state replaces the current one")
 	return command
+}
+
+// syncConfigFile makes an edit of data-dir durable before the daemon saves anything in the new directory.
+// It ignores errors, because the file may be missing or read-only.
+func syncConfigFile(path string) {
+	for _, syncedPath := range []string{path, filepath.Dir(path)} {
+		if file, err := os.OpenFile(syncedPath, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+			_, _ = file.Sync(), file.Close()
+		}
+	}
 }
 
 func (app *application) newConfirmStateCommand() *cobra.Command {

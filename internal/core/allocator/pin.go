@@ -17,7 +17,7 @@ func (a *Allocator) ClaimAndPin(id string, offset block.Offset) (Allocation, err
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if reservation, _ := a.Plan().LookupReservation(offset); reservation.IsShared && a.byOffset[offset] == nil {
-		return Allocation{}, fmt.Errorf("%w: %s was found on an interface of a host; once no host has it, run `ringlet unreserve %s`",
+		return Allocation{}, fmt.Errorf("%w: %s was found on an interface of a host, so no container gets it until the reservation of %s has ended",
 			ErrAddressInUse, reservation.Prefix.Addr(), reservation.Prefix)
 	}
 	allocation, err := a.claimOffset(id, offset)

@@ -47,13 +47,14 @@ func AdoptState(options Options) error {
 		if err != nil {
 			return err
 		}
+		w.syncMove(directory)
+		mirror, isOwnMirror, err := w.readMirror(directory)
+		if err != nil {
+			return err
+		}
 		mountErr := w.checkMounted(directory)
 		if mountErr != nil {
 			w.isUnmountAccepted = true
-			_, isOwnMirror, err := w.readMirror(directory)
-			if err != nil {
-				return err
-			}
 			if isOwnMirror {
 				// The declaration concerns the running state, not one that the unmount has uncovered.
 				w.checkDisplacement = func(_, _ ReplayFunc, _ bool) error { return errors.New("the operator adopted it") }
@@ -84,9 +85,12 @@ func AdoptState(options Options) error {
 			return fmt.Errorf("cannot adopt the state in %s, which may be an old one from under the mount point: %w", w.dataDirectory, mountErr)
 		}
 		if current.cause == "" {
-			return w.checkRecordedCopy(current, directory)
+			return errors.Join(w.checkRecordedCopy(current, directory), w.checkContinuedElsewhere(current, mirror, isOwnMirror))
 		}
 		if err := w.checkAdoptable(current); err != nil {
+			return err
+		}
+		if err := w.abandonServedState(current); err != nil {
 			return err
 		}
 		// A repeated call must not go on to adopt an older archive.
@@ -224,6 +228,9 @@ func (w *writer) adoptArchive(directory string, current inspection) error {
 	}
 	if err := w.checkAbandon(stateFrames{snapshot: current.contents.State}.visitEntries); err != nil {
 		return fmt.Errorf("cannot replace the current state with the one in %s: %w", directory, err)
+	}
+	if err := w.abandonServedState(current, archived); err != nil {
+		return err
 	}
 	if _, err := w.abandonState(causeDisplaced, "the operator adopted the state in "+directory); err != nil {
 		return err

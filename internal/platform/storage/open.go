@@ -126,6 +126,9 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if err := w.checkRecordedCopy(data, current); err != nil && !isOwnMirror {
 		return recovered, err
 	}
+	if err := w.checkContinuedElsewhere(data, mirror, isOwnMirror); err != nil {
+		return recovered, err
+	}
 
 	hasOtherState := mirror != nil && w.isOtherState(data, current, splitState(mirror))
 	switch {
@@ -181,7 +184,7 @@ func (w *writer) recoverWithMirror(data inspection, mirror *logformat.Contents) 
 	// file may be the only copy of its data.
 	var archiveCause Cause
 	if data.cause != CauseMissing && data.contents.Header.StateID != mirror.Header.StateID {
-		archiveCause = causeReplaced
+		archiveCause = data.getArchiveCause()
 	}
 	return w.restoreFromMirror(mirror, Recovery{Cause: data.cause, Reason: data.reason}, archiveCause), nil
 }

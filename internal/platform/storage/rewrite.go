@@ -77,7 +77,7 @@ func (w *writer) archiveOtherState(state stateFrames) error {
 		return err
 	}
 	if data.cause != "" {
-		_, err = w.archiveState(causeReplaced, data.reason)
+		_, err = w.archiveState(data.getArchiveCause(), data.reason)
 		return err
 	}
 	if reason := w.findReasonToKeep(state, data); reason != "" {
@@ -86,6 +86,14 @@ func (w *writer) archiveOtherState(state stateFrames) error {
 	}
 	close(w.displaced)
 	return errDisplaced
+}
+
+// getArchiveCause keeps a state that the running one replaces adoptable, if it was only moved.
+func (result *inspection) getArchiveCause() Cause {
+	if result.cause == CauseMoved {
+		return CauseMoved
+	}
+	return causeReplaced
 }
 
 // getAcknowledgedSequence returns a lower bound. A power loss can leave the marker behind, but only the last frame can be unacknowledged.

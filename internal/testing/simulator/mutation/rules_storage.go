@@ -30,6 +30,8 @@ var storageMutations = []Mutation{
 	removeStorageRule("write-under-mount-point", "location.go", "len(current.MountPoint) < len(l.MountPoint)", "false"),
 	removeStorageRule("start-records-no-mount", "writer.go", "w.recordMount(state.id)", ""),
 	removeStorageRule("covering-disk-is-not-recorded", "rewrite.go", "w.recordMount(w.log.header.StateID)", ""),
+	removeStorageRule("copy-at-previous-path-is-opened", "movedstate.go", "mirror == nil || isOwnMirror ||", "true || isOwnMirror ||"),
+	removeStorageRule("adoption-drops-served-state", "offline.go", "w.abandonServedState(current)", "error(nil)"),
 	removeStorageRule("replaced-disk-is-opened", "open.go", "err != nil && !isOwnMirror", "false"),
 	removeStorageRule("bind-mount-counts-as-disk", "mountrecord.go", " && !d.isOnParentFilesystem(mountPoint, current)", ""),
 	removeStorageRule("overwrite-other-state", "rewrite.go", "return data.contents.Header != logformat.Header{}", "return false"),

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/loopdisk"
+)
+
+func TestDiskOfAnotherMachineThatIsMountedLateCanBeAdopted(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("stopped=%t", isStopped), func(t *testing.T) {
+			host := startHost(t)
+			host.options.Machine.MachineID = "machine-2"
+			movedEntries := mountLate(host)
+			if isStopped {
+				killStore(host.store)
+				host.openStore(RestoredFromMirror)
+			}
+			host.saveEntries(1)
+			killStore(host.store)
+			host.options.CheckAbandon, host.expected = permitAbandon, movedEntries
+			require.NoError(t, AdoptState(host.options))
+			host.openStore(IntactWithoutMirror)
+		})
+	}
+}
+
+func TestAdoptStateChecksTheStateThatHasServedAtAnotherPath(t *testing.T) {
+	host := startHost(t)
+	movedEntries := host.expected
+	host.rebootMachine()
+	host.runScript("mv data data2")
+	host.openStore(Fresh)
+	host.saveEntries(1)
+	killStore(host.store)
+	host.options.DataDirectory += "2"
+	require.ErrorContains(t, AdoptState(host.options), "it is not empty")
+
+	host.options.CheckAbandon = permitAbandon
+	require.NoError(t, AdoptState(host.options))
+	require.Equal(t, host.expected, host.readArchive("set-aside-000001-displaced"))
+	host.expected = movedEntries
+	host.openStore(IntactWithoutMirror)
+}
+
+func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	previous := host.options
+	host.runScript("cp -a data data2")
+	host.options.DataDirectory += "2"
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	killStore(host.store)
+	require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+	_, _, err := Open(previous)
+	require.ErrorContains(t, err, host.options.DataDirectory)
+	host.openStore(Intact)
+}
+
+func TestAdoptedMoveSurvivesAPowerLossOfThePreviousDisk(t *testing.T) {
+	host, disk := startHostOnLoopDisk(t)
+	killStore(host.store)
+	previousPath, path := host.options.DataDirectory, filepath.Join(loopdisk.Mount(t).MountPoint, "data")
+	host.runScript(fmt.Sprintf("mv data %q", path))
+	host.options.DataDirectory = path
+	require.NoError(t, AdoptState(host.options))
+	disk.CutPower()
+	disk.RestorePower()
+	_, err := os.Stat(previousPath)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

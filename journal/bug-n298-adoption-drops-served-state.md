@@ -1,0 +1,13 @@
+# N298: `adopt-state` discarded the identity that had served during this boot
+
+**Found by.** A model that acted as a tester. Commit a80d4a5 has it too.
+
+**Symptom.** A host rebooted between `mv` and the edit of `data-dir`, and joined as a new one. Finishing the move lost its 10 allocations without a warning.
+
+**Cause.** Only a state in the same directory was checked for allocations and votes. A mirror of another state was deleted.
+
+**Fix.** Every adoption applies that check to the mirror too, and then sets it aside. A start at the new path despite the refusal sets both states aside, as after any change of `data-dir`. After a further reboot no trace of the other directory remains, and its identity keeps its addresses until it is reclaimed.
+
+**Test.** `TestAdoptStateChecksTheStateThatHasServedAtAnotherPath`, and the mutation `adoption-drops-served-state`.
+
+**Cost.** The operator must first release that identity's allocations, and run `leave` if it is a voter.
