@@ -23,7 +23,9 @@ After the reboot the medium is the same in both runs, the memory and the runtime
 
 The saved change counts of peers cannot decide it. A host with free space answers without contacting a peer, so in the first run power can fail before any peer has heard of the frame. A frame that no peer knows must therefore stay.
 
-Only a record of the refusal itself can distinguish the runs. A peer would have to sync it before the reply, and the rebooted host would have to hear from that peer before it serves. Verification ends after one or two peers, and a host cannot know that such a record exists, so it would have to wait for every possible holder. One dead holder would then stall every reboot. A fix for the case in which the holder answers in time is possible, needs a new message, and was not attempted.
+Only a record of the refusal itself can distinguish the runs. A peer would have to sync it before the reply, and the rebooted host would have to hear from that peer before it serves. Verification ends after one or two peers, and a host cannot know that such a record exists, so it would have to wait for every possible holder. One dead holder would then stall every reboot.
+
+So the proof extends to every connected host whose record reaches no peer before the power fails, or that hears from no holder before it serves. A fix for the other runs is possible, and was designed but not implemented. It would let a peer's message release an allocation, so the record must name exactly the refused one. The log has nothing that does: after a kill, the daemon drops the unacknowledged frame, and a repeated request can get the same ID, address, boot and change count. A record of those would release an acknowledged allocation after the next reboot. The fix therefore needs a log entry for each process as well as a new message, and a mistake in it turns this leak into a loss.
 
 ## Attempts to refute that
 

@@ -14,7 +14,9 @@ In one run of the tester's script each, the first ADD succeeded after 0.41 s, an
 
 Scans that no request needed still waited for the search, and then paused as long. That delayed all other gated addresses, and made starts late on a nearly full host ([figures](cost-of-the-fixes.md)). Such a scan now only starts the search.
 
-The first scan's gap has no complete fix. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug. The gap is narrower since the search visits 128 threads and descriptors of every process first, then the mount tables, and the rest last. A few large processes thus hide only the namespaces that they hold themselves.
+The first scan's gap has no complete fix unless the kernel lists its namespaces. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug. The gap is narrower since the search visits 128 threads and descriptors of every process first, then the mount tables, and the rest last. A few large processes thus hide only the namespaces that they hold themselves.
+
+Newer kernels do, with `listns`, whose cost does not depend on the number of descriptors. A first scan that uses it was written, but the test machine's kernel returned `ENOSYS`. The code could not be tested, so it was not committed. That fix remains to be tried on such a kernel.
 
 ## Tests
 

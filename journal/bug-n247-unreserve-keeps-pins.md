@@ -8,6 +8,10 @@
 
 **Failed attempt.** The end of a static reservation unpinned its unallocated addresses. A container that was stopped at that moment could then lose its address to any start, although a static address is promised to go last. That was worse than the wait, and is undone.
 
-**Still open.** Every pin comes from a container's request, and the host cannot tell a stopped container from a removed one. So a start may take such an address only after the search for another has failed. The wait happens once per address, and only while no reachable host has another. Ending the search once every reachable host has answered could shorten it; that changes the refill protocol, and was not attempted.
+**Still open.** Every pin comes from a container's request, and the host cannot tell a stopped container from a removed one. So a start may take such an address only after the search for another has failed. The wait happens once per address, and only while no reachable host has another.
 
-**Tests.** `TestUnreserveKeepsEveryPin` fails with the attempt. `TestStartThatNeedsAFormerlyStaticAddressDoesNotWait` is the expected failure.
+**Second failed attempt.** A waiting start took a pinned address as soon as its matchmaker had answered that it knew no source. The wait fell below 100 ms, but `TestBurstWaitsForAPeerInsteadOfTakingAPinnedAddress` failed: an ordinary start of a burst got the stopped container's address. A matchmaker's tables are estimates, so that answer proves nothing. It was not committed.
+
+Asking every host instead would cost a reply from each, and still miss a grant that is between two of them. A single silent host would also bring the whole wait back, because it may be a donor that answers just before the deadline.
+
+**Tests.** `TestUnreserveKeepsEveryPin` fails with the first attempt. `TestStartThatNeedsAFormerlyStaticAddressDoesNotWait` is the expected failure.
