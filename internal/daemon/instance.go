@@ -158,6 +158,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
+	i.node.Allocator.SetHostNamespace(identifyHostNamespace())
 	i.requests = i.newRequestService()
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err

@@ -54,6 +54,12 @@ func (i *instance) newScanner() (gate.Scanner, error) {
 	return s.startScan, nil
 }
 
+// identifyHostNamespace returns an unknown namespace if /proc is absent, where every scan fails.
+func identifyHostNamespace() allocator.Namespace {
+	reference, _ := netns.Resolve("/proc/thread-self/ns/net")
+	return allocator.Namespace(reference)
+}
+
 // trackNamespace lets the gate read a new allocation's namespace even after its path is gone.
 func (i *instance) trackNamespace(namespace allocator.Namespace) {
 	if namespace.IsKnown() {

@@ -194,3 +194,16 @@ func TestReleasedAddressOfAGuestWithAReceiveBacklogStaysGated(t *testing.T) {
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }
+
+func TestReleasedAddressOfAGuestWithTheHostsNamespaceStaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		call := pluginCall{containerID: "machine", namespacePath: "/proc/1/ns/net"}
+		address := host.addContainer(call)
+		startGuest(t, "tap0", address)
+		host.deleteContainer(call)
+		host.requireGated(address)
+		runCommand(t, "ip", "link", "set", "tap0", "down")
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
+	})
+}

@@ -38,6 +38,8 @@ type gatedSet struct {
 	started, unrequested block.Set
 	// exempt holds the argument of PassShared.
 	exempt block.Set
+	// hostNamespace is the argument of SetHostNamespace.
+	hostNamespace Namespace
 	// claimants holds the IDs of PermitClaim.
 	claimants   map[block.Offset]string
 	requestScan func(isUrgent bool)
@@ -67,7 +69,7 @@ type gatedEntry struct {
 	number uint64
 	// boot is the one in which Namespace was recorded.
 	boot Boot
-	// isUnlocated means that the holder has no recorded namespace, and isUnseen that no scan has found it either.
+	// isUnlocated means that the holder has no recorded namespace of its own, and isUnseen that no scan has found it either.
 	isUnlocated, isUnseen bool
 	// hasPassed means that the release was replayed, and had passed the gate before the restart or predates logsPasses.
 	hasPassed            bool
@@ -93,6 +95,10 @@ type GatedAddress struct {
 func (a *Allocator) EnableGate(requestScan func(isUrgent bool)) {
 	a.gated = gatedSet{requestScan: requestScan, entries: map[block.Offset]gatedEntry{}, claimants: map[block.Offset]string{}}
 }
+
+// SetHostNamespace must follow EnableGate and precede Restore. A holder that is recorded with
+// namespace, the daemon's own, may be a virtual machine, whose address no interface shows.
+func (a *Allocator) SetHostNamespace(namespace Namespace) { a.gated.hostNamespace = namespace }
 
 // PermitClaim lets id claim the gated offset, until revoke is called. It
 // is for a caller who states that the interface with that address is the one of id.
@@ -190,7 +196,7 @@ func (a *Allocator) addGated(released *Allocation) {
 	gated.unreserved.Remove(offset)
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
 	// Docker moves each interface from the host, which gives its namespace a peer ID.
-	isUnlocated := !released.Namespace.IsKnown() && released.Kind != KindDocker
+	isUnlocated := (!released.Namespace.IsKnown() || released.Namespace.Matches(gated.hostNamespace)) && released.Kind != KindDocker
 	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), false, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
 }
 

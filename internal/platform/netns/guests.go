@@ -24,7 +24,7 @@ const (
 type Guest struct {
 	// Addresses holds those of the probed addresses that the guest has.
 	Addresses []netip.Addr
-	// IsReading means that the tap has queued every probe, and that in each round the guest has read as many frames.
+	// IsReading means that the tap has queued every probe, that in each round the guest has read as many frames, and that no answer was lost.
 	IsReading bool
 	// IsCurrent means that, besides, no older frames can have delayed the probes: the guest
 	// has read nothing else, or has answered two rounds.
@@ -48,13 +48,15 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 		return nil, fmt.Errorf("open a socket for ARP probes: %w", err)
 	}
 	defer unix.Close(socket.descriptor)
-	isLate, isBusy := map[int]bool{}, map[int]bool{}
+	isLate, isBusy, isFlooded := map[int]bool{}, map[int]bool{}, false
 	for range probeCount {
 		for batch := range slices.Chunk(addresses, maxProbeBatchSize) {
 			for index, tap := range taps {
 				for _, address := range batch {
 					isLate[index] = socket.sendProbe(tap, address) != nil || isLate[index]
 				}
+				// During a flood, reading after each tap would multiply the duration of the scan.
+				isFlooded = isFlooded || !socket.readQueue(taps)
 			}
 			socket.receiveSenders(taps, batchInterval)
 		}
@@ -69,9 +71,10 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 			isLate[index], isBusy[index] = isLate[index] || readCount < len(addresses), isBusy[index] || readCount > len(addresses)
 		}
 	}
-	guests := make(map[int]Guest, len(taps))
+	guests, hasAllAnswers := make(map[int]Guest, len(taps)), socket.finishReceiving(taps)
 	for index := range taps {
-		guest := Guest{IsReading: !isLate[index], IsCurrent: !isLate[index] && !isBusy[index]}
+		isReading := hasAllAnswers && !isLate[index]
+		guest := Guest{IsReading: isReading, IsCurrent: isReading && !isBusy[index]}
 		for _, address := range addresses {
 			if replyCount, isSender := socket.replyCounts[guestAddress{index, address}]; isSender {
 				guest.Addresses, guest.IsCurrent = append(guest.Addresses, address), guest.IsCurrent || (guest.IsReading && replyCount > 1)

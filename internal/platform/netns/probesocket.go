@@ -13,6 +13,12 @@ import (
 // The offsets of the IPv4 addresses in an ARP packet, and its size.
 const arpSenderOffset, arpTargetOffset, arpPacketBytes = 14, 24, 28
 
+const (
+	// The kernel doubles probeBufferBytes, and charges over 512 bytes per packet.
+	probeBufferBytes     = 2 << 20
+	maxQueuedPacketCount = 2 * probeBufferBytes / 512
+)
+
 type guestAddress struct {
 	tapIndex int
 	address  netip.Addr
@@ -45,6 +51,8 @@ func openProbeSocket() (probeSocket, error) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: arpPacketBytes},
 		{Code: unix.BPF_RET | unix.BPF_K},
 	}
+	// Without CAP_NET_ADMIN the default remains, and finishReceiving reports an overflow.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, probeBufferBytes)
 	// From Linux 4.20 this saves a copy of every frame that the host sends.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1)
 	if err := errors.Join(
@@ -66,11 +74,14 @@ func (s probeSocket) sendProbe(tap link, address netip.Addr) error {
 	return unix.Sendto(s.descriptor, packet, 0, &broadcast)
 }
 
-// receiveSenders records each ARP packet that arrives on one of taps within timeout.
-func (s probeSocket) receiveSenders(taps map[int]link, timeout time.Duration) {
+// readQueue records the queued ARP packets of taps. It returns false if a flood keeps filling the queue.
+func (s probeSocket) readQueue(taps map[int]link) (isEmpty bool) {
 	var packet [arpPacketBytes]byte
-	for deadline := time.Now().Add(timeout); ; {
+	for range maxQueuedPacketCount {
 		count, from, err := unix.Recvfrom(s.descriptor, packet[:], 0)
+		if err != nil {
+			return errors.Is(err, unix.EAGAIN)
+		}
 		if origin, isLink := from.(*unix.SockaddrLinklayer); isLink && count == len(packet) && taps[origin.Ifindex].index != 0 {
 			sender := guestAddress{origin.Ifindex, netip.AddrFrom4([4]byte(packet[arpSenderOffset:]))}
 			replyCount := s.replyCounts[sender]
@@ -79,12 +90,21 @@ func (s probeSocket) receiveSenders(taps map[int]link, timeout time.Duration) {
 			}
 			s.replyCounts[sender] = replyCount
 		}
-		// A late reader still empties the queue, unless a flood keeps filling it.
-		remaining := time.Until(deadline)
-		if (err != nil && remaining <= 0) || remaining < -timeout {
-			return
-		} else if err != nil {
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLIN}}, int(remaining.Milliseconds())+1)
-		}
 	}
+	return false
+}
+
+// receiveSenders records each ARP packet that arrives on one of taps within timeout.
+func (s probeSocket) receiveSenders(taps map[int]link, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); timeout > 0; timeout = time.Until(deadline) {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLIN}}, int(timeout.Milliseconds())+1)
+		s.readQueue(taps)
+	}
+}
+
+// finishReceiving reports whether every packet since the socket was opened has been read.
+func (s probeSocket) finishReceiving(taps map[int]link) (isComplete bool) {
+	isEmpty := s.readQueue(taps)
+	statistics, err := unix.GetsockoptTpacketStats(s.descriptor, unix.SOL_PACKET, unix.PACKET_STATISTICS)
+	return isEmpty && err == nil && statistics.Drops == 0
 }

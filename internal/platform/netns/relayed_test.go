@@ -12,12 +12,7 @@ import (
 
 // addOpenTap moves tap0 to namespace and keeps it open, as a switch in user space does.
 func addOpenTap(t *testing.T, namespace string) {
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	require.NoError(t, err)
-	request, err := unix.NewIfreq("tap0")
-	require.NoError(t, err)
-	request.SetUint16(unix.IFF_TAP)
-	require.NoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
+	openTap(t, "tap0")
 	runScript(t, "ip link set tap0 netns "+namespace+" up")
 }
 
