@@ -104,10 +104,7 @@ func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.E
 }
 
 func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
-	progress, err := i.loadProgress()
-	if err != nil {
-		return err
-	}
+	progress := i.loadProgress()
 	i.fingerprints.Store(new(ListFingerprints(keys)))
 	i.transport, err = transport.Listen(transport.Config{
 		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,

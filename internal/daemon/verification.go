@@ -49,7 +49,7 @@ func (i *instance) getLongDowntimePath() string {
 }
 
 // loadProgress returns the progress from which the node starts.
-func (i *instance) loadProgress() (verification.Progress, error) {
+func (i *instance) loadProgress() verification.Progress {
 	if i.recovery.Outcome == storage.RestoredFromMirror {
 		if err := os.WriteFile(i.getRestoreMarkerPath(), nil, 0o600); err != nil {
 			i.logger.Warn("cannot record the restore from the mirror", "error", err)
@@ -58,7 +58,7 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 	// A daemon of cluster version 1 leaves the file empty.
 	progress := verification.Progress{Phase: verification.Confirmed, IsRecent: true, Uptime: spool.ReadUptime()}
 	if encoded, err := os.ReadFile(i.getProgressPath()); err == nil && (len(encoded) == 0 || json.Unmarshal(encoded, &progress) == nil) {
-		return progress, nil
+		return progress
 	}
 	var lastAlive time.Time
 	if info, err := os.Stat(i.getLastAlivePath()); err == nil {
@@ -74,7 +74,7 @@ func (i *instance) loadProgress() (verification.Progress, error) {
 			i.logger.Warn("cannot record the long downtime; the next start measures it again", "error", err)
 		}
 	}
-	return progress, nil
+	return progress
 }
 
 // verifyMirror repeats the verification of a state that only the mirror had, because the runtime directory
