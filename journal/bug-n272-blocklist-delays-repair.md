@@ -10,4 +10,4 @@
 
 **Test.** `TestEvaluationReadsNoSetOfADroppingRuleAndNoLargeSet`.
 
-**Cost.** A larger set that contains the block was misjudged until the second fix of N190. The limit is per set, so hundreds of sets in accepting rules still add up.
+**Cost.** A larger set that contains the block was misjudged until the second fix of N190. The limit is per set, but since [N308](bug-n308-many-rules-delay-repair.md) the evaluation delays no repair.

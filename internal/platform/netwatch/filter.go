@@ -3,6 +3,7 @@ package netwatch
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/net/bpf"
@@ -31,16 +32,13 @@ var (
 )
 
 // buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding on one,
-// deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network, or with includesContainers to one IPv4 address.
+// deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network, or to one address that buildContainerFilter does not drop.
 // With includesContainers, it also accepts an interface that goes down.
-func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instruction {
-	var dropContainers []bpf.Instruction
+func buildRouteFilter(routeProtocol uint8, includesContainers bool, blocks []netip.Prefix) []bpf.Instruction {
 	const allInterfaces, forwardingAttribute, nextHopWord = math.MaxUint32, 2, 0x82
-	loadField := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1} }
 	linkFilter := buildLinkDownFilter()
 	if !includesContainers {
 		linkFilter = []bpf.Instruction{dropMessage}
-		dropContainers = runIfEqual(loadField(lengthOffset), 32, dropMessage)
 	}
 	return slices.Concat(
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), slices.Concat(
@@ -54,11 +52,35 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool) []bpf.Instru
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELADDR), acceptOnly(loadAddressWord, nextHopWord)...),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNETCONF), dropMessage),
 		runIfEqual(loadField(protocolOffset), uint32(routeProtocol), acceptOnly(loadMessageKind, encodeKind(unix.RTM_DELROUTE))...),
-		runIfEqual(loadField(familyOffset), unix.AF_INET, slices.Concat(
-			dropContainers,
-			acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK))...),
-		runIfEqual(loadField(lengthOffset), 128, dropMessage),
+		buildContainerFilter(includesContainers, blocks),
+		runIfEqual(loadField(familyOffset), unix.AF_INET, acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK)...),
 		acceptOnly(loadField(typeOffset), unix.RTN_UNICAST))
+}
+
+func loadField(offset uint32) bpf.Instruction {
+	return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1}
+}
+
+// buildContainerFilter drops the routes to one address of blocks, or to any one address if blocks is empty. With keepsIPv4, it drops only IPv6 routes.
+func buildContainerFilter(keepsIPv4 bool, blocks []netip.Prefix) (filter []bpf.Instruction) {
+	// RTA_DST follows RTA_TABLE.
+	const destinationOffset = unix.NLMSG_HDRLEN + unix.SizeofRtMsg + 8 + unix.SizeofRtAttr
+	if len(blocks) == 0 {
+		blocks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+	}
+	for _, block := range blocks {
+		if keepsIPv4 && block.Addr().Is4() {
+			continue
+		}
+		body := []bpf.Instruction{dropMessage}
+		for bit := 0; bit < block.Bits(); bit += 32 {
+			applyMask := bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: math.MaxUint32 << max(bit+32-block.Bits(), 0)}
+			body = append([]bpf.Instruction{bpf.LoadAbsolute{Off: uint32(destinationOffset + bit/8), Size: 4}},
+				runIfEqual(applyMask, binary.BigEndian.Uint32(block.Addr().AsSlice()[bit/8:]), body...)...)
+		}
+		filter = append(filter, runIfEqual(loadField(lengthOffset), uint32(block.Addr().BitLen()), body...)...)
+	}
+	return filter
 }
 
 // buildLinkDownFilter accepts an RTM_NEWLINK that clears IFF_UP. That of a new interface has every bit of ifi_change set.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/mdlayher/netlink"
@@ -33,7 +34,7 @@ type Changes struct {
 	// deleted. An interface that comes up again, having lost all its routes, appears here.
 	Networks                                 []netip.Prefix
 	HasForwardingChanged, HasFirewallChanged bool
-	// ContainerRoutes holds the single IPv4 addresses that have got a route without a gateway, after WatchContainerRoutes.
+	// ContainerRoutes holds the single addresses that have got a route without a gateway, as selected by WatchContainerRoutes and WatchHostRoutes.
 	ContainerRoutes []netip.Prefix
 	// DownDeviceIndexes holds the interfaces that went down or were deleted, after WatchContainerRoutes.
 	// The kernel deletes their IPv4 routes without a message.
@@ -52,12 +53,15 @@ type Watcher struct {
 	readers       sync.WaitGroup
 	mutex         sync.Mutex
 	changes       Changes
+	// blocks and includesContainers are the arguments of the route filter.
+	blocks             []netip.Prefix
+	includesContainers bool
 }
 
 // Start watches the caller's network namespace, and calls notify, which must not block, after each change.
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
-	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol, false), watcher.recordRouteMessages,
+	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol, false, nil), watcher.recordRouteMessages,
 		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
@@ -78,7 +82,25 @@ func (w *Watcher) Close() {
 // WatchContainerRoutes enables Changes.ContainerRoutes and Changes.DownDeviceIndexes, so that
 // each start of a routed container, and each end of a container, wakes the daemon.
 func (w *Watcher) WatchContainerRoutes() error {
-	program, err := bpf.Assemble(buildRouteFilter(w.routeProtocol, true))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.includesContainers = true
+	return w.replaceRouteFilter()
+}
+
+// WatchHostRoutes enables Changes.ContainerRoutes for the addresses outside blocks, which may be those of peers.
+func (w *Watcher) WatchHostRoutes(blocks []netip.Prefix) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if slices.Equal(blocks, w.blocks) {
+		return nil
+	}
+	w.blocks = slices.Clone(blocks)
+	return w.replaceRouteFilter()
+}
+
+func (w *Watcher) replaceRouteFilter() error {
+	program, err := bpf.Assemble(buildRouteFilter(w.routeProtocol, w.includesContainers, w.blocks))
 	if err != nil {
 		return err
 	}

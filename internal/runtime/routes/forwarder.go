@@ -18,6 +18,9 @@ import (
 // firewallSpacingFactor bounds the CPU share beside a program that changes its rules continuously, as kube-proxy does.
 const firewallSpacingFactor = 20
 
+// maxRepairSpacing limits that spacing for a repair, whose duration may be a wait for another program's transaction.
+const maxRepairSpacing = time.Second
+
 // uplinkSampleCount is the number of route lookups per block. A dump of all routes would delay the firewall's repair.
 const uplinkSampleCount = 16
 
@@ -31,6 +34,7 @@ type forwarder struct {
 	table    *routetable.Table
 	foreign  firewall.Foreign
 	schedule schedule
+	policies policyChecker
 	// blocks, uplinks, problems and err are the input and the result of the latest update.
 	blocks   []netip.Prefix
 	uplinks  []routetable.Interface
@@ -62,6 +66,7 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
 	}
 	f.schedule.recordUpdate(startTime, firewallSpacingFactor, f.err != nil)
+	f.schedule.earliestTime = time.Now().Add(min(time.Until(f.schedule.earliestTime), maxRepairSpacing))
 }
 
 // checkUplinkForwarding restores the forwarding of each established uplink, and adds a problem for any other that has none.
@@ -114,10 +119,10 @@ func (f *forwarder) listUplinks(blocks []netip.Prefix) []routetable.Interface {
 
 func (f *forwarder) updateFirewall() error {
 	f.problems = nil
+	f.policies.requestCheck(policyQuery{slices.Clone(f.blocks), f.describeTopology()})
 	rules, err := firewall.Open()
 	if err == nil {
 		defer rules.Close()
-		f.problems = rules.ExplainDroppingPolicies(f.blocks, f.describeTopology())
 		var masqueraded []netip.Prefix
 		if f.config.Masquerades {
 			masqueraded = f.blocks
@@ -131,7 +136,7 @@ func (f *forwarder) updateFirewall() error {
 }
 
 func (f *forwarder) describeTopology() firewall.Topology {
-	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, HasRoutedContainer: f.table.HasRoutedContainer, Unrouted: f.foreign.Unrouted}
+	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, HasRoutedContainer: hasRoutedContainer, Unrouted: f.foreign.Unrouted}
 	for _, uplink := range f.uplinks {
 		topology.Uplinks = append(topology.Uplinks, firewall.Interface(uplink))
 	}

@@ -76,8 +76,7 @@ func listProblemsOfBridgePolicy(t *testing.T, script string) []string {
 	for deadline := time.Now().Add(time.Minute); len(forwarding.describeTopology().BridgeByBlock) == 0; time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting for the bridge")
 	}
-	require.NoError(t, forwarding.updateFirewall())
-	return forwarding.problems
+	return policyQuery{forwarding.blocks, forwarding.describeTopology()}.explainPolicies()
 }
 
 func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
@@ -86,4 +85,15 @@ func TestPolicyThatAcceptsTheContainersBridgeCausesNoProblem(t *testing.T) {
 
 func TestPolicyThatDropsRoutedContainersBesideABridgeCausesAProblem(t *testing.T) {
 	require.Len(t, listProblemsOfBridgePolicy(t, "ip link add veth1 up type veth peer name eth1; ip link set eth1 up; ip route add 10.32.0.9/32 dev veth1"), 1)
+}
+
+func TestLargeRulesetDoesNotPostponeTheNextRepair(t *testing.T) {
+	prerequisite.RequirePrograms(t, "nft")
+	f := newFixture(t)
+	f.runScript(`(echo 'table ip site { chain routed { type filter hook forward priority 0; policy drop;'; seq -f 'meta mark %g counter drop' 20000; echo '}; }') | nft -f -`)
+	forwarding := forwarder{config: Config{Masquerades: true}, table: f.table}
+	forwarding.updateForwarding(netwatch.Changes{}, f.blocks, nil)
+	require.NoError(t, forwarding.err)
+	forwarding.schedule.requestUpdate()
+	require.LessOrEqual(t, time.Until(forwarding.schedule.dueTime), time.Second)
 }

@@ -43,7 +43,8 @@ type installer struct {
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	hasLostBridge := slices.ContainsFunc(changes.DownDeviceIndexes, func(index int) bool { return i.preparedDevices[index] })
-	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+	hasNewPath := slices.ContainsFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { _, isEndpoint := i.paths[prefix.Addr()]; return isEndpoint })
+	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {

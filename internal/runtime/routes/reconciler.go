@@ -74,20 +74,26 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 	names := newResolver(ctx, notify)
 	defer names.stopLookups()
 	routing, filtering := installer{mode: config.Mode, table: table, names: names, getOwnership: getOwnership}, forwarder{config: config, table: table}
+	filtering.policies.queries = make(chan policyQuery, 1)
+	// Run does not wait for this goroutine, which only reads.
+	go filtering.policies.runChecks(ctx, notify)
 	watchContainerRoutes := sync.OnceValue(watcher.WatchContainerRoutes)
 	for {
 		// The last update finds out whether the host has left.
 		isLast := ctx.Err() != nil
 		changes := watcher.TakeChanges()
 		ownership := routing.updateRoutes(changes)
+		if err = nil; config.Mode == All {
+			err = watcher.WatchHostRoutes(routing.blocks)
+		}
 		if len(routing.preparedDevices) > 0 {
-			err = watchContainerRoutes()
+			err = errors.Join(err, watchContainerRoutes())
 			table.AnnounceRoutedContainers(slices.DeleteFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { return !slices.ContainsFunc(routing.blocks, prefix.Overlaps) }))
 		}
 		filtering.updateForwarding(changes, routing.blocks, ownership.Foreign)
 		r.publishStatus(logger, Status{
 			RouteCount: table.CountRoutes(), UnroutedPeerCount: len(routing.unroutedPeers),
-			Err: errors.Join(err, routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.problems),
+			Err: errors.Join(err, routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.problems, filtering.policies.listProblems()),
 		})
 		if isLast {
 			return

@@ -1,0 +1,27 @@
+package containers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPeerRoutesReturnWithTheHostRouteToTheirGateway(t *testing.T) {
+	runIsolated(t, nil, func() {
+		hosts := startRoutedCluster(t, "--install-routes", "all")
+		local, peer := hosts[0], hosts[1]
+		const address = "10.40.0.9"
+		waitForSuccess(t, peer.formatCommand("allocate", "web", "--address", address)...)
+		local.waitForRoute(address, peer.address)
+		local.namespace.Run("sh", "-ec", "ip -4 address flush uplink; ip address add $0/32 dev uplink; ip route add $1 dev uplink", local.address, peer.address)
+		local.waitForRoute(address, peer.address)
+		// Audits are 30 s apart, so they can repair only one of these in time.
+		startTime := time.Now()
+		for range 4 {
+			local.namespace.Run("sh", "-ec", "ip link set uplink down; ip link set uplink up; ip route add $0 dev uplink", peer.address)
+			local.waitForRoute(address, peer.address)
+		}
+		require.Less(t, time.Since(startTime), 30*time.Second)
+	})
+}
