@@ -12,7 +12,9 @@ A second tester found that an original which had booted behind the cut still los
 
 A third tester lost those again by deleting the runtime directory, which alone held the phase. The log now records the boot in which a state became provisional, until it is confirmed: `TestProvisionalOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory`. A backup of a provisional state that is restored in the same boot therefore passes on its outdated allocations too.
 
-**What remains.** A confirmed original that restarts without its runtime directory, and proves stale before it serves again, passes on nothing. Its files equal those of a backup that was restored within the boot, whose allocations may have been released (`TestBackupOfTheCurrentBootPassesOnNoAllocation`). `TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory` is the expected failure.
+A confirmed original that restarted without its runtime directory, and proved stale before it served again, passed on nothing. The log now records the boot of a confirmation too. Such a state passes on its allocations if its own epoch has it at its current endpoint, and the peers' epoch at another: `TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory`. A first version also accepted a disk without a row, and the daemon's tests of restored images failed. A backup of this boot is still mistaken for an original if the host's endpoint has changed and changed back.
+
+**What remains.** That original passes on nothing if no epoch has the clone at another endpoint. Its files and its peers then show the same as for a backup that was restored within the boot, whose allocations may have been released (`TestBackupOfTheCurrentBootPassesOnNoAllocation`). So any rule either loses an allocation or undoes a release. `TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint` is the expected failure.
 
 If the clone has ended too, no host can grant the addresses. The allocations are listed and their addresses are not reused, but a repeated request gets `address_in_use`, and the conflict alarm stays until they are released or the clone's identity is reclaimed. That takeover [gives them to the original](bug-n294-inherited-addresses-reissued.md). Before the evidence, no host can tell an ended clone from one that is cut off and has allocated them, so an answer could confirm a duplicate.
 

@@ -37,14 +37,15 @@ func (n *Node) listUnownedOffsets() []block.Offset {
 	return offsets.ToArray()
 }
 
-// recordProvisionalBoot logs the phase, which the loss of the runtime directory would otherwise erase.
-func (n *Node) recordProvisionalBoot() {
-	phase, boot := n.Verifier.Progress().Phase, n.config.Boot
-	if phase == verification.Confirmed {
-		boot = 0
+// recordServingBoot logs the phase, which the loss of the runtime directory would otherwise erase.
+func (n *Node) recordServingBoot() {
+	previous := n.stored
+	if phase := n.Verifier.Progress().Phase; phase == verification.Confirmed {
+		n.stored.ProvisionalBoot, n.stored.ConfirmedBoot = 0, n.config.Boot
+	} else if phase == verification.Provisional {
+		n.stored.ProvisionalBoot = n.config.Boot
 	}
-	if phase.AllowsAllocation() && n.stored.ProvisionalBoot != boot {
-		n.stored.ProvisionalBoot = boot
+	if n.stored != previous {
 		n.environment.Log.Append(entryNode, codec.Encode(n.stored))
 	}
 }
@@ -55,10 +56,12 @@ func (n *Node) BuildInheritance() Inheritance {
 	inheritance := Inheritance{Node: n.stored.Node}
 	phase := n.Verifier.Progress().Phase
 	wasProvisional := n.stored.ProvisionalBoot != 0 && n.stored.ProvisionalBoot == n.config.Boot
-	if !phase.AllowsAllocation() && !wasProvisional {
+	// Without the runtime directory, only a clone's endpoint distinguishes an original from a backup of this boot.
+	wasDisplaced := n.stored.ConfirmedBoot != 0 && n.stored.ConfirmedBoot == n.config.Boot && n.Verifier.HasLostItsRow()
+	if !phase.AllowsAllocation() && !wasProvisional && !wasDisplaced {
 		return inheritance
 	}
-	isOriginal := phase == verification.Confirmed && n.Verifier.SupersededReason() == ""
+	isOriginal := (phase == verification.Confirmed || wasDisplaced) && n.Verifier.SupersededReason() == ""
 	allocations, _ := n.Allocator.ListAllocations()
 	for _, allocation := range allocations {
 		if isOriginal || allocation.Boot == n.config.Boot {

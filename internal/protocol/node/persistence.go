@@ -23,6 +23,8 @@ type storedNode struct {
 	InheritedEnd uint32 `cbor:"3,keyasint,omitempty"`
 	// ProvisionalBoot is the boot in which the state has last become provisional, and zero after a confirmation.
 	ProvisionalBoot allocator.Boot `cbor:"4,keyasint,omitempty"`
+	// ConfirmedBoot is the last boot in which the state was confirmed.
+	ConfirmedBoot allocator.Boot `cbor:"5,keyasint,omitempty"`
 }
 
 // Restore replays one log entry. It does not retain payload.

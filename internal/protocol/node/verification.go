@@ -62,7 +62,7 @@ func (n *Node) handleVerificationChange() {
 		n.Membership.WatchAdoptedRanges(nil)
 		n.Membership.RecordConfirmation()
 	}
-	n.recordProvisionalBoot()
+	n.recordServingBoot()
 	n.restrictUnconfirmed()
 	if n.StaleReason() == "" && n.config.SaveProgress != nil {
 		n.config.SaveProgress(n.Verifier.Progress())

@@ -204,7 +204,6 @@ func TestBackupOfTheCurrentBootPassesOnNoAllocation(t *testing.T) {
 	require.Empty(t, listOffsetsByID(successor))
 }
 
-// The host's files equal those of the backup in the previous test.
 func TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory(t *testing.T) {
 	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
 		cluster.Isolate(host)
@@ -216,6 +215,18 @@ func TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory(t *testi
 		host.CutPower()
 		cluster.Heal()
 		host.Start()
+	})
+	require.Contains(t, listOffsetsByID(successor), "web")
+}
+
+// The image is the original, and the host has been its clone at the same endpoint. The files and the peers
+// show the same as in TestBackupOfTheCurrentBootPassesOnNoAllocation.
+func TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint(t *testing.T) {
+	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
+		image := host.Disk.CopyImage()
+		require.NoError(t, host.Allocate("other").Wait().Err)
+		cluster.RunFor(10 * time.Second)
+		host.RestoreDisk(image)
 	})
 	var violation error
 	if _, isKept := listOffsetsByID(successor)["web"]; !isKept {

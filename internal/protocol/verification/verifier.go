@@ -108,6 +108,7 @@ type Verifier struct {
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
 	hasNewEndpoint   bool
+	hadRow           bool
 	isProbing        bool
 	supersededReason string
 }
@@ -136,21 +137,32 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 			v.task.ScheduleWithin(0)
 		}
 	})
-	for _, newest := range v.state.ListPeerEpochs() {
-		for _, member := range newest.ListNodeMembers(self.Node) {
-			if member.Endpoint != self.Endpoint {
-				v.previousEndpoint = member.Endpoint
-			}
-		}
-	}
+	v.previousEndpoint = v.findOtherEndpoint()
 	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
 		v.previousEndpoint = progress.LastEndpoint
 	}
-	v.hasNewEndpoint = v.previousEndpoint != ""
+	v.hasNewEndpoint, v.hadRow = v.previousEndpoint != "", v.state.HasPeer(self.Node)
 	v.environment.Post(func() {
 		v.probePreviousEndpoint()
 		v.updatePhase()
 	})
+}
+
+// findOtherEndpoint returns the endpoint of a row of this node, if that is not the host's.
+func (v *Verifier) findOtherEndpoint() (endpoint string) {
+	for _, newest := range v.state.ListPeerEpochs() {
+		for _, member := range newest.ListNodeMembers(v.self.Node) {
+			if member.Endpoint != v.self.Endpoint {
+				endpoint = member.Endpoint
+			}
+		}
+	}
+	return endpoint
+}
+
+// HasLostItsRow reports whether the disk had the host at its current endpoint, and a peer's epoch has it at another.
+func (v *Verifier) HasLostItsRow() bool {
+	return v.hadRow && !v.hasNewEndpoint && v.findOtherEndpoint() != ""
 }
 
 // Progress returns the current progress.
