@@ -16,4 +16,4 @@
 
 A machine that is reinstalled after over 8,192 further departures from its site is not recognized. At 50 departures an hour, all in one site, that is a week, and the report must be later still. `TestMachineIDOfAnyFormerMemberIsShared` is an expected failure. An unbounded record would outgrow an epoch's frame within a year. Departures that a daemon of an earlier release has coordinated are not recorded either.
 
-No record of bounded size fixes this. Some two sets of former machine IDs then have the same record, so an ID that is in only one of them is either wrongly trusted or wrongly distrusted. A Bloom filter errs only in the safe direction. But by calculation, one of 75 kB would distrust half of all new hosts after a year at 50 departures an hour, and the hook would stop reclaiming them (P11). Departures before the upgrade left no record at all.
+No record of bounded size fixes this. Some two sets of former machine IDs then have the same record, so an ID that is in only one of them is either wrongly trusted or wrongly distrusted. A Bloom filter errs only in the safe direction. But by calculation, one of 75 kB would distrust half of all new hosts after a year at 50 departures an hour, and the hook would stop reclaiming them (P11). Departures before the upgrade left no record at all. For an ID without a record, every host has the same inputs whether the report means a former installation or the silent member. P11 requires a reclaim in the second case, so it happens in the first too. An unbounded record outside the epochs would need its own replication, and was not built.

@@ -41,3 +41,28 @@ func TestAdoptStateDiscardsNoVoter(t *testing.T) {
 	host.Start().WaitUntilServing()
 	require.Equal(t, expected, host.ListAddresses())
 }
+
+func TestAdoptStateRefusesAReclaimedIdentity(t *testing.T) {
+	t.Parallel()
+	host := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")[2]
+	request := api.ReclaimRequest{Hosts: []string{host.GetOverview().HostID}, IsDestroyed: true}
+	host.MustAllocate("web-1")
+	host.Stop()
+	options := &host.Config.Storage
+	require.NoError(t, os.Rename(options.DataDirectory, options.DataDirectory+"-moved"))
+	options.DataDirectory += "-moved"
+	host.Start().WaitUntilServing()
+	host.WaitUntil("the end of the previous identity", func(api.Overview) bool {
+		_, _ = client.Post[api.ReclaimResult](t.Context(), host.Client, api.ReclaimPath, request) // The member list shows the result.
+		list, err := client.Get[api.MemberList](t.Context(), host.Client, api.MembersPath)
+		require.NoError(t, err)
+		return !slices.ContainsFunc(list.Members, func(member api.Member) bool { return member.ID == request.Hosts[0] })
+	})
+	host.WaitUntil("a successful leave", func(api.Overview) bool {
+		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
+		return err == nil
+	})
+	host.WaitForExit()
+	options.ArchiveName = "set-aside-000001-moved"
+	require.ErrorContains(t, daemon.AdoptState(*options), "has ended its identity")
+}

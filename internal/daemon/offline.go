@@ -28,7 +28,15 @@ func AdoptState(options storage.Options) error {
 		}
 		return err
 	}
+	options.CheckAdoption = requireCurrentIdentity
 	return storage.AdoptState(options)
+}
+
+func requireCurrentIdentity(archived, later storage.ReplayFunc) error {
+	if node.HasSavedIdentityEnded(archived, later) {
+		return errors.New("a reclaim or a recovery has ended its identity, so other hosts may hold its addresses; start the daemon without it, and recreate its containers")
+	}
+	return nil
 }
 
 // ResetState is storage.Reset. It also discards inherited allocations, and lets a host that has left join again.

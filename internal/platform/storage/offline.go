@@ -74,9 +74,9 @@ func AdoptState(options Options) error {
 		switch {
 		case archivePath == "":
 		case options.ArchiveName != "" || isEmpty:
-			return w.adoptArchive(archivePath, current)
+			return w.adoptArchive(archivePath, current, options)
 		case (current.cause == "" || w.isMoveUndone(current, archivePath)) && w.isFromCurrentBoot(archivePath) && !mayHaveAllocated(current.contents, options):
-			return w.adoptArchive(archivePath, current)
+			return w.adoptArchive(archivePath, current, options)
 		case current.cause == "":
 			return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
 				"is the one that you moved, and is no clone of another host, add `--set-aside %s`", ErrAmbiguousAdoption, archivePath, filepath.Base(archivePath))
@@ -217,14 +217,35 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 	return err
 }
 
+// checkLaterStates runs Options.CheckAdoption with the current state, and each readable one that was archived after directory.
+func (w *writer) checkLaterStates(directory string, archived inspection, options Options) error {
+	archives, err := w.listArchives()
+	if err != nil || options.CheckAdoption == nil {
+		return err
+	}
+	for _, candidate := range slices.Backward(append(archives, archive{path: w.dataDirectory})) {
+		if candidate.path == directory {
+			break
+		}
+		later, _ := w.inspectState(candidate.path) // An unreadable state has no entries.
+		if err := options.CheckAdoption(stateFrames{snapshot: archived.contents.State}.visitEntries, stateFrames{snapshot: later.contents.State}.visitEntries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // adoptArchive replaces current with the archived state in directory.
-func (w *writer) adoptArchive(directory string, current inspection) error {
+func (w *writer) adoptArchive(directory string, current inspection, options Options) error {
 	archived, err := w.inspectState(directory)
 	if err != nil {
 		return err
 	}
 	if err := w.checkAdoptable(archived); err != nil {
 		return err
+	}
+	if err := w.checkLaterStates(directory, archived, options); err != nil {
+		return fmt.Errorf("cannot adopt the state in %s: %w", directory, err)
 	}
 	if err := w.checkAbandon(stateFrames{snapshot: current.contents.State}.visitEntries); err != nil {
 		return fmt.Errorf("cannot replace the current state with the one in %s: %w", directory, err)

@@ -32,6 +32,8 @@ type Options struct {
 	// the current state, and returns an error if that state is still needed. If
 	// CheckAbandon is nil, only a state without entries is replaced.
 	CheckAbandon func(replay func(visit func(kind uint8, payload []byte) error) error) error
+	// CheckAdoption, if not nil, can refuse that AdoptState brings back an archived state, because of a later one.
+	CheckAdoption func(archived, later ReplayFunc) error
 	// CheckDisplacement runs before a state that has appeared in the data directory replaces the running one,
 	// and returns an error if that is still needed. isCopy means that both have the same state ID.
 	// It defaults to CheckAbandon of the running state.

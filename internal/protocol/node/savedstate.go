@@ -16,6 +16,15 @@ type replayFunc = func(visit func(kind env.EntryKind, payload []byte) error) err
 
 // readSavedEpochs returns the node in a log and its newest epochs. It needs no configuration.
 func readSavedEpochs(replay replayFunc) (hostid.Node, []*epoch.Epoch, error) {
+	self, state, err := readSavedReplica(replay)
+	if state == nil {
+		return self, nil, err
+	}
+	return self, state.Epochs(), nil
+}
+
+// readSavedReplica returns a nil replica after an error, and for a log without a cluster.
+func readSavedReplica(replay replayFunc) (hostid.Node, *replica.Replica, error) {
 	var stored storedNode
 	var state *replica.Replica
 	err := replay(func(kind env.EntryKind, payload []byte) error {
@@ -34,10 +43,30 @@ func readSavedEpochs(replay replayFunc) (hostid.Node, []*epoch.Epoch, error) {
 		}
 		return state.Restore(kind, payload)
 	})
-	if err != nil || state == nil {
+	if err != nil {
 		return stored.Node, nil, err
 	}
-	return stored.Node, state.Epochs(), nil
+	return stored.Node, state, nil
+}
+
+// HasSavedIdentityEnded reports whether the log later shows that the cluster has ended the identity in the log earlier.
+// An unreadable log shows nothing.
+func HasSavedIdentityEnded(earlier, later replayFunc) bool {
+	self, earlierState, _ := readSavedReplica(earlier)
+	_, state, _ := readSavedReplica(later)
+	if earlierState == nil || state == nil || earlierState.Genesis().Cluster != state.Genesis().Cluster {
+		return false
+	}
+	hasEnded := false
+	for _, listing := range slices.Concat(earlierState.AllEpochs(), state.AllEpochs()) {
+		newest, isRecovered := state.Epoch(listing.Domain), state.IsClosed(listing.Domain) && !state.HasUnreleasedClosure()
+		for _, member := range listing.ListNodeMembers(self) {
+			if hasEnded = isRecovered || (newest != nil && newest.IsFencedOrRetired(member.ID) && newest.Number >= listing.Number); !hasEnded {
+				return false
+			}
+		}
+	}
+	return hasEnded
 }
 
 func listOtherMembers(self hostid.Node, epochs []*epoch.Epoch) paxos.NodeSet {
