@@ -42,7 +42,9 @@ func startGuest(t *testing.T, name, address string) *guest {
 	go func() {
 		octets, mac, frame := netip.MustParseAddr(address).AsSlice(), []byte{2, 0, 0, 0, 0, 1}, make([]byte, 2048)
 		for !machine.isPaused.Load() {
-			if count, _ := unix.Read(descriptor, frame); count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !machine.isPaused.Load() {
+			if count, err := unix.Read(descriptor, frame); errors.Is(err, unix.EBADFD) {
+				return // The interface was deleted.
+			} else if count >= 42 && bytes.Equal(frame[12:14], []byte{8, 6}) && bytes.Equal(frame[38:42], octets) && !machine.isPaused.Load() {
 				_, _ = unix.Write(descriptor, slices.Concat(frame[6:12], mac, frame[12:21], []byte{2}, mac, octets, frame[22:32]))
 				machine.isPaused.CompareAndSwap(false, machine.pausesAfterAnswer.Load())
 			}
@@ -99,7 +101,7 @@ func TestReleasedAddressOfAVirtualMachineStaysGatedWhileItAnswers(t *testing.T) 
 				report, _ := newCommand(host.formatCommand("check")...).CombinedOutput()
 				return strings.Contains(string(report), "the guest of a tap interface")
 			})
-			runCommand(t, "ip", "link", "set", name, "down")
+			runCommand(t, "ip", "link", "delete", name)
 			waitForSuccess(t, host.formatCommand("allocate", name+"-next", "--address", address)...)
 		}
 	})
@@ -115,7 +117,7 @@ func TestReleasedAddressOfAPausedVirtualMachineStaysGated(t *testing.T) {
 		startGuest(t, "running", "10.32.0.9")
 		host.sampleGuests()
 		host.runRinglet("allocate", "later", "--address", "10.32.0.10")
-		runCommand(t, "ip", "link", "set", "running", "down")
+		runCommand(t, "ip", "link", "delete", "running")
 		for _, id := range []string{"machine", "running", "later"} {
 			host.runRinglet("release", id)
 		}
@@ -126,7 +128,7 @@ func TestReleasedAddressOfAPausedVirtualMachineStaysGated(t *testing.T) {
 		waitForSuccess(t, host.formatCommand("allocate", "running-next", "--address", "10.32.0.9")...)
 		waitForSuccess(t, host.formatCommand("allocate", "later-next", "--address", "10.32.0.10")...)
 		host.failRinglet("allocate", "next", "--address", address)
-		runCommand(t, "ip", "link", "set", "tap0", "down")
+		runCommand(t, "ip", "link", "delete", "tap0")
 		startGuest(t, "tap1", "10.32.0.11") // A guest that reads its probes keeps no other address gated.
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
@@ -190,7 +192,7 @@ func TestReleasedAddressOfAGuestWithAReceiveBacklogStaysGated(t *testing.T) {
 		sendFrames(t, "tap0", 10000)
 		host.runRinglet("release", "machine")
 		host.requireGated(address)
-		runCommand(t, "ip", "link", "set", "tap0", "down")
+		runCommand(t, "ip", "link", "delete", "tap0")
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }
@@ -203,7 +205,23 @@ func TestReleasedAddressOfAGuestWithTheHostsNamespaceStaysGated(t *testing.T) {
 		startGuest(t, "tap0", address)
 		host.deleteContainer(call)
 		host.requireGated(address)
+		runCommand(t, "ip", "link", "delete", "tap0")
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
+	})
+}
+
+func TestReleasedAddressOfAGuestStaysGatedWhileItsOpenTapIsDown(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		runCommand(t, "ip", "tuntap", "add", "closed", "mode", "tap")
+		host.runRinglet("allocate", "machine", "--address", address)
+		startGuest(t, "tap0", address)
+		host.sampleGuests()
 		runCommand(t, "ip", "link", "set", "tap0", "down")
+		host.runRinglet("release", "machine")
+		host.requireGated(address)
+		runCommand(t, "ip", "link", "delete", "tap0")
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }

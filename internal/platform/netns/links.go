@@ -22,6 +22,8 @@ type link struct {
 	kind            string
 	isPhysical      bool
 	hardwareAddress [6]byte
+	// hasCarrier, unlike IFF_LOWER_UP, can be true while the interface is down.
+	hasCarrier bool
 	// parentIndex is that of the other end of a veth pair, or of the parent of a macvlan, ipvlan or VLAN interface.
 	parentIndex uint32
 	// remoteID is the peer ID of the namespace with the other end or the parent, if that is another one.
@@ -51,6 +53,7 @@ func parseLinkMessage(message rtnetlink.Attributes) link {
 		parentIndex: attributes.FindUint32(unix.IFLA_LINK), remoteID: noPeerID,
 	}
 	copy(parsed.hardwareAddress[:], attributes.Find(unix.IFLA_ADDRESS))
+	parsed.hasCarrier = bytes.Equal(attributes.Find(unix.IFLA_CARRIER), []byte{1})
 	parsed.sentCount = attributes.Find(unix.IFLA_STATS).GetUint32(1)
 	for _, attribute := range tunnelRemoteAttributes[parsed.kind] {
 		if remote := attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_DATA).FindAddress(attribute); remote.IsGlobalUnicast() {

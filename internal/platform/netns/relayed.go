@@ -33,7 +33,8 @@ func (t *topology) isTunnelToHost(key linkKey) bool {
 
 // isOpenEthernet reports whether a process or a switch receives the Ethernet frames of a link of relayedLinkKinds.
 func (l link) isOpenEthernet() bool {
-	return l.flags&(unix.IFF_LOWER_UP|unix.IFF_POINTOPOINT) == unix.IFF_LOWER_UP
+	// A tap has a carrier for as long as it is open.
+	return l.flags&unix.IFF_POINTOPOINT == 0 && (l.flags&unix.IFF_LOWER_UP != 0 || (l.kind == "tun" && l.hasCarrier))
 }
 
 // newCopyLookup returns a function that reports whether key is a tap with the address of another of holders that
