@@ -22,6 +22,6 @@ That reservation is static since [N270](bug-n270-moved-host-address-reserved.md)
 
 ## Cost
 
-The end of a migration needs `unreserve` for a shared gateway, which does not check the interfaces. No container can request the address before that, except below cluster version 4 or inside a wider static reservation.
+The end of a migration needs `unreserve` for a shared gateway, which [checks the interfaces](bug-n319-unreserve-frees-shared-gateway.md) from cluster version 4. No container can request the address before that, except below cluster version 4 or inside a wider static reservation.
 
 The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until the claim of a host that has it arrives. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.

@@ -12,4 +12,4 @@
 
 **Test.** `TestImportedAddressThatMovesToAnotherHostStaysRoutable`.
 
-**Cost.** A part of N187 is open again: the reservation stops neither a request that names the gateway nor an early `unreserve`. No release has had either protection. The tests of N187 now check ordinary starts, and the named request is an expected failure. A reservation of a network around the address needs an `unreserve` of it first.
+**Cost.** Below cluster version 4, a part of N187 is open again: the reservation stops neither a request that names the gateway nor an early `unreserve`. No release has had either protection. A reservation of a network around the address needs an `unreserve` of it first.

@@ -73,10 +73,26 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 	})
 }
 
+// FindUnreservedSharedOffset returns the offset of the reservation with IsShared that change ends, if any.
+func FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Offset, bool) {
+	offset, isInside := plan.ToOffset(change.Unreserved.Addr())
+	if !isInside {
+		return 0, false
+	}
+	reservation, _ := plan.LookupReservation(offset)
+	return offset, reservation.IsShared
+}
+
 // listUnprotected returns the local Inspection.Unprotected.
 func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) (unprotected []netip.Addr) {
 	plan := a.state.Plan()
 	next, _ := plan.Apply(change) // After an error it is plan.
+	// configured omits a shared address, which its owner can allocate once its reservation has ended.
+	if offset, isShared := FindUnreservedSharedOffset(plan, change); isShared && a.local.CountOwned(block.NewSpan(offset, offset+1)) == 0 {
+		if entry, isGated := a.local.LookupGated(offset); isGated && entry.IsConfigured {
+			unprotected = append(unprotected, plan.ToAddress(offset))
+		}
+	}
 	for _, address := range configured {
 		offset, isUsable := next.ToUsableOffset(address)
 		if !isUsable || len(unprotected) == maxUnprotectedCount {

@@ -105,9 +105,13 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
 	}
+	sharedOffset, isShared := audit.FindUnreservedSharedOffset(plan, c.Change)
+	freesShared := isShared && !slices.ContainsFunc(inspections, func(inspection audit.Inspection) bool {
+		return inspection.Allocated != nil && inspection.Allocated.Contains(sharedOffset)
+	})
 	isAffected := func(address netip.Addr) bool {
-		_, wasUsable := plan.ToUsableOffset(address)
-		return !wasUsable
+		offset, wasUsable := plan.ToUsableOffset(address)
+		return !wasUsable || (freesShared && offset == sharedOffset)
 	}
 	err := c.checkInterfaces(inspections, isAffected)
 	if err == nil {

@@ -100,6 +100,23 @@ func TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation(t *testing
 	})
 }
 
+func TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		// The sharer's next periodic claim is then not due during the command.
+		hosts[1].Node.Gate.RepeatSharedClaims(func(block.Offset) bool { return true })
+		s.RunFor(time.Second)
+		hosts[0].ReleaseAll()
+		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
+		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
+		s.RunFor(time.Second)
+		s.Error(hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+		hosts[1].Kernel.HostAddresses.Remove(gateway)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err)
+	})
+}
+
 func TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
