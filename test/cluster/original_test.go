@@ -1,13 +1,18 @@
 package cluster_test
 
 import (
+	"net/netip"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/codec"
+	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -19,6 +24,8 @@ func (f *fixture) displaceOriginal(original, clone *cluster.Host) (previousID st
 	f.isolateHosts(original.Name)
 	f.installImage(clone, f.captureImage(original))
 	f.startContainers(original, 13)
+	expected, err := original.RunCommand(f.newContext(), "allocations", "--json")
+	require.NoError(f.t, err)
 	f.startServing(clone)
 	require.Equal(f.t, previousID, f.getStatus(clone).HostID)
 	f.waitForActiveMember(f.FindHost("a1"), clone)
@@ -38,6 +45,9 @@ func (f *fixture) displaceOriginal(original, clone *cluster.Host) (previousID st
 		require.NoFileExists(t, filepath.Join(original.DataDirectory, "inherited-allocations"))
 	})
 	f.waitForActiveMember(f.FindHost("a1"), original)
+	actual, err := original.RunCommand(f.newContext(), "allocations", "--json")
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, actual)
 	return previousID
 }
 
@@ -64,8 +74,13 @@ func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
 	f := startCluster(t, 4)
 	peer, original, clone := f.FindHost("a1"), f.FindHost("a4"), f.addHost("a5")
 	previousID := f.displaceOriginal(original, clone)
+	expected, err := original.RunCommand(f.newContext(), "allocations", "--json")
+	require.NoError(t, err)
 	require.NoError(t, original.Kill())
 	f.requireAllocationsKept(f.startServing(original))
+	actual, err := original.RunCommand(f.newContext(), "allocations", "--json")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 
 	f.destroyHost(clone)
 	f.mustRun(peer, "reclaim", previousID, "--destroyed", "--skip-silent")
@@ -108,4 +123,40 @@ func TestInheritedAddressesStayWithASilentOriginal(t *testing.T) {
 			f.requireRepeatedRequestsAnswered(f.startServing(original))
 		})
 	}
+}
+
+func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
+	t.Parallel()
+	f := startThirdReleaseCluster(t, 3)
+	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
+	f.releaseContainers(f.FindHost("a1"))
+	inheritancePath := filepath.Join(host.DataDirectory, "inherited-allocations")
+	inheritance := node.Inheritance{Allocations: []node.InheritedAllocation{{ID: "inherited-web", Address: address}}}
+	require.NoError(t, os.MkdirAll(host.DataDirectory, 0o700))
+	require.NoError(t, os.WriteFile(inheritancePath, codec.Encode(inheritance), 0o600))
+	f.isolateHosts(host.Name)
+	require.NoError(t, host.Start(f.newContext()))
+	listed, err := host.ListAllocations()
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.NoError(t, host.Kill())
+
+	host.RollBack()
+	require.NoError(t, f.Heal())
+	require.Equal(t, localapi.OK, f.startServing(host).Release("inherited-web").Outcome)
+	// A snapshot replaces the file, and omits the fields that this release does not know.
+	statePath, fillerID := filepath.Join(host.DataDirectory, "state.log"), strings.Repeat("x", 500)
+	f.waitUntil(func(t *assert.CollectT) {
+		for range 200 {
+			host.ClaimAddress(fillerID, netip.Addr{})
+			require.Equal(t, localapi.OK, host.Release(fillerID).Outcome)
+		}
+		state, err := os.ReadFile(statePath)
+		require.NoError(t, err)
+		require.False(t, strings.Contains(string(state), "inherited-web"))
+	})
+	require.NoError(t, host.Kill())
+	f.upgradeHost(host)
+	f.requireAllocationsKept(host)
+	f.waitUntil(func(t *assert.CollectT) { require.NoFileExists(t, inheritancePath) })
 }

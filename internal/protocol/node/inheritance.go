@@ -76,6 +76,11 @@ func (n *Node) BuildInheritance() Inheritance {
 // holds every allocation whose address is in a block, and the driver must keep them until then.
 func (n *Node) InheritAllocations(allocations []InheritedAllocation, done func()) {
 	pending, isFinished := slices.Clone(allocations), false
+	// The first call sets InheritedEnd before the admission. So an earlier release, whose
+	// snapshots omit that field, has served from this state and may have released any of them.
+	if n.stored.InheritedEnd == 0 && !n.Membership.Self().IsZero() {
+		pending = nil
+	}
 	var syncLog func()
 	syncLog = func() {
 		n.config.SyncLog(n.Allocator.GetLastSequence(), func(err error) {
@@ -100,7 +105,7 @@ func (n *Node) InheritAllocations(allocations []InheritedAllocation, done func()
 			}
 			return isInside
 		})
-		if hasInherited {
+		if hasInherited || n.stored.InheritedEnd == 0 {
 			n.stored.InheritedEnd = plan.Size()
 			n.environment.Log.AppendDurable(entryNode, codec.Encode(n.stored))
 		}

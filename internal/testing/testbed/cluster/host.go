@@ -110,6 +110,9 @@ func (h *Host) getExecutable() string {
 // Upgrade selects Config.RingletPath for the next Start and for all commands.
 func (h *Host) Upgrade() { h.isOld.Store(false) }
 
+// RollBack selects Config.OldRingletPath, as Upgrade does Config.RingletPath.
+func (h *Host) RollBack() { h.isOld.Store(true) }
+
 // WaitUntilServing waits until the host has joined its cluster.
 func (h *Host) WaitUntilServing(ctx context.Context) error {
 	return h.waitForStatus(ctx, "serving", localapi.Status.IsServing)
