@@ -62,4 +62,27 @@ These are as strict, or a right fix made the old form obsolete:
 - `test/kubernetes`: `--no-hooks` keeps the old fault, and the refused upgrade is a new step.
 - Before 4258a34: the tests of `netns` and `gate` follow the rule that only addresses that reach the host's network are protected. Those of the disk's serial moved, and `decision_test.go`, `movement_test.go` and `upgrade_test.go` lost nothing but the limits per seed of [K29](bug-k29-pinned-seeds.md).
 
+## Review of the changes from 357b19e to db57a366
+
+A model that had written none of them read every test that lost a line. These were weaker:
+
+| Test | Verdict | Now |
+|---|---|---|
+| `TestSharedGatewayIsReservedUntilNoInterfaceHasIt` | The old form was right. It had lost two refusals, and one loss hid a duplicate. | It requires the refusal of a named request again. [N319](bug-n319-unreserve-frees-shared-gateway.md) restores that of `unreserve`, with a test in the simulator. |
+| `TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed`, simulator | The refusal of `reclaim` is obsolete only from cluster version 4. | `TestReclaimWaitsForTheReleaseOfInheritedAllocationsBelowVersion4` |
+| The same, real daemons | It compared only IDs and addresses. The clone's added changes are set-up for the tests that restart it. | It compares the whole listing after the heal and after a restart. |
+| `TestImageBesideARunningOutdatedHostAllocatesNoDuplicate` | 10 s is right: the duplicate now comes later, and 5 s would have shown K3 as fixed. | It also requires a refusal after 5 s. |
+| The guest tests that delete their tap | The old forms required the bug [N310](bug-n310-tap-down.md). But no test freed an address whose tap remained. | `TestReleasedAddressIsReusedOnceAPersistentTapIsClosed` |
+| The three tests that moved from tmpfs to a loop disk | The old forms required an acknowledgement that a reboot would erase. Two new ones deleted the mount record without showing its effect. | Those require `ErrUnmounted` first. |
+| `TestAdoptStateRecoversAMovedDataDirectory` | The old form required an unsafe second `init`. | It requires the refusal before it deletes the founding record. |
+
+These are as strict, or their old form was wrong:
+
+- `TestCheckIgnoresAnAddressThatMovesBetweenReports` required a pass with rings that differed for good, which is K21. Its record is still in transit during the third pass.
+- N227's expected failure became a test that requires an allocation. N265's test only uses new helpers. Those of K21, K28, N119, N190 and N233 became assertions; N233's peer cannot join any more, because nothing is saved on a tmpfs.
+- `checkNotSuperseded` exempts only a predecessor's record of an offset that it has passed on. The ledger still reports any second host that adopts it.
+- The tests of N102 and N247 went with the fixes that were undone. Each bug has an expected failure.
+
+One check stays weaker. The simulator withholds evidence against a predecessor until its successor has answered a round of that domain, and the campaign's operator releases inherited allocations that are still unreported after the heal. That is right, because those containers run, but the campaign therefore omits the first and third remaining cases of [N294](bug-n294-inherited-addresses-reissued.md).
+
 **Cost.** None in the product.

@@ -6,7 +6,7 @@
 
 **Symptom.** Of a site's three voters, one loses power and one is destroyed. The first returns with its current disk, so the site has a quorum. The destroyed host is fenced, but does not retire. Nor did any host that died or left later, until an operator ran `recover`.
 
-**Cause.** A poll with a rebooted voter and no spare voter records a gap, which blocked every retirement until a silent voter answered. The destroyed one never does.
+**Cause.** A poll with a rebooted voter and no spare voter records a gap, which blocked every retirement until a silent voter answered. The destroyed one never does. A start without the runtime directory, or with a state from the mirror, counts as a reboot, because that state may be an old copy too.
 
 ## Fix
 

@@ -148,6 +148,8 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	require.Empty(t, host.ListAddresses())
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "ringlet adopt-state")
 
+	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, nil)
+	require.ErrorContains(t, err, "this host belonged to cluster")
 	foundSecondCluster(t, host).MustAllocate("web-2")
 	host.Stop()
 	selecting := host.Config.Storage

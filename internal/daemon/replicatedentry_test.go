@@ -39,10 +39,12 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 		err = errors.Join(store.Sync(store.Append(env.ReplicaEntries, nil)), store.Sync(store.Append(kind, nil)), store.Close())
 		require.NoError(t, errors.Join(err, unix.Unmount(options.DataDirectory, unix.MNT_DETACH)))
 
-		if expected == storage.StateArchived {
-			require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "../.ringlet-mount-data"))) // Open would wait for the disk.
-		}
 		options.RuntimeDirectory = t.TempDir()
+		if expected == storage.StateArchived {
+			_, _, err := storage.Open(options)
+			require.ErrorIs(t, err, storage.ErrUnmounted)
+			require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "../.ringlet-mount-data")))
+		}
 		store, recovery, err := storage.Open(options)
 		require.NoError(t, err)
 		require.NoError(t, store.Close())

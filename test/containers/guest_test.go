@@ -225,3 +225,17 @@ func TestReleasedAddressOfAGuestStaysGatedWhileItsOpenTapIsDown(t *testing.T) {
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }
+
+func TestReleasedAddressIsReusedOnceAPersistentTapIsClosed(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.32.0.8"
+		host := startSingleHost(t, fleetBlock)
+		runCommand(t, "ip", "tuntap", "add", "tap0", "mode", "tap")
+		host.runRinglet("allocate", "machine", "--address", address)
+		descriptor := openTap(t, "tap0")
+		host.runRinglet("release", "machine")
+		host.requireGated(address)
+		require.NoError(t, unix.Close(descriptor))
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
+	})
+}

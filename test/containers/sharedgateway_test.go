@@ -19,6 +19,7 @@ func TestSharedGatewayIsReservedUntilNoInterfaceHasIt(t *testing.T) {
 		waitForSuccess(t, local.formatCommand("check")...)
 		remote.runRinglet("release", "interface/"+address)
 		require.Contains(t, remote.runRinglet("reservations"), "on request")
+		remote.failRinglet("allocate", "web", "--address", address)
 		// The block is a /29, so these requests exhaust it.
 		for index := range 8 {
 			output, _ := newCommand(remote.formatCommand("allocate", fmt.Sprint("filler", index))...).Output()

@@ -70,7 +70,9 @@ func TestCoveredStateStaysUsableUntilItLacksALocalEntry(t *testing.T) {
 			require.NoError(t, closeError)
 			host.rebootMachine()
 			if !isReplicated {
-				require.NoError(t, os.Remove(formatMountRecordPath(disk.MountPoint))) // Open would wait for the covering disk.
+				_, _, err := Open(host.options)
+				require.ErrorIs(t, err, ErrUnmounted)
+				require.NoError(t, os.Remove(formatMountRecordPath(disk.MountPoint)))
 			}
 			host.openStore(expected)
 		})

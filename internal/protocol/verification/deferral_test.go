@@ -121,7 +121,11 @@ func TestHostThatWasSilentLongBeforeCausesNoDeferral(t *testing.T) {
 
 // cloneCutOffHost boots a clone of a host that is idle and cut off.
 func cloneCutOffHost(t *testing.T) (cluster *simulator.Cluster, original, clone *simulator.Host) {
-	cluster, hosts := startCluster(t, 3)
+	return cloneCutOffHostWithOptions(t, simulator.Options{})
+}
+
+func cloneCutOffHostWithOptions(t *testing.T, options simulator.Options) (cluster *simulator.Cluster, original, clone *simulator.Host) {
+	cluster, hosts := startClusterWithOptions(t, 3, options)
 	original, image := hosts[2], hosts[2].Disk.CopyImage()
 	cluster.Isolate(original)
 	original.ExcludeFromLedger()

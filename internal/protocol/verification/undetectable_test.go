@@ -142,7 +142,9 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	hosts[0].CutPower()
 	cluster.ReplaceCuts(func() { cluster.Isolate(hosts[:2]...) })
 	hosts[0].RestoreOldDisk(image)
-	cluster.RunFor(verification.RelayTimeout)
+	cluster.RunFor(verification.PeerTimeout)
+	require.Error(t, hosts[0].AllocateNext().Wait().Err)
+	cluster.RunFor(verification.RelayTimeout - verification.PeerTimeout)
 	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
 }
 
