@@ -39,8 +39,10 @@ type guestTap struct {
 	// silenceByOffset has the gated addresses of answered that the latest scans have missed.
 	silenceByOffset map[block.Offset]guestSilence
 	// candidates is nil while the guest reads its probes. It holds the other addresses that the guest may have:
-	// those that were assigned when a scan first found it paused, and that no scan has found since.
+	// those that were assigned when a scan first found it in this pause, and that no scan has found since.
 	candidates *block.Set
+	// latest is the result of the latest probes.
+	latest netns.Guest
 }
 
 // guestProber finds the gated addresses that a virtual machine has, or may have while it is paused or busy.
@@ -111,9 +113,11 @@ func (g *guestProber) recordGuests(guests map[int]netns.Guest, gated, unseen *bl
 		}
 		if guest.IsReading {
 			tap.candidates = nil
-		} else if tap.candidates == nil {
+		} else if tap.candidates == nil || tap.latest.IsTapDown || guest.IsTapDown || guest.ReadCount != tap.latest.ReadCount {
+			// A guest that has run since the latest probes has read them, and may have got another address.
 			tap.candidates = unseen.Copy()
 		}
+		tap.latest = guest
 	}
 }
 

@@ -77,3 +77,19 @@ func TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated(t *testin
 	}
 	knownbug.ExpectFailure(t, "N256", violation)
 }
+
+func TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlier, later netns.Guest
+		isGated        bool
+	}{
+		"paused throughout":          {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 5}, false},
+		"resumed in between":         {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 8}, true},
+		"behind a tap that was down": {netns.Guest{IsTapDown: true}, netns.Guest{}, true},
+	} {
+		var prober guestProber
+		prober.recordGuests(map[int]netns.Guest{1: test.earlier}, &block.Set{}, &block.Set{}, nil)
+		isGated, _ := scanWithGuest(t, &prober, test.later)
+		require.Equal(t, test.isGated, isGated, name)
+	}
+}

@@ -69,3 +69,22 @@ func TestAddressStaysOnItsHostOnlyWhileAMappingLeadsToIt(t *testing.T) {
 		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }
+
+func TestAddressStaysOnItsHostWhileIPTablesFails(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t)
+		namespace, _ := publishThroughChain(t, local, "ptp", "8080")
+		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + local.listAllocations()["cni/pods/8080/eth0"]}
+		program := runCommand(t, "sh", "-c", "readlink -f $(command -v iptables)")
+		runCommand(t, "mount", "--bind", "/bin/false", program)
+		namespace.Run("ip", "link", "delete", "eth0")
+		require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+		// The address of a container that was added under 3 s ago stays gated for that time.
+		for range 4 {
+			require.NotZero(t, peer.callPlugin(next).Code)
+		}
+		runCommand(t, "umount", "--lazy", program)
+		waitUntil(t, "the address moves", func() bool { return peer.callPlugin(next).Code == 0 })
+		require.NotContains(t, listNATRules(t), "--to-destination")
+	})
+}

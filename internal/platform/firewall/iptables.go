@@ -20,7 +20,7 @@ func (p *samplePacket) evaluateMatch(name string, revision uint32, options rtnet
 	case "comment":
 		return true
 	case "tcp", "udp", "multiport":
-		return false
+		return p.evaluateTransportMatch(name, options)
 	case "mark":
 		// Its options are a value, a mask and a byte that inverts the result.
 		const invertOffset = 8

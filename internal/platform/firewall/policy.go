@@ -129,15 +129,20 @@ func findDrop(path []baseChain, block netip.Prefix, unrouted []netip.Prefix, pac
 
 // listSamplePackets covers TCP and UDP in both directions between local and each of uplinks.
 func (f family) listSamplePackets(local Interface, uplinks []Interface) (packets []samplePacket) {
-	for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
-		// Without an uplink, only outbound connections are known to exist.
-		if len(uplinks) == 0 {
-			packets = append(packets, samplePacket{family: f, input: local, output: unknownUplink, protocol: protocol})
+	addPackets := func(input, output Interface, isInbound bool) {
+		for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+			for _, port := range []uint16{sampleLowPort, sampleHighPort} {
+				packets = append(packets, samplePacket{family: f, input: input, output: output, isInbound: isInbound, protocol: protocol, destinationPort: port})
+			}
 		}
-		for _, uplink := range uplinks {
-			packets = append(packets, samplePacket{family: f, input: local, output: uplink, protocol: protocol},
-				samplePacket{family: f, input: uplink, output: local, isInbound: true, protocol: protocol})
-		}
+	}
+	// Without an uplink, only outbound connections are known to exist.
+	if len(uplinks) == 0 {
+		addPackets(local, unknownUplink, false)
+	}
+	for _, uplink := range uplinks {
+		addPackets(local, uplink, false)
+		addPackets(uplink, local, true)
 	}
 	return packets
 }

@@ -32,8 +32,9 @@ type samplePacket struct {
 	address       netip.Addr
 	input, output Interface
 	// isInbound means that the packet comes from another host.
-	isInbound bool
-	protocol  byte
+	isInbound       bool
+	protocol        byte
+	destinationPort uint16
 	// recordBoundary receives each constant that a rule compares, with a mask of its significant bits.
 	recordBoundary func(value, mask []byte)
 	// skipsRefusals omits the rules that drop or reject.
@@ -187,9 +188,11 @@ func (p *samplePacket) evaluateLookup(table *foreignTable, data rtnetlink.Attrib
 func (p *samplePacket) evaluatePayload(data rtnetlink.Attributes) bool {
 	base, offset, length := findInteger(data, unix.NFTA_PAYLOAD_BASE), findInteger(data, unix.NFTA_PAYLOAD_OFFSET), findInteger(data, unix.NFTA_PAYLOAD_LEN)
 	switch {
+	case data.Find(unix.NFTA_PAYLOAD_DREG) == nil:
+		return p.loadUnknownValue()
 	case base == unix.NFT_PAYLOAD_TRANSPORT_HEADER:
-		return false
-	case base != unix.NFT_PAYLOAD_NETWORK_HEADER || data.Find(unix.NFTA_PAYLOAD_DREG) == nil:
+		return p.evaluateTransportPayload(data, offset, length)
+	case base != unix.NFT_PAYLOAD_NETWORK_HEADER:
 		return p.loadUnknownValue()
 	case offset == p.protocolOffset && length == 1:
 		p.loadRegister(data, unix.NFTA_PAYLOAD_DREG, []byte{p.protocol})

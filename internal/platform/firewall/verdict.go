@@ -41,7 +41,7 @@ func (p *samplePacket) evaluateChain(table *foreignTable, chainName string) expr
 	return expr.VerdictContinue
 }
 
-// evaluateRule skips a rule with an unknown condition, or with one that only some connections meet, such as a port.
+// evaluateRule skips a rule with an unknown condition.
 func (p *samplePacket) evaluateRule(table *foreignTable, rule foreignRule) expr.Verdict {
 	skipped, mark, connectionMark := expr.Verdict{Kind: expr.VerdictContinue}, p.mark, p.connectionMark
 	if rule.isRefusal && p.skipsRefusals {

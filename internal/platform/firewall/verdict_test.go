@@ -34,12 +34,14 @@ func TestNoticeFollowsEachVerdictAndNamesItsUncertainty(t *testing.T) {
 	rules := openIsolated(t)
 	for expectedPattern, rulesets := range map[string][]string{
 		noNotice: {
+			"tcp flags syn accept; udp dport != 53 accept", "th dport 1-65535 accept", "th dport 1024-65535 drop; accept",
 			"ct state invalid drop; accept", "tcp dport 25 reject; accept", "ip saddr 10.32.0.2 drop; accept", "ip saddr 10.32.0.0/13 drop; accept",
 			"ip daddr { 10.32.0.0, 10.47.255.255 } drop; accept", "limit rate over 1000/second drop; accept", "meta length > 9000 drop; accept",
 			"fib saddr . iif oif missing drop; accept", "ip ttl 1 drop; accept", "meta length < 99 accept; ip saddr 10.32.0.0/12 accept",
 			"ip daddr 10.32.0.0/12 accept; ip daddr 10.0.0.0/8 drop; ip saddr 10.32.0.0/12 accept", "goto user; }; chain user { accept",
 		},
 		policyNotice: {
+			"th dport 1-1023 accept", "th dport 1024-65535 accept", "tcp flags ack accept; meta l4proto udp accept",
 			"ip saddr 10.0.0.0/8 return; accept", "jump user; }; chain user { ip saddr 10.40.0.0/16 return; accept", "goto user; accept; }; chain user { counter",
 			"meta length < 99 iifname wg0 accept", "limit rate 9/second iifname wg0 accept", "limit rate 9/second counter", "tcp dport 22 accept",
 		},
@@ -65,7 +67,10 @@ func TestNoticeFollowsTheVerdictsOfIPTables(t *testing.T) {
 		"-m conntrack ! --ctstate NEW,ESTABLISHED -j DROP; -j ACCEPT": noNotice, "-p tcp ! --syn -m state --state NEW -j DROP; -j ACCEPT": noNotice,
 		"-m state --state NEW,ESTABLISHED -j ACCEPT": noNotice, "-s 10.32.0.0/12 -m conntrack --ctstate ESTABLISHED -j ACCEPT": policyNotice,
 		"-i veth+ -s 10.32.0.0/12 -j ACCEPT; -d 10.32.0.0/12 -m conntrack --ctstate RELATED,ESTABLISHED -j ACCEPT": policyNotice,
-		"-m conntrack --ctstate NEW -j DROP; -j ACCEPT":                                                            ruleNotice, "-j REJECT; -j ACCEPT": ruleNotice,
+		"-p tcp --syn -j ACCEPT; -p udp ! --dport 53 -j ACCEPT":                                                    noNotice, "-p tcp -m multiport ! --dports 25,6660:6669 -j ACCEPT; -p udp -j ACCEPT": noNotice,
+		"-p tcp ! --syn -j ACCEPT; -p udp -j ACCEPT": policyNotice, "-p tcp -m multiport --dports 80,1024:65535 -j ACCEPT; -p udp -j ACCEPT": policyNotice,
+		"-p tcp -m multiport --dports 1:24,26:65535 -j ACCEPT; -p udp -j ACCEPT": noNotice,
+		"-m conntrack --ctstate NEW -j DROP; -j ACCEPT":                          ruleNotice, "-j REJECT; -j ACCEPT": ruleNotice,
 		"-m addrtype --dst-type UNICAST -j ACCEPT": uncertainNotice, "-m addrtype --dst-type LOCAL -j DROP; -j ACCEPT": noNotice,
 	} {
 		runNft(t, "flush ruleset")

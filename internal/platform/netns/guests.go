@@ -29,6 +29,9 @@ type Guest struct {
 	// IsCurrent means that, besides, no older frames can have delayed the probes: the guest
 	// has read nothing else, or has answered two rounds.
 	IsCurrent bool
+	// ReadCount counts the frames that the guest has ever read. Behind a tap that is down, even a running guest reads none.
+	ReadCount uint32
+	IsTapDown bool
 }
 
 // FindGuestAddresses probes the IPv4 addresses on each open tap interface of the caller's namespace,
@@ -48,7 +51,7 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 		return nil, fmt.Errorf("open a socket for ARP probes: %w", err)
 	}
 	defer unix.Close(socket.descriptor)
-	isLate, isBusy, isFlooded := map[int]bool{}, map[int]bool{}, false
+	isLate, isBusy, wasDown, isFlooded := map[int]bool{}, map[int]bool{}, map[int]bool{}, false
 	for range probeCount {
 		for batch := range slices.Chunk(addresses, maxProbeBatchSize) {
 			for index, tap := range taps {
@@ -67,14 +70,15 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 		}
 		maps.DeleteFunc(taps, func(index int, _ link) bool { return previous[index].index == 0 })
 		for index, tap := range taps {
+			wasDown[index] = wasDown[index] || previous[index].flags&unix.IFF_UP == 0
 			readCount := int(tap.sentCount - previous[index].sentCount)
 			isLate[index], isBusy[index] = isLate[index] || readCount < len(addresses), isBusy[index] || readCount > len(addresses)
 		}
 	}
 	guests, hasAllAnswers := make(map[int]Guest, len(taps)), socket.finishReceiving(taps)
-	for index := range taps {
+	for index, tap := range taps {
 		isReading := hasAllAnswers && !isLate[index]
-		guest := Guest{IsReading: isReading, IsCurrent: isReading && !isBusy[index]}
+		guest := Guest{IsReading: isReading, IsCurrent: isReading && !isBusy[index], ReadCount: tap.sentCount, IsTapDown: wasDown[index] || tap.flags&unix.IFF_UP == 0}
 		for _, address := range addresses {
 			if replyCount, isSender := socket.replyCounts[guestAddress{index, address}]; isSender {
 				guest.Addresses, guest.IsCurrent = append(guest.Addresses, address), guest.IsCurrent || (guest.IsReading && replyCount > 1)

@@ -57,7 +57,7 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 		addresses = append(addresses, assigned.Addr().String())
 	}
 	environment := []string{
-		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id,
+		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id, absentProgramsVariable + "=" + listAbsentPrograms(),
 		savedNamespaceVariable + "=" + formatNamespaceID(request.namespace), savedAddressesVariable + "=" + strings.Join(addresses, " "),
 	}
 	for _, name := range []string{"PATH", "CNI_PATH", "CNI_NETNS", "CNI_IFNAME"} {

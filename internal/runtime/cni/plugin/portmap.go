@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 
 	"github.com/valyala/fastjson"
@@ -55,14 +54,12 @@ func (c *invocation) runPortmapBackend(id string, result *fastjson.Value, backen
 		config.Set("prevResult", result)
 	}
 	// It has no deadline: concurrent starts share the processors and the xtables lock, and would fail each other.
-	child := exec.Command(path)
+	child := newChildCommand(path)
 	child.Stdin = bytes.NewReader(config.MarshalTo(nil))
 	child.Env = append(os.Environ(), "CNI_COMMAND="+command, "CNI_CONTAINERID="+attachment.ContainerID, "CNI_IFNAME="+attachment.Interface)
 	if result == nil {
 		child.Env = append(child.Env, "CNI_NETNS=")
 	}
-	// A runtime that abandons the command kills only this process.
-	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	if output, err := child.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s of %s: %w: %.1000s", command, path, err, output)
 	}

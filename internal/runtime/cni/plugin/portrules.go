@@ -23,7 +23,7 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	}
 	// A failed listing is empty too.
 	if len(iptablesDestinations)+len(nftablesDestinations) == 0 {
-		if err := c.runPortmap(id, nil); err != nil {
+		if err = c.runPortmap(id, nil); err != nil && c.lacksMappings(attachment) {
 			return fmt.Errorf("%s, and portmap has failed: %w", portrecord.NoMappingMessage, err)
 		}
 	}
@@ -33,6 +33,29 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 		}
 	}
 	return err
+}
+
+// absentProgramsVariable of a pending delete holds the result of listAbsentPrograms at the ADD.
+const absentProgramsVariable = "RINGLET_ABSENT_PROGRAMS"
+
+// listAbsentPrograms names the firewalls in which portmap cannot add a rule.
+func listAbsentPrograms() (names string) {
+	for _, program := range []string{"iptables", "nft"} {
+		if _, err := exec.LookPath(program); err != nil {
+			names += program + " "
+		}
+	}
+	return names
+}
+
+// lacksMappings reports whether each firewall that existed at the ADD of attachment works, and has no rule of its container.
+func (c *invocation) lacksMappings(attachment cni.Attachment) bool {
+	for _, command := range [][]string{{"iptables", "-w", "-t", "nat", "-S", "OUTPUT"}, {"nft", "list", "tables"}} {
+		if !strings.Contains(c.getenv(absentProgramsVariable), command[0]) && newChildCommand(command[0], command[1:]...).Run() != nil {
+			return false
+		}
+	}
+	return len(listIPTablesDestinations(attachment))+len(listNFTablesDestinations(attachment)) == 0
 }
 
 // listIPTablesDestinations returns the destinations of the rules that a DEL of attachment removes from iptables.
@@ -78,11 +101,16 @@ func appendDestination(destinations []netip.Addr, addressAndPort string) []netip
 	return destinations
 }
 
-// readProgramOutput returns "" if program is absent or fails.
-func readProgramOutput(program string, arguments ...string) string {
+// newChildCommand returns a command that ends with this process, which is the only one that a runtime kills.
+func newChildCommand(program string, arguments ...string) *exec.Cmd {
 	child := exec.Command(program, arguments...)
 	child.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
-	output, err := child.Output()
+	return child
+}
+
+// readProgramOutput returns "" if program is absent or fails.
+func readProgramOutput(program string, arguments ...string) string {
+	output, err := newChildCommand(program, arguments...).Output()
 	if err != nil {
 		return ""
 	}
