@@ -57,11 +57,17 @@ func (app *application) newConfirmStateCommand() *cobra.Command {
 }
 
 func (app *application) newResetCommand() *cobra.Command {
-	return app.addOfflineAction(&cobra.Command{
+	var isDiskLost bool
+	command := app.addOfflineAction(&cobra.Command{
 		Use: "reset", Short: "Set the saved state aside, so that the host joins under a new identity",
 		Long: "Set the saved state aside, so that the host joins under a new identity. Run it on a\n" +
 			"machine restored from a snapshot, before the daemon starts. Nothing is deleted.",
-	}, daemon.ResetState, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
+	}, func(options storage.Options) error {
+		options.IsDiskLost = isDiskLost
+		return daemon.ResetState(options)
+	}, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
+	command.Flags().BoolVar(&isDiskLost, "disk-lost", false, "declare that no boot will mount the data directory's missing disk again")
+	return command
 }
 
 // addOfflineAction makes command apply action to the directories of a stopped daemon.

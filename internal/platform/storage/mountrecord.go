@@ -17,11 +17,18 @@ import (
 // recordedCopy follows the path in a mount record, and identifies the copy of the state that is in use. It is zero if that is unknown.
 type recordedCopy struct {
 	stateID, markerBirth uint64
-	// firstSequence is location.FirstSequence of that copy.
+	// firstSequence precedes a local entry of that copy, so another copy that ends no later is outdated.
 	firstSequence uint64
+	// isPending means that the copy has had no local entry since it came into use. firstSequence is then its predecessor's.
+	isPending bool
 }
 
-const recordedCopyFormat = "\n%d %d %d"
+// isOtherCopy reports whether data is known to be another copy of the recorded state.
+func (r recordedCopy) isOtherCopy(data inspection) bool {
+	return r.stateID == data.contents.Header.StateID && r.markerBirth != 0 && r.markerBirth != data.marker.fileID.Birth
+}
+
+const recordedCopyFormat = "\n%d %d %d %t"
 
 func formatMountRecordPath(mountPoint string) string {
 	return filepath.Join(filepath.Dir(mountPoint), ".ringlet-mount-"+filepath.Base(mountPoint))
@@ -39,7 +46,7 @@ func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded
 	}
 	rest, isRecorded := strings.CutPrefix(string(content), resolvedPath)
 	if isRecorded && rest != "" {
-		if _, parseErr := fmt.Sscanf(rest, recordedCopyFormat, &recorded.stateID, &recorded.markerBirth, &recorded.firstSequence); parseErr != nil {
+		if _, parseErr := fmt.Sscanf(rest, recordedCopyFormat, &recorded.stateID, &recorded.markerBirth, &recorded.firstSequence, &recorded.isPending); parseErr != nil {
 			recorded, isRecorded = recordedCopy{}, false
 		}
 	}
@@ -48,7 +55,7 @@ func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded
 
 // checkMounted returns ErrUnmounted if this boot or an earlier one has saved the state on a disk that covered current.
 func (d *directories) checkMounted(current location) error {
-	if d.isUnmountAccepted {
+	if d.isUnmountAccepted && (d.location.isUncovered(current) || !d.location.isCoveredByTmpfs(current)) {
 		return nil
 	}
 	if d.location.isUncovered(current) {
@@ -72,7 +79,7 @@ func (d *directories) checkMountRecords(current location) error {
 			return err
 		} else if isRecorded && !filesystem.IsOtherDirectoryMounted(mountPoint) {
 			return fmt.Errorf("%w; mount a working disk at %s. If no boot will mount one there again, copy its files to %s and run `ringlet adopt-state`; "+
-				"or delete %s, and then run `ringlet reset` unless an older release has already adopted that copy",
+				"without those files, run `ringlet reset --disk-lost`. Only if an older release has already adopted that copy, delete %s",
 				ErrUnmounted, mountPoint, d.dataDirectory, formatMountRecordPath(mountPoint))
 		}
 	}
@@ -91,44 +98,71 @@ func (d *directories) isMountRecordable(current location) bool {
 		!current.IsTmpfs && !d.isOnParentFilesystem(current.MountPoint, current)
 }
 
+// readCurrentRecord returns the record of current's mount point, whether a disk or another directory is mounted there.
+func (d *directories) readCurrentRecord(current location) (recorded recordedCopy, isRecorded bool) {
+	if !current.IsTmpfs && slices.Contains(listRecordableMountPoints(current.ResolvedPath), current.MountPoint) {
+		recorded, isRecorded, _ = d.readMountRecord(current.MountPoint, current.ResolvedPath) // An unreadable record shows nothing.
+	}
+	return recorded, isRecorded
+}
+
 // checkRecordedCopy returns ErrUnmounted if the mount record shows that data, which is at current, was continued on another disk.
 func (d *directories) checkRecordedCopy(data inspection, current location) error {
-	if (data.cause != "" && data.cause != CauseStale) || !d.isMountRecordable(current) {
+	if data.cause != "" && data.cause != CauseStale {
 		return nil
 	}
-	recorded, _, _ := d.readMountRecord(current.MountPoint, current.ResolvedPath) // An unreadable record shows nothing.
-	isOtherCopy := recorded.stateID == data.contents.Header.StateID && recorded.markerBirth != data.marker.fileID.Birth
+	recorded, _ := d.readCurrentRecord(current)
 	// A copy with later entries was continued without an update of the record, as by an older release.
-	if recorded.markerBirth == 0 || !isOtherCopy || data.getAcknowledgedSequence() > recorded.firstSequence {
+	if !recorded.isOtherCopy(data) || data.getAcknowledgedSequence() > recorded.firstSequence {
 		return nil
 	}
 	return fmt.Errorf("%w; the disk at %s holds an earlier copy of the state, so mount the disk that replaced it. "+
-		"If that one is lost, delete %s, and then run `ringlet reset`", ErrUnmounted, current.MountPoint, formatMountRecordPath(current.MountPoint))
+		"If that one is lost, run `ringlet reset --disk-lost`; or, only if no container has started since the replacement and the host reaches its peers, "+
+		"keep this copy by deleting %s", ErrUnmounted, current.MountPoint, formatMountRecordPath(current.MountPoint))
 }
 
-// recordMount must precede the acknowledgement of a local entry of the state stateID at w.location.
+// checkCopiedFromRecordedDisk returns ErrUnmounted if a mount record shows that candidate was last written on another disk than the missing one.
+func (d *directories) checkCopiedFromRecordedDisk(candidate inspection, current location) error {
+	header := candidate.contents.Header
+	for _, mountPoint := range listRecordableMountPoints(current.ResolvedPath) {
+		recorded, _, _ := d.readMountRecord(mountPoint, current.ResolvedPath) // An unreadable record shows nothing.
+		if recorded.markerBirth != 0 && (recorded.stateID != header.StateID || recorded.markerBirth != header.Binding.MarkerBirth) {
+			return fmt.Errorf("cannot adopt the state in %s, which is no copy of the recorded disk: %w; mount that disk at %s or copy its files here, "+
+				"and repeat this command. If it is lost, run `ringlet reset --disk-lost`. Only if an older release has since replaced the disk or its state, delete %s",
+				d.dataDirectory, ErrUnmounted, mountPoint, formatMountRecordPath(mountPoint))
+		}
+	}
+	return nil
+}
+
+// recordMount names the copy of the state stateID at w.location in the mount record. That outdates no other copy.
 func (w *writer) recordMount(stateID uint64) {
-	if !w.isMountRecordable(w.location) {
+	recorded, isRecorded := w.readCurrentRecord(w.location)
+	w.isMountRecordPending = recorded.isPending
+	isNamed := isRecorded && recorded.stateID == stateID && recorded.markerBirth == w.marker.fileID.Birth
+	// A disk that the daemon has found while it ran may be temporary, so only its first local entry creates a record.
+	if isNamed || (!isRecorded && (len(w.previousFiles) > 0 || !w.isMountRecordable(w.location))) {
 		return
 	}
-	current := recordedCopy{stateID, w.marker.fileID.Birth, w.location.FirstSequence}
-	recorded, isRecorded, _ := w.readMountRecord(w.location.MountPoint, w.location.ResolvedPath)
-	if !isRecorded || (current.markerBirth != 0 && current.markerBirth != recorded.markerBirth) {
-		w.writeMountRecord(current)
+	if recorded.stateID != stateID {
+		recorded.firstSequence = 0
 	}
+	w.isMountRecordPending = true
+	w.writeMountRecord(recordedCopy{stateID, w.marker.fileID.Birth, recorded.firstSequence, true})
 }
 
-// clearRecordedCopy replaces recordMount while the previous disk stays usable. It keeps checkRecordedCopy from refusing the present one.
-func (w *writer) clearRecordedCopy() {
-	if recorded, isRecorded, _ := w.readMountRecord(w.location.MountPoint, w.location.ResolvedPath); isRecorded && w.location.FirstSequence <= recorded.firstSequence {
-		w.writeMountRecord(recordedCopy{})
+// completeMountRecord outdates the other copies. It must precede the acknowledgement of the first local entry at w.location.
+func (w *writer) completeMountRecord() {
+	w.isMountRecordPending = false
+	if _, isRecorded := w.readCurrentRecord(w.location); isRecorded || w.isMountRecordable(w.location) {
+		w.writeMountRecord(recordedCopy{w.log.header.StateID, w.marker.fileID.Birth, w.marker.sequence, false})
 	}
 }
 
 // writeMountRecord only logs a failure, because the daemon may lack write access beside the mount point.
 func (d *directories) writeMountRecord(recorded recordedCopy) {
 	path := formatMountRecordPath(d.location.MountPoint)
-	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence)
+	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence, recorded.isPending)
 	if err := d.writeFile(filepath.Dir(path), filepath.Base(path), content); err != nil {
 		d.logger.Info("cannot record the mount point, so a boot without the mount will not wait for it", "mount_point", d.location.MountPoint, "error", err)
 	}

@@ -14,18 +14,18 @@ var ErrAmbiguousAdoption = errors.New("nothing was changed, because the data dir
 
 // Reset archives the state and removes the mirror, so that the next Open
 // reports Fresh. It fails with ErrLocked while the daemon runs, and with
-// ErrUnmounted while a recorded disk, whose state it would miss, is not mounted.
+// ErrUnmounted while a recorded disk, whose state it would miss, is not mounted, unless Options.IsDiskLost.
 func Reset(options Options) error {
 	return runOffline(options, func(w *writer) error {
 		directory, err := w.readLocation()
-		if err == nil {
+		if err == nil && !options.IsDiskLost {
 			err = w.checkMountRecords(directory)
 		}
 		if err != nil {
 			return err
 		}
 		data, _ := w.inspectState(w.dataDirectory) // An unreadable state can be reset.
-		if err := w.checkRecordedCopy(data, directory); err != nil {
+		if err := w.checkRecordedCopy(data, directory); err != nil && !options.IsDiskLost {
 			return err
 		}
 		if _, err := w.abandonState(causeReplaced, "the operator reset the state"); err != nil {
@@ -202,6 +202,9 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 		return fmt.Errorf("cannot adopt the state in %s: %s", w.dataDirectory, candidate.reason)
 	}
 	current, err := w.readLocation()
+	if err == nil && w.isUnmountAccepted {
+		err = w.checkCopiedFromRecordedDisk(candidate, current)
+	}
 	if err != nil {
 		return err
 	}

@@ -143,10 +143,16 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if mirror != nil && (hasOtherState || data.cause == CauseMissing || (!isOwnMirror && data.contents.State.Sequence < mirror.State.Sequence)) {
 		unusedMirror = mirror
 	}
+	recorded, _ := w.readCurrentRecord(current)
 	recovered, err = w.recoverWithoutMirror(data, unusedMirror)
 	hasDisplacedCopy := isOwnMirror && hasOtherState && recovered.contents.Header.StateID == mirror.Header.StateID
-	if hasDisplacedCopy && err == nil && recovered.writeError == nil {
+	switch {
+	case err != nil || recovered.writeError != nil:
+	case hasDisplacedCopy:
 		w.raiseSequence(&recovered, mirror.State.Sequence+displacementSequenceGap)
+	case data.cause == "" && recorded.isPending && recorded.isOtherCopy(data):
+		// The recorded copy can have more replicated entries than this one.
+		w.raiseSequence(&recovered, data.contents.State.Sequence+displacementSequenceGap)
 	}
 	return recovered, err
 }

@@ -47,6 +47,8 @@ type Options struct {
 	IsAllocationEntry func(kind uint8) bool
 	// ArchiveName selects the subdirectory whose state AdoptState brings back. It may be empty.
 	ArchiveName string
+	// IsDiskLost tells Reset that no boot will mount the recorded disk again.
+	IsDiskLost bool
 
 	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
 	// they copy the files thousands of times.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // replaceDisk returns a host that runs on a new disk, and has saved nothing there yet.
@@ -88,4 +89,69 @@ func TestBindMountOfAnotherDirectoryReplacesTheRecordedDisk(t *testing.T) {
 	disk.mountDisk()
 	host.openStore(Fresh)
 	host.requireSurvivesReboot()
+}
+
+func TestReplacementCanBeUndoneUntilTheNewDiskHasAnEntry(t *testing.T) {
+	host, previous, current := replaceDisk(t, true)
+	host.rebootMachine()
+	current.unmountDisk()
+	previous.mountDisk()
+	require.NoError(t, AdoptState(host.options))
+	host.openStore(IntactWithoutMirror)
+
+	host.saveEntries(1)
+	host.rebootMachine()
+	previous.unmountDisk()
+	current.mountDisk()
+	host.requireOpenNeedsDisk(previous)
+}
+
+func TestReplacementByOrOfABindMountIsRecorded(t *testing.T) {
+	for bindIndex, name := range []string{"previous", "current"} {
+		t.Run(name, func(t *testing.T) {
+			host := &testHost{t: t, options: createOptions(t)}
+			disks := []removableDisk{createRemovableDisk(t, host.options.DataDirectory), createRemovableDisk(t, host.options.DataDirectory)}
+			disks[bindIndex].source = t.TempDir()
+			disks[0].mountDisk()
+			host.openStore(Fresh)
+			host.saveEntries(1)
+			killStore(host.store)
+			disks[1].mountDisk()
+			host.openStore(RestoredFromMirror)
+			host.saveEntries(1)
+			host.rebootMachine()
+			disks[1].unmountDisk()
+			host.requireOpenNeedsDisk(disks[1])
+		})
+	}
+}
+
+func TestAdoptionRefusesACoveringTmpfs(t *testing.T) {
+	host, disk := rebootWithoutDisk(t, "")
+	disk.mountDisk()
+	host.openStore(IntactWithoutMirror)
+	killStore(host.store)
+	require.NoError(t, unix.Mount("tmpfs", disk.mountPoint, "tmpfs", 0, ""))
+	defer disk.unmountDisk()
+	require.ErrorIs(t, AdoptState(host.options), ErrUnmounted)
+}
+
+func TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse(t *testing.T) {
+	host, previous, temporary := replaceDisk(t, true)
+	killStore(host.store)
+	host.options.IsReplicatedEntry = func(uint8) bool { return true }
+	host.openStore(Intact)
+	for range 3 {
+		require.NoError(t, host.store.Sync(host.store.Append(1, nil)))
+	}
+	host.options.IsReplicatedEntry = nil
+	host.rebootMachine()
+	temporary.unmountDisk()
+	previous.mountDisk()
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	host.rebootMachine()
+	previous.unmountDisk()
+	temporary.mountDisk()
+	host.requireOpenNeedsDisk(previous)
 }

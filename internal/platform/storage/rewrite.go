@@ -205,7 +205,7 @@ func (w *writer) replaceStateFile(log *logFile) error {
 
 // supersedePreviousFiles must precede the acknowledgement of entries.
 func (w *writer) supersedePreviousFiles(entries []byte) {
-	if len(w.previousFiles) == 0 {
+	if len(w.previousFiles) == 0 && !w.isMountRecordPending {
 		return
 	}
 	areReplicated := w.isReplicatedEntry != nil
@@ -216,7 +216,7 @@ func (w *writer) supersedePreviousFiles(entries []byte) {
 	if len(entries) == 0 || (areReplicated && err == nil) {
 		return
 	}
-	w.recordMount(w.log.header.StateID)
+	w.completeMountRecord()
 	for _, file := range w.previousFiles {
 		w.closeSuperseded(file, w.log.header.StateID)
 	}

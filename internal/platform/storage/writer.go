@@ -22,6 +22,8 @@ type writer struct {
 	mirror *mirrorFile
 	// previousFiles are this state's files on other filesystems that lack only replicated entries.
 	previousFiles []filesystem.File
+	// isMountRecordPending is recordedCopy.isPending of the mount record.
+	isMountRecordPending bool
 	// displaced is the result of Store.Displaced.
 	displaced chan struct{}
 
@@ -140,11 +142,7 @@ func (w *writer) rewriteMirror(state stateFrames) error {
 			return err
 		}
 	}
-	if len(w.previousFiles) == 0 {
-		w.recordMount(state.id)
-	} else {
-		w.clearRecordedCopy()
-	}
+	w.recordMount(state.id)
 	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
 }
 
