@@ -46,7 +46,7 @@ func (s *slowSyncs) addNotice(overview *api.Overview, dataDirectory string) {
 }
 
 // errOverloaded is the error of a sync that missed its deadline while the disk was mostly idle.
-var errOverloaded = api.NewError(api.NotReady, "the daemon was paused or short of CPU time until the request's deadline; check the host's load and retry")
+var errOverloaded = api.NewError(api.NotReady, "the daemon was paused or short of CPU time until the request's deadline, and a release may still take effect; check the host's load and retry")
 
 // syncRequest is Store.SyncBefore for a local request. It records a delay that the disk caused.
 func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {

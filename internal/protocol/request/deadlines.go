@@ -53,3 +53,16 @@ func (c *allocationCall) retryAfterPause(allocation allocator.Allocation) bool {
 	c.path.awaitVerification(c.arrival, c.checkNamespace)
 	return true
 }
+
+// syncAcrossPauses is syncResult for a change that is not rolled back. After a pause of the host, it waits again for the time that it had left.
+func (p *Path) syncAcrossPauses(caller Caller, deadlines callDeadlines, sequence uint64, resultErr error, done func(error)) {
+	p.syncResult(sequence, resultErr, deadlines.syncDeadline, func(err error) {
+		if err != nil && resultErr == nil {
+			if remaining := p.computeDeadlines(caller); remaining.totalPausedTime != deadlines.totalPausedTime {
+				p.syncAcrossPauses(caller, remaining, sequence, nil, done)
+				return
+			}
+		}
+		done(err)
+	})
+}

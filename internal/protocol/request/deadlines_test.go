@@ -138,3 +138,23 @@ func TestAVerificationTimeoutUsesThePublishedState(t *testing.T) {
 	f.endAllSyncs()
 	require.Equal(t, newSuccess("existing"), served)
 }
+
+func TestAReleaseAfterAPauseGetsTheRemainingTimeOnce(t *testing.T) {
+	for _, expected := range []error{nil, errDisk} {
+		f := newFixture(t)
+		f.startPut("web")
+		f.endAllSyncs()
+		origin := &timedCaller{fixture: f, arrival: f.Now()}
+		outcome := f.startRelease("web", origin)
+		origin.pausedTime = 10 * time.Second
+		origin.arrival += origin.pausedTime
+		f.cluster.RunFor(origin.pausedTime + request.Timeout/4)
+		f.endSync(errDisk)
+		require.Len(t, f.syncs, 1)
+		require.Equal(t, origin.arrival+request.Timeout, f.syncs[0].deadline)
+		f.endSync(expected)
+		require.Empty(t, f.syncs)
+		require.True(t, outcome.IsDone)
+		require.Equal(t, expected, outcome.Err)
+	}
+}

@@ -87,9 +87,9 @@ func (p *Path) Commit(change func(*allocator.Allocator) (sequence uint64, err er
 }
 
 func (p *Path) commitForCaller(caller Caller, change func(*allocator.Allocator) (sequence uint64, err error), done func(error)) {
-	deadline := p.computeDeadlines(caller).syncDeadline
+	deadlines := p.computeDeadlines(caller)
 	sequence, err := change(p.node.Allocator)
-	p.syncResult(sequence, err, deadline, done)
+	p.syncAcrossPauses(caller, deadlines, sequence, err, done)
 }
 
 // awaitVerification delays a request after a reboot. The allocator answers a
