@@ -177,6 +177,10 @@ func (d *Daemon) replaceInstance() error {
 	var route seedRoute
 	if previous := d.current.Load(); previous != nil {
 		route = previous.nextSeedRoute
+		// A request that still runs on previous would update the file after the next instance has read it.
+		if err := os.RemoveAll(d.config.getSavedBootsPath()); err != nil {
+			return err
+		}
 	}
 	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys, route)
 	if err == nil {

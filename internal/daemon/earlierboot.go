@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -23,6 +25,7 @@ func (i *instance) markEarlierBoot(progress verification.Progress) {
 		return
 	}
 	i.restoreBoots()
+	defer i.saveBoots()
 	path, bootID := filepath.Join(i.config.Storage.DataDirectory, lastBootFileName), i.config.Storage.Machine.BootID
 	if recorded, err := os.ReadFile(path); err == nil && string(recorded) == bootID {
 		return
@@ -41,12 +44,15 @@ func (i *instance) markEarlierBoot(progress verification.Progress) {
 	})
 }
 
-// savedBoots passes the boots of the allocations from a daemon that stops to the next, at cluster version 1.
+// savedBoots passes the boots of the allocations from one daemon to the next, at cluster version 1.
+// The file holds a series of them: one with Boots, and then its updates.
 type savedBoots struct {
 	// MirrorID changes at every start, also at that of an older release.
-	MirrorID filesystem.FileID `json:"mirror_id"`
+	MirrorID filesystem.FileID `json:"mirror_id,omitzero"`
 	// Boots holds the CNI allocations that no request has repeated since the reboot.
-	Boots map[string]allocator.Boot `json:"boots"`
+	Boots map[string]allocator.Boot `json:"boots,omitempty"`
+	// RequestedID is to be removed from Boots.
+	RequestedID string `json:"requested_id,omitempty"`
 }
 
 func (c *Config) getSavedBootsPath() string {
@@ -55,8 +61,29 @@ func (c *Config) getSavedBootsPath() string {
 
 func (c *Config) readSavedBoots() (saved savedBoots, isFound bool) {
 	encoded, err := os.ReadFile(c.getSavedBootsPath())
-	isFound = err == nil && json.Unmarshal(encoded, &saved) == nil
-	return saved, isFound
+	for decoder := json.NewDecoder(bytes.NewReader(encoded)); err == nil && decoder.More(); {
+		err = decoder.Decode(&saved)
+		delete(saved.Boots, saved.RequestedID)
+	}
+	return saved, err == nil
+}
+
+// writeSavedBoots opens the file with openFlags. After a failure it removes the file, which only keeps leaks until the next reboot.
+func (i *instance) writeSavedBoots(saved savedBoots, openFlags int) {
+	file, err := os.OpenFile(i.config.getSavedBootsPath(), os.O_WRONLY|openFlags, 0o600)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(file).Encode(saved), file.Close())
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		i.logger.Warn("cannot record which allocations precede the reboot", "error", errors.Join(err, os.Remove(i.config.getSavedBootsPath())))
+	}
+}
+
+// updateSavedMirrorID follows a snapshot, which replaces the mirror's file.
+func (i *instance) updateSavedMirrorID() {
+	if mirrorID, err := storage.ReadMirrorID(i.config.Storage.RuntimeDirectory); err == nil {
+		i.writeSavedBoots(savedBoots{MirrorID: mirrorID}, os.O_APPEND)
+	}
 }
 
 // removeOutdatedBoots must precede storage.Open.
@@ -76,12 +103,12 @@ func (i *instance) restoreBoots() {
 	}
 }
 
-// saveBoots must follow the last request. A failure only keeps leaks until the next reboot.
+// saveBoots writes the file, and updates it before the reply to each later request. No request may be running.
 func (i *instance) saveBoots() {
 	saved := savedBoots{Boots: map[string]allocator.Boot{}}
 	allocations, _ := i.node.Allocator.ListAllocations()
 	for _, allocation := range allocations {
-		if allocation.Kind == allocator.KindCNI && allocation.Boot != i.config.getBoot() {
+		if allocation.Kind == allocator.KindCNI && allocation.Boot != 0 && allocation.Boot != i.config.getBoot() {
 			saved.Boots[allocation.ID] = allocation.Boot
 		}
 	}
@@ -89,11 +116,14 @@ func (i *instance) saveBoots() {
 		return
 	}
 	var err error
-	if saved.MirrorID, err = storage.ReadMirrorID(i.config.Storage.RuntimeDirectory); err == nil {
-		encoded, _ := json.Marshal(saved) // Strings and numbers always encode.
-		err = os.WriteFile(i.config.getSavedBootsPath(), encoded, 0o600)
+	if saved.MirrorID, err = storage.ReadMirrorID(i.config.Storage.RuntimeDirectory); err != nil {
+		return
 	}
-	if err != nil {
-		i.logger.Warn("cannot record which allocations precede the reboot", "error", err)
-	}
+	i.writeSavedBoots(saved, os.O_CREATE|os.O_TRUNC)
+	i.node.Allocator.SetRequestObserver(func(id string) {
+		if _, isListed := saved.Boots[id]; isListed {
+			delete(saved.Boots, id)
+			i.writeSavedBoots(savedBoots{RequestedID: id}, os.O_APPEND)
+		}
+	})
 }

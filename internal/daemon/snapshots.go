@@ -36,6 +36,7 @@ func (i *instance) saveSnapshot() error {
 	})
 	select {
 	case snapshot := <-captured:
+		defer i.updateSavedMirrorID()
 		return snapshot.Commit()
 	case <-i.loop.Stopped():
 		return errInstanceStopped

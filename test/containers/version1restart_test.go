@@ -59,3 +59,22 @@ func TestBootsThatWereSavedBeforeAnotherDaemonRanAreIgnored(t *testing.T) {
 		require.Contains(t, host.listAllocations(), returnedID)
 	})
 }
+
+func TestKillAtClusterVersion1KeepsTheBootOfEachAllocation(t *testing.T) {
+	for name, releasesFirst := range map[string]bool{"repeated": false, "recreated": true} {
+		t.Run(name, func(t *testing.T) {
+			runIsolated(t, nil, func() {
+				host := rebootAtClusterVersion1(t)
+				if releasesFirst {
+					host.runRinglet("release", returnedID)
+				}
+				host.runRinglet("allocate", returnedID)
+				host.stopWithSignal(syscall.SIGKILL)
+				host.restartDaemon()
+				waitUntil(t, "the allocation is collected", func() bool { return host.listAllocations()[vanishedID] == "" })
+				host.awaitCollections()
+				require.Contains(t, host.listAllocations(), returnedID)
+			})
+		})
+	}
+}

@@ -104,6 +104,8 @@ type Allocator struct {
 	gated           gatedSet
 	boot            Boot
 	savesAttributes bool
+	// observeRequest is the argument of SetRequestObserver.
+	observeRequest func(id string)
 }
 
 // New returns a Closed allocator without addresses. A released address is not
@@ -322,5 +324,8 @@ func (a *Allocator) markRequested(allocation *Allocation) Allocation {
 	a.gated.unrequested.Remove(allocation.Offset)
 	allocation.Revision = a.lastRevision.Add(1)
 	allocation.RequestedAt = a.loop.Now()
+	if a.observeRequest != nil {
+		a.observeRequest(allocation.ID)
+	}
 	return *allocation
 }

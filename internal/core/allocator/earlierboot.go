@@ -10,3 +10,10 @@ func (a *Allocator) RestoreBoots(boots map[string]Boot) {
 		}
 	}
 }
+
+// SetRequestObserver calls observe, with the allocator locked, before any new or repeated allocation is returned.
+func (a *Allocator) SetRequestObserver(observe func(id string)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.observeRequest = observe
+}

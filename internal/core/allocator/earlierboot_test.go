@@ -9,7 +9,7 @@ import (
 )
 
 // Collection frees a CNI allocation of an earlier boot. At cluster version 1, only the first
-// start of a boot marks the restored allocations as earlier, so this is a later start after a kill.
+// start of a boot marks the restored allocations as earlier, so this is a later one that follows an older release.
 func TestVersion1RestartRemembersTheBootOfAnAllocation(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
 	f.SetBoot(1)
