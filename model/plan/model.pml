@@ -4,6 +4,8 @@
  * address and one usable address. A file in ../configurations sets:
  *
  *   IS_UPGRADED     1: the cluster was founded at version 1, so no domain decides yet.
+ *   SHARER_SET      Optional: the hosts that have the usable address on their own interfaces, as an old gateway.
+ *                   Its first owner has allocated it, the reservation is a shared one, and no block is added.
  *
  * ../closure/plan.go models the loss of the deciding domain.
  */
@@ -13,11 +15,12 @@
 /* Violations. */
 mtype = {
   two_tables,         /* Two hosts map one offset to different blocks, or name different deciding domains. */
-  reserved_allocated  /* A host allocates the address after `reserve` has succeeded. */
+  reserved_allocated, /* A host allocates the address after `reserve` has succeeded. */
+  shared_allocated    /* A container gets the address of a host's interface, although it was reserved in time. */
 };
 
 /* Events whose reachability shows that a configuration exercises the protocol. */
-mtype = { grown_twice, reservation_confirmed };
+mtype = { grown_twice, reservation_confirmed, sharer_gave_address, reserved_too_late };
 
 /* Rules. */
 mtype = {
@@ -25,8 +28,14 @@ mtype = {
   select_by_takeover,      /* A domain selects itself only in the round that takes over the network address. */
   plan_precedes_frames,    /* A host sends its plan before any other frame. */
   confirm_with_owner,      /* `reserve` succeeds only when the address's owner has the reservation, */
-  confirm_with_voters      /* and so have the voters of the owner's domain. */
+  confirm_with_voters,     /* and so have the voters of the owner's domain. */
+  shared_refuses_request,  /* Unlike a static reservation, a shared one refuses a request that names the address. */
+  pass_needs_reservation   /* An owner that leaves gives its interface's address away only if it has the reservation. */
 };
+
+#ifndef SHARER_SET
+#define SHARER_SET 0
+#endif
 
 #define HOST_COUNT 3
 #define PLAN_LIMIT 3
@@ -40,7 +49,12 @@ bool has_reservation[PLAN_LIMIT + 1];
 byte host_plan[HOST_COUNT], voter_plan[3];
 byte network_address_owner, address_owner = 1;
 bool is_reservation_confirmed, is_taken_over;
+byte sharer_set = SHARER_SET;
+/* is_unprotected: the owner has stopped protecting a shared address before the reservation could, as in N187. */
+bool is_allocated = (SHARER_SET != 0), is_unprotected;
 
+#define IS_HELD (is_allocated || CONTAINS(sharer_set, address_owner))
+#define MAY_GIVE_ADDRESS (!is_allocated && (!CONTAINS(sharer_set, host) || has_reservation[host_plan[host]] || !IS_ENFORCED(pass_needs_reservation)))
 #define IS_PREFIX(first, second) ((first) == 0 || (first) == (second) || (first) == (second) / 3 || (first) == (second) / 9)
 #define AGREE(first, second) ((IS_PREFIX(table_of[first], table_of[second]) || IS_PREFIX(table_of[second], table_of[first])) && \
   (domain_of[first] == domain_of[second] || domain_of[first] == 0 || domain_of[second] == 0))
@@ -69,8 +83,8 @@ inline run_round() {
      (domain_of[voter_plan[domain]] == domain || !IS_ENFORCED(one_deciding_domain)) ->
     copy_plan();
     if
-    :: table_of[plan_count] = 3 * table_of[plan_count] + 1
-    :: table_of[plan_count] = 3 * table_of[plan_count] + 2
+    :: SHARER_SET == 0 -> table_of[plan_count] = 3 * table_of[plan_count] + 1
+    :: SHARER_SET == 0 -> table_of[plan_count] = 3 * table_of[plan_count] + 2
     :: has_reservation[plan_count] = true
     fi;
     WHEN(table_of[plan_count] >= 3) report_event(grown_twice) END_WHEN
@@ -83,7 +97,8 @@ inline send_frame() {
   WHEN(IS_ENFORCED(plan_precedes_frames)) RAISE(host_plan[peer], host_plan[host]) END_WHEN;
   if
   :: network_address_owner == host -> network_address_owner = peer
-  :: address_owner == host ->
+  :: address_owner == host && MAY_GIVE_ADDRESS ->
+    WHEN(CONTAINS(sharer_set, host) && peer != host) report_event(sharer_gave_address) END_WHEN;
     address_owner = peer;
     /* Another domain takes the address over only if its checkpoint has this export. */
     WHEN(DOMAIN_OF(peer) != domain) RAISE(voter_plan[DOMAIN_OF(peer)], host_plan[peer]) END_WHEN
@@ -107,6 +122,8 @@ active proctype cluster() {
     /* The address's owner is destroyed, and a round of its domain takes the address over. */
     :: address_owner != host && DOMAIN_OF(address_owner) == domain && !is_taken_over ->
       is_taken_over = true;
+      is_allocated = false;
+      is_unprotected = is_unprotected || (sharer_set != 0 && !is_reservation_confirmed);
       RAISE(voter_plan[domain], host_plan[host]);
       host_plan[host] = voter_plan[domain];
       address_owner = host
@@ -114,6 +131,14 @@ active proctype cluster() {
        (has_reservation[voter_plan[DOMAIN_OF(address_owner)]] || !IS_ENFORCED(confirm_with_voters)) ->
       is_reservation_confirmed = true;
       report_event(reservation_confirmed)
+    /* The importer releases the address, or a host removes it from its interface. */
+    :: host != address_owner -> REMOVE(sharer_set, host)
+    :: host == address_owner && IS_HELD ->
+      if :: is_allocated = false :: REMOVE(sharer_set, host) fi;
+      is_unprotected = is_unprotected || (!IS_HELD && !has_reservation[host_plan[host]])
+    /* A request names the address. */
+    :: sharer_set != 0 && !IS_HELD && (!has_reservation[host_plan[address_owner]] || !IS_ENFORCED(shared_refuses_request)) ->
+      if :: is_unprotected -> report_event(reserved_too_late) :: else -> report_violation(shared_allocated) fi
     fi;
     WHEN(!AGREE(host_plan[0], host_plan[1]) || !AGREE(host_plan[0], host_plan[2]) || !AGREE(host_plan[1], host_plan[2]))
       report_violation(two_tables)
