@@ -24,6 +24,8 @@ type Block struct {
 type Reservation struct {
 	CIDR     netip.Prefix `json:"cidr"`
 	IsStatic bool         `json:"static,omitempty"`
+	// IsShared, which only a reply can have, means that no request gets the address, because several hosts had it on their interfaces.
+	IsShared bool `json:"shared,omitempty"`
 }
 
 // PlanChange is the body of PlanChangePath. Exactly one of its first four fields is set.

@@ -126,7 +126,9 @@ func printReservations(text *printer, plan api.Plan) {
 	text.printRow("CIDR", "ALLOCATED")
 	for _, reservation := range plan.Reservations {
 		policy := "never"
-		if reservation.IsStatic {
+		if reservation.IsShared {
+			policy = "never (shared by hosts)"
+		} else if reservation.IsStatic {
 			policy = "on request"
 		}
 		text.printRow(reservation.CIDR, policy)

@@ -19,6 +19,9 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 func convertPlanChange(request api.PlanChange) (change block.Change, err error) {
 	change = block.Change{IPv6Prefix: request.IPv6Prefix, Unreserved: request.Unreserved}
 	if request.Reserved != nil {
+		if request.Reserved.IsShared {
+			return change, errors.New("a request cannot set the field `shared` of `reserve`")
+		}
 		change.Reserved = &block.Reservation{Prefix: request.Reserved.CIDR, IsStatic: request.Reserved.IsStatic}
 	}
 	if request.AddedBlock != nil {

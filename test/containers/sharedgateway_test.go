@@ -18,7 +18,8 @@ func TestSharedGatewayIsReservedUntilNoInterfaceHasIt(t *testing.T) {
 		waitUntil(t, "the address is reserved", func() bool { return strings.Contains(remote.runRinglet("reservations"), address+"/32") })
 		waitForSuccess(t, local.formatCommand("check")...)
 		remote.runRinglet("release", "interface/"+address)
-		require.Contains(t, remote.runRinglet("reservations"), "on request")
+		require.Regexp(t, `"static": ?true`, remote.runRinglet("reservations", "--json"))
+		require.Contains(t, remote.runRinglet("reservations"), "never (shared by hosts)")
 		remote.failRinglet("allocate", "web", "--address", address)
 		// The block is a /29, so these requests exhaust it.
 		for index := range 8 {

@@ -50,7 +50,7 @@ func (n *Node) followSharedOwners() {
 // with its owner, whose successor may lack the address. The gate repeats the claim.
 // The reservation is static, and so keeps the route, because the address may be a virtual IP that has moved here.
 func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
-	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !n.Gate.ListSharedOffsets().Contains(offset) {
+	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !holder.IsHostInterface() || !n.Gate.ListSharedOffsets().Contains(offset) {
 		return
 	}
 	address := n.Replica.Plan().ToAddress(offset)
@@ -65,10 +65,22 @@ func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
 	})
 }
 
+// listProtectedAfterLeave returns the shared offsets that need no gate on this host. Without IsShared, a reservation
+// lets a request name the address, and may be that of a virtual IP which no other host would claim back.
+func (n *Node) listProtectedAfterLeave() *block.Set {
+	offsets := n.Gate.ListSharedOffsets()
+	for _, offset := range offsets.ToArray() {
+		if reservation, _ := n.Allocator.Plan().LookupReservation(offset); !reservation.IsShared && n.Allocator.CountOwned(block.NewSpan(offset, offset+1)) > 0 {
+			offsets.Remove(offset)
+		}
+	}
+	return offsets
+}
+
 // drainSpace gives all of the host's space away, including the shared addresses, which are gated.
 func (n *Node) drainSpace(done func(error)) {
 	owned := block.NewSet()
-	for _, offset := range n.Gate.ListSharedOffsets().ToArray() {
+	for _, offset := range n.listProtectedAfterLeave().ToArray() {
 		if n.Allocator.CountOwned(block.NewSpan(offset, offset+1)) > 0 {
 			owned.Add(offset)
 		}

@@ -21,7 +21,7 @@ func DescribePlan(state *replica.Replica) api.Plan {
 		result.Blocks = append(result.Blocks, described)
 	}
 	for _, reservation := range plan.Reservations {
-		result.Reservations = append(result.Reservations, api.Reservation{CIDR: reservation.Prefix, IsStatic: reservation.IsStatic})
+		result.Reservations = append(result.Reservations, api.Reservation{CIDR: reservation.Prefix, IsStatic: reservation.IsStatic, IsShared: reservation.IsShared})
 	}
 	return result
 }

@@ -6,6 +6,8 @@ var planningTests = Test{"internal/protocol/planning", "."}
 
 // planMutations remove the rules of the address plan.
 var planMutations = []Mutation{
+	removeTestedRule("leave-frees-virtual-ip", Test{"internal/testing/simulator/scenario", "TestHostCannotLeaveWithAReservedVirtualIP"},
+		Edit{"protocol/node/gate.go", "!reservation.IsShared &&", "!reservation.IsStatic &&"}),
 	removeTestedRule("request-gets-shared-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGateway"},
 		Edit{"core/allocator/pin.go", "reservation.IsShared &&", "false &&"}),
 	removeTestedRule("unreserve-frees-shared-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve"},

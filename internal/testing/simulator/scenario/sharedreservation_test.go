@@ -1,0 +1,105 @@
+package scenario
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+func (s *script) startMigratedHosts() []*host {
+	hosts := s.AddHosts("a", 3)
+	s.RunFor(time.Second)
+	hosts[0].Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { s.NoError(err) })
+	s.RunFor(time.Minute)
+	for _, member := range hosts {
+		member.HasImported = true
+	}
+	s.NoError(hosts[0].FinishImport().Wait().Err)
+	s.RunFor(time.Minute)
+	return hosts
+}
+
+// reserveVirtualIP returns an address with an operator's static reservation, which holders have on their own interfaces.
+func (s *script) reserveVirtualIP(holders ...*host) block.Offset {
+	const offset = 20
+	prefix := netip.PrefixFrom(holders[0].Node.Replica.Plan().ToAddress(offset), 32)
+	s.NoError(holders[0].ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}).Wait().Err)
+	for _, holder := range holders {
+		holder.Kernel.HostAddresses.Add(offset)
+		s.RunFor(5 * time.Minute)
+	}
+	return offset
+}
+
+func TestHostCannotLeaveWithAReservedVirtualIP(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		offset := s.reserveVirtualIP(hosts[1])
+		s.ErrorIs(hosts[1].Leave().Wait().Err, node.ErrHasAllocations)
+		s.Error(hosts[0].Claim(offset).Wait().Err)
+	})
+}
+
+func TestVirtualIPThatTwoHostsHadCanBeRequestedAfterwards(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		offset := s.reserveVirtualIP(hosts[1], hosts[2])
+		hosts[1].Kernel.HostAddresses.Remove(offset)
+		hosts[2].Kernel.HostAddresses.Remove(offset)
+		s.RunFor(5 * time.Minute)
+		s.NoError(hosts[0].Claim(offset).Wait().Err)
+	})
+}
+
+func TestOwnerOfASharedGatewayLeavesBelowClusterVersion4(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Minute)
+		hosts[2].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		knownbug.ExpectFailure(t, "N292", hosts[1].Leave().Wait().Err)
+	})
+}
+
+func TestNoRequestGetsAReservedGatewayWhileItsOwnersChange(t *testing.T) {
+	runScript(t, simulator.Options{CIDR: "10.32.0.0/25"}, func(s *script) {
+		hosts := s.AddHosts("a", 8)
+		s.Bootstrap()
+		keeper := hosts[0]
+		gateway := s.shareAddress("interface", hosts[1], keeper)
+		for _, sharer := range hosts[1:4] {
+			sharer.Kernel.HostAddresses.Add(gateway)
+		}
+		requestGateway := func(duration time.Duration) {
+			for end := s.Now() + duration; s.Now() < end; s.RunFor(time.Duration(1+s.Random.IntN(200)) * time.Millisecond) {
+				serving := s.FilterHosts((*host).IsServing)
+				s.Error(serving[s.Random.IntN(len(serving))].Claim(gateway).Wait().Err)
+			}
+		}
+		// A host whose daemon is stopped cannot claim the address, so only the reservation protects it.
+		keeper.Crash()
+		hosts[1].ReleaseAll()
+		for range 4 {
+			requestGateway(2 * time.Minute)
+			owner := s.FindHost(s.FilterHosts((*host).IsServing)[0].Node.Replica.Ring().Lookup(gateway).Owner.Node)
+			if s.Random.IntN(2) == 0 {
+				owner.Reboot()
+				requestGateway(time.Minute)
+			}
+			leave := owner.Leave()
+			requestGateway(10 * time.Second)
+			s.NoError(leave.Wait().Err)
+		}
+	})
+}
