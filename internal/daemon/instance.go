@@ -143,7 +143,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.node = node.New(node.Config{
-		Scanner: scanner, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(), RestoredSequence: i.store.GetDurableSequence(),
+		Scanner: scanner, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,

@@ -113,8 +113,6 @@ const (
 	KindStorageFailure  Kind = 0x90
 	KindUnsyncedRequest Kind = 0x91
 	KindUnsyncedAnswer  Kind = 0x92
-	KindRefusal         Kind = 0x93
-	KindRefusalReturn   Kind = 0x94
 )
 
 // IsLiveness reports whether k says only that a host runs, as kinds 0x90 to 0x9f do. They depend

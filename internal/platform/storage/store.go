@@ -235,6 +235,3 @@ func (s *Store) shutDown(finish func() error) error {
 	}
 	return err
 }
-
-// GetDurableSequence returns the sequence number of the last synced entry.
-func (s *Store) GetDurableSequence() uint64 { return s.durableSequence.Load() }

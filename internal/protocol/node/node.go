@@ -56,8 +56,6 @@ type Config struct {
 	// ReadNetwork may be nil.
 	ReadNetwork overlap.Reader
 	Boot        allocator.Boot
-	// RestoredSequence is that of the last restored log entry.
-	RestoredSequence uint64
 	// ClusterID, if not zero, is the only cluster that the host joins. It then never founds one.
 	ClusterID replica.ClusterID
 	// InitListenDuration replaces bootstrap.DefaultListenDuration if it is not zero.
@@ -196,7 +194,6 @@ func (n *Node) Start(progress verification.Progress) error {
 		n.Membership.RecordReboot()
 	}
 	self := n.Peer()
-	n.startRefusals()
 	n.startGate()
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
 	n.Replica.Subscribe(func(change replica.Change) {

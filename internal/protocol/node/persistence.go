@@ -25,8 +25,6 @@ type storedNode struct {
 	ProvisionalBoot allocator.Boot `cbor:"4,keyasint,omitempty"`
 	// ConfirmedBoot is the last boot in which the state was confirmed.
 	ConfirmedBoot allocator.Boot `cbor:"5,keyasint,omitempty"`
-	// Process is the incarnation of the last process that has written the log.
-	Process uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Restore replays one log entry. It does not retain payload.

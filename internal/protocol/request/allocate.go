@@ -202,12 +202,7 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 		c.done(Result{allocation, c.hasWaited}, nil)
 	case rollbackSequence != 0:
 		// The allocation may become durable, so a crash would leak it unless its rollback does too.
-		c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(syncErr error) {
-			if syncErr != nil {
-				c.path.node.ReportRefusal(c.ID, rollbackSequence)
-			}
-			c.done(Result{HasWaited: c.hasWaited}, err)
-		})
+		c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) { c.done(Result{HasWaited: c.hasWaited}, err) })
 	default:
 		c.done(Result{HasWaited: c.hasWaited}, err)
 	}
