@@ -12,8 +12,10 @@ It was a known limit, recorded in the documents by the models that wrote the cod
 
 ## The other parts
 
-At cluster version 1, a restart within an hour of a reboot kept that boot's leaks until the next reboot. That log cannot record a boot, because the first release must open it. A daemon that stops now lists the allocations of earlier boots in the runtime directory, and the next start consumes the list (`TestRestartAtClusterVersion1KeepsTheBootOfEachAllocation`). The list names the mirror's file, so it is void once any other daemon has run (`TestBootsThatWereSavedBeforeAnotherDaemonRanAreIgnored`).
+At cluster version 1, a restart within an hour of a reboot kept that boot's leaks until the next reboot. That log cannot record a boot, because the first release must open it. A daemon now lists the allocations of earlier boots in the runtime directory, and the next start consumes the list (`TestRestartAtClusterVersion1KeepsTheBootOfEachAllocation`). The list names the mirror's file, so it is void once any other daemon has run (`TestBootsThatWereSavedBeforeAnotherDaemonRanAreIgnored`).
 
-The leaks still stay if an older release runs in between. No fix exists for that: it saves nothing for a repeated request, so a sandbox that has returned equals one that is gone. They also stay after a kill. That would need an update of the list before the reply to each repeated request, and was not attempted; raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
+The list was first written only at a stop, so a kill lost it. It is now written at the start too. A request for a listed ID appends that ID before its reply, and a failed append removes the list (`TestKillAtClusterVersion1KeepsTheBootOfEachAllocation`). That costs one write to the runtime directory per returning container.
+
+The leaks still stay if an older release runs in between. No fix exists for that: it saves nothing for a repeated request, so a sandbox that has returned equals one that is gone. A kill between the replacement of the mirror and the update of the list, at a start or a snapshot, leaves the same files as that. Raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
 
 The row that a leaving joiner stranded had been fixed in commit 6d303ef, after the note that listed it.

@@ -6,10 +6,12 @@
 
 **Cause.** An address counted as shared only while another host had the allocation `interface/ADDRESS`. A static reservation, unlike the earlier kind, did not end the findings.
 
-**Fix.** One rule holds whoever owns the address: on a host's own interface, it is shared while that allocation or its reservation exists, unless another allocation has it. The reservation has a mark from cluster version 4. In a migrated cluster, any static reservation of one address counts too. An owner that leaves lets the address pass its gate.
+**Fix.** One rule holds whoever owns the address: on a host's own interface, it is shared while that allocation or its reservation exists, unless another allocation has it. The reservation has a mark from cluster version 4. In a migrated cluster, any static reservation of one address counts too. An owner that leaves lets the address pass its gate, if the reservation has the mark.
 
 **Rejected.** If the address always passed the gate, the hosts that have it would keep claiming it from each other, and move its route each time.
 
-**Test.** `TestGatewayStaysSharedWhicheverHostOwnsIt`. The tester's script passes in both modes, and when the owner leaves.
+**Test.** `TestGatewayStaysSharedWhicheverHostOwnsIt`. The tester's script passes in both modes, and when the owner leaves. `TestNoRequestGetsAReservedGatewayWhileItsOwnersChange` sends requests while one owner after another leaves. The model `plan-shared` has the two rules of the mark; it also reaches the open case of [N187](bug-n187-shared-gateway.md).
 
 **Cost.** In a migrated cluster, `check` accepts a virtual IP on two hosts if it has a static reservation of its own.
+
+**Still open.** Without the mark, the owner's `leave` is refused (`TestOwnerOfASharedGatewayLeavesBelowClusterVersion4` is expected to fail). The attempt to allow it gave a duplicate: [N314](bug-n314-leave-frees-virtual-ip.md).
