@@ -20,7 +20,11 @@
 
 Even alone, `mass-failure` left only 2% of the processors idle for 0.75 s, when the paused and the rebooted hosts returned together. With 400 daemons, 0% to 3% were idle while the block was full; see [K28](bug-k28-lasting-overload.md).
 
-**What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut. A refusal is probably late because at most 500 ms in the listener's backlog count towards its deadline. A higher limit would leave newer requests no time for a grant, as in [N181](bug-n181-pause-extends-deadline.md), and was not tried.
+**What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
+
+**Why refusals are late.** We first guessed that the daemon underestimates a request's age, as in [N181](bug-n181-pause-extends-deadline.md). An instrumented build ran `mass-failure` once, with 260 daemons on 4 cores. Of 2,340 refusals, 1,243 came over 2 s after the request or the end of the host's pause, and 1,197 of those were on resumed hosts. There the daemon's own estimate of their age had a median of 2.8 s, and was always beyond the deadline of 1.5 s. Its whole process had got at most 68 ms of processor time while it handled any of them. So an earlier deadline would not have helped most of them.
+
+**Refusals on resumed hosts.** With 60 daemons on 4 cores, five runs of `mass-failure` refused nothing. With 120, three runs refused 173, 275 and 0 starts, all on resumed hosts; a80d4a5 refused none in two. In one profile of each, the daemons took half as much processor time again as those of a80d4a5. They also sent more messages and grants. A build without the reports of change counts saved a fifth of that time, and still refused 221 starts. No cause in the logic was found.
 
 **Tests.** `TestRequestThatHasTimedOutTakesNoGrantedAddress`. The expected failures are `TestFirstBurstAfterDisksBecomeVerySlowIsServed` and that of K28.
 
