@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/gate"
@@ -50,6 +52,13 @@ func (i *instance) cleanUpPassingAddresses(ticket allocator.ScanTicket, scan gat
 		}
 	}
 	i.runtimes.getPortRemover().AwaitRemoval(offsetByPath)
+}
+
+func (i *instance) reportPortRemovals(overview *api.Overview) {
+	if count := i.runtimes.getPortRemover().CountDelayedAddresses(); count > 0 {
+		overview.Notices = append(overview.Notices, fmt.Sprintf("%d free addresses cannot move to another host, and this host cannot leave, "+
+			"until portmap has removed the published ports of their former containers; see the log, and check that iptables works", count))
+	}
 }
 
 // startEmptyScan is the gate.Scanner of --scan off.

@@ -40,6 +40,7 @@ func (i *instance) buildOverview() api.Overview {
 		// This host cannot answer its peers, so their silence says nothing about them.
 		overview.UnreachableHosts = nil
 	}
+	i.reportPortRemovals(&overview)
 	i.slowSyncs.addNotice(&overview, i.config.Storage.DataDirectory)
 	i.checkAbandonedAllocations(&overview)
 	overview.Kernel = i.buildKernelReport()

@@ -83,6 +83,8 @@ type Space struct {
 	Pinned *block.Set
 	// Static holds the owned addresses of static reservations, which are never free.
 	Static *block.Set
+	// Retained is the argument of SetRetained.
+	Retained *block.Set
 }
 
 // CopySpace returns the current address sets.
@@ -92,7 +94,7 @@ func (a *Allocator) CopySpace() Space {
 	a.free.expireDelays(a.loop.Now())
 	held, gated := a.held.Copy(), a.gated.offsets.CopyIntersection(&a.owned)
 	held.Or(&gated.Bitmap)
-	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.deferred.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned)}
+	return Space{a.owned.Copy(), held, gated, a.free.ready.Copy(), a.free.delayed.Copy(), a.free.deferred.Copy(), a.free.pinned.Copy(), a.static.CopyIntersection(&a.owned), a.retained.Copy()}
 }
 
 // SetRetained replaces the addresses that the host may allocate, but gives to no other host. It takes ownership of offsets.

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,8 +23,7 @@ import (
 const (
 	portRemovalTimeout = time.Minute
 	// removalWaitTimeout limits AwaitRemoval, so that a request that waits for it can still meet its deadline.
-	removalWaitTimeout     = 500 * time.Millisecond
-	maxRemovalRequestCount = 16
+	removalWaitTimeout = 500 * time.Millisecond
 	// unknownCommandMessage is how a plugin that was rolled back to an older release refuses every removal.
 	unknownCommandMessage = "expected ADD, DEL, CHECK"
 	// hostRoot is the root directory of the runtimes, which a daemon in a container does not share.
@@ -35,25 +34,23 @@ const (
 // They would lead to the next holder of the address, on whichever host.
 type PortRemover struct {
 	runtimeDirectory string
-	requests         chan removalRequest
 	retained         *retention
-	isRunning        atomic.Bool
+	// started is closed once Run has set lifetime.
+	started  chan struct{}
+	lifetime context.Context
+	// removalMutex limits the calls of AwaitRemoval to one portmap at a time.
+	removalMutex sync.Mutex
 }
 
-type removalRequest struct {
-	paths    []portrecord.PendingDelete
-	finished chan struct{}
-}
-
-// NewPortRemover returns a PortRemover that does nothing until Run.
+// NewPortRemover returns a PortRemover that runs no plugin until Run.
 func NewPortRemover(runtimeDirectory string, local *allocator.Allocator) *PortRemover {
 	return &PortRemover{
-		runtimeDirectory: runtimeDirectory, requests: make(chan removalRequest, maxRemovalRequestCount),
-		retained: &retention{local: local, offsetByPath: map[portrecord.PendingDelete]block.Offset{}},
+		runtimeDirectory: runtimeDirectory, started: make(chan struct{}),
+		retained: &retention{local: local, byPath: map[portrecord.PendingDelete]retainedAddress{}},
 	}
 }
 
-// AwaitRemoval returns once portmap has had the DEL of each path of offsetByPath that exists, or after removalWaitTimeout.
+// AwaitRemoval returns once portmap has had the DEL of each path of offsetByPath that may have a mapping, or after removalWaitTimeout.
 // Until that DEL, the path's offset stays on this host. The periodic pass of Run repeats a removal that fails. It is safe for concurrent use.
 func (r *PortRemover) AwaitRemoval(offsetByPath map[portrecord.PendingDelete]block.Offset) {
 	r.retained.removeObsoletePaths()
@@ -61,39 +58,42 @@ func (r *PortRemover) AwaitRemoval(offsetByPath map[portrecord.PendingDelete]blo
 	if len(paths) == 0 {
 		return
 	}
-	request := removalRequest{paths, make(chan struct{})}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		<-r.started
+		for _, path := range r.retained.removeUnmappedPaths(r.lifetime, paths) {
+			r.removalMutex.Lock()
+			_ = r.retained.removeMappings(r.lifetime, path)
+			r.removalMutex.Unlock()
+		}
+	}()
 	select {
-	case r.requests <- request:
+	case <-r.started:
 	default:
 		return
 	}
-	// Before Run, the plugin could not reach the daemon.
-	if !r.isRunning.Load() {
-		return
-	}
 	select {
-	case <-request.finished:
+	case <-finished:
 	case <-time.After(removalWaitTimeout):
 	}
 }
 
-// Run serves AwaitRemoval, and looks for other mappings every pollInterval, until ctx is done.
+// CountDelayedAddresses returns the number of addresses that have waited for portmap for longer than pollInterval.
+func (r *PortRemover) CountDelayedAddresses() int { return r.retained.countOlderThan(pollInterval) }
+
+// Run enables AwaitRemoval, and looks for other mappings every pollInterval, until ctx is done.
 func (r *PortRemover) Run(ctx context.Context, logger *slog.Logger) {
 	runtimeDirectory := r.runtimeDirectory
 	chained := chainedPortRemover{runtimeDirectory: runtimeDirectory, retained: r.retained}
-	r.isRunning.Store(true)
+	r.lifetime = ctx
+	close(r.started)
 	failureLog := rate.Sometimes{Interval: time.Minute}
-	for nextPass := time.Now().Add(pollInterval); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case request := <-r.requests:
-			for _, path := range request.paths {
-				_ = r.retained.removeMappings(ctx, path)
-			}
-			close(request.finished)
-			continue
-		case <-time.After(time.Until(nextPass)):
+		case <-time.After(pollInterval):
 		}
 		for _, record := range portrecord.ListRecords(runtimeDirectory) {
 			if err := removeMappingsIfAbandoned(ctx, runtimeDirectory, record); err != nil && ctx.Err() == nil {
@@ -106,7 +106,6 @@ func (r *PortRemover) Run(ctx context.Context, logger *slog.Logger) {
 			failureLog.Do(func() { logger.Warn("cannot run portmap for a container that has ended without a DEL", "error", err) })
 		}
 		r.retained.removeObsoletePaths()
-		nextPass = time.Now().Add(pollInterval)
 	}
 }
 
@@ -126,6 +125,16 @@ func removeMappingsIfAbandoned(ctx context.Context, runtimeDirectory string, rec
 
 // runRemoval calls removeRecord if the plugin lacks cniCommand.
 func runRemoval(ctx context.Context, invocation portrecord.Invocation, cniCommand string, removeRecord func() error) error {
+	if output, err := runPlugin(ctx, invocation, cniCommand); err != nil {
+		if bytes.Contains(output, []byte(unknownCommandMessage)) {
+			err = errors.Join(err, removeRecord())
+		}
+		return fmt.Errorf("run %s for %q: %w: %.1000s", invocation.Executable, invocation.ID, err, output)
+	}
+	return nil
+}
+
+func runPlugin(ctx context.Context, invocation portrecord.Invocation, cniCommand string) (output []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, portRemovalTimeout)
 	defer cancel()
 	command := subprocess.NewCommand(ctx, invocation.Executable)
@@ -133,13 +142,7 @@ func runRemoval(ctx context.Context, invocation portrecord.Invocation, cniComman
 	if _, err := os.Stat(invocation.Executable); err != nil {
 		command.SysProcAttr.Chroot = hostRoot
 	}
-	if output, err := command.CombinedOutput(); err != nil {
-		if bytes.Contains(output, []byte(unknownCommandMessage)) {
-			err = errors.Join(err, removeRecord())
-		}
-		return fmt.Errorf("run %s for %q: %w: %.1000s", invocation.Executable, invocation.ID, err, output)
-	}
-	return nil
+	return command.CombinedOutput()
 }
 
 // checkInterfaceExists replaces net.InterfaceByName, which lists all interfaces.

@@ -110,9 +110,10 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
 // CopyTransferable returns the allocator's space. Its Ready, Delayed, Deferred and Pinned lack
-// the addresses that wait for an export, or that a closure has locked.
+// the addresses that wait for an export, that are retained, or that a closure has locked.
 func (s *Sender) CopyTransferable() allocator.Space {
 	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
+	withheld.Or(&space.Retained.Bitmap)
 	if withheld.Or(&s.host.Owner.CollectLocked().Bitmap); !withheld.IsEmpty() {
 		for _, free := range []*block.Set{space.Ready, space.Delayed, space.Deferred, space.Pinned} {
 			free.AndNot(&withheld.Bitmap)

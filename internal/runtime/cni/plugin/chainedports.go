@@ -13,11 +13,8 @@ import (
 	"ringlet/internal/runtime/cni/portrecord"
 )
 
-// These variables of a pending delete hold its namespace's inode and cookie, and its addresses. An older release omits them.
-const (
-	savedNamespaceVariable = "RINGLET_NAMESPACE_ID"
-	savedAddressesVariable = "RINGLET_ADDRESSES"
-)
+// savedNamespaceVariable of a pending delete holds its namespace's inode and cookie. An older release omits it.
+const savedNamespaceVariable = "RINGLET_NAMESPACE_ID"
 
 func formatNamespaceID(namespace netns.Reference) string {
 	if namespace.Inode == 0 {
@@ -57,8 +54,8 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 		addresses = append(addresses, assigned.Addr().String())
 	}
 	environment := []string{
-		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id, absentProgramsVariable + "=" + listAbsentPrograms(),
-		savedNamespaceVariable + "=" + formatNamespaceID(request.namespace), savedAddressesVariable + "=" + strings.Join(addresses, " "),
+		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id, portrecord.AbsentProgramsVariable + "=" + listAbsentPrograms(),
+		savedNamespaceVariable + "=" + formatNamespaceID(request.namespace), portrecord.AddressesVariable + "=" + strings.Join(addresses, " "),
 	}
 	for _, name := range []string{"PATH", "CNI_PATH", "CNI_NETNS", "CNI_IFNAME"} {
 		environment = append(environment, name+"="+c.getenv(name))
@@ -108,7 +105,7 @@ func (c *invocation) removeChainedMappings(id string, getVariable func(name stri
 // sendChainedDelete requires the lock of id, whose pending delete has getVariable.
 func (c *invocation) sendChainedDelete(id string, getVariable func(name string) string) error {
 	addresses := portrecord.ListPendingAddresses(c.runtimeDirectory, id)
-	for text := range strings.FieldsSeq(getVariable(savedAddressesVariable)) {
+	for text := range strings.FieldsSeq(getVariable(portrecord.AddressesVariable)) {
 		if address, parseErr := netip.ParseAddr(text); parseErr == nil {
 			addresses = append(addresses, address)
 		}

@@ -94,6 +94,8 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		return nil, c.removeAbandonedMappings()
 	case portrecord.ChainedRemovalCommand:
 		return nil, c.removeChainedMappings(c.loadRemovalEnvironment(), c.getenv)
+	case portrecord.ListingCommand:
+		return nil, c.printDestinations()
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }

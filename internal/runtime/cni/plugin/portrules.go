@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -23,7 +24,7 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	}
 	// A failed listing is empty too.
 	if len(iptablesDestinations)+len(nftablesDestinations) == 0 {
-		if err = c.runPortmap(id, nil); err != nil && c.lacksMappings(attachment) {
+		if err = c.runPortmap(id, nil); err != nil && c.lacksMappings(addresses) {
 			return fmt.Errorf("%s, and portmap has failed: %w", portrecord.NoMappingMessage, err)
 		}
 	}
@@ -35,9 +36,6 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	return err
 }
 
-// absentProgramsVariable of a pending delete holds the result of listAbsentPrograms at the ADD.
-const absentProgramsVariable = "RINGLET_ABSENT_PROGRAMS"
-
 // listAbsentPrograms names the firewalls in which portmap cannot add a rule.
 func listAbsentPrograms() (names string) {
 	for _, program := range []string{"iptables", "nft"} {
@@ -48,14 +46,47 @@ func listAbsentPrograms() (names string) {
 	return names
 }
 
-// lacksMappings reports whether each firewall that existed at the ADD of attachment works, and has no rule of its container.
-func (c *invocation) lacksMappings(attachment cni.Attachment) bool {
-	for _, command := range [][]string{{"iptables", "-w", "-t", "nat", "-S", "OUTPUT"}, {"nft", "list", "tables"}} {
-		if !strings.Contains(c.getenv(absentProgramsVariable), command[0]) && newChildCommand(command[0], command[1:]...).Run() != nil {
-			return false
+// listAllDestinations fails if a firewall that existed at the recorded ADD cannot be read. It does not wait for the xtables lock.
+func (c *invocation) listAllDestinations() (destinations []netip.Addr, _ error) {
+	rules, err := c.readFirewall("iptables", "iptables-save", "-t", "nat")
+	tables, tablesErr := c.readFirewall("nft", "nft", "list", "tables")
+	// This fails on a host without IPv6.
+	rules += readProgramOutput("ip6tables-save", "-t", "nat")
+	for table := range strings.Lines(tables) {
+		if strings.HasSuffix(table, " cni_hostport\n") {
+			tableRules, tableErr := c.readFirewall("nft", "nft", "list "+table)
+			rules, err = rules+tableRules, errors.Join(err, tableErr)
 		}
 	}
-	return len(listIPTablesDestinations(attachment))+len(listNFTablesDestinations(attachment)) == 0
+	for rule := range strings.Lines(rules) {
+		destinations = appendDestination(destinations, cmp.Or(findWordAfter(rule, " --to-destination "), findWordAfter(rule, " dnat to ")))
+	}
+	return destinations, errors.Join(err, tablesErr)
+}
+
+// readFirewall ignores a failure of program if the recorded ADD lacked firewall.
+func (c *invocation) readFirewall(firewall, program string, arguments ...string) (string, error) {
+	output, err := newChildCommand(program, arguments...).Output()
+	if err != nil && !strings.Contains(c.getenv(portrecord.AbsentProgramsVariable), firewall) {
+		return "", fmt.Errorf("%s %q: %w", program, arguments, err)
+	}
+	return string(output), nil
+}
+
+func (c *invocation) lacksMappings(addresses []netip.Addr) bool {
+	destinations, err := c.listAllDestinations()
+	return err == nil && !hasCommonAddress(destinations, addresses)
+}
+
+// printDestinations answers portrecord.ListingCommand.
+func (c *invocation) printDestinations() error {
+	destinations, err := c.listAllDestinations()
+	var text []byte
+	for _, destination := range destinations {
+		text = append(destination.AppendTo(text), '\n')
+	}
+	_, writeErr := c.output.Write(text)
+	return errors.Join(err, writeErr)
 }
 
 // listIPTablesDestinations returns the destinations of the rules that a DEL of attachment removes from iptables.

@@ -14,9 +14,13 @@ import (
 const (
 	// ChainedRemovalCommand is the CNI_COMMAND that sends portmap the DEL of a PendingDelete.
 	ChainedRemovalCommand = "RINGLET_REMOVE_CHAINED_PORTS"
-	// NoMappingMessage is part of that command's error if portmap has failed, and no rule of the container was found.
-	NoMappingMessage     = "no port mapping was found"
-	pendingDirectoryName = "pending-deletes"
+	// NoMappingMessage is part of that command's error if portmap has failed, and no rule leads to the attachment.
+	NoMappingMessage = "no port mapping was found"
+	// ListingCommand is the CNI_COMMAND that prints each address to which a port mapping of the host may lead.
+	ListingCommand = "RINGLET_LIST_DESTINATIONS"
+	// AddressesVariable of a PendingDelete holds its addresses, and AbsentProgramsVariable the firewalls that its ADD lacked. An older release omits them.
+	AddressesVariable, AbsentProgramsVariable = "RINGLET_ADDRESSES", "RINGLET_ABSENT_PROGRAMS"
+	pendingDirectoryName                      = "pending-deletes"
 )
 
 // PendingDelete is the path of a file that exists from an attachment's ADD to its DEL. No plugin
