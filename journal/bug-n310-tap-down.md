@@ -11,3 +11,5 @@
 **Test.** `TestReleasedAddressOfAGuestStaysGatedWhileItsOpenTapIsDown`. Four older tests ended a guest by setting its tap down, and now delete the tap.
 
 **Cost.** An open tap that stays down keeps addresses gated as a paused guest does.
+
+**Still open.** A tap that is down and has never carried a frame is ignored. Protecting it was tried. A tester showed that one such tap then gated every later release until the host had no space, and the kernel shows the same for a guest that will be connected later. The expected failure is `TestAddressOfAGuestWhoseTapHasNeverBeenUpStaysGated`.

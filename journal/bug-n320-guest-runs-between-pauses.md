@@ -10,4 +10,4 @@
 
 **Test.** `TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress`.
 
-**Cost.** While an open tap is down, or its guest reads too slowly, every released address that has no recorded namespace and that no scan has found stays gated.
+**Cost.** While an open tap that has been used is down, or its guest reads too slowly, every released address that has no recorded namespace and that no scan has found stays gated.

@@ -103,6 +103,10 @@ func (g *guestProber) recordGuests(guests map[int]netns.Guest, gated, unseen *bl
 	previous := g.taps
 	g.taps = make(map[int]*guestTap, len(guests))
 	for index, guest := range guests {
+		// A tap that has never been used may stay down for good, and would gate every later release.
+		if previous[index] == nil && guest.IsTapDown && guest.ReadCount == 0 && len(guest.Addresses) == 0 {
+			continue
+		}
 		tap := cmp.Or(previous[index], &guestTap{})
 		g.taps[index] = tap
 		tap.recordSilence(guest, gated)

@@ -85,11 +85,26 @@ func TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress(t *testing.T) {
 	}{
 		"paused throughout":          {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 5}, false},
 		"resumed in between":         {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 8}, true},
-		"behind a tap that was down": {netns.Guest{IsTapDown: true}, netns.Guest{}, true},
+		"behind a tap that was down": {netns.Guest{IsTapDown: true, ReadCount: 5}, netns.Guest{ReadCount: 5}, true},
 	} {
 		var prober guestProber
 		prober.recordGuests(map[int]netns.Guest{1: test.earlier}, &block.Set{}, &block.Set{}, nil)
 		isGated, _ := scanWithGuest(t, &prober, test.later)
 		require.Equal(t, test.isGated, isGated, name)
 	}
+}
+
+func TestTapThatIsDownGatesAddressesOnlyIfItHasCarriedAFrame(t *testing.T) {
+	for readCount := range uint32(2) {
+		isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsTapDown: true, ReadCount: readCount})
+		require.Equal(t, readCount > 0, isGated)
+	}
+}
+
+func TestAddressOfAGuestWhoseTapHasNeverBeenUpStaysGated(t *testing.T) {
+	var violation error
+	if isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsTapDown: true}); !isGated {
+		violation = errors.New("the address passes the gate")
+	}
+	knownbug.ExpectFailure(t, "N310", violation)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/runtime/cni/portrecord"
 )
 
 // collectWithHungPortmap releases every attachment of host, whose portmap then never ends.
@@ -50,5 +52,20 @@ func TestDonorGivesOtherAddressesThanThoseThatWaitForPortmap(t *testing.T) {
 		waitUntil(t, "the addresses have passed the gate", func() bool { return local.getOverview().Kernel.GatedCount == 0 })
 		local.runRinglet("release", "filler0")
 		waitForSuccess(t, peer.formatCommand("allocate", "next")...)
+	})
+}
+
+// portmap's DEL skips a family whose iptables fails, and still succeeds.
+func TestRemovalIsRepeatedIfPortmapSucceedsWithoutEffect(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		namespace, _ := publishThroughChain(t, host, "ptp", "8080")
+		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nmkdir /run/skipped || exec "+pluginDirectory+"/real-portmap\n")
+		require.NoError(t, os.Chmod(pluginDirectory+"/portmap", 0o755))
+		namespace.Run("ip", "link", "delete", "eth0")
+		require.Zero(t, host.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
+		waitUntil(t, "the removal has ended", func() bool { return len(portrecord.ListPendingDeletes(host.runtimeDirectory)) == 0 })
+		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }

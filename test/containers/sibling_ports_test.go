@@ -36,10 +36,10 @@ func TestCollectionOfOneInterfaceKeepsThePortMappingsOfAnother(t *testing.T) {
 func TestRepeatedDeleteSelectsTheBackendThatLeadsToTheAddress(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		host := startSingleHost(t, fleetBlock)
-		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\ncat >/run/deleted-$CNI_CONTAINERID\n")
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\ncat >/run/deleted-$CNI_CONTAINERID\nnft flush chain ip cni_hostport $CNI_CONTAINERID\n")
 		require.NoError(t, os.Chmod(pluginDirectory+"/portmap", 0o755))
 		host.addContainer(pluginCall{containerID: "other"})
-		runCommand(t, "nft", `add table ip cni_hostport { chain hostports { tcp dport 81 dnat to 172.30.0.9:80 comment "other"; `+
+		runCommand(t, "nft", `add table ip cni_hostport { chain other { tcp dport 81 dnat to 172.30.0.9:80 comment "other"; }; chain own { `+
 			`tcp dport 82 dnat to `+host.addContainer(pluginCall{containerID: "own"})+`:80 comment "own"; }; }`)
 		require.Zero(t, host.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
 		waitUntil(t, "the daemon has handled both", func() bool { return len(portrecord.ListPendingDeletes(host.runtimeDirectory)) == 0 })

@@ -113,6 +113,9 @@ func (c *invocation) sendChainedDelete(id string, getVariable func(name string) 
 	if err := c.removeMappingsTo(id, addresses); err != nil {
 		return err
 	}
+	if err := newFirewallReader(getVariable).checkRemoval(id, addresses); err != nil {
+		return err
+	}
 	deleteFlows(addresses)
 	return portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
 }

@@ -24,7 +24,7 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	}
 	// A failed listing is empty too.
 	if len(iptablesDestinations)+len(nftablesDestinations) == 0 {
-		if err = c.runPortmap(id, nil); err != nil && c.lacksMappings(addresses) {
+		if err = c.runPortmap(id, nil); err != nil && newFirewallReader(c.getenv).lacksMappings(addresses) {
 			return fmt.Errorf("%s, and portmap has failed: %w", portrecord.NoMappingMessage, err)
 		}
 	}
@@ -46,15 +46,22 @@ func listAbsentPrograms() (names string) {
 	return names
 }
 
+// firewallReader lists the port mappings for a pending delete.
+type firewallReader struct{ absentPrograms string }
+
+func newFirewallReader(getVariable func(name string) string) firewallReader {
+	return firewallReader{getVariable(portrecord.AbsentProgramsVariable)}
+}
+
 // listAllDestinations fails if a firewall that existed at the recorded ADD cannot be read. It does not wait for the xtables lock.
-func (c *invocation) listAllDestinations() (destinations []netip.Addr, _ error) {
-	rules, err := c.readFirewall("iptables", "iptables-save", "-t", "nat")
-	tables, tablesErr := c.readFirewall("nft", "nft", "list", "tables")
+func (f firewallReader) listAllDestinations() (destinations []netip.Addr, _ error) {
+	rules, err := f.readFirewall("iptables", "iptables-save", "-t", "nat")
+	tables, tablesErr := f.readFirewall("nft", "nft", "list", "tables")
 	// This fails on a host without IPv6.
 	rules += readProgramOutput("ip6tables-save", "-t", "nat")
 	for table := range strings.Lines(tables) {
 		if strings.HasSuffix(table, " cni_hostport\n") {
-			tableRules, tableErr := c.readFirewall("nft", "nft", "list "+table)
+			tableRules, tableErr := f.readFirewall("nft", "nft", "list "+table)
 			rules, err = rules+tableRules, errors.Join(err, tableErr)
 		}
 	}
@@ -65,22 +72,44 @@ func (c *invocation) listAllDestinations() (destinations []netip.Addr, _ error) 
 }
 
 // readFirewall ignores a failure of program if the recorded ADD lacked firewall.
-func (c *invocation) readFirewall(firewall, program string, arguments ...string) (string, error) {
+func (f firewallReader) readFirewall(firewall, program string, arguments ...string) (string, error) {
 	output, err := newChildCommand(program, arguments...).Output()
-	if err != nil && !strings.Contains(c.getenv(portrecord.AbsentProgramsVariable), firewall) {
+	if err != nil && !strings.Contains(f.absentPrograms, firewall) {
 		return "", fmt.Errorf("%s %q: %w", program, arguments, err)
 	}
 	return string(output), nil
 }
 
-func (c *invocation) lacksMappings(addresses []netip.Addr) bool {
-	destinations, err := c.listAllDestinations()
+// checkRemoval fails if a mapping of id may still lead to addresses. portmap skips a family whose iptables fails, and still succeeds.
+func (f firewallReader) checkRemoval(id string, addresses []netip.Addr) error {
+	if f.lacksMappings(addresses) {
+		return nil
+	}
+	// The rule may be another container's, or another program's.
+	for _, address := range addresses {
+		program := "iptables"
+		if address.Is6() {
+			program = "ip6tables"
+		}
+		if _, err := f.readFirewall("iptables", program, "-w", "-t", "nat", "-S", "OUTPUT"); err != nil {
+			return err
+		}
+	}
+	attachment, _ := cni.ParseAllocationID(id)
+	if hasCommonAddress(append(listIPTablesDestinations(attachment), listNFTablesDestinations(attachment)...), addresses) {
+		return fmt.Errorf("a port mapping still leads to one of %s after the DEL of portmap", addresses)
+	}
+	return nil
+}
+
+func (f firewallReader) lacksMappings(addresses []netip.Addr) bool {
+	destinations, err := f.listAllDestinations()
 	return err == nil && !hasCommonAddress(destinations, addresses)
 }
 
 // printDestinations answers portrecord.ListingCommand.
 func (c *invocation) printDestinations() error {
-	destinations, err := c.listAllDestinations()
+	destinations, err := newFirewallReader(c.getenv).listAllDestinations()
 	var text []byte
 	for _, destination := range destinations {
 		text = append(destination.AppendTo(text), '\n')
