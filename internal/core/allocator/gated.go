@@ -31,6 +31,8 @@ type gatedSet struct {
 	// entryCount numbers the entries, and unscannedCount counts those that are newer than the latest scan.
 	entryCount     uint64
 	unscannedCount int
+	// replayedCount is the entryCount at the start of the first scan.
+	replayedCount uint64
 	// searchedCount is the entryCount at the start of the latest search that has succeeded.
 	searchedCount uint64
 	// started holds the addresses that a scan has found since their latest request, and

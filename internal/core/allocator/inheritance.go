@@ -2,12 +2,25 @@ package allocator
 
 import "ringlet/internal/core/block"
 
-// CollectUnowned returns the allocated and the gated addresses that the host does not own.
-func (a *Allocator) CollectUnowned() *block.Set {
+// CollectUnowned returns the allocated and the gated addresses that the host does not own. A replayed release may have
+// passed the gate and gone to a peer long ago, so it counts only if it is in reported or a scan has found it. Until the first
+// complete scan, the result has all of reported.
+func (a *Allocator) CollectUnowned(reported *block.Set) *block.Set {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	unowned := a.held.Copy()
-	unowned.Or(&a.gated.offsets.Bitmap)
+	gated := a.gated.offsets.Copy()
+	gated.AndNot(&a.owned.Bitmap)
+	gated.AndNot(&a.gated.unreserved.Bitmap)
+	for _, offset := range gated.ToArray() {
+		if entry := a.gated.entries[offset]; entry.IsConfigured || entry.number > a.gated.replayedCount || reported.Contains(offset) {
+			unowned.Add(offset)
+		}
+	}
+	// The log lacks the addresses that only a scan has found.
+	if a.gated.isUnscanned {
+		unowned.Or(&reported.Bitmap)
+	}
 	unowned.AndNot(&a.owned.Bitmap)
 	return unowned
 }

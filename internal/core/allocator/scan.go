@@ -82,6 +82,9 @@ func (a *Allocator) BeginScan() ScanTicket {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	gated := &a.gated
+	if gated.scanCount == 0 {
+		gated.replayedCount = gated.entryCount
+	}
 	gated.scanCount++
 	gated.isRequested, gated.isUrgent = false, false
 	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount, searchedCount: gated.searchedCount}

@@ -46,6 +46,14 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 // omitRecordedAddresses returns inspections without the allocated addresses that a takeover would give to the inspected host.
 func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.Inspection {
 	state, remaining := r.node.Replica, slices.Clone(inspections)
+	holderCounts := map[block.Offset]int{}
+	for _, newest := range state.Epochs() {
+		for _, entry := range newest.ListUnowned() {
+			for _, offset := range entry.Offsets {
+				holderCounts[offset]++
+			}
+		}
+	}
 	for index, inspection := range inspections {
 		holder, _ := hostid.Parse(inspection.Host.ID) // A host without an identity has no domain.
 		newest := state.Epoch(holder.Domain)
@@ -55,7 +63,7 @@ func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.I
 		recorded := newest.CollectUnowned(holder).CopyIntersection(inspection.Allocated)
 		remaining[index].Unprotected = slices.DeleteFunc(slices.Clone(inspection.Unprotected), func(address netip.Addr) bool {
 			offset, isInside := state.Plan().ToOffset(address)
-			return isInside && recorded.Contains(offset) && state.Ring().Lookup(offset).Owner.Domain == holder.Domain
+			return isInside && recorded.Contains(offset) && holderCounts[offset] == 1 && state.Ring().Lookup(offset).Owner.Domain == holder.Domain
 		})
 	}
 	return remaining

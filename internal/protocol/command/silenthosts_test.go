@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
@@ -241,5 +242,45 @@ func TestReclaimWaitsForAJoinerWhoseEndpointAnotherMachineHas(t *testing.T) {
 		cluster.RunFor(time.Minute)
 		require.True(t, other.IsServing())
 		requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, previousID.String())
+	}
+}
+
+func TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
+	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
+		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: version})
+		hosts := cluster.AddHosts("a", 3)
+		cluster.RunFor(5 * time.Second)
+		hosts[2].Reboot()
+		cluster.RunFor(10 * time.Second)
+		cluster.Bootstrap()
+		cluster.RunFor(20 * time.Second)
+		require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
+	}
+}
+
+// A takeover names only one holder, which can release the address and allocate it again.
+func TestReclaimWaitsWhileTwoHostsListAnAddress(t *testing.T) {
+	for _, isSecondSilent := range []bool{false, true} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+		first, second, owner := sites[0][0], sites[0][1], sites[0][6]
+		offset := owner.Node.Allocator.CopySpace().Owned.Minimum() + 2
+		for _, holder := range []*simulator.Host{first, second} {
+			holder.ExcludeFromLedger()
+			holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+		}
+		destroyedIDs := simulator.DestroyHosts(owner)
+		cluster.RunFor(time.Minute)
+		if isSecondSilent {
+			second.Pause()
+		}
+		requireRefusal(t, first.ReclaimSkippingSilent(destroyedIDs...).Wait().Err, advice.CauseAddressConfigured, first.Config.Name)
+		if isSecondSilent {
+			second.Resume()
+		}
+		require.NoError(t, second.Release("web").Wait().Err)
+		cluster.RunFor(time.Minute)
+		require.NoError(t, first.Reclaim(true, destroyedIDs...).Wait().Err)
+		cluster.RunFor(10 * time.Second)
+		require.Equal(t, first.ID(), first.Node.Replica.Ring().Lookup(offset).Owner)
 	}
 }

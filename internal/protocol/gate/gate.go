@@ -106,6 +106,7 @@ type Gate struct {
 	sharedSince       map[block.Offset]time.Duration
 	hasPresumedShared bool
 	delayedCommands   []func()
+	subscribers       []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.
@@ -128,6 +129,9 @@ func (g *Gate) Start() {
 	g.restoreStarting()
 	g.beginScan()
 }
+
+// SubscribeToScans calls subscriber after each scan.
+func (g *Gate) SubscribeToScans(subscriber func()) { g.subscribers = append(g.subscribers, subscriber) }
 
 // LatestScan returns the result of the last scan that has ended. No part of it changes later.
 func (g *Gate) LatestScan() Scan { return g.latest }
@@ -217,6 +221,9 @@ func (g *Gate) beginScan() {
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
 		g.claimConfigured()
 		g.notifyCommands(ticket.Commands)
+		for _, subscriber := range g.subscribers {
+			subscriber()
+		}
 	})
 }
 

@@ -108,7 +108,9 @@ func (l *List) publishJoiners() {
 func (l *List) ListJoiners() []Joiner { return slices.Clone(l.joiners) }
 
 func (l *List) recordLink(peer messaging.Peer) {
-	l.unlisted = slices.DeleteFunc(l.unlisted, func(known messaging.Peer) bool { return known.Node == peer.Node })
+	l.unlisted = slices.DeleteFunc(l.unlisted, func(known messaging.Peer) bool {
+		return known.Node == peer.Node || Machine{known.Name, known.Endpoint, known.MachineID} == Machine{peer.Name, peer.Endpoint, peer.MachineID}
+	})
 	if l.state.HasMember(peer.Node) {
 		return
 	}

@@ -24,7 +24,9 @@ type probe struct {
 
 func (l *List) needsProbe(joiner Joiner) bool {
 	newest := l.state.Epoch(joiner.Predecessor.Domain)
-	return l.state.Supports(replica.FeatureDurableJoiners) && newest != nil && newest.Number > joiner.LinkedEpoch+1 && newest.HasState(joiner.Predecessor, epoch.Active)
+	// A link that predates the domain may be that of the member's own former node.
+	return l.state.Supports(replica.FeatureDurableJoiners) && newest != nil && (joiner.LinkedEpoch == 0 || newest.Number > joiner.LinkedEpoch+1) &&
+		newest.HasState(joiner.Predecessor, epoch.Active)
 }
 
 // scheduleProbes runs when domain has a new epoch or entry.

@@ -66,7 +66,9 @@ type identityKeeper struct {
 	// needsInspection is the argument of SetInspectionCheck, or nil.
 	needsInspection func() bool
 	// unownedSource is the argument of SetUnownedSource, or nil.
-	unownedSource func() []block.Offset
+	unownedSource func(reported *block.Set) []block.Offset
+	// answeredUnowned is the list in the latest answer of this process to a poll, or nil.
+	answeredUnowned *block.Set
 	// mayJoin, if not nil, is the condition of the first admission.
 	mayJoin   func() bool
 	isLeaving bool
@@ -252,6 +254,7 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 		return result
 	}
 	result.ID, result.Responder.Unowned = k.ID, k.listUnowned(polled)
+	k.answeredUnowned = epoch.Unowned{Offsets: result.Responder.Unowned}.CollectOffsets()
 	if k.needsDescription(polled) {
 		result.Responder.Description = describePeer(k.self, result.ID)
 	}

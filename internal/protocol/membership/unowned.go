@@ -6,12 +6,12 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-// SetUnownedSource sets the source of epoch.Responder.Unowned.
-func (m *Membership) SetUnownedSource(listUnowned func() []block.Offset) {
+// SetUnownedSource sets the source of epoch.Responder.Unowned. reported holds the offsets that the polled epoch lists for this host.
+func (m *Membership) SetUnownedSource(listUnowned func(reported *block.Set) []block.Offset) {
 	m.identity.unownedSource = listUnowned
 }
 
-// HandleAdoption requests a round if the host now owns an address that its epoch lists as unowned.
+// HandleAdoption requests a round if the host now owns, or no longer has, an address that its epoch lists as unowned.
 func (m *Membership) HandleAdoption() {
 	if own := m.replica.Epoch(m.identity.getAdmittedID().Domain); own != nil && m.isRunning() && m.identity.hasOutdatedUnowned(own) {
 		if notices := m.domains.getDomain(own.Domain).notices; !notices.descriptionTask.IsScheduled() {
@@ -27,7 +27,7 @@ func (k *identityKeeper) listUnowned(polled *epoch.Epoch) []block.Offset {
 	}
 	var listed, added []block.Offset
 	recorded := polled.CollectUnowned(k.ID)
-	for _, offset := range k.unownedSource() {
+	for _, offset := range k.unownedSource(recorded) {
 		if recorded.Contains(offset) {
 			listed = append(listed, offset)
 		} else {
@@ -38,14 +38,17 @@ func (k *identityKeeper) listUnowned(polled *epoch.Epoch) []block.Offset {
 	return listed[:min(len(listed), epoch.MaxUnownedCount)]
 }
 
-// hasOutdatedUnowned is false while a round may have a coordinator that does not update the list.
+// hasOutdatedUnowned lasts only until the next answer while a round may have a coordinator that does not update the list.
 func (k *identityKeeper) hasOutdatedUnowned(newest *epoch.Epoch) bool {
 	recorded := newest.CollectUnowned(k.ID)
-	if recorded.IsEmpty() || !k.replica.Supports(replica.FeatureTakeoverForHolders) {
+	if recorded.IsEmpty() {
 		return false
 	}
 	for _, offset := range k.listUnowned(newest) {
 		recorded.Remove(offset)
+	}
+	if k.answeredUnowned != nil && !k.replica.Supports(replica.FeatureTakeoverForHolders) {
+		recorded.And(&k.answeredUnowned.Bitmap)
 	}
 	return !recorded.IsEmpty()
 }

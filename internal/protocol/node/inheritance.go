@@ -31,8 +31,8 @@ type InheritedAllocation struct {
 	Attributes allocator.Attributes `cbor:"4,keyasint"`
 }
 
-func (n *Node) listUnownedOffsets() []block.Offset {
-	offsets := n.Allocator.CollectUnowned()
+func (n *Node) listUnownedOffsets(reported *block.Set) []block.Offset {
+	offsets := n.Allocator.CollectUnowned(reported)
 	offsets.AndNot(&n.Gate.ListSharedOffsets().Bitmap)
 	return offsets.ToArray()
 }
@@ -57,7 +57,7 @@ func (n *Node) BuildInheritance() Inheritance {
 	phase := n.Verifier.Progress().Phase
 	wasProvisional := n.stored.ProvisionalBoot != 0 && n.stored.ProvisionalBoot == n.config.Boot
 	// Without the runtime directory, only a clone's endpoint distinguishes an original from a backup of this boot.
-	wasDisplaced := n.stored.ConfirmedBoot != 0 && n.stored.ConfirmedBoot == n.config.Boot && n.Verifier.HasLostItsRow()
+	wasDisplaced := n.stored.ConfirmedBoot != 0 && n.stored.ConfirmedBoot == n.config.Boot && (n.Verifier.HasLostItsRow() || n.Verifier.SupersededReason() != "")
 	if !phase.AllowsAllocation() && !wasProvisional && !wasDisplaced {
 		return inheritance
 	}

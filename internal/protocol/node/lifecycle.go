@@ -50,6 +50,7 @@ func (n *Node) startLifecycle() {
 	n.Membership.SetInspectionCheck(n.Gate.MayHaveUnprotectedAddress)
 	n.Membership.SetUnownedSource(n.listUnownedOffsets)
 	n.Ownership.Subscribe(n.Membership.HandleAdoption)
+	n.Gate.SubscribeToScans(n.Membership.HandleAdoption)
 	n.Membership.Subscribe(n.applyState)
 	n.Replica.Subscribe(func(change replica.Change) {
 		if change.Flags != 0 {

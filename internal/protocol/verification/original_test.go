@@ -235,6 +235,19 @@ func TestConfirmedOriginalKeepsItsAllocationsWithoutItsRuntimeDirectory(t *testi
 	require.Contains(t, listOffsetsByID(successor), "web")
 }
 
+func TestOriginalWithoutItsRuntimeDirectoryKeepsItsAllocationsBesideARunningClone(t *testing.T) {
+	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
+		cluster.Isolate(host)
+		cluster.RunFor(10 * time.Second)
+		host.Clone(host.Disk.CopyImage()).ExcludeFromLedger()
+		cluster.RunFor(10 * time.Second)
+		host.CutPower()
+		cluster.Heal()
+		host.Start()
+	})
+	require.Contains(t, listOffsetsByID(successor), "web")
+}
+
 // The image is the original, and the host has been its clone at the same endpoint. The files and the peers
 // show the same as in TestBackupOfTheCurrentBootPassesOnNoAllocation.
 func TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint(t *testing.T) {

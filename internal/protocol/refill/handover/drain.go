@@ -99,8 +99,20 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 	default:
 		d.host.Counters.Increment("refill.drains_failed")
 		d.CancelDrain()
-		done(fmt.Errorf("%w (%d remain); restore its links to a host that is not leaving, and retry", ErrNoRecipient, ownedCount))
+		done(fmt.Errorf("%w (%d remain); restore its links to %s, and retry", ErrNoRecipient, ownedCount, d.describeMissingRecipient()))
 	}
+}
+
+func (d *Drainer) describeMissingRecipient() string {
+	owned := d.host.Allocator.CopySpace().Owned
+	for _, newest := range d.host.State.Epochs() {
+		for _, entry := range newest.ListUnowned() {
+			if slices.ContainsFunc(entry.Offsets, owned.Contains) {
+				return fmt.Sprintf("host %q, which uses one of them", newest.FindMember(entry.Holder).Name)
+			}
+		}
+	}
+	return "a host that is not leaving"
 }
 
 func (d *Drainer) listCandidates() []hostid.Node {

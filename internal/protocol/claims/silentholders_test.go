@@ -1,0 +1,89 @@
+package claims_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/simulator"
+)
+
+// restartWithoutScan lets host answer a round while its replayed releases are gated.
+func restartWithoutScan(cluster *simulator.Cluster, host *simulator.Host) {
+	host.Crash()
+	cluster.RunFor(time.Minute)
+	host.Kernel.ScanDuration = time.Hour
+	host.Start()
+	cluster.RunFor(20 * time.Second)
+}
+
+func TestReplayedReleasesMoveNoSpaceToASilentHost(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	owner, restarted := cluster.Hosts[0], cluster.Hosts[2]
+	for _, host := range []*simulator.Host{restarted, owner} {
+		require.Equal(t, 240, host.AllocateMany(240))
+		host.ReleaseAll()
+		cluster.RunFor(3 * time.Second)
+	}
+	restartWithoutScan(cluster, restarted)
+	require.True(t, restarted.Node.Membership.IsEligible())
+	require.Empty(t, owner.Node.Replica.Epoch(owner.ID().Domain).ListUnowned())
+	cluster.Isolate(restarted)
+	expectedCount := owner.Node.Replica.Ring().CountOwned(restarted.ID())
+	cluster.RunFor(time.Minute)
+	require.Equal(t, expectedCount, owner.Node.Replica.Ring().CountOwned(restarted.ID()))
+}
+
+func TestGatedAddressStaysListedUntilAScanHasPassedIt(t *testing.T) {
+	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) { checkGatedAddressListing(t, version) })
+	}
+}
+
+func checkGatedAddressListing(t *testing.T, version replica.Version) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 5)
+	observer, holder, owner := cluster.Hosts[0], cluster.Hosts[1], cluster.Hosts[2]
+	offset, holderID := refilltest.FindLowestFree(owner), holder.ID()
+	isListed := func() bool {
+		return observer.Node.Replica.Epoch(holderID.Domain).CollectUnowned(holderID).Contains(offset)
+	}
+	owner.Crash()
+	holder.ExcludeFromLedger()
+	holder.Kernel.Configured.Add(offset)
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	require.NoError(t, holder.Release("web").Wait().Err)
+	cluster.RunFor(10 * time.Second)
+	cluster.AddHost("a") // Its admission runs a round.
+	require.True(t, cluster.RunUntil(time.Minute, isListed))
+	restartWithoutScan(cluster, holder)
+	require.True(t, holder.Node.Membership.IsEligible())
+	require.True(t, isListed())
+
+	holder.Crash()
+	holder.Kernel.ScanDuration = 0
+	holder.Start()
+	cluster.RunFor(time.Minute)
+	holder.Kernel.Configured.Remove(offset)
+	holder.Node.Allocator.AwaitScan(func() {})
+	cluster.RunFor(20 * time.Second)
+	require.False(t, isListed())
+}
+
+func TestLeaveAtVersion2NamesTheSuspendedHolderThatPreventsIt(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 5)
+	holder, owner := cluster.Hosts[1], cluster.Hosts[2]
+	offset := refilltest.FindLowestFree(owner)
+	owner.Crash()
+	holder.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	cluster.RunFor(time.Minute)
+	holder.Crash()
+	owner.Start()
+	cluster.RunFor(time.Minute)
+	require.ErrorContains(t, owner.Leave().Wait().Err, fmt.Sprintf("host %q, which uses", holder.Config.Name))
+}

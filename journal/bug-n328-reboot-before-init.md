@@ -1,0 +1,13 @@
+# N328: a host that rebooted before `init` counted as its own successor
+
+**Found by.** A model that acted as a tester, on real daemons. The fix of [N296](bug-n296-joiner-outdated-epoch.md) had caused it.
+
+**Symptom.** When that host later died, its `reclaim` waited for a joiner that did not exist.
+
+**Cause.** The reboot draws a new node ID. Peers kept the former one among their peers without a row, and matched it with the later member. The probe that ends a false entry waited for two rounds, and an idle fleet runs none.
+
+**Fix.** A link replaces any earlier peer with the same name, endpoint and machine ID. An entry whose link predates the domain's first round is probed at once.
+
+**Test.** `TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor`.
+
+**Cost.** One probe per such entry. Below cluster version 4, a peer that has had a link only to the former node keeps the entry, and the reclaim needs `--skip-silent`.
