@@ -6,8 +6,8 @@
 
 **Cause.** The addresses that a silent guest may have were fixed at the first scan that found it silent.
 
-**Fix.** That set is renewed if the guest has read any frame since the latest probes, as a resumed one does, or if its tap is or was down.
+**Fix.** That set is renewed if the guest has read any frame since the latest probes, as a resumed one does, or if its tap has come up.
 
 **Test.** `TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress`.
 
-**Cost.** While an open tap that has been used is down, or its guest reads too slowly, every released address that has no recorded namespace and that no scan has found stays gated.
+**Cost.** While a guest reads too slowly, every released address that has no recorded namespace and that no scan has found stays gated.

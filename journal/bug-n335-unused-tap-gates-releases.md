@@ -10,4 +10,4 @@
 
 **Test.** `TestTapThatIsDownGatesAddressesOnlyIfItHasCarriedAFrame`.
 
-**Cost.** A tap that has been used still gates those releases while it is open and down.
+**Cost.** None. A tap that had been used did the same, which is [N338](bug-n338-down-tap-gates-releases.md).

@@ -117,7 +117,7 @@ func (g *guestProber) recordGuests(guests map[int]netns.Guest, gated, unseen *bl
 		}
 		if guest.IsReading {
 			tap.candidates = nil
-		} else if tap.candidates == nil || tap.latest.IsTapDown || guest.IsTapDown || guest.ReadCount != tap.latest.ReadCount {
+		} else if tap.candidates == nil || (tap.latest.IsTapDown && !guest.IsTapDown) || guest.ReadCount != tap.latest.ReadCount {
 			// A guest that has run since the latest probes has read them, and may have got another address.
 			tap.candidates = unseen.Copy()
 		}

@@ -84,6 +84,7 @@ func TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress(t *testing.T) {
 		isGated        bool
 	}{
 		"paused throughout":          {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 5}, false},
+		"down throughout":            {netns.Guest{IsTapDown: true, ReadCount: 5}, netns.Guest{IsTapDown: true, ReadCount: 5}, false},
 		"resumed in between":         {netns.Guest{ReadCount: 5}, netns.Guest{ReadCount: 8}, true},
 		"behind a tap that was down": {netns.Guest{IsTapDown: true, ReadCount: 5}, netns.Guest{ReadCount: 5}, true},
 	} {
