@@ -139,6 +139,8 @@ type Counts struct {
 	Gated int
 	// Created is the number of allocations made since the process started.
 	Created uint64
+	// IsUnscanned means that the first complete scan has not ended.
+	IsUnscanned bool
 }
 
 // Counts returns the current counts.
@@ -149,6 +151,7 @@ func (a *Allocator) Counts() Counts {
 	return Counts{
 		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
 		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: int(a.gated.offsets.AndCardinality(&a.owned.Bitmap)), Created: a.createdCount,
+		IsUnscanned: a.gated.isUnscanned,
 	}
 }
 
