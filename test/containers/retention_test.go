@@ -69,3 +69,14 @@ func TestRemovalIsRepeatedIfPortmapSucceedsWithoutEffect(t *testing.T) {
 		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }
+
+func TestPortMappingIsListedInATableWithANativeRule(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		publishThroughChain(t, host, "ptp", "8080")
+		runCommand(t, "nft", "add table ip nat { chain OUTPUT { tcp dport 2222 redirect to :22; }; }")
+		output, err := host.newPluginCommand(pluginCall{command: portrecord.ListingCommand}).Output()
+		require.NoError(t, err)
+		require.Equal(t, host.listAllocations()["cni/pods/8080/eth0"]+"\n", string(output))
+	})
+}

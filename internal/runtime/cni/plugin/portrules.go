@@ -58,7 +58,7 @@ func (f firewallReader) listAllDestinations() (destinations []netip.Addr, _ erro
 	rules, err := f.readFirewall("iptables", "iptables-save", "-t", "nat")
 	tables, tablesErr := f.readFirewall("nft", "nft", "list", "tables")
 	// This fails on a host without IPv6.
-	rules += readProgramOutput("ip6tables-save", "-t", "nat")
+	rules = completeDump("iptables", rules) + completeDump("ip6tables", readProgramOutput("ip6tables-save", "-t", "nat"))
 	for table := range strings.Lines(tables) {
 		if strings.HasSuffix(table, " cni_hostport\n") {
 			tableRules, tableErr := f.readFirewall("nft", "nft", "list "+table)
@@ -69,6 +69,20 @@ func (f firewallReader) listAllDestinations() (destinations []netip.Addr, _ erro
 		destinations = appendDestination(destinations, cmp.Or(findWordAfter(rule, " --to-destination "), findWordAfter(rule, " dnat to ")))
 	}
 	return destinations, errors.Join(err, tablesErr)
+}
+
+// completeDump adds portmap's chains if a native rule of nftables has made program omit the whole table from dump.
+func completeDump(program, dump string) string {
+	if !strings.Contains(dump, "is incompatible") {
+		return dump
+	}
+	var rules strings.Builder
+	for rule := range strings.Lines(readProgramOutput(program, "-t", "nat", "-S", "CNI-HOSTPORT-DNAT")) {
+		if chain := findWordAfter(rule, " -j "); chain != "" {
+			rules.WriteString(readProgramOutput(program, "-t", "nat", "-S", chain))
+		}
+	}
+	return rules.String()
 }
 
 // readFirewall ignores a failure of program if the recorded ADD lacked firewall.
