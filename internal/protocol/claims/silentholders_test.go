@@ -50,11 +50,12 @@ func checkGatedAddressListing(t *testing.T, version replica.Version) {
 	observer, holder, owner := cluster.Hosts[0], cluster.Hosts[1], cluster.Hosts[2]
 	offset, holderID := refilltest.FindLowestFree(owner), holder.ID()
 	isListed := func() bool {
-		return observer.Node.Replica.Epoch(holderID.Domain).CollectUnowned(holderID).Contains(offset)
+		return observer.Node.Replica.Epoch(holderID.Domain).CollectUnowned(holderID).Count() == 2
 	}
 	owner.Crash()
 	holder.ExcludeFromLedger()
 	holder.Kernel.Configured.Add(offset)
+	holder.Kernel.Configured.Add(offset + 1) // No log entry has this one.
 	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
 	require.NoError(t, holder.Release("web").Wait().Err)
 	cluster.RunFor(10 * time.Second)
@@ -68,10 +69,10 @@ func checkGatedAddressListing(t *testing.T, version replica.Version) {
 	holder.Kernel.ScanDuration = 0
 	holder.Start()
 	cluster.RunFor(time.Minute)
-	holder.Kernel.Configured.Remove(offset)
+	holder.Kernel.Configured.Clear()
 	holder.Node.Allocator.AwaitScan(func() {})
 	cluster.RunFor(20 * time.Second)
-	require.False(t, isListed())
+	require.Empty(t, observer.Node.Replica.Epoch(holderID.Domain).ListUnowned())
 }
 
 func TestLeaveAtVersion2NamesTheSuspendedHolderThatPreventsIt(t *testing.T) {
