@@ -25,3 +25,5 @@ That reservation is static since [N270](bug-n270-moved-host-address-reserved.md)
 The end of a migration needs `unreserve` for a shared gateway, which [checks the interfaces](bug-n319-unreserve-frees-shared-gateway.md) from cluster version 4. No container can request the address before that, except below cluster version 4 or inside a wider static reservation.
 
 The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until the claim of a host that has it arrives. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.
+
+After the raise to version 4, the mark needs one more answer of the owner. A model that acted as a tester released the gateway before that, and a request got it (`TestRequestForASharedGatewayIsRefusedJustAfterTheRaise` is expected to fail). Setting the mark without that answer was tried, and caused [N315](bug-n315-virtual-ip-marked-as-shared.md). A claim at the raise would shorten the interval, and was not tried.

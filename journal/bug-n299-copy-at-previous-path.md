@@ -11,3 +11,5 @@
 **Test.** `TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror`, and the mutation `copy-at-previous-path-is-opened`.
 
 **Cost.** None.
+
+**Still open.** If only commit a80d4a5 has run at the new path, no file names that path, so the mirror cannot be validated and is ignored. A tester's cut-off host then reissued 5 addresses. Trusting such a mirror as evidence was not tried. `TestCopyAtThePreviousPathDoesNotOpenBesideAnOlderReleasesMirror` is expected to fail.

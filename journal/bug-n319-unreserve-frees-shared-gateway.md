@@ -6,10 +6,10 @@
 
 **Cause.** The guard of `unreserve` covered no static reservation, and inspections omitted shared addresses. The other host's claim protected the address only if its previous claim was 10 s old.
 
-**Fix.** A host that has such an address without owning it reports it, and `unreserve` is refused unless some host has an allocation of it. A virtual IP that has moved belongs to its new host after the release, so its reservation can still end.
+**Fix.** A host that has such an address without owning it reports it, and `unreserve` is refused. A virtual IP that has moved belongs to its new host after the release, so its reservation can still end.
 
 **Alternative.** A claim at once after the `unreserve` would leave a round trip's window. It would also renew the reservation before an operator could replace it with a wider one. It was not built.
 
 **Test.** `TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve`, and the mutation `unreserve-frees-shared-gateway`.
 
-**Cost.** None. A reservation from below cluster version 4 is not guarded, nor is a silent host's interface; both remain part of [N187](bug-n187-shared-gateway.md).
+**Cost.** None. A reservation from below cluster version 4 is not guarded, which remains part of [N187](bug-n187-shared-gateway.md).

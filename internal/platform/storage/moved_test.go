@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -48,7 +50,8 @@ func TestAdoptStateChecksTheStateThatHasServedAtAnotherPath(t *testing.T) {
 	host.openStore(IntactWithoutMirror)
 }
 
-func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {
+// continueAtAnotherPath returns a stopped host, and the options of the outdated copy that it has left behind.
+func continueAtAnotherPath(t *testing.T) (*testHost, Options) {
 	host := startHost(t)
 	killStore(host.store)
 	previous := host.options
@@ -58,6 +61,25 @@ func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {
 	host.openStore(IntactWithoutMirror)
 	host.saveEntries(1)
 	killStore(host.store)
+	return host, previous
+}
+
+// Commit a80d4a5 writes no location file.
+func TestCopyAtThePreviousPathDoesNotOpenBesideAnOlderReleasesMirror(t *testing.T) {
+	_, previous := continueAtAnotherPath(t)
+	require.NoError(t, os.Remove(filepath.Join(previous.RuntimeDirectory, mirrorDirectoryName, locationFileName)))
+	var violation error
+	if store, recovery, err := Open(previous); err == nil {
+		killStore(store)
+		if recovery.Outcome == IntactWithoutMirror {
+			violation = errors.New("the outdated copy was opened")
+		}
+	}
+	knownbug.ExpectFailure(t, "N299", violation)
+}
+
+func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {
+	host, previous := continueAtAnotherPath(t)
 	require.ErrorContains(t, AdoptState(previous), "older than the mirror")
 	_, _, err := Open(previous)
 	require.ErrorContains(t, err, host.options.DataDirectory)

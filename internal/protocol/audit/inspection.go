@@ -73,9 +73,13 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 	})
 }
 
-// FindUnreservedSharedOffset returns the offset of the reservation with IsShared that change ends, if any.
+// FindUnreservedSharedOffset returns the offset of the reservation with IsShared that change ends or opens to requests, if any.
 func FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Offset, bool) {
-	offset, isInside := plan.ToOffset(change.Unreserved.Addr())
+	prefix := change.Unreserved
+	if change.Reserved != nil && change.Reserved.IsStatic {
+		prefix = change.Reserved.Prefix
+	}
+	offset, isInside := plan.ToOffset(prefix.Addr())
 	if !isInside {
 		return 0, false
 	}

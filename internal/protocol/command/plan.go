@@ -105,10 +105,7 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
 	}
-	sharedOffset, isShared := audit.FindUnreservedSharedOffset(plan, c.Change)
-	freesShared := isShared && !slices.ContainsFunc(inspections, func(inspection audit.Inspection) bool {
-		return inspection.Allocated != nil && inspection.Allocated.Contains(sharedOffset)
-	})
+	sharedOffset, freesShared := audit.FindUnreservedSharedOffset(plan, c.Change)
 	isAffected := func(address netip.Addr) bool {
 		offset, wasUsable := plan.ToUsableOffset(address)
 		return !wasUsable || (freesShared && offset == sharedOffset)
@@ -136,7 +133,8 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 // checkSilentHosts refuses a change that makes addresses usable, because any of silent may have one of them.
 func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error {
 	next, _ := plan.Apply(c.Change) // startChange has validated the change.
-	if len(silent) == 0 || overlap.ComputeAddition(plan, next).IsEmpty() {
+	_, freesShared := audit.FindUnreservedSharedOffset(plan, c.Change)
+	if len(silent) == 0 || (!freesShared && overlap.ComputeAddition(plan, next).IsEmpty()) {
 		return nil
 	}
 	return c.refuseCommand(advice.CauseHostsSilent, "nothing was changed, because these hosts do not answer, and may use one of the addresses: %s", formatList("%q", silent))

@@ -11,7 +11,7 @@ var planMutations = []Mutation{
 	removeTestedRule("request-gets-shared-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGateway"},
 		Edit{"core/allocator/pin.go", "reservation.IsShared &&", "false &&"}),
 	removeTestedRule("unreserve-frees-shared-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve"},
-		Edit{"protocol/command/plan.go", "freesShared := isShared &&", "freesShared := false && isShared &&"}),
+		Edit{"protocol/command/plan.go", "(freesShared && offset", "(false && freesShared && offset"}),
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),

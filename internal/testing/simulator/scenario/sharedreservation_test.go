@@ -1,13 +1,17 @@
 package scenario
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -102,4 +106,62 @@ func TestNoRequestGetsAReservedGatewayWhileItsOwnersChange(t *testing.T) {
 			s.NoError(leave.Wait().Err)
 		}
 	})
+}
+
+func TestUnreserveOfASharedGatewayNeedsAnAnswerOfEveryHost(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		hosts[1].Crash()
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Minute)
+		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
+		for _, change := range []block.Change{{Unreserved: reservation.Prefix}, {Reserved: &block.Reservation{Prefix: reservation.Prefix, IsStatic: true}}} {
+			var refusal error
+			hosts[0].RunOnLoop("change the plan", func() {
+				hosts[0].Commands.ChangePlan(command.PlanRequest{Change: change}, func(_ api.PlanChangeResult, err error) { refusal = err })
+			})
+			s.RunFor(time.Minute)
+			s.ErrorContains(refusal, "do not answer")
+		}
+		s.Error(hosts[0].Claim(gateway).Wait().Err)
+	})
+}
+
+func TestSharedGatewayStaysUnusedIfUnreservePrecedesItsRelease(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startGateHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		s.InterceptMessage = dropClaimRequests
+		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
+		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Second)
+		s.Error(hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+	})
+}
+
+func TestRequestForASharedGatewayIsRefusedJustAfterTheRaise(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		s.InterceptMessage = dropClaimRequests
+		s.NoError(hosts[0].RaiseVersion().Wait().Err)
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Second)
+		var violation error
+		if hosts[0].Claim(gateway).Wait().Err == nil {
+			violation = errors.New("a container has the address of another host's interface")
+		}
+		knownbug.ExpectFailure(t, "N187", violation)
+	})
+}
+
+// dropClaimRequests keeps a test within the interval between two periodic claims.
+func dropClaimRequests(message *simulator.Message) {
+	if message.Kind != messaging.KindClaimRequest {
+		message.Deliver()
+	}
 }
