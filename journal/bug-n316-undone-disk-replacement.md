@@ -13,3 +13,5 @@
 **Tests.** `TestReplacementCanBeUndoneUntilTheNewDiskHasAnEntry`, `TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse`, and the tester's script.
 
 **Cost.** One more synced write of the record for each replacement.
+
+**Still open.** Another model found that an older release's changes on the new disk outdate nothing, until this release has saved one. Its cut-off host reissued 5 addresses from the first disk. Outdating that disk at the adoption prevented this, but was the cause of N316. `TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne` is expected to fail.

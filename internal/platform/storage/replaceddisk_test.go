@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 // replaceDisk returns a host that runs on a new disk, and has saved nothing there yet.
@@ -154,4 +157,23 @@ func TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse(t *testing.
 	previous.unmountDisk()
 	temporary.mountDisk()
 	host.requireOpenNeedsDisk(previous)
+}
+
+func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
+	host, previous, current := replaceDisk(t, true)
+	recordPath := formatMountRecordPath(current.mountPoint)
+	record, err := os.ReadFile(recordPath)
+	require.NoError(t, err)
+	host.saveEntries(1)
+	// An older release does not update the record.
+	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+	host.rebootMachine()
+	current.unmountDisk()
+	previous.mountDisk()
+	var violation error
+	if store, _, err := Open(host.options); err == nil {
+		killStore(store)
+		violation = errors.New("the replaced disk was opened")
+	}
+	knownbug.ExpectFailure(t, "N316", violation)
 }
