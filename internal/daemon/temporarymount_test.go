@@ -2,6 +2,7 @@ package daemon_test
 
 import (
 	"net/netip"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,10 +25,17 @@ func rebootAfterTemporaryMount(t *testing.T, host *daemontest.Host, action func(
 	rebootHost(t, host)
 }
 
+// startHostOnLoopDisk keeps the data directory off TMPDIR, which may be a tmpfs itself.
+func startHostOnLoopDisk(t *testing.T) *daemontest.Host {
+	disk, host := loopdisk.Mount(t), daemontest.NewHost(t, "a-1", testCIDR)
+	host.Config.Storage.DataDirectory = filepath.Join(disk.MountPoint, "data")
+	return host.Start().InitCluster()
+}
+
 func TestNothingIsAcknowledgedOnACoveringTmpfs(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
-	host := startSingleHost(t, testCIDR)
+	host := startHostOnLoopDisk(t)
 	host.MustAllocate("kept")
 	expected := host.ListAddresses()
 	rebootAfterTemporaryMount(t, host, func() {
@@ -46,7 +54,7 @@ func TestNothingIsAcknowledgedOnACoveringTmpfs(t *testing.T) {
 func TestHostResumesAfterACoveringTmpfsIsUnmounted(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
-	host := startSingleHost(t, testCIDR)
+	host := startHostOnLoopDisk(t)
 	directory := host.Config.Storage.DataDirectory
 	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=0700"))
 	_, err := host.Allocate(t.Context(), "refused", netip.Addr{})

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/loopdisk"
 )
 
 // replaceDisk returns a host that runs on a new disk, and has saved nothing there yet.
@@ -113,8 +115,11 @@ func TestReplacementByOrOfABindMountIsRecorded(t *testing.T) {
 	for bindIndex, name := range []string{"previous", "current"} {
 		t.Run(name, func(t *testing.T) {
 			host := &testHost{t: t, options: createOptions(t)}
+			root := loopdisk.Mount(t).MountPoint // TMPDIR may be a tmpfs.
+			host.options.DataDirectory = filepath.Join(root, "data")
 			disks := []removableDisk{createRemovableDisk(t, host.options.DataDirectory), createRemovableDisk(t, host.options.DataDirectory)}
-			disks[bindIndex].source = t.TempDir()
+			disks[bindIndex].source = filepath.Join(root, "other")
+			require.NoError(t, os.Mkdir(disks[bindIndex].source, 0o700))
 			disks[0].mountDisk()
 			host.openStore(Fresh)
 			host.saveEntries(1)
