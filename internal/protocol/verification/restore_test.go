@@ -50,12 +50,17 @@ func TestImageThatLacksOnlyAllocationsIsStale(t *testing.T) {
 }
 
 func TestImageThatLacksOnlyAllocationsWaitsForLateAnswers(t *testing.T) {
-	runForSeeds(t, []int{3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
-		image := copyBeforeAllocations(t, cluster, hosts[2])
-		cluster.InterceptMessage = func(message *simulator.Message) { cluster.AfterFunc(2*verification.WitnessTimeout, message.Deliver) }
-		hosts[2].RestoreDisk(image)
-		requireStaleBeforeServing(t, cluster, hosts[2])
-	})
+	for _, uptime := range bootUptimes {
+		t.Run(uptime.String(), func(t *testing.T) {
+			runForSeeds(t, []int{3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
+				cluster.Options.BootUptime = uptime
+				image := copyBeforeAllocations(t, cluster, hosts[2])
+				cluster.InterceptMessage = func(message *simulator.Message) { cluster.AfterFunc(2*verification.WitnessTimeout, message.Deliver) }
+				hosts[2].RestoreDisk(image)
+				requireStaleBeforeServing(t, cluster, hosts[2])
+			})
+		})
+	}
 }
 
 func TestImageThatLacksOnlyAReleaseIsStale(t *testing.T) {

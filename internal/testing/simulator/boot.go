@@ -23,7 +23,9 @@ func (h *Host) loadProgress() verification.Progress {
 	if h.boot.progress != nil {
 		return *h.boot.progress
 	}
-	return verification.BeginBoot(h.cluster.getWallTime(), h.boot.lastAlive, h.boot.lastEndpoint)
+	progress := verification.BeginBoot(h.cluster.getWallTime(), h.boot.lastAlive, h.boot.lastEndpoint)
+	progress.Uptime = h.cluster.Options.BootUptime
+	return progress
 }
 
 func (h *Host) saveProgress(progress verification.Progress) {

@@ -40,6 +40,8 @@ type Options struct {
 	SiteDelay, InterSiteDelay time.Duration
 	// SyncLatency is the duration of one fsync. The default is 300 µs.
 	SyncLatency time.Duration
+	// BootUptime is the uptime that a machine reports to the first process of a boot.
+	BootUptime time.Duration
 	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.
 	FoundingVersion replica.Version
 	// MaxVoterCount limits the voters of a domain. The default is epoch.MaxVoterCount.

@@ -79,45 +79,57 @@ func TestStalledAdmissionFoundsNoDomainBesideAQuorum(t *testing.T) {
 // The joiner publishes evidence against an identity that it has abandoned, and crashes. If it
 // lost the epoch that lists that identity, it would take it again, although it is retired.
 func TestJoinerDoesNotResumeAnIdentityThatItHasDeclaredAbandoned(t *testing.T) {
-	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
-		d.SetSeeds(d.b...)
-		joiner, first := d.AddHost("a"), getEpoch(d.a[0], d.a[0].ID())
-		stalledNumber := first.Number
-		d.shouldDrop = func(message *simulator.Message) bool {
-			switch message.Type {
-			case "writeRequest":
-				return message.From == joiner && !slices.Contains(d.a, message.To)
-			case "writeAcknowledgement", "poll":
-				return message.To == joiner
-			case "acceptance":
-				return slices.Contains(d.a, message.To) && getEpoch(message.To, d.a[0].ID()).Number == stalledNumber
-			default:
-				return message.Type == "LivenessAnswer" && slices.Contains(d.a, message.From)
-			}
-		}
-		d.waitUntil("the joiner tries a new domain", func() bool { return joiner.Counters["membership.stalled_domain_left"] > 0 })
-		id := hostid.ID{Domain: first.Domain, Epoch: first.Number, Node: joiner.Node.Peer().Node}
-		d.RunFor(100 * time.Millisecond)
-		stalledNumber++
-		d.a[0].Crash() // Ends its back-off.
-		d.a[0].Start()
-		d.waitUntil("the joiner has its row", func() bool { return getEpoch(joiner, id).FindMember(id) != nil })
-		d.RunFor(100 * time.Millisecond)
-		joiner.CrashKeeping(0)
-		d.Isolate(d.a...)
-		d.Isolate(joiner)
-		stalledNumber = 0
-		d.waitForTakeover(d.a[0], id)
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) { allocateAfterAbandonedIdentity(d) })
+}
 
-		joiner.Start()
-		leftCount := joiner.Counters["membership.stalled_domain_left"]
-		// The joiner returns to the first domain, unless the new one has admitted it through a borrowed voter.
-		d.RunUntil(settleTime, func() bool { return joiner.Counters["membership.stalled_domain_left"] > leftCount })
-		d.separateGroups(d.a)
-		d.transferSpan(d.b[0], joiner, selectSpan(d.b[0], 0))
-		d.RunFor(time.Second)
-		joiner.AllocateNext().Wait()
+// A takeover gives an address to the host that reports its allocation, which a cut-off host cannot do.
+func TestCutOffJoinerHoldsNoAddressOfAnAbandonedIdentity(t *testing.T) {
+	runWithTransferDriver(t, 3, 3, func(d *transferDriver) {
+		joiner := allocateAfterAbandonedIdentity(d)
+		d.shouldDrop = func(*simulator.Message) bool { return false }
+		d.separateGroups([]*host{joiner})
 	})
+}
+
+func allocateAfterAbandonedIdentity(d *transferDriver) *host {
+	d.SetSeeds(d.b...)
+	joiner, first := d.AddHost("a"), getEpoch(d.a[0], d.a[0].ID())
+	stalledNumber := first.Number
+	d.shouldDrop = func(message *simulator.Message) bool {
+		switch message.Type {
+		case "writeRequest":
+			return message.From == joiner && !slices.Contains(d.a, message.To)
+		case "writeAcknowledgement", "poll":
+			return message.To == joiner
+		case "acceptance":
+			return slices.Contains(d.a, message.To) && getEpoch(message.To, d.a[0].ID()).Number == stalledNumber
+		default:
+			return message.Type == "LivenessAnswer" && slices.Contains(d.a, message.From)
+		}
+	}
+	d.waitUntil("the joiner tries a new domain", func() bool { return joiner.Counters["membership.stalled_domain_left"] > 0 })
+	id := hostid.ID{Domain: first.Domain, Epoch: first.Number, Node: joiner.Node.Peer().Node}
+	d.RunFor(100 * time.Millisecond)
+	stalledNumber++
+	d.a[0].Crash() // Ends its back-off.
+	d.a[0].Start()
+	d.waitUntil("the joiner has its row", func() bool { return getEpoch(joiner, id).FindMember(id) != nil })
+	d.RunFor(100 * time.Millisecond)
+	joiner.CrashKeeping(0)
+	d.Isolate(d.a...)
+	d.Isolate(joiner)
+	stalledNumber = 0
+	d.waitForTakeover(d.a[0], id)
+
+	joiner.Start()
+	leftCount := joiner.Counters["membership.stalled_domain_left"]
+	// The joiner returns to the first domain, unless the new one has admitted it through a borrowed voter.
+	d.RunUntil(settleTime, func() bool { return joiner.Counters["membership.stalled_domain_left"] > leftCount })
+	d.separateGroups(d.a)
+	d.transferSpan(d.b[0], joiner, selectSpan(d.b[0], 0))
+	d.RunFor(time.Second)
+	joiner.AllocateNext().Wait()
+	return joiner
 }
 
 // One of the two previous voters is destroyed before the follow-up round.

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -68,6 +69,7 @@ func drawProfile(seed uint64) profile {
 			p.actions = append(p.actions, candidate)
 		}
 	}
+	p.options.BootUptime = drawChoice(random, 0, verification.RelayTimeout)
 	return p
 }
 
