@@ -20,6 +20,21 @@
 
 Even alone, `mass-failure` left only 2% of the processors idle for 0.75 s, when the paused and the rebooted hosts returned together. With 400 daemons, 0% to 3% were idle while the block was full; see [K28](bug-k28-lasting-overload.md).
 
+**Measurements after the fixes.** Every run on an otherwise idle virtual machine with 32 cores, with the data on tmpfs. Commit a80d4a5 ran alternately, on the same seeds. No run had a duplicate or a loss.
+
+| Preset, daemons, seeds | Commit | Refusals | Proven needless | Slowest, s |
+|---|---|---|---|---|
+| `mass-failure`, 600, 7101 to 7103 | a80d4a5 | 0, 0, 0 | | |
+| | 8787951 | 0, 176, 0 | 0 | 1.59 |
+| `release-check`, 600, 7201 to 7203 | a80d4a5 | 2,572, 3,737, 3,395 | 0, 0, 0 | 1.48, 1.46, 1.56 |
+| | 86fc6ac | 2,613, 3,934, 4,137 | 0, 0, 0 | 1.52, 1.49, 1.54 |
+| `waves-75`, 600, 7301 to 7303 | a80d4a5 | 0, 0, 0 | | |
+| | db57a36 | 0, 0, 0 | | |
+| `mass-failure`, 1,800, 7401 to 7403 | a80d4a5 | 17,278, 19,473, 13,441 | **15,060, 15,949, 10,601** | **7.7, 5.6, 7.8** |
+| | 1dbc2fb | 22,274, 21,905, 21,581 | **20,242, 18,793, 18,830** | **6.0, 5.6, 6.1** |
+
+`release-check` fills the block, so it must refuse starts. With 1,800 daemons, under 5% of the processor time was idle for 127, 113 and 99 s of about 220 s; on a80d4a5, for 82, 42 and 39 s. On seed 7403, 1dbc2fb also failed the convergence verdict with two violations, and agreement after the heal was not proven. That was not traced; a80d4a5 needed 23 s on that seed. Neither were the 176 refusals of seed 7102. The results of a few earlier runs were lost before they were recorded.
+
 **What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
 
 **Why refusals are late.** We first guessed that the daemon underestimates a request's age, as in [N181](bug-n181-pause-extends-deadline.md). An instrumented build ran `mass-failure` once, with 260 daemons on 4 cores. Of 2,340 refusals, 1,243 came over 2 s after the request or the end of the host's pause, and 1,197 of those were on resumed hosts. There the daemon's own estimate of their age had a median of 2.8 s, and was always beyond the deadline of 1.5 s. Its whole process had got at most 68 ms of processor time while it handled any of them. So an earlier deadline would not have helped most of them.

@@ -37,3 +37,15 @@ The first row is N236. After its partial fix, one run on a busy machine had 0.2%
 | A private holder counts as found (a wrong guess) | 11.8 | 13.6 |
 | No scan waits (a claim could then be refused) | 0 | 14.6 |
 | A scan waits only for a request (kept) | 0.4 | 2.2 |
+
+## A fleet
+
+`waves-75` with 600 daemons on all 32 cores, seeds 7301 to 7303:
+
+| Mean per daemon | a80d4a5 | db57a36 |
+|---|---|---|
+| CPU, % of a core | 1.10, 1.12, 1.18 | 1.54, 1.56, 1.60 |
+| Sent, kB/s | 4.4, 4.5, 5.1 | 5.4, 5.6, 6.0 |
+| Resident memory, MB | 27.0, 27.0, 26.8 | 28.3, 28.5, 28.6 |
+
+Late starts in the worst 10 s were 2.9%, 1.1% and 3.5% before, and are 2.3%, 10.8% and 7.3% now. One smaller run suggests that about half of the added CPU time is for the change counts of [N41](bug-n41-snapshot-forgets-allocations.md).
