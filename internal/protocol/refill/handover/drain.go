@@ -99,8 +99,16 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 	default:
 		d.host.Counters.Increment("refill.drains_failed")
 		d.CancelDrain()
-		done(fmt.Errorf("%w (%d remain); restore its links to %s, and retry", ErrNoRecipient, ownedCount, d.describeMissingRecipient()))
+		done(d.explainRemainder(ownedCount))
 	}
+}
+
+func (d *Drainer) explainRemainder(ownedCount int) error {
+	space := d.host.Allocator.CopySpace()
+	if retainedCount := space.Retained.CopyIntersection(space.Owned).Count(); retainedCount >= ownedCount {
+		return fmt.Errorf("%w, because %d of them still have published ports; see `ringlet status`, and retry", ErrNoRecipient, retainedCount)
+	}
+	return fmt.Errorf("%w (%d remain); restore its links to %s, and retry", ErrNoRecipient, ownedCount, d.describeMissingRecipient())
 }
 
 func (d *Drainer) describeMissingRecipient() string {

@@ -1,0 +1,44 @@
+package refill_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// retainAddress marks one free address of host as the destination of a port mapping.
+func retainAddress(host *simulator.Host) block.Offset {
+	var retained block.Set
+	offset := host.Node.Allocator.CopySpace().Ready.Minimum()
+	retained.Add(offset)
+	host.Node.Allocator.SetRetained(&retained)
+	return offset
+}
+
+func TestLeaveNamesThePublishedPortsThatPreventIt(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
+	host := cluster.Hosts[3]
+	retainAddress(host)
+	require.ErrorContains(t, host.Leave().Wait().Err, "published ports")
+	host.Node.Allocator.SetRetained(new(block.Set))
+	cluster.RunFor(refilltest.SettleTime)
+	require.NoError(t, host.Leave().Wait().Err)
+}
+
+func TestRefusedClaimNamesThePublishedPortsOfItsAddress(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
+	err := cluster.Hosts[0].Claim(retainAddress(cluster.Hosts[3])).Wait().Err
+	require.Error(t, err)
+	var violation error
+	if !strings.Contains(err.Error(), "published port") {
+		violation = fmt.Errorf("the refusal names another cause: %w", err)
+	}
+	knownbug.ExpectFailure(t, "N343", violation)
+}
