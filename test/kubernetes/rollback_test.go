@@ -43,12 +43,20 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.nodes["a-1"].waitForRingletLog("keeps serving")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now", "--timeout", waitTimeout.String())
 		}},
-		{"uninstall", func() {
+		{"hooks are valid input for Kustomize", func() {
 			c.installChart(newVersion)
+			output := c.control.runCommand("sh", "-ec", `cd "$(mktemp -d -p "$0")"
+				helm get hooks ringlet --namespace kube-system >hooks.yaml
+				echo 'resources: [hooks.yaml]' >kustomization.yaml
+				kubectl kustomize .`, c.sharedDirectory)
+			require.Contains(t, output, "ringlet-rollback")
+		}},
+		{"uninstall", func() {
 			c.waitForReadyNodes()
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
-			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")
+			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(),
+				"configmap/ringlet-cluster-backup", "role/ringlet-rollback", "rolebinding/ringlet-rollback")
 			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
 		}},
 	})

@@ -34,6 +34,8 @@ type agent struct {
 	// labelSite is the site of the node's label, or "" while that is unknown.
 	labelSite      string
 	labelRetryTime time.Time
+	// daemonLabelSite is the labelSite with which the last daemon started.
+	daemonLabelSite string
 	// backedUpID is the argument of the last successful backUpRecord.
 	backedUpID string
 	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".
@@ -45,8 +47,12 @@ type agent struct {
 	revisionSearchTime   time.Time
 	// stopFallbackSocket ends the fallback's serveServiceCIDRs.
 	stopFallbackSocket func()
-	// isRunningDaemon is true during runDaemon. waitForSuccessor reads it concurrently.
+	// isRunningDaemon is true during runDaemon, and while the fallback runs. waitForSuccessor reads it concurrently.
 	isRunningDaemon atomic.Bool
+	// providesFallback is true from the first fallback until this pod is ready or the host has left, so also between two fallbacks.
+	providesFallback atomic.Bool
+	// isTerminating means that the pod is deleted. delayTermination sets it concurrently.
+	isTerminating atomic.Bool
 	// readyTime is when a daemon that has replaced another has worked for long enough.
 	readyTime    time.Time
 	hasBeenReady bool
@@ -123,6 +129,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 
 // withdrawDepartedNode makes the node and the pod unready after `leave`.
 func (a *agent) withdrawDepartedNode() {
+	a.providesFallback.Store(false)
 	a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
 }
 

@@ -67,9 +67,12 @@ func (a *agent) loadFallbackVariables() []string {
 
 // serveFallback returns after duration, or once hasOutdatedNode is true. Meanwhile it runs a.fallback if no daemon has
 // answered for fallbackDelay, and no other process has or requests the lock.
+//
+// A deleted pod that provides the fallback ignores duration, since its next attempt would interrupt its successor.
 func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
-	answerTime := time.Now()
-	for end := time.Now().Add(duration); time.Now().Before(end) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode(); {
+	answerTime, end := time.Now(), time.Now().Add(duration)
+	isFallbackOnly := func() bool { return !a.hasBeenReady && a.isTerminating.Load() && a.providesFallback.Load() }
+	for (time.Now().Before(end) || isFallbackOnly()) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode() {
 		if _, err := a.getStatus(ctx); err == nil {
 			answerTime = time.Now()
 		} else {
@@ -106,6 +109,8 @@ func (a *agent) startFallback(ctx context.Context, variables []string) {
 		return
 	}
 	a.stopFallbackSocket = a.serveServiceCIDRs(ctx)
+	a.providesFallback.Store(true)
+	a.isRunningDaemon.Store(true)
 }
 
 // stopFallback also releases the lock, if the fallback runs.
@@ -113,6 +118,7 @@ func (a *agent) stopFallback() {
 	if a.fallback != nil {
 		a.fallback.Stop()
 		a.fallback = nil
+		a.isRunningDaemon.Store(false)
 		a.stopFallbackSocket()
 		a.lock.releaseLock()
 	}

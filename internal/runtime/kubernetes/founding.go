@@ -25,6 +25,9 @@ const (
 // so a cluster that loses the race for the record has served no pod.
 func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 	found, err := a.discoverSettings(ctx, status.ClusterID)
+	if a.hasOutdatedLabel(status) {
+		return errRestart
+	}
 	if err != nil {
 		a.logWarning(err)
 		return nil

@@ -95,6 +95,35 @@ func TestBadPodWithoutAPredecessorRunsThePreviousDaemon(t *testing.T) {
 	require.NoFileExists(t, next.options.readyFile)
 }
 
+func TestDeletedPodRunsTheFallbackUntilItsSuccessorIsReady(t *testing.T) {
+	t.Parallel()
+	node := newNodeWithSavedRevision(t)
+	halted := node.startPod(podSpec{ringletScript: "exit 9", configure: func(o *options) { setRevision("2")(o); o.podName = "halted" }})
+	node.waitForAllocation()
+	setSuccessor := func(readiness string) {
+		node.fake.editObjects(func() {
+			node.fake.pods = fmt.Sprintf(`{"status": {"conditions": [{"type": "Ready", "status": %q}]}}`, readiness)
+		})
+	}
+	// A restart of the kubelet can briefly show a failing pod as ready.
+	setSuccessor("True")
+	defer node.fake.editObjects(func() { node.fake.pods = "" })
+	var hasStopped atomic.Bool
+	go func() { halted.stop(); hasStopped.Store(true) }()
+	require.Eventually(t, func() bool { return hasStopped.Load() || strings.Contains(readFile(halted.logPath), "keeps serving") }, time.Minute, tickInterval)
+	setSuccessor("False")
+	attemptCount := strings.Count(readFile(halted.logPath), "the rollout halts")
+	require.Never(t, hasStopped.Load, minUpgradeRetryDelay+upgradeTimeout, tickInterval)
+	require.Equal(t, attemptCount, strings.Count(readFile(halted.logPath), "the rollout halts"), "the deleted pod retried its upgrade")
+	node.waitForAllocation()
+	successor, err := openDaemonLock(halted.options.runtimeDirectory)
+	require.NoError(t, err)
+	defer successor.Close()
+	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
+	setSuccessor("True")
+	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
+}
+
 func TestDaemonStartsOnceAMalformedSecretIsCorrected(t *testing.T) {
 	t.Parallel()
 	node, keyFile := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t)), t.TempDir()+"/cluster.key"

@@ -41,7 +41,13 @@ func (a *agent) prepareSiteVariables(ctx context.Context) []string {
 		a.labelSite = ""
 		a.readUnknownLabel(ctx)
 	}
+	a.daemonLabelSite = a.labelSite
 	return []string{api.SiteLabelVariable + "=" + a.labelSite}
+}
+
+// hasOutdatedLabel reports whether the daemon has yet to join, and would join the site of an earlier label.
+func (a *agent) hasOutdatedLabel(status api.Status) bool {
+	return a.daemonLabelSite != "" && status.HostID == "" && a.labelSite != a.daemonLabelSite
 }
 
 // readUnknownLabel also follows each failure of a daemon, which may have needed the label.

@@ -48,6 +48,17 @@ func TestResetNodeAvoidsItsFormerSiteWhileTheAPIServerIsThrottling(t *testing.T)
 	require.Equal(t, "b", node.readFirstSite(running))
 }
 
+func TestWaitingDaemonFollowsTheLabelOfItsNode(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running", "Running"), 1, buildExecutables(t))
+	node.mountKey()
+	node.fake.setRecord(otherClusterID)
+	waiting := node.startPod(podSpec{})
+	require.Equal(t, "a", node.readFirstSite(waiting))
+	node.fake.relabelNode("b", false)
+	waiting.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
+}
+
 // A corrupt state stands for one from another machine, since the daemon sets both aside.
 func TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel(t *testing.T) {
 	t.Parallel()

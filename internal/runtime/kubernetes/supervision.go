@@ -147,6 +147,7 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	}
 	if isReady = isReady && err == nil && !time.Now().Before(a.readyTime); isReady {
 		a.hasBeenReady, saveErr = true, errors.Join(saveErr, a.saveRevision(status))
+		a.providesFallback.Store(false)
 	}
 	// Each failure names another temporary file.
 	if saveErr != nil && !state.hasSaveError {

@@ -25,7 +25,8 @@ func (a *agent) delayTermination(ctx context.Context) (context.Context, context.
 	server := *a.server
 	context.AfterFunc(ctx, func() {
 		defer cancel()
-		if _, err := os.Stat(a.options.readyFile); err == nil && a.options.podName != "" {
+		a.isTerminating.Store(true)
+		if _, err := os.Stat(a.options.readyFile); (err == nil || a.providesFallback.Load()) && a.options.podName != "" {
 			a.waitForSuccessor(lifetime, &server)
 		}
 	})

@@ -1,0 +1,13 @@
+# N325: Helm 4 could not install the chart with a Kustomize post-renderer
+
+**Found by.** A model that acted as a tester, on the unchanged chart of db57a366. It is a regression from the second fix of N261.
+
+**Symptom.** `helm install` and `helm upgrade` failed before any change, because Kustomize refused a duplicate Role.
+
+**Cause.** The chart rendered the Role and RoleBinding `ringlet-rollback` twice: for a pre-upgrade hook, and for a post-delete hook that removed them. Helm 4 passes hooks to the post-renderer.
+
+**Fix.** Only the pre-upgrade hook remains. The ServiceAccount owns its objects, so the garbage collector removes them after the uninstallation of either chart.
+
+**Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback` passes the release's hooks to Kustomize, and waits for the removal.
+
+**Cost.** The two objects disappear shortly after `helm uninstall` returns, and not before.

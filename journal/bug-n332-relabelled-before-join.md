@@ -1,0 +1,13 @@
+# N332: a node that was relabelled while it waited to join joined its former site
+
+**Found by.** A model that acted as a tester, on the unchanged chart of db57a366. It is a remainder of N265.
+
+**Symptom.** A firewall kept a new node from joining. Its label was corrected 40 s before the port opened, but it joined the site of the old label.
+
+**Cause.** A daemon gets the label at its start. The agent reread the label, but compared only the other settings to decide on a restart.
+
+**Fix.** The agent restarts a daemon without a host ID if the label differs from the one that it passed. It does not compare the site that the daemon reports, because a stored site would then cause endless restarts.
+
+**Test.** `TestWaitingDaemonFollowsTheLabelOfItsNode`.
+
+**Cost.** One restart of a daemon that serves nothing. The agent polls the label, so a join within about 23 s of the change, or while the API server is unreachable, can still use the former one.
