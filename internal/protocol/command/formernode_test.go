@@ -1,0 +1,31 @@
+package command_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	operator, renamed := hosts[0], hosts[2]
+	cluster.RunFor(5 * time.Second)
+	renamed.Config.Name = "renamed"
+	renamed.Reboot()
+	cluster.RunFor(10 * time.Second)
+
+	// The first probes reach the host before it has joined, so it drops them.
+	operator.Init()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(operator.Node.Joiners.ListJoiners()) > 0 }))
+	renamed.Pause()
+	cluster.RunFor(100 * time.Millisecond)
+	renamed.Resume()
+	cluster.RunFor(20 * time.Second)
+	require.True(t, renamed.IsServing())
+	knownbug.ExpectFailure(t, "N341", operator.Reclaim(true, simulator.DestroyHosts(renamed)...).Wait().Err)
+}
