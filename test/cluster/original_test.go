@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -125,26 +127,19 @@ func TestInheritedAddressesStayWithASilentOriginal(t *testing.T) {
 	}
 }
 
-func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
-	t.Parallel()
-	f := startThirdReleaseCluster(t, 3)
-	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
-	f.releaseContainers(f.FindHost("a1"))
+// startIsolatedWithInheritance starts a new host that inherits the allocation inherited-web, and returns the path of that file.
+func (f *fixture) startIsolatedWithInheritance(host *cluster.Host, address netip.Addr) string {
 	inheritancePath := filepath.Join(host.DataDirectory, "inherited-allocations")
 	inheritance := node.Inheritance{Allocations: []node.InheritedAllocation{{ID: "inherited-web", Address: address}}}
-	require.NoError(t, os.MkdirAll(host.DataDirectory, 0o700))
-	require.NoError(t, os.WriteFile(inheritancePath, codec.Encode(inheritance), 0o600))
+	require.NoError(f.t, os.MkdirAll(host.DataDirectory, 0o700))
+	require.NoError(f.t, os.WriteFile(inheritancePath, codec.Encode(inheritance), 0o600))
 	f.isolateHosts(host.Name)
-	require.NoError(t, host.Start(f.newContext()))
-	listed, err := host.ListAllocations()
-	require.NoError(t, err)
-	require.Len(t, listed, 1)
-	require.NoError(t, host.Kill())
+	require.NoError(f.t, host.Start(f.newContext()))
+	return inheritancePath
+}
 
-	host.RollBack()
-	require.NoError(t, f.Heal())
-	require.Equal(t, localapi.OK, f.startServing(host).Release("inherited-web").Outcome)
-	// A snapshot replaces the file, and omits the fields that this release does not know.
+// forceSnapshot makes changes until the log lacks releasedID. A snapshot omits the fields that its release does not know.
+func (f *fixture) forceSnapshot(host *cluster.Host, releasedID string) {
 	statePath, fillerID := filepath.Join(host.DataDirectory, "state.log"), strings.Repeat("x", 500)
 	f.waitUntil(func(t *assert.CollectT) {
 		for range 200 {
@@ -153,10 +148,74 @@ func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *
 		}
 		state, err := os.ReadFile(statePath)
 		require.NoError(t, err)
-		require.False(t, strings.Contains(string(state), "inherited-web"))
+		require.False(t, strings.Contains(string(state), releasedID))
 	})
+}
+
+func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
+	t.Parallel()
+	f := startThirdReleaseCluster(t, 3)
+	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
+	f.releaseContainers(f.FindHost("a1"))
+	inheritancePath := f.startIsolatedWithInheritance(host, address)
+	listed, err := host.ListAllocations()
+	require.NoError(t, err)
+	require.Len(t, listed, 1)
+	require.NoError(t, host.Kill())
+
+	host.RollBack()
+	require.NoError(t, f.Heal())
+	require.Equal(t, localapi.OK, f.startServing(host).Release("inherited-web").Outcome)
+	f.forceSnapshot(host, "inherited-web")
 	require.NoError(t, host.Kill())
 	f.upgradeHost(host)
 	f.requireAllocationsKept(host)
 	f.waitUntil(func(t *assert.CollectT) { require.NoFileExists(t, inheritancePath) })
+}
+
+func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
+	t.Parallel()
+	f := startThirdReleaseCluster(t, 3)
+	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
+	f.releaseContainers(f.FindHost("a1"))
+	f.startIsolatedWithInheritance(host, address)
+	require.NoError(t, host.Kill())
+
+	host.RollBack()
+	_, err := host.RunCommand(f.newContext(), "reset", "--data-dir", host.DataDirectory)
+	require.NoError(t, err)
+	require.NoError(t, f.Heal())
+	f.upgradeHost(host)
+	listed, err := host.ListAllocations()
+	require.NoError(t, err)
+	var violation error
+	if len(listed) > 0 {
+		violation = errors.New("the inherited allocation has returned after the reset")
+	}
+	knownbug.ExpectFailure(t, "N318", violation)
+}
+
+// The isolated host lacks the added block, so its log cannot record the allocation before the rollback.
+func TestInheritedAllocationOfAnAddedBlockSurvivesARollback(t *testing.T) {
+	t.Parallel()
+	f := startThirdReleaseCluster(t, 3)
+	f.mustRun(f.FindHost("a1"), "block", "add", "10.200.0.0/24", "--allow-routed")
+	host := f.addHost("a4")
+	f.startIsolatedWithInheritance(host, netip.MustParseAddr("10.200.0.5"))
+	require.NoError(t, host.Kill())
+
+	host.RollBack()
+	require.NoError(t, f.Heal())
+	require.Equal(t, localapi.OK, f.startServing(host).ClaimAddress("snapshot-marker", netip.Addr{}).Outcome)
+	require.Equal(t, localapi.OK, host.Release("snapshot-marker").Outcome)
+	f.forceSnapshot(host, "snapshot-marker")
+	require.NoError(t, host.Kill())
+	f.upgradeHost(host)
+	listed, err := host.ListAllocations()
+	require.NoError(t, err)
+	var violation error
+	if len(listed) == 0 {
+		violation = errors.New("the inherited allocation is lost")
+	}
+	knownbug.ExpectFailure(t, "N318", violation)
 }

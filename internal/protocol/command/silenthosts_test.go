@@ -284,3 +284,48 @@ func TestReclaimWaitsWhileTwoHostsListAnAddress(t *testing.T) {
 		require.Equal(t, first.ID(), first.Node.Replica.Ring().Lookup(offset).Owner)
 	}
 }
+
+// Either holder may run the container. The other is a copy, whose allocation is released after the takeover.
+func TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList(t *testing.T) {
+	var violation error
+	for originalIndex := range 2 {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true, EvidenceDelay: 5 * time.Minute}, 7)
+		original, copied, owner := sites[0][originalIndex], sites[0][1-originalIndex], sites[0][6]
+		offset, ownerID := owner.Node.Allocator.CopySpace().Owned.Minimum()+2, owner.ID()
+		for _, holder := range sites[0][:2] {
+			holder.ExcludeFromLedger()
+			holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+		}
+		owner.Destroy()
+		cluster.RunFor(time.Minute)
+		require.Len(t, copied.Node.Replica.Epoch(ownerID.Domain).ListUnowned(), 2)
+		cluster.RunFor(10 * time.Minute)
+		original.Pause()
+		require.NoError(t, copied.Release("web").Wait().Err)
+		if copied.Claim(offset).Wait().Err == nil {
+			violation = fmt.Errorf("%s has allocated the address of a container on %s", copied, original)
+		}
+	}
+	knownbug.ExpectFailure(t, "N327", violation)
+}
+
+func TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim(t *testing.T) {
+	reclaimRebootedHost := func(version replica.Version) error {
+		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: version})
+		hosts := cluster.AddHosts("a", 3)
+		cluster.RunFor(5 * time.Second)
+		cluster.Partition(hosts[1:2], hosts[2:])
+		hosts[2].Reboot()
+		cluster.RunFor(10 * time.Second)
+		cluster.Bootstrap()
+		cluster.Heal()
+		cluster.RunFor(time.Minute)
+		return hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err
+	}
+	require.NoError(t, reclaimRebootedHost(replica.MaxVersion))
+	violation := reclaimRebootedHost(replica.Version3)
+	if violation != nil {
+		requireRefusal(t, violation, advice.CauseJoinerSilent, "")
+	}
+	knownbug.ExpectFailure(t, "N328", violation)
+}

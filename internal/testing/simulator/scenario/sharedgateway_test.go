@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -164,5 +165,25 @@ func TestOnlyASharedGatewayIsReserved(t *testing.T) {
 		reserved, static := hosts[2].Node.Replica.Plan().ListUnavailable()
 		s.Equal([]block.Offset{gateway}, static.ToArray())
 		s.False(reserved.Contains(duplicate))
+	})
+}
+
+func TestSharedGatewayStaysUnusedAfterAnUnreserveBelowVersion4(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		s.InterceptMessage = dropClaimRequests
+		hosts[0].ReleaseAll()
+		reservation, isReserved := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
+		s.True(isReserved)
+		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
+		s.RunFor(5 * time.Second)
+		var violation error
+		if hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err == nil {
+			violation = errors.New("a container has the address of another host's interface")
+		}
+		knownbug.ExpectFailure(t, "N319", violation)
 	})
 }
