@@ -85,4 +85,14 @@ These are as strict, or their old form was wrong:
 
 One check stays weaker. The simulator withholds evidence against a predecessor until its successor has answered a round of that domain, and the campaign's operator releases inherited allocations that are still unreported after the heal. That is right, because those containers run, but the campaign therefore omits the first and third remaining cases of [N294](bug-n294-inherited-addresses-reissued.md).
 
+## Review of the changes from 31cd8eb8 to d00ccc03
+
+No test was deleted, and none is looser:
+
+- `TestSharedGatewayIsReservedUntilNoInterfaceHasIt` required the listing `on request` for an address that no request gets. It still requires a static reservation.
+- The stub `portmap` of `TestRepeatedDeleteSelectsTheBackendThatLeadsToTheAddress` now removes its rule, because the plugin verifies that. The assertions are the same.
+- The tests of a covering tmpfs and of a bind mount moved to a loop disk with the same assertions.
+- Two verification tests keep their case and add a slow boot. The firewall tests keep every ruleset, and `moved_test.go` only gained a function for its set-up.
+- The plan model has its old transitions without `SHARER_SET`. Five mutations follow rewritten code and remove the same rules. The reviewer had worked on two of them, `round-omits-gated-addresses` and `unreserve-frees-shared-gateway`.
+
 **Cost.** None in the product.

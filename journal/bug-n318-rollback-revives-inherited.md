@@ -11,3 +11,5 @@
 **Test.** `TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade`.
 
 **Cost.** An allocation that the log lacked at the rollback, as one of an added block can, is not recovered by the next upgrade. The earlier release does not have it either. Its `reset` also leaves the file, so an upgrade before the next admission applies it.
+
+**Expected to fail.** `TestInheritedAllocationOfAnAddedBlockSurvivesARollback` and `TestResetDuringARollbackDiscardsInheritedAllocations`.

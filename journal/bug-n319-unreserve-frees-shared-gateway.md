@@ -13,3 +13,5 @@
 **Test.** `TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve`, and the mutation `unreserve-frees-shared-gateway`.
 
 **Cost.** None. A reservation from below cluster version 4 is not guarded, which remains part of [N187](bug-n187-shared-gateway.md).
+
+**Expected to fail.** `TestSharedGatewayStaysUnusedAfterAnUnreserveBelowVersion4`.

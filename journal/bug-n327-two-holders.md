@@ -11,3 +11,5 @@
 **Test.** `TestReclaimWaitsWhileTwoHostsListAnAddress`, and the mutation `reclaim-ignores-second-holder`.
 
 **Cost.** One of the hosts must release its allocation first. A fence hook's report passes no guard, so it still gives the address to either holder. That is a case of K7: no record shows which of them runs the container.
+
+**Expected to fail.** `TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList`.

@@ -11,3 +11,5 @@
 **Test.** `TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor`.
 
 **Cost.** One probe per such entry. Below cluster version 4, a peer that has had a link only to the former node keeps the entry, and the reclaim needs `--skip-silent`.
+
+**Expected to fail.** `TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim`.
