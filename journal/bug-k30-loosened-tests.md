@@ -87,12 +87,12 @@ One check stays weaker. The simulator withholds evidence against a predecessor u
 
 ## Review of the changes from 31cd8eb8 to d00ccc03
 
-No test was deleted, and none is looser:
+No test was deleted, and one assertion was lost:
 
-- `TestSharedGatewayIsReservedUntilNoInterfaceHasIt` required the listing `on request` for an address that no request gets. It still requires a static reservation.
+- `TestSharedGatewayIsReservedUntilNoInterfaceHasIt` required the listing `on request` for an address that no request gets. It still requires a static reservation. No other test had that listing, so `TestStaticReservationIsListedAsAllocatedOnRequest` now does.
 - The stub `portmap` of `TestRepeatedDeleteSelectsTheBackendThatLeadsToTheAddress` now removes its rule, because the plugin verifies that. The assertions are the same.
 - The tests of a covering tmpfs and of a bind mount moved to a loop disk with the same assertions.
-- Two verification tests keep their case and add a slow boot. The firewall tests keep every ruleset, and `moved_test.go` only gained a function for its set-up.
+- Two verification tests keep their case and add a slow boot. The firewall tests keep every ruleset, and `moved_test.go` and `joiner_test.go` only share their steps with new tests. The uninstall of the chart waits for two more objects before the same assertion.
 - The plan model has its old transitions without `SHARER_SET`. Five mutations follow rewritten code and remove the same rules. The reviewer had worked on two of them, `round-omits-gated-addresses` and `unreserve-frees-shared-gateway`.
 
 **Cost.** None in the product.

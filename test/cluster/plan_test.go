@@ -128,3 +128,13 @@ func TestFleetGrowsUnderLoad(t *testing.T) {
 		--departures-per-hour 0 --kills 3`))
 	require.Equal(t, 3, report.OpCounts["command"])
 }
+
+func TestStaticReservationIsListedAsAllocatedOnRequest(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1)
+	host := f.FindHost("a1")
+	prefix := f.startContainer(host, netip.Addr{}).Address.String() + "/32"
+	f.releaseContainers(host)
+	f.waitForOutput(host, "", "reserve", prefix, "--static")
+	require.Regexp(t, prefix+` +on request`, f.runCommand(host, "reservations"))
+}
