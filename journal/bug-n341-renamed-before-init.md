@@ -6,6 +6,8 @@
 
 **Cause.** A link replaces a former node only if their names are equal too, so peers keep an entry for it. They probed the host once per epoch to end that entry. The first probe can arrive before the host has joined the cluster, and is then dropped.
 
-**Fix.** Open.
+**Fix.** Narrowed. In a domain's first epoch, an unanswered probe is repeated after 2 s. The tester's script then passed 12 of 12 runs. The entry still stays until the next round if that probe is lost too, or the peer restarts before it. A probe at every start was not attempted.
 
-**Test.** `TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor` is an expected failure.
+**Test.** `TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor`. `TestPeerThatRestartsAfterInitForgetsAFormerNode` is an expected failure.
+
+**Cost.** One more probe for each unanswered one in a first epoch.

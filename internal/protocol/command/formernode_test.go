@@ -6,11 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
+func reclaimHostRenamedBeforeInit(t *testing.T, restartsPeer bool) error {
+	t.Helper()
 	cluster := simulator.NewForTest(t, simulator.Options{})
 	hosts := cluster.AddHosts("a", 3)
 	operator, renamed := hosts[0], hosts[2]
@@ -24,8 +26,22 @@ func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
 	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(operator.Node.Joiners.ListJoiners()) > 0 }))
 	renamed.Pause()
 	cluster.RunFor(100 * time.Millisecond)
+	if restartsPeer {
+		operator.Crash()
+		operator.Start()
+	}
 	renamed.Resume()
 	cluster.RunFor(20 * time.Second)
 	require.True(t, renamed.IsServing())
-	knownbug.ExpectFailure(t, "N341", operator.Reclaim(true, simulator.DestroyHosts(renamed)...).Wait().Err)
+	return operator.Reclaim(true, simulator.DestroyHosts(renamed)...).Wait().Err
+}
+
+func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
+	require.NoError(t, reclaimHostRenamedBeforeInit(t, false))
+}
+
+func TestPeerThatRestartsAfterInitForgetsAFormerNode(t *testing.T) {
+	err := reclaimHostRenamedBeforeInit(t, true)
+	knownbug.ExpectFailure(t, "N341", err)
+	requireRefusal(t, err, advice.CauseJoinerSilent, "a-2")
 }

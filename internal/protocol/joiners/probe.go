@@ -16,6 +16,9 @@ import (
 // probeDelayPerMember spreads the probes of all hosts.
 const probeDelayPerMember = 5 * time.Millisecond
 
+// probeRetryDelay precedes the second probe of a domain's first epoch. A founder drops a probe that arrives before it has joined.
+const probeRetryDelay = 2 * time.Second
+
 // probe asks the predecessor of Joiner whether it runs. The answer is the same message with IsAnswer.
 type probe struct {
 	Joiner   Joiner `cbor:"1,keyasint"`
@@ -39,9 +42,16 @@ func (l *List) scheduleProbes(domain hostid.Domain) {
 
 func (l *List) sendProbes() {
 	for _, joiner := range l.ListJoiners() {
-		if l.needsProbe(joiner) {
-			l.network.Send(joiner.Predecessor.Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
+		l.sendProbe(joiner)
+		if l.needsProbe(joiner) && l.state.Epoch(joiner.Predecessor.Domain).Number == 1 {
+			l.environment.AfterFunc(probeRetryDelay, func() { l.sendProbe(joiner) })
 		}
+	}
+}
+
+func (l *List) sendProbe(joiner Joiner) {
+	if l.needsProbe(joiner) && slices.Contains(l.joiners, joiner) {
+		l.network.Send(joiner.Predecessor.Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
 	}
 }
 
