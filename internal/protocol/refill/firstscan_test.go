@@ -1,16 +1,20 @@
 package refill_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
+// startClusterWithCrashedHost returns a crashed host whose log has releases of addresses that its peers now own.
+func startClusterWithCrashedHost(t *testing.T) (*simulator.Cluster, *simulator.Host) {
+	t.Helper()
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	restarted := cluster.Hosts[2]
 	for _, host := range []*simulator.Host{restarted, cluster.Hosts[0]} {
@@ -20,9 +24,27 @@ func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
 	}
 	restarted.Crash()
 	cluster.RunFor(time.Minute)
+	return cluster, restarted
+}
+
+func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
+	cluster, restarted := startClusterWithCrashedHost(t)
 	restarted.Kernel.ScanDuration = 20 * time.Second
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
 	cluster.RunFor(20 * time.Second)
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
+}
+
+func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
+	cluster, restarted := startClusterWithCrashedHost(t)
+	restarted.Kernel.IsSearchPending = true
+	restarted.Start()
+	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
+	cluster.RunFor(20 * time.Second)
+	var violation error
+	if ownedCount := restarted.Node.Allocator.Counts().Owned; ownedCount >= 128 {
+		violation = fmt.Errorf("the idle host owns %d of 256 addresses", ownedCount)
+	}
+	knownbug.ExpectFailure(t, "N340", violation)
 }

@@ -24,6 +24,8 @@ type Kernel struct {
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
+	// IsSearchPending makes each exhaustive scan end before its descriptor search.
+	IsSearchPending bool
 	// HostAddresses holds the addresses of the host's own interfaces. No invariant covers them.
 	HostAddresses block.Set
 	// Network is the configuration of the host's own namespace.
@@ -38,6 +40,7 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: append([]allocator.Namespace{own}, h.Kernel.Sandboxes...), Host: own, Sandboxes: h.Kernel.Sandboxes}
+	scan.IsSearchPending = ticket.IsExhaustive && h.Kernel.IsSearchPending
 	for _, entry := range ticket.Located {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)

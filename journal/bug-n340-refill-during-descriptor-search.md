@@ -1,0 +1,11 @@
+# N340: a restarted host collects free space during a slow descriptor search
+
+**Found by.** A model that acted as a tester of the fix of [N336](bug-n336-refill-during-first-scan.md), on real daemons. It is a regression: a80d4a5 does not have it.
+
+**Symptom.** An idle host with 300,000 or more open descriptors owned 128 to 242 of 256 addresses after its restart, instead of 64. If it was then cut off, its peer refused starts.
+
+**Cause.** The first scan waits only 200 ms for the search, and then ends as complete. Gated addresses no longer count toward the low watermark from then on, but the replayed releases that no scan had seen stay gated until the search ends. Each grant of them causes another order.
+
+**Fix.** None yet.
+
+**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`, an expected failure.
