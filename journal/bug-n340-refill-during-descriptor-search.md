@@ -6,6 +6,8 @@
 
 **Cause.** The first scan waits only 200 ms for the search, and then ends as complete. Gated addresses no longer count toward the low watermark from then on, but the replayed releases that no scan had seen stay gated until the search ends. Each grant of them causes another order.
 
-**Fix.** None yet.
+**Fix.** Each scan records the replayed releases that still wait for the search. Those that the host owns count toward its low watermark. No rule of the gate changes.
 
-**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`, an expected failure.
+**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses.
+
+**Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off. Starts still order space, so a host that has some can collect gated addresses.

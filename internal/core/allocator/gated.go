@@ -35,6 +35,8 @@ type gatedSet struct {
 	replayedCount uint64
 	// searchedCount is the entryCount at the start of the latest search that has succeeded.
 	searchedCount uint64
+	// unsearched holds the replayed releases that the latest scan has left gated for lack of a search.
+	unsearched block.Set
 	// started holds the addresses that a scan has found since their latest request, and
 	// unrequested the allocated ones without a request since the latest scan began.
 	started, unrequested block.Set

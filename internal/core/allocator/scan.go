@@ -138,6 +138,7 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 	a.gated.order, a.gated.isUnscanned = nil, a.gated.isUnscanned && !isComplete
 	var remainingKeys []gatedKey
 	var passSequence uint64
+	var unsearched block.Set
 	for index, key := range keys {
 		if index%scanBatchSize == scanBatchSize-1 {
 			a.yieldMutex()
@@ -157,9 +158,13 @@ func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isCompl
 		}
 		entry.IsConfigured = isFound || (entry.IsConfigured && !isComplete)
 		a.gated.entries[entry.Offset] = entry
+		if entry.number <= a.gated.replayedCount && ticket.needsSearch(entry) {
+			unsearched.Add(entry.Offset)
+		}
 		remaining, remainingKeys = append(remaining, entry.GatedAddress), append(remainingKeys, key)
 	}
 	a.gated.order = append(remainingKeys, a.gated.order...)
+	a.gated.unsearched = unsearched
 	a.checkWatch()
 	if syncPasses := a.gated.syncPasses; passSequence > 0 && syncPasses != nil {
 		// The waiters come first, so that their allocations share this sync.

@@ -141,6 +141,8 @@ type Counts struct {
 	Created uint64
 	// IsUnscanned means that the first complete scan has not ended.
 	IsUnscanned bool
+	// Unsearched is the part of Gated that was replayed from the log and waits for the first descriptor search.
+	Unsearched int
 }
 
 // Counts returns the current counts.
@@ -151,7 +153,7 @@ func (a *Allocator) Counts() Counts {
 	return Counts{
 		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
 		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: int(a.gated.offsets.AndCardinality(&a.owned.Bitmap)), Created: a.createdCount,
-		IsUnscanned: a.gated.isUnscanned,
+		IsUnscanned: a.gated.isUnscanned, Unsearched: int(a.gated.unsearched.AndCardinality(&a.owned.Bitmap)),
 	}
 }
 

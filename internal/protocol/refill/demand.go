@@ -178,9 +178,11 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
-	// Until the first scan ends, a granted address that the log has once released stays gated, and would cause another order.
+	// Until the first scan and its search end, a granted address that the log has once released stays gated, and would cause another order.
 	if counts := d.host.Allocator.Counts(); counts.IsUnscanned {
 		lowWatermark = max(0, lowWatermark-counts.Gated)
+	} else {
+		lowWatermark = max(0, lowWatermark-counts.Unsearched)
 	}
 	return shortage{
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
@@ -197,7 +199,7 @@ func (d *demand) predictNextChange() time.Duration {
 	switch {
 	case d.rates.predictCount(time.Second) > 0:
 		return d.host.Now() + 2*burstWindow
-	case (counts.IsUnscanned && counts.Gated > 0) || counts.Ready+counts.Pinned+counts.Deferred < counts.Free || d.rates.countRecent() > 0:
+	case (counts.IsUnscanned && counts.Gated > 0) || counts.Unsearched > 0 || counts.Ready+counts.Pinned+counts.Deferred < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}
 	return env.DistantFuture

@@ -1,14 +1,12 @@
 package refill_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -42,9 +40,11 @@ func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
 	cluster.RunFor(20 * time.Second)
-	var violation error
-	if ownedCount := restarted.Node.Allocator.Counts().Owned; ownedCount >= 128 {
-		violation = fmt.Errorf("the idle host owns %d of 256 addresses", ownedCount)
-	}
-	knownbug.ExpectFailure(t, "N340", violation)
+	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
+
+	restarted.Kernel.IsSearchPending = false
+	cluster.RunFor(time.Minute)
+	require.Zero(t, restarted.Node.Allocator.Counts().Unsearched)
+	require.Positive(t, restarted.Node.Allocator.Counts().Free)
+	require.Equal(t, 240, restarted.AllocateMany(240))
 }
