@@ -16,6 +16,19 @@ Commit a80d4a5 and a later commit ran alternately, three times each, on 8 cores 
 
 The cause of the slower allocation was not isolated. Each commit now checks more of the data directory, and the log counts changes.
 
+The same comparison later, on a machine on which a80d4a5 was slower too:
+
+| | a80d4a5 | 89e5495 |
+|---|---|---|
+| Allocation, one caller, p50 | 0.44, 0.49, 0.40 | 0.61, 0.55, 0.58 |
+| Allocation, 64 callers, p50 | 1.42, 1.60, 1.22 | 1.78, 1.68, 1.63 |
+| ADD in a burst of 500, p50 | 5.2, 5.4, 5.3 | 8.7, 8.3, 5.7 |
+| The same, p99 | 8.6, 8.9, 8.7 | 18.0, 13.8, 9.6 |
+| The same, % over 10 ms | 0.4, 0.2, 0.2 | 32, 22, 0.4 |
+| DEL in a burst of 500, p50 | 154, 95, 91 | 233, 243, 345 |
+
+An allocation now makes 3.0 write calls instead of 2.1. The causes of that, and of the slower ADD and DEL, were not isolated.
+
 An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no test had shown.
 
 ## The gate
