@@ -17,6 +17,6 @@ It also has no others between its confirmation and its first grant, because no s
 
 A copy with its memory has the same inputs as a machine that was paused and moved, until it hears from a peer. P3 and P37 require that machine to answer at once, so both copies give out the same next address.
 
-**Test.** `TestCloneUsesTheSpaceOfACutOffOriginalLast`. The remainders are the expected failures `TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft` and `TestCopyWithMemoryAllocatesNoDuplicate`.
+**Test.** `TestCloneUsesTheSpaceOfACutOffOriginalLast`. The remainders are the expected failures `TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft`, `TestCloneAllocatesNoDuplicateBeforeItsFirstGrant` and `TestCopyWithMemoryAllocatesNoDuplicate`.
 
 **Cost.** That of a deferral, for 6 hours after each reboot that changes a host's address. A restart of the daemon begins the 6 hours again.

@@ -125,6 +125,13 @@ func cloneCutOffHost(t *testing.T) (cluster *simulator.Cluster, original, clone 
 }
 
 func cloneCutOffHostWithOptions(t *testing.T, options simulator.Options) (cluster *simulator.Cluster, original, clone *simulator.Host) {
+	cluster, original, clone = startCloneOfCutOffHost(t, options)
+	cluster.RunFor(10 * time.Second)
+	return cluster, original, clone
+}
+
+// startCloneOfCutOffHost returns before the clone is confirmed.
+func startCloneOfCutOffHost(t *testing.T, options simulator.Options) (cluster *simulator.Cluster, original, clone *simulator.Host) {
 	cluster, hosts := startClusterWithOptions(t, 3, options)
 	original, image := hosts[2], hosts[2].Disk.CopyImage()
 	cluster.Isolate(original)
@@ -133,7 +140,6 @@ func cloneCutOffHostWithOptions(t *testing.T, options simulator.Options) (cluste
 	original.AllocateMany(int(cluster.Block.Size()))
 	clone = original.Clone(image)
 	clone.ExcludeFromLedger()
-	cluster.RunFor(10 * time.Second)
 	return cluster, original, clone
 }
 
