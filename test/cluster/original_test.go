@@ -31,13 +31,6 @@ func (f *fixture) displaceOriginal(original, clone *cluster.Host) (previousID st
 	f.startServing(clone)
 	require.Equal(f.t, previousID, f.getStatus(clone).HostID)
 	f.waitForActiveMember(f.FindHost("a1"), clone)
-	// Until its first grant arrives, the clone has only the original's addresses, which is K7.
-	imageOwnedCount := f.getStatus(original).OwnedCount
-	f.waitUntil(func(t *assert.CollectT) {
-		status, err := clone.GetStatus()
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, status.FreeCount, imageOwnedCount+13)
-	})
 	// With a lower change count than the original's, the clone would prove stale too.
 	f.startContainers(clone, 13)
 	f.releaseContainers(clone)

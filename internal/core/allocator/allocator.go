@@ -7,6 +7,7 @@
 package allocator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -82,8 +83,10 @@ type Allocator struct {
 	// owned holds the adopted addresses, and held the allocated ones. held is a
 	// subset of owned unless Revoke has been called.
 	owned, held block.Set
-	// unavailable holds the reserved and the static addresses of the plan, which are never in free.
+	// unavailable holds the reserved and the static addresses of the plan, and the keys of listedHolders. They are never in free.
 	unavailable block.Set
+	// listedHolders is the argument of SetListedHolders.
+	listedHolders map[block.Offset]string
 	// static holds the static addresses of the plan, and pinned the owned ones whose latest holder requested them.
 	static, pinned block.Set
 	// requested holds the addresses that are pinned once the host adopts them.
@@ -220,7 +223,7 @@ func (a *Allocator) claimOffset(id string, offset block.Offset) (Allocation, err
 	case !a.owned.Contains(offset):
 		return Allocation{}, ErrNotOwned
 	}
-	if err := a.checkGate(id, offset); err != nil {
+	if err := cmp.Or(a.checkListedHolder(id, offset), a.checkGate(id, offset)); err != nil {
 		return Allocation{}, err
 	}
 	return a.createAllocation(id, offset), nil

@@ -3,7 +3,7 @@ package allocator
 import "ringlet/internal/core/block"
 
 // SetDeferred replaces the set of deferred addresses by the owned ones of spans. A request gets one of
-// those, without waiting, only if no other unpinned address is free. That ends its deferral. It is not durable.
+// those only if no other unpinned address is free. That ends its deferral. It is not durable.
 func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -16,4 +16,15 @@ func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.free.deferred = block.Set{}
 	a.freeOffsets(free)
 	a.checkWatch()
+}
+
+// SetAwaitingGrants selects whether Allocate and AllocateIn return ErrNoSpace instead of a deferred address.
+// A change fires the watch of WatchFreeCount, so that the queued requests are tried again.
+func (a *Allocator) SetAwaitingGrants(awaitsGrants bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.free.awaitsGrants != awaitsGrants && a.watch.callback != nil {
+		a.fireWatch()
+	}
+	a.free.awaitsGrants = awaitsGrants
 }

@@ -18,6 +18,8 @@ type freeList struct {
 	delayQueue
 	// deferred holds the free, unpinned addresses of Allocator.SetDeferred, which are in none of those sets.
 	deferred block.Set
+	// awaitsGrants is the argument of Allocator.SetAwaitingGrants.
+	awaitsGrants bool
 	// withheld holds the reuse delays of the pinned, deferred and unavailable addresses.
 	withheld delayQueue
 }
@@ -70,8 +72,8 @@ func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Of
 	if ready := roaring.And(&f.ready.Bitmap, &allowed.Bitmap); !ready.IsEmpty() {
 		return ready.Minimum(), true
 	}
-	if offset, found := f.findOldestIn(allowed); found {
-		return offset, true
+	if offset, found := f.findOldestIn(allowed); found || f.awaitsGrants {
+		return offset, found
 	}
 	return f.selectWithheld(f.deferred.CopyIntersection(allowed), now)
 }

@@ -2,7 +2,10 @@ package allocator
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
+
+	"ringlet/internal/core/block"
 )
 
 // RemoteHolderError is the ErrAddressInUse of an address that another host has allocated.
@@ -25,3 +28,23 @@ const unallocatedHolder = "an interface without an allocation"
 
 // IsUnallocated reports whether the owner has the address on an interface, but has not allocated it.
 func (e *RemoteHolderError) IsUnallocated() bool { return e.ID == unallocatedHolder }
+
+// SetListedHolders replaces the addresses that other hosts use without owning them, and takes ownership of hostNames.
+// No later request gets one of them, but the host can transfer it. It runs on the event loop, and is not durable.
+func (a *Allocator) SetListedHolders(hostNames map[block.Offset]string) {
+	if maps.Equal(a.listedHolders, hostNames) {
+		return
+	}
+	a.mutex.Lock()
+	a.listedHolders = hostNames
+	a.mutex.Unlock()
+	a.updateUnavailable(a.Plan())
+}
+
+// checkListedHolder permits a claim that only records an address which the interface of id already has.
+func (a *Allocator) checkListedHolder(id string, offset block.Offset) error {
+	if hostName, isListed := a.listedHolders[offset]; isListed && a.gated.claimants[offset] != id {
+		return fmt.Errorf("%w: host %q has reported an allocation or an interface with %s", ErrAddressInUse, hostName, a.Plan().ToAddress(offset))
+	}
+	return nil
+}

@@ -50,7 +50,7 @@ func (a *Allocator) selectNext() (block.Offset, bool) {
 		return a.selectReady(now), true
 	}
 	oldest, found := a.free.getOldest()
-	if !found && !a.free.deferred.IsEmpty() {
+	if !found && !a.free.awaitsGrants && !a.free.deferred.IsEmpty() {
 		return a.free.selectWithheld(&a.free.deferred, now)
 	}
 	return oldest.offset, found

@@ -63,7 +63,7 @@ func (a *Allocator) pinRequested(adopted block.Span) {
 }
 
 // AllocatePinned is Allocate for a request that has found no other address on any
-// reachable host. It assigns a free pinned address of allowed, which may be nil.
+// reachable host. It assigns a free deferred address, or else a pinned one, of allowed, which may be nil.
 func (a *Allocator) AllocatePinned(id string, allowed *block.Set) (Allocation, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -73,15 +73,15 @@ func (a *Allocator) AllocatePinned(id string, allowed *block.Set) (Allocation, e
 	if err := a.checkOpen(); err != nil {
 		return Allocation{}, err
 	}
-	candidates := &a.free.pinned
-	if allowed != nil {
-		candidates = candidates.CopyIntersection(allowed)
+	for _, candidates := range []*block.Set{&a.free.deferred, &a.free.pinned} {
+		if allowed != nil {
+			candidates = candidates.CopyIntersection(allowed)
+		}
+		if offset, found := a.free.selectWithheld(candidates, a.loop.Now()); found {
+			return a.createAllocation(id, offset), nil
+		}
 	}
-	offset, found := a.free.selectWithheld(candidates, a.loop.Now())
-	if !found {
-		return Allocation{}, ErrNoSpace
-	}
-	return a.createAllocation(id, offset), nil
+	return Allocation{}, ErrNoSpace
 }
 
 // IsPinned reports whether the latest holder of offset requested it.

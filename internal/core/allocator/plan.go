@@ -1,6 +1,11 @@
 package allocator
 
-import "ringlet/internal/core/block"
+import (
+	"maps"
+	"slices"
+
+	"ringlet/internal/core/block"
+)
 
 // Plan returns the address plan, which covers every offset that the allocator has returned.
 func (a *Allocator) Plan() *block.Plan { return a.plan.Load() }
@@ -11,10 +16,16 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	if plan == a.Plan() {
 		return
 	}
+	a.updateUnavailable(plan)
+}
+
+// updateUnavailable applies plan and listedHolders to the free list.
+func (a *Allocator) updateUnavailable(plan *block.Plan) {
 	unavailable, static := plan.ListUnavailable()
 	unavailable.Or(&static.Bitmap)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	unavailable.AddMany(slices.Sorted(maps.Keys(a.listedHolders)))
 	returned := a.unavailable.Copy()
 	a.plan.Store(plan)
 	a.unavailable, a.static = *unavailable, *static

@@ -135,6 +135,8 @@ type Counts struct {
 	Pinned int
 	// Deferred counts the free addresses of SetDeferred.
 	Deferred int
+	// AwaitsGrants is the argument of SetAwaitingGrants.
+	AwaitsGrants bool
 	// Gated counts the owned addresses that wait for a scan. They are neither Free nor Held.
 	Gated int
 	// Created is the number of allocations made since the process started.
@@ -153,7 +155,7 @@ func (a *Allocator) Counts() Counts {
 	return Counts{
 		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
 		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: int(a.gated.offsets.AndCardinality(&a.owned.Bitmap)), Created: a.createdCount,
-		IsUnscanned: a.gated.isUnscanned, Unsearched: int(a.gated.unsearched.AndCardinality(&a.owned.Bitmap)),
+		AwaitsGrants: a.free.awaitsGrants, IsUnscanned: a.gated.isUnscanned, Unsearched: int(a.gated.unsearched.AndCardinality(&a.owned.Bitmap)),
 	}
 }
 
@@ -176,7 +178,11 @@ func (a *Allocator) checkWatch() {
 		return
 	}
 	if freeCount := a.free.countUnpinned(); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
-		a.loop.Post(a.watch.callback)
-		a.watch.callback = nil
+		a.fireWatch()
 	}
+}
+
+func (a *Allocator) fireWatch() {
+	a.loop.Post(a.watch.callback)
+	a.watch.callback = nil
 }

@@ -287,7 +287,6 @@ func TestReclaimWaitsWhileTwoHostsListAnAddress(t *testing.T) {
 
 // Either holder may run the container. The other is a copy, whose allocation is released after the takeover.
 func TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList(t *testing.T) {
-	var violation error
 	for originalIndex := range 2 {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true, EvidenceDelay: 5 * time.Minute}, 7)
 		original, copied, owner := sites[0][originalIndex], sites[0][1-originalIndex], sites[0][6]
@@ -302,11 +301,46 @@ func TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList(t *testing.T) {
 		cluster.RunFor(10 * time.Minute)
 		original.Pause()
 		require.NoError(t, copied.Release("web").Wait().Err)
-		if copied.Claim(offset).Wait().Err == nil {
-			violation = fmt.Errorf("%s has allocated the address of a container on %s", copied, original)
-		}
+		requireAddressProtected(t, cluster, original, copied, offset)
 	}
-	knownbug.ExpectFailure(t, "N327", violation)
+}
+
+func TestLeaveProtectsAnAddressThatTwoHostsList(t *testing.T) {
+	for originalIndex := range 2 {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
+		original, copied, owner := sites[0][originalIndex], sites[0][1-originalIndex], sites[0][6]
+		offset := owner.Node.Allocator.CopySpace().Owned.Minimum() + 2
+		cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Type != "claimRequest" {
+				message.Deliver()
+			}
+		}
+		for _, holder := range sites[0][:2] {
+			holder.ExcludeFromLedger()
+			holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+		}
+		require.NoError(t, owner.Leave().Wait().Err)
+		cluster.InterceptMessage = nil
+		original.Pause()
+		require.NoError(t, copied.Release("web").Wait().Err)
+		requireAddressProtected(t, cluster, original, copied, offset)
+	}
+}
+
+// requireAddressProtected requires that no request on other gets offset, which the paused holder then obtains.
+func requireAddressProtected(t *testing.T, cluster *simulator.Cluster, holder, other *simulator.Host, offset block.Offset) {
+	require.Error(t, other.Claim(offset).Wait().Err)
+	other.Crash()
+	other.Start()
+	require.Error(t, other.Claim(offset).Wait().Err)
+	other.AllocateMany(int(cluster.Block.Size()))
+	_, isDuplicate := other.Node.Allocator.LookupOffset(offset)
+	require.False(t, isDuplicate)
+	holder.Resume()
+	cluster.RunFor(time.Minute)
+	require.Equal(t, holder.ID(), other.Node.Replica.Ring().Lookup(offset).Owner)
+	require.NoError(t, holder.Release("web").Wait().Err)
+	require.NoError(t, other.Claim(offset).Wait().Err)
 }
 
 func TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim(t *testing.T) {

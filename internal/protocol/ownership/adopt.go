@@ -17,6 +17,9 @@ func (o *Ownership) handleChange(change replica.Change) {
 	if !o.isStarted {
 		return
 	}
+	if change.Epoch != nil {
+		o.applyListedHolders()
+	}
 	defer o.publishWrites()
 	defer o.poolNetworkAddress()
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
@@ -54,6 +57,7 @@ func (o *Ownership) handleIdentityChange() {
 // identity may use. It scans the whole ring.
 func (o *Ownership) reconcileAll() {
 	o.self = o.member.Self()
+	o.applyListedHolders()
 	o.endQuarantines(o.hasEnded)
 	var owned ring.Records
 	if !o.self.IsZero() {

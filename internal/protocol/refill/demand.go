@@ -141,7 +141,7 @@ func (d *demand) computeLowWatermark() int {
 	// Serving a long queue measures as thousands of starts a second, just when the latency is highest.
 	roundTripReserve := max(rates.burst*(urgentLeadTime/2).Seconds(), min(rates.burst*2*d.budget.latency.Seconds(), 2*mean))
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
-	// No start waits for a grant while a deferred address is free, so their replacements must come ahead of demand.
+	// A start normally takes a deferred address instead of waiting for a grant, so their replacements must come ahead of demand.
 	replacementReserve := min(float64(d.deferredCount), maxStallWatermark, mean)
 	return int(max(reserve, replacementReserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
 }
@@ -178,8 +178,12 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
+	counts, urgentCount := d.host.Allocator.Counts(), queuedCount+urgentWatermark-freeCount
+	if !counts.AwaitsGrants {
+		urgentCount -= d.deferredCount
+	}
 	// Until the first scan and its search end, a granted address that the log has once released stays gated, and would cause another order.
-	if counts := d.host.Allocator.Counts(); counts.IsUnscanned {
+	if counts.IsUnscanned {
 		lowWatermark = max(0, lowWatermark-counts.Gated)
 	} else {
 		lowWatermark = max(0, lowWatermark-counts.Unsearched)
@@ -188,7 +192,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
-		urgentCount: queuedCount + urgentWatermark - freeCount - d.deferredCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
+		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
 	}
 }
 

@@ -55,8 +55,9 @@ func (d *donor) copySpace(filter addressFilter) allocator.Space {
 
 // selectDeferredOrOthers empties Deferred while the host can give any other address. After that,
 // the deferred ones replace those in Ready and Delayed, which it withholds for its own starts.
+// A host that awaits grants gives none, because the recipient could grant them back.
 func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
-	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) {
+	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) || d.host.Allocator.Counts().AwaitsGrants {
 		space.Deferred.Clear()
 		return
 	}

@@ -20,6 +20,8 @@ const EntryDeferral = env.NodeEntries + 2
 const (
 	// MaxSplitDuration is how long a host whose endpoint has changed allows for an original behind a split.
 	MaxSplitDuration = 6 * time.Hour
+	// GrantWaitDuration is how long after its confirmation such a host queues requests for grants before it gives them deferred addresses.
+	GrantWaitDuration = PeerTimeout
 	// recordDelay lets the records of a host that has returned follow the epoch that shows it as
 	// active. It also lets a quorum that has returned suspend the silent hosts.
 	recordDelay = 10 * time.Second
@@ -45,6 +47,7 @@ type Deferral struct {
 	quorumTask  *env.Task
 	blockerTask *env.Task
 	cloneTask   *env.Task
+	grantTask   *env.Task
 }
 
 // NewDeferral returns a deferral that is idle until Start. lacksQuorum reports whether the host's site seems to have no quorum.
@@ -63,6 +66,7 @@ func NewDeferral(environment *env.Environment, state *replica.Replica, local *al
 		d.stored.MayBeClone = false
 		d.saveDeferral()
 	})
+	d.grantTask = env.NewTask(environment, func() { local.SetAwaitingGrants(false) })
 	return d
 }
 
@@ -74,6 +78,10 @@ func (d *Deferral) Start() {
 		}
 	})
 	d.applyDeferral()
+	// The previous process may have ended before its first grant.
+	if owned := d.local.CopySpace().Owned; d.stored.MayBeClone && owned.CopyIntersection(block.NewSet(d.stored.Spans...)).Count() == owned.Count() {
+		d.awaitGrants()
+	}
 }
 
 // BeginIfNeeded runs when a rebooted host with the identity self is confirmed, before its site admits it again.
@@ -106,6 +114,15 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	d.stored = storedDeferral{spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint}
 	d.saveDeferral()
 	d.applyDeferral()
+	if confirmation.HasNewEndpoint || d.grantTask.IsScheduled() {
+		d.awaitGrants()
+	}
+}
+
+// awaitGrants covers the starts of a boot, which arrive before any replacement of the deferred addresses.
+func (d *Deferral) awaitGrants() {
+	d.local.SetAwaitingGrants(true)
+	d.grantTask.Reschedule(GrantWaitDuration)
 }
 
 func (d *Deferral) applyDeferral() {

@@ -83,15 +83,6 @@ func TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft(t *testing.T) {
 	knownbug.ExpectFailure(t, "K7", findDuplicate(t, clone, original, cluster.CountUnusedAddresses()+1))
 }
 
-func TestCloneAllocatesNoDuplicateBeforeItsFirstGrant(t *testing.T) {
-	cluster, original, clone := startCloneOfCutOffHost(t, simulator.Options{})
-	cluster.InterceptMessage = func(message *simulator.Message) { cluster.AfterFunc(100*time.Millisecond, message.Deliver) }
-	for deadline := cluster.Now() + time.Minute; clone.Node == nil || clone.Node.Verifier.Progress().Phase != verification.Confirmed; cluster.RunFor(time.Millisecond) {
-		require.Less(t, cluster.Now(), deadline)
-	}
-	knownbug.ExpectFailure(t, "K7", findDuplicate(t, clone, original, 1))
-}
-
 func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
 	cluster, hosts := startCluster(t, 3)
 	restored, image := hosts[2], hosts[2].Disk.CopyImage()
