@@ -11,12 +11,16 @@
 - If the original has allocated or released anything between the image and the cut, its [change count](bug-n41-snapshot-forgets-allocations.md) proves the clone stale.
 - P42 requires that a host with a new address serves, but not from which space. So a host that is confirmed at a new endpoint [defers](bug-k4-unseen-grant.md) the addresses on its disk for 6 hours.
 
+That left the starts between the confirmation and the first grant, and a test of real daemons got 13 duplicates there. For 5 s after the confirmation, a start now waits for a grant, and takes a deferred address only at its timeout, so none is refused. The first version still gave 16 duplicates in a burst of 64 starts: the peers that the clone had emptied ordered its deferred addresses, and granted them back. So it also gives none away in those 5 s.
+
+The deferrals of K4 have no such wait. They follow ordinary power failures, after which no host of a site may have an address that is not deferred.
+
 **What remains, and why.** The clone of an idle original uses the shared addresses once it has no others, or after those 6 hours. In a second history the original is shut down at the time of the cut, and its disk boots with a new address. All inputs are equal, and there P3 requires that it serves its own space, and P7 that the space is usable.
 
-It also has no others between its confirmation and its first grant, because no start waits while a deferred address is free. `TestInheritedAddressesStayWithASilentOriginal` got 13 duplicates once on a busy machine, apparently in that window, and its set-up now waits for the grant. Letting those first starts wait for it was not tried.
+It also uses them if no grant arrives within a start's timeout, or if a burst after the first 5 s outruns its grants.
 
 A copy with its memory has the same inputs as a machine that was paused and moved, until it hears from a peer. P3 and P37 require that machine to answer at once, so both copies give out the same next address.
 
-**Test.** `TestCloneUsesTheSpaceOfACutOffOriginalLast`. The remainders are the expected failures `TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft`, `TestCloneAllocatesNoDuplicateBeforeItsFirstGrant` and `TestCopyWithMemoryAllocatesNoDuplicate`.
+**Test.** `TestCloneUsesTheSpaceOfACutOffOriginalLast`, `verification/firstgrant_test.go`, and the mutation `clone-awaits-no-grant`. The remainders are the expected failures `TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft` and `TestCopyWithMemoryAllocatesNoDuplicate`.
 
-**Cost.** That of a deferral, for 6 hours after each reboot that changes a host's address. A restart of the daemon begins the 6 hours again.
+**Cost.** That of a deferral, for 6 hours after each reboot that changes a host's address. A restart of the daemon begins the 6 hours again. In the first 5 s, a start on such a host can take up to 1.5 s although it has free space, which narrows P3 as the verification before it does. A peer without any other donor is refused in that time.

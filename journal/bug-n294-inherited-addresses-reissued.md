@@ -13,11 +13,10 @@
 **What remains.** These are cases of K7, in which a clone runs beside an original that the cluster cannot hear:
 
 - The addresses are reclaimed before the original has answered a round under its new identity.
-- A running clone allocates one before it has transferred it.
-- The owner is in another domain, whose takeover names one of its own members. That host passes the address on, but can allocate it first.
+- Their owner allocates one before it has that round's epoch. [N327](bug-n327-two-holders.md) prevents that afterwards, also for an owner in another domain.
 - A domain has over 4,096 such addresses.
 
-In the last two cases, `reclaim` still refuses if the holder answers.
+In the last case, `reclaim` still refuses if the holder answers.
 
 **Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The guard skips an address only if the epochs list it for exactly one host.
 
-**Test.** `TestReclaimWaitsWhileTwoHostsListAnAddress`, and the mutation `reclaim-ignores-second-holder`.
+A fence hook's report and `leave` pass no guard, and still give the address to either holder. So no host now allocates an address that an epoch lists for another member (`ownership/holders.go`). It can still transfer it, so the remaining holder obtains it after the release.
 
-**Cost.** One of the hosts must release its allocation first. A fence hook's report passes no guard, so it still gives the address to either holder. That is a case of K7: no record shows which of them runs the container.
+**Test.** `TestReclaimWaitsWhileTwoHostsListAnAddress`, `TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList`, `TestLeaveProtectsAnAddressThatTwoHostsList`, and the mutations `reclaim-ignores-second-holder` and `owner-allocates-listed-address`.
 
-**Expected to fail.** `TestFenceHookTakeoverProtectsAnAddressThatTwoHostsList`.
+**Cost.** Before `reclaim`, one of the hosts must release its allocation. After a holder has stopped using an address that it does not own, a request for it gets `address_in_use` until the next round of the holder's site reaches the requester. That needs a quorum there.
