@@ -24,6 +24,8 @@ type Plan struct {
 	IPv6Prefix netip.Prefix `cbor:"4,keyasint,omitzero"`
 	// Reservations are disjoint, and sorted by address.
 	Reservations []Reservation `cbor:"5,keyasint,omitempty"`
+	// RequestTokens identifies the requests that had begun before this revision was proposed.
+	RequestTokens []uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Entry is one row of the table. The methods of Block take offsets relative to Base.

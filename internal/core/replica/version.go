@@ -69,6 +69,8 @@ const (
 	FeatureUnroutedBlocks = Feature(Version4)
 	// FeatureSharedReservations marks the reservation of an address that hosts have on their own interfaces.
 	FeatureSharedReservations = Feature(Version4)
+	// FeatureRequestTokens gives each command on a reservation a revision of its own, even if it changes nothing.
+	FeatureRequestTokens = Feature(Version4)
 	// FeatureDurableJoiners logs and floods the daemons that may have replaced a member, and have not joined.
 	FeatureDurableJoiners = Feature(Version4)
 	// FeatureTakeoverForHolders means that every coordinator gives a member the addresses that it holds without owning them.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/view"
 )
 
@@ -78,6 +80,11 @@ func (r PlanRequest) getReservedPrefix() netip.Prefix {
 	return r.Change.Unreserved
 }
 
+// getPlannerOptions asks for a revision if the change has an opposite, which an interrupted command may have left undecided.
+func (r PlanRequest) getPlannerOptions() planning.Options {
+	return planning.Options{NeedsRevision: r.getReservedPrefix().IsValid(), CheckCanceled: r.CheckCanceled}
+}
+
 func (c *planChange) startChange() {
 	plan := c.node.Replica.Plan()
 	next, err := c.node.Planner.ApplyChange(c.Change)
@@ -88,8 +95,8 @@ func (c *planChange) startChange() {
 	case err != nil:
 		c.finishChange(err)
 	case next == plan:
-		// The local plan may be outdated.
-		c.confirmChange()
+		// The local plan may be outdated. The request is empty, because no guard has checked the change.
+		c.node.Planner.RequestChange(block.Change{}, c.getPlannerOptions(), c.confirmChange)
 	case isRestriction:
 		c.requestChange()
 	default:
@@ -141,21 +148,18 @@ func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error
 }
 
 func (c *planChange) requestChange() {
-	if err := c.CheckCanceled(); err != nil {
-		c.finishChange(err)
-		return
-	}
 	c.wasRequested = true
-	c.node.Planner.RequestChange(c.Change, func(err error) {
+	c.node.Planner.RequestChange(c.Change, c.getPlannerOptions(), func(err error) {
 		if err != nil {
 			c.finishChange(err)
 		} else {
-			c.confirmChange()
+			c.confirmChange(nil)
 		}
 	})
 }
 
-func (c *planChange) confirmChange() {
+// confirmChange also fetches any newer plan. revisionErr says why a command that changes nothing has no revision of its own.
+func (c *planChange) confirmChange(revisionErr error) {
 	var reserved block.Span
 	if c.Change.Reserved != nil {
 		reserved, _ = c.node.Replica.Plan().ToSpan(c.Change.Reserved.Prefix)
@@ -165,7 +169,7 @@ func (c *planChange) confirmChange() {
 		switch next, err := plan.Apply(c.Change); {
 		case err == nil && next == plan:
 			c.result.HeldCount, c.result.Holders = confirmation.HeldCount, append([]api.ReservedHolder{}, confirmation.Holders...)
-			c.finishChange(c.checkConfirmation(confirmation))
+			c.finishChange(cmp.Or(c.checkConfirmation(confirmation), revisionErr))
 		case c.wasRequested:
 			c.finishChange(errors.New("another command has undone the change; repeat this one to restore it"))
 		default:

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -104,7 +105,9 @@ func TestReservationFailsIfAnotherCommandUndoesItDuringTheConfirmation(t *testin
 	cluster.RunFor(time.Minute)
 	call := operator.ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: prefix}})
 	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(other.Node.Replica.Plan().Reservations) > 0 }))
-	other.RunOnLoop("unreserve", func() { other.Node.Planner.RequestChange(block.Change{Unreserved: prefix}, func(error) {}) })
+	other.RunOnLoop("unreserve", func() {
+		other.Node.Planner.RequestChange(block.Change{Unreserved: prefix}, planning.Options{}, func(error) {})
+	})
 	require.ErrorContains(t, call.Wait().Err, "another command has undone the change")
 }
 

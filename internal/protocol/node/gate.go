@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -58,7 +59,14 @@ func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
 	if existing, isFound := n.Replica.Plan().LookupReservation(offset); isFound && (existing == reservation || existing.Prefix != reservation.Prefix) {
 		return
 	}
-	n.Planner.RequestChange(block.Change{Reserved: &reservation}, func(err error) {
+	// A retry must not replace a reservation that an operator has made since.
+	checkShared := func() error {
+		if !n.Gate.ListSharedOffsets().Contains(offset) {
+			return fmt.Errorf("%s is no longer shared", address)
+		}
+		return nil
+	}
+	n.Planner.RequestChange(block.Change{Reserved: &reservation}, planning.Options{CheckCanceled: checkShared}, func(err error) {
 		if err == nil {
 			n.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", address)
 		}

@@ -26,6 +26,8 @@ const (
 	// proposalLifetime is how long a voter keeps a proposal that is not repeated.
 	proposalLifetime = 5 * time.Second
 	maxRequestCount  = 64
+	// maxTokenCount limits the RequestTokens of one revision. The other requests wait for the next.
+	maxTokenCount = 1024
 )
 
 // ErrDecidingDomainClosed means that the plan cannot change until the takeover domain has republished it.
@@ -37,15 +39,30 @@ var ErrDecidingDomainClosed = api.NewRefusal(api.OperationFailed, advice.CauseRe
 type proposal struct {
 	BaseRevision uint32       `cbor:"1,keyasint,omitempty"`
 	Change       block.Change `cbor:"2,keyasint"`
+	// Token, if not 0, asks for a revision that lists it, even if Change is empty or in effect.
+	Token uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Options modifies one call of RequestChange.
+type Options struct {
+	// NeedsRevision makes the request wait for a revision of its own, from replica.FeatureRequestTokens.
+	// No request that had ended before the call can then take effect after its success.
+	NeedsRevision bool
+	// CheckCanceled, if not nil, precedes each proposal. Its error ends the request.
+	CheckCanceled func() error
 }
 
 // request is one call of RequestChange.
 type request struct {
-	change       block.Change
-	deadline     time.Duration
-	attemptCount int
-	retry        *env.Task
-	done         func(error)
+	change block.Change
+	// token is 0 once a revision has listed it. That revision is newer than
+	// the BaseRevision of every proposal that was sent before the request began.
+	token         uint64
+	checkCanceled func() error
+	deadline      time.Duration
+	attemptCount  int
+	retry         *env.Task
+	done          func(error)
 }
 
 // Planner sends the local host's changes, and holds those that it receives as a voter.
@@ -56,9 +73,10 @@ type Planner struct {
 	scheduleRound func(hostid.Domain)
 
 	requests []*request
-	// received is the change that the next round proposes, until receivedUntil.
-	received      proposal
-	receivedUntil time.Duration
+	// received is the change that the next round proposes, with receivedTokens, until receivedUntil.
+	received       proposal
+	receivedTokens []uint64
+	receivedUntil  time.Duration
 }
 
 // New registers the planner with network and state. It calls scheduleRound when
@@ -73,7 +91,11 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 // handleChange continues the local requests under a new plan.
 func (p *Planner) handleChange(change replica.Change) {
 	if change.Plan != nil {
+		p.receivedTokens = nil
 		for _, waiting := range p.requests {
+			if slices.Contains(change.Plan.RequestTokens, waiting.token) {
+				waiting.token = 0
+			}
 			waiting.attemptCount = 0
 			waiting.retry.Reschedule(0)
 		}
@@ -81,12 +103,16 @@ func (p *Planner) handleChange(change replica.Change) {
 }
 
 // RequestChange calls done once the local plan includes change, or with the reason why it does not.
-func (p *Planner) RequestChange(change block.Change, done func(error)) {
+// Every plan includes an empty change.
+func (p *Planner) RequestChange(change block.Change, options Options, done func(error)) {
 	if len(p.requests) == maxRequestCount {
 		done(fmt.Errorf("this host already waits for %d changes of the address plan; retry shortly", maxRequestCount))
 		return
 	}
-	added := &request{change: change, deadline: p.environment.Now() + ChangeTimeout, done: done}
+	added := &request{change: change, checkCanceled: options.CheckCanceled, deadline: p.environment.Now() + ChangeTimeout, done: done}
+	if options.NeedsRevision && p.state.Supports(replica.FeatureRequestTokens) {
+		added.token = p.environment.Random.Uint64() | 1
+	}
 	added.retry = env.NewTask(p.environment, func() { p.continueRequest(added) })
 	p.requests = append(p.requests, added)
 	p.continueRequest(added)
@@ -96,8 +122,9 @@ func (p *Planner) continueRequest(waiting *request) {
 	plan := p.state.Plan()
 	next, err := p.ApplyChange(waiting.change)
 	deciding := p.state.Epoch(plan.Domain)
+	isComplete := next == plan && waiting.token == 0
 	switch {
-	case err != nil || next == plan:
+	case err != nil || isComplete:
 	case p.state.IsClosed(plan.Domain):
 		err = ErrDecidingDomainClosed
 	case deciding != nil && deciding.AwaitsAbsentHosts():
@@ -105,14 +132,16 @@ func (p *Planner) continueRequest(waiting *request) {
 			"site %q decides the address plan, but %d hosts were absent from its recovery, and one may hold a newer plan; recover the site again", deciding.Site, len(deciding.Absence.Nodes))
 	case p.environment.Now() >= waiting.deadline:
 		err = p.explainTimeout()
+	case waiting.checkCanceled != nil:
+		err = waiting.checkCanceled()
 	}
-	if err != nil || next == plan {
+	if err != nil || isComplete {
 		p.requests = slices.DeleteFunc(p.requests, func(other *request) bool { return other == waiting })
 		waiting.done(err)
 		return
 	}
 	if deciding != nil && len(deciding.Voters) > 0 {
-		p.sendProposal(deciding.Voters, waiting.attemptCount, &proposal{plan.Revision, waiting.change})
+		p.sendProposal(deciding.Voters, waiting.attemptCount, &proposal{plan.Revision, waiting.change, waiting.token})
 	}
 	waiting.attemptCount++
 	waiting.retry.Reschedule(retryInterval)
@@ -135,6 +164,9 @@ func (p *Planner) sendProposal(voters []hostid.ID, attemptCount int, message *pr
 func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	if p.state.Genesis() == nil {
 		return nil, api.NewRefusal(api.NotReady, advice.CauseNotJoined, "this host belongs to no cluster yet; retry once it has joined")
+	}
+	if change == (block.Change{}) {
+		return p.state.Plan(), nil
 	}
 	next, err := p.state.Plan().Apply(change)
 	switch {
@@ -178,8 +210,11 @@ func (p *Planner) handleProposal(_ hostid.Node, message *proposal) error {
 	if message.BaseRevision != plan.Revision {
 		return nil // The sender repeats it once it has the newer plan.
 	}
-	if p.GetProposal(plan.Domain) == nil {
+	if p.applyReceivedChange() == plan {
 		p.received = *message
+	}
+	if message.Token != 0 && len(p.receivedTokens) < maxTokenCount && !slices.Contains(p.receivedTokens, message.Token) {
+		p.receivedTokens = append(p.receivedTokens, message.Token)
 	}
 	p.receivedUntil = p.environment.Now() + proposalLifetime
 	p.scheduleRound(plan.Domain)
@@ -189,11 +224,24 @@ func (p *Planner) handleProposal(_ hostid.Node, message *proposal) error {
 // GetProposal returns the plan that a round of domain should decide, or nil.
 func (p *Planner) GetProposal(domain hostid.Domain) *block.Plan {
 	plan := p.state.Plan()
-	if domain != plan.Domain || p.received.BaseRevision != plan.Revision || p.environment.Now() >= p.receivedUntil {
+	if domain != plan.Domain || p.environment.Now() >= p.receivedUntil {
 		return nil
 	}
-	if next, err := p.ApplyChange(p.received.Change); err == nil && next != plan {
-		return next
+	next := p.applyReceivedChange()
+	if next == plan && len(p.receivedTokens) == 0 {
+		return nil
 	}
-	return nil
+	proposed := *next
+	proposed.RequestTokens = slices.Clone(p.receivedTokens)
+	return &proposed
+}
+
+// applyReceivedChange returns the current plan itself unless the received proposal is valid and changes it.
+func (p *Planner) applyReceivedChange() *block.Plan {
+	plan := p.state.Plan()
+	if p.received.BaseRevision != plan.Revision || p.environment.Now() >= p.receivedUntil {
+		return plan
+	}
+	next, _ := p.ApplyChange(p.received.Change) // The sender gets the same error from its own plan.
+	return cmp.Or(next, plan)
 }

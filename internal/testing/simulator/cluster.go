@@ -87,8 +87,10 @@ type Cluster struct {
 	ledger    ledger
 	// donations holds the last grant of each offset.
 	donations map[block.Offset]donation
-	history   history
-	messages  []sentMessage
+	// reservationCommands holds every call of ChangePlan on a reservation.
+	reservationCommands []*reservationCommand
+	history             history
+	messages            []sentMessage
 }
 
 // New returns a cluster without hosts. It panics if options.CIDR is invalid.

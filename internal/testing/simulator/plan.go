@@ -26,7 +26,7 @@ func (h *Host) requestVersion(isForced bool) *Call[api.ClusterVersion] {
 // It passes --skip-silent, so that the plan also changes during faults.
 func (h *Host) ChangePlan(change block.Change) *Call[api.PlanChangeResult] {
 	return startCall(h, "change the plan", func(call *Call[api.PlanChangeResult]) {
-		h.Commands.ChangePlan(command.PlanRequest{Change: change, SkipsSilent: true}, call.sendDurableReply)
+		h.Commands.ChangePlan(command.PlanRequest{Change: change, SkipsSilent: true}, h.trackReservationCommand(change, call))
 	})
 }
 
@@ -44,6 +44,7 @@ func (h *Host) observePlan(plan *block.Plan) {
 	c := h.cluster
 	c.history.ring.Grow(plan.Size())
 	c.ledger = append(c.ledger, make(ledger, max(0, int(plan.Size())-len(c.ledger)))...)
+	h.checkReservationCommands(plan)
 	for _, other := range c.FilterHosts((*Host).IsRunning) {
 		earlier, later := other.Node.Replica.Plan(), plan
 		if earlier.Revision > later.Revision {

@@ -3,6 +3,7 @@ package schedule
 import (
 	"fmt"
 	"net/netip"
+	"time"
 
 	"ringlet/internal/core/block"
 )
@@ -15,13 +16,25 @@ func (r *run) addBlock() {
 }
 
 // changeReservation reserves or unreserves four addresses of the first block.
+// Half of these commands end in a crash, which the opposite command follows.
 func (r *run) changeReservation() {
 	prefix := netip.PrefixFrom(r.Block.ToAddress(4*r.Random.Uint32N(4)), 30)
-	change := block.Change{Unreserved: prefix}
+	change, opposite := block.Change{Unreserved: prefix}, block.Change{Reserved: &block.Reservation{Prefix: prefix}}
 	if r.Random.IntN(3) > 0 {
-		change = block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: r.Random.IntN(2) == 0}}
+		change, opposite = block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: r.Random.IntN(2) == 0}}, change
 	}
-	r.drawHost().ChangePlan(change)
+	host := r.drawHost()
+	host.ChangePlan(change)
+	if r.Random.IntN(2) == 0 {
+		return
+	}
+	r.AfterFunc(r.drawDuration(time.Millisecond, 300*time.Millisecond), func() {
+		if !r.isHealed && host.IsRunning() {
+			host.Crash()
+			host.Start()
+			r.drawHost().ChangePlan(opposite)
+		}
+	})
 }
 
 func (r *run) enableIPv6() {
