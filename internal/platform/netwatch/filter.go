@@ -19,11 +19,19 @@ const (
 	typeOffset     = 7
 )
 
+const (
+	// destinationOffset is that of RTA_DST in a message, where it follows RTA_TABLE.
+	destinationOffset = unix.NLMSG_HDRLEN + unix.SizeofRtMsg + 8 + unix.SizeofRtAttr
+	// These are NETCONFA_FORWARDING and NETCONFA_PROXY_NEIGH.
+	forwardingAttribute, proxyARPAttribute = 2, 5
+	netconfHeaderSize                      = 4
+)
+
 var (
 	acceptMessage, dropMessage = bpf.RetConstant{Val: math.MaxUint32}, bpf.RetConstant{}
 	loadMessageKind            = bpf.LoadAbsolute{Off: 4, Size: 2}
 	// loadNetconfInterface loads NETCONFA_IFINDEX, which is the first attribute.
-	loadNetconfInterface = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + 4 + unix.SizeofRtAttr, Size: 4}
+	loadNetconfInterface = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + netconfHeaderSize + unix.SizeofRtAttr, Size: 4}
 	// loadNetconfKind and loadNetconfValue load the second attribute.
 	loadNetconfKind  = bpf.LoadAbsolute{Off: loadNetconfInterface.Off + 6, Size: 2}
 	loadNetconfValue = bpf.LoadAbsolute{Off: loadNetconfInterface.Off + 8, Size: 4}
@@ -31,11 +39,11 @@ var (
 	loadAddressWord = bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + unix.SizeofIfAddrmsg + unix.SizeofRtAttr + 8, Size: 4}
 )
 
-// buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding on one,
+// buildRouteFilter accepts changes of the settings of all interfaces, the end of IPv4 forwarding or proxy ARP on one,
 // deleted addresses of fe80::82:0:0/96, deleted routes of routeProtocol, and routes that may lead directly to a network, or to one address that buildContainerFilter does not drop.
 // With includesContainers, it also accepts an interface that goes down.
 func buildRouteFilter(routeProtocol uint8, includesContainers bool, blocks []netip.Prefix) []bpf.Instruction {
-	const allInterfaces, forwardingAttribute, nextHopWord = math.MaxUint32, 2, 0x82
+	const allInterfaces, nextHopWord = math.MaxUint32, 0x82
 	linkFilter := buildLinkDownFilter()
 	if !includesContainers {
 		linkFilter = []bpf.Instruction{dropMessage}
@@ -44,7 +52,9 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool, blocks []net
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), slices.Concat(
 			runIfEqual(loadNetconfInterface, allInterfaces, acceptMessage),
 			runIfEqual(loadField(familyOffset), unix.AF_INET6, dropMessage),
-			runIfEqual(loadNetconfValue, 0, acceptOnly(loadNetconfKind, encodeKind(forwardingAttribute))...),
+			runIfEqual(loadNetconfValue, 0, slices.Concat(
+				runIfEqual(loadNetconfKind, encodeKind(proxyARPAttribute), acceptMessage),
+				acceptOnly(loadNetconfKind, encodeKind(forwardingAttribute)))...),
 			[]bpf.Instruction{dropMessage})...),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWLINK), linkFilter...),
 		runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELLINK), dropMessage),
@@ -63,13 +73,13 @@ func loadField(offset uint32) bpf.Instruction {
 
 // buildContainerFilter drops the routes to one address of blocks, or to any one address if blocks is empty. With keepsIPv4, it drops only IPv6 routes.
 func buildContainerFilter(keepsIPv4 bool, blocks []netip.Prefix) (filter []bpf.Instruction) {
-	// RTA_DST follows RTA_TABLE.
-	const destinationOffset = unix.NLMSG_HDRLEN + unix.SizeofRtMsg + 8 + unix.SizeofRtAttr
 	if len(blocks) == 0 {
 		blocks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
 	}
+	var ipv4Blocks []netip.Prefix
 	for _, block := range blocks {
-		if keepsIPv4 && block.Addr().Is4() {
+		if block.Addr().Is4() {
+			ipv4Blocks = append(ipv4Blocks, block)
 			continue
 		}
 		body := []bpf.Instruction{dropMessage}
@@ -80,7 +90,23 @@ func buildContainerFilter(keepsIPv4 bool, blocks []netip.Prefix) (filter []bpf.I
 		}
 		filter = append(filter, runIfEqual(loadField(lengthOffset), uint32(block.Addr().BitLen()), body...)...)
 	}
-	return filter
+	if keepsIPv4 {
+		return filter
+	}
+	return append(filter, runIfEqual(loadField(lengthOffset), 32, buildIPv4DestinationFilter(ipv4Blocks)...)...)
+}
+
+// buildIPv4DestinationFilter drops the routes into blocks, which it sorts. It loads the destination only once,
+// because the kernel expands each load, and limits the old and the new filter together to net.core.optmem_max.
+func buildIPv4DestinationFilter(blocks []netip.Prefix) []bpf.Instruction {
+	// Each mask then applies to the result of the previous one.
+	slices.SortFunc(blocks, func(left, right netip.Prefix) int { return right.Bits() - left.Bits() })
+	filter := []bpf.Instruction{bpf.LoadAbsolute{Off: destinationOffset, Size: 4}}
+	for index, block := range blocks {
+		filter = append(filter, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: math.MaxUint32 << (32 - block.Bits())},
+			bpf.JumpIf{Cond: bpf.JumpEqual, Val: binary.BigEndian.Uint32(block.Addr().AsSlice()), SkipTrue: uint8(2*(len(blocks)-index) - 1)})
+	}
+	return append(filter, bpf.Jump{Skip: 1}, dropMessage)
 }
 
 // buildLinkDownFilter accepts an RTM_NEWLINK that clears IFF_UP. That of a new interface has every bit of ifi_change set.

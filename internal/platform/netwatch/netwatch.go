@@ -41,6 +41,8 @@ type Changes struct {
 	DownDeviceIndexes []int
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
+	// HasLostProxyARP means that proxy ARP may have been disabled on an interface.
+	HasLostProxyARP bool
 	// IsIncomplete means that changes of routes or forwarding were lost.
 	IsIncomplete bool
 }
@@ -152,7 +154,7 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 	w.changes.IsIncomplete = w.changes.IsIncomplete || messages == nil
 	for _, message := range messages {
 		if message.Header.Type == unix.RTM_NEWNETCONF {
-			w.changes.HasForwardingChanged = true
+			w.recordSetting(message.Data[netconfHeaderSize:])
 			continue
 		} else if message.Header.Type == unix.RTM_DELADDR {
 			w.changes.HasLostNextHop = true
@@ -172,6 +174,15 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
 			w.appendPrefix(&w.changes.Networks, destination)
 		}
+	}
+}
+
+func (w *Watcher) recordSetting(attributes rtnetlink.Attributes) {
+	// The message about a new interface has every attribute.
+	if attributes.Find(proxyARPAttribute) != nil && attributes.Find(forwardingAttribute) == nil {
+		w.changes.HasLostProxyARP = true
+	} else {
+		w.changes.HasForwardingChanged = true
 	}
 }
 

@@ -52,3 +52,24 @@ func TestBlackholeReturnsWhenTheBridgeGoesDown(t *testing.T) {
 		})
 	}
 }
+
+func TestProxyARPReturnsWithoutAnAudit(t *testing.T) {
+	const settingPath = "/proc/sys/net/ipv4/conf/pods/proxy_arp"
+	f := newFixture(t)
+	f.runScript("ip link add pods up type bridge; ip address add 10.32.0.1/16 dev pods")
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	notifications := make(chan struct{}, 100)
+	watcher, err := netwatch.Start(routetable.Protocol, func() { notifications <- struct{}{} })
+	require.NoError(t, err)
+	defer watcher.Close()
+
+	f.runScript("echo 0 >" + settingPath)
+	for f.runScript("cat "+settingPath) != "1\n" {
+		select {
+		case <-notifications:
+			f.applyChanges(watcher.TakeChanges())
+		case <-time.After(10 * time.Second):
+			require.FailNow(t, "no event has restored proxy_arp")
+		}
+	}
+}

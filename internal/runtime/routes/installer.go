@@ -44,7 +44,8 @@ type installer struct {
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	hasLostBridge := slices.ContainsFunc(changes.DownDeviceIndexes, func(index int) bool { return i.preparedDevices[index] })
 	hasNewPath := slices.ContainsFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { _, isEndpoint := i.paths[prefix.Addr()]; return isEndpoint })
-	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+	hasLostProxyARP := changes.HasLostProxyARP && len(i.preparedDevices) > 0
+	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || hasLostProxyARP || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {
