@@ -161,6 +161,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.markEarlierBoot(progress)
+	i.runtimes.getPortRemover().RestoreRetention()
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}

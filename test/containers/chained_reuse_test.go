@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/testing/knownbug"
 )
 
@@ -44,6 +45,24 @@ func TestPortMappingEndsWithoutARecord(t *testing.T) {
 			violation = errors.New("the published port leads to the address's next holder")
 		}
 		knownbug.ExpectFailure(t, "N39", violation)
+	})
+}
+
+func TestPortMappingOfAnOlderPluginEndsBesideANewerAttachment(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		gone, _ := publishThroughChain(t, host, "ptp", "8080")
+		publishThroughChain(t, host, "ptp", "9091")
+		// An older plugin writes no record.
+		require.NoError(t, os.RemoveAll(host.runtimeDirectory+"/pending-deletes"))
+		publishThroughChain(t, host, "ptp", "9092")
+		waitUntil(t, "every attachment has a record", func() bool { return len(portrecord.ListPendingDeletes(host.runtimeDirectory)) == 3 })
+		gone.Run("ip", "link", "delete", "eth0")
+		host.runRinglet("release", "cni/pods/9091/eth0")
+		host.runRinglet("release", "cni/pods/8080/eth0")
+		waitUntil(t, "the gone container's mapping has ended", func() bool { return !strings.Contains(listNATRules(t), "--dport 8080") })
+		require.Contains(t, listNATRules(t), "--dport 9091 -j DNAT")
+		require.Contains(t, listNATRules(t), "--dport 9092 -j DNAT")
 	})
 }
 

@@ -2,11 +2,15 @@ package containers
 
 import (
 	"fmt"
+	"net/http"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/runtime/cni/portrecord"
 )
 
@@ -53,6 +57,58 @@ func TestDonorGivesOtherAddressesThanThoseThatWaitForPortmap(t *testing.T) {
 		local.runRinglet("release", "filler0")
 		waitForSuccess(t, peer.formatCommand("allocate", "next")...)
 	})
+}
+
+// compactLog allocates and releases long IDs until the daemon has replaced its log with a snapshot.
+func (h *host) compactLog() {
+	client, logPath := newSocketClient(api.GetSocketPath(h.runtimeDirectory), nil), h.dataDirectory+"/state.log"
+	original, err := os.Stat(logPath)
+	require.NoError(h.t, err)
+	for current := original; os.SameFile(original, current); {
+		for _, method := range []string{http.MethodPut, http.MethodDelete} {
+			request, err := http.NewRequest(method, "http://localhost/v1/allocations/"+strings.Repeat("x", 512), nil)
+			require.NoError(h.t, err)
+			response, err := client.Do(request)
+			require.NoError(h.t, err)
+			require.NoError(h.t, response.Body.Close())
+		}
+		current, err = os.Stat(logPath)
+		require.NoError(h.t, err)
+	}
+}
+
+func TestAddressStaysOnItsHostAfterARestartWhoseLogOmitsItsContainer(t *testing.T) {
+	for name, removeFromLog := range map[string]func(local *host, address string){
+		"compaction": func(local *host, _ string) { local.compactLog() },
+		"later holder": func(local *host, address string) {
+			local.runRinglet("allocate", "later", "--address", address)
+			local.runRinglet("release", "later")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runIsolated(t, nil, func() {
+				local, peer := startHostPair(t)
+				namespace, _ := publishThroughChain(t, local, "ptp", "8080")
+				address := local.listAllocations()["cni/pods/8080/eth0"]
+				runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+				require.NoError(t, os.Symlink("/bin/false", pluginDirectory+"/portmap"))
+				namespace.Run("ip", "link", "delete", "eth0")
+				local.runRinglet("release", "cni/pods/8080/eth0")
+				local.waitForNotice("1 free addresses cannot move")
+				removeFromLog(local, address)
+				local.stopWithSignal(syscall.SIGTERM)
+				local.restartDaemon()
+				waitUntil(t, "the address has passed the gate", func() bool { return local.getOverview().Kernel.GatedCount == 0 })
+				next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}
+				for range 3 {
+					require.NotZero(t, peer.callPlugin(next).Code)
+				}
+				runCommand(t, "mv", pluginDirectory+"/real-portmap", pluginDirectory+"/portmap")
+				waitUntil(t, "the address moves", func() bool { return peer.callPlugin(next).Code == 0 })
+				require.NotContains(t, listNATRules(t), "--to-destination")
+			})
+		})
+	}
 }
 
 // portmap's DEL skips a family whose iptables fails, and still succeeds.

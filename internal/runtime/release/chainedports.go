@@ -14,7 +14,7 @@ import (
 // With pollInterval, it is below the default reuse delay.
 const chainedRetryInterval = 20 * time.Second
 
-// maxChainedFailureCount ends the attempts on a host without iptables, where portmap always fails.
+// maxChainedFailureCount ends the attempts on a host without iptables, where portmap always fails. It does not apply to a listed mapping.
 const maxChainedFailureCount = 30
 
 type removalAttempts struct {
@@ -27,6 +27,8 @@ type chainedPortRemover struct {
 	runtimeDirectory string
 	retained         *retention
 	attempts         map[portrecord.PendingDelete]*removalAttempts
+	// isMissing has the files that the last writeMissingRecords did not find.
+	isMissing map[portrecord.PendingDelete]bool
 }
 
 func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error) {
@@ -35,6 +37,7 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 		return nil
 	}
 	allocations, _ := r.retained.local.ListAllocations()
+	r.writeMissingRecords(allocations, paths)
 	isAllocated := make(map[string]bool, len(allocations))
 	for _, allocation := range allocations {
 		isAllocated[portrecord.HashID(allocation.ID)] = true
@@ -49,7 +52,7 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 		}
 		attempts.latestAt = time.Now()
 		if err := r.retained.removeMappings(ctx, pending); err != nil {
-			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount {
+			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount && !hasListedMapping(ctx, pending) && ctx.Err() == nil {
 				err = errors.Join(err, pending.RemoveFile())
 			}
 			lastErr = err

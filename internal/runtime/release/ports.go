@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -77,6 +78,25 @@ func (r *PortRemover) AwaitRemoval(offsetByPath map[portrecord.PendingDelete]blo
 	case <-finished:
 	case <-time.After(removalWaitTimeout):
 	}
+}
+
+// RestoreRetention calls AwaitRemoval for each file whose allocation has ended. It must follow the replay of the log
+// and precede every transfer, because the log may no longer name the container that has held an address.
+func (r *PortRemover) RestoreRetention() {
+	plan := r.retained.local.Plan()
+	if plan == nil {
+		return
+	}
+	offsetByPath := map[portrecord.PendingDelete]block.Offset{}
+	for _, path := range portrecord.ListPendingDeletes(r.runtimeDirectory) {
+		idHash, addressText := path.ParseName()
+		address, _ := netip.ParseAddr(addressText) // An invalid address is in no block.
+		offset, isInside := plan.ToOffset(address)
+		if holder, _ := r.retained.local.LookupOffset(offset); isInside && portrecord.HashID(holder.ID) != idHash {
+			offsetByPath[path] = offset
+		}
+	}
+	r.AwaitRemoval(offsetByPath)
 }
 
 // CountDelayedAddresses returns the number of addresses that have waited for portmap for longer than pollInterval.

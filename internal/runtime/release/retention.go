@@ -54,7 +54,7 @@ func (r *retention) removeUnmappedPaths(ctx context.Context, paths []portrecord.
 			isMapped = listDestinations(ctx, invocation)
 			listingByEnvironment[environment] = isMapped
 		}
-		if isMapped == nil || len(addresses) == 0 || slices.ContainsFunc(addresses, func(address string) bool { return isMapped[address] }) {
+		if isMapped == nil || len(addresses) == 0 || hasMappedAddress(invocation, isMapped) {
 			remaining = append(remaining, path)
 		} else {
 			unmapped = append(unmapped, path)
@@ -66,6 +66,16 @@ func (r *retention) removeUnmappedPaths(ctx context.Context, paths []portrecord.
 		}
 	})
 	return remaining
+}
+
+func hasMappedAddress(invocation portrecord.Invocation, isMapped map[string]bool) bool {
+	return slices.ContainsFunc(strings.Fields(invocation.GetVariable(portrecord.AddressesVariable)), func(address string) bool { return isMapped[address] })
+}
+
+// hasListedMapping reports whether a working listing shows a rule that leads to an address of path.
+func hasListedMapping(ctx context.Context, path portrecord.PendingDelete) bool {
+	invocation, err := path.ReadFile()
+	return err == nil && hasMappedAddress(invocation, listDestinations(ctx, invocation))
 }
 
 // listDestinations returns nil if portrecord.ListingCommand fails, as it does in an older plugin.
@@ -95,7 +105,8 @@ func (r *retention) countOlderThan(age time.Duration) (count int) {
 // removeMappings runs removeChainedMappings, and ends the retention for path unless a mapping may remain.
 func (r *retention) removeMappings(ctx context.Context, path portrecord.PendingDelete) error {
 	err := removeChainedMappings(ctx, path)
-	if err == nil || strings.Contains(err.Error(), portrecord.NoMappingMessage) {
+	// The plugin succeeds and keeps the file if the container still has its interface.
+	if !hasFile(path) || (err != nil && strings.Contains(err.Error(), portrecord.NoMappingMessage)) {
 		r.updateRetained(func() { delete(r.byPath, path) })
 	}
 	return err

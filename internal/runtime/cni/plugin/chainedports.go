@@ -1,27 +1,16 @@
 package plugin
 
 import (
-	"fmt"
 	"net/netip"
 	"os"
 	"strings"
 	"time"
 
-	"ringlet/internal/platform/netns"
+	"ringlet/internal/core/attachment"
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/portrecord"
 )
-
-// savedNamespaceVariable of a pending delete holds its namespace's inode and cookie. An older release omits it.
-const savedNamespaceVariable = "RINGLET_NAMESPACE_ID"
-
-func formatNamespaceID(namespace netns.Reference) string {
-	if namespace.Inode == 0 {
-		return ""
-	}
-	return fmt.Sprint(namespace.Inode, namespace.Cookie)
-}
 
 // recordPendingDelete follows a successful ADD. Neither a full runtime directory nor a broken portmap may fail the start.
 func (c *invocation) recordPendingDelete(request *addRequest) {
@@ -49,19 +38,18 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 			_ = c.sendChainedDelete(id, earlier.GetVariable)
 		}
 	}
-	var addresses []string
+	var addresses []netip.Addr
 	for _, assigned := range request.granted {
-		addresses = append(addresses, assigned.Addr().String())
-	}
-	environment := []string{
-		saveDirectoryVariable + "=" + c.runtimeDirectory, saveIDVariable + "=" + id, portrecord.AbsentProgramsVariable + "=" + listAbsentPrograms(),
-		savedNamespaceVariable + "=" + formatNamespaceID(request.namespace), portrecord.AddressesVariable + "=" + strings.Join(addresses, " "),
-	}
-	for _, name := range []string{"PATH", "CNI_PATH", "CNI_NETNS", "CNI_IFNAME"} {
-		environment = append(environment, name+"="+c.getenv(name))
+		addresses = append(addresses, assigned.Addr())
 	}
 	executable, _ := os.Executable()
-	_ = portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).WriteFile(portrecord.Invocation{ID: id, Executable: executable, Environment: environment})
+	content := portrecord.Invocation{Executable: executable, Environment: []string{
+		saveDirectoryVariable + "=" + c.runtimeDirectory, portrecord.AbsentProgramsVariable + "=" + listAbsentPrograms(),
+		"PATH=" + c.getenv("PATH"), "CNI_PATH=" + c.getenv("CNI_PATH"),
+	}}
+	namespace := attachment.Namespace(request.namespace)
+	namespace.Path = c.getenv("CNI_NETNS")
+	_ = portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).WriteFile(content.WithAttachment(id, namespace, addresses))
 }
 
 // loadRemovalEnvironment replaces loadConfig in a command of the daemon, and returns the attachment's ID.
@@ -83,8 +71,8 @@ func (c *invocation) removeChainedMappings(id string, getVariable func(name stri
 	if _, err := c.callDaemon("GET", formatAllocationPath(id), ""); getErrorCode(err) != codeCheckFailed {
 		return err
 	}
-	attachment, _ := cni.ParseAllocationID(id)
-	pair, err := veth.Open(id, getVariable("CNI_NETNS"), attachment.Interface)
+	attached, _ := cni.ParseAllocationID(id)
+	pair, err := veth.Open(id, getVariable("CNI_NETNS"), attached.Interface)
 	if err != nil {
 		return err
 	}
@@ -92,7 +80,7 @@ func (c *invocation) removeChainedMappings(id string, getVariable func(name stri
 	// A container runs without an allocation after a wrong release, or on a host that has lost its state.
 	if _, hasInterface := pair.FindContainerMAC(); hasInterface {
 		// The path may now be that of another container's namespace.
-		if savedID := getVariable(savedNamespaceVariable); savedID == "" || savedID == formatNamespaceID(pair.Namespace.Reference) {
+		if savedID := getVariable(portrecord.NamespaceVariable); savedID == "" || savedID == portrecord.FormatNamespaceID(attachment.Namespace(pair.Namespace.Reference)) {
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -13,7 +14,7 @@ const (
 	// The variables name its runtime directory and its allocation ID.
 	saveCommand           = "RINGLET_SAVE_RELEASE"
 	saveDirectoryVariable = "RINGLET_RUNTIME_DIR"
-	saveIDVariable        = "RINGLET_RELEASE_ID"
+	saveIDVariable        = portrecord.IDVariable
 	saveTimeout           = time.Second
 )
 

@@ -3,12 +3,16 @@ package portrecord
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"ringlet/internal/core/attachment"
+	"ringlet/internal/runtime/cni"
 )
 
 const (
@@ -20,7 +24,9 @@ const (
 	ListingCommand = "RINGLET_LIST_DESTINATIONS"
 	// AddressesVariable of a PendingDelete holds its addresses, and AbsentProgramsVariable the firewalls that its ADD lacked. An older release omits them.
 	AddressesVariable, AbsentProgramsVariable = "RINGLET_ADDRESSES", "RINGLET_ABSENT_PROGRAMS"
-	pendingDirectoryName                      = "pending-deletes"
+	// IDVariable holds the ID of its allocation, and NamespaceVariable the result of FormatNamespaceID, which an older release omits.
+	IDVariable, NamespaceVariable = "RINGLET_RELEASE_ID", "RINGLET_NAMESPACE_ID"
+	pendingDirectoryName          = "pending-deletes"
 )
 
 // PendingDelete is the path of a file that exists from an attachment's ADD to its DEL. No plugin
@@ -30,6 +36,32 @@ type PendingDelete string
 // LocatePendingDelete returns the file of the attachment id, whose allocation has the IPv4 address.
 func LocatePendingDelete(runtimeDirectory, id string, address netip.Addr) PendingDelete {
 	return PendingDelete(filepath.Join(runtimeDirectory, pendingDirectoryName, HashID(id)+nameSeparator+address.String()))
+}
+
+// WithAttachment returns the content of a PendingDelete: the runtime's environment of i, with the variables of the attachment id.
+func (i Invocation) WithAttachment(id string, namespace attachment.Namespace, addresses []netip.Addr) Invocation {
+	var addressTexts []string
+	for _, address := range addresses {
+		addressTexts = append(addressTexts, address.String())
+	}
+	attached, _ := cni.ParseAllocationID(id)
+	i.ID, i.Environment = id, slices.Clone(i.Environment)
+	for _, variable := range [][2]string{
+		{IDVariable, id}, {NamespaceVariable, FormatNamespaceID(namespace)}, {AddressesVariable, strings.Join(addressTexts, " ")},
+		{"CNI_NETNS", namespace.Path}, {"CNI_IFNAME", attached.Interface},
+	} {
+		prefix := variable[0] + "="
+		i.Environment = append(slices.DeleteFunc(i.Environment, func(entry string) bool { return strings.HasPrefix(entry, prefix) }), prefix+variable[1])
+	}
+	return i
+}
+
+// FormatNamespaceID returns the inode and cookie of namespace, or "" if they are unknown.
+func FormatNamespaceID(namespace attachment.Namespace) string {
+	if namespace.Inode == 0 {
+		return ""
+	}
+	return fmt.Sprint(namespace.Inode, namespace.Cookie)
 }
 
 // HashID shortens id, which may be longer than a file name.

@@ -1,0 +1,17 @@
+package mutation
+
+func init() { Mutations = append(Mutations, portMutations...) }
+
+// portMutations remove the rules that keep an address on its host while a port mapping may lead to it.
+var portMutations = []Mutation{
+	removeTestedRule("gate-retains-nothing", Test{"test/containers", "TestAddressStaysOnItsHostWhileIPTablesFails"},
+		Edit{"daemon/gatecleanup.go", "AwaitRemoval(offsetByPath)", "AwaitRemoval(nil)"}),
+	removeTestedRule("restart-forgets-retention", Test{"test/containers", "TestAddressStaysOnItsHostAfterARestart"},
+		Edit{"runtime/release/ports.go", "r.AwaitRemoval(offsetByPath)", ""}),
+	removeTestedRule("transfer-ignores-retention", Test{"internal/protocol/refill", "TestLeaveNamesThePublishedPorts"},
+		Edit{"core/allocator/space.go", "a.retained = *offsets", ""}),
+	removeTestedRule("skipped-removal-ends-retention", Test{"internal/runtime/release", "TestRetentionOutlasts"},
+		Edit{"runtime/release/retention.go", "if !hasFile(path) || (", "if err == nil || ("}),
+	removeTestedRule("failures-end-retention", Test{"internal/runtime/release", "TestFailedRemovalsEnd"},
+		Edit{"runtime/release/chainedports.go", " && !hasListedMapping(ctx, pending)", ""}),
+}
