@@ -10,4 +10,6 @@
 
 **Test.** `TestWaitingDaemonFollowsTheLabelOfItsNode`.
 
-**Cost.** One restart of a daemon that serves nothing. The agent polls the label, so a join within about 23 s of the change, or while the API server is unreachable, can still use the former one.
+**Cost.** One restart of a daemon that serves nothing.
+
+**Still open.** The agent polls the label, so a join within about 23 s of the change, or while the API server is unreachable, can still use the former one. The label and the admission are in different systems, so the label can always change after its last read. Closing the second case would make every join depend on the API server. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.

@@ -14,6 +14,8 @@
 
 **Failed attempt.** The agent refused 1.1.0 for every runtime that is not known to have it. That stopped the bad rollout, but a node that reported any other runtime then never became ready with 1.1.0, even if that runtime supports it. A working fleet could not have upgraded.
 
-**Still open.** Other runtimes than containerd are not checked. The CRI reports no CNI versions, so each runtime needs a table of its releases, and none was verified. The expected failure is `TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout`.
+**Fourth fix.** CRI-O before 1.30 is older than CNI 1.1.0, which was released in April 2024. The agent refuses that version there, unless the node's configuration has it already. No CRI-O was run. The tests are `TestNetworkConfigMustSuitTheRuntime` and `TestOutdatedCRIOKeepsItsInstalledCNIVersion`.
+
+**Still open.** Later releases of CRI-O and other runtimes are not checked. The CRI reports no CNI versions. With cri-dockerd, the Node names only the release of Docker, so no table can decide. The expected failure is `TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout`.
 
 **Cost.** One call per plugin and upgrade.

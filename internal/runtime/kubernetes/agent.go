@@ -34,6 +34,8 @@ type agent struct {
 	// labelSite is the site of the node's label, or "" while that is unknown.
 	labelSite      string
 	labelRetryTime time.Time
+	// nodeReplies is nil unless the reply to requestLabel is outstanding.
+	nodeReplies chan nodeReply
 	// daemonLabelSite is the labelSite with which the last daemon started.
 	daemonLabelSite string
 	// backedUpID is the argument of the last successful backUpRecord.

@@ -53,6 +53,8 @@ type fakeAPIServer struct {
 	forbidsBackup          bool
 	serviceCIDR            string
 	throttledCount         atomic.Int32
+	// While isHung, no request is answered.
+	isHung atomic.Bool
 	// installationCount determines the UID in the token of a new agent.
 	installationCount int
 }
@@ -85,6 +87,10 @@ func (f *fakeAPIServer) getNodeAddress(number int) netip.Addr {
 }
 
 func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if f.isHung.Load() {
+		<-request.Context().Done()
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch name := path.Base(request.URL.Path); {

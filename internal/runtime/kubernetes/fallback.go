@@ -73,7 +73,8 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 	answerTime, end := time.Now(), time.Now().Add(duration)
 	isFallbackOnly := func() bool { return !a.hasBeenReady && a.isTerminating.Load() && a.providesFallback.Load() }
 	for (time.Now().Before(end) || isFallbackOnly()) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode() {
-		if _, err := a.getStatus(ctx); err == nil {
+		status, err := a.getStatus(ctx)
+		if err == nil {
 			answerTime = time.Now()
 		} else {
 			a.saveRevisionOfEarlierRelease(ctx)
@@ -85,12 +86,19 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 			a.stopFallback()
 		case a.fallback != nil && a.fallback.hasExited():
 			a.stopFallback()
-			a.readUnknownLabel(ctx)
+			a.requestUnknownLabel(ctx)
 			sleepFor(ctx, restartDelay)
 		case a.fallback == nil && time.Since(answerTime) > fallbackDelay && a.lock.tryAcquire():
 			a.startFallback(ctx, variables)
 		case a.fallback != nil:
 			a.reloadKeys(a.fallback)
+			if err == nil && status.HostID == "" {
+				a.requestLabel(ctx)
+				if a.receiveLabel(); a.hasOutdatedLabel(status) {
+					a.labelRetryTime = time.Time{}
+					a.stopFallback()
+				}
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,22 @@ const latestCNIVersion = "1.1.0"
 func classifyRuntime(runtime string) (isContainerd, hasLatestCNI bool) {
 	version, isContainerd := strings.CutPrefix(runtime, "containerd://")
 	return isContainerd, isContainerd && !strings.HasPrefix(strings.TrimPrefix(version, "v"), "1.")
+}
+
+// isOutdatedCRIO reports whether runtime is a release of CRI-O that is older than latestCNIVersion.
+func isOutdatedCRIO(runtime string) bool {
+	var minorVersion int
+	_, err := fmt.Sscanf(runtime, "cri-o://1.%d", &minorVersion)
+	return err == nil && minorVersion < 30
+}
+
+// readInstalledCNIVersion returns "" if the node lacks a valid network configuration.
+func (o *options) readInstalledCNIVersion() string {
+	var installed struct{ CNIVersion string }
+	if contents, err := os.ReadFile(o.networkConfigFile); err != nil || json.Unmarshal(contents, &installed) != nil {
+		return ""
+	}
+	return installed.CNIVersion
 }
 
 // negotiateCNIVersion returns the network configuration, with the cniVersion that runtime selects from its cniVersions.
@@ -60,7 +77,9 @@ func (o *options) checkRuntimeSupport(runtime string) error {
 		return fmt.Errorf("cni.configFile %q must end with .conflist, .conf or .json", filepath.Base(o.networkConfigFile))
 	// A result before 0.3.0 names no interface.
 	case isContainerd && slices.Contains([]string{"", "0.1.0", "0.2.0"}, fields.CNIVersion),
-		isContainerd && !hasLatestCNI && fields.CNIVersion == latestCNIVersion:
+		isContainerd && !hasLatestCNI && fields.CNIVersion == latestCNIVersion,
+		// A vendor may have added the version, so a node that has it already keeps it.
+		isOutdatedCRIO(runtime) && fields.CNIVersion == latestCNIVersion && o.readInstalledCNIVersion() != latestCNIVersion:
 		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0", runtime, fields.CNIVersion)
 	}
 	return nil

@@ -48,8 +48,15 @@ func TestNetworkConfigMustSuitTheRuntime(t *testing.T) {
 		{"containerd://1.6.20~ds1", "1.0.0", "a.conflist", true}, {"containerd://2.0.0", "1.1.0", "a.conflist", true},
 		{"containerd://1.7.28", "1.1.0", "a.conflist", false}, {"containerd://2.0.0", "0.2.0", "a.conflist", false},
 		{"containerd://2.0.0", "1.0.0", "a.txt", false},
+		{"cri-o://1.24.0", "1.1.0", "a.conflist", false}, {"cri-o://1.29.4", "1.0.0", "a.conflist", true}, {"cri-o://1.32.0", "1.1.0", "a.conflist", true},
 	} {
 		values := options{networkConfigFile: test.name, networkConfig: `{"cniVersion": "` + test.version + `"}`}
 		require.Equal(t, test.isValid, values.checkRuntimeSupport(test.runtime) == nil, "%+v", test)
 	}
+}
+
+func TestOutdatedCRIOKeepsItsInstalledCNIVersion(t *testing.T) {
+	values := options{networkConfigFile: t.TempDir() + "/a.conflist", networkConfig: `{"cniVersion": "1.1.0"}`}
+	require.NoError(t, os.WriteFile(values.networkConfigFile, []byte(values.networkConfig), 0o600))
+	require.NoError(t, values.checkRuntimeSupport("cri-o://1.29.4"))
 }

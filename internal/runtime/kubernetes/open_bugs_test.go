@@ -16,9 +16,9 @@ import (
 func TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout(t *testing.T) {
 	values := options{networkConfigFile: "10-ringlet.conflist", networkConfig: `{"cniVersion": "1.1.0"}`}
 	var violation error
-	// This release predates CNI 1.1.0.
-	if values.checkRuntimeSupport("cri-o://1.24.0") == nil {
-		violation = errors.New("cniVersion 1.1.0 is accepted for CRI-O 1.24")
+	// The Node names the release of Docker, and not that of cri-dockerd, which runs the plugins and may predate CNI 1.1.0.
+	if values.checkRuntimeSupport("docker://20.10.24") == nil {
+		violation = errors.New("cniVersion 1.1.0 is accepted for an unknown release of cri-dockerd")
 	}
 	knownbug.ExpectFailure(t, "N75", violation)
 }
@@ -54,7 +54,7 @@ func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
 	knownbug.ExpectFailure(t, "N226", violation)
 }
 
-// Without Helm's hooks, only the role of commit a80d4a5's chart remains. It reads no pods, and an EndpointSlice has no deletionTimestamp.
+// If a tool prunes every object of this chart, only the role of commit a80d4a5's chart remains. It reads no pods, and an EndpointSlice has no deletionTimestamp.
 func TestDeletedPodStopsAtItsDeadlineAfterARollback(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())

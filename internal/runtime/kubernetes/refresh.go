@@ -65,11 +65,17 @@ func (a *agent) followNodeAddress(ctx context.Context) error {
 
 // refreshAfterFailure rereads the settings that can keep a daemon from starting.
 func (a *agent) refreshAfterFailure(ctx context.Context) {
-	a.readUnknownLabel(ctx)
+	a.requestUnknownLabel(ctx)
 	switch {
 	case hostnetwork.HasLostAddress(a.options.hostIP):
 		_ = a.runDiscoveryStep(func() error { return a.followNodeAddress(ctx) }) // The daemon restarts anyway.
 	case a.settings.ClusterID != "" && a.options.readMountedRecord() != a.recordedID:
+		// A daemon that the record contradicts cannot start without the answer. Any other must not wait for it.
+		if !a.contradictsRecord(a.joinedID) {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, startupDiscoveryTimeout)
+			defer cancel()
+		}
 		a.logWarning(a.runDiscoveryStep(func() error { return a.initializeRecord(ctx, "") }))
 		a.settings.ClusterID = a.selectClusterID()
 	}

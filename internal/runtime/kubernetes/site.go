@@ -19,17 +19,29 @@ const (
 	uninitializedTaint = "node.cloudprovider.kubernetes.io/uninitialized"
 )
 
+// nodeReply is the result of a request for the pod's Node.
+type nodeReply struct {
+	self                   node
+	err                    error
+	arrivalTime, retryTime time.Time
+}
+
 // readNode returns the pod's Node, and updates a.labelSite.
 func (a *agent) readNode(ctx context.Context) (node, error) {
 	self, err := a.server.getNode(ctx)
 	if err != nil {
 		return self, err
 	}
+	a.nodeReplies = nil // That reply may be older.
+	return self, a.setLabel(self)
+}
+
+func (a *agent) setLabel(self node) error {
 	if slices.ContainsFunc(self.Spec.Taints, func(taint struct{ Key string }) bool { return taint.Key == uninitializedTaint }) {
-		return self, errors.New("the cloud controller has not initialized the node, so its zone is unknown")
+		return errors.New("the cloud controller has not initialized the node, so its zone is unknown")
 	}
 	a.labelSite = cmp.Or(self.Metadata.Labels[a.options.siteLabel], a.settings.Site, defaultSite)
-	return self, nil
+	return nil
 }
 
 // prepareSiteVariables precedes each start of a daemon. A node without a state may have been relabelled for its reset.
@@ -37,9 +49,12 @@ func (a *agent) prepareSiteVariables(ctx context.Context) []string {
 	if a.options.site != "" {
 		return nil
 	}
-	if a.joinedID != "" && !api.HasState(a.options.dataDirectory, a.options.runtimeDirectory) {
+	lacksState := a.joinedID != "" && !api.HasState(a.options.dataDirectory, a.options.runtimeDirectory)
+	if lacksState {
 		a.labelSite = ""
-		a.readUnknownLabel(ctx)
+	}
+	if a.receiveLabel(); lacksState && a.labelSite == "" && a.requestLabel(ctx) {
+		a.waitForLabel()
 	}
 	a.daemonLabelSite = a.labelSite
 	return []string{api.SiteLabelVariable + "=" + a.labelSite}
@@ -50,19 +65,48 @@ func (a *agent) hasOutdatedLabel(status api.Status) bool {
 	return a.daemonLabelSite != "" && status.HostID == "" && a.labelSite != a.daemonLabelSite
 }
 
-// readUnknownLabel also follows each failure of a daemon, which may have needed the label.
-func (a *agent) readUnknownLabel(ctx context.Context) {
-	if a.options.site != "" || a.labelSite != "" || time.Now().Before(a.labelRetryTime) {
-		return
+// requestUnknownLabel follows each failure of a daemon, which may have needed the label.
+func (a *agent) requestUnknownLabel(ctx context.Context) {
+	if a.labelSite == "" {
+		a.requestLabel(ctx)
 	}
-	if time.Since(a.labelRetryTime) > livenessTimeout {
-		// A first attempt must not delay for long a daemon that has only crashed.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, startupDiscoveryTimeout)
-		defer cancel()
+}
+
+// requestLabel reads the Node in the background, because a daemon that has its state must restart without the API server.
+func (a *agent) requestLabel(ctx context.Context) (isSent bool) {
+	if a.options.site != "" || a.nodeReplies != nil || time.Now().Before(a.labelRetryTime) {
+		return false
 	}
-	if _, err := a.readNode(ctx); err != nil {
-		a.logWarning(err)
+	server, replies := *a.server, make(chan nodeReply, 1)
+	a.nodeReplies = replies
+	go func() {
+		self, err := server.getNode(ctx)
+		replies <- nodeReply{self, err, time.Now(), server.retryTime}
+	}()
+	return true
+}
+
+// receiveLabel applies the reply to requestLabel, if it has arrived and is recent.
+func (a *agent) receiveLabel() {
+	if len(a.nodeReplies) > 0 {
+		a.waitForLabel()
+	}
+}
+
+// waitForLabel is receiveLabel, but waits up to startupDiscoveryTimeout.
+func (a *agent) waitForLabel() {
+	select {
+	case reply := <-a.nodeReplies:
+		if a.nodeReplies = nil; time.Since(reply.arrivalTime) > maxDiscoveryInterval {
+			return
+		}
+		if reply.err == nil {
+			reply.err = a.setLabel(reply.self)
+		}
+		if a.logWarning(reply.err); reply.retryTime.After(a.server.retryTime) {
+			a.server.retryTime = reply.retryTime
+		}
 		a.labelRetryTime = time.Now().Add(a.drawDiscoveryDelay())
+	case <-time.After(startupDiscoveryTimeout):
 	}
 }

@@ -1,6 +1,8 @@
 package kubernetes
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/testing/knownbug"
 )
 
 func (f *fakeAPIServer) relabelNode(site string, isThrottling bool) {
@@ -57,6 +61,48 @@ func TestWaitingDaemonFollowsTheLabelOfItsNode(t *testing.T) {
 	require.Equal(t, "a", node.readFirstSite(waiting))
 	node.fake.relabelNode("b", false)
 	waiting.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
+}
+
+func TestWaitingFallbackFollowsTheLabelOfItsNode(t *testing.T) {
+	t.Parallel()
+	node := newNodeWithSavedRevision(t)
+	require.NoError(t, os.RemoveAll(node.directory+"/run/mirror"))
+	require.NoError(t, os.Remove(node.directory+"/data/state.log"))
+	failing := node.startPod(podSpec{ringletScript: "exit 9", configure: setRevision("2")})
+	require.Equal(t, "a", node.readFirstSite(failing))
+	node.fake.relabelNode("b", false)
+	failing.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
+}
+
+func TestRestartOfADaemonDoesNotWaitForAHungAPIServer(t *testing.T) {
+	t.Parallel()
+	fake := newFakeAPIServer()
+	local := newAgent(t, fake)
+	fake.isHung.Store(true)
+	// The record's mount is outdated, and an earlier attempt to read the label has failed.
+	local.settings.ClusterID, local.recordedID, local.labelRetryTime = otherClusterID, otherClusterID, time.Now()
+	local.server.client.Timeout = 0
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	local.refreshAfterFailure(ctx)
+	local.prepareSiteVariables(ctx)
+	require.NoError(t, ctx.Err())
+}
+
+func TestNodeJoinsTheSiteOfALabelThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running", "Pending"), 1, buildExecutables(t))
+	node.mountKey()
+	waiting := node.startPod(podSpec{})
+	require.Equal(t, "a", node.readFirstSite(waiting))
+	node.fake.relabelNode("b", true)
+	_, err := client.Post[api.InitResult](t.Context(), waiting.client, api.InitPath, api.InitRequest{IsStandalone: true})
+	require.NoError(t, err)
+	var violation error
+	if site := node.readFirstSite(waiting); site != "b" {
+		violation = fmt.Errorf("the node has joined site %q, but its label is b", site)
+	}
+	knownbug.ExpectFailure(t, "N332", violation)
 }
 
 // A corrupt state stands for one from another machine, since the daemon sets both aside.
