@@ -37,6 +37,15 @@ func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func
 	return nil
 }
 
+// checkRecoveryFinished is the guard of every command that relies on a complete survey, which omits the closed domains.
+func (r *Runner) checkRecoveryFinished() error {
+	if !r.node.Replica.HasUnreleasedClosure() {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseRecoveryUnfinished, "nothing was changed, because the recovery of a lost site has not finished, "+
+		"so that site may have surviving hosts that were not asked")
+}
+
 // listUnchecked returns the hosts for which checkInterfaces proves nothing.
 func listUnchecked(survey *audit.Survey, inspections []audit.Inspection) (unchecked []api.UncheckedHost) {
 	for _, host := range survey.ListUnreached() {

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
@@ -20,6 +22,10 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 		return
 	}
 	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
+		if err := cmp.Or(r.checkRecoveryFinished(), request.CheckCanceled()); err != nil {
+			done(api.Empty{}, err)
+			return
+		}
 		notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
 		switch refusals := listRefusals(survey, func(string) bool { return true }); {
 		case len(notImported)+len(unreached) > 0:
@@ -28,8 +34,6 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 		case len(refusals) > 0:
 			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
 				"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals)))
-		case request.CheckCanceled() != nil:
-			done(api.Empty{}, request.CheckCanceled())
 		default:
 			setComplete()
 		}

@@ -141,8 +141,11 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error {
 	next, _ := plan.Apply(c.Change) // startChange has validated the change.
 	_, freesShared := audit.FindUnreservedSharedOffset(plan, c.Change)
-	if len(silent) == 0 || (!freesShared && overlap.ComputeAddition(plan, next).IsEmpty()) {
+	if !freesShared && overlap.ComputeAddition(plan, next).IsEmpty() {
 		return nil
+	}
+	if err := c.checkRecoveryFinished(); len(silent) == 0 || err != nil {
+		return err
 	}
 	return c.refuseCommand(advice.CauseHostsSilent, "nothing was changed, because these hosts do not answer, and may use one of the addresses: %s", formatList("%q", silent))
 }

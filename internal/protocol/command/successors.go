@@ -98,10 +98,37 @@ func (r *Runner) checkJoiners(declared map[string]bool, survey *audit.Survey, in
 		}
 	}
 	if successors == nil {
-		return nil
+		return r.checkClosedSuccessors(declared, survey)
 	}
 	return r.refuseCommand(advice.CauseJoinerSilent, "nothing was changed, because a host that went silent before it had joined may run on the machine "+
 		"of a declared one, beside its containers: %s", formatList("%s", successors))
+}
+
+// checkClosedSuccessors is checkSuccessors for the members of another site's closed domain. Those of the declared
+// host's own site precede it. An operator must be able to skip this check, because a recovery can wait for the reclaim.
+func (r *Runner) checkClosedSuccessors(declared map[string]bool, survey *audit.Survey) error {
+	state, reached := r.node.Replica, survey.CollectNodes()
+	var destroyed, silent []memberRow
+	for _, newest := range state.ListPeerEpochs() {
+		for _, member := range newest.Members {
+			switch row := (memberRow{Member: member, site: newest.Site}); {
+			case member.State == epoch.Fenced || reached[member.ID.Node]:
+			case state.IsClosed(newest.Domain):
+				silent = append(silent, row)
+			case declared[member.ID.String()]:
+				destroyed = append(destroyed, row)
+			}
+		}
+	}
+	for _, predecessor := range destroyed {
+		for _, candidate := range silent {
+			if candidate.site != predecessor.site && candidate.mayBeSuccessor(predecessor, nil) {
+				return r.refuseCommand(advice.CauseJoinerSilent, "nothing was changed, because a silent host of the lost site %q may run on the machine "+
+					"of a declared one, beside its containers: %s may have replaced %s", candidate.site, candidate, predecessor)
+			}
+		}
+	}
+	return nil
 }
 
 // mayBeSuccessor ignores a machine ID that a reachable host has too. Either that host

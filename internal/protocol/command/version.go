@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -25,7 +26,7 @@ func (r *Runner) ServeClusterVersion(request api.ClusterVersionRequest, done fun
 		}
 		err := request.CheckCanceled()
 		if err == nil && request.ShouldRaise && !request.IsForced && r.node.Replica.Version() < replica.MaxVersion {
-			err = r.checkUpgraded(&result, survey.ListReachable())
+			err = cmp.Or(r.checkUpgraded(&result, survey.ListReachable()), r.checkRecoveryFinished())
 		}
 		if request.ShouldRaise && err == nil {
 			err = r.node.Replica.RaiseVersion(replica.MaxVersion)

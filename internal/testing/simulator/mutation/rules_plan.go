@@ -18,6 +18,8 @@ var planMutations = []Mutation{
 		Edit{"protocol/planning/planning.go", "if slices.Contains(change.Plan.RequestTokens, waiting.token) {", "if true {"}),
 	removeTestedRule("canceled-change-is-retried", Test{"internal/protocol/command", "TestCanceledUnreserveIsNotRetried"},
 		Edit{"protocol/planning/planning.go", "case waiting.checkCanceled != nil:", "case false:"}),
+	removeGuard("guards-ignore-closed-site", "command/guard.go", "if !r.node.Replica.HasUnreleasedClosure() {", "if true {"),
+	removeGuard("reclaim-ignores-closed-successor", "command/successors.go", "state.ListPeerEpochs()", "state.Epochs()"),
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/allocator/plan.go", "a.free.removeSpan(span)", "_ = span"}),
