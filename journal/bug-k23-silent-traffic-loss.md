@@ -24,4 +24,4 @@ Restoring it in every case caused [N188](bug-n188-management-forwarding.md). A s
 
 ## Cost
 
-Each update of the firewall reads one setting per interface, and each ADD adds one more route. Each start of a container wakes the daemon for a few lookups of neighbours, also in the container's namespace. The repair of a MAC address follows the change, so the first packets can be lost. It needs `scan = "all"` and a namespace path that the daemon sees.
+Each update of the firewall reads one setting per interface, and each ADD adds one more route. Each start of a container wakes the daemon for two messages. At first it looked up neighbours for them, which was part of [N344](bug-n344-work-per-running-container.md). The repair of a MAC address follows the change, so the first packets can be lost. It needs `scan = "all"` and a namespace path that the daemon sees.

@@ -14,7 +14,7 @@ Commit a80d4a5 and a later commit ran alternately, three times each, on 8 cores 
 | The same, p99 | 7.0, 5.7, 6.5 | 6.3, 6.0, 7.9 |
 | DEL in a burst of 500, p50 | 95, 71, 75 | 105, 73, 120 |
 
-The cause of the slower allocation was not isolated. Each commit now checks more of the data directory, and the log counts changes.
+Each commit now checks more of the data directory, and the log counts changes.
 
 The same comparison later, on a machine on which a80d4a5 was slower too:
 
@@ -27,7 +27,7 @@ The same comparison later, on a machine on which a80d4a5 was slower too:
 | The same, % over 10 ms | 0.4, 0.2, 0.2 | 32, 22, 0.4 |
 | DEL in a burst of 500, p50 | 154, 95, 91 | 233, 243, 345 |
 
-An allocation now makes 3.0 write calls instead of 2.1. The causes of that, and of the slower ADD and DEL, were not isolated.
+The slower ADD and DEL were a bug, [N344](bug-n344-work-per-running-container.md). Its file also explains why an allocation makes 3.0 requests to the disk instead of 2.1.
 
 An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no test had shown.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mdlayher/netlink"
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -47,10 +48,15 @@ func watchContainerLinks(ctx context.Context, logFailure func(error)) error {
 	}
 	defer events.Close()
 	defer context.AfterFunc(ctx, func() { _ = events.SetReadDeadline(time.Now()) })()
-	if err := errors.Join(events.SetOption(netlink.ListenAllNSID, true), events.SetReadBuffer(linkEventBufferBytes)); err != nil {
+	filter, err := bpf.Assemble(veth.BuildLinkFilter())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(events.SetBPF(filter), events.SetOption(netlink.ListenAllNSID, true), events.SetReadBuffer(linkEventBufferBytes)); err != nil {
 		return err
 	}
 	logFailure(veth.FollowAllMACChanges(host))
+	activations := veth.Activations{}
 	for ctx.Err() == nil {
 		messages, err := events.Receive()
 		if errors.Is(err, unix.ENOBUFS) {
@@ -59,12 +65,13 @@ func watchContainerLinks(ctx context.Context, logFailure func(error)) error {
 				_, err = events.Receive()
 			}
 			_ = events.SetReadDeadline(time.Time{})
+			clear(activations)
 			logFailure(veth.FollowAllMACChanges(host))
 		} else if err != nil {
 			return err
 		}
 		for _, message := range messages {
-			if message.Header.Type == unix.RTM_NEWLINK {
+			if message.Header.Type == unix.RTM_NEWLINK && !activations.RecordMessage(message.Data) {
 				logFailure(veth.FollowMACChange(host, message.Data))
 			}
 		}

@@ -14,7 +14,13 @@ import (
 
 // dumpContainer calls visit with each object that a request of kind lists in Namespace.
 func (p *Pair) dumpContainer(kind uint16, headerBytes int, visit func(header, attributes rtnetlink.Attributes)) error {
-	return p.Namespace.Socket.Send(rtnetlink.Request{Kind: kind, Flags: unix.NLM_F_DUMP, Payload: make([]byte, headerBytes), Visit: func(reply []byte) {
+	return p.dumpFamily(unix.AF_UNSPEC, kind, headerBytes, visit)
+}
+
+func (p *Pair) dumpFamily(family uint8, kind uint16, headerBytes int, visit func(header, attributes rtnetlink.Attributes)) error {
+	query := make([]byte, headerBytes)
+	query[0] = family
+	return p.Namespace.Socket.Send(rtnetlink.Request{Kind: kind, Flags: unix.NLM_F_DUMP, Payload: query, Visit: func(reply []byte) {
 		visit(reply[:headerBytes], reply[headerBytes:])
 	}})
 }

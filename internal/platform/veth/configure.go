@@ -130,7 +130,7 @@ func (r *Route) isInMainTable() bool { return r.Table == 0 || r.Table == unix.RT
 // before the pair has a route. It omits link-local destinations, and the fallback routes of other pairs.
 func (p *Pair) listOtherRoutes() (map[netip.Prefix]uint32, error) {
 	priorities := map[netip.Prefix]uint32{}
-	err := p.dumpContainer(unix.RTM_GETROUTE, unix.SizeofRtMsg, func(header, attributes rtnetlink.Attributes) {
+	visit := func(header, attributes rtnetlink.Attributes) {
 		family, length, table, kind := header[0], int(header[1]), header[4], header[7]
 		destination, priority := attributes.FindAddress(unix.RTA_DST), attributes.FindUint32(unix.RTA_PRIORITY)
 		if length == 0 && family == unix.AF_INET {
@@ -143,8 +143,9 @@ func (p *Pair) listOtherRoutes() (map[netip.Prefix]uint32, error) {
 			prefix := netip.PrefixFrom(destination, length)
 			priorities[prefix] = max(priorities[prefix], priority)
 		}
-	})
-	return priorities, err
+	}
+	// A dump of all families would wait for the kernel's global lock.
+	return priorities, errors.Join(p.dumpFamily(unix.AF_INET, unix.RTM_GETROUTE, unix.SizeofRtMsg, visit), p.dumpFamily(unix.AF_INET6, unix.RTM_GETROUTE, unix.SizeofRtMsg, visit))
 }
 
 // isDefaultFor reports whether r is the container's preferred default route in the family of address.

@@ -18,13 +18,8 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 		return
 	}
 	id, address := request.id, request.granted[0].Addr()
-	addressText, idHash := address.String(), portrecord.HashID(id)
-	for _, pending := range portrecord.ListPendingDeletes(c.runtimeDirectory) {
-		// A file that has both is that of a repeated ADD, whose mappings stay valid.
-		pendingHash, pendingAddress := pending.ParseName()
-		if (pendingHash == idHash) == (pendingAddress == addressText) {
-			continue
-		}
+	// A file that has both id and address is that of a repeated ADD, whose mappings stay valid.
+	for _, pending := range portrecord.ListConflictingDeletes(c.runtimeDirectory, id, address) {
 		_, isVeth := c.driver.(vethDriver)
 		switch earlier, err := pending.ReadFile(); {
 		case err != nil:

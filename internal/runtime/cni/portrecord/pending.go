@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/core/attachment"
 	"ringlet/internal/runtime/cni"
@@ -29,13 +32,20 @@ const (
 	pendingDirectoryName          = "pending-deletes"
 )
 
+// Each file is in the subdirectory that its ID selects. An empty index entry of the same name is in the one
+// that its address selects. So no ADD or DEL lists the files of all running containers.
+const (
+	idBucketPrefix, addressBucketPrefix = "id-", "address-"
+	bucketCount                         = 61
+)
+
 // PendingDelete is the path of a file that exists from an attachment's ADD to its DEL. No plugin
 // sees the later entries of its chain, so any attachment may have the rules of a chained portmap.
 type PendingDelete string
 
 // LocatePendingDelete returns the file of the attachment id, whose allocation has the IPv4 address.
 func LocatePendingDelete(runtimeDirectory, id string, address netip.Addr) PendingDelete {
-	return PendingDelete(filepath.Join(runtimeDirectory, pendingDirectoryName, HashID(id)+nameSeparator+address.String()))
+	return locateFile(filepath.Join(runtimeDirectory, pendingDirectoryName), HashID(id)+nameSeparator+address.String())
 }
 
 // WithAttachment returns the content of a PendingDelete: the runtime's environment of i, with the variables of the attachment id.
@@ -79,30 +89,81 @@ func (p PendingDelete) ParseName() (idHash, address string) {
 
 // ListPendingDeletes returns nothing if the directory cannot be read.
 func ListPendingDeletes(runtimeDirectory string) (paths []PendingDelete) {
-	directory := filepath.Join(runtimeDirectory, pendingDirectoryName)
-	files, _ := os.ReadDir(directory)
-	for _, file := range files {
-		if isTemporary := strings.HasPrefix(file.Name(), "."); !isTemporary {
-			paths = append(paths, PendingDelete(directory+"/"+file.Name()))
+	root := filepath.Join(runtimeDirectory, pendingDirectoryName)
+	buckets, _ := os.ReadDir(root)
+	for _, bucket := range buckets {
+		if strings.HasPrefix(bucket.Name(), idBucketPrefix) {
+			paths = append(paths, listBucket(root, bucket.Name())...)
 		}
 	}
 	return paths
 }
 
-// WriteFile atomically creates the file.
+// ListConflictingDeletes returns the files that have either id or address, but not both. Some may no longer exist.
+func ListConflictingDeletes(runtimeDirectory, id string, address netip.Addr) []PendingDelete {
+	root, idHash, addressText := filepath.Join(runtimeDirectory, pendingDirectoryName), HashID(id), address.String()
+	withAddress := slices.DeleteFunc(listBucket(root, selectBucket(addressBucketPrefix, addressText)), func(pending PendingDelete) bool {
+		_, pendingAddress := pending.ParseName()
+		return pendingAddress != addressText
+	})
+	own := locateFile(root, idHash+nameSeparator+addressText)
+	return slices.DeleteFunc(append(selectPendingDeletes(runtimeDirectory, id), withAddress...), func(pending PendingDelete) bool { return pending == own })
+}
+
+func listBucket(root, bucket string) (paths []PendingDelete) {
+	files, _ := os.ReadDir(root + "/" + bucket)
+	for _, file := range files {
+		if isTemporary := strings.HasPrefix(file.Name(), "."); !isTemporary {
+			paths = append(paths, locateFile(root, file.Name()))
+		}
+	}
+	return paths
+}
+
+func locateFile(root, name string) PendingDelete {
+	idHash, _, _ := strings.Cut(name, nameSeparator)
+	return PendingDelete(root + "/" + selectBucket(idBucketPrefix, idHash) + "/" + name)
+}
+
+func (p PendingDelete) locateIndexEntry() string {
+	_, address := p.ParseName()
+	return filepath.Join(filepath.Dir(filepath.Dir(string(p))), selectBucket(addressBucketPrefix, address), filepath.Base(string(p)))
+}
+
+func selectBucket(prefix, key string) string {
+	hash := fnv.New32a()
+	hash.Write([]byte(key))
+	return prefix + strconv.Itoa(int(hash.Sum32()%bucketCount))
+}
+
+// WriteFile atomically creates the file, after its index entry.
 func (p PendingDelete) WriteFile(invocation Invocation) error {
-	return writeInvocation(string(p), invocation)
+	entry := p.locateIndexEntry()
+	// Without the entry, the daemon still finds the file.
+	if os.MkdirAll(filepath.Dir(entry), 0o700) == nil {
+		_ = unix.Mknod(entry, unix.S_IFREG|0o600, 0)
+	}
+	err := writeInvocation(string(p), invocation)
+	if err != nil && unix.Access(string(p), unix.F_OK) != nil {
+		_ = unix.Unlink(entry)
+	}
+	return err
 }
 
 // ReadFile returns fs.ErrNotExist after the DEL.
 func (p PendingDelete) ReadFile() (Invocation, error) { return readInvocation(string(p)) }
 
-// RemoveFile deletes the file, if it exists.
-func (p PendingDelete) RemoveFile() error { return os.RemoveAll(string(p)) }
+// RemoveFile deletes the file, if it exists, and then its index entry.
+func (p PendingDelete) RemoveFile() error {
+	if err := os.RemoveAll(string(p)); err != nil {
+		return err
+	}
+	return os.RemoveAll(p.locateIndexEntry())
+}
 
 func selectPendingDeletes(runtimeDirectory, id string) []PendingDelete {
-	expectedHash := HashID(id)
-	return slices.DeleteFunc(ListPendingDeletes(runtimeDirectory), func(pending PendingDelete) bool {
+	root, expectedHash := filepath.Join(runtimeDirectory, pendingDirectoryName), HashID(id)
+	return slices.DeleteFunc(listBucket(root, selectBucket(idBucketPrefix, expectedHash)), func(pending PendingDelete) bool {
 		idHash, _ := pending.ParseName()
 		return idHash != expectedHash
 	})
