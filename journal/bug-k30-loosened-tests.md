@@ -95,4 +95,11 @@ No test was deleted, and one assertion was lost:
 - Two verification tests keep their case and add a slow boot. The firewall tests keep every ruleset, and `moved_test.go` and `joiner_test.go` only share their steps with new tests. The uninstall of the chart waits for two more objects before the same assertion.
 - The plan model has its old transitions without `SHARER_SET`. Five mutations follow rewritten code and remove the same rules. The reviewer had worked on two of them, `round-omits-gated-addresses` and `unreserve-frees-shared-gateway`.
 
+## Review of two changes since a80d4a5
+
+A model that had written neither compared them with that release.
+
+- `TestSlowScanKeepsAnAddressThatHasMoved` is as strict with its address on a macvlan. The old fixture used `lo` in a namespace without a link, and protecting that was the bug N37.
+- Three of the five mutations that left `rules_closure.go` had lost their code. The other two are restored. The review also found two rules of the baseline without a mutation, one of them without a test: `TestBaselineCountsOnlyTheLatestAnswerOfANode` is new.
+
 **Cost.** None in the product.

@@ -51,6 +51,16 @@ func TestBaselineCollectsAnswersOfDifferentPolls(t *testing.T) {
 	h.requireAwaited(listNames(1, 2, 3))
 }
 
+func TestBaselineCountsOnlyTheLatestAnswerOfANode(t *testing.T) {
+	h := newSettledHost(t)
+	h.addMember(9)
+	h.finishPoll(1, 2, 9)
+	h.requireAwaited(listNames(1, 2, 3, 9), "h3")
+	h.updateEpoch(1, func(next *epoch.Epoch) { next.Members = next.Members[:len(next.Members)-1] })
+	h.finishPoll(1, 2, 3, 9)
+	h.requireAwaited(listNames(1, 2, 3, 9), "h9")
+}
+
 func TestBaselineEndsAtEachCauseAlone(t *testing.T) {
 	for name, endBaseline := range map[string]func(h *mockHost){
 		"new epoch of a closed domain": func(h *mockHost) { h.setState(4, epoch.Active) },
