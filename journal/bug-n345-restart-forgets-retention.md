@@ -8,6 +8,6 @@
 
 **Fix.** Before its node starts, the daemon retains the address of every record in the runtime directory that has no allocation. The wait ends only with the record, or when a listing shows no mapping.
 
-**Tests.** `TestAddressStaysOnItsHostAfterARestartWhoseLogOmitsItsContainer` and `TestRetentionOutlastsARemovalThatKeepsItsRecord`. The model `retention` and five mutations cover the rules. The simulator has no firewall, so no campaign does.
+**Tests.** `TestAddressStaysOnItsHostAfterARestartWhoseLogOmitsItsContainer` and `TestRetentionOutlastsARemovalThatKeepsItsRecord`. The model `retention` and six mutations cover the rules. The simulator has no firewall, so no campaign does.
 
 **Cost.** One listing of a directory at each start. With `scan = "off"`, the released address of a running container with a published port stays on its host until that container ends.

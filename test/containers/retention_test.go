@@ -126,6 +126,41 @@ func TestRemovalIsRepeatedIfPortmapSucceedsWithoutEffect(t *testing.T) {
 	})
 }
 
+func TestAddressGetsNoHolderAfterADeleteWhosePortmapHadNoEffect(t *testing.T) {
+	runIsolated(t, nil, func() {
+		local, peer := startHostPair(t)
+		_, public := newVethContainer(t, "public")
+		public.fields = portMappings
+		local.attachContainer(public)
+		_, private := newVethContainer(t, "private")
+		private.arguments = "IP=" + local.listAllocations()["cni/pods/public/eth0"]
+		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+		require.NoError(t, os.Symlink("/bin/true", pluginDirectory+"/portmap"))
+		local.deleteContainer(public)
+		requireNoAttachment(t, local)
+		require.NotZero(t, local.runPluginCommand("ADD", private).Code)
+		require.NotZero(t, peer.runPluginCommand("ADD", private).Code)
+		local.waitForNotice("1 free addresses cannot move")
+
+		runCommand(t, "mv", pluginDirectory+"/real-portmap", pluginDirectory+"/portmap")
+		waitUntil(t, "the daemon has removed the mapping", func() bool { return !strings.Contains(listNATRules(t), "--to-destination") })
+		waitUntil(t, "the next holder starts", func() bool { return local.runPluginCommand("ADD", private).Code == 0 })
+	})
+}
+
+func TestListingFailsWithoutIP6TablesOnlyForAnIPv6Attachment(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		writeFile(t, "/run/failing/ip6tables-save", "#!/bin/sh\nexit 1\n")
+		require.NoError(t, os.Chmod("/run/failing/ip6tables-save", 0o755))
+		for addresses, isComplete := range map[string]bool{"10.32.0.9": true, "10.32.0.9 fd00::9": false} {
+			command := host.newPluginCommand(pluginCall{command: portrecord.ListingCommand})
+			command.Env = append(command.Env, "PATH=/run/failing:"+os.Getenv("PATH"), portrecord.AddressesVariable+"="+addresses)
+			require.Equal(t, isComplete, command.Run() == nil, addresses)
+		}
+	})
+}
+
 func TestPortMappingIsListedInATableWithANativeRule(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		host := startSingleHost(t, fleetBlock)

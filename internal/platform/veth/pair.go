@@ -35,16 +35,25 @@ type Pair struct {
 	hostEnd link
 }
 
+func hashID(id string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(id))
+	return hash.Sum64()
+}
+
+// FormatHostName returns the HostName of the pair of id.
+func FormatHostName(id string) string {
+	sum := hashID(id)
+	// The top bit makes 13 digits. Network managers and monitors ignore names that start with "veth".
+	return "veth" + strconv.FormatUint(sum^sum>>55|1<<63, 32)[2:]
+}
+
 // Open prepares the pair whose host end is named after id, and whose other end is
 // containerName in the namespace at namespacePath. It changes nothing.
 func Open(id, namespacePath, containerName string) (_ *Pair, err error) {
-	hash := fnv.New64a()
-	hash.Write([]byte(id))
-	sum := hash.Sum64()
-	// The top bit makes 13 digits. Network managers and monitors ignore names that start with "veth".
-	pair := &Pair{HostName: "veth" + strconv.FormatUint(sum^sum>>55|1<<63, 32)[2:], ContainerName: containerName}
+	pair := &Pair{HostName: FormatHostName(id), ContainerName: containerName}
 	// Both are locally administered. udev replaces only addresses that the kernel chose.
-	pair.HostMAC = MAC(binary.BigEndian.AppendUint64(nil, 0x02<<56|sum<<24>>8))
+	pair.HostMAC = MAC(binary.BigEndian.AppendUint64(nil, 0x02<<56|hashID(id)<<24>>8))
 	pair.ContainerMAC = pair.HostMAC
 	pair.ContainerMAC[0] = 0x06
 	buffer := make([]byte, rtnetlink.DatagramBytes)

@@ -3,6 +3,7 @@ package release
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -43,12 +44,15 @@ func (r *retention) retainAddresses(candidates map[portrecord.PendingDelete]bloc
 // It lists the rules once for each environment, since portmap takes a tenth of a second even for a container without ports.
 func (r *retention) removeUnmappedPaths(ctx context.Context, paths []portrecord.PendingDelete) (remaining []portrecord.PendingDelete) {
 	// A failed listing is nil.
-	listingByEnvironment := map[[3]string]map[string]bool{}
+	listingByEnvironment := map[[4]string]map[string]bool{}
 	var unmapped []portrecord.PendingDelete
 	for _, path := range paths {
 		invocation, _ := path.ReadFile() // After an error, it has no addresses.
 		addresses := strings.Fields(invocation.GetVariable(portrecord.AddressesVariable))
-		environment := [...]string{invocation.Executable, invocation.GetVariable("PATH"), invocation.GetVariable(portrecord.AbsentProgramsVariable)}
+		environment := [...]string{
+			invocation.Executable, invocation.GetVariable("PATH"), invocation.GetVariable(portrecord.AbsentProgramsVariable),
+			strconv.FormatBool(portrecord.HasIPv6Address(invocation.GetVariable)),
+		}
 		isMapped, isListed := listingByEnvironment[environment]
 		if !isListed && len(addresses) > 0 {
 			isMapped = listDestinations(ctx, invocation)

@@ -42,7 +42,9 @@ func (c *invocation) deleteAttachment() error {
 		return err
 	}
 	// A runtime sends DEL to the later entries of a chain first. After an error, the daemon repeats that of portmap.
-	_ = portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	if !c.hasPortRecord(id) {
+		_ = portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
+	}
 	var daemonErr error
 	if !isDeleted {
 		daemonErr = c.removeUnobservableAddress(entry)

@@ -47,10 +47,13 @@ func listAbsentPrograms() (names string) {
 }
 
 // firewallReader lists the port mappings for a pending delete.
-type firewallReader struct{ absentPrograms string }
+type firewallReader struct {
+	absentPrograms string
+	needsIPv6      bool
+}
 
 func newFirewallReader(getVariable func(name string) string) firewallReader {
-	return firewallReader{getVariable(portrecord.AbsentProgramsVariable)}
+	return firewallReader{getVariable(portrecord.AbsentProgramsVariable), portrecord.HasIPv6Address(getVariable)}
 }
 
 // listAllDestinations fails if a firewall that existed at the recorded ADD cannot be read. It does not wait for the xtables lock.
@@ -58,7 +61,11 @@ func (f firewallReader) listAllDestinations() (destinations []netip.Addr, _ erro
 	rules, err := f.readFirewall("iptables", "iptables-save", "-t", "nat")
 	tables, tablesErr := f.readFirewall("nft", "nft", "list", "tables")
 	// This fails on a host without IPv6.
-	rules = completeDump("iptables", rules) + completeDump("ip6tables", readProgramOutput("ip6tables-save", "-t", "nat"))
+	ipv6Rules, ipv6Err := f.readFirewall("iptables", "ip6tables-save", "-t", "nat")
+	if f.needsIPv6 {
+		err = errors.Join(err, ipv6Err)
+	}
+	rules = completeDump("iptables", rules) + completeDump("ip6tables", ipv6Rules)
 	for table := range strings.Lines(tables) {
 		if strings.HasSuffix(table, " cni_hostport\n") {
 			tableRules, tableErr := f.readFirewall("nft", "nft", "list "+table)

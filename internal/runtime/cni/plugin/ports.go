@@ -97,9 +97,23 @@ func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID str
 		if err := d.runPortmap(earlier.ID, nil); err != nil {
 			return err
 		}
+		if err := d.checkRecordedRemoval(earlier.ID, record); err != nil {
+			return newError(codeTryAgainLater, "remove the published ports of %q: %v", earlier.ID, err)
+		}
 		deleteFlows(record.Addresses)
 	}
 	return record.RemoveFile(d.runtimeDirectory)
+}
+
+// checkRecordedRemoval follows portmap's DEL of record. It accepts any result once the pending
+// delete of id is gone, which is how the daemon gives up on a firewall that cannot be listed.
+func (c *invocation) checkRecordedRemoval(id string, record portrecord.Record) error {
+	for _, address := range record.Addresses {
+		if pending, err := portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).ReadFile(); err == nil {
+			return newFirewallReader(pending.GetVariable).checkRemoval(id, record.Addresses)
+		}
+	}
+	return nil
 }
 
 // removeAbandonedMappings answers portrecord.RemovalCommand, which the daemon runs in the recorded environment.
@@ -122,6 +136,9 @@ func (c *invocation) removeAbandonedMappings() error {
 	if _, err := (vethDriver{c}).deletePair(id, pair, false); err != nil {
 		return err
 	}
+	if c.hasPortRecord(id) {
+		return errors.New("a port mapping may remain after the DEL of portmap; check that iptables works")
+	}
 	for _, record := range records {
 		deleteFlows(record.Addresses)
 	}
@@ -130,6 +147,11 @@ func (c *invocation) removeAbandonedMappings() error {
 
 func (c *invocation) listPortRecords(pair *veth.Pair) []portrecord.Record {
 	return slices.DeleteFunc(portrecord.ListRecords(c.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface != pair.HostName })
+}
+
+func (c *invocation) hasPortRecord(id string) bool {
+	hostInterface := veth.FormatHostName(id)
+	return slices.ContainsFunc(portrecord.ListRecords(c.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface == hostInterface })
 }
 
 // deleteFlows follows the removal of mappings that may have outlasted the daemon's deletion of the flows.

@@ -36,7 +36,7 @@ func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
 
 func (d vethDriver) hasPortMappings() bool { return len(d.getPortMappings().GetArray()) > 0 }
 
-// deletePair removes the port mappings of id, and the pair if it exists.
+// deletePair removes the port mappings of id, and the pair if it exists. It keeps the record of a mapping that outlasts a successful portmap.
 func (d vethDriver) deletePair(id string, pair *veth.Pair, mayHaveMappings bool) (hasExisted bool, err error) {
 	records := d.listPortRecords(pair)
 	if mayHaveMappings || len(records) > 0 {
@@ -48,7 +48,9 @@ func (d vethDriver) deletePair(id string, pair *veth.Pair, mayHaveMappings bool)
 		return hasExisted, err
 	}
 	for _, record := range records {
-		err = errors.Join(err, record.RemoveFile(d.runtimeDirectory))
+		if d.checkRecordedRemoval(id, record) == nil {
+			err = errors.Join(err, record.RemoveFile(d.runtimeDirectory))
+		}
 	}
 	return hasExisted, err
 }

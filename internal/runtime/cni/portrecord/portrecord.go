@@ -45,6 +45,11 @@ func (i Invocation) GetVariable(name string) string {
 	return ""
 }
 
+// HasIPv6Address reports whether AddressesVariable has one.
+func HasIPv6Address(getVariable func(name string) string) bool {
+	return strings.Contains(getVariable(AddressesVariable), ":")
+}
+
 // ListRecords returns nothing if the records cannot be read.
 func ListRecords(runtimeDirectory string) (records []Record) {
 	files, _ := os.ReadDir(filepath.Join(runtimeDirectory, directoryName))

@@ -10,6 +10,8 @@ var portMutations = []Mutation{
 		Edit{"runtime/release/ports.go", "r.AwaitRemoval(offsetByPath)", ""}),
 	removeTestedRule("transfer-ignores-retention", Test{"internal/protocol/refill", "TestLeaveNamesThePublishedPorts"},
 		Edit{"core/allocator/space.go", "a.retained = *offsets", ""}),
+	removeTestedRule("delete-trusts-portmap", Test{"test/containers", "TestAddressGetsNoHolderAfterADelete"},
+		Edit{"runtime/cni/plugin/vethdelete.go", "if d.checkRecordedRemoval(id, record) == nil {", "{"}),
 	removeTestedRule("skipped-removal-ends-retention", Test{"internal/runtime/release", "TestRetentionOutlasts"},
 		Edit{"runtime/release/retention.go", "if !hasFile(path) || (", "if err == nil || ("}),
 	removeTestedRule("failures-end-retention", Test{"internal/runtime/release", "TestFailedRemovalsEnd"},
