@@ -6,7 +6,7 @@
 
 **Cause.** Every address without a DEL stayed on its host until `portmap` had run for it, one at a time.
 
-**Fix.** The plugin first lists the destinations of all mappings, once per scan and without the xtables lock. Only those addresses wait, or all if the listing fails. Their removals no longer queue behind the periodic pass. `status` reports addresses that have waited for over 5 s. The refusal on the other host still says that the owner did not answer.
+**Fix.** The plugin first lists the destinations of all mappings, once per scan and without the xtables lock. Only those addresses wait, or all if the listing fails. Their removals no longer queue behind the periodic pass. `status` reports addresses that have waited for over 5 s.
 
 **Test.** `TestAddressWithoutAPortMappingMovesWithoutWaitingForPortmap`.
 

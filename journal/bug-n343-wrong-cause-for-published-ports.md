@@ -1,4 +1,4 @@
-# N343: refusals named the wrong cause while an address waited for portmap (partly fixed)
+# N343: refusals named the wrong cause while an address waited for portmap
 
 **Found by.** Two models that acted as testers, after the fix of [N39](bug-n39-stale-port-mapping.md) had begun to keep such addresses on their host.
 
@@ -8,8 +8,8 @@
 
 **Fix.** `leave` names the published ports if only such addresses remain. `ringlet status` on the owner already did.
 
-**Still open.** The other host's refusal. It needs a new reason in the owner's answer, which was not tried.
+**Second fix.** The owner's answer lists such addresses in a new field, which an older release ignores. The claim still waits until its timeout, because `portmap` may finish, and then names the cause.
 
-**Tests.** `TestLeaveNamesThePublishedPortsThatPreventIt`, and the expected failure `TestRefusedClaimNamesThePublishedPortsOfItsAddress`.
+**Tests.** `TestLeaveNamesThePublishedPortsThatPreventIt` and `TestRefusedClaimNamesThePublishedPortsOfItsAddress`.
 
 **Cost.** None.

@@ -25,6 +25,13 @@ func (a *Allocator) LookupOffset(offset block.Offset) (Allocation, bool) {
 	return copyAllocation(a.byOffset[offset])
 }
 
+// IsRetained reports whether offset is in the argument of SetRetained.
+func (a *Allocator) IsRetained(offset block.Offset) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.retained.Contains(offset)
+}
+
 // ListAllocations returns all allocations, sorted by offset, and the sequence
 // number to sync before reporting them.
 func (a *Allocator) ListAllocations() (allocations []Allocation, sequence uint64) {

@@ -39,6 +39,8 @@ type claim struct {
 	floodedNode hostid.Node
 	// redirect is the newest owner that a reply has named.
 	redirect addressOwner
+	// retainingNode has listed the address in claimReply.Retained.
+	retainingNode hostid.Node
 	// failure is set once the claim cannot succeed.
 	failure error
 }
@@ -161,8 +163,7 @@ func (c *Claims) processClaims() {
 		}
 		timeoutAt := c.timeouts.ComputeTimeout(pending.Waiter)
 		if now >= timeoutAt {
-			cause := c.timeouts.ExplainTimeout(pending.Waiter, advice.CauseOwnerSilent.Explainf("its owner %q (%s) has not granted it",
-				findHostName(c.host, owner.Node), owner))
+			cause := c.timeouts.ExplainTimeout(pending.Waiter, c.explainMissingGrant(pending, owner))
 			pending.failure, hasFailure = fmt.Errorf("%w %s, and %s", allocator.ErrNotOwned, c.host.State.Plan().ToAddress(pending.Offset), cause), true
 			continue
 		}
@@ -186,6 +187,14 @@ func (c *Claims) processClaims() {
 	}
 }
 
+func (c *Claims) explainMissingGrant(pending *claim, owner hostid.ID) string {
+	name := findHostName(c.host, owner.Node)
+	if owner.Node != 0 && owner.Node == pending.retainingNode {
+		return fmt.Sprintf("its owner %q has yet to remove the published ports of its former container; retry, or check portmap and iptables on that host", name)
+	}
+	return advice.CauseOwnerSilent.Explainf("its owner %q (%s) has not granted it", name, owner)
+}
+
 // sendRequests skips the addresses of pools and of this host's earlier
 // identities, which a takeover must first give to a running host. It sends a repetition along
 // the reverse path and over a new link, because either may be broken.
@@ -207,7 +216,7 @@ func (batches claimBatches) sendRequests(host *transfer.Host, isRepeated map[hos
 }
 
 func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
-	if err := transfer.CheckLength("claim results", len(reply.Held)+len(reply.Moved), maxBatchSize); err != nil {
+	if err := transfer.CheckLength("claim results", len(reply.Held)+len(reply.Moved)+len(reply.Retained), maxBatchSize); err != nil {
 		return err
 	}
 	c.timeouts.RecordContact()
@@ -227,6 +236,9 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	for _, pending := range c.queue {
 		// The holder may have released the address between an earlier request and this claim.
 		isCurrent := reply.RequestSentAt == 0 || reply.RequestSentAt >= pending.EnqueuedAt
+		if isCurrent && slices.Contains(reply.Retained, pending.Offset) {
+			pending.retainingNode = from
+		}
 		if containerID, isHeld := holders[pending.Offset]; isHeld && isCurrent && pending.askedNode == from {
 			pending.failure = &allocator.RemoteHolderError{ID: containerID, HostName: hostName, Address: c.host.State.Plan().ToAddress(pending.Offset)}
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {

@@ -59,6 +59,8 @@ type claimReply struct {
 	Moved []addressOwner  `cbor:"2,keyasint,omitempty"`
 	// RequestSentAt repeats claimRequest.SentAt. A daemon up to commit a80d4a5 omits it.
 	RequestSentAt time.Duration `cbor:"9,keyasint,omitempty"`
+	// Retained holds the free addresses that wait for the removal of published ports. It only explains a timeout.
+	Retained []block.Offset `cbor:"10,keyasint,omitempty"`
 }
 
 type addressHolder struct {

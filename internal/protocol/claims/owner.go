@@ -79,6 +79,8 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			}
 		} else if register.Owner != o.host.Member.Self() {
 			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
+		} else if o.host.Allocator.IsRetained(address.Offset) {
+			reply.Retained = append(reply.Retained, address.Offset)
 		} else {
 			free.Add(address.Offset)
 		}
@@ -87,7 +89,7 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 		o.host.Counters.Increment("claims.granted")
 		o.sender.SendGrants(&free, request.Recipient)
 	}
-	if len(reply.Held)+len(reply.Moved) > 0 {
+	if len(reply.Held)+len(reply.Moved)+len(reply.Retained) > 0 {
 		o.host.Network.Send(from, messaging.KindClaimReply, reply)
 	}
 }

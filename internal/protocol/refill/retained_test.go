@@ -1,15 +1,12 @@
 package refill_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -35,10 +32,5 @@ func TestLeaveNamesThePublishedPortsThatPreventIt(t *testing.T) {
 func TestRefusedClaimNamesThePublishedPortsOfItsAddress(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
 	err := cluster.Hosts[0].Claim(retainAddress(cluster.Hosts[3])).Wait().Err
-	require.Error(t, err)
-	var violation error
-	if !strings.Contains(err.Error(), "published port") {
-		violation = fmt.Errorf("the refusal names another cause: %w", err)
-	}
-	knownbug.ExpectFailure(t, "N343", violation)
+	require.ErrorContains(t, err, "published port")
 }
