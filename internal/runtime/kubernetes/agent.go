@@ -55,6 +55,8 @@ type agent struct {
 	providesFallback atomic.Bool
 	// isTerminating means that the pod is deleted. delayTermination sets it concurrently.
 	isTerminating atomic.Bool
+	// secretKeys replaces the mounted key file once followSecret has set it, concurrently.
+	secretKeys atomic.Pointer[[]byte]
 	// readyTime is when a daemon that has replaced another has worked for long enough.
 	readyTime    time.Time
 	hasBeenReady bool

@@ -40,6 +40,16 @@ func (o *options) getSavedRevisionPath() string {
 	return filepath.Join(o.dataDirectory, "kubernetes-revision.json")
 }
 
+// getFallbackMarkerPath returns the file that tells other pods that the running daemon is a fallback.
+func (o *options) getFallbackMarkerPath() string {
+	return filepath.Join(o.runtimeDirectory, "kubernetes-fallback")
+}
+
+func (o *options) hasFallbackMarker() bool {
+	_, err := os.Stat(o.getFallbackMarkerPath())
+	return err == nil
+}
+
 func isDaemonVariable(variable string) bool { return strings.HasPrefix(variable, "RINGLET_") }
 
 func (a *agent) saveRevision(status api.Status) error {
@@ -116,6 +126,7 @@ func (a *agent) startFallback(ctx context.Context, variables []string) {
 		sleepFor(ctx, restartDelay)
 		return
 	}
+	a.logWarning(os.WriteFile(a.options.getFallbackMarkerPath(), nil, 0o600))
 	a.stopFallbackSocket = a.serveServiceCIDRs(ctx)
 	a.providesFallback.Store(true)
 	a.isRunningDaemon.Store(true)
@@ -126,6 +137,7 @@ func (a *agent) stopFallback() {
 	if a.fallback != nil {
 		a.fallback.Stop()
 		a.fallback = nil
+		a.logWarning(os.RemoveAll(a.options.getFallbackMarkerPath()))
 		a.isRunningDaemon.Store(false)
 		a.stopFallbackSocket()
 		a.lock.releaseLock()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"ringlet/internal/platform/clusterkey"
 )
@@ -21,11 +22,11 @@ func (a *agent) prepareKeys(ctx context.Context) error {
 	if a.copyMountedKeys() {
 		return nil
 	}
-	keys, err := a.initializeSecret(ctx, nil)
+	keys, err := a.server.initializeSecret(ctx, nil)
 	if err == nil && len(keys) == 0 && cmp.Or(a.settings.ClusterID, a.recordedID) == "" && len(a.options.extraSeeds) == 0 && a.options.generatesKey {
 		if err = a.requireNoServingPod(ctx); err == nil {
 			key := clusterkey.GenerateKey()
-			keys, err = a.initializeSecret(ctx, fmt.Appendf(nil, "%x\n", key[:]))
+			keys, err = a.server.initializeSecret(ctx, fmt.Appendf(nil, "%x\n", key[:]))
 		}
 	}
 	if err != nil {
@@ -38,8 +39,8 @@ func (a *agent) prepareKeys(ctx context.Context) error {
 }
 
 // initializeSecret returns the key file in the Secret. It first stores candidate if there is none.
-func (a *agent) initializeSecret(ctx context.Context, candidate []byte) ([]byte, error) {
-	encoded, err := a.server.initializeField(ctx, "secrets/"+a.options.keySecretName, keyField, base64.StdEncoding.EncodeToString(candidate))
+func (s *apiServer) initializeSecret(ctx context.Context, candidate []byte) ([]byte, error) {
+	encoded, err := s.initializeField(ctx, "secrets/"+s.options.keySecretName, keyField, base64.StdEncoding.EncodeToString(candidate))
 	if err != nil {
 		return nil, err
 	}
@@ -56,13 +57,25 @@ func (a *agent) restoreKeys(ctx context.Context) error {
 	if !a.options.lacksMountedKeys() {
 		return nil
 	}
-	_, err := a.initializeSecret(ctx, a.keys.contents)
+	_, err := a.server.initializeSecret(ctx, a.keys.contents)
 	return err
+}
+
+// followSecret updates a.secretKeys until ctx ends, because the kubelet does not update the mounts of a deleted pod.
+func (a *agent) followSecret(ctx context.Context, server apiServer) {
+	for sleepFor(ctx, max(maxDiscoveryInterval, time.Until(server.retryTime))) {
+		if keys, err := server.initializeSecret(ctx, nil); err == nil {
+			a.secretKeys.Store(&keys)
+		}
+	}
 }
 
 // copyMountedKeys reports whether it has changed a.keys. A deleted or malformed Secret changes nothing.
 func (a *agent) copyMountedKeys() bool {
 	mounted, err := os.ReadFile(a.options.keyFile)
+	if current := a.secretKeys.Load(); current != nil {
+		mounted, err = *current, nil
+	}
 	if err != nil || len(mounted) == 0 || bytes.Equal(mounted, a.keys.contents) {
 		return false
 	}

@@ -71,6 +71,9 @@ func (a *agent) listExpectedFingerprints(ctx context.Context, running api.Status
 	switch saved := a.options.loadRevision().Keys; {
 	case saved.ReplacedSecretName == a.options.keySecretName:
 		return nil, nil
+	// Another pod's fallback has that pod's keys, which nothing has checked.
+	case saved.SecretName == a.options.keySecretName && a.options.hasFallbackMarker():
+		return nil, nil
 	// The fallback has this pod's keys.
 	case running.NeighborCount > 0 && a.fallback == nil:
 		ctx, cancel := context.WithTimeout(ctx, apiTimeout)
@@ -99,7 +102,8 @@ func (a *agent) checkKeys(ctx context.Context, running api.Status) error {
 		return err
 	}
 	isPresented := func(key clusterkey.Key) bool { return key.Fingerprint() == expected[0] }
-	if a.hasMatchingKeys = slices.Contains(expected, keys[0].Fingerprint()) && slices.ContainsFunc(keys, isPresented); !a.hasMatchingKeys {
+	isMatching := slices.Contains(expected, keys[0].Fingerprint()) && slices.ContainsFunc(keys, isPresented)
+	if a.hasMatchingKeys = isMatching && !a.options.hasFallbackMarker(); !isMatching {
 		// A node that was cut off has missed a rotation in the new Secret.
 		if running.NeighborCount == 0 && a.isSecretOfMostNodes(ctx) {
 			return nil

@@ -105,6 +105,28 @@ func TestNodeJoinsTheSiteOfALabelThatItCannotRead(t *testing.T) {
 	knownbug.ExpectFailure(t, "N332", violation)
 }
 
+func TestNodeThatWaitsForAQuorumFollowsItsLabel(t *testing.T) {
+	t.Parallel()
+	nodes, pods := startLinkedNodes(t, 2)
+	pods[1].stop()
+	fake := nodes[0].fake
+	fake.editObjects(func() { fake.podStates = []string{"Ready", "Pending", "Running"} })
+	node := newTestNode(t, fake, 3, nodes[0].executableDirectory)
+	node.mountKey()
+	waiting := node.startPod(podSpec{})
+	waiting.waitForStatus(t, func(t *assert.CollectT, status api.Status) {
+		assert.NotEmpty(t, status.ClusterID)
+		assert.Empty(t, status.HostID)
+	})
+	waiting.stop()
+	fake.relabelNode("b", false)
+	var violation error
+	if site := node.readFirstSite(node.startPod(podSpec{})); site != "b" {
+		violation = fmt.Errorf("the node waits to join site %q, but its label is b", site)
+	}
+	knownbug.ExpectFailure(t, "N358", violation)
+}
+
 // A corrupt state stands for one from another machine, since the daemon sets both aside.
 func TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ func (a *agent) runDaemon(ctx context.Context) error {
 		a.needsReset = false
 		a.logWarning(runToCompletion(a.newRingletCommand(ctx, "reset")))
 	}
+	// An agent that was killed leaves its marker.
+	a.logWarning(os.RemoveAll(a.options.getFallbackMarkerPath()))
 	a.withdrawForeignNode()
 	a.copyMountedKeys()
 	defer a.serveServiceCIDRs(ctx)()

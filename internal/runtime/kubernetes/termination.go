@@ -27,6 +27,7 @@ func (a *agent) delayTermination(ctx context.Context) (context.Context, context.
 		defer cancel()
 		a.isTerminating.Store(true)
 		if _, err := os.Stat(a.options.readyFile); (err == nil || a.providesFallback.Load()) && a.options.podName != "" {
+			go a.followSecret(lifetime, server)
 			a.waitForSuccessor(lifetime, &server)
 		}
 	})

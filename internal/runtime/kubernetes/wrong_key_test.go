@@ -1,6 +1,8 @@
 package kubernetes
 
 import (
+	"encoding/base64"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -58,6 +61,24 @@ func TestRollbackRestoresTheKeyOfRebootedNodes(t *testing.T) {
 	nodes[0].startPod(newWrongKeySpec(t)).waitForLog(t, "do not match")
 }
 
+func TestRollbackReplacesFallbacksThatShareAWrongKey(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	nodes, pods := startLinkedNodes(t, 3)
+	failing := newWrongKeySpec(t)
+	// Only the fallback has the saved settings, which lack this one.
+	configureKey := failing.configure
+	failing.configure = func(o *options) { configureKey(o); o.site = "elsewhere" }
+	for index := range 2 {
+		pods[index].stop()
+		pods[index] = nodes[index].startPod(failing)
+	}
+	pods[0].waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Positive(t, status.NeighborCount) })
+	restored := nodes[0].startPod(podSpec{})
+	require.True(t, restored.waitForReadinessOrLog(t, "do not match"))
+	restored.waitForNeighbor(t)
+}
+
 func TestWrongKeyStaysRefusedAfterThePreviousDaemonEnds(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
@@ -74,4 +95,19 @@ func TestWrongKeyStaysRefusedAfterThePreviousDaemonEnds(t *testing.T) {
 	refusalCount := strings.Count(readFile(next.logPath), "do not match")
 	require.Eventually(t, func() bool { return strings.Count(readFile(next.logPath), "do not match") > refusalCount }, 2*time.Minute, tickInterval)
 	require.NoFileExists(t, next.options.readyFile)
+}
+
+func TestDeletedPodFollowsAKeyRotationWithoutItsMount(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.mountKey()
+	deleted := node.startPod(podSpec{configure: func(o *options) { o.podName = "previous" }}).waitUntilReady(t)
+	node.fake.editObjects(func() { node.fake.pods = `{"metadata": {"name": "next"}}` })
+	defer node.fake.editObjects(func() { node.fake.pods = "" })
+	go deleted.stop()
+	deleted.waitForLog(t, "keeps serving")
+	addedKey := clusterkey.GenerateKey()
+	keys := fmt.Appendf(nil, "%s\n%x\n", readFile(deleted.options.keyFile), addedKey[:])
+	node.fake.editObjects(func() { node.fake.data["ringlet-key"][keyField] = base64.StdEncoding.EncodeToString(keys) })
+	deleted.waitForLog(t, addedKey.Fingerprint())
 }
