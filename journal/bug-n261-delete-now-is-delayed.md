@@ -14,4 +14,6 @@
 
 **Second fix.** A rollback to the chart of a80d4a5 took away the permission to list pods. A pre-upgrade hook now creates a second Role and RoleBinding, which a rollback keeps, and which are deleted with the ServiceAccount (N325). The test is `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback`.
 
-**Still open.** The hook does not run with `--no-hooks`, or where the chart is rendered without access to the cluster, as by Argo CD, which was not available for a test. After such a rollback, a terminating pod of this release ignores that command while its successor is unready. That role reads no pods, and an EndpointSlice has no deadline, so the agent cannot tell the command from the deletion that it must outlast (N227). The expected failure is `TestDeletedPodStopsAtItsDeadlineAfterARollback`.
+**Third fix.** The hook did not run with `--no-hooks` or under Argo CD. The two objects, now named `ringlet-pod-reader`, are ordinary ones, with the annotations that keep Helm and Argo CD from pruning them. That test now upgrades with `--no-hooks`. Argo CD was not available for a test.
+
+**Still open.** Another tool may prune them, and so does Helm if this chart was installed and never upgraded. A terminating pod of this release then ignores that command while its successor is unready. The older role reads no pods, and an EndpointSlice has no deadline, so the agent cannot tell the command from the deletion that it must outlast (N227). The expected failure is `TestDeletedPodStopsAtItsDeadlineAfterARollback`.

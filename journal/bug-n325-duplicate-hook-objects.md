@@ -6,8 +6,8 @@
 
 **Cause.** The chart rendered the Role and RoleBinding `ringlet-rollback` twice: for a pre-upgrade hook, and for a post-delete hook that removed them. Helm 4 passes hooks to the post-renderer.
 
-**Fix.** Only the pre-upgrade hook remains. The ServiceAccount owns its objects, so the garbage collector removes them after the uninstallation of either chart.
+**Fix.** The chart renders them once. The ServiceAccount owns them, so the garbage collector removes them after the uninstallation of either chart.
 
-**Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback` passes the release's hooks to Kustomize, and waits for the removal.
+**Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback` passes the release's manifest and hooks to Kustomize, and waits for the removal. It failed with the earlier template.
 
 **Cost.** The two objects disappear shortly after `helm uninstall` returns, and not before.

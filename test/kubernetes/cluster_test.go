@@ -145,12 +145,16 @@ func (c *cluster) runInRingletPod(nodeName string, arguments ...string) string {
 
 // installChart installs or upgrades the release. Each of values is NAME=VALUE.
 func (c *cluster) installChart(version string, values ...string) {
+	c.control.runCommand(c.formatInstallCommand(version, values...)...)
+}
+
+func (c *cluster) formatInstallCommand(version string, values ...string) []string {
 	defaults := []string{"cidr=" + blockCIDR, "maxSurge=50%", "nodeSelector.release=first"}
 	if version == newVersion {
 		defaults = append(defaults, "minReadySeconds=0", "staticAddresses.default={"+staticAddress+",10.64.0.0/28,fd00:32::9}")
 	}
-	c.control.runCommand("helm", "upgrade", "--install", "ringlet", c.sharedDirectory+"/ringlet-"+version+".tgz",
-		"--namespace", "kube-system", "--set", strings.Join(append(defaults, values...), ","))
+	return []string{"helm", "upgrade", "--install", "ringlet", c.sharedDirectory + "/ringlet-" + version + ".tgz",
+		"--namespace", "kube-system", "--set", strings.Join(append(defaults, values...), ",")}
 }
 
 func (c *cluster) readClusterKey() string {

@@ -168,7 +168,11 @@ func (c *cluster) checkChainedPluginVersion() {
 }
 
 func (c *cluster) checkUnschedulableSuccessor() {
-	c.installDefaultChart("--set", "resources.requests.cpu=10000")
+	const excessiveRequest = "resources.requests.cpu=10000"
+	_, err := c.control.tryCommand(c.formatDefaultInstallation("--set", excessiveRequest)...)
+	require.ErrorContains(c.t, err, "ringlet-image-check")
+	// --no-hooks stands for a request that fits only the node of the check.
+	c.installDefaultChart("--set", excessiveRequest, "--no-hooks")
 	// The controller replaces the unready pod of the previous step.
 	c.control.waitForOutput("", "sh", "-ec", `test "$(kubectl --namespace kube-system get pods --no-headers | awk '{print $2 $3}' | sort -u | xargs)" = "0/1Pending 1/1Running"`)
 	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "status.phase=Running", "--wait=false")

@@ -18,6 +18,9 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
 	}
+	upgradeWithoutHooks := func(values ...string) {
+		c.control.runCommand(append(c.formatInstallCommand(newVersion, values...), "--no-hooks")...)
+	}
 	c.runSteps([]step{
 		{"install the released chart", func() {
 			c.addNodes("a-1")
@@ -25,7 +28,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 		}},
 		{"loss of every pod during the halted upgrade", func() {
 			previous := getOnlyPod()
-			c.installChart(newVersion, invalidSetting)
+			upgradeWithoutHooks(invalidSetting)
 			c.nodes["a-1"].waitForRingletLog("the rollout halts")
 			// The node stands for one that the rollout had not reached before its reboot.
 			c.nodes["a-1"].runCommand("rm", "/var/lib/ringlet/kubernetes-revision.json")
@@ -35,7 +38,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			require.Equal(t, oldVersion, getStatus(c.nodes["a-1"]).Version)
 		}},
 		{"deletion during the halted rollback", func() {
-			c.installChart(newVersion)
+			upgradeWithoutHooks()
 			previous := getOnlyPod()
 			c.installChart(oldVersion, invalidSetting)
 			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
@@ -43,20 +46,21 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.nodes["a-1"].waitForRingletLog("keeps serving")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now", "--timeout", waitTimeout.String())
 		}},
-		{"hooks are valid input for Kustomize", func() {
+		{"the manifest and the hooks are valid input for Kustomize", func() {
 			c.installChart(newVersion)
 			output := c.control.runCommand("sh", "-ec", `cd "$(mktemp -d -p "$0")"
-				helm get hooks ringlet --namespace kube-system >hooks.yaml
-				echo 'resources: [hooks.yaml]' >kustomization.yaml
+				helm get hooks ringlet --namespace kube-system >release.yaml
+				helm get manifest ringlet --namespace kube-system >>release.yaml
+				echo 'resources: [release.yaml]' >kustomization.yaml
 				kubectl kustomize .`, c.sharedDirectory)
-			require.Contains(t, output, "ringlet-rollback")
+			require.Contains(t, output, "ringlet-pod-reader")
 		}},
 		{"uninstall", func() {
 			c.waitForReadyNodes()
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(),
-				"configmap/ringlet-cluster-backup", "role/ringlet-rollback", "rolebinding/ringlet-rollback")
+				"configmap/ringlet-cluster-backup", "role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader")
 			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
 		}},
 	})

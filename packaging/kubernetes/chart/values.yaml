@@ -16,7 +16,7 @@ allowRouted: false
 # annotation ringlet/address, such as {shop: [10.32.6.0/28]}.
 staticAddresses: {}
 
-# A node's site is the value of its label siteLabel when it joins, or "default".
+# A node's site is the value of its label siteLabel when it first reaches the cluster, or "default".
 # site, if set, applies to every node.
 siteLabel: topology.kubernetes.io/zone
 site: ""

@@ -1,12 +1,15 @@
 {{- /*
-While a rollout has halted, a node that reboots gets only the new pod. If that pod's image does not start, nothing
-can run the previous daemon. So an upgrade first runs a new image on one node that has a ready pod.
+While a rollout has halted, a node that reboots gets only the new pod. If that pod does not fit or does not start, nothing
+can run the previous daemon. So an upgrade first tries a new image or new resource requests on one node that has a ready pod.
 */ -}}
 {{- $image := include "ringlet.image" . }}
 {{- $nodeName := "" }}
+{{- $resources := dict }}
 {{- if .Release.IsUpgrade }}
   {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
-  {{- if and $installed (ne $image (first $installed.spec.template.spec.containers).image) }}
+  {{- $container := first (dig "spec" "template" "spec" "containers" (list dict) $installed) }}
+  {{- if ne (toJson $container.resources) (toJson (.Values.resources | default dict)) }}{{ $resources = .Values.resources }}{{ end }}
+  {{- if and $installed (or $resources (ne $image $container.image)) }}
     {{- range (lookup "discovery.k8s.io/v1" "EndpointSlice" .Release.Namespace "").items }}
       {{- if eq (dig "metadata" "labels" "kubernetes.io/service-name" "" .) "ringlet-peers" }}
         {{- range .endpoints }}
@@ -41,4 +44,5 @@ spec:
       image: {{ quote $image }}
       imagePullPolicy: IfNotPresent
       command: [ringlet-kubernetes, --help]
+      resources: {{ toJson ($resources | default dict) }}
 {{- end }}

@@ -1,12 +1,14 @@
 {{- /*
 A deleted pod lists pods to read its own deadline, also after a rollback to a chart whose role does not permit that.
-A rollback keeps what a hook has created. The ServiceAccount owns those objects, so Kubernetes deletes them after an uninstallation.
-Without access to the cluster, as under Argo CD, the hooks are left out.
+So neither Helm nor Argo CD prunes these objects. Helm keeps them at an uninstallation too, after which Kubernetes deletes
+them with their owner. Without a ServiceAccount to own them, Helm must delete them itself.
 */ -}}
+{{- $annotations := dict "argocd.argoproj.io/sync-options" "Prune=false" "argocd.argoproj.io/compare-options" "IgnoreExtraneous" }}
+{{- $metadata := dict "name" "ringlet-pod-reader" "namespace" .Release.Namespace "annotations" $annotations }}
 {{- with lookup "v1" "ServiceAccount" .Release.Namespace "ringlet" }}
-{{- $owner := dict "apiVersion" "v1" "kind" "ServiceAccount" "name" "ringlet" "uid" .metadata.uid }}
-{{- $annotations := dict "helm.sh/hook" "pre-upgrade" "helm.sh/hook-delete-policy" "before-hook-creation" }}
-{{- $metadata := dict "name" "ringlet-rollback" "namespace" $.Release.Namespace "annotations" $annotations "ownerReferences" (list $owner) }}
+{{- $_ := set $annotations "helm.sh/resource-policy" "keep" }}
+{{- $_ := set $metadata "ownerReferences" (list (dict "apiVersion" "v1" "kind" "ServiceAccount" "name" "ringlet" "uid" .metadata.uid)) }}
+{{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
@@ -17,7 +19,6 @@ rules:
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata: {{ toJson $metadata }}
-roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: ringlet-rollback}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: ringlet-pod-reader}
 subjects:
-  - {kind: ServiceAccount, name: ringlet, namespace: {{ $.Release.Namespace }}}
-{{- end }}
+  - {kind: ServiceAccount, name: ringlet, namespace: {{ .Release.Namespace }}}
