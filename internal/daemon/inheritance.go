@@ -27,6 +27,7 @@ func (i *instance) saveInheritance() error {
 	if len(i.inheritance.Allocations) == 0 {
 		return nil
 	}
+	i.inheritance.LatestReset = i.store.FindLatestReset()
 	return renameio.WriteFile(i.getInheritancePath(), codec.Encode(i.inheritance), 0o600, renameio.WithTempDir(i.config.Storage.DataDirectory))
 }
 
@@ -49,6 +50,9 @@ func (i *instance) loadInheritance() error {
 		}
 	}
 	switch {
+	case i.store.FindLatestReset() > inheritance.LatestReset:
+		// The reset of an earlier release leaves the file.
+		removeFile()
 	case inheritance.Node != i.node.Peer().Node:
 		i.node.InheritAllocations(inheritance.Allocations, removeFile)
 	case i.node.StaleReason() == "":

@@ -188,11 +188,7 @@ func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
 	f.upgradeHost(host)
 	listed, err := host.ListAllocations()
 	require.NoError(t, err)
-	var violation error
-	if len(listed) > 0 {
-		violation = errors.New("the inherited allocation has returned after the reset")
-	}
-	knownbug.ExpectFailure(t, "N318", violation)
+	require.Empty(t, listed)
 }
 
 // The isolated host lacks the added block, so its log cannot record the allocation before the rollback.

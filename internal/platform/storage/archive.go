@@ -13,6 +13,8 @@ import (
 const (
 	archiveNameFormat = "set-aside-%06d-%s"
 	reasonFileName    = "reason.txt"
+	// resetReason is the reason that Reset records, in every release.
+	resetReason = "the operator reset the state"
 	// supersededFileName is the name of a state file that AdoptState takes only with Options.ArchiveName.
 	supersededFileName = stateFileName + ".superseded"
 	// bootFileName holds the ID of the boot in which the state was archived.
@@ -50,6 +52,17 @@ func (d *directories) wasReset(stateID uint64) bool {
 		archived, _ := d.inspectState(candidate.path)
 		return archived.contents.Header.StateID == stateID
 	})
+}
+
+// FindLatestReset returns the number of the newest archive that Reset has created, or 0.
+func (s *Store) FindLatestReset() int {
+	archives, _ := s.writer.listArchives() // An unreadable archive shows nothing.
+	for _, candidate := range slices.Backward(archives) {
+		if reason, _ := s.writer.readFile(filepath.Join(candidate.path, reasonFileName)); string(reason) == resetReason+"\n" {
+			return candidate.number
+		}
+	}
+	return 0
 }
 
 // abandonState removes the mirror, so that it cannot restore the state, and

@@ -28,7 +28,7 @@ func Reset(options Options) error {
 		if err := w.checkRecordedCopy(data, directory); err != nil && !options.IsDiskLost {
 			return err
 		}
-		if _, err := w.abandonState(causeReplaced, "the operator reset the state"); err != nil {
+		if _, err := w.abandonState(causeReplaced, resetReason); err != nil {
 			return err
 		}
 		return errors.Join(w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName)), w.removeMountRecords())

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/advice"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -41,7 +39,5 @@ func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
 }
 
 func TestPeerThatRestartsAfterInitForgetsAFormerNode(t *testing.T) {
-	err := reclaimHostRenamedBeforeInit(t, true)
-	knownbug.ExpectFailure(t, "N341", err)
-	requireRefusal(t, err, advice.CauseJoinerSilent, "a-2")
+	require.NoError(t, reclaimHostRenamedBeforeInit(t, true))
 }

@@ -357,9 +357,5 @@ func TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim(t *testing.T) {
 		return hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err
 	}
 	require.NoError(t, reclaimRebootedHost(replica.MaxVersion))
-	violation := reclaimRebootedHost(replica.Version3)
-	if violation != nil {
-		requireRefusal(t, violation, advice.CauseJoinerSilent, "")
-	}
-	knownbug.ExpectFailure(t, "N328", violation)
+	require.NoError(t, reclaimRebootedHost(replica.Version3))
 }

@@ -62,6 +62,8 @@ type List struct {
 	syncLog     func(sequence uint64, done func(error))
 	floodTask   *env.Task
 	probeTask   *env.Task
+	// probeRetryDelay is the delay after the latest probes.
+	probeRetryDelay time.Duration
 	// joiners is in the order of their arrival. unflooded holds those that only their own peers know.
 	joiners, unflooded []Joiner
 	// unlisted holds the peers without a row that have had a link. A later epoch may have their predecessors.
@@ -82,6 +84,9 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 // Start follows the replay of the log.
 func (l *List) Start() {
 	l.pruneJoiners()
+	for _, newest := range l.state.Epochs() {
+		l.scheduleProbes(newest.Domain)
+	}
 	isDurable := l.state.Supports(replica.FeatureDurableJoiners)
 	l.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {

@@ -7,7 +7,6 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 )
 
 // An entry is false if its predecessor has run after the joiner's link opened. Only an answer from
@@ -16,10 +15,15 @@ import (
 // probeDelayPerMember spreads the probes of all hosts.
 const probeDelayPerMember = 5 * time.Millisecond
 
-// probeRetryDelay precedes the second probe of a domain's first epoch. A founder drops a probe that arrives before it has joined.
-const probeRetryDelay = 2 * time.Second
+// In a domain's first epoch, the delay between unanswered probes doubles within these limits. A
+// founder drops a probe that arrives before it has joined, and no further round may follow.
+const (
+	minProbeRetryDelay = 250 * time.Millisecond
+	maxProbeRetryDelay = 16 * time.Second
+)
 
 // probe asks the predecessor of Joiner whether it runs. The answer is the same message with IsAnswer.
+// An earlier release ignores it.
 type probe struct {
 	Joiner   Joiner `cbor:"1,keyasint"`
 	IsAnswer bool   `cbor:"2,keyasint,omitempty"`
@@ -28,11 +32,10 @@ type probe struct {
 func (l *List) needsProbe(joiner Joiner) bool {
 	newest := l.state.Epoch(joiner.Predecessor.Domain)
 	// A link that predates the domain may be that of the member's own former node.
-	return l.state.Supports(replica.FeatureDurableJoiners) && newest != nil && (joiner.LinkedEpoch == 0 || newest.Number > joiner.LinkedEpoch+1) &&
-		newest.HasState(joiner.Predecessor, epoch.Active)
+	return newest != nil && (joiner.LinkedEpoch == 0 || newest.Number > joiner.LinkedEpoch+1) && newest.HasState(joiner.Predecessor, epoch.Active)
 }
 
-// scheduleProbes runs when domain has a new epoch or entry.
+// scheduleProbes runs when domain has a new epoch or entry, and at the start.
 func (l *List) scheduleProbes(domain hostid.Domain) {
 	isDue := func(joiner Joiner) bool { return joiner.Predecessor.Domain == domain && l.needsProbe(joiner) }
 	if !l.probeTask.IsScheduled() && slices.ContainsFunc(l.joiners, isDue) {
@@ -41,17 +44,15 @@ func (l *List) scheduleProbes(domain hostid.Domain) {
 }
 
 func (l *List) sendProbes() {
+	l.probeRetryDelay = min(max(2*l.probeRetryDelay, minProbeRetryDelay), maxProbeRetryDelay)
 	for _, joiner := range l.ListJoiners() {
-		l.sendProbe(joiner)
-		if l.needsProbe(joiner) && l.state.Epoch(joiner.Predecessor.Domain).Number == 1 {
-			l.environment.AfterFunc(probeRetryDelay, func() { l.sendProbe(joiner) })
+		if !l.needsProbe(joiner) {
+			continue
 		}
-	}
-}
-
-func (l *List) sendProbe(joiner Joiner) {
-	if l.needsProbe(joiner) && slices.Contains(l.joiners, joiner) {
 		l.network.Send(joiner.Predecessor.Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
+		if l.state.Epoch(joiner.Predecessor.Domain).Number == 1 {
+			l.probeTask.ScheduleWithin(l.probeRetryDelay)
+		}
 	}
 }
 

@@ -204,6 +204,8 @@ type notice struct {
 	HookAnswers []epoch.HookAnswer `cbor:"5,keyasint,omitempty"`
 	// Abandoned passes to the voters the evidence that a host which has left still owes other domains.
 	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
+	// HasRebooted requests a round only from the voters that have not rebooted themselves. It is sent once.
+	HasRebooted bool `cbor:"7,keyasint,omitempty"`
 }
 
 // splitReport says whether any voter of a remote domain answers.

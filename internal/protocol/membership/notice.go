@@ -106,6 +106,12 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 }
 
 func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
+	if message.HasRebooted {
+		if n.isVoter() && !n.identity.isRebootedVoter(n.getNewestEpoch()) {
+			n.scheduler.requestRound()
+		}
+		return nil
+	}
 	n.recordRoundRequest()
 	if !n.isVoter() {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
@@ -18,13 +19,23 @@ func (m *Membership) RecordReboot() {
 	m.identity.saveIdentity()
 }
 
-// RecordConfirmation drops the token of a boot that is confirmed below cluster version 4. No
+// RecordConfirmation requests the rounds that record the boot token. Below cluster version 4 it drops the token: no
 // round can record it, so the host would count as rebooted in the first round after the raise.
 func (m *Membership) RecordConfirmation() {
 	if m.identity.BootToken != 0 && !m.replica.Supports(replica.FeatureVoterBoots) {
 		m.identity.BootToken = 0
 		m.identity.saveIdentity()
 	}
+	for _, newest := range m.replica.Epochs() {
+		// Until a round has recorded the token, the loss of another voter can leave a gap.
+		if m.isRunning() && m.identity.isRebootedVoter(newest) {
+			m.broadcastToVoters(newest, 0, messaging.KindNotice, notice{Header: createHeader(newest), HasRebooted: true})
+		}
+	}
+}
+
+func (k *identityKeeper) isRebootedVoter(newest *epoch.Epoch) bool {
+	return newest.IsRebootedVoter(k.self.Node, k.getBootToken())
 }
 
 // spareVoterCheck collects the voters that have acknowledged one quorum write or proposal.

@@ -121,7 +121,7 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonPlan
 	case s.canImproveVoters(), len(s.listLocalReplacements()) > 0, s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
 		return reasonVoters
-	case newest.IsRebootedVoter(s.self.Node, s.voter.identity.getBootToken()):
+	case s.voter.identity.isRebootedVoter(newest):
 		return reasonReboot
 	default:
 		return ""

@@ -21,6 +21,8 @@ type Inheritance struct {
 	// Node is that of the stale state.
 	Node        hostid.Node           `cbor:"1,keyasint"`
 	Allocations []InheritedAllocation `cbor:"2,keyasint"`
+	// LatestReset numbers the operator's last reset before the state proved stale. The driver sets it.
+	LatestReset int `cbor:"3,keyasint,omitempty"`
 }
 
 // InheritedAllocation has an address instead of an offset, because an empty state lacks the added blocks.

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/node"
@@ -34,18 +36,28 @@ func (h *Host) hasInheritedFrom(predecessor *Host) bool {
 	return predecessor != nil && len(predecessor.passed) > 0 && (predecessor.Successor == h || h.hasInheritedFrom(predecessor.Successor))
 }
 
-// hasAnsweredRound reports whether a decided round of domain has had an answer of h.
+// hasAnsweredRound reports whether a decided round has had an answer of h. That must
+// be a round of domain, or else one whose epoch every member has.
 func (h *Host) hasAnsweredRound(domain hostid.Domain) bool {
-	if h.Node == nil || h.IsDestroyed() || h.ID().IsZero() || h.ID().Domain != domain {
+	if h.Node == nil || h.IsDestroyed() || h.ID().IsZero() {
 		return false
 	}
-	newest := h.Node.Replica.Epoch(domain)
-	member := newest.FindMember(h.ID())
+	return !slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool {
+		isRequired := other == h || (h.ID().Domain != domain && other.IsAlive() && other.Node != nil && !other.ID().IsZero())
+		return isRequired && !showsAnswer(other.Node.Replica.Epoch(h.ID().Domain), h.ID())
+	})
+}
+
+func showsAnswer(newest *epoch.Epoch, id hostid.ID) bool {
+	if newest == nil {
+		return false
+	}
+	member := newest.FindMember(id)
 	return member != nil && (member.State == epoch.Active || newest.GetInterval(member).LastAnswered > member.ID.Epoch)
 }
 
 // ListUnreportedContainers returns the IDs of the containers of h that still run under its Successor, until
-// that host has answered a round of the same domain. Evidence against h is false while the cluster cannot know of them.
+// that host has answered a round that the owner's domain knows. Evidence against h is false while the cluster cannot know of them.
 func (h *Host) ListUnreportedContainers() (ids []string) {
 	if len(h.passed) == 0 || h.Successor.hasAnsweredRound(h.Node.Replica.Ring().Lookup(h.passedOffsets.Minimum()).Owner.Domain) {
 		return nil

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -43,6 +44,19 @@ func TestSiteReclaimsOnceARebootedVoterRestoresItsQuorum(t *testing.T) {
 		s.waitForTakeover(b[0], destroyedID)
 		s.requireRecovery()
 	}
+}
+
+func TestSiteReclaimsAVoterThatIsDestroyedSoonAfterAnotherHasRebooted(t *testing.T) {
+	runScript(t, simulator.Options{HasFenceHook: true}, func(s *script) {
+		hosts := s.AddHosts("a", 3)
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		hosts[1].Reboot()
+		s.True(s.RunUntil(promisedTimeout, hosts[1].IsServing))
+		s.RunFor(time.Second)
+		s.waitForTakeover(hosts[0], simulator.DestroyHosts(hosts[2])[0])
+		s.requireRecovery()
+	})
 }
 
 // runWithPermanentGap runs steps on a site of seven hosts, after one of its three voters has rebooted

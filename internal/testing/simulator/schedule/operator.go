@@ -48,7 +48,7 @@ func (r *run) runOperatorCommands() {
 		case host.IsRunning() && host.Node.Membership.HasLeft():
 			host.Leave()
 		}
-		// A successor in another domain gets no takeover, so the runbook stops its inherited containers.
+		// No round has recorded these inherited containers, so the runbook stops them.
 		for _, id := range host.ListUnreportedContainers() {
 			if host.Successor.IsRunning() {
 				host.Successor.Release(id)
