@@ -52,7 +52,7 @@ func FuzzMessage(f *testing.F) {
 		messaging.KindMemberAnswer:         answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},
 		messaging.KindProposal:             h.createProposal(ballot),
 		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
-		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true, nil, []hostid.ID{foreignID}},
+		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true, nil, []hostid.ID{foreignID}, false},
 		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
 		messaging.KindSplitReport:          splitReport{Domain: 1, IsUnreachable: true},
 		messaging.KindResume:               resume{},
