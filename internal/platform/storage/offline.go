@@ -24,6 +24,9 @@ func Reset(options Options) error {
 		if err != nil {
 			return err
 		}
+		if !options.IsDiskLost && w.isUnused(directory) {
+			return fmt.Errorf("nothing was reset, because no daemon has used %s; pass the daemon's --data-dir", w.dataDirectory)
+		}
 		data, _ := w.inspectState(w.dataDirectory) // An unreadable state can be reset.
 		if err := w.checkRecordedCopy(data, directory); err != nil && !options.IsDiskLost {
 			return err
@@ -33,6 +36,15 @@ func Reset(options Options) error {
 		}
 		return errors.Join(w.removeIfPresent(filepath.Join(w.mirrorDirectory, locationFileName)), w.removeMountRecords())
 	})
+}
+
+// isUnused reports whether the data directory is empty, and the runtime directory has no state of it.
+func (w *writer) isUnused(directory location) bool {
+	if names, err := w.fileSystem.ListDirectory(w.dataDirectory); err != nil || len(names) > 0 || w.location.Path == directory.Path {
+		return false
+	}
+	_, isOwnMirror, err := w.readMirror(directory)
+	return err == nil && !isOwnMirror
 }
 
 // AdoptState declares that the state was moved here deliberately and that no

@@ -27,6 +27,8 @@ type Config struct {
 	// ListenDuration is how long Init waits for a member of an existing cluster to
 	// contact a seed. Zero means DefaultListenDuration.
 	ListenDuration time.Duration
+	// Clock measures ListenDuration and the deadline of Init.
+	Clock *env.ActiveClock
 	// CheckFounding returns the reason why this host must neither propose nor vote, or nil.
 	CheckFounding func() error
 	// FindOverlaps returns this host's other uses of the block.

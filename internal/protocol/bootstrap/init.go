@@ -50,8 +50,9 @@ type InitResult struct {
 
 // initRun serves the concurrent calls of Init on this host.
 type initRun struct {
-	calls    []initCall
-	deadline time.Duration
+	calls []initCall
+	// deadline and listenEnd are times of Config.Clock.
+	deadline, listenEnd time.Duration
 	// acceptors maps this host and every seed to its endpoint. A quorum is all of them.
 	acceptors    map[hostid.Node]string
 	attemptCount int
@@ -75,7 +76,7 @@ func (f *Founder) Init(options InitOptions, done func(InitResult, error)) {
 		return
 	}
 	run := &initRun{
-		calls: []initCall{{options, done}}, deadline: f.environment.Now() + initTimeout,
+		calls: []initCall{{options, done}}, deadline: f.config.Clock.Now() + initTimeout,
 		acceptors: map[hostid.Node]string{f.self.Node: f.self.Endpoint},
 	}
 	f.run = run
@@ -105,7 +106,10 @@ func (f *Founder) handleSeedResults(run *initRun, seeds []messaging.SeedResult) 
 		f.finishInit(fmt.Errorf("init needs an answer from every --join seed; start or correct these and retry: %s", strings.Join(failures, "; ")))
 		return
 	}
-	f.task.Reschedule(cmp.Or(f.config.ListenDuration, DefaultListenDuration))
+	duration := cmp.Or(f.config.ListenDuration, DefaultListenDuration)
+	run.listenEnd = f.config.Clock.Now() + duration
+	f.config.Clock.MonitorStalls(duration)
+	f.task.Reschedule(duration)
 }
 
 func (f *Founder) startInitAttempt(run *initRun) {
@@ -181,12 +185,14 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 }
 
 func (f *Founder) handleInitTimeout() {
-	switch run, refusal := f.run, f.config.CheckFounding(); {
+	switch run, refusal, now := f.run, f.config.CheckFounding(), f.config.Clock.Now(); {
 	case refusal != nil:
 		f.finishInit(refusal)
 	case run.proposer != nil && run.value == nil && run.proposer.IsPrepared():
 		f.proposeFirstState(run)
-	case f.environment.Now() < run.deadline:
+	case run.attemptCount == 0 && now < run.listenEnd:
+		f.task.Reschedule(run.listenEnd - now)
+	case now < run.deadline:
 		f.startInitAttempt(run)
 	default:
 		f.finishInit(fmt.Errorf("not all of the seeds %s have voted within %s; check that they are reachable, and retry",

@@ -69,6 +69,21 @@ func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.I
 	return remaining
 }
 
+// omitUnimportedAddresses returns inspections without the addresses of the hosts for which FinishImport
+// waits. Such a host can claim an address only once a takeover has given it a running owner.
+func (r *Runner) omitUnimportedAddresses(survey *audit.Survey, inspections []audit.Inspection) []audit.Inspection {
+	if !r.node.Replica.IsImporting() {
+		return inspections
+	}
+	unimported, remaining := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), slices.Clone(inspections)
+	for index, inspection := range inspections {
+		if inspection.Host.ID != "" && slices.Contains(unimported, inspection.Host) {
+			remaining[index].Unprotected = nil
+		}
+	}
+	return remaining
+}
+
 // checkDestroyed refuses if a running container has an address of one of hosts. That
 // happens after a host has lost its state, and has rejoined under a new identity.
 func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]api.UncheckedHost, error)) {
@@ -98,7 +113,7 @@ func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]ap
 	// The wait for the declared hosts gives a successor, which no member table may list yet, the time to answer.
 	r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		unchecked := slices.DeleteFunc(listUnchecked(survey, inspections), func(host api.UncheckedHost) bool { return isDeclared(host.Host) })
-		err := r.checkInterfaces(r.omitRecordedAddresses(inspections), isAffected)
+		err := r.checkInterfaces(r.omitRecordedAddresses(r.omitUnimportedAddresses(survey, inspections)), isAffected)
 		if err == nil {
 			err = r.checkSuccessors(declared, survey)
 		}

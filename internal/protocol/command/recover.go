@@ -74,7 +74,7 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, done func([]api
 		if len(awaited) > 0 {
 			done(awaited, nil)
 		} else {
-			done(nil, r.checkInterfaces(inspections, isLocked))
+			done(nil, r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked))
 		}
 	})
 }

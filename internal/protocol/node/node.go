@@ -74,6 +74,8 @@ type Config struct {
 	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
 	SaveProgress func(verification.Progress)
 	SyncLog      changecount.SyncLog
+	// SyncOutput, if not nil, replaces SyncLog for the sync that a frame waits for.
+	SyncOutput changecount.SyncLog
 	// IsMachineBusy, if not nil, reports whether other processes need the processors.
 	IsMachineBusy func() bool
 	// UrgentLoop, if not nil, runs the timers that local requests wait for: those of the gate, refill and claims.
@@ -128,7 +130,8 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	}
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
-	n.Verifier = verification.New(environment, n.Overlay, n.Replica, n.handlePhaseChange)
+	clock := env.NewActiveClock(environment, n.awaitOutput)
+	n.Verifier = verification.New(environment, clock, n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, config.SyncLog, n.Membership.MarkStale)
@@ -137,7 +140,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[n.config.Site] != "" })
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
-		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
+		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration, Clock: clock,
 		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,
 	}, environment, n.Network, n.Replica)
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)

@@ -75,3 +75,12 @@ func (n *Node) handleFounded() {
 	n.Verifier.Confirm()
 	n.Membership.MarkSynchronized()
 }
+
+// awaitOutput calls done once the disk holds no frame back, or with the disk's error.
+func (n *Node) awaitOutput(done func(error)) {
+	syncLog := n.config.SyncOutput
+	if syncLog == nil {
+		syncLog = n.config.SyncLog
+	}
+	syncLog(n.environment.Log.Barrier(), done)
+}

@@ -60,7 +60,7 @@ func (v *Verifier) requestAnswers() {
 	hasQuorum := v.hasVoterQuorum()
 	for index := range v.witnesses {
 		known := &v.witnesses[index]
-		if (known.hasAnswered && (known.isConfirmed || hasQuorum)) || !v.isNeighbor(known.node) || !v.hasElapsed(known.nextRequestAt) {
+		if (known.hasAnswered && (known.isConfirmed || hasQuorum)) || !v.isNeighbor(known.node) || !v.isDue(known.nextRequestAt-v.environment.Now()) {
 			continue
 		}
 		known.nextRequestAt = v.environment.Now() + requestInterval

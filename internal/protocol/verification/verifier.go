@@ -89,6 +89,7 @@ type Overlay interface {
 // Verifier runs the verification of one process.
 type Verifier struct {
 	environment  *env.Environment
+	clock        *env.ActiveClock
 	overlay      Overlay
 	state        *replica.Replica
 	handleChange func()
@@ -98,8 +99,9 @@ type Verifier struct {
 	network      messaging.Network
 	counts       ChangeCounts
 
-	progress  Progress
-	startedAt time.Duration
+	progress Progress
+	// startedAt is a time of clock, and bootedAt a loop time.
+	startedAt, bootedAt time.Duration
 	// witnesses is in the order of the comparisons.
 	witnesses         []witness
 	hasMetRunningHost bool
@@ -115,8 +117,8 @@ type Verifier struct {
 
 // New returns a verifier that is idle until Start. It calls handleChange after
 // the result of Progress or SupersededReason has changed.
-func New(environment *env.Environment, overlay Overlay, state *replica.Replica, handleChange func()) *Verifier {
-	v := &Verifier{environment: environment, overlay: overlay, state: state, handleChange: handleChange}
+func New(environment *env.Environment, clock *env.ActiveClock, overlay Overlay, state *replica.Replica, handleChange func()) *Verifier {
+	v := &Verifier{environment: environment, clock: clock, overlay: overlay, state: state, handleChange: handleChange}
 	v.task = env.NewTask(environment, v.updatePhase)
 	return v
 }
@@ -124,13 +126,14 @@ func New(environment *env.Environment, overlay Overlay, state *replica.Replica, 
 // Start continues from progress. It must follow the subscription of every
 // component that detects stale state. seeds is the --join list.
 func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress) {
-	v.self, v.progress, v.startedAt = self, progress, v.environment.Now()
+	v.self, v.progress, v.startedAt, v.bootedAt = self, progress, v.clock.Now(), v.environment.Now()-progress.Uptime
 	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
 	v.announceBoot()
 	v.overlay.OnSuperseded(v.handleSuperseded)
 	if progress.Phase == Confirmed {
 		return
 	}
+	v.clock.MonitorStalls(PeerTimeout)
 	v.overlay.Subscribe(messaging.Observer{ReachabilityChanged: v.recordLink, Synchronized: v.recordWitness})
 	v.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil && v.progress.Phase != Confirmed {
@@ -250,9 +253,11 @@ func (v *Verifier) updatePhase() {
 	}
 }
 
-// hasElapsed schedules updatePhase for a deadline that is still ahead.
-func (v *Verifier) hasElapsed(deadline time.Duration) bool {
-	remaining := deadline - v.environment.Now()
+// hasElapsed is isDue for a time of clock.
+func (v *Verifier) hasElapsed(deadline time.Duration) bool { return v.isDue(deadline - v.clock.Now()) }
+
+// isDue schedules updatePhase after remaining, if that is positive.
+func (v *Verifier) isDue(remaining time.Duration) bool {
 	if remaining > 0 {
 		v.task.ScheduleWithin(remaining)
 	}

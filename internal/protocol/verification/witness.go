@@ -33,8 +33,9 @@ func (v *Verifier) recordWitness(peer messaging.Peer) {
 	}
 	if !slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node }) {
 		v.witnesses = append(v.witnesses, witness{
-			node: peer.Node, site: peer.Site, isConfirmed: v.overlay.IsNeighborConfirmed(peer.Node), comparedAt: v.environment.Now(), nextRequestAt: env.DistantPast,
+			node: peer.Node, site: peer.Site, isConfirmed: v.overlay.IsNeighborConfirmed(peer.Node), comparedAt: v.clock.Now(), nextRequestAt: env.DistantPast,
 		})
+		v.clock.MonitorStalls(2 * PeerTimeout)
 		v.probePreviousEndpoint()
 	}
 	v.updatePhase()
@@ -72,7 +73,7 @@ func (v *Verifier) hasNewestCount() bool {
 	}
 	adjacent := v.overlay.ListAdjacentNodes()
 	wasNeighbor := func(known witness) bool { return known.hasAnswered && slices.Contains(adjacent, known.node) }
-	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.hasElapsed(v.startedAt-v.progress.Uptime+RelayTimeout)
+	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.isDue(v.bootedAt+RelayTimeout-v.environment.Now())
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.

@@ -55,7 +55,8 @@ func newMockOverlay(t *testing.T, nodesBySite ...[]hostid.Node) *mockOverlay {
 		require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))
 		require.NoError(t, state.StoreEpoch(first, 1))
 	}
-	o.Verifier = New(&env.Environment{Loop: clock.NewLoop(&o.scheduler, 1, func() {}), Counters: env.Counters{}}, o, state, func() {})
+	loop := clock.NewLoop(&o.scheduler, 1, func() {})
+	o.Verifier = New(&env.Environment{Loop: loop, Counters: env.Counters{}}, env.NewActiveClock(loop, func(done func(error)) { done(nil) }), o, state, func() {})
 	return o
 }
 
