@@ -22,6 +22,7 @@ const (
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
 	CausePlanUndecided        Cause = "plan_undecided"
 	CauseInvalidPlanChange    Cause = "invalid_plan_change"
+	CauseUnknownSandboxes     Cause = "unknown_sandboxes"
 	CauseRecoveryUnfinished   Cause = "recovery_unfinished"
 	CauseUnknownHost          Cause = "unknown_host"
 	CauseLastHost             Cause = "last_host"

@@ -68,7 +68,7 @@ func (app *application) newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&run.inventoryProgram, "inventory-command", "", "`PROGRAM` that prints every existing machine of the cluster (required)")
-	command.Flags().BoolVar(&run.isForced, "force", false, "close the last site although a listed machine is silent")
+	command.Flags().BoolVar(&run.isForced, "force", false, "close the last site although a listed machine is silent, and ignore sandboxes without an allocation")
 	command.Flags().DurationVar(&run.timeout, "timeout", 2*time.Minute, "how long to wait for hosts")
 	return command
 }

@@ -96,6 +96,10 @@ func (i *instance) recordAbandonedAllocations() error {
 	allocations, _ := i.node.Allocator.ListAllocations()
 	added := make(map[string]abandonedAllocation, len(allocations))
 	for _, allocation := range allocations {
+		// A reboot has ended the container, and no request has been answered since.
+		if !i.hasServed && allocation.Boot != 0 && allocation.Boot != i.config.getBoot() {
+			continue
+		}
 		added[allocation.ID] = abandonedAllocation{i.node.Allocator.Plan().ToAddress(allocation.Offset), i.node.Peer().Node, i.hasClone}
 	}
 	return i.abandoned.addAllocations(added)

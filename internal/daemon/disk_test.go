@@ -170,6 +170,16 @@ func TestRestoredDiskImageTakesANewIdentityAndReportsConflicts(t *testing.T) {
 	t.Run("first start killed before it asks a peer", func(t *testing.T) { checkRestoredDiskImage(t, true) })
 }
 
+func TestImageOfAnEarlierBootThatNeverServedReportsNoConflict(t *testing.T) {
+	t.Parallel()
+	host, oldIdentity, _ := restoreStaleImage(t)
+	host.Config.Storage.Machine.BootID += "-next"
+	overview := host.Start().WaitUntil("a new identity", func(overview api.Overview) bool {
+		return overview.State == "serving" && overview.HostID != oldIdentity
+	})
+	require.Empty(t, overview.Conflicts)
+}
+
 // restoreStaleImage returns a stopped host on whose disk "moved" holds an address
 // that has since gone to a peer.
 func restoreStaleImage(t *testing.T) (host *daemontest.Host, oldIdentity string, moved netip.Addr) {

@@ -3,38 +3,18 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/allocator"
 )
 
 func (i *instance) scanForImport(api.Empty) (api.ImportScan, error) {
 	return awaitLoop(i, api.OperationTimeout, func(done func(api.ImportScan, error)) {
 		i.node.Allocator.AwaitScan(func() {
 			scan := i.node.Gate.LatestScan()
-			sandboxes, _ := i.listUnknownSandboxes()
+			sandboxes, _ := i.node.Gate.ListUnknownSandboxes()
 			done(api.ImportScan{Addresses: scan.Addresses, Sandboxes: sandboxes, IsComplete: scan.Restriction == ""}, scan.Err)
 		})
 	})
-}
-
-// listUnknownSandboxes returns the paths of the latest scan's sandboxes that no allocation records.
-// It also counts the allocations that they may hold: those without a namespace or an interface.
-func (i *instance) listUnknownSandboxes() (paths []string, unlocatedCount int) {
-	scan := i.node.Gate.LatestScan()
-	allocations, _ := i.node.Allocator.ListAllocations()
-	for _, sandbox := range scan.Sandboxes {
-		if !slices.ContainsFunc(allocations, func(allocation allocator.Allocation) bool { return allocation.Namespace.Matches(sandbox) }) {
-			paths = append(paths, sandbox.Path)
-		}
-	}
-	for _, allocation := range allocations {
-		if !allocation.Namespace.IsKnown() && scan.Configured[allocation.Offset] == nil {
-			unlocatedCount++
-		}
-	}
-	return paths, unlocatedCount
 }
 
 // claimConfigured returns once this host owns every address that its containers have.
@@ -46,7 +26,7 @@ func (i *instance) claimConfigured(acceptsSandboxes bool) error {
 	_, err := awaitLoop(i, api.OperationTimeout, func(done func(api.Empty, error)) {
 		i.node.Allocator.AwaitScan(func() {
 			err := i.node.Gate.LatestScan().Err
-			if paths, unlocatedCount := i.listUnknownSandboxes(); len(paths) > unlocatedCount && !acceptsSandboxes {
+			if paths, unlocatedCount := i.node.Gate.ListUnknownSandboxes(); len(paths) > unlocatedCount && !acceptsSandboxes {
 				err = fmt.Errorf("%d network namespaces are connected but show no address, as gVisor sandboxes do, and only %d imported addresses can be theirs: %q; "+
 					"add their addresses to the input, or stop them, or pass --force if they have no address of the cluster's block",
 					len(paths), unlocatedCount, paths[:min(len(paths), api.MaxMismatchCount)])

@@ -63,7 +63,7 @@ type instance struct {
 	// has left the cluster, and stale after staleReason is set.
 	verified, left, stale chan struct{}
 	staleReason           string
-	hasClone              bool
+	hasClone, hasServed   bool
 	inheritance           node.Inheritance
 	startLastAlive        sync.Once
 
@@ -147,10 +147,11 @@ func (i *instance) startNode(progress verification.Progress) error {
 		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
-		SaveProgress: i.saveProgress, SyncLog: i.syncLog, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
+		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
 			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
+			i.hasServed = i.node.Verifier.Progress().Phase.AllowsAllocation()
 			i.staleReason, i.inheritance = reason, i.node.BuildInheritance()
 			close(i.stale)
 		},

@@ -104,6 +104,12 @@ func (i *instance) syncLog(sequence uint64, done func(error)) {
 	i.runInBackground(func() { err = i.store.Sync(sequence) }, func() { done(err) })
 }
 
+// syncOutput implements node.Config.SyncOutput.
+func (i *instance) syncOutput(sequence uint64, done func(error)) {
+	var err error
+	i.runInBackground(func() { err = i.store.SyncPromise(sequence) }, func() { done(err) })
+}
+
 // saveProgress runs on the event loop.
 func (i *instance) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {

@@ -91,6 +91,20 @@ func TestArchivingIsPermanent(t *testing.T) {
 	host.openStore(Fresh)
 }
 
+func TestResetRefusesADirectoryThatNoDaemonHasUsed(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	options := host.options
+	options.DataDirectory = t.TempDir()
+	require.ErrorContains(t, Reset(options), "--data-dir")
+	require.FileExists(t, filepath.Join(options.RuntimeDirectory, mirrorDirectoryName, stateFileName))
+
+	require.NoError(t, os.RemoveAll(host.options.DataDirectory))
+	require.NoError(t, os.Mkdir(host.options.DataDirectory, 0o700))
+	require.NoError(t, Reset(host.options), "the mirror has the state of the emptied directory")
+	host.openStore(Fresh)
+}
+
 func TestResetKeepsOldFiles(t *testing.T) {
 	host := startHost(t)
 	killStore(host.store)

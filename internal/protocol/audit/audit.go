@@ -56,6 +56,8 @@ type Host struct {
 
 // KernelState is the result of Host.ReadKernel.
 type KernelState struct {
+	// UnknownSandboxCount counts the connected namespaces that show no address, and that no allocation explains.
+	UnknownSandboxCount int
 	// Configured holds every address that the scan has found.
 	Configured []netip.Addr
 	// Overlaps lists the host's other uses of the addresses that the change adds.

@@ -31,6 +31,8 @@ type Inspection struct {
 	// their owner, and those that it holds without owning them. Only a claim can protect such an address,
 	// and it may arrive after the owner has allocated it.
 	Unprotected []netip.Addr
+	// UnknownSandboxCount is that of KernelState.
+	UnknownSandboxCount int
 	// Allocated holds the offsets of the host's allocations.
 	Allocated *block.Set
 	Overlaps  overlap.Findings
@@ -60,7 +62,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 				kernel.ScanError = cmp.Or(kernel.ScanError, fmt.Sprintf("it uses at least %d addresses that it does not own", count))
 			}
 			byNode[from] = Inspection{
-				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction,
+				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
 				Unprotected: answer.Unprotected, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
 			}
 		},

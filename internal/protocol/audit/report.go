@@ -81,6 +81,8 @@ type report struct {
 	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
 	// Joiners accompanies Unprotected, except from those daemons.
 	Joiners []joiners.Joiner `cbor:"15,keyasint,omitempty"`
+	// UnknownSandboxCount accompanies a scan, except from those daemons.
+	UnknownSandboxCount int `cbor:"36,keyasint,omitempty"`
 	// Comparison answers Bounds, if the host has the snapshot.
 	Comparison *boundsComparison `cbor:"32,keyasint,omitempty"`
 
@@ -136,7 +138,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	self := a.host.DescribeSelf()
 	answer := &report{
 		PollID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
-		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion,
+		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion, UnknownSandboxCount: kernel.UnknownSandboxCount,
 	}
 	if request.needsScan() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0 || self.Kernel.Restriction != "") {
 		answer.Kernel = &self.Kernel

@@ -27,8 +27,6 @@ type Config struct {
 	// ListenDuration is how long Init waits for a member of an existing cluster to
 	// contact a seed. Zero means DefaultListenDuration.
 	ListenDuration time.Duration
-	// Clock measures ListenDuration and the deadline of Init.
-	Clock *env.ActiveClock
 	// CheckFounding returns the reason why this host must neither propose nor vote, or nil.
 	CheckFounding func() error
 	// FindOverlaps returns this host's other uses of the block.
@@ -39,6 +37,7 @@ type Config struct {
 
 // Founder is one host's proposer and acceptor for the first state.
 type Founder struct {
+	clock       *env.ActiveClock
 	config      Config
 	environment *env.Environment
 	network     messaging.Network
@@ -54,6 +53,8 @@ type Founder struct {
 // New returns a component that is idle until Start.
 func New(config Config, environment *env.Environment, network messaging.Network, state *replica.Replica) *Founder {
 	f := &Founder{config: config, environment: environment, network: network, replica: state}
+	// A member's contact is noticed without a sync, so only a pause stops the clock.
+	f.clock = env.NewActiveClock(environment, func(done func(error)) { done(nil) })
 	f.task = env.NewTask(environment.Loop, f.handleInitTimeout)
 	messaging.Register(network, messaging.KindInitPoll, f.handleInitPoll)
 	messaging.Register(network, messaging.KindInitAnswer, f.handleInitAnswer)

@@ -51,7 +51,7 @@ type InitResult struct {
 // initRun serves the concurrent calls of Init on this host.
 type initRun struct {
 	calls []initCall
-	// deadline and listenEnd are times of Config.Clock.
+	// deadline and listenEnd are times of Founder.clock.
 	deadline, listenEnd time.Duration
 	// acceptors maps this host and every seed to its endpoint. A quorum is all of them.
 	acceptors    map[hostid.Node]string
@@ -76,7 +76,7 @@ func (f *Founder) Init(options InitOptions, done func(InitResult, error)) {
 		return
 	}
 	run := &initRun{
-		calls: []initCall{{options, done}}, deadline: f.config.Clock.Now() + initTimeout,
+		calls: []initCall{{options, done}}, deadline: f.clock.Now() + initTimeout,
 		acceptors: map[hostid.Node]string{f.self.Node: f.self.Endpoint},
 	}
 	f.run = run
@@ -107,8 +107,8 @@ func (f *Founder) handleSeedResults(run *initRun, seeds []messaging.SeedResult) 
 		return
 	}
 	duration := cmp.Or(f.config.ListenDuration, DefaultListenDuration)
-	run.listenEnd = f.config.Clock.Now() + duration
-	f.config.Clock.MonitorStalls(duration)
+	run.listenEnd = f.clock.Now() + duration
+	f.clock.MonitorStalls(duration)
 	f.task.Reschedule(duration)
 }
 
@@ -185,7 +185,7 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 }
 
 func (f *Founder) handleInitTimeout() {
-	switch run, refusal, now := f.run, f.config.CheckFounding(), f.config.Clock.Now(); {
+	switch run, refusal, now := f.run, f.config.CheckFounding(), f.clock.Now(); {
 	case refusal != nil:
 		f.finishInit(refusal)
 	case run.proposer != nil && run.value == nil && run.proposer.IsPrepared():

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -31,7 +32,10 @@ func (r *Runner) TakeRecoveryStep(request api.RecoverRequest, done func(api.Reco
 		done(api.RecoverResult{}, err)
 		return
 	}
-	r.node.Recovery.TakeStep(recovery.Request{RecoverRequest: request, CheckRelease: r.checkRelease}, func(result api.RecoverResult, err error) {
+	checkRelease := func(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) {
+		r.checkRelease(required, request.IsForced, done)
+	}
+	r.node.Recovery.TakeStep(recovery.Request{RecoverRequest: request, CheckRelease: checkRelease}, func(result api.RecoverResult, err error) {
 		result.Plan = view.DescribePlan(r.node.Replica)
 		done(result, err)
 	})
@@ -52,7 +56,7 @@ func (r *Runner) checkRecovery() error {
 // checkRelease refuses if a running container has a locked address without an allocation. That
 // happens after a host of a closed domain has lost its state, and has rejoined under its old name.
 // It waits for each reachable host without a complete scan, and for each unreached host of required.
-func (r *Runner) checkRelease(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) {
+func (r *Runner) checkRelease(required map[hostid.Node]api.Host, isForced bool, done func([]api.RecoverWait, error)) {
 	state := r.node.Replica
 	isLocked := func(address netip.Addr) bool {
 		offset, isInside := state.Plan().ToOffset(address)
@@ -73,8 +77,37 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, done func([]api
 		}
 		if len(awaited) > 0 {
 			done(awaited, nil)
-		} else {
-			done(nil, r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked))
+			return
 		}
+		err := r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked)
+		if err == nil && !isForced {
+			err = r.checkSandboxes(inspections)
+		}
+		done(nil, err)
 	})
+}
+
+// checkSandboxes refuses if a host that has replaced a closed domain's member has a sandbox whose address no scan shows.
+func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
+	state, closedNodes := r.node.Replica, map[string][]hostid.Node{}
+	for _, newest := range state.ListPeerEpochs() {
+		for _, member := range newest.Members {
+			if name := strings.ToLower(member.Name); state.IsClosed(newest.Domain) {
+				closedNodes[name] = append(closedNodes[name], member.ID.Node)
+			}
+		}
+	}
+	var hosts []api.Host
+	for _, inspection := range inspections {
+		id, _ := hostid.Parse(inspection.Host.ID) // A host without an identity matches no node.
+		isPredecessor := func(node hostid.Node) bool { return node != id.Node }
+		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closedNodes[strings.ToLower(inspection.Host.Name)], isPredecessor) {
+			hosts = append(hosts, inspection.Host)
+		}
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
+		"and have connected network namespaces that show no address, as sandboxes do: %s", formatList("%q", hosts))
 }

@@ -130,8 +130,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	}
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
-	clock := env.NewActiveClock(environment, n.awaitOutput)
-	n.Verifier = verification.New(environment, clock, n.Overlay, n.Replica, n.handlePhaseChange)
+	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, config.SyncLog, n.Membership.MarkStale)
@@ -140,7 +139,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[n.config.Site] != "" })
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
-		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration, Clock: clock,
+		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,
 	}, environment, n.Network, n.Replica)
 	n.Planner = planning.New(environment, network, n.Replica, n.Membership.SchedulePlanRound)

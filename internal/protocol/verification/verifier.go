@@ -100,8 +100,8 @@ type Verifier struct {
 	counts       ChangeCounts
 
 	progress Progress
-	// startedAt is a time of clock, and bootedAt a loop time.
-	startedAt, bootedAt time.Duration
+	// startedAt is a time of clock, and loopStartedAt the same instant as a loop time.
+	startedAt, loopStartedAt time.Duration
 	// witnesses is in the order of the comparisons.
 	witnesses         []witness
 	hasMetRunningHost bool
@@ -126,7 +126,7 @@ func New(environment *env.Environment, clock *env.ActiveClock, overlay Overlay, 
 // Start continues from progress. It must follow the subscription of every
 // component that detects stale state. seeds is the --join list.
 func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress) {
-	v.self, v.progress, v.startedAt, v.bootedAt = self, progress, v.clock.Now(), v.environment.Now()-progress.Uptime
+	v.self, v.progress, v.startedAt, v.loopStartedAt = self, progress, v.clock.Now(), v.environment.Now()
 	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
 	v.announceBoot()
 	v.overlay.OnSuperseded(v.handleSuperseded)

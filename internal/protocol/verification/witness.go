@@ -73,7 +73,7 @@ func (v *Verifier) hasNewestCount() bool {
 	}
 	adjacent := v.overlay.ListAdjacentNodes()
 	wasNeighbor := func(known witness) bool { return known.hasAnswered && slices.Contains(adjacent, known.node) }
-	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.isDue(v.bootedAt+RelayTimeout-v.environment.Now())
+	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.isDue(v.loopStartedAt-v.progress.Uptime+RelayTimeout-v.environment.Now())
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.

@@ -66,7 +66,7 @@ var identityMutations = []Mutation{
 	removeTestedRule("stall-counts-as-silence", Test{"internal/protocol/verification", "TestConnectedImageThatStallsAtItsBootNeverServes"},
 		returnEarly("core/env/activeclock.go", "MonitorStalls(duration time.Duration)", "")),
 	removeTestedRule("pause-counts-as-listening", Test{"internal/protocol/verification", "TestPausedInitFoundsNoSecondCluster"},
-		Edit{"protocol/bootstrap/init.go", "f.config.Clock.MonitorStalls(duration)", ""}),
+		Edit{"protocol/bootstrap/init.go", "f.clock.MonitorStalls(duration)", ""}),
 	removeTestedRule("owner-ignores-silent-holder", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},
 		Edit{"protocol/claims/claims.go", "watchSilentHolders(c.host, c.sender)", ""}),
 	removeTestedRule("drain-ignores-holders", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},

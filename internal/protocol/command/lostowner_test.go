@@ -1,0 +1,40 @@
+package command_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/testing/simulator"
+)
+
+func TestFounderThatIsDestroyedDuringAnImportCanBeReclaimed(t *testing.T) {
+	cluster, hosts := newImportedCluster(t)
+	holder, offset := hosts[1], hosts[2].Node.Allocator.CopySpace().Ready.Minimum()
+	destroyedIDs := simulator.DestroyHosts(hosts[2])
+	holder.Kernel.Configured.Add(offset)
+	cluster.RunFor(30 * time.Second)
+	requireRefusal(t, hosts[0].Reclaim(true, destroyedIDs...).Wait().Err, advice.CauseAddressConfigured, holder.Config.Name)
+	holder.HasImported = false
+	require.NoError(t, hosts[0].Reclaim(true, destroyedIDs...).Wait().Err)
+	requireRefusal(t, finishImport(t, cluster, hosts[0]), advice.CauseImportIncomplete, holder.Config.Name)
+}
+
+func TestRecoveryRefusesBesideASandboxOfAHostThatHasLostItsState(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+		operator, sandboxes := sites[0][0], []allocator.Namespace{{Inode: 7}}
+		simulator.DestroyHosts(sites[1][1:]...)
+		successor := sites[1][0].Reinstall()
+		successor.Kernel.Sandboxes, operator.Kernel.Sandboxes = sandboxes, sandboxes
+		cluster.RunFor(time.Minute)
+		requireRefusal(t, operator.Recover().Wait().Err, advice.CauseUnknownSandboxes, successor.Config.Name)
+		if !isForced {
+			successor.Kernel.Sandboxes = nil
+		}
+		require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: isForced, Timeout: simulator.RecoverTimeout}).Wait().Err)
+	}
+}
