@@ -85,7 +85,7 @@ func (app *application) addOfflineAction(command *cobra.Command, action func(sto
 		if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
 			return fmt.Errorf("%s belongs to user ID %d; run this command as the daemon's user, and make that user the owner", options.DataDirectory, owner)
 		}
-		options.RuntimeDirectory = app.runtimeDirectory
+		options.RuntimeDirectory, options.IsDefaultDirectory = app.runtimeDirectory, !command.Flags().Changed("data-dir")
 		if err := action(options); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func Reset(options Options) error {
 		if err != nil {
 			return err
 		}
-		if !options.IsDiskLost && w.isUnused(directory) {
+		if options.IsDefaultDirectory && !options.IsDiskLost && w.isUnused(directory) {
 			return fmt.Errorf("nothing was reset, because no daemon has used %s; pass the daemon's --data-dir", w.dataDirectory)
 		}
 		data, _ := w.inspectState(w.dataDirectory) // An unreadable state can be reset.

@@ -94,6 +94,7 @@ func TestArchivingIsPermanent(t *testing.T) {
 func TestResetRefusesADirectoryThatNoDaemonHasUsed(t *testing.T) {
 	host := startHost(t)
 	killStore(host.store)
+	host.options.IsDefaultDirectory = true
 	options := host.options
 	options.DataDirectory = t.TempDir()
 	require.ErrorContains(t, Reset(options), "--data-dir")

@@ -49,6 +49,8 @@ type Options struct {
 	ArchiveName string
 	// IsDiskLost tells Reset that no boot will mount the recorded disk again.
 	IsDiskLost bool
+	// IsDefaultDirectory means that no setting has named DataDirectory, so Reset refuses it if no daemon has used it.
+	IsDefaultDirectory bool
 
 	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
 	// they copy the files thousands of times.
