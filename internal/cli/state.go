@@ -85,7 +85,8 @@ func (app *application) addOfflineAction(command *cobra.Command, action func(sto
 		if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() && owner != 0 {
 			return fmt.Errorf("%s belongs to user ID %d; run this command as the daemon's user, and make that user the owner", options.DataDirectory, owner)
 		}
-		options.RuntimeDirectory, options.IsDefaultDirectory = app.runtimeDirectory, !command.Flags().Changed("data-dir")
+		options.RuntimeDirectory = app.runtimeDirectory
+		options.IsDefaultDirectory = options.DataDirectory == command.Flag(dataDirectoryFlag).DefValue && !command.Flags().Changed(dataDirectoryFlag)
 		if err := action(options); err != nil {
 			return err
 		}

@@ -37,9 +37,9 @@ func (h *Host) hasInheritedFrom(predecessor *Host) bool {
 }
 
 // hasAnsweredRound reports whether a decided round has had an answer of h. That must
-// be a round of domain, or else one whose epoch every member has.
+// be a round of domain, or else one whose epoch every member has. A recovery of domain requires a release instead.
 func (h *Host) hasAnsweredRound(domain hostid.Domain) bool {
-	if h.Node == nil || h.IsDestroyed() || h.ID().IsZero() {
+	if h.Node == nil || h.IsDestroyed() || h.ID().IsZero() || h.Node.Replica.IsClosed(domain) {
 		return false
 	}
 	return !slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool {
