@@ -1,0 +1,65 @@
+package command_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// checkUnavailable returns an error if any running host has offset as a free address.
+func checkUnavailable(cluster *simulator.Cluster, offset block.Offset) error {
+	for _, host := range cluster.FilterHosts((*simulator.Host).IsServing) {
+		if host.Node.Allocator.CopySpace().Ready.Contains(offset) {
+			return fmt.Errorf("%s can allocate offset %d, which a container has", host, offset)
+		}
+	}
+	return nil
+}
+
+func TestInheritedAddressIsProtectedBeforeARoundHasListedIt(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	holder, offset := sites[0][1], sites[0][2].Node.Allocator.CopySpace().Ready.Minimum()
+	cluster.Isolate(holder)
+	holder.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, offset))
+}
+
+func TestTakeoverInAnotherSiteProtectsEveryInheritedAddress(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 4, 3)
+	holder, owner := sites[0][1], sites[1][2]
+	first := owner.Node.Allocator.CopySpace().Ready.Minimum()
+	destroyedIDs := simulator.DestroyHosts(owner)
+	holder.ExcludeFromLedger()
+	for index := range block.Offset(epoch.MaxUnownedCount + 1) {
+		holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: fmt.Sprint("web-", index), Offset: first + index})
+	}
+	sites[0][3].Crash() // The round that suspends this host lists the addresses.
+	cluster.RunFor(time.Minute)
+	cluster.Partition(sites[0], sites[1])
+	require.NoError(t, sites[1][0].Reclaim(true, destroyedIDs...).Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.NoError(t, checkUnavailable(cluster, first))
+	require.NoError(t, checkUnavailable(cluster, first+epoch.MaxUnownedCount-1))
+	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, first+epoch.MaxUnownedCount))
+}
+
+func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	offset := sites[1][0].AllocateNext().Wait().Result
+	simulator.DestroyHosts(sites[1][1:]...)
+	sites[1][0].Reinstall().Kernel.Hidden.Add(offset)
+	cluster.RunFor(time.Minute)
+	sites[0][0].Recover().Wait()
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "N360", checkUnavailable(cluster, offset))
+}
