@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/advice"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -40,4 +42,21 @@ func TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
 
 func TestPeerThatRestartsAfterInitForgetsAFormerNode(t *testing.T) {
 	require.NoError(t, reclaimHostRenamedBeforeInit(t, true))
+}
+
+func TestHostThatAnswersNoProbeIsNotItsOwnSuccessor(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	cluster.RunFor(5 * time.Second)
+	hosts[2].Config.Name = "renamed"
+	hosts[2].Reboot()
+	cluster.RunFor(10 * time.Second)
+	hosts[0].Init()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(hosts[0].Node.Joiners.ListJoiners()) > 0 }))
+	destroyedID := hosts[0].Node.Joiners.ListJoiners()[0].Predecessor
+	hosts[2].Destroy()
+	cluster.RunFor(20 * time.Second)
+	err := hosts[0].Reclaim(true, destroyedID).Wait().Err
+	knownbug.ExpectFailure(t, "N341", err)
+	requireRefusal(t, err, advice.CauseJoinerSilent, "a-2")
 }
