@@ -83,7 +83,9 @@ These are as strict, or their old form was wrong:
 - `checkNotSuperseded` exempts only a predecessor's record of an offset that it has passed on. The ledger still reports any second host that adopts it.
 - The tests of N102 and N247 went with the fixes that were undone. Each bug has an expected failure.
 
-One check stays weaker. The simulator withholds evidence against a predecessor until its successor has answered a round of that domain, and the campaign's operator releases inherited allocations that are still unreported after the heal. That is right, because those containers run, but the campaign therefore omits the first and third remaining cases of [N294](bug-n294-inherited-addresses-reissued.md).
+One check stays weaker. The simulator withholds evidence against a predecessor until its successor has answered a round that the owner's domain knows, and the campaign's operator releases inherited allocations that are still unreported after the heal. That is right, because those containers run, but the campaign therefore omits the remaining cases of [N294](bug-n294-inherited-addresses-reissued.md).
+
+None of 2,500 schedules had produced an inherited allocation at all. The fault `restore_provisional` now does, in 201 of 6,000, and gives evidence while the successor is cut off or in another domain. Seed 907 then stalled in the documented refusal of `recover`, so the operator still releases the inherited allocations of a closed domain.
 
 ## Review of the changes from 31cd8eb8 to d00ccc03
 

@@ -9,3 +9,5 @@
 **Test.** `TestHostThatJoinedDuringAnOutageNeedsNoOtherSiteAfterwards`, and the tester's script.
 
 **Cost.** Two rounds when the site returns. The second domain now loses its quorum together with its site. The domains still do not merge, so a transfer between them needs a majority of the donor's voters, where two hosts of one domain need only each other.
+
+**Expected to fail.** `TestHostsOfTwoDomainsOfOneSiteShareSpaceWithoutAQuorum`. A merge of domains was not attempted.

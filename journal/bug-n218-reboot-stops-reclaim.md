@@ -22,6 +22,10 @@ The first version sent only the ring. The model found a duplicate in 4,671,639 s
 
 **Cost.** While a gap is open, answers carry whole rings, and a joiner's first addresses need a quorum write. A new gap causes one more round. No format changed.
 
+## A voter that dies after the reboot
+
+The proof below needs D to be silent from V's boot on. But a reboot that no peer had noticed caused a round only after 8 s, and a death in that time left a gap too. V now requests the round at its confirmation, with an optional field of a notice. Only a voter that has not rebooted complies, so restored voters that confirm each other still wait. The window is now the two rounds that record the boot. Test: `TestSiteReclaimsAVoterThatIsDestroyedSoonAfterAnotherHasRebooted`.
+
 ## Why the destroyed voter must wait
 
 Let V, D and W be the voters. Any number of other hosts and sites may be connected to W.

@@ -18,6 +18,6 @@
 
 In the last case, `reclaim` still refuses if the holder answers.
 
-**Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations.
+**Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations. `TestInheritedAddressIsProtectedBeforeARoundHasListedIt` and the end of `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` are the expected failures.
 
 **Cost.** One optional field in an answer, and an extension key of up to 20 kB that is absent from a cluster without such addresses. A holder requests one more round once it owns them. Below cluster version 4, a coordinator of an earlier release ignores the list, so `reclaim` refuses as before.

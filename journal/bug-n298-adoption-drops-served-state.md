@@ -6,7 +6,7 @@
 
 **Cause.** Only a state in the same directory was checked for allocations and votes. A mirror of another state was deleted.
 
-**Fix.** Every adoption applies that check to the mirror too, and then sets it aside. A start at the new path despite the refusal sets both states aside, as after any change of `data-dir`. After a further reboot no trace of the other directory remains, and its identity keeps its addresses until it is reclaimed.
+**Fix.** Every adoption applies that check to the mirror too, and then sets it aside. A start at the new path despite the refusal sets both states aside, as after any change of `data-dir`. After a further reboot no trace of the other directory remains, and its identity keeps its addresses until it is reclaimed. An adoption is then a false declaration that this is the newest state, which is K12.
 
 **Test.** `TestAdoptStateChecksTheStateThatHasServedAtAnotherPath`, and the mutation `adoption-drops-served-state`.
 

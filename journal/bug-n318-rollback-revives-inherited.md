@@ -10,6 +10,8 @@
 
 **Test.** `TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade`.
 
-**Cost.** An allocation that the log lacked at the rollback, as one of an added block can, is not recovered by the next upgrade. The earlier release does not have it either. Its `reset` also leaves the file, so an upgrade before the next admission applies it.
+**Cost.** An allocation that the log lacked at the rollback, as one of an added block can, is not recovered by the next upgrade. The earlier release does not have it either. It logs nothing for a release of that ID, so the next upgrade finds the same files whether the container runs or has been released. The scan still gates the address of one that runs.
 
-**Expected to fail.** `TestInheritedAllocationOfAnAddedBlockSurvivesARollback` and `TestResetDuringARollbackDiscardsInheritedAllocations`.
+The earlier release's `reset` also leaves the file. So the file has the number of the latest reset's archive, and a start that finds a later one deletes it: `TestResetDuringARollbackDiscardsInheritedAllocations`.
+
+**Expected to fail.** `TestInheritedAllocationOfAnAddedBlockSurvivesARollback`.

@@ -8,8 +8,8 @@
 
 **Fix.** A link replaces any earlier peer with the same name, endpoint and machine ID. An entry whose link predates the domain's first round is probed at once.
 
-**Test.** `TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor`.
+Probes are sent at every cluster version, because the earlier releases ignore an unknown kind of message.
 
-**Cost.** One probe per such entry. Below cluster version 4, a peer that has had a link only to the former node keeps the entry, and the reclaim needs `--skip-silent`.
+**Test.** `TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor` and `TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim`.
 
-**Expected to fail.** `TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim`.
+**Cost.** One probe per such entry. A member that runs an earlier release answers none, which is the remainder of [N341](bug-n341-renamed-before-init.md).

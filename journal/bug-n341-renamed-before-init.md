@@ -6,8 +6,10 @@
 
 **Cause.** A link replaces a former node only if their names are equal too, so peers keep an entry for it. They probed the host once per epoch to end that entry. The first probe can arrive before the host has joined the cluster, and is then dropped.
 
-**Fix.** Narrowed. In a domain's first epoch, an unanswered probe is repeated after 2 s. The tester's script then passed 12 of 12 runs. The entry still stays until the next round if that probe is lost too, or the peer restarts before it. A probe at every start was not attempted.
+**Fix.** A host also probes at each start. In a domain's first epoch it repeats an unanswered probe, after 0.25 s at first and 16 s at most. A first fix repeated it only once, which a lost probe or a restart defeated.
 
-**Test.** `TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor`. `TestPeerThatRestartsAfterInitForgetsAFormerNode` is an expected failure.
+**What remains, and why.** The host dies before it has answered any probe. The peer then has the same inputs as if it had been cut off during `init`, and its link had been to a real successor ([N219](bug-n219-joining-successor.md)).
 
-**Cost.** One more probe for each unanswered one in a first epoch.
+**Test.** `TestHostThatWasRenamedBeforeInitIsNotItsOwnSuccessor` and `TestPeerThatRestartsAfterInitForgetsAFormerNode`. `TestHostThatAnswersNoProbeIsNotItsOwnSuccessor` is the expected failure.
+
+**Cost.** One probe every 16 s for an entry whose active member does not answer in a first epoch.
