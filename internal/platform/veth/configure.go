@@ -203,6 +203,8 @@ func (p *Pair) EnsureHostSource(fallback netip.Addr) error {
 	if p.host.Send(rtnetlink.Request{Kind: unix.RTM_GETADDR, Payload: request.Payload}) == nil {
 		return nil
 	}
+	// This fails if the loopback interface is down or lacks IPv6.
+	_ = p.host.Send(newLocalRouteRequest(loopbackIndex, fallback))
 	request.Flags, request.Payload = unix.NLM_F_CREATE|unix.NLM_F_REPLACE, rtnetlink.Attributes(request.Payload).Add(unix.IFA_CACHEINFO, newPayload([4]byte{}, infiniteLifetime, 0, 0))
 	if err := p.host.Send(request); !errors.Is(err, unix.EACCES) {
 		return err

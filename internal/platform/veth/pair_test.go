@@ -135,6 +135,7 @@ func TestHostSourceIsADeprecatedLoopbackAddress(t *testing.T) {
 	for range 2 {
 		require.NoError(t, f.EnsureHostSource(testAddresses[1]))
 		require.Regexp(t, "2001:db8::9/128 [a-z ]*deprecated[a-z ]* valid_lft forever", f.runOnHost("ip address show lo"))
+		require.Regexp(t, "local 2001:db8::9 .*expires", f.runOnHost("ip -6 route show table local"), "a busy kernel adds its own local route late")
 	}
 }
 

@@ -78,10 +78,10 @@ func (a *agent) loadFallbackVariables() []string {
 // serveFallback returns after duration, or once hasOutdatedNode is true. Meanwhile it runs a.fallback if no daemon has
 // answered for fallbackDelay, and no other process has or requests the lock.
 //
-// A deleted pod that provides the fallback ignores duration, since its next attempt would interrupt its successor.
+// A deleted pod that was never ready ignores duration, since its next attempt would interrupt its successor.
 func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 	answerTime, end := time.Now(), time.Now().Add(duration)
-	isFallbackOnly := func() bool { return !a.hasBeenReady && a.isTerminating.Load() && a.providesFallback.Load() }
+	isFallbackOnly := func() bool { return !a.hasBeenReady && a.isTerminating.Load() }
 	for (time.Now().Before(end) || isFallbackOnly()) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode() {
 		status, err := a.getStatus(ctx)
 		if err == nil {

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -122,6 +124,23 @@ func TestDeletedPodRunsTheFallbackUntilItsSuccessorIsReady(t *testing.T) {
 	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
 	setSuccessor("True")
 	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
+}
+
+func TestDeletedPodDoesNotRetryItsUpgradeAfterALeave(t *testing.T) {
+	t.Parallel()
+	local := newAgent(t, newFakeAPIServer())
+	local.options.runtimeDirectory = t.TempDir()
+	lock, err := openDaemonLock(local.options.runtimeDirectory)
+	require.NoError(t, err)
+	defer lock.Close()
+	local.lock, local.client, local.directories = lock, client.New(local.options.runtimeDirectory), &nodeDirectories{}
+	local.isTerminating.Store(true)
+	local.providesFallback.Store(true)
+	local.withdrawDepartedNode()
+	ctx, cancel := context.WithTimeout(t.Context(), checkInterval)
+	defer cancel()
+	local.serveFallback(ctx, 0)
+	require.Error(t, ctx.Err(), "the pod's next attempt became due")
 }
 
 func TestDaemonStartsOnceAMalformedSecretIsCorrected(t *testing.T) {
