@@ -18,4 +18,6 @@ A model acting as a tester found it. A client kept sending to a published port a
 
 **What remains.** An allocation without a namespace keeps its flows on a daemon that neither scans all namespaces, routes nor masquerades. Deleting them was tried. Such daemons share one table, so a release by one deleted the flow of another's running container, as `TestReleaseWithoutANamespaceKeepsTheFlowsOfAnotherDaemon` shows. A flow has no field that names its daemon. The expected failure is `TestFlowsInASharedTableEndAfterAReleaseWithoutANamespace`.
 
+**Failed attempt.** Each daemon held a shared lock on its network namespace, and deleted those flows while no other held one. That ended the expected failure, and kept the flows of a second daemon. But while the second daemon was stopped, the flow of its running container was deleted. An older release or another allocator takes no lock at all, so the change was dropped.
+
 **Restarts.** The pending deletions were only in memory, so a crash lost one if the address had just been reused or moved. Each now has a file in the runtime directory, which lasts as long as the conntrack table, and is written before the address passes the gate. A daemon that stops deletes all pending flows, so that no file outlasts a rollback and later resets a running container's connections. Tests: `TestFlowsEndAfterARestartThatFollowsTheMove` and `TestFlowOwnersOutlastACrashUntilTheirRemoval`. It costs one small file per recent release, and up to 1 s at a stop that follows one. After a long downtime, the late deletion also resets translated connections from this host to the address's new holder, once.
