@@ -109,3 +109,15 @@ func TestAddressOfAGuestWhoseTapHasNeverBeenUpStaysGated(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N310", violation)
 }
+
+func TestAnswerOfABusyGuestDoesNotPassItsOtherAddress(t *testing.T) {
+	var tap guestTap
+	gated := block.NewSet(block.NewSpan(5, 6))
+	tap.answered.Or(&gated.Bitmap)
+	guest := netns.Guest{Addresses: []netip.Addr{netip.MustParseAddr("10.32.0.6")}, IsReading: true}
+	tap.recordSilence(guest, gated)
+	require.False(t, tap.answered.IsEmpty())
+	guest.IsCurrent = true
+	tap.recordSilence(guest, gated)
+	require.True(t, tap.answered.IsEmpty())
+}

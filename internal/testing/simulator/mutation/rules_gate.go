@@ -41,8 +41,17 @@ var gateMutations = []Mutation{
 	removeScanRule("scan-ignores-relayed-links", "relayed.go", "return !e.isUnprivileged &&", "return false &&"),
 	removeTestedRule("release-overtakes-holder-search", Test{"internal/core/allocator", "TestPendingSearch"},
 		Edit{"core/allocator/scan.go", "ticket.IsSearchPending &&", "false &&"}),
+	removeGuestRule("guest-answer-is-ignored", "markConfigured(&tap.answered,", "markConfigured(&block.Set{},"),
+	removeGuestRule("paused-guest-is-ignored", "markConfigured(tap.candidates,", "markConfigured(&block.Set{},"),
+	removeGuestRule("busy-guest-loses-address", "if guest.IsCurrent && (isLong", "if (isLong"),
+	removeGuestRule("stalled-guest-loses-address", "(isLong || len(guest.Addresses) > 0)", "(isLong || true)"),
+	removeGuestRule("resumed-guest-keeps-candidates", " || guest.ReadCount != tap.latest.ReadCount", ""),
 	removeScanRule("scan-lists-mounts-late", "mounts.go", "ids := t.listedIDs", "ids := t.listMountIDs()"),
 	removeScanRule("scan-ignores-lost-events", "events.go", "isComplete = false\n", ""),
+}
+
+func removeGuestRule(name, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/daemon", "TestAddressThatAGuest|TestAnswerOfABusyGuest|TestGuestThat|TestTapThat"}, Edit{"daemon/guests.go", oldText, newText})
 }
 
 func removeScanRule(name, file, oldText, newText string) Mutation {
