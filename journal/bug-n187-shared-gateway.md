@@ -16,14 +16,16 @@ A successor that lacked the address could still allocate it. So a host now reser
 
 That reservation is static since [N270](bug-n270-moved-host-address-reserved.md), so a request could still name the address. From cluster version 4 it has a mark that refuses such a request. A host also repeats its claim as soon as the ring shows a new owner, and not at its next scan up to 75 s later.
 
+A host remembers that answer until the reservation has the mark. So it sets the mark as soon as the version is raised, and repeats a failed request even after the owner is lost. Setting the mark without any such answer was tried, and caused [N315](bug-n315-virtual-ip-marked-as-shared.md). Inside a wider static reservation, the marked one is nested, and outlasts the wider one.
+
 ## Tests
 
-`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`, `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed`, `TestSharedGatewayIsReservedUntilNoInterfaceHasIt`, `TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed`, `TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner`, and the mutation `request-gets-shared-gateway`. `TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation` is expected to fail.
+`TestHostAddressStaysSharedWhileItsOwnerIsSilent`, `TestHostAddressThatIsAddedAfterAnImportIsNotPresumedShared`, `TestSharedGatewayStaysUnusedAfterItsOwnerIsReclaimed`, `TestSharedGatewayIsReservedUntilNoInterfaceHasIt`, `TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed`, `TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner`, `TestRequestForASharedGatewayIsRefusedJustAfterTheRaise`, `TestRequestForASharedGatewayIsRefusedInsideAStaticReservation`, and the mutations `request-gets-shared-gateway`, `raise-does-not-mark-gateway` and `static-reservation-hides-gateway`. One in seven schedules of the campaign has a shared gateway. `TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation` is expected to fail.
 
 ## Cost
 
-The end of a migration needs `unreserve` for a shared gateway, which [checks the interfaces](bug-n319-unreserve-frees-shared-gateway.md) from cluster version 4. No container can request the address before that, except below cluster version 4 or inside a wider static reservation.
+The end of a migration needs `unreserve` for a shared gateway, which [checks the interfaces](bug-n319-unreserve-frees-shared-gateway.md). No container can request the address before that, except below cluster version 4. The plan and a plan change each have one more field.
 
 The reservation needs one answer of the owner after the import or the upgrade, normally within 75 s, and the deciding site's quorum. If the owner is lost before that, a successor can allocate the address until the claim of a host that has it arrives. Without that answer, a shared gateway looks like an address that a container of the silent host has too, and a reservation would hide that duplicate from `check`. The count of gated addresses omits those of other owners.
 
-After the raise to version 4, the mark needs one more answer of the owner. A model that acted as a tester released the gateway before that, and a request got it (`TestRequestForASharedGatewayIsRefusedJustAfterTheRaise` is expected to fail). Setting the mark without that answer was tried, and caused [N315](bug-n315-virtual-ip-marked-as-shared.md). A claim at the raise would shorten the interval, and was not tried.
+After the raise to version 4, the mark needs one round of the deciding site. A gateway that was released before its hosts last restarted gets none.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestVirtualIPThatTwoHostsHadCanBeRequestedAfterwards`, and the tester's script.
 
-**Cost.** A gateway that was released below cluster version 4 never gets the mark.
+**Cost.** A gateway that was released below cluster version 4 gets the mark only from a daemon that has run since before the release.

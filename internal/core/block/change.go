@@ -25,6 +25,8 @@ type Change struct {
 	Unreserved netip.Prefix `cbor:"4,keyasint,omitzero"`
 	// IsUnrouted is the Entry.IsUnrouted of AddedBlock.
 	IsUnrouted bool `cbor:"5,keyasint,omitempty"`
+	// IsNested lets Unreserved name one of Plan.NestedOffsets. Otherwise a part of a reservation is an error.
+	IsNested bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Apply returns a copy of p with change, under the same Revision, or p itself if
@@ -33,7 +35,9 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 	next := *p
 	var hasChanged bool
 	var err error
-	switch {
+	switch nestedOffset, isNested := p.findNestedChange(change); {
+	case isNested:
+		hasChanged, err = next.setNested(nestedOffset, change.Reserved != nil)
 	case change.AddedBlock != nil:
 		hasChanged, err = next.addBlock(*change.AddedBlock, change.IsUnrouted)
 	case change.IPv6Prefix.IsValid():
@@ -48,6 +52,7 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 	if !hasChanged || err != nil {
 		return p, err
 	}
+	next.normalizeNested()
 	return &next, nil
 }
 
@@ -105,16 +110,21 @@ func (p *Plan) findReservation(prefix netip.Prefix) (index int, isFound bool, er
 	if _, isInside := p.ToSpan(prefix); !isInside {
 		return 0, false, fmt.Errorf("cidr %s is not inside one of the cluster's IPv4 blocks; its prefixes are %s", prefix, p.FormatPrefixes())
 	}
-	index, isFound = slices.BinarySearchFunc(p.Reservations, prefix, func(existing Reservation, prefix netip.Prefix) int {
+	index, isFound = p.searchReservations(prefix)
+	if isFound && p.Reservations[index].Prefix != prefix {
+		return 0, false, fmt.Errorf("cidr %s overlaps the reservation %s", prefix, p.Reservations[index].Prefix)
+	}
+	return index, isFound, nil
+}
+
+// searchReservations is findReservation for any reservation that overlaps prefix.
+func (p *Plan) searchReservations(prefix netip.Prefix) (index int, isFound bool) {
+	return slices.BinarySearchFunc(p.Reservations, prefix, func(existing Reservation, prefix netip.Prefix) int {
 		if existing.Prefix.Overlaps(prefix) {
 			return 0
 		}
 		return existing.Prefix.Addr().Compare(prefix.Addr())
 	})
-	if isFound && p.Reservations[index].Prefix != prefix {
-		return 0, false, fmt.Errorf("cidr %s overlaps the reservation %s", prefix, p.Reservations[index].Prefix)
-	}
-	return index, isFound, nil
 }
 
 func (p *Plan) addReservation(added Reservation) (hasChanged bool, err error) {
@@ -126,8 +136,8 @@ func (p *Plan) addReservation(added Reservation) (hasChanged bool, err error) {
 	case isFound:
 		p.Reservations = slices.Clone(p.Reservations)
 		p.Reservations[index] = added
-	case len(p.Reservations) == MaxReservationCount:
-		return false, fmt.Errorf("the cluster has the maximum of %d reservations", MaxReservationCount)
+	case p.hasMaxReservations():
+		return false, errMaxReservations
 	default:
 		p.Reservations = slices.Insert(slices.Clip(p.Reservations), index, added)
 	}
@@ -136,7 +146,9 @@ func (p *Plan) addReservation(added Reservation) (hasChanged bool, err error) {
 
 func (p *Plan) removeReservation(prefix netip.Prefix) (hasChanged bool, err error) {
 	index, isFound, err := p.findReservation(prefix)
-	if isFound {
+	if err != nil && p.containsOnlyShared(prefix) {
+		return false, nil
+	} else if isFound {
 		p.Reservations = slices.Delete(slices.Clone(p.Reservations), index, index+1)
 	}
 	return isFound, err
@@ -163,6 +175,9 @@ func (p *Plan) Validate() error {
 	}
 	if err == nil && !slices.EqualFunc(p.Entries, rebuilt.Entries, Entry.isEqual) {
 		err = errors.New("the blocks do not take consecutive offsets")
+	}
+	if err == nil {
+		err = p.validateNested()
 	}
 	if err != nil {
 		return fmt.Errorf("revision %d of the address plan: %w", p.Revision, err)

@@ -26,6 +26,8 @@ type Plan struct {
 	Reservations []Reservation `cbor:"5,keyasint,omitempty"`
 	// RequestTokens identifies the requests that had begun before this revision was proposed.
 	RequestTokens []uint64 `cbor:"6,keyasint,omitempty"`
+	// NestedOffsets is sorted. Each has a reservation with IsShared inside a wider static one of Reservations.
+	NestedOffsets []Offset `cbor:"7,keyasint,omitempty"`
 }
 
 // Entry is one row of the table. The methods of Block take offsets relative to Base.
@@ -160,8 +162,11 @@ func (p *Plan) IsReserved(offset Offset) bool {
 	})
 }
 
-// LookupReservation returns the reservation that contains offset.
+// LookupReservation returns the narrowest reservation that contains offset.
 func (p *Plan) LookupReservation(offset Offset) (_ Reservation, isFound bool) {
+	if _, isNested := slices.BinarySearch(p.NestedOffsets, offset); isNested {
+		return p.createSharedReservation(offset), true
+	}
 	address := p.ToAddress(offset)
 	for _, reservation := range p.Reservations {
 		if reservation.Prefix.Contains(address) {

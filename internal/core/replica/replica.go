@@ -101,6 +101,11 @@ func (r *Replica) Ring() *ring.Ring { return r.ring }
 // Flags returns the cluster flags.
 func (r *Replica) Flags() Flags { return r.flags }
 
+// HasImported reports whether the cluster has finished an import.
+func (r *Replica) HasImported() bool {
+	return r.genesis != nil && r.genesis.NeedsImport && !r.IsImporting()
+}
+
 // IsImporting reports whether the cluster still waits for ImportComplete.
 func (r *Replica) IsImporting() bool {
 	return r.genesis != nil && r.genesis.NeedsImport && r.flags&ImportComplete == 0

@@ -33,6 +33,8 @@ type Inspection struct {
 	Unprotected []netip.Addr
 	// UnknownSandboxCount is that of KernelState.
 	UnknownSandboxCount int
+	// Unimported lists, during an import, the addresses of the host's own interfaces that it has not allocated.
+	Unimported []netip.Addr
 	// Allocated holds the offsets of the host's allocations.
 	Allocated *block.Set
 	Overlaps  overlap.Findings
@@ -63,7 +65,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
-				Unprotected: answer.Unprotected, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
+				Unprotected: answer.Unprotected, Unimported: answer.Unimported, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
 			}
 		},
 		done: func(unanswered hostSet) {
@@ -76,7 +78,8 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 }
 
 // FindUnreservedSharedOffset returns the offset of the reservation with IsShared that change ends or opens to requests, if any.
-func FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Offset, bool) {
+// After an import, any static reservation of one address may be one from below replica.FeatureSharedReservations.
+func (a *Auditor) FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Offset, bool) {
 	prefix := change.Unreserved
 	if change.Reserved != nil && change.Reserved.IsStatic {
 		prefix = change.Reserved.Prefix
@@ -86,7 +89,24 @@ func FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Of
 		return 0, false
 	}
 	reservation, _ := plan.LookupReservation(offset)
-	return offset, reservation.IsShared
+	mayBeShared := change.Unreserved.IsSingleIP() && reservation.IsStatic && a.state.HasImported()
+	return offset, reservation.Prefix == prefix && (reservation.IsShared || mayBeShared)
+}
+
+// listUnimported returns the local Inspection.Unimported. The gate has the other addresses that lack an allocation.
+func (a *Auditor) listUnimported(configured []netip.Addr) (unimported []netip.Addr) {
+	if !a.state.IsImporting() {
+		return nil
+	}
+	for _, address := range configured {
+		if offset, isUsable := a.state.Plan().ToUsableOffset(address); isUsable && address.Is4() && len(unimported) < MaxSuspectCount {
+			_, isGated := a.local.LookupGated(offset)
+			if _, isHeld := a.local.LookupOffset(offset); !isHeld && !isGated {
+				unimported = append(unimported, address)
+			}
+		}
+	}
+	return unimported
 }
 
 // listUnprotected returns the local Inspection.Unprotected.
@@ -94,7 +114,7 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 	plan := a.state.Plan()
 	next, _ := plan.Apply(change) // After an error it is plan.
 	// configured omits a shared address, which its owner can allocate once its reservation has ended.
-	if offset, isShared := FindUnreservedSharedOffset(plan, change); isShared && a.local.CountOwned(block.NewSpan(offset, offset+1)) == 0 {
+	if offset, isShared := a.FindUnreservedSharedOffset(plan, change); isShared && a.local.CountOwned(block.NewSpan(offset, offset+1)) == 0 {
 		if entry, isGated := a.local.LookupGated(offset); isGated && entry.IsConfigured {
 			unprotected = append(unprotected, plan.ToAddress(offset))
 		}

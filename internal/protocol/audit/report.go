@@ -73,6 +73,8 @@ type report struct {
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 	// Unprotected holds the first maxUnprotectedCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
+	// Unimported accompanies Unprotected, except from a daemon up to commit a80d4a5.
+	Unimported []netip.Addr `cbor:"37,keyasint,omitempty"`
 	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
@@ -148,6 +150,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
+		answer.Unimported = a.listUnimported(kernel.Configured)
 		answer.Overlaps, answer.LacksIPv6, answer.Joiners = kernel.Overlaps, kernel.LacksIPv6, a.host.ListJoiners()
 	}
 	space := a.local.CopySpace()

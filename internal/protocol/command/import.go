@@ -2,9 +2,11 @@ package command
 
 import (
 	"cmp"
+	"fmt"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 )
@@ -22,7 +24,7 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 		return
 	}
 	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
-		if err := cmp.Or(r.checkRecoveryFinished(), request.CheckCanceled()); err != nil {
+		if err := r.checkRecoveryFinished(); err != nil {
 			done(api.Empty{}, err)
 			return
 		}
@@ -35,7 +37,37 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
 				"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals)))
 		default:
-			setComplete()
+			r.Auditor.InspectFleet(block.Change{}, func(_ *audit.Survey, inspections []audit.Inspection) {
+				if err := cmp.Or(r.checkHostAddressesImported(inspections), request.CheckCanceled()); err != nil {
+					done(api.Empty{}, err)
+				} else {
+					setComplete()
+				}
+			})
 		}
 	})
+}
+
+// checkHostAddressesImported refuses if no host has allocated an address of a host's own interface.
+// An import skips a gateway that another host has imported, and that host may have gone since.
+func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) error {
+	var allocated block.Set
+	for _, inspection := range inspections {
+		if inspection.Allocated != nil {
+			allocated.Or(&inspection.Allocated.Bitmap)
+		}
+	}
+	var missing []string
+	for _, inspection := range inspections {
+		for _, address := range inspection.Unimported {
+			if offset, isUsable := r.node.Replica.Plan().ToUsableOffset(address); isUsable && !allocated.Contains(offset) {
+				missing = append(missing, fmt.Sprintf("%s on host %q", address, inspection.Host))
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete, because no host has reported an allocation for these addresses of hosts' interfaces: %s; "+
+		"repeat the import on each of those hosts", formatList("%s", missing))
 }

@@ -87,6 +87,7 @@ func (r PlanRequest) getPlannerOptions() planning.Options {
 
 func (c *planChange) startChange() {
 	plan := c.node.Replica.Plan()
+	c.Change.IsNested = plan.HasNestedReservation(c.Change.Unreserved)
 	next, err := c.node.Planner.ApplyChange(c.Change)
 	if err == nil {
 		err = c.Auditor.CheckReady()
@@ -112,7 +113,7 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
 	}
-	sharedOffset, freesShared := audit.FindUnreservedSharedOffset(plan, c.Change)
+	sharedOffset, freesShared := c.Auditor.FindUnreservedSharedOffset(plan, c.Change)
 	isAffected := func(address netip.Addr) bool {
 		offset, wasUsable := plan.ToUsableOffset(address)
 		return !wasUsable || (freesShared && offset == sharedOffset)
@@ -140,7 +141,7 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 // checkSilentHosts refuses a change that makes addresses usable, because any of silent may have one of them.
 func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error {
 	next, _ := plan.Apply(c.Change) // startChange has validated the change.
-	_, freesShared := audit.FindUnreservedSharedOffset(plan, c.Change)
+	_, freesShared := c.Auditor.FindUnreservedSharedOffset(plan, c.Change)
 	if !freesShared && overlap.ComputeAddition(plan, next).IsEmpty() {
 		return nil
 	}

@@ -1,15 +1,12 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"net/netip"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -29,6 +26,7 @@ func (n *Node) startGate() {
 		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
 	})
 	n.followSharedOwners()
+	n.sharedReserver.startReserver(n)
 	n.Gate.Start()
 }
 
@@ -43,32 +41,6 @@ func (n *Node) followSharedOwners() {
 	n.Replica.Subscribe(func(change replica.Change) {
 		if len(change.Changed) > 0 {
 			n.Gate.RepeatSharedClaims(func(offset block.Offset) bool { return offset < n.Replica.Plan().Size() && hasNewOwner(offset) })
-		}
-	})
-}
-
-// reserveIfShared follows the claim of offset. The allocation that protects an address of several hosts ends
-// with its owner, whose successor may lack the address. The gate repeats the claim.
-// The reservation is static, and so keeps the route, because the address may be a virtual IP that has moved here.
-func (n *Node) reserveIfShared(offset block.Offset, claimErr error) {
-	if holder := new(allocator.RemoteHolderError); !errors.As(claimErr, &holder) || !holder.IsHostInterface() || !n.Gate.ListSharedOffsets().Contains(offset) {
-		return
-	}
-	address := n.Replica.Plan().ToAddress(offset)
-	reservation := block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true, IsShared: n.Replica.Supports(replica.FeatureSharedReservations)}
-	if existing, isFound := n.Replica.Plan().LookupReservation(offset); isFound && (existing == reservation || existing.Prefix != reservation.Prefix) {
-		return
-	}
-	// A retry must not replace a reservation that an operator has made since.
-	checkShared := func() error {
-		if !n.Gate.ListSharedOffsets().Contains(offset) {
-			return fmt.Errorf("%s is no longer shared", address)
-		}
-		return nil
-	}
-	n.Planner.RequestChange(block.Change{Reserved: &reservation}, planning.Options{CheckCanceled: checkShared}, func(err error) {
-		if err == nil {
-			n.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", address)
 		}
 	})
 }
@@ -115,7 +87,7 @@ func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 				n.Allocator.ReleaseIfUnchanged(id, allocation.Revision)
 			}
 			done(err)
-			n.reserveIfShared(offset, err)
+			n.sharedReserver.recordClaim(offset, err)
 		},
 	})
 }

@@ -43,7 +43,7 @@ func (n *Node) mayJoin() bool {
 	if !n.joinCheck.expiry.IsScheduled() {
 		tolerated := overlap.InterfaceAddress
 		// A host that has been a member may still have the old allocator's bridge for its imported containers.
-		if n.Replica.IsImporting() || (n.hasImported() && n.hasMemberName()) {
+		if n.Replica.IsImporting() || (n.Replica.HasImported() && n.hasMemberName()) {
 			tolerated = overlap.InterfaceNetwork
 		}
 		addition, network := overlap.ComputeAddition(nil, n.Replica.Plan()), n.ReadNetwork(nil)
@@ -78,12 +78,6 @@ func (n *Node) checkSurroundingNetworks(addition overlap.Addition, interfaces []
 
 // AllowSurroundingNetworks lets the host join, until the daemon ends, although one of its networks contains a block.
 func (n *Node) AllowSurroundingNetworks() { n.joinCheck.allowsSurrounding = true }
-
-// hasImported reports whether the cluster has finished an import.
-func (n *Node) hasImported() bool {
-	genesis := n.Replica.Genesis()
-	return genesis != nil && genesis.NeedsImport && !n.Replica.IsImporting()
-}
 
 // hasMemberName reports whether a member table has an identity with this host's name and machine ID.
 func (n *Node) hasMemberName() bool {

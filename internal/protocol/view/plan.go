@@ -20,7 +20,7 @@ func DescribePlan(state *replica.Replica) api.Plan {
 		}
 		result.Blocks = append(result.Blocks, described)
 	}
-	for _, reservation := range plan.Reservations {
+	for _, reservation := range plan.ListReservations() {
 		result.Reservations = append(result.Reservations, api.Reservation{CIDR: reservation.Prefix, IsStatic: reservation.IsStatic, IsShared: reservation.IsShared})
 	}
 	return result

@@ -44,6 +44,8 @@ type Options struct {
 	BootUptime time.Duration
 	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.
 	FoundingVersion replica.Version
+	// IsMigrated makes init require an import, which Bootstrap finishes.
+	IsMigrated bool
 	// MaxVoterCount limits the voters of a domain. The default is epoch.MaxVoterCount.
 	MaxVoterCount int
 	// HasFenceHook gives each host a hook that reports destroyed hosts, from
@@ -78,6 +80,8 @@ type Cluster struct {
 	// InterceptMessage, if not nil, receives each message at its destination, and
 	// may call Message.Deliver at once, later, repeatedly or never.
 	InterceptMessage func(*Message)
+	// SharedGateways holds the reserved addresses of hosts' interfaces. Only SharedGatewayID may have one.
+	SharedGateways block.Set
 	// AfterHostEvent, if not nil, runs after each event of a host's process. It may inject faults.
 	AfterHostEvent func(*Host)
 
@@ -205,6 +209,9 @@ func (c *Cluster) Bootstrap() {
 	c.RunFor(time.Second)
 	if call := c.Hosts[0].Init().Wait(); call.Err != nil {
 		c.ReportViolation(Liveness, "init on %s failed: %v", c.Hosts[0], call.Err)
+	}
+	if c.Options.IsMigrated {
+		c.Hosts[0].FinishImport().Wait()
 	}
 	c.RequireConvergence(time.Minute)
 }

@@ -26,7 +26,7 @@ type Kernel struct {
 	FailsScans bool
 	// IsSearchPending makes each exhaustive scan end before its descriptor search.
 	IsSearchPending bool
-	// HostAddresses holds the addresses of the host's own interfaces. No invariant covers them.
+	// HostAddresses holds the addresses of the host's own interfaces. Only Cluster.SharedGateways makes an invariant cover them.
 	HostAddresses block.Set
 	// Network is the configuration of the host's own namespace.
 	Network overlap.Network
@@ -65,8 +65,14 @@ func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	}
 }
 
+// SharedGatewayID has the form of the ID under which a host imports an address of its own interfaces.
+const SharedGatewayID = "interface/192.0.2.1"
+
 // checkNotConfigured runs when a new container gets offset.
 func (h *Host) checkNotConfigured(id string, offset block.Offset) {
+	if h.cluster.SharedGateways.Contains(offset) && id != SharedGatewayID {
+		h.cluster.ReportViolation(Uniqueness, "%s gave offset %d to %q, but hosts share it as a gateway", h, offset, id)
+	}
 	for _, other := range h.cluster.Hosts {
 		if other.Kernel.hasAddress(offset) {
 			h.cluster.ReportViolation(Uniqueness, "%s gave offset %d to %q, but an interface of %s has it", h, offset, id, other)

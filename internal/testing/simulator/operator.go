@@ -50,7 +50,7 @@ func (h *Host) FinishImport() *Call[api.Empty] {
 // Init runs `ringlet init`.
 func (h *Host) Init() *Call[bootstrap.InitResult] {
 	return startCall(h, "init", func(call *Call[bootstrap.InitResult]) {
-		h.Commands.InitCluster(command.InitRequest{}, call.sendDurableReply)
+		h.Commands.InitCluster(command.InitRequest{InitRequest: api.InitRequest{NeedsImport: h.cluster.Options.IsMigrated}}, call.sendDurableReply)
 	})
 }
 

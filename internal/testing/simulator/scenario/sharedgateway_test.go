@@ -178,12 +178,10 @@ func TestSharedGatewayStaysUnusedAfterAnUnreserveBelowVersion4(t *testing.T) {
 		hosts[0].ReleaseAll()
 		reservation, isReserved := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
 		s.True(isReserved)
-		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
+		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err, "that an interface has")
 		s.RunFor(5 * time.Second)
-		var violation error
-		if hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err == nil {
-			violation = errors.New("a container has the address of another host's interface")
-		}
-		knownbug.ExpectFailure(t, "N319", violation)
+		s.Error(hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+		hosts[1].Kernel.HostAddresses.Remove(gateway)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -17,7 +18,7 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-func (s *script) startMigratedHosts() []*host {
+func (s *script) startImportingHosts() []*host {
 	hosts := s.AddHosts("a", 3)
 	s.RunFor(time.Second)
 	hosts[0].Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { s.NoError(err) })
@@ -25,6 +26,11 @@ func (s *script) startMigratedHosts() []*host {
 	for _, member := range hosts {
 		member.HasImported = true
 	}
+	return hosts
+}
+
+func (s *script) startMigratedHosts() []*host {
+	hosts := s.startImportingHosts()
 	s.NoError(hosts[0].FinishImport().Wait().Err)
 	s.RunFor(time.Minute)
 	return hosts
@@ -151,11 +157,71 @@ func TestRequestForASharedGatewayIsRefusedJustAfterTheRaise(t *testing.T) {
 		s.NoError(hosts[0].RaiseVersion().Wait().Err)
 		hosts[0].ReleaseAll()
 		s.RunFor(5 * time.Second)
-		var violation error
-		if hosts[0].Claim(gateway).Wait().Err == nil {
-			violation = errors.New("a container has the address of another host's interface")
+		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
+	})
+}
+
+func TestOwnerOfAGatewayThatWasReleasedBeforeTheRaiseLeaves(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Minute)
+		s.NoError(hosts[0].RaiseVersion().Wait().Err)
+		s.RunFor(5 * time.Second)
+		s.NoError(hosts[1].Leave().Wait().Err)
+		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
+	})
+}
+
+func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
+		address := s.Block.ToAddress(gateway)
+		wider := block.Reservation{Prefix: netip.PrefixFrom(address, 30).Masked(), IsStatic: true}
+		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		s.InterceptMessage = dropClaimRequests
+		hosts[0].ReleaseAll()
+		s.RunFor(5 * time.Second)
+		unreserve := block.Change{Unreserved: netip.PrefixFrom(address, 32)}
+		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
+		s.ErrorContains(hosts[0].ChangePlan(unreserve).Wait().Err, "that an interface has")
+
+		hosts[1].Kernel.HostAddresses.Remove(gateway)
+		s.NoError(hosts[0].ChangePlan(unreserve).Wait().Err)
+		s.NoError(hosts[0].Claim(gateway).Wait().Err)
+		s.Equal([]block.Reservation{wider}, hosts[0].Node.Replica.Plan().ListReservations())
+	})
+}
+
+func TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		const gateway = 20
+		hosts := s.startImportingHosts()
+		finishImport := func() (result error) {
+			result = errors.New("no reply")
+			hosts[0].RunOnLoop("finish the import", func() {
+				hosts[0].Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.Empty, err error) { result = err })
+			})
+			s.RunFor(time.Minute)
+			return result
 		}
-		knownbug.ExpectFailure(t, "N187", violation)
+		hosts[0].Kernel.HostAddresses.Add(gateway)
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
+		importerID := hosts[2].ID()
+		hosts[2].Destroy()
+		s.RunFor(5 * time.Minute)
+		s.NoError(hosts[0].Reclaim(true, importerID).Wait().Err)
+		s.ErrorContains(finishImport(), s.Block.ToAddress(gateway).String())
+
+		s.NoError(hosts[1].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
+		s.NoError(finishImport())
 	})
 }
 

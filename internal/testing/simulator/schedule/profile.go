@@ -70,6 +70,8 @@ func drawProfile(seed uint64) profile {
 		}
 	}
 	p.options.BootUptime = drawChoice(random, 0, verification.RelayTimeout)
+	// A migrated cluster has a shared gateway, whose reservation needs an address plan.
+	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap && p.options.FoundingVersion.Supports(replica.FeatureAddressPlan)
 	return p
 }
 

@@ -57,6 +57,7 @@ func (r *run) requireIdleCluster() {
 	for deadline := r.Now() + quiescenceTimeout; r.Now() < deadline; {
 		switch {
 		case r.isHealthy():
+			r.removeSharedGateways()
 			if r.WaitForQuiescence(operatorInterval) && r.isHealthy() {
 				return
 			}

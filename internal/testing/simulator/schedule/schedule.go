@@ -77,6 +77,9 @@ func (r *run) createHosts() {
 		r.Bootstrap()
 		r.survivor = drawElement(r, r.Hosts)
 		r.survivor.AllocateNext().Wait()
+		if r.options.IsMigrated {
+			r.shareGateway()
+		}
 	}
 }
 
@@ -97,6 +100,7 @@ func (r *run) injectFaults() {
 		r.survivor.Counters.Increment(next.name)
 		next.apply(r)
 		r.focus = nil
+		r.claimSharedGateways()
 		switch draw := r.Random.Float64(); {
 		case draw < r.triggerRate:
 			r.waitForTrigger()

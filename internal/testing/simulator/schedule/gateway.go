@@ -1,0 +1,43 @@
+package schedule
+
+import (
+	"time"
+
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator"
+)
+
+// reservationTimeout exceeds the longest time between two scans.
+const reservationTimeout = 2 * time.Minute
+
+// shareGateway lets one host import an address that the interfaces of others have too, and waits for its reservation.
+func (r *run) shareGateway() {
+	importer := r.drawHost()
+	call := importer.Allocate(simulator.SharedGatewayID).Wait()
+	if call.Err != nil {
+		r.ReportViolation(simulator.Liveness, "%s cannot allocate a gateway before any fault: %v", importer, call.Err)
+	}
+	r.survivor.Counters.Increment("schedule.share_gateway")
+	other := drawElement(r, r.FilterHosts(func(host *simulator.Host) bool { return host != importer }))
+	for _, sharer := range append(r.drawGroup(), other) {
+		sharer.Kernel.HostAddresses.Add(call.Result)
+	}
+	r.RunFor(reservationTimeout)
+	// Below that version, a request can name the address.
+	if importer.Node.Replica.Supports(replica.FeatureSharedReservations) {
+		r.SharedGateways.Add(call.Result)
+	}
+}
+
+func (r *run) claimSharedGateways() {
+	for _, offset := range r.SharedGateways.ToArray() {
+		r.drawHost().Claim(offset)
+	}
+}
+
+// removeSharedGateways precedes the test of quiescence, because hosts keep claiming a gateway that they share.
+func (r *run) removeSharedGateways() {
+	for _, host := range r.Hosts {
+		host.Kernel.HostAddresses.Clear()
+	}
+}
