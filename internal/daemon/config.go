@@ -68,6 +68,9 @@ func (c *Config) validateValues() error {
 		api.ValidateText("--name", c.Name, maxNameBytes),
 		c.InstallRoutes.Validate(),
 	}
+	if strings.HasPrefix(strings.TrimSpace(c.Name), "#") {
+		problems = append(problems, fmt.Errorf("--name %q starts with \"#\", so an inventory would read it as a comment; choose another name", c.Name))
+	}
 	if c.Site != "" || !c.KeepsStoredSite {
 		problems = append(problems, api.ValidateText("--site", c.Site, maxSiteBytes))
 	}

@@ -63,3 +63,31 @@ func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	knownbug.ExpectFailure(t, "N360", checkUnavailable(cluster, offset))
 }
+
+// The guard passes, because the operator's ring lacks the grant. The takeover follows the donor's return.
+func TestSuccessorInAnotherDomainKeepsTheAddressOfAnUnseenGrant(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)
+	operator, donor, wiped := sites[0][0], sites[0][3], sites[0][4]
+	offset, previousID := donor.Node.Allocator.CopySpace().Ready.Minimum(), wiped.ID()
+	cluster.Isolate(donor, wiped)
+	require.NoError(t, wiped.Claim(offset).Wait().Err)
+	wiped.Config.Site = "b"
+	successor := wiped.Reinstall()
+	successor.Kernel.Configured.Add(offset)
+	successor.Crash()
+	successor.Start()
+	cluster.ReplaceCuts(func() { cluster.Isolate(donor) })
+	cluster.RunFor(time.Minute)
+	require.Equal(t, sites[1][0].ID().Domain, successor.ID().Domain)
+	require.NoError(t, operator.Reclaim(true, previousID).Wait().Err)
+	// A claim may arrive after the new owner's next allocation.
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "claimRequest" {
+			message.Deliver()
+		}
+	}
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.NotContains(t, operator.Node.Replica.Ring().ListOwners(), previousID)
+	require.NoError(t, checkUnavailable(cluster, offset))
+}
