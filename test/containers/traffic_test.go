@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -46,6 +47,28 @@ func TestBridgedContainerWithAReservedAddressSeesItsClientsAddress(t *testing.T)
 		host.runRinglet("reserve", serverAddress+"/32")
 		waitForSuccess(t, "nft", "list set ip ringlet unrouted")
 		require.Equal(t, clientAddress, getSourceAddress(client, serverAddress))
+	})
+}
+
+func TestContainerOfAnotherPluginWithAReservedAddressSeesItsClientsAddress(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock, "--masquerade")
+		host.runRinglet("reserve", "10.40.0.0/24")
+		addressByInterface := map[string]string{"cali0123": "10.40.0.1", "lxc0123": "10.40.0.2"}
+		for name, address := range addressByInterface {
+			server, _ := newVethContainer(t, name)
+			server.Run("sh", "-ec", "ip link add eth0 up type veth peer name $0 netns 1; ip address add $1 dev eth0; ip route add default via 169.254.9.9 dev eth0 onlink", name, address)
+			runCommand(t, "sh", "-ec", "ip link set $0 up; ip address add 169.254.9.9 dev $0; ip route add $1 dev $0", name, address)
+			serveSourceAddress(t, server)
+		}
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		client, call := newVethContainer(t, "client")
+		_, clientAddresses := host.attachContainer(call)
+		waitForSuccess(t, "nft", "get element ip ringlet unrouted { 10.40.0.1 }")
+		for name, address := range addressByInterface {
+			assert.Equal(t, clientAddresses[0], getSourceAddress(client, address), name)
+			assert.Equal(t, "1", runCommand(t, "cat", "/proc/sys/net/ipv6/conf/"+name+"/accept_ra"), "no container may become the host's router")
+		}
 	})
 }
 

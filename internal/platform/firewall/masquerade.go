@@ -11,6 +11,8 @@ import (
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/sysctl"
 )
 
 const (
@@ -68,7 +70,12 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 		chains = slices.Insert(chains, 0, nextHop)
 		f.addSetRule(translate, f.destinationOffset, unrouted, append(onLink, &expr.Verdict{Kind: expr.VerdictGoto, Chain: nextHop.name})...)
 	}
-	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte("veth")}, masquerade)
+	// The interface's kind would also match the uplink of a host that is itself a container.
+	isOtherInterface := []expr.Any{&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}}
+	for _, prefix := range sysctl.ContainerInterfacePrefixes {
+		isOtherInterface = append(isOtherInterface, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte(prefix)})
+	}
+	f.addSetRule(translate, f.destinationOffset, unrouted, append(isOtherInterface, masquerade)...)
 	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
 		isFromBlock, isToBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)

@@ -6,6 +6,7 @@ package sysctl
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,13 @@ const (
 	ipv4Forwarding = "ipv4/ip_forward"
 	ipv6Forwarding = "ipv6/conf/all/forwarding"
 )
+
+// ContainerInterfacePrefixes begin the names of the host's ends of containers: those of Ringlet and the standard plugins, of Calico, and of Cilium.
+var ContainerInterfacePrefixes = []string{"veth", "cali", "lxc"}
+
+func isContainerInterface(name string) bool {
+	return slices.ContainsFunc(ContainerInterfacePrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+}
 
 // readValue returns the integer setting at the path name below /proc/sys/net, or "" if it is unreadable.
 func readValue(name string) string {
@@ -80,7 +88,7 @@ func EnableIPv6Forwarding() error {
 	for _, entry := range interfaces {
 		directory := "ipv6/conf/" + entry.Name()
 		// No container may become the host's router.
-		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && !strings.HasPrefix(entry.Name(), "veth")
+		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && !isContainerInterface(entry.Name())
 		if mayBeUplink && readValue(directory+"/accept_ra") == "1" && readValue(directory+"/forwarding") == "0" {
 			_ = WriteValue(directory+"/accept_ra", "2") // The interface may be gone.
 		}
