@@ -1,9 +1,19 @@
 package allocator
 
+import "ringlet/internal/core/block"
+
 // needsSearch reports whether the holder of entry may be in a namespace that only a new search of
 // every thread, descriptor and mount table finds. All scans read a namespace that has been found once.
 func (t ScanTicket) needsSearch(entry gatedEntry) bool {
 	return entry.isUnseen && !entry.IsConfigured && entry.number > t.searchedCount
+}
+
+// markSearched follows a replayed entryPass, which shows that the release has had its search.
+func (a *Allocator) markSearched(offset block.Offset) {
+	if entry, isGated := a.gated.entries[offset]; isGated {
+		entry.isUnseen = false
+		a.gated.entries[offset] = entry
+	}
 }
 
 // BeginSearch precedes the search of ScanTicket.IsExhaustive, which may outlast its scan. Searches must not overlap.

@@ -69,6 +69,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		}
 	case kind == entryPass && len(rest) == 0:
 		a.applyPass(offset)
+		a.markSearched(offset)
 	case (kind == entryAdopt || kind == entryDisown) && len(rest) == offsetBytes:
 		span := block.NewSpan(offset, binary.LittleEndian.Uint32(rest))
 		if err := span.Validate(a.Plan().Size()); err != nil {

@@ -97,10 +97,10 @@ func (c *check) collectBounds(hosts hostSet) *ringBounds {
 
 // compareBounds follows lastDifferencePass, and calls done once. It removes those of unproven from
 // c.differences whose snapshot lies within the bounds. A host that has lost its snapshot counts as
-// unreached, as do all if the bounds exceed a message or the address plan has changed.
+// unreached, as do all if the bounds exceed a message or the blocks have changed.
 func (c *check) compareBounds(unproven hostSet, done func()) {
 	var bounds *ringBounds
-	if c.state.Plan() == c.initialPlan {
+	if plan := c.state.Plan(); plan.Size() == c.initialPlan.Size() && plan.Extends(c.initialPlan) {
 		bounds = c.collectBounds(unproven)
 	}
 	if bounds == nil || max(len(bounds.Lower), len(bounds.Upper)) > ring.BatchSize {

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/knownbug"
 )
 
 // rewriteRegister changes one register every 100 ms. Each host merges each change after getDelay.
@@ -71,6 +74,32 @@ func TestCheckIsIncompleteIfADifferingHostLosesItsSnapshot(t *testing.T) {
 	result := runOperation(fleet, fleet.hosts[0].Check)
 	require.False(t, result.HasFindings)
 	require.Equal(t, []api.Host{lagging.self.Host}, result.Unreached)
+}
+
+func checkDuringPlanChange(t *testing.T, change block.Change) error {
+	fleet, _ := newLaggingFleet(t, time.Second)
+	next, err := fleet.hosts[0].state.Plan().Apply(change)
+	require.NoError(t, err)
+	next.Revision++
+	fleet.scheduler.AfterFunc(passInterval/2, func() {
+		for _, host := range fleet.hosts {
+			require.NoError(t, host.state.StorePlan(next, replica.Local))
+		}
+	})
+	if result := runOperation(fleet, fleet.hosts[0].Check); !result.HasPassed {
+		return fmt.Errorf("the check of a healthy fleet fails, with the unreached hosts %v", result.Unreached)
+	}
+	return nil
+}
+
+func TestCheckUnderLoadPassesDuringAReservation(t *testing.T) {
+	require.NoError(t, checkDuringPlanChange(t, block.Change{Reserved: &block.Reservation{Prefix: netip.MustParsePrefix("10.32.9.0/30")}}))
+}
+
+func TestCheckUnderLoadPassesWhileABlockIsAdded(t *testing.T) {
+	added, err := block.New(netip.MustParsePrefix("10.8.0.0/28"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "K21", checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
 }
 
 func TestCheckUnderLoadPassesBesideAnOlderDaemon(t *testing.T) {

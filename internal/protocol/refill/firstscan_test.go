@@ -1,19 +1,23 @@
 package refill_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
 // startClusterWithCrashedHost returns a crashed host whose log has releases of addresses that its peers now own.
-func startClusterWithCrashedHost(t *testing.T) (*simulator.Cluster, *simulator.Host) {
+func startClusterWithCrashedHost(t *testing.T, version replica.Version) (*simulator.Cluster, *simulator.Host) {
 	t.Helper()
-	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3)
+	cluster.RunFor(refilltest.SettleTime)
 	restarted := cluster.Hosts[2]
 	for _, host := range []*simulator.Host{restarted, cluster.Hosts[0]} {
 		require.Equal(t, 240, host.AllocateMany(240))
@@ -26,7 +30,7 @@ func startClusterWithCrashedHost(t *testing.T) (*simulator.Cluster, *simulator.H
 }
 
 func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
-	cluster, restarted := startClusterWithCrashedHost(t)
+	cluster, restarted := startClusterWithCrashedHost(t, replica.MaxVersion)
 	restarted.Kernel.ScanDuration = 20 * time.Second
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
@@ -35,7 +39,7 @@ func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
 }
 
 func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
-	cluster, restarted := startClusterWithCrashedHost(t)
+	cluster, restarted := startClusterWithCrashedHost(t, replica.Version3)
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
@@ -47,4 +51,42 @@ func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 	require.Zero(t, restarted.Node.Allocator.Counts().Unsearched)
 	require.Positive(t, restarted.Node.Allocator.Counts().Free)
 	require.Equal(t, 240, restarted.AllocateMany(240))
+}
+
+func checkStartsDuringASlowSearch(t *testing.T, version replica.Version) error {
+	cluster, restarted := startClusterWithCrashedHost(t, version)
+	restarted.Kernel.IsSearchPending = true
+	restarted.Start()
+	for range 10 {
+		cluster.RunFor(500 * time.Millisecond)
+		restarted.AllocateNext().Wait()
+	}
+	if counts := restarted.Node.Allocator.Counts(); counts.Owned >= 160 || restarted.CountContainers() < 10 {
+		return fmt.Errorf("the host owns %d addresses, and has served %d of 10 starts", counts.Owned, restarted.CountContainers())
+	}
+	return nil
+}
+
+func TestStartsCollectNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
+	require.NoError(t, checkStartsDuringASlowSearch(t, replica.MaxVersion))
+}
+
+func TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4(t *testing.T) {
+	knownbug.ExpectFailure(t, "N340", checkStartsDuringASlowSearch(t, replica.Version3))
+}
+
+func TestReleaseThatHasNotPassedWaitsForTheSearchAfterARestart(t *testing.T) {
+	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
+		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3)
+		host := cluster.Hosts[0]
+		host.Kernel.IsSearchPending = true
+		offset := host.Allocate("web").Wait().Result
+		require.NoError(t, host.Release("web").Wait().Err)
+		cluster.RunFor(5 * time.Second)
+		host.Crash()
+		host.Start()
+		cluster.RunFor(time.Minute)
+		_, isGated := host.Node.Allocator.LookupGated(offset)
+		require.True(t, isGated)
+	}
 }
