@@ -10,4 +10,4 @@
 
 **Test.** `TestInterruptedCommandsChangeNothing` and `TestLaterReservationOutlastsAnEarlierUnreserve`.
 
-**Cost.** A command can wait for an earlier one. A command that is interrupted after its guard can still take effect for 20 s, also after a command on another host.
+**Cost.** A command can wait for an earlier one. A command that is interrupted after its guard can still take effect, like any request without a reply. That it could undo a command on another host was [N342](bug-n342-interrupted-unreserve.md).

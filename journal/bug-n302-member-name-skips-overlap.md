@@ -6,7 +6,7 @@
 
 **Cause.** The exemption for a former member, which must be able to rejoin after losing its state ([N191](bug-n191-old-bridge-rejoin.md)), compared only names.
 
-**Fix.** It compares the machine ID too. A machine with both values of a member still counts as that member's.
+**Fix.** It compares the machine ID too. A machine with both values of a member still counts as that member's: it has the same inputs as that member after the loss of its state, so no check can refuse only one of them.
 
 **Tests.** `TestAnotherMachineWithAMembersNameDoesNotJoinOnANetworkAroundTheBlock` on real daemons, and `TestOnlyAMembersOwnMachineRejoinsOnANetworkAroundABlock`.
 

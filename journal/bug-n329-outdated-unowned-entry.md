@@ -10,4 +10,4 @@
 
 **Test.** `TestGatedAddressStaysListedUntilAScanHasPassedIt`.
 
-**Cost.** One round when a listed address ends. A host that goes silent before that round still gets the address, because its peers have the same messages as if its interface still had it.
+**Cost.** One round when a listed address ends. A host that goes silent before that round still gets the address, because its peers have the same messages as if its interface still had it. `TestStaticAddressStaysIfItsListedHolderNoLongerHasIt` is expected to fail.

@@ -6,8 +6,12 @@
 
 **Cause.** The first scan waits only 200 ms for the search, and then ends as complete. Gated addresses no longer count toward the low watermark from then on, but the replayed releases that no scan had seen stay gated until the search ends. Each grant of them causes another order.
 
-**Fix.** Each scan records the replayed releases that still wait for the search. Those that the host owns count toward its low watermark. No rule of the gate changes.
+**Fix.** Each scan records the replayed releases that still wait for the search. Those that the host owns count toward its low watermark.
 
-**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses.
+Starts still ordered space, and a second tester saw a host with two starts a second collect 249 addresses. From cluster version 4 the log records that a release has passed the gate, and so has had its search. Such an address now waits only for the first scan.
 
-**Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off. Starts still order space, so a host that has some can collect gated addresses.
+**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearch`, `TestReleaseThatHasNotPassedWaitsForTheSearchAfterARestart`, and the mutation `restart-skips-holder-search`.
+
+**Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off.
+
+**Still open.** Below cluster version 4, the log is the same whether or not a release has had its search. Passing it could give a duplicate, and ordering nothing would refuse starts beside free addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4` is expected to fail.

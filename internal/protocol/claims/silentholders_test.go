@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -87,4 +88,22 @@ func TestLeaveAtVersion2NamesTheSuspendedHolderThatPreventsIt(t *testing.T) {
 	owner.Start()
 	cluster.RunFor(time.Minute)
 	require.ErrorContains(t, owner.Leave().Wait().Err, fmt.Sprintf("host %q, which uses", holder.Config.Name))
+}
+
+func TestStaticAddressStaysIfItsListedHolderNoLongerHasIt(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	holder, owner := cluster.Hosts[1], cluster.Hosts[2]
+	offset, holderID := refilltest.FindLowestFree(owner), holder.ID()
+	require.NoError(t, owner.Claim(offset).Wait().Err)
+	holder.Kernel.Configured.Add(offset)
+	cluster.RunFor(2 * time.Minute)
+	cluster.AddHost("a") // Its admission runs a round.
+	require.True(t, cluster.RunUntil(time.Minute, func() bool {
+		return owner.Node.Replica.Epoch(holderID.Domain).CollectUnowned(holderID).Contains(offset)
+	}))
+	holder.Kernel.Configured.Clear()
+	holder.CutPower()
+	owner.ReleaseAll()
+	cluster.RunFor(time.Minute)
+	knownbug.ExpectFailure(t, "N329", owner.Claim(offset).Wait().Err)
 }

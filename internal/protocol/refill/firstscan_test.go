@@ -16,7 +16,9 @@ import (
 // startClusterWithCrashedHost returns a crashed host whose log has releases of addresses that its peers now own.
 func startClusterWithCrashedHost(t *testing.T, version replica.Version) (*simulator.Cluster, *simulator.Host) {
 	t.Helper()
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3)
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, FoundingVersion: version})
+	cluster.AddHosts("a", 3)
+	cluster.Bootstrap()
 	cluster.RunFor(refilltest.SettleTime)
 	restarted := cluster.Hosts[2]
 	for _, host := range []*simulator.Host{restarted, cluster.Hosts[0]} {

@@ -41,6 +41,8 @@ var gateMutations = []Mutation{
 	removeScanRule("scan-ignores-relayed-links", "relayed.go", "return !e.isUnprivileged &&", "return false &&"),
 	removeTestedRule("release-overtakes-holder-search", Test{"internal/core/allocator", "TestPendingSearch"},
 		Edit{"core/allocator/scan.go", "ticket.IsSearchPending &&", "false &&"}),
+	removeTestedRule("restart-skips-holder-search", Test{"internal/protocol/refill", "TestReleaseThatHasNotPassed"},
+		Edit{"core/allocator/persistence.go", "if a.applyRelease(offset); !", "a.applyRelease(offset); if a.markSearched(offset); !"}),
 	removeGuestRule("guest-answer-is-ignored", "markConfigured(&tap.answered,", "markConfigured(&block.Set{},"),
 	removeGuestRule("paused-guest-is-ignored", "markConfigured(tap.candidates,", "markConfigured(&block.Set{},"),
 	removeGuestRule("busy-guest-loses-address", "if guest.IsCurrent && (isLong", "if (isLong"),
