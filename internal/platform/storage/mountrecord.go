@@ -21,6 +21,8 @@ type recordedCopy struct {
 	firstSequence uint64
 	// isPending means that the copy has had no local entry since it came into use. firstSequence is then its predecessor's.
 	isPending bool
+	// adoptedSequence is that of the last adoption since a local entry. Another copy that ends no later needs an adoption of its own.
+	adoptedSequence uint64
 }
 
 // isOtherCopy reports whether data is known to be another copy of the recorded state.
@@ -28,7 +30,8 @@ func (r recordedCopy) isOtherCopy(data inspection) bool {
 	return r.stateID == data.contents.Header.StateID && r.markerBirth != 0 && r.markerBirth != data.marker.fileID.Birth
 }
 
-const recordedCopyFormat = "\n%d %d %d %t"
+// A record may end after requiredFieldCount fields.
+const recordedCopyFormat, requiredFieldCount = "\n%d %d %d %t %d", 4
 
 func formatMountRecordPath(mountPoint string) string {
 	return filepath.Join(filepath.Dir(mountPoint), ".ringlet-mount-"+filepath.Base(mountPoint))
@@ -46,7 +49,8 @@ func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded
 	}
 	rest, isRecorded := strings.CutPrefix(string(content), resolvedPath)
 	if isRecorded && rest != "" {
-		if _, parseErr := fmt.Sscanf(rest, recordedCopyFormat, &recorded.stateID, &recorded.markerBirth, &recorded.firstSequence, &recorded.isPending); parseErr != nil {
+		fieldCount, _ := fmt.Sscanf(rest, recordedCopyFormat, &recorded.stateID, &recorded.markerBirth, &recorded.firstSequence, &recorded.isPending, &recorded.adoptedSequence)
+		if fieldCount < requiredFieldCount {
 			recorded, isRecorded = recordedCopy{}, false
 		}
 	}
@@ -145,24 +149,24 @@ func (w *writer) recordMount(stateID uint64) {
 		return
 	}
 	if recorded.stateID != stateID {
-		recorded.firstSequence = 0
+		recorded = recordedCopy{}
 	}
 	w.isMountRecordPending = true
-	w.writeMountRecord(recordedCopy{stateID, w.marker.fileID.Birth, recorded.firstSequence, true})
+	w.writeMountRecord(recordedCopy{stateID, w.marker.fileID.Birth, recorded.firstSequence, true, recorded.adoptedSequence})
 }
 
 // completeMountRecord outdates the other copies. It must precede the acknowledgement of the first local entry at w.location.
 func (w *writer) completeMountRecord() {
 	w.isMountRecordPending = false
 	if _, isRecorded := w.readCurrentRecord(w.location); isRecorded || w.isMountRecordable(w.location) {
-		w.writeMountRecord(recordedCopy{w.log.header.StateID, w.marker.fileID.Birth, w.marker.sequence, false})
+		w.writeMountRecord(recordedCopy{w.log.header.StateID, w.marker.fileID.Birth, w.marker.sequence, false, 0})
 	}
 }
 
 // writeMountRecord only logs a failure, because the daemon may lack write access beside the mount point.
 func (d *directories) writeMountRecord(recorded recordedCopy) {
 	path := formatMountRecordPath(d.location.MountPoint)
-	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence, recorded.isPending)
+	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence, recorded.isPending, recorded.adoptedSequence)
 	if err := d.writeFile(filepath.Dir(path), filepath.Base(path), content); err != nil {
 		d.logger.Info("cannot record the mount point, so a boot without the mount will not wait for it", "mount_point", d.location.MountPoint, "error", err)
 	}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -64,18 +62,56 @@ func continueAtAnotherPath(t *testing.T) (*testHost, Options) {
 	return host, previous
 }
 
-// Commit a80d4a5 writes no location file.
+// Commit a80d4a5 neither writes nor updates the location file, and does not mark the previous copy.
 func TestCopyAtThePreviousPathDoesNotOpenBesideAnOlderReleasesMirror(t *testing.T) {
-	_, previous := continueAtAnotherPath(t)
-	require.NoError(t, os.Remove(filepath.Join(previous.RuntimeDirectory, mirrorDirectoryName, locationFileName)))
-	var violation error
-	if store, recovery, err := Open(previous); err == nil {
-		killStore(store)
-		if recovery.Outcome == IntactWithoutMirror {
-			violation = errors.New("the outdated copy was opened")
+	for _, isRollback := range []bool{false, true} {
+		host, previous := continueAtAnotherPath(t)
+		host.runScript("rm -f data/adopted-copy")
+		locationPath := filepath.Join(previous.RuntimeDirectory, mirrorDirectoryName, locationFileName)
+		if isRollback {
+			host.runScript(fmt.Sprintf("sed -i s/data2/data/g %q", locationPath))
+		} else {
+			require.NoError(t, os.Remove(locationPath))
 		}
+		require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+		_, _, err := Open(previous)
+		require.ErrorContains(t, err, "older than the mirror")
+		host.runScript("mv data data3")
+		previous.DataDirectory += "3"
+		require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+		host.openStore(Intact)
 	}
-	knownbug.ExpectFailure(t, "N299", violation)
+}
+
+func TestCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
+	host, previous := continueAtAnotherPath(t)
+	host.rebootMachine()
+	previous.Machine = host.options.Machine
+	_, _, err := Open(previous)
+	require.ErrorContains(t, err, host.options.DataDirectory)
+	host.openStore(IntactWithoutMirror)
+
+	killStore(host.store)
+	require.NoError(t, Reset(previous))
+	host.options, host.expected = previous, nil
+	host.openStore(Fresh)
+}
+
+func TestAdoptionAtAnotherPathCanBeUndone(t *testing.T) {
+	for _, script := range []string{"true", "cp -a data2/. data"} {
+		host := startHost(t)
+		killStore(host.store)
+		host.runScript("cp -a data data2")
+		moved := host.options
+		moved.DataDirectory += "2"
+		require.NoError(t, AdoptState(moved))
+		host.runScript(script)
+		require.NoError(t, AdoptState(host.options))
+		_, _, err := Open(moved)
+		require.ErrorContains(t, err, "was adopted in")
+		host.openStore(IntactWithoutMirror)
+		host.requireSurvivesReboot()
+	}
 }
 
 func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {

@@ -11,12 +11,33 @@ import (
 
 // checkContinuedElsewhere refuses data if mirror, which may be nil, shows that its state was continued at another path.
 func (d *directories) checkContinuedElsewhere(data inspection, mirror *logformat.Contents, isOwnMirror bool) error {
+	if mirror == nil && data.cause == "" {
+		return d.checkUnlocatedMirror(data)
+	}
 	if mirror == nil || isOwnMirror || data.cause != "" ||
 		mirror.Header.StateID != data.contents.Header.StateID || mirror.State.Sequence <= data.contents.State.Sequence {
 		return nil
 	}
 	return fmt.Errorf("the state in %s is older than the mirror, because it was continued in %s; set data-dir to that directory. "+
 		"If it is lost, rename the older one, start and stop the daemon, and run `ringlet adopt-state`", d.dataDirectory, d.location.Path)
+}
+
+// checkUnlocatedMirror refuses data if a mirror that readMirror has rejected holds later entries of its state. An older
+// release records no location, so its mirror of another path cannot be validated. But a mirror only has entries that were synced.
+func (d *directories) checkUnlocatedMirror(data inspection) error {
+	if _, err := d.fileSystem.ReadFileID(filepath.Join(d.mirrorDirectory, locationFileName)); err == nil && d.location == (location{}) {
+		return nil // The runtime directory has survived a reboot, after which the peers verify the state.
+	}
+	content, _ := d.readFile(d.mirrorPath) // readMirror has reported any error.
+	if len(content) < mirrorPreambleSize {
+		return nil
+	}
+	mirror, err := logformat.ParsePrefix(content[mirrorPreambleSize:])
+	if isNewer := err == nil && mirror.Header.StateID == data.contents.Header.StateID && mirror.State.Sequence > data.contents.State.Sequence; !isNewer {
+		return nil
+	}
+	return fmt.Errorf("the state in %s is older than the mirror %s, because it was continued in another copy; set data-dir to the directory "+
+		"that the daemon used last. If that is lost, run `ringlet reset`", d.dataDirectory, d.mirrorPath)
 }
 
 // abandonServedState archives the mirror if it holds none of the states of known, subject to Options.CheckAbandon.

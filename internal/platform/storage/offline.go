@@ -97,7 +97,12 @@ func AdoptState(options Options) error {
 			return fmt.Errorf("cannot adopt the state in %s, which may be an old one from under the mount point: %w", w.dataDirectory, mountErr)
 		}
 		if current.cause == "" {
-			return errors.Join(w.checkRecordedCopy(current, directory), w.checkContinuedElsewhere(current, mirror, isOwnMirror))
+			err := errors.Join(w.checkRecordedCopy(current, directory), w.checkContinuedElsewhere(current, mirror, isOwnMirror))
+			if err != nil || isOwnMirror || w.checkAdoptedElsewhere(current, directory) == nil {
+				return err
+			}
+			// This undoes the adoption of another copy, which can have more replicated entries.
+			current.contents.State.Sequence += displacementSequenceGap
 		}
 		if err := w.checkAdoptable(current); err != nil {
 			return err
@@ -221,6 +226,9 @@ func (w *writer) checkAdoptable(candidate inspection) error {
 		return err
 	}
 	mirror, isOwnMirror, err := w.readMirror(current)
+	if mirror == nil && err == nil {
+		return w.checkUnlocatedMirror(candidate)
+	}
 	if mirror != nil && mirror.Header.StateID == candidate.contents.Header.StateID &&
 		mirror.State.Sequence > candidate.contents.State.Sequence {
 		if !isOwnMirror {
@@ -285,8 +293,9 @@ func (w *writer) rebindState(contents logformat.Contents) error {
 	if err := w.removeVerification(); err != nil {
 		return err
 	}
+	previous := w.location
 	if err := w.rewriteState(splitState(&contents)); err != nil {
 		return err
 	}
-	return w.removeMirror()
+	return errors.Join(w.removeMirror(), w.recordAdoption(previous))
 }

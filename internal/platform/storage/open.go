@@ -129,6 +129,11 @@ func (w *writer) recoverState() (recovered recoveredState, err error) {
 	if err := w.checkContinuedElsewhere(data, mirror, isOwnMirror); err != nil {
 		return recovered, err
 	}
+	if !isOwnMirror {
+		if err := w.checkAdoptedElsewhere(data, current); err != nil {
+			return recovered, err
+		}
+	}
 
 	hasOtherState := mirror != nil && w.isOtherState(data, current, splitState(mirror))
 	switch {

@@ -182,3 +182,32 @@ func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *test
 	}
 	knownbug.ExpectFailure(t, "N316", violation)
 }
+
+func TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption(t *testing.T) {
+	for _, isUndone := range []bool{false, true} {
+		host, previous := rebootWithoutDisk(t, "")
+		current := createRemovableDisk(t, previous.mountPoint)
+		previous.mountDisk()
+		host.runScript(fmt.Sprintf("cp -a data/. %q", current.source))
+		previous.unmountDisk()
+		current.mountDisk()
+		require.NoError(t, AdoptState(host.options))
+		if isUndone {
+			current.unmountDisk()
+			previous.mountDisk()
+			require.NoError(t, AdoptState(host.options))
+			previous, current = current, previous
+		}
+		recordPath := formatMountRecordPath(current.mountPoint)
+		record, err := os.ReadFile(recordPath)
+		require.NoError(t, err)
+		host.openStore(IntactWithoutMirror)
+		host.saveEntries(1)
+		// An older release does not update the record.
+		require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+		host.rebootMachine()
+		current.unmountDisk()
+		previous.mountDisk()
+		host.requireOpenNeedsDisk(current)
+	}
+}

@@ -31,6 +31,8 @@ var storageMutations = []Mutation{
 	removeStorageRule("start-records-no-mount", "writer.go", "w.recordMount(state.id)", ""),
 	removeStorageRule("covering-disk-is-not-recorded", "rewrite.go", "w.completeMountRecord()", ""),
 	removeStorageRule("copy-at-previous-path-is-opened", "movedstate.go", "mirror == nil || isOwnMirror ||", "true || isOwnMirror ||"),
+	removeStorageRule("older-releases-mirror-is-ignored", "movedstate.go", "return d.checkUnlocatedMirror(data)", "return nil"),
+	removeStorageRule("adoption-leaves-previous-copy-usable", "open.go", "w.checkAdoptedElsewhere(data, current)", "error(nil)"),
 	removeStorageRule("adoption-takes-covered-copy", "offline.go", "w.checkCopiedFromRecordedDisk(candidate, current)", "nil"),
 	removeStorageRule("adoption-drops-served-state", "offline.go", "w.abandonServedState(current)", "error(nil)"),
 	removeStorageRule("replaced-disk-is-opened", "open.go", "err != nil && !isOwnMirror", "false"),
