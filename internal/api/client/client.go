@@ -120,7 +120,12 @@ func (c *Client) sendRequest(ctx context.Context, request *fasthttp.Request, res
 
 	// The daemon may refuse a request, and close, before it has read all of it.
 	_, writeErr := request.WriteTo(connection)
-	if err := response.Read(bufio.NewReader(connection)); err != nil {
+	// fasthttp would report every error before the first byte as EOF.
+	reader := bufio.NewReader(connection)
+	if _, err = reader.Peek(1); err == nil {
+		err = response.Read(reader)
+	}
+	if err != nil {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
