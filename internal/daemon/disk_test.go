@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ import (
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -60,6 +62,25 @@ func rebootHost(t *testing.T, host *daemontest.Host) {
 	host.Stop()
 	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
 	host.Start()
+}
+
+// waitForFirstList returns the first list of allocations that a rebooted host does not refuse with not_ready.
+func waitForFirstList(t *testing.T, host *daemontest.Host) map[string]netip.Addr {
+	t.Helper()
+	deadline := time.Now().Add(verification.PeerTimeout)
+	for {
+		list, err := client.Get[api.AllocationList](t.Context(), host.Client, api.AllocationsPath)
+		if err != nil && time.Now().Before(deadline) {
+			daemontest.RequireCode(t, api.NotReady, err)
+			continue
+		}
+		require.NoError(t, err)
+		addresses := map[string]netip.Addr{}
+		for _, allocation := range list.Allocations {
+			addresses[allocation.ID] = allocation.Address
+		}
+		return addresses
+	}
 }
 
 // The disk fails during an allocation and a release. The errors are clear,
@@ -145,7 +166,7 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	require.NoError(t, os.CopyFS(movedDirectory, os.DirFS(host.Config.Storage.DataDirectory)))
 	host.Config.Storage.DataDirectory = movedDirectory
 	rebootHost(t, host)
-	require.Empty(t, host.ListAddresses())
+	require.Empty(t, waitForFirstList(t, host))
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "ringlet adopt-state")
 
 	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, nil)

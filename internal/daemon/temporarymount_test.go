@@ -64,7 +64,7 @@ func TestHostResumesAfterACoveringTmpfsIsUnmounted(t *testing.T) {
 	expected := map[string]netip.Addr{"web": host.MustAllocate("web")}
 	host.Stop()
 	rebootHost(t, host)
-	require.Equal(t, expected, host.ListAddresses())
+	require.Equal(t, expected, waitForFirstList(t, host))
 }
 
 func TestHostThatVotedOnACoveringDiskWaitsForThatDisk(t *testing.T) {
