@@ -13,3 +13,5 @@
 **Test.** `TestOverwriteBeforeTheLastFrameIsRepaired`, `TestOverwriteThatKeepsTheChangeTimeIsRepaired`, and the mutation `ignore-overwritten-file`.
 
 **Cost.** Five more `stat` calls for each commit, and a read of the file from the page cache after each compaction or event.
+
+**Why the rest stays.** If power fails between a foreign write and its repair, the only durable copy is damaged, and the state is set aside. A check at every commit would not close that window, because both can follow the last commit. `TestCommitRepairsAnOverwriteThatKeepsTheChangeTime` is the expected failure.

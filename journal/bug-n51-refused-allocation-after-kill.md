@@ -15,3 +15,5 @@
 **Cost.** One small write to tmpfs for each refusal, which waits at most 50 ms for it.
 
 **Later fix.** A model saw the test fail once with eight race-detector runs of its package on three cores. The wait for the file in the runtime directory ended after 50 ms of wall time, which a pause or CPU starvation also consumes. It now has ten steps, and one period without CPU time consumes one (`TestPauseDoesNotEndTheWaitForAPreservedRollback`). If only the writing thread is starved, the refusal can still precede the file, because the request has a deadline.
+
+**Why the rest stays.** If neither the disk nor the runtime directory completes a write by the deadline, nothing that outlasts the process records the refusal, as in [K16](bug-k16-refused-allocation-after-reboot.md). `TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls` is the expected failure.

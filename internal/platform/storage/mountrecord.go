@@ -37,9 +37,14 @@ func formatMountRecordPath(mountPoint string) string {
 	return filepath.Join(filepath.Dir(mountPoint), ".ringlet-mount-"+filepath.Base(mountPoint))
 }
 
-// listRecordableMountPoints omits higher ancestors, which are system filesystems such as /var.
-func listRecordableMountPoints(resolvedPath string) []string {
-	return slices.DeleteFunc([]string{resolvedPath, filepath.Dir(resolvedPath)}, func(path string) bool { return path == "/" })
+// listRecordableMountPoints returns resolvedPath and its ancestors. Above its parent, it omits a top-level directory, which is a system filesystem such as /var.
+func listRecordableMountPoints(resolvedPath string) (paths []string) {
+	for path := resolvedPath; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if len(paths) < 2 || filepath.Dir(path) != "/" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded recordedCopy, isRecorded bool, err error) {

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/testing/crashfs"
+	"ringlet/internal/testing/knownbug"
+)
+
+func TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls(t *testing.T) {
+	fileSystem, resumed := crashfs.New(1), make(chan struct{})
+	defer close(resumed)
+	store, _ := openPreservingStore(t, fileSystem)
+	fileSystem.SetInterceptor(func(_ crashfs.Operation, path string) error {
+		if filepath.Dir(path) == store.writer.dataDirectory {
+			return syscall.EIO
+		}
+		if filepath.Dir(path) == store.writer.mirrorDirectory && path != store.writer.mirrorPath && store.getFailure() != nil {
+			<-resumed
+		}
+		return nil
+	})
+	require.Error(t, store.Sync(store.Append(rollbackKind, []byte("rollback"))))
+	var violation error
+	if _, payloads := openPreservingStore(t, fileSystem.CloneAfterKill(1)); len(payloads) == 0 {
+		violation = errors.New("the next start lacks the rollback")
+	}
+	knownbug.ExpectFailure(t, "N51", violation)
+}
+
+func TestCommitRepairsAnOverwriteThatKeepsTheChangeTime(t *testing.T) {
+	host := startHost(t)
+	host.saveEntries(1)
+	editFile(t, host.getStatePath(), func(data []byte) []byte { data[logformat.HeaderSize] = 0; return data })
+	host.store.writer.log.changes.updateChangeTime()
+	host.saveEntries(1)
+	host.rebootMachine()
+	store, recovery, err := Open(host.options)
+	require.NoError(t, err)
+	defer killStore(store)
+	var violation error
+	if recovery.Outcome != IntactWithoutMirror {
+		violation = fmt.Errorf("the outcome is %s: %s", recovery.Outcome, recovery.Reason)
+	}
+	knownbug.ExpectFailure(t, "N15", violation)
+}
+
+// An adoption by an older release does not mark the previous copy.
+func TestUnmarkedCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
+	host, previous := continueAtAnotherPath(t)
+	host.runScript("rm data/" + adoptionFileName)
+	host.rebootMachine()
+	previous.Machine = host.options.Machine
+	var violation error
+	if store, _, err := Open(previous); err == nil {
+		killStore(store)
+		violation = errors.New("the outdated copy was opened")
+	}
+	knownbug.ExpectFailure(t, "N299", violation)
+}
