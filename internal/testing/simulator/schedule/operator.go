@@ -1,8 +1,11 @@
 package schedule
 
 import (
+	"errors"
 	"slices"
 
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/node"
@@ -31,7 +34,7 @@ func (r *run) declareEvidence(host *simulator.Host) {
 		return
 	}
 	if ids := r.listEvidence(host); len(ids) > 0 {
-		host.ReclaimSkippingSilent(ids...)
+		r.latestReclaim = host.ReclaimSkippingSilent(ids...)
 	}
 }
 
@@ -55,6 +58,7 @@ func (r *run) runOperatorCommands() {
 			}
 		}
 	}
+	r.releaseAfterRefusal()
 	r.confirmLastMembers()
 	if host := r.drawHost(); host.IsRunning() && r.needsRecovery(host) {
 		r.startRecovery(host, operatorInterval)
@@ -68,6 +72,24 @@ func (r *run) runOperatorCommands() {
 	}
 }
 
+// releaseAfterRefusal follows the advice of a reclaim that has found an inherited allocation. It releases only
+// those whose owner is in another domain, for which that refusal is intended.
+func (r *run) releaseAfterRefusal() {
+	if r.latestReclaim == nil {
+		return
+	}
+	if refusal, isRefusal := errors.AsType[*api.Error](r.latestReclaim.Err); !isRefusal || refusal.Cause != advice.CauseAddressConfigured {
+		return
+	}
+	for _, host := range r.FilterHosts((*simulator.Host).IsServing) {
+		for _, allocation := range host.Node.Allocator.ListUnowned() {
+			if host.Node.Replica.Ring().Lookup(allocation.Offset).Owner.Domain != host.ID().Domain {
+				host.Release(allocation.ID)
+			}
+		}
+	}
+}
+
 // reclaimUnidentifiable declares the destroyed hosts that the fence hook is not asked about.
 func (r *run) reclaimUnidentifiable(host *simulator.Host) {
 	var ids []hostid.ID
@@ -77,6 +99,6 @@ func (r *run) reclaimUnidentifiable(host *simulator.Host) {
 		}
 	}
 	if len(ids) > 0 {
-		host.ReclaimSkippingSilent(ids...)
+		r.latestReclaim = host.ReclaimSkippingSilent(ids...)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -36,10 +37,11 @@ type run struct {
 	// focus is the host on which the last awaited protocol event happened, if any.
 	focus *simulator.Host
 	// hasLostHosts is true once a host has vanished without leaving.
-	hasLostHosts bool
-	traps        []*messageTrap
-	isHealed     bool
-	images       map[*simulator.Host]disk.Image
+	hasLostHosts  bool
+	traps         []*messageTrap
+	isHealed      bool
+	images        map[*simulator.Host]disk.Image
+	latestReclaim *simulator.Call[[]membership.HostReport]
 }
 
 // Run runs the schedule of seed. trace may be nil.
