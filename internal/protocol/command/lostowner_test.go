@@ -38,3 +38,14 @@ func TestRecoveryRefusesBesideASandboxOfAHostThatHasLostItsState(t *testing.T) {
 		require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: isForced, Timeout: simulator.RecoverTimeout}).Wait().Err)
 	}
 }
+
+func TestNeitherANewNameNorAnotherAllocationHidesASandboxFromARecovery(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	simulator.DestroyHosts(sites[1][1:]...)
+	sites[1][0].Config.Name = "renamed"
+	successor := sites[1][0].Reinstall()
+	successor.Kernel.Sandboxes = []allocator.Namespace{{Inode: 7}}
+	cluster.RunFor(time.Minute)
+	require.NoError(t, successor.AllocateNext().Wait().Err)
+	requireRefusal(t, sites[0][0].Recover().Wait().Err, advice.CauseUnknownSandboxes, "renamed")
+}

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
@@ -89,19 +90,22 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, isForced bool, 
 
 // checkSandboxes refuses if a host that has replaced a closed domain's member has a sandbox whose address no scan shows.
 func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
-	state, closedNodes := r.node.Replica, map[string][]hostid.Node{}
+	var closed []*epoch.Member
+	state, machineIDs := r.node.Replica, map[hostid.ID]string{}
 	for _, newest := range state.ListPeerEpochs() {
 		for _, member := range newest.Members {
-			if name := strings.ToLower(member.Name); state.IsClosed(newest.Domain) {
-				closedNodes[name] = append(closedNodes[name], member.ID.Node)
+			if machineIDs[member.ID] = member.MachineID; state.IsClosed(newest.Domain) {
+				closed = append(closed, member)
 			}
 		}
 	}
 	var hosts []api.Host
 	for _, inspection := range inspections {
 		id, _ := hostid.Parse(inspection.Host.ID) // A host without an identity matches no node.
-		isPredecessor := func(node hostid.Node) bool { return node != id.Node }
-		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closedNodes[strings.ToLower(inspection.Host.Name)], isPredecessor) {
+		isPredecessor := func(member *epoch.Member) bool {
+			return member.ID.Node != id.Node && (strings.EqualFold(member.Name, inspection.Host.Name) || (member.MachineID != "" && member.MachineID == machineIDs[id]))
+		}
+		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closed, isPredecessor) {
 			hosts = append(hosts, inspection.Host)
 		}
 	}

@@ -95,8 +95,8 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 	}, func() {
 		r.node.Allocator.AwaitScan(func() {
 			state.Configured = r.node.Gate.ListUnsharedAddresses()
-			sandboxes, unlocatedCount := r.node.Gate.ListUnknownSandboxes()
-			state.UnknownSandboxCount = max(0, len(sandboxes)-unlocatedCount)
+			sandboxes, _ := r.node.Gate.ListUnknownSandboxes()
+			state.UnknownSandboxCount = len(sandboxes)
 			done(state)
 		})
 	})

@@ -8,6 +8,7 @@
 package request
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -107,6 +108,10 @@ func (p *Path) awaitVerification(arrival time.Duration, done func(error)) {
 		// The published state decides, whether or not the event loop has resumed this request.
 		if err == nil || errors.Is(err, ErrLoopTimeout) {
 			err = p.node.CheckAllocationsUsable()
+		}
+		if errors.Is(err, verification.ErrPending) {
+			// The verification cannot end while the disk fails.
+			err = cmp.Or(p.driver.CheckStorage(), err)
 		}
 		done(err)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/disk"
 )
 
 var stallSetters = map[string]func(host *simulator.Host, isStalled bool){
@@ -47,6 +48,14 @@ func TestCutOffHostServesAfterAStallAtItsBoot(t *testing.T) {
 		setStalled(hosts[2], false)
 		require.True(t, cluster.RunUntil(2*verification.PeerTimeout+time.Second, hosts[2].IsServing), name)
 	}
+}
+
+func TestHostThatBootsOnAFullDiskReportsTheDisk(t *testing.T) {
+	cluster, hosts := startCluster(t, 3)
+	hosts[2].Reboot()
+	hosts[2].Disk.SetBroken(true)
+	cluster.RunFor(time.Minute)
+	require.ErrorIs(t, hosts[2].AllocateNext().Wait().Err, disk.ErrFailed)
 }
 
 func TestRepeatedPausesOnlyDelayTheVerification(t *testing.T) {

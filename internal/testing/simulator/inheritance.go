@@ -78,5 +78,6 @@ func (h *Host) holdsOrHasPassedID(id string) bool {
 		return !h.IsDestroyed()
 	}
 	_, isHeld := h.Node.Allocator.LookupID(id)
-	return isHeld
+	// An allocation in an added block is pending until the host has the address plan.
+	return isHeld || h.Node.CheckAllocationsComplete() != nil
 }
