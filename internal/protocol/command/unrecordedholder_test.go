@@ -91,3 +91,21 @@ func TestSuccessorInAnotherDomainKeepsTheAddressOfAnUnseenGrant(t *testing.T) {
 	require.NotContains(t, operator.Node.Replica.Ring().ListOwners(), previousID)
 	require.NoError(t, checkUnavailable(cluster, offset))
 }
+
+func TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 3)
+	holder, owner := sites[0][1], sites[1][0]
+	offset := owner.Allocate("static").Wait().Result
+	holder.ExcludeFromLedger()
+	owner.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	sites[0][3].Crash() // The round that suspends this host lists the address.
+	cluster.RunFor(time.Minute)
+	cluster.Partition(sites[0], sites[1])
+	require.NoError(t, holder.Release("web").Wait().Err)
+	require.NoError(t, owner.Release("static").Wait().Err)
+	cluster.RunFor(time.Minute)
+	err := owner.Claim(offset).Wait().Err
+	knownbug.ExpectFailure(t, "N376", err)
+	require.ErrorIs(t, err, allocator.ErrAddressInUse)
+}

@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -57,4 +59,19 @@ func TestHostWithANewEndpointRefusesNoStartWithoutAGrant(t *testing.T) {
 		require.NoError(t, host.AllocateNext().Wait().Err)
 		require.Less(t, cluster.Now(), deadline)
 	}
+}
+
+func TestHostWithANewEndpointAllocatesAtOnceAfterARestart(t *testing.T) {
+	cluster, _, host := confirmCloneOnSlowLinks(t)
+	cluster.Isolate(host)
+	cluster.RunFor(time.Minute)
+	host.Crash()
+	host.Start()
+	call := host.AllocateNext().Wait()
+	require.NoError(t, call.Err)
+	var violation error
+	if call.Latency >= 10*time.Millisecond {
+		violation = fmt.Errorf("a start beside free addresses took %s", call.Latency)
+	}
+	knownbug.ExpectFailure(t, "N372", violation)
 }
