@@ -85,7 +85,9 @@ These are as strict, or their old form was wrong:
 
 One check stays weaker. The simulator withholds evidence against a predecessor until its successor has answered a round that the owner's domain knows, and the campaign's operator releases inherited allocations that are still unreported after the heal. That is right, because those containers run, but the campaign therefore omits the remaining cases of [N294](bug-n294-inherited-addresses-reissued.md).
 
-None of 2,500 schedules had produced an inherited allocation at all. The fault `restore_provisional` now does, in 201 of 6,000, and gives evidence while the successor is cut off or in another domain. Seed 907 then stalled in the documented refusal of `recover`, so the operator still releases the inherited allocations of a closed domain.
+None of 2,500 schedules had produced an inherited allocation at all. The fault `restore_provisional` now does, in 201 of 6,000, and gives evidence while the successor is cut off or in another domain. Seed 907 then stalled in the documented refusal of `recover`, so the operator still releases the inherited allocations of a closed domain. Seed 680074825 stalled in the like refusal of `reclaim` across domains, so the operator releases those after that refusal.
+
+With that fault in every schedule, 5 of 9,000 gave a duplicate. In each, the simulator had given false evidence: it overlooked an inherited allocation of an added block, which is pending until the successor has the plan. With that corrected, those and 6,000 more passed.
 
 ## Review of the changes from 31cd8eb8 to d00ccc03
 
