@@ -47,9 +47,10 @@ type Defragmenter struct {
 	policy          Policy
 	timer           *roundTimer
 	scaledHostCount int
-	// lastCounts and lastRoundAt describe the previous round.
-	lastCounts  allocator.Counts
-	lastRoundAt time.Duration
+	// polledCounts are those of the last pollActivity, and mergedOwnedCount is Counts.Owned of the last merge.
+	polledCounts     allocator.Counts
+	mergedOwnedCount int
+	lastRoundAt      time.Duration
 	// credit is the number of fragments that the host's share of fleetReturnRate allows.
 	credit float64
 }
@@ -64,7 +65,7 @@ type fragment struct {
 // fleetReturnRate with the other members, or with scaledHostCount hosts if that is more.
 func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy, scaledHostCount int) *Defragmenter {
 	d := &Defragmenter{host: host, sender: sender, policy: policy, scaledHostCount: scaledHostCount}
-	d.timer = newRoundTimer(host.Environment, d.runRound)
+	d.timer = newRoundTimer(host.Environment, d)
 	host.State.Subscribe(func(change replica.Change) {
 		// A neighbor's change can complete the other half of one of the host's CIDRs.
 		if len(change.Changed) > 0 {
@@ -77,21 +78,27 @@ func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy
 // ScheduleRound must follow every change of the host's free addresses, and of the member tables.
 func (d *Defragmenter) ScheduleRound() { d.timer.scheduleRound() }
 
-// runRound returns fragments from an idle host only if the ring is quiet. Otherwise
-// the returns themselves could keep it from ever being so.
-func (d *Defragmenter) runRound(isQuiet bool) {
+func (d *Defragmenter) pollActivity() bool {
+	previous := d.polledCounts
+	d.polledCounts = d.host.Allocator.Counts()
+	return d.polledCounts.Created != previous.Created || d.polledCounts.Held != previous.Held
+}
+
+// mergeRanges leaves transfers whose sizes cancel out to the next round.
+func (d *Defragmenter) mergeRanges() {
+	if d.host.Allocator.Mode() == allocator.Open && d.polledCounts.Owned != d.mergedOwnedCount && d.host.Owner.Coalesce() {
+		d.mergedOwnedCount = d.polledCounts.Owned
+	}
+}
+
+func (d *Defragmenter) runRound(waitDuration time.Duration) {
 	if d.host.Allocator.Mode() != allocator.Open {
 		return
 	}
 	d.host.Owner.Coalesce()
-	counts, now := d.host.Allocator.Counts(), d.host.Now()
-	isIdle := counts.Created == d.lastCounts.Created && counts.Held == d.lastCounts.Held
-	returnRate := fleetReturnRate / float64(max(d.host.CountMembers(), d.scaledHostCount))
-	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, maxRoundWait).Seconds(), maxBatchSize)
-	if d.lastCounts, d.lastRoundAt = counts, now; isIdle && !isQuiet {
-		d.ScheduleRound()
-		return
-	}
+	now, returnRate := d.host.Now(), fleetReturnRate/float64(max(d.host.CountMembers(), d.scaledHostCount))
+	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, max(waitDuration, maxRoundWait)).Seconds(), maxBatchSize)
+	d.lastRoundAt = now
 	fragments := d.selectFragments()
 	if len(fragments) == 0 {
 		d.credit = min(d.credit, 1)

@@ -11,23 +11,37 @@ const (
 	quietTime = 2 * time.Second
 	// roundDelay lets all hosts see the same quiet period before the first ends it.
 	roundDelay = time.Second
-	// maxRoundWait is how long a round waits for a quiet period.
+	// maxRoundWait is how long the round of a host whose containers change waits for a quiet period.
 	maxRoundWait = 10 * time.Second
+	// maxMergeWait is how long any other host waits for one before it merges its adjacent ranges.
+	maxMergeWait = maxRoundWait / 2
 )
+
+// roundHandler is what a roundTimer calls.
+type roundHandler interface {
+	// pollActivity reports whether the host's containers have changed since the last call.
+	pollActivity() bool
+	mergeRanges()
+	// runRound gets the time since the round was scheduled.
+	runRound(waitDuration time.Duration)
+}
 
 // roundTimer starts a round after the ring has been constant for a while. The
 // rounds of an idle fleet thereby fall together, and all hosts agree between them.
+//
+// Any other round starts within quietTime of a change of the host's containers. So
+// those rounds end with the load, and do not themselves postpone the quiet period.
 type roundTimer struct {
 	environment *env.Environment
 	task        *env.Task
-	run         func(isQuiet bool)
+	handler     roundHandler
 
-	changedAt, dueAt time.Duration
-	isQuiet          bool
+	changedAt, scheduledAt, dueAt time.Duration
+	isQuiet                       bool
 }
 
-func newRoundTimer(environment *env.Environment, run func(isQuiet bool)) *roundTimer {
-	t := &roundTimer{environment: environment, run: run}
+func newRoundTimer(environment *env.Environment, handler roundHandler) *roundTimer {
+	t := &roundTimer{environment: environment, handler: handler}
 	t.task = env.NewTask(environment, t.handleTimeout)
 	return t
 }
@@ -39,19 +53,27 @@ func (t *roundTimer) recordRingChange() {
 
 func (t *roundTimer) scheduleRound() {
 	if !t.task.IsScheduled() {
-		t.dueAt, t.isQuiet = t.environment.Now()+t.environment.AddJitter(maxRoundWait), false
+		t.scheduledAt, t.isQuiet = t.environment.Now(), false
+		t.dueAt = t.scheduledAt + t.environment.AddJitter(maxRoundWait)
 		t.task.Reschedule(quietTime)
 	}
 }
 
 func (t *roundTimer) handleTimeout() {
-	switch now := t.environment.Now(); {
-	case t.isQuiet || now >= t.dueAt:
-		t.run(t.isQuiet)
+	switch now, isActive := t.environment.Now(), t.handler.pollActivity(); {
+	case t.isQuiet || (isActive && now >= t.dueAt):
+		t.handler.runRound(now - t.scheduledAt)
 	case now-t.changedAt >= quietTime:
 		t.isQuiet = true
 		t.task.Reschedule(t.environment.AddJitter(roundDelay))
 	default:
-		t.task.Reschedule(min(t.changedAt+quietTime, t.dueAt) - now)
+		nextAt := t.changedAt + quietTime
+		if now < t.dueAt {
+			nextAt = min(nextAt, t.dueAt)
+		}
+		t.task.Reschedule(nextAt - now)
+		if !isActive && now >= t.scheduledAt+maxMergeWait {
+			t.handler.mergeRanges()
+		}
 	}
 }
