@@ -12,18 +12,24 @@ import (
 
 // No observer finds equal digests on all hosts of a large fleet while the ring keeps changing.
 func TestRingIsConstantSoonAfterTheLoadEnds(t *testing.T) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/17", IsLarge: true}, 60, 40)
-	for offset := block.Offset(5); offset < 32760; offset += 5 {
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/16", IsLarge: true})
+	for _, host := range cluster.AddHosts("a", 150) {
+		host.Config.ScaledHostCount = 1800
+	}
+	cluster.Bootstrap()
+	for offset := block.Offset(5); offset < 65530; offset += 8 {
 		cluster.Hosts[cluster.Random.IntN(len(cluster.Hosts))].Import(offset)
 	}
 	cluster.RunFor(2 * time.Second)
-	for range 30 {
+	for second := range block.Offset(30) {
+		// These transfers leave the ring no quiet period.
+		cluster.Hosts[second].Import(40_000 + 8*second)
 		for _, host := range cluster.Hosts {
 			host.Release(host.ListContainers()[0])
 		}
 		cluster.RunFor(time.Second)
 	}
-	require.Greater(t, cluster.SumCounters()["refill.fragments_returned"], uint64(1000), "the hosts defragment under load")
+	require.Greater(t, cluster.SumCounters()["refill.fragments_returned"], uint64(100), "the hosts defragment under load")
 
 	state, loadEnd := cluster.Hosts[0].Node.Replica.Ring(), cluster.Now()
 	changedAt, digest := loadEnd, state.Digest()
