@@ -169,6 +169,9 @@ func (p *pusher) scheduleFlush(l *link, interval time.Duration) {
 }
 
 func (p *pusher) flushDueLinks() {
+	if p.task.MeasureLateness() >= maxFlushLateness {
+		p.tree.recordOverload()
+	}
 	now, neededIndex, scale := p.environment.Now(), p.journal.endIndex, 0.5+p.environment.Random.Float64()
 	for _, l := range p.links.gossip {
 		if l.flushAt <= now {
@@ -271,6 +274,9 @@ func (p *pusher) sendPushes(l *link) (hasSent bool) {
 func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
+	}
+	if l == p.tree.parent {
+		p.tree.recordAcknowledgement()
 	}
 	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Batch != nil) {
 		l.owesAcknowledgement = true

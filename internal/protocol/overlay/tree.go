@@ -31,6 +31,10 @@ const (
 	parentTimeout = 750 * time.Millisecond
 	// stallPenalty is how long such a neighbor is no parent. It exceeds env.IdleTimeout.
 	stallPenalty = 10 * time.Second
+	// A push that leaves maxFlushLateness late, or is acknowledged after maxAcknowledgementDelay, shows
+	// an overload. For stallPenalty the timeout is then env.IdleTimeout, because each new parent costs two pulls.
+	maxFlushLateness        = 100 * time.Millisecond
+	maxAcknowledgementDelay = 2 * wavePushInterval
 )
 
 // treeNotice is a host's position in the tree.
@@ -68,6 +72,9 @@ type pushTree struct {
 	// and timeoutAt that of the last timeout.
 	pushedAt, timeoutAt time.Duration
 	timeout             time.Duration
+	// isUnacknowledged means that no push of the parent has followed pushedAt.
+	isUnacknowledged bool
+	overloadEnd      time.Duration
 }
 
 func (t *pushTree) isTreeLink(l *link) bool { return l == t.parent || l.peerNotice.IsChild }
@@ -133,6 +140,7 @@ func (t *pushTree) selectParent(links []*link) {
 	if t.parent != previous {
 		t.countEvent("overlay.parents_changed")
 		t.timeoutTask.Cancel()
+		t.isUnacknowledged = false
 	}
 	if previousRoot != 0 && t.root > previousRoot {
 		t.holdDownEnd = t.updatedAt + rootHoldDown
@@ -169,12 +177,25 @@ func (t *pushTree) expectAcknowledgement() {
 	if now >= t.timeoutAt+stallPenalty || t.timeout == 0 {
 		t.timeout = parentTimeout
 	}
-	t.pushedAt = now
+	t.pushedAt, t.isUnacknowledged = now, true
 	t.timeoutTask.ScheduleWithin(t.timeout)
 }
 
+// recordAcknowledgement runs for each push from the parent.
+func (t *pushTree) recordAcknowledgement() {
+	if t.isUnacknowledged && t.environment.Now() >= t.pushedAt+maxAcknowledgementDelay {
+		t.recordOverload()
+	}
+	t.isUnacknowledged = false
+}
+
+func (t *pushTree) recordOverload() { t.overloadEnd = t.environment.Now() + stallPenalty }
+
 func (t *pushTree) checkAcknowledgement() {
 	now := t.environment.Now()
+	if now < t.overloadEnd {
+		t.timeout = env.IdleTimeout
+	}
 	switch remaining := t.pushedAt + t.timeout - now; {
 	case t.parent == nil || t.parent.receivedAt > t.pushedAt:
 	case remaining > 0:

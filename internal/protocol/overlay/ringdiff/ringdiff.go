@@ -58,6 +58,15 @@ func NewSession(local *ring.Ring) *Session {
 // IsComplete reports whether no span is left to query.
 func (s *Session) IsComplete() bool { return len(s.unresolved) == 0 }
 
+// CountUnresolved returns the number of spans that are left to query.
+func (s *Session) CountUnresolved() int { return len(s.unresolved) }
+
+// KeepSample drops all but count consecutive unresolved spans from index on, cyclically. count must
+// not exceed CountUnresolved. The session's completion then says nothing about the dropped spans.
+func (s *Session) KeepSample(index, count int) {
+	s.unresolved = slices.Concat(s.unresolved[index:], s.unresolved[:index])[:count]
+}
+
 // BuildQuery returns the next query. The caller merges the records of its answer
 // and calls AddUnresolved before it uses the session again.
 func (s *Session) BuildQuery() []Fingerprint {
