@@ -176,8 +176,8 @@ func (r *run) checkDigestDisagreement(verdict *Verdict, period Interval) (isFoun
 		if reference == nil {
 			reference, referenceDigest = h, digest
 		} else if digest != referenceDigest {
-			verdict.addViolation("disagreement: at %v, with all links up since %v, %q still has digest %s and %q has %s",
-				period.Until, period.From, reference.Name, referenceDigest, h.Name, digest)
+			verdict.addViolation("disagreement: with all links up since %v, the last digests polled before %v differ: %s on %q, and %s on %q since %v",
+				period.From, period.Until, referenceDigest, reference.Name, digest, h.Name, observations[count-1].From)
 			return true
 		}
 	}
