@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/refill"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -49,4 +50,15 @@ func TestOverloadEndsWithTheSearchesThatCauseIt(t *testing.T) {
 			require.NoError(t, allocateAfterSearches(t, seed, 20*time.Second), "a start beside free addresses, 5 s after the load has ended")
 		})
 	}
+}
+
+// About one seed in 300 fails, and any change of a message selects others. So the test stops at the first.
+func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
+	var violation error
+	for seed := uint64(128); seed < 4096 && violation == nil; seed++ {
+		if allocateAfterSearches(t, seed, 20*time.Second) != nil && allocateAfterSearches(t, seed, 0) == nil {
+			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
+		}
+	}
+	knownbug.ExpectFailure(t, "K28", violation)
 }

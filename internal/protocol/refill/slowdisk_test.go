@@ -34,3 +34,24 @@ func TestBurstOnSlowDisksWaitsOnlyForTheRunningSync(t *testing.T) {
 		require.Zero(t, startBurstOnSlowDisks(cluster, 350*time.Millisecond))
 	})
 }
+
+func TestDiskThatHangsJustAfterAnOrderLeavesThePeersTheirSpace(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/22", []int{5}, func(t *testing.T, cluster *simulator.Cluster, _ [][]*simulator.Host) {
+		for _, host := range cluster.Hosts {
+			releaseContainers(host, 40)
+		}
+		cluster.RunFor(time.Minute)
+		hung := cluster.Hosts[4]
+		for range 200 {
+			hung.AllocateNext()
+		}
+		require.True(t, cluster.RunUntil(time.Second, func() bool { return computeMeanFree(cluster.Hosts[:4]) < 20 }))
+		hung.HangDisk()
+		cluster.RunFor(refilltest.SettleTime)
+		var violation error
+		if count := 100 - cluster.Hosts[0].AllocateMany(100); count > 0 {
+			violation = fmt.Errorf("%d of 100 starts were refused beside the addresses that %s cannot use", count, hung)
+		}
+		knownbug.ExpectFailure(t, "N89", violation)
+	})
+}
