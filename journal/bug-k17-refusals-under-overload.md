@@ -33,7 +33,31 @@ Even alone, `mass-failure` left only 2% of the processors idle for 0.75 s, when 
 | `mass-failure`, 1,800, 7401 to 7403 | a80d4a5 | 17,278, 19,473, 13,441 | **15,060, 15,949, 10,601** | **7.7, 5.6, 7.8** |
 | | 1dbc2fb | 22,274, 21,905, 21,581 | **20,242, 18,793, 18,830** | **6.0, 5.6, 6.1** |
 
-`release-check` fills the block, so it must refuse starts. With 1,800 daemons, under 5% of the processor time was idle for 127, 113 and 99 s of about 220 s; on a80d4a5, for 82, 42 and 39 s. On seed 7403, 1dbc2fb also failed the convergence verdict with two violations, and agreement after the heal was not proven. That was not traced; a80d4a5 needed 23 s on that seed. Neither were the 176 refusals of seed 7102. The results of a few earlier runs were lost before they were recorded.
+`release-check` fills the block, so it must refuse starts. With 1,800 daemons, under 5% of the processor time was idle for 127, 113 and 99 s of about 220 s; on a80d4a5, for 82, 42 and 39 s. On seed 7403, 1dbc2fb also failed the convergence verdict with two violations, and agreement after the heal was not proven. a80d4a5 needed 23 s on that seed. The 176 refusals of seed 7102 were not traced. The results of a few earlier runs were lost before they were recorded.
+
+**Further runs with 1,800 daemons**, on the same kind of machine. None had a duplicate or a loss.
+
+| Preset, seed | Commit | Refusals | Proven needless | Slowest, s | Convergence |
+|---|---|---|---|---|---|
+| `mass-failure`, 7403 | 6a0398d | 24,296 | **22,013** | **7.4** | 9.5 s |
+| `release-check`, 8002 | 6a0398d | 103,521 | **46,888** | **5.8** | **54, 87 and 53 s** |
+| `waves-75`, 8001 | a80d4a5 | 80,511 | **80,142** | **5.7** | Passed |
+| | 6a0398d | 121,870, 116,603 | **120,378, 115,266** | **4.4, 5.0** | **Failed twice** |
+| | 6a0398d with the three changes below | 158,406 | **152,959** | **7.5** | Passed |
+
+In `release-check`, 2 of 112 departed hosts also still owned space, and 6 upgraded daemons had no socket in time. The last run's virtual machine waited 62 s for its processors, instead of 11 s. One run does not show whether that or the changes caused its further refusals.
+
+**Why the digests differed.** One cause was the [feedback between pulls](bug-k28-lasting-overload.md). The other was defragmentation. A host returned fragments up to 12 s after its last start, and the recipient merged them up to 12 s later, so no poll found one digest on all hosts. We infer that this failed seed 7403, which passed when it was repeated. Such a round now starts within 2 s of a change of the host's containers. `TestRingIsConstantSoonAfterTheLoadEnds` takes 5.5 s instead of 12.9 s. One simulated `waves-75` ended with 3% more ranges.
+
+| `mass-failure`, 280 daemons on 5 cores of a shared machine, seed 7403 | Refusals | From the end of the load to one digest, s |
+|---|---|---|
+| a80d4a5 | 488 | 2 |
+| 6a0398d | 2,716, 1,386 | 14, 12 |
+| With that rule | 718 | 5 |
+
+`waves-75` on 6a0398d, with 300 daemons on 3 cores, refused 66,844 starts, after up to 11 s. It wrote too few records to show the feedback.
+
+**A saving that is not in the product.** Profiles attribute most of the processor time added since a80d4a5 to frames. The third change added periodic change counts to other reports, and sent none back to its sender. With the other two, it saved 13% of the frames and 17% of the bytes in one simulated `waves-75`. But it moved the open failure of K28 into the seeds of `TestOverloadEndsWithTheSearchesThatCauseIt`, and the attempts to fix that failed.
 
 **What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
 

@@ -14,8 +14,27 @@ In the simulator, a host with less processor time than the flood budget assumes 
 
 Sending fewer queries was not tried. Spacing each site's queries by 750 ms would leave some requests only one, and older daemons rely on other sites' offer lists.
 
-**Still open.** Overloaded hosts pull over two records for each one that they lack, which adds to their load.
+**Pulls that caused more pulls.** In `waves-75` with 1,800 daemons, which has no fault, each host pulled 355,000 records for 32,000 new ones, and the rings still differed minutes after the load. A parent that was only slow timed out. Each new parent cost two pulls, and each pull an audit. Between hosts that are seconds apart, an audit fetched most of the ring. That made further parents slow. An overloaded host now keeps its parent for 7 s, and such an audit checks a sample and is repeated later.
 
-**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt` and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` is the expected failure.
+| 20 simulated hosts, 3,000 grants a second, one seed: thousands of records pulled | 0.4% of a core each | 0.6% | 0.8% |
+|---|---|---|---|
+| Before | 2,457 | 1,653 | 993 |
+| Sampled audits | 2,010 | 1,488 | 807 |
+| Also keep the parent after a late push, and start no second pull while frames arrive | 822 | 386 | 321 |
+| Also keep it after a late acknowledgement | 749 | 260 | 111 |
+| Also pull from the parent first, postpone the pulls of links that left the tree, and ignore nearer parents | 726 | 250 | 111 |
 
-**Cost.** A search misses a donor if every path to it leads through a late host.
+The last row gained little, and was dropped. So was the rule on second pulls, which gained a tenth and could delay a rebooted host's confirmation. The simulated time to convergence did not improve. [K17](bug-k17-refusals-under-overload.md) has the run on real daemons. A wrong guess was new work that grows with the ring: six idle daemons with 115,000 ranges used 6% more processor time than those of a80d4a5.
+
+**Still open.** After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6. And about one seed in 300 still refuses a start 5 s after the searches: the searching hosts' event loops are seconds late, or handshakes delay the grant. These attempts failed, against 4 of 600 seeds without them:
+
+| Attempt | Failing seeds of 1,000 |
+|---|---|
+| A late matchmaker publishes its totals less often. | 4 |
+| A late host dials members after 1 s instead of 250 ms. | 3 |
+| The same, and a timeout whose order is then settled causes no dial. | 7 |
+| The later dials, and a late host probes its neighbors every 750 ms. | 3 |
+
+**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt` and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failures are `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` and `TestOverloadEndsWithTheSearchesOnEverySeed`.
+
+**Cost.** A search misses a donor if every path to it leads through a late host. Under overload, a paused parent delays its subtree for up to 7 s. A record that a wrong vector entry hides can stay hidden from the audit for as long as the overload lasts; `recover` still compares hashes first.

@@ -10,6 +10,8 @@
 
 **Alternatives.** A sync before every order would lengthen each refill on a slow disk by half. Waiting only for the entries that are already in the log misses a host that had no free address, and so has written nothing.
 
-**Test.** `TestHostWithAHungDiskLeavesItsPeersTheirSpace`.
+**What remains.** A disk can hang after any check of it, and a donor cannot take back a grant that its recipient may be using. Smaller orders with a sync before each would strand less, but [N178](bug-n178-forced-sync.md) shows that they refuse starts on slow disks.
+
+**Test.** `TestHostWithAHungDiskLeavesItsPeersTheirSpace`. `TestDiskThatHangsJustAfterAnOrderLeavesThePeersTheirSpace` is the expected failure.
 
 **Cost.** One more fsync before such an order. In a large site with free space that is rare. A disk that hangs just after the sync still strands that one order.
