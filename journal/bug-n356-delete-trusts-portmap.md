@@ -12,4 +12,4 @@
 
 **Test.** `TestAddressGetsNoHolderAfterADeleteWhosePortmapHadNoEffect`.
 
-**Cost.** One dump of the NAT table for each DEL of a container with published ports. The runtime's own DEL of a chained `portmap` is not checked, because every DEL would need that dump. That case belongs to [N39](bug-n39-stale-port-mapping.md).
+**Cost.** A few calls of `iptables` and `nft` for each DEL of a container with published ports. The runtime's own DEL of a chained `portmap` is not checked, because every DEL would need them. That case belongs to [N39](bug-n39-stale-port-mapping.md).

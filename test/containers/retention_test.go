@@ -161,6 +161,38 @@ func TestListingFailsWithoutIP6TablesOnlyForAnIPv6Attachment(t *testing.T) {
 	})
 }
 
+func TestDeleteOfAPublishedPortDumpsNoTable(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "public")
+		call.fields = portMappings
+		host.attachContainer(call)
+		writeFile(t, "/run/recording/iptables-save", "#!/bin/sh\ntouch /run/dumped\n")
+		require.NoError(t, os.Chmod("/run/recording/iptables-save", 0o755))
+		call.command = "DEL"
+		command := host.newPluginCommand(call)
+		command.Env = append(command.Env, "PATH=/run/recording:"+os.Getenv("PATH"))
+		require.NoError(t, command.Run())
+		require.NoFileExists(t, "/run/dumped")
+		require.Empty(t, portrecord.ListRecords(host.runtimeDirectory))
+	})
+}
+
+func TestFirewallThatDisappearsAfterPortmapIsNotRecordedAsAbsent(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
+		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh -e\n"+pluginDirectory+"/real-portmap\nmount --bind /dev/null $(readlink -f $(command -v iptables))\n")
+		require.NoError(t, os.Chmod(pluginDirectory+"/portmap", 0o755))
+		_, call := newVethContainer(t, "public")
+		call.fields = portMappings
+		host.attachContainer(call)
+		invocation, err := portrecord.ListPendingDeletes(host.runtimeDirectory)[0].ReadFile()
+		require.NoError(t, err)
+		require.NotContains(t, invocation.GetVariable(portrecord.AbsentProgramsVariable), "iptables")
+	})
+}
+
 func TestPortMappingIsListedInATableWithANativeRule(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		host := startSingleHost(t, fleetBlock)

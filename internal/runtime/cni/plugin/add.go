@@ -60,8 +60,13 @@ func (c *invocation) runAllocation(request *addRequest, attach func() error) err
 		return err
 	}
 	defer lock.Close()
+	// A program that portmap uses may be gone by the end of the ADD, as during an upgrade of its package.
+	unseenPrograms := firewallPrograms
+	if len(c.getPortMappings().GetArray()) > 0 {
+		unseenPrograms = listAbsentPrograms(unseenPrograms)
+	}
 	if err = attach(); err == nil {
-		c.recordPendingDelete(request)
+		c.recordPendingDelete(request, unseenPrograms)
 	} else if request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
 		// After an error here, the runtime's DEL or garbage collection releases the address.
 		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {

@@ -13,7 +13,7 @@ import (
 )
 
 // recordPendingDelete follows a successful ADD. Neither a full runtime directory nor a broken portmap may fail the start.
-func (c *invocation) recordPendingDelete(request *addRequest) {
+func (c *invocation) recordPendingDelete(request *addRequest, unseenPrograms string) {
 	if c.findPlugin("portmap") == "" {
 		return
 	}
@@ -39,7 +39,7 @@ func (c *invocation) recordPendingDelete(request *addRequest) {
 	}
 	executable, _ := os.Executable()
 	content := portrecord.Invocation{Executable: executable, Environment: []string{
-		saveDirectoryVariable + "=" + c.runtimeDirectory, portrecord.AbsentProgramsVariable + "=" + listAbsentPrograms(),
+		saveDirectoryVariable + "=" + c.runtimeDirectory, portrecord.AbsentProgramsVariable + "=" + listAbsentPrograms(unseenPrograms),
 		"PATH=" + c.getenv("PATH"), "CNI_PATH=" + c.getenv("CNI_PATH"),
 	}}
 	namespace := attachment.Namespace(request.namespace)

@@ -36,9 +36,12 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	return err
 }
 
-// listAbsentPrograms names the firewalls in which portmap cannot add a rule.
-func listAbsentPrograms() (names string) {
-	for _, program := range []string{"iptables", "nft"} {
+// firewallPrograms are those with which portmap adds rules.
+const firewallPrograms = "iptables nft"
+
+// listAbsentPrograms returns the words of programs that PATH lacks.
+func listAbsentPrograms(programs string) (names string) {
+	for program := range strings.FieldsSeq(programs) {
 		if _, err := exec.LookPath(program); err != nil {
 			names += program + " "
 		}
@@ -103,10 +106,15 @@ func (f firewallReader) readFirewall(firewall, program string, arguments ...stri
 
 // checkRemoval fails if a mapping of id may still lead to addresses. portmap skips a family whose iptables fails, and still succeeds.
 func (f firewallReader) checkRemoval(id string, addresses []netip.Addr) error {
-	if f.lacksMappings(addresses) {
-		return nil
+	// lacksMappings is last, because it takes seconds beside a large NAT table.
+	if err := f.checkContainerRules(id, addresses); err != nil && !f.lacksMappings(addresses) {
+		return err
 	}
-	// The rule may be another container's, or another program's.
+	return nil
+}
+
+// checkContainerRules ignores the rules of other containers and programs. It fails if iptables does.
+func (f firewallReader) checkContainerRules(id string, addresses []netip.Addr) error {
 	for _, address := range addresses {
 		program := "iptables"
 		if address.Is6() {
