@@ -18,8 +18,10 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
 	}
+	// The chart needs its hook under Helm 3.
+	hookFlag := fmt.Sprint("--no-hooks=", !strings.HasPrefix(c.control.runCommand("helm", "version", "--short"), "v3."))
 	upgradeWithoutHooks := func(values ...string) {
-		c.control.runCommand(append(c.formatInstallCommand(newVersion, values...), "--no-hooks")...)
+		c.control.runCommand(append(c.formatInstallCommand(newVersion, values...), hookFlag)...)
 	}
 	c.runSteps([]step{
 		{"install the released chart", func() {
@@ -46,6 +48,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.nodes["a-1"].waitForRingletLog("keeps serving")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now", "--timeout", waitTimeout.String())
 		}},
+		{"return to this release", func() { c.control.runCommand("helm", "rollback", "ringlet", "--namespace", "kube-system") }},
 		{"the manifest and the hooks are valid input for Kustomize", func() {
 			c.installChart(newVersion)
 			output := c.control.runCommand("sh", "-ec", `cd "$(mktemp -d -p "$0")"
@@ -60,7 +63,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(),
-				"configmap/ringlet-cluster-backup", "role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader")
+				"configmap/ringlet-cluster-backup", "role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader", "role/ringlet-pod-reader-hook", "rolebinding/ringlet-pod-reader-hook")
 			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
 		}},
 	})

@@ -1,6 +1,6 @@
 {{- /*
 While a rollout has halted, a node that reboots gets only the new pod. If that pod does not fit or does not start, nothing
-can run the previous daemon. So an upgrade first tries a new image or new resource requests on one node that has a ready pod.
+can run the previous daemon. So an upgrade first tries a new image or larger resource requests on one node that has a ready pod.
 */ -}}
 {{- $image := include "ringlet.image" . }}
 {{- $nodeName := "" }}
@@ -8,14 +8,25 @@ can run the previous daemon. So an upgrade first tries a new image or new resour
 {{- if .Release.IsUpgrade }}
   {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
   {{- $container := first (dig "spec" "template" "spec" "containers" (list dict) $installed) }}
-  {{- if ne (toJson $container.resources) (toJson (.Values.resources | default dict)) }}{{ $resources = .Values.resources }}{{ end }}
+  {{- range $name, $quantity := (.Values.resources).requests }}
+    {{- $installedQuantity := dig "resources" "requests" $name 0 $container }}
+    {{- if gt (include "ringlet.parseQuantity" $quantity | float64) (include "ringlet.parseQuantity" $installedQuantity | float64) }}
+      {{- $resources = $.Values.resources }}
+    {{- end }}
+  {{- end }}
   {{- if and $installed (or $resources (ne $image $container.image)) }}
+    {{- $readyNodes := list }}
+    {{- $unreadyNodes := dict }}
     {{- range (lookup "discovery.k8s.io/v1" "EndpointSlice" .Release.Namespace "").items }}
       {{- if eq (dig "metadata" "labels" "kubernetes.io/service-name" "" .) "ringlet-peers" }}
         {{- range .endpoints }}
-          {{- if .conditions.ready }}{{ $nodeName = .nodeName }}{{ end }}
+          {{- if .conditions.ready }}{{ $readyNodes = append $readyNodes .nodeName }}{{ else }}{{ $_ := set $unreadyNodes (toString .nodeName) true }}{{ end }}
         {{- end }}
       {{- end }}
+    {{- end }}
+    {{- /* The node of a halted rollout may have no room for a third pod. */}}
+    {{- range $readyNodes }}
+      {{- if not (and $nodeName (hasKey $unreadyNodes .)) }}{{ $nodeName = . }}{{ end }}
     {{- end }}
   {{- end }}
 {{- end }}
@@ -44,5 +55,5 @@ spec:
       image: {{ quote $image }}
       imagePullPolicy: IfNotPresent
       command: [ringlet-kubernetes, --help]
-      resources: {{ toJson ($resources | default dict) }}
+      resources: {{ toJson $resources }}
 {{- end }}
