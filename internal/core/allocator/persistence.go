@@ -105,6 +105,11 @@ type Snapshot struct {
 // CaptureSnapshot copies the allocator's state. It calls markCut while no
 // allocation can be appended, so that the copy matches that position in the log.
 func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
+	// Requests must wait neither for the growth of this slice nor for its page faults.
+	gatedCount := a.countGatedEntries()
+	located := slices.Grow([]Allocation(nil), gatedCount+gatedCount/8)
+	clear(located[:cap(located)])
+
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	markCut()
@@ -114,7 +119,6 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	gated.AndNot(&a.gated.unreserved.Bitmap)
 	deferred := a.free.deferred.CopyIntersection(&a.free.withheld.delayed)
 	released := slices.Concat(a.free.delayed.ToArray(), deferred.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
-	var located []Allocation
 	for offset, entry := range a.gated.entries {
 		if entry.ReleasedID != "" && (!entry.hasPassed || entry.configurationTimeout > 0) {
 			attributes := Attributes{Namespace: entry.Namespace, ConfigurationTimeout: entry.configurationTimeout}
@@ -122,6 +126,12 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 		}
 	}
 	return Snapshot{slices.Collect(a.owned.Spans()), released, a.pinned.ToArray(), a.copyAllocations(), a.boot, a.savesAttributes, located, a.changes}
+}
+
+func (a *Allocator) countGatedEntries() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.gated.entries)
 }
 
 // EmitEntries emits the log entries that reproduce the snapshot.

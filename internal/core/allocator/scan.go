@@ -82,20 +82,40 @@ func (a *Allocator) BeginScan() ScanTicket {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	gated := &a.gated
+	// Only the removal or replacement of an entry changes this difference, and none lowers it.
+	obsoleteCount := len(gated.order) - len(gated.entries)
+	ticket := a.describeGated(len(gated.order))
+	if len(gated.order)-len(gated.entries) != obsoleteCount || ticket.searchedCount != gated.searchedCount {
+		ticket = a.describeGated(0)
+	}
 	if gated.scanCount == 0 {
 		gated.replayedCount = gated.entryCount
 	}
 	gated.scanCount++
 	gated.isRequested, gated.isUrgent = false, false
-	ticket := ScanTicket{Assigned: a.held.Copy(), Gated: gated.offsets.Copy(), entryCount: gated.entryCount, scanCount: gated.scanCount, searchedCount: gated.searchedCount}
+	ticket.Gated, ticket.entryCount, ticket.scanCount = gated.offsets.Copy(), gated.entryCount, gated.scanCount
 	ticket.waiters, ticket.Commands, ticket.IsAwaited = gated.scanWaiters, gated.commands, len(gated.scanWaiters)+len(gated.commands) > 0
 	gated.scanWaiters, gated.commands, gated.unscannedCount, gated.isUnscanned = nil, nil, 0, gated.isUnscanned || gated.scanCount == 1
 	gated.unrequested = *a.held.Copy()
-	ticket.IsExhaustive = gated.isUnscanned || len(ticket.Commands) > 0
+	ticket.IsExhaustive = ticket.IsExhaustive || gated.isUnscanned || len(ticket.Commands) > 0
 	ticket.IsSearchAwaited = gated.isUnscanned || ticket.IsAwaited || len(gated.gateWaiters) > 0
-	ticket.Unseen = a.held.Copy()
-	ticket.Unseen.AndNot(&gated.started.Bitmap)
-	for _, key := range gated.order {
+	unseen := a.held.Copy()
+	unseen.AndNot(&gated.started.Bitmap)
+	ticket.Unseen.Or(&unseen.Bitmap)
+	ticket.Assigned.Or(&a.held.Bitmap)
+	return ticket
+}
+
+// describeGated returns the part of a ticket that comes from the gated entries. Requests
+// run between the batches of the first batchedCount entries, and what they release is included.
+func (a *Allocator) describeGated(batchedCount int) ScanTicket {
+	gated := &a.gated
+	ticket := ScanTicket{Assigned: block.NewSet(), Unseen: block.NewSet(), searchedCount: gated.searchedCount}
+	for index := 0; index < len(gated.order); index++ { //nolint:intrange // order grows between the batches.
+		if index < batchedCount && index%scanBatchSize == scanBatchSize-1 {
+			a.yieldMutex()
+		}
+		key := gated.order[index]
 		entry := gated.entries[key.offset]
 		if entry.number == key.number && entry.isUnlocated {
 			ticket.IsExhaustive = ticket.IsExhaustive || ticket.needsSearch(entry)
@@ -118,6 +138,10 @@ func (a *Allocator) BeginScan() ScanTicket {
 // starts their reuse delay. It returns the addresses that remain, oldest first.
 // Requests run between its batches; what they release waits for the next scan.
 func (a *Allocator) FinishScan(ticket ScanTicket, configured *block.Set, isComplete bool) (remaining []GatedAddress) {
+	if ticket.IsSearchPending {
+		// Growing this slice would delay requests.
+		remaining = slices.Grow(remaining, len(ticket.Unlocated))
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	configured = a.omitExempt(configured)
