@@ -29,6 +29,23 @@ The same comparison later, on a machine on which a80d4a5 was slower too:
 
 The slower ADD and DEL were a bug, [N344](bug-n344-work-per-running-container.md). Its file also explains why an allocation makes 3.0 requests to the disk instead of 2.1.
 
+After that fix, on an idle machine:
+
+| | a80d4a5 | ce7dadc |
+|---|---|---|
+| Allocation, one caller, p50 | 0.38, 0.39, 0.39 | 0.53, 0.50, 0.46 |
+| The same, p99 | 0.70, 0.73, 0.75 | 0.88, 0.94, 0.62 |
+| 64 callers, thousands of requests a second | 51.5, 47.2, 45.9 | 38.0, 42.3, 44.3 |
+| The same, % of allocations over 10 ms | 0, 0, 0 | 0.16, 0, 0.01 |
+| 64 polled callers, % over 10 ms | 0, 0, 0 | 0.27, 0.43, 0.44 |
+| The same, maximum | 8.6, 8.6, 6.8 | 13.6, 20.4, 20.1 |
+| ADD in a burst of 500, p50 | 4.2, 4.5, 4.8 | 5.0, 5.4, 5.2 |
+| The same, p99 | 6.4, 6.7, 9.1 | 8.3, 8.3, 8.2 |
+| The same, % over 10 ms | 0, 0, 0.6 | 0, 0, 0 |
+| DEL in a burst of 500, p50 | 80, 80, 72 | 79, 126, 75 |
+
+The late allocations are [N381](bug-n381-gated-releases-pause-requests.md).
+
 An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no test had shown.
 
 ## The gate
