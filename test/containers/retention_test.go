@@ -193,6 +193,18 @@ func TestFirewallThatDisappearsAfterPortmapIsNotRecordedAsAbsent(t *testing.T) {
 	})
 }
 
+func TestStatusDoesNotBlamePortmapForARunningContainerAfterARestart(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		publishThroughChain(t, host, "ptp", "9090")
+		gone, _ := publishThroughChain(t, host, "ptp", "8080")
+		gone.Run("ip", "link", "delete", "eth0")
+		collectWithHungPortmap(t, host)
+		host.restartDaemon()
+		host.waitForNotice("1 free addresses cannot move")
+	})
+}
+
 func TestPortMappingIsListedInATableWithANativeRule(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		host := startSingleHost(t, fleetBlock)

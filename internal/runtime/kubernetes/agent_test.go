@@ -50,6 +50,7 @@ type fakeAPIServer struct {
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
 	controllerRevisions    []string
+	forbidsSecret          bool
 	forbidsBackup          bool
 	serviceCIDR            string
 	throttledCount         atomic.Int32
@@ -132,6 +133,8 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		}
 		f.data[name] = applied.Data
 		_ = json.NewEncoder(writer).Encode(applied)
+	case name == "ringlet-key" && f.forbidsSecret:
+		writer.WriteHeader(http.StatusForbidden)
 	case f.data[name] == nil:
 		writer.WriteHeader(http.StatusNotFound)
 	default:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -63,9 +64,13 @@ func (a *agent) restoreKeys(ctx context.Context) error {
 
 // followSecret updates a.secretKeys until ctx ends, because the kubelet does not update the mounts of a deleted pod.
 func (a *agent) followSecret(ctx context.Context, server apiServer) {
+	hasWarned := false
 	for sleepFor(ctx, max(maxDiscoveryInterval, time.Until(server.retryTime))) {
 		if keys, err := server.initializeSecret(ctx, nil); err == nil {
 			a.secretKeys.Store(&keys)
+		} else if errors.Is(err, errNotPermitted) && !hasWarned {
+			hasWarned = true
+			a.logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; finish or roll back the rollout first", "error", err)
 		}
 	}
 }

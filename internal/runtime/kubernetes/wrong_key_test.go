@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -99,15 +100,35 @@ func TestWrongKeyStaysRefusedAfterThePreviousDaemonEnds(t *testing.T) {
 
 func TestDeletedPodFollowsAKeyRotationWithoutItsMount(t *testing.T) {
 	t.Parallel()
+	deleted, fingerprint := addKeyBesideDeletedPod(t, false)
+	deleted.waitForLog(t, fingerprint)
+}
+
+// The role permits only the Secret of the newest values.
+func TestDeletedPodFollowsAKeyRotationAfterAChangeOfKeySecret(t *testing.T) {
+	t.Parallel()
+	deleted, fingerprint := addKeyBesideDeletedPod(t, true)
+	hasLogged := func(text string) bool { return strings.Contains(readFile(deleted.logPath), text) }
+	require.Eventually(t, func() bool { return hasLogged(fingerprint) || hasLogged("would miss a key rotation") }, 2*time.Minute, tickInterval)
+	var violation error
+	if !hasLogged(fingerprint) {
+		violation = fmt.Errorf("the daemon lacks the key %s", fingerprint)
+	}
+	knownbug.ExpectFailure(t, "N377", violation)
+}
+
+// addKeyBesideDeletedPod adds a key to the Secret, but not to the mount of a deleted pod that keeps serving.
+func addKeyBesideDeletedPod(t *testing.T, forbidsSecret bool) (_ *testPod, fingerprint string) {
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
 	node.mountKey()
 	deleted := node.startPod(podSpec{configure: func(o *options) { o.podName = "previous" }}).waitUntilReady(t)
 	node.fake.editObjects(func() { node.fake.pods = `{"metadata": {"name": "next"}}` })
-	defer node.fake.editObjects(func() { node.fake.pods = "" })
+	node.fake.editObjects(func() { node.fake.forbidsSecret = forbidsSecret })
+	t.Cleanup(func() { node.fake.editObjects(func() { node.fake.pods = "" }) })
 	go deleted.stop()
 	deleted.waitForLog(t, "keeps serving")
 	addedKey := clusterkey.GenerateKey()
 	keys := fmt.Appendf(nil, "%s\n%x\n", readFile(deleted.options.keyFile), addedKey[:])
 	node.fake.editObjects(func() { node.fake.data["ringlet-key"][keyField] = base64.StdEncoding.EncodeToString(keys) })
-	deleted.waitForLog(t, addedKey.Fingerprint())
+	return deleted, addedKey.Fingerprint()
 }

@@ -99,7 +99,9 @@ func (r *retention) countOlderThan(age time.Duration) (count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, address := range r.byPath {
-		if _, isAllocated := r.local.LookupOffset(address.offset); !isAllocated && time.Since(address.startTime) > age {
+		// A gated address may be that of a running container.
+		_, isGated := r.local.LookupGated(address.offset)
+		if _, isAllocated := r.local.LookupOffset(address.offset); !isAllocated && !isGated && time.Since(address.startTime) > age {
 			count++
 		}
 	}
