@@ -6,7 +6,7 @@
 
 **Cause.** The guard of `unreserve` covered no static reservation, and inspections omitted shared addresses. The other host's claim protected the address only if its previous claim was 10 s old.
 
-**Fix.** A host that has such an address without owning it reports it, and `unreserve` is refused. A virtual IP that has moved belongs to its new host after the release, so its reservation can still end. A reservation from below cluster version 4 has no mark, so in a migrated cluster the guard covers every static reservation of one address.
+**Fix.** A host that has such an address without owning it reports it, and `unreserve` is refused. A virtual IP that has moved belongs to its new host after the release, so its reservation can still end. A reservation from below cluster version 4 has no mark, so in a migrated cluster the guard covers every static reservation.
 
 **Alternative.** A claim at once after the `unreserve` would leave a round trip's window. It would also renew the reservation before an operator could replace it with a wider one. It was not built.
 

@@ -70,27 +70,28 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 		},
 		done: func(unanswered hostSet) {
 			for node, host := range unanswered {
-				byNode[node] = Inspection{Host: host, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
+				byNode[node] = Inspection{Host: host, Allocated: byNode[node].Allocated, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
 			}
 			done(survey, slices.SortedFunc(maps.Values(byNode), func(left, right Inspection) int { return view.CompareHosts(left.Host, right.Host) }))
 		},
 	})
 }
 
-// FindUnreservedSharedOffset returns the offset of the reservation with IsShared that change ends or opens to requests, if any.
-// After an import, any static reservation of one address may be one from below replica.FeatureSharedReservations.
-func (a *Auditor) FindUnreservedSharedOffset(plan *block.Plan, change block.Change) (block.Offset, bool) {
-	prefix := change.Unreserved
-	if change.Reserved != nil && change.Reserved.IsStatic {
-		prefix = change.Reserved.Prefix
+// CollectUnreservedSharedOffsets returns the offset of the reservation with IsShared that change ends or opens to requests, if any.
+// After an import it covers every static reservation that ends, which may be from below replica.FeatureSharedReservations.
+func (a *Auditor) CollectUnreservedSharedOffsets(plan *block.Plan, change block.Change) *block.Set {
+	offsets := block.NewSet()
+	for _, reservation := range plan.ListReservations() {
+		isOpened := change.Reserved != nil && change.Reserved.IsStatic && change.Reserved.Prefix == reservation.Prefix
+		mayBeShared := reservation.IsStatic && a.state.HasImported()
+		span, _ := plan.ToSpan(reservation.Prefix)
+		if (isOpened && reservation.IsShared) || (change.Unreserved == reservation.Prefix && (reservation.IsShared || mayBeShared)) {
+			offsets.AddSpan(span)
+		} else {
+			offsets.RemoveSpan(span) // A nested reservation follows the wider one, and outlasts it.
+		}
 	}
-	offset, isInside := plan.ToOffset(prefix.Addr())
-	if !isInside {
-		return 0, false
-	}
-	reservation, _ := plan.LookupReservation(offset)
-	mayBeShared := change.Unreserved.IsSingleIP() && reservation.IsStatic && a.state.HasImported()
-	return offset, reservation.Prefix == prefix && (reservation.IsShared || mayBeShared)
+	return offsets
 }
 
 // listUnimported returns the local Inspection.Unimported. The gate has the other addresses that lack an allocation.
@@ -114,8 +115,8 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 	plan := a.state.Plan()
 	next, _ := plan.Apply(change) // After an error it is plan.
 	// configured omits a shared address, which its owner can allocate once its reservation has ended.
-	if offset, isShared := a.FindUnreservedSharedOffset(plan, change); isShared && a.local.CountOwned(block.NewSpan(offset, offset+1)) == 0 {
-		if entry, isGated := a.local.LookupGated(offset); isGated && entry.IsConfigured {
+	for _, offset := range a.CollectUnreservedSharedOffsets(plan, change).CopyIntersection(a.local.CollectUnowned(block.NewSet())).ToArray() {
+		if entry, _ := a.local.LookupGated(offset); entry.IsConfigured && len(unprotected) < maxUnprotectedCount {
 			unprotected = append(unprotected, plan.ToAddress(offset))
 		}
 	}

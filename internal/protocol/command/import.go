@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -67,6 +68,11 @@ func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) erro
 	}
 	if len(missing) == 0 {
 		return nil
+	}
+	// A host whose scan hangs reports no allocations, and may have imported these addresses.
+	unreported := slices.DeleteFunc(slices.Clone(inspections), func(inspection audit.Inspection) bool { return inspection.Allocated != nil })
+	if len(unreported) > 0 {
+		return r.checkInterfaces(unreported, nil)
 	}
 	return r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete, because no host has reported an allocation for these addresses of hosts' interfaces: %s; "+
 		"repeat the import on each of those hosts", formatList("%s", missing))

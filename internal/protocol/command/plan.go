@@ -113,10 +113,10 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 			"and no majority of its %d voters has answered this host; retry once they are reachable", deciding.Site, len(deciding.Voters)))
 		return
 	}
-	sharedOffset, freesShared := c.Auditor.FindUnreservedSharedOffset(plan, c.Change)
+	sharedOffsets := c.Auditor.CollectUnreservedSharedOffsets(plan, c.Change)
 	isAffected := func(address netip.Addr) bool {
 		offset, wasUsable := plan.ToUsableOffset(address)
-		return !wasUsable || (freesShared && offset == sharedOffset)
+		return !wasUsable || sharedOffsets.Contains(offset)
 	}
 	err := c.checkInterfaces(inspections, isAffected)
 	if err == nil {
@@ -141,7 +141,7 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 // checkSilentHosts refuses a change that makes addresses usable, because any of silent may have one of them.
 func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error {
 	next, _ := plan.Apply(c.Change) // startChange has validated the change.
-	_, freesShared := c.Auditor.FindUnreservedSharedOffset(plan, c.Change)
+	freesShared := !c.Auditor.CollectUnreservedSharedOffsets(plan, c.Change).IsEmpty()
 	if !freesShared && overlap.ComputeAddition(plan, next).IsEmpty() {
 		return nil
 	}

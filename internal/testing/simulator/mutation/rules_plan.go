@@ -11,7 +11,7 @@ var planMutations = []Mutation{
 	removeTestedRule("request-gets-shared-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGateway"},
 		Edit{"core/allocator/pin.go", "reservation.IsShared &&", "false &&"}),
 	removeTestedRule("unreserve-frees-shared-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve"},
-		Edit{"protocol/command/plan.go", "(freesShared && offset", "(false && freesShared && offset"}),
+		Edit{"protocol/command/plan.go", "sharedOffsets.Contains(offset)", "(false && sharedOffsets.Contains(offset))"}),
 	removeRule("reservation-command-without-revision",
 		Edit{"protocol/planning/planning.go", "next == plan && waiting.token == 0", "next == plan"}),
 	removeTestedRule("any-revision-completes-request", Test{"internal/protocol/command", "TestOutdatedHostNeedsARevisionOfItsOwn"},

@@ -199,18 +199,51 @@ func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T)
 	})
 }
 
+func TestUnreserveAroundASharedGatewayIsRefusedBelowVersion4(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
+		wider := block.Reservation{Prefix: netip.PrefixFrom(s.Block.ToAddress(gateway), 30).Masked(), IsStatic: true}
+		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		s.InterceptMessage = dropClaimRequests
+		hosts[0].ReleaseAll()
+		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: wider.Prefix}).Wait().Err, "that an interface has")
+		hosts[1].Kernel.HostAddresses.Remove(gateway)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: wider.Prefix}).Wait().Err)
+	})
+}
+
+func (s *script) finishImport(operator *host) error {
+	result := errors.New("no reply")
+	operator.RunOnLoop("finish the import", func() {
+		operator.Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.Empty, err error) { result = err })
+	})
+	s.RunFor(time.Minute)
+	return result
+}
+
+func TestImportFinishesIfTheImporterOfASharedGatewayReportsAFailedScan(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		const gateway = 20
+		hosts := s.startImportingHosts()
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
+		hosts[2].Kernel.ScanDuration = 50 * time.Second
+		s.ErrorContains(s.finishImport(hosts[0]), "no complete scan")
+		hosts[2].Kernel.ScanDuration, hosts[2].Kernel.FailsScans = 0, true
+		s.RunFor(time.Minute)
+		s.NoError(s.finishImport(hosts[0]))
+	})
+}
+
 func TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		const gateway = 20
 		hosts := s.startImportingHosts()
-		finishImport := func() (result error) {
-			result = errors.New("no reply")
-			hosts[0].RunOnLoop("finish the import", func() {
-				hosts[0].Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.Empty, err error) { result = err })
-			})
-			s.RunFor(time.Minute)
-			return result
-		}
 		hosts[0].Kernel.HostAddresses.Add(gateway)
 		hosts[1].Kernel.HostAddresses.Add(gateway)
 		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
@@ -218,10 +251,10 @@ func TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed(t *testi
 		hosts[2].Destroy()
 		s.RunFor(5 * time.Minute)
 		s.NoError(hosts[0].Reclaim(true, importerID).Wait().Err)
-		s.ErrorContains(finishImport(), s.Block.ToAddress(gateway).String())
+		s.ErrorContains(s.finishImport(hosts[0]), s.Block.ToAddress(gateway).String())
 
 		s.NoError(hosts[1].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
-		s.NoError(finishImport())
+		s.NoError(s.finishImport(hosts[0]))
 	})
 }
 
