@@ -29,6 +29,16 @@ func (n *Node) AwaitAdmission(done func(error)) {
 	n.waitForState(isTransient, n.environment.Now()+deferralTimeout, done)
 }
 
+// PredictRefusal returns the error with which Enqueue ends request unless the host's state changes, or nil if peers decide that.
+func (n *Node) PredictRefusal(request refill.Request) error {
+	if state := n.State(); isTransient(state) {
+		return n.newNotReadyError()
+	} else if state == Serving && !request.IsClaim {
+		return n.Refill.Timeouts.PredictShortage(request)
+	}
+	return nil
+}
+
 // Enqueue serves a request that has to wait for admission or for a peer's space.
 func (n *Node) Enqueue(request refill.Request) {
 	state := n.State()

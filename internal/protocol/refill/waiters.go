@@ -110,6 +110,22 @@ func (t *Timeouts) ExplainTimeout(queued Waiter, remoteCause string) string {
 	return remoteCause
 }
 
+// PredictShortage returns the error of request's timeout on a cluster's only host, and else nil.
+func (t *Timeouts) PredictShortage(request Request) error {
+	if len(t.host.Network.Neighbors()) > 0 || t.host.CountMembers() != 1 {
+		return nil
+	}
+	return t.newShortageError(Waiter{request, t.host.Now()})
+}
+
+func (t *Timeouts) newShortageError(queued Waiter) error {
+	noSpace := allocator.ErrNoSpace
+	if queued.Allowed != nil {
+		noSpace = fmt.Errorf("%w in the subnet", noSpace)
+	}
+	return fmt.Errorf("%w, and %s", noSpace, t.ExplainTimeout(queued, explainMissingDonor(t.host)))
+}
+
 // waiterQueue holds the allocations that wait for any address of allowed, oldest first.
 type waiterQueue struct {
 	host     *transfer.Host
@@ -194,17 +210,13 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		q.nextTimeoutAt = min(q.nextTimeoutAt, timeoutAt)
 		return false
 	})
-	noSpace := allocator.ErrNoSpace
-	if q.allowed != nil {
-		noSpace = fmt.Errorf("%w in the subnet", noSpace)
-	}
 	for _, queued := range overdue {
 		if allocation, err := q.allocateAddress(queued, true); !errors.Is(err, allocator.ErrNoSpace) {
 			queued.Done(allocation, err)
 			continue
 		}
 		q.host.Counters.Increment("refill.requests_refused")
-		queued.Done(allocator.Allocation{}, fmt.Errorf("%w, and %s", noSpace, q.timeouts.ExplainTimeout(queued, explainMissingDonor(q.host))))
+		queued.Done(allocator.Allocation{}, q.timeouts.newShortageError(queued))
 	}
 	return q.nextTimeoutAt
 }

@@ -110,6 +110,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, IsStatic: c.isStatic(), MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
+	var predictedRefusal atomic.Pointer[error]
 	// A late event loop has the requests that have timed out at the head of its queue. Their rollbacks would gate a whole grant.
 	var hasTimedOut atomic.Bool
 	queued.Guard = func(assign refill.Assignment) (allocator.Allocation, error) {
@@ -133,12 +134,20 @@ func (c *allocationCall) awaitSpace(localErr error) {
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
 		}
+		if predicted := p.node.PredictRefusal(queued); predicted != nil {
+			predictedRefusal.Store(new(p.explainShortage(predicted)))
+		}
 		p.node.Enqueue(queued)
 	}, func(err error) {
 		switch {
 		case errors.Is(err, ErrLoopTimeout):
 			hasTimedOut.Store(true)
-			c.finishCall(allocator.Allocation{}, fmt.Errorf("%w, no grant has been received, and %w", localErr, err))
+			if predicted := predictedRefusal.Load(); predicted != nil {
+				err = fmt.Errorf("%w. That may be outdated, because %w", *predicted, err)
+			} else {
+				err = fmt.Errorf("%w, no grant has been received, and %w", localErr, err)
+			}
+			c.finishCall(allocator.Allocation{}, err)
 		case err != nil:
 			c.finishCall(allocator.Allocation{}, err)
 		case refusal != nil:
