@@ -175,6 +175,8 @@ func (c *cluster) checkUnschedulableSuccessor() {
 	const excessiveRequest = "resources.requests.cpu=10000"
 	_, err := c.control.tryCommand(c.formatDefaultInstallation("--set", excessiveRequest)...)
 	require.ErrorContains(c.t, err, "ringlet-image-check")
+	c.control.waitForOutput("cpu", "kubectl", "--namespace", "kube-system", "get", "events", "--field-selector", "involvedObject.name=ringlet-image-check,type=Warning")
+	require.NotContains(c.t, c.runKubectl("--namespace", "kube-system", "get", "daemonset/ringlet", "--output", "yaml"), "cpu: 10k")
 	// --no-hooks stands for a request that fits only the node of the check.
 	c.installDefaultChart("--set", excessiveRequest, "--no-hooks")
 	// The controller replaces the unready pod of the previous step.

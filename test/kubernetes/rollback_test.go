@@ -18,11 +18,6 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
 	}
-	// The chart needs its hook under Helm 3.
-	hookFlag := fmt.Sprint("--no-hooks=", !strings.HasPrefix(c.control.runCommand("helm", "version", "--short"), "v3."))
-	upgradeWithoutHooks := func(values ...string) {
-		c.control.runCommand(append(c.formatInstallCommand(newVersion, values...), hookFlag)...)
-	}
 	c.runSteps([]step{
 		{"install the released chart", func() {
 			c.addNodes("a-1")
@@ -30,7 +25,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 		}},
 		{"loss of every pod during the halted upgrade", func() {
 			previous := getOnlyPod()
-			upgradeWithoutHooks(invalidSetting)
+			c.installChart(newVersion, invalidSetting)
 			c.nodes["a-1"].waitForRingletLog("the rollout halts")
 			// The node stands for one that the rollout had not reached before its reboot.
 			c.nodes["a-1"].runCommand("rm", "/var/lib/ringlet/kubernetes-revision.json")
@@ -40,7 +35,10 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			require.Equal(t, oldVersion, getStatus(c.nodes["a-1"]).Version)
 		}},
 		{"deletion during the halted rollback", func() {
-			upgradeWithoutHooks()
+			// Only what the next upgrade creates may permit the listing of pods. The chart needs a hook for that only under Helm 3.
+			c.control.runCommand("sh", "-ec", "kubectl --namespace kube-system get roles --output name | grep /ringlet- | grep -v kube-system | xargs kubectl --namespace kube-system delete")
+			hookFlag := fmt.Sprint("--no-hooks=", !strings.HasPrefix(c.control.runCommand("helm", "version", "--short"), "v3."))
+			c.control.runCommand(append(c.formatInstallCommand(newVersion), hookFlag)...)
 			previous := getOnlyPod()
 			c.installChart(oldVersion, invalidSetting)
 			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
