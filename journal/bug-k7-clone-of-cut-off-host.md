@@ -13,6 +13,8 @@
 
 That left the starts between the confirmation and the first grant, and a test of real daemons got 13 duplicates there. For 5 s after the confirmation, a start now waits for a grant, and takes a deferred address only at its timeout, so none is refused. The first version still gave 16 duplicates in a burst of 64 starts: the peers that the clone had emptied ordered its deferred addresses, and granted them back. So it also gives none away in those 5 s.
 
+The test of real daemons then got its 13 duplicates again, without any wait. It copies the disk just after `init`, and the simulator gave the same result with an image that predates the adoption of the founder's range: nothing was deferred, and the clone adopted that range after its confirmation. The deferral now covers every range that the ring gives to the identity.
+
 The deferrals of K4 have no such wait. They follow ordinary power failures, after which no host of a site may have an address that is not deferred.
 
 **What remains, and why.** The clone of an idle original uses the shared addresses once it has no others, or after those 6 hours. In a second history the original is shut down at the time of the cut, and its disk boots with a new address. All inputs are equal, and there P3 requires that it serves its own space, and P7 that the space is usable.

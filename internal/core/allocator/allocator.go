@@ -91,7 +91,7 @@ type Allocator struct {
 	static, pinned block.Set
 	// requested holds the addresses that are pinned once the host adopts them.
 	requested delayQueue
-	// deferred holds the owned addresses of SetDeferred that have had no new holder since.
+	// deferred holds the addresses of SetDeferred that have been neither allocated nor given up since.
 	deferred block.Set
 	// retained holds the argument of SetRetained.
 	retained block.Set

@@ -2,12 +2,12 @@ package allocator
 
 import "ringlet/internal/core/block"
 
-// SetDeferred replaces the set of deferred addresses by the owned ones of spans. A request gets one of
+// SetDeferred replaces the set of deferred addresses by spans, which the host may adopt later. A request gets one of
 // those only if no other unpinned address is free. That ends its deferral. It is not durable.
 func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.deferred = *block.NewSet(spans...).CopyIntersection(&a.owned)
+	a.deferred = *block.NewSet(spans...)
 	free := a.deferred.CopyIntersection(&a.free.ready)
 	free.Or(&a.free.deferred.Bitmap)
 	free.Or(&a.deferred.CopyIntersection(&a.free.delayed).Bitmap)

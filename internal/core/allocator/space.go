@@ -53,6 +53,10 @@ func (a *Allocator) applyAdopt(span block.Span) {
 			added.AndNot(&excluded.Bitmap)
 		}
 	}
+	if a.deferred.CountInSpan(span) > 0 {
+		a.free.deferred.Or(&added.CopyIntersection(&a.deferred).Bitmap)
+		added.AndNot(&a.deferred.Bitmap)
+	}
 	a.free.ready.Or(&added.Bitmap)
 	a.owned.AddSpan(span)
 	a.packing = packing{}

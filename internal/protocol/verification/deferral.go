@@ -93,7 +93,12 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	blockers, spans := newest.ListLinkedSuspended(self), d.stored.Spans
 	// An earlier deferral keeps its addresses unless a host is known to be silent, so that their replacements still come first.
 	if len(spans) == 0 || len(blockers) > 0 || confirmation.HasNewEndpoint {
-		spans = slices.Collect(d.local.CopySpace().Owned.Spans())
+		// The host adopts the other ranges of its identity only after the confirmation.
+		owned := d.local.CopySpace().Owned
+		for _, record := range d.state.Ring().ListOwnedRanges(self) {
+			owned.AddSpan(record.Span)
+		}
+		spans = slices.Collect(owned.Spans())
 	}
 	if newest.HasState(self, epoch.Active) && confirmation.LacksVoterQuorum {
 		// No known round has noticed the downtime, so the table does not show which members are silent.

@@ -75,3 +75,25 @@ func TestHostWithANewEndpointAllocatesAtOnceAfterARestart(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N372", violation)
 }
+
+// The image predates the adoption of the founder's range, which the clone adopts after its confirmation.
+func TestCloneDefersTheAddressesThatItsImageHadNotAdopted(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 5)
+	original := hosts[4]
+	cluster.RunFor(time.Second)
+	hosts[0].Init()
+	require.True(t, cluster.RunUntil(time.Minute, original.Node.Founder.HasVoted))
+	cluster.RunFor(100 * time.Millisecond)
+	require.Zero(t, original.Node.Allocator.Counts().Owned)
+	image := original.Disk.CopyImage()
+	require.True(t, cluster.RunUntil(time.Minute, original.IsServing))
+	cluster.Isolate(original)
+	original.ExcludeFromLedger()
+	require.Positive(t, original.AllocateMany(int(cluster.Block.Size())))
+	clone := original.Clone(image)
+	clone.ExcludeFromLedger()
+	require.True(t, cluster.RunUntil(time.Minute, clone.IsServing))
+	require.Equal(t, original.ID(), clone.ID())
+	require.NoError(t, findDuplicate(t, clone, original, 13))
+}
