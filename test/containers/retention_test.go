@@ -205,6 +205,23 @@ func TestStatusDoesNotBlamePortmapForARunningContainerAfterARestart(t *testing.T
 	})
 }
 
+func TestRemovalKeepsItsRecordWhileNFTCannotRun(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		namespace, _ := publishThroughChain(t, host, "ptp", "8080")
+		pending := portrecord.ListPendingDeletes(host.runtimeDirectory)[0]
+		invocation, err := pending.ReadFile()
+		require.NoError(t, err)
+		runCommand(t, "sh", "-ec", "mount --bind /bin/false $(command -v nft)")
+		namespace.Run("ip", "link", "delete", "eth0")
+		host.runRinglet("release", invocation.ID)
+		command := newCommand(invocation.Executable)
+		command.Env = append(invocation.Environment, "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
+		require.Error(t, command.Run())
+		require.FileExists(t, string(pending))
+	})
+}
+
 func TestPortMappingIsListedInATableWithANativeRule(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		host := startSingleHost(t, fleetBlock)

@@ -168,7 +168,9 @@ func (c *cluster) checkChainedPluginVersion() {
 }
 
 func (c *cluster) checkUnschedulableSuccessor() {
-	for request, isLarger := range map[string]bool{"cpu=0.01": false, "cpu=5m": false, "memory=65536Ki": false, "cpu=0.02": true, "memory=1G": true} {
+	for request, isLarger := range map[string]bool{
+		"cpu=0.01": false, "cpu=5m": false, "memory=65536Ki": false, "cpu=0.02": true, "memory=1G": true, "cpu=10m,resources.limits.ephemeral-storage=1P": true,
+	} {
 		rendered := c.control.runCommand(c.formatDefaultInstallation("--set", "resources.requests."+request, "--dry-run=server")...)
 		require.Equal(c.t, isLarger, strings.Contains(rendered, "ringlet-image-check"), request)
 	}

@@ -113,8 +113,12 @@ func (f firewallReader) checkRemoval(id string, addresses []netip.Addr) error {
 	return nil
 }
 
-// checkContainerRules ignores the rules of other containers and programs. It fails if iptables does.
+// checkContainerRules ignores the rules of other containers and programs. It fails if iptables does, or if nft cannot run.
 func (f firewallReader) checkContainerRules(id string, addresses []netip.Addr) error {
+	// A listing would always fail on a kernel without nftables.
+	if _, err := f.readFirewall("nft", "nft", "--version"); err != nil {
+		return err
+	}
 	for _, address := range addresses {
 		program := "iptables"
 		if address.Is6() {

@@ -8,8 +8,9 @@ can run the previous daemon. So an upgrade first tries a new image or larger res
 {{- if .Release.IsUpgrade }}
   {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
   {{- $container := first (dig "spec" "template" "spec" "containers" (list dict) $installed) }}
-  {{- range $name, $quantity := (.Values.resources).requests }}
-    {{- $installedQuantity := dig "resources" "requests" $name 0 $container }}
+  {{- /* An absent request defaults to its limit. */}}
+  {{- range $name, $quantity := merge dict ((.Values.resources).requests | default dict) ((.Values.resources).limits | default dict) }}
+    {{- $installedQuantity := dig "resources" "requests" $name (dig "resources" "limits" $name 0 $container) $container }}
     {{- if gt (include "ringlet.parseQuantity" $quantity | float64) (include "ringlet.parseQuantity" $installedQuantity | float64) }}
       {{- $resources = $.Values.resources }}
     {{- end }}
