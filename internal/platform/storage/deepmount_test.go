@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,23 @@ func TestBootWaitsForADiskThatIsMountedAboveTheParentDirectory(t *testing.T) {
 func TestSystemFilesystemGetsNoMountRecord(t *testing.T) {
 	require.Equal(t, []string{"/var/lib/ringlet", "/var/lib"}, listRecordableMountPoints("/var/lib/ringlet"))
 	require.Equal(t, []string{"/data/ringlet", "/data"}, listRecordableMountPoints("/data/ringlet"))
+}
+
+func TestStateMovesBackFromANestedDiskToTheOuterOne(t *testing.T) {
+	for _, subdirectory := range []string{"ringlet", "services/ringlet"} {
+		host, outer := rebootWithoutDisk(t, subdirectory)
+		outer.mountDisk()
+		nested := createRemovableDisk(t, host.options.DataDirectory)
+		host.runScript(fmt.Sprintf("mv %q/* %q", nested.mountPoint, nested.source))
+		nested.mountDisk()
+		require.NoError(t, AdoptState(host.options))
+		host.openStore(IntactWithoutMirror)
+		host.saveEntries(1)
+		host.rebootMachine()
+		nested.unmountDisk()
+		host.runScript(fmt.Sprintf("mv %q/* %q", nested.source, nested.mountPoint))
+		require.NoError(t, AdoptState(host.options))
+		host.openStore(IntactWithoutMirror)
+		host.requireSurvivesReboot()
+	}
 }

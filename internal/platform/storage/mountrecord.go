@@ -81,7 +81,7 @@ func (d *directories) checkMounted(current location) error {
 // checkMountRecords returns ErrUnmounted if a mount record names a disk that is missing at current.
 func (d *directories) checkMountRecords(current location) error {
 	for _, mountPoint := range listRecordableMountPoints(current.ResolvedPath) {
-		if len(mountPoint) <= len(current.MountPoint) && !d.isOnParentFilesystem(mountPoint, current) {
+		if d.hasDiskAt(mountPoint, current) {
 			continue
 		}
 		if _, isRecorded, err := d.readMountRecord(mountPoint, current.ResolvedPath); err != nil {
@@ -93,6 +93,11 @@ func (d *directories) checkMountRecords(current location) error {
 		}
 	}
 	return nil
+}
+
+// hasDiskAt reports whether current is on a disk that is mounted at or below its ancestor mountPoint.
+func (d *directories) hasDiskAt(mountPoint string, current location) bool {
+	return len(mountPoint) <= len(current.MountPoint) && !d.isOnParentFilesystem(mountPoint, current)
 }
 
 // isOnParentFilesystem reports whether a mount at mountPoint is at most a bind mount, such as that of a service's sandbox.
@@ -135,7 +140,7 @@ func (d *directories) checkCopiedFromRecordedDisk(candidate inspection, current 
 	header := candidate.contents.Header
 	for _, mountPoint := range listRecordableMountPoints(current.ResolvedPath) {
 		recorded, _, _ := d.readMountRecord(mountPoint, current.ResolvedPath) // An unreadable record shows nothing.
-		if recorded.markerBirth != 0 && (recorded.stateID != header.StateID || recorded.markerBirth != header.Binding.MarkerBirth) {
+		if !d.hasDiskAt(mountPoint, current) && recorded.markerBirth != 0 && (recorded.stateID != header.StateID || recorded.markerBirth != header.Binding.MarkerBirth) {
 			return fmt.Errorf("cannot adopt the state in %s, which is no copy of the recorded disk: %w; mount that disk at %s or copy its files here, "+
 				"and repeat this command. If it is lost, run `ringlet reset --disk-lost`. Only if an older release has since replaced the disk or its state, delete %s",
 				d.dataDirectory, ErrUnmounted, mountPoint, formatMountRecordPath(mountPoint))

@@ -87,6 +87,7 @@ func TestCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
 	host, previous := continueAtAnotherPath(t)
 	host.rebootMachine()
 	previous.Machine = host.options.Machine
+	require.ErrorContains(t, AdoptState(previous), "has later changes")
 	_, _, err := Open(previous)
 	require.ErrorContains(t, err, host.options.DataDirectory)
 	host.openStore(IntactWithoutMirror)
@@ -109,6 +110,8 @@ func TestAdoptionAtAnotherPathCanBeUndone(t *testing.T) {
 		require.NoError(t, AdoptState(host.options))
 		_, _, err := Open(moved)
 		require.ErrorContains(t, err, "was adopted in")
+		require.NoError(t, AdoptState(moved))
+		require.NoError(t, AdoptState(host.options))
 		host.openStore(IntactWithoutMirror)
 		host.requireSurvivesReboot()
 	}

@@ -101,6 +101,9 @@ func AdoptState(options Options) error {
 			if err != nil || isOwnMirror || w.checkAdoptedElsewhere(current, directory) == nil {
 				return err
 			}
+			if err := w.checkAdoptedCopyUnchanged(current); err != nil {
+				return err
+			}
 			// This undoes the adoption of another copy, which can have more replicated entries.
 			current.contents.State.Sequence += displacementSequenceGap
 		}
