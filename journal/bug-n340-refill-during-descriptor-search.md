@@ -8,9 +8,9 @@
 
 **Fix.** Each scan records the replayed releases that still wait for the search. Those that the host owns count toward its low watermark.
 
-Starts still ordered space, and a second tester saw a host with two starts a second collect 249 addresses. From cluster version 4 the log records that a release has passed the gate, and so has had its search. Such an address now waits only for the first scan.
+Starts still ordered space, and a second tester saw a host with two starts a second collect 249 addresses. From cluster version 4 the log records that a release has passed the gate, and so has had its search. If the host has given such an address away, it now waits only for the first scan. Exempting the owned ones too was undone: it widened [N186](bug-n186-slow-holder-search.md) for an address that was configured again after its pass.
 
-**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearch`, `TestReleaseThatHasNotPassedWaitsForTheSearchAfterARestart`, and the mutation `restart-skips-holder-search`.
+**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearch`, `TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart`, and the mutation `restart-skips-holder-search`.
 
 **Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** A claim during the import would gate the address without an allocation, and a third host's import of it would then fail.
 
-**Tests.** `TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed`, and the mutation `import-finishes-without-gateway`.
+**Tests.** `TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed`, `TestImportDoesNotFinishIfAHostJoinsDuringTheScans`, and the mutation `import-finishes-without-gateway`.
 
 **Cost.** The command takes one scan longer, and up to 20 s if a host cannot scan. A report has one more field. A host without a complete scan, or with an older daemon, is not checked.

@@ -75,6 +75,8 @@ type gatedEntry struct {
 	boot Boot
 	// isUnlocated means that the holder has no recorded namespace of its own, and isUnseen that no scan has found it either.
 	isUnlocated, isUnseen bool
+	// wasSearched means that the log has an entryPass for the release.
+	wasSearched bool
 	// hasPassed means that the release was replayed, and had passed the gate before the restart or predates logsPasses.
 	hasPassed            bool
 	configurationTimeout time.Duration
@@ -201,7 +203,7 @@ func (a *Allocator) addGated(released *Allocation) {
 	gated.order = append(gated.order, gatedKey{gated.entryCount, offset})
 	// Docker moves each interface from the host, which gives its namespace a peer ID.
 	isUnlocated := (!released.Namespace.IsKnown() || released.Namespace.Matches(gated.hostNamespace)) && released.Kind != KindDocker
-	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), false, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
+	gated.entries[offset] = gatedEntry{gated.entryCount, released.Boot, isUnlocated, isUnlocated && !gated.started.Contains(offset), false, false, released.ConfigurationTimeout, GatedAddress{Offset: offset, ReleasedID: released.ID, Namespace: released.Namespace, Since: a.loop.Now()}}
 }
 
 // logsPasses reports whether the log has cluster version 4, from which it has a change count.

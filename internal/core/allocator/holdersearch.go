@@ -11,8 +11,19 @@ func (t ScanTicket) needsSearch(entry gatedEntry) bool {
 // markSearched follows a replayed entryPass, which shows that the release has had its search.
 func (a *Allocator) markSearched(offset block.Offset) {
 	if entry, isGated := a.gated.entries[offset]; isGated {
-		entry.isUnseen = false
+		entry.wasSearched = true
 		a.gated.entries[offset] = entry
+	}
+}
+
+// skipSearchForDisowned precedes the first scan. It exempts the searched releases whose addresses
+// another host owns, and may allocate at any time. A grant of those is then usable.
+func (a *Allocator) skipSearchForDisowned() {
+	for offset, entry := range a.gated.entries {
+		if entry.wasSearched && !a.owned.Contains(offset) {
+			entry.isUnseen = false
+			a.gated.entries[offset] = entry
+		}
 	}
 }
 

@@ -90,6 +90,7 @@ func (a *Allocator) BeginScan() ScanTicket {
 	}
 	if gated.scanCount == 0 {
 		gated.replayedCount = gated.entryCount
+		a.skipSearchForDisowned()
 	}
 	gated.scanCount++
 	gated.isRequested, gated.isUrgent = false, false

@@ -52,12 +52,16 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 	if !a.state.Supports(replica.FeatureHostInspection) {
 		request.NeedsHashes = true
 	}
+	freesShared := !a.CollectUnreservedSharedOffsets(a.state.Plan(), change).IsEmpty()
 	a.startFleetPoll(poll{
 		request: request, needsCompleteScan: true, survey: survey,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
 			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {
 				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
+			}
+			if freesShared && !answer.MaxVersion.Supports(replica.FeatureSharedReservations) {
+				kernel.ScanError = cmp.Or(kernel.ScanError, "its daemon is too old to report a gateway that hosts share; upgrade it")
 			}
 			// The list may be truncated, so it does not prove that any other address is protected.
 			if count := len(answer.Unprotected); count >= maxUnprotectedCount || (count >= MaxSuspectCount && !answer.MaxVersion.Supports(replica.FeatureLongInspections)) {

@@ -38,3 +38,27 @@ func TestFullUnprotectedListOfAnEarlierReleaseIsAnIncompleteScan(t *testing.T) {
 		require.Equal(t, test.isIncomplete, inspections[1].ScanError != "", "%+v", test)
 	}
 }
+
+func TestEarlierReleaseCannotApproveTheEndOfASharedReservation(t *testing.T) {
+	shared := block.Reservation{Prefix: netip.MustParsePrefix("10.32.0.9/32"), IsStatic: true, IsShared: true}
+	for _, version := range []replica.Version{replica.Version3, replica.Version4} {
+		fleet := newTestFleet(t)
+		operator := fleet.hosts[0]
+		plan, err := operator.state.Plan().Apply(block.Change{Reserved: &shared})
+		require.NoError(t, err)
+		plan.Revision++
+		for _, host := range fleet.hosts {
+			host.host.ListJoiners = func() []joiners.Joiner { return nil }
+			require.NoError(t, host.state.StorePlan(plan, replica.Local))
+		}
+		handleReport := operator.handlers[messaging.KindAuditReport]
+		messaging.Register(operator, messaging.KindAuditReport, func(from hostid.Node, answer *report) error {
+			answer.MaxVersion = version
+			return handleReport(from, codec.Encode(answer))
+		})
+		inspections := runOperation(fleet, func(done func([]Inspection, error)) {
+			operator.InspectFleet(block.Change{Unreserved: shared.Prefix}, func(_ *Survey, inspections []Inspection) { done(inspections, nil) })
+		})
+		require.Equal(t, version == replica.Version3, inspections[1].ScanError != "")
+	}
+}

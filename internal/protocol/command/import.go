@@ -25,28 +25,35 @@ func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Emp
 		return
 	}
 	r.Auditor.SurveyFleet(func(survey *audit.Survey) {
-		if err := r.checkRecoveryFinished(); err != nil {
+		if err := r.checkHostsImported(survey); err != nil {
 			done(api.Empty{}, err)
 			return
 		}
-		notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
-		switch refusals := listRefusals(survey, func(string) bool { return true }); {
-		case len(notImported)+len(unreached) > 0:
-			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
-				formatList("%q", notImported), formatList("%q", unreached)))
-		case len(refusals) > 0:
-			done(api.Empty{}, r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
-				"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals)))
-		default:
-			r.Auditor.InspectFleet(block.Change{}, func(_ *audit.Survey, inspections []audit.Inspection) {
-				if err := cmp.Or(r.checkHostAddressesImported(inspections), request.CheckCanceled()); err != nil {
-					done(api.Empty{}, err)
-				} else {
-					setComplete()
-				}
-			})
-		}
+		// A host may join, or go silent, during the scans.
+		r.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
+			if err := cmp.Or(r.checkHostsImported(survey), r.checkHostAddressesImported(inspections), request.CheckCanceled()); err != nil {
+				done(api.Empty{}, err)
+			} else {
+				setComplete()
+			}
+		})
 	})
+}
+
+func (r *Runner) checkHostsImported(survey *audit.Survey) error {
+	if err := r.checkRecoveryFinished(); err != nil {
+		return err
+	}
+	notImported, unreached := survey.SelectHosts(func(answer audit.SurveyAnswer) bool { return !answer.HasImported }), survey.ListUnreached()
+	switch refusals := listRefusals(survey, func(string) bool { return true }); {
+	case len(notImported)+len(unreached) > 0:
+		return r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete: not imported: %s; unreachable: %s; import on each of them first",
+			formatList("%q", notImported), formatList("%q", unreached))
+	case len(refusals) > 0:
+		return r.refuseCommand(advice.CauseImportIncomplete, "a host was refused in the last minute, so it may not have imported: %s; "+
+			"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals))
+	}
+	return nil
 }
 
 // checkHostAddressesImported refuses if no host has allocated an address of a host's own interface.

@@ -41,7 +41,13 @@ func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
 }
 
 func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
-	cluster, restarted := startClusterWithCrashedHost(t, replica.Version3)
+	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
+		requireIdleHostCollectsNoSpace(t, version)
+	}
+}
+
+func requireIdleHostCollectsNoSpace(t *testing.T, version replica.Version) {
+	cluster, restarted := startClusterWithCrashedHost(t, version)
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
@@ -77,15 +83,19 @@ func TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4(t *testing
 	knownbug.ExpectFailure(t, "N340", checkStartsDuringASlowSearch(t, replica.Version3))
 }
 
-func TestReleaseThatHasNotPassedWaitsForTheSearchAfterARestart(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
-		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3)
+func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {
+	for _, test := range []struct {
+		version   replica.Version
+		hasPassed bool
+	}{{replica.Version3, false}, {replica.MaxVersion, false}, {replica.MaxVersion, true}} {
+		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: test.version}, 3)
 		host := cluster.Hosts[0]
-		host.Kernel.IsSearchPending = true
+		host.Kernel.IsSearchPending = !test.hasPassed
 		offset := host.Allocate("web").Wait().Result
 		require.NoError(t, host.Release("web").Wait().Err)
 		cluster.RunFor(5 * time.Second)
 		host.Crash()
+		host.Kernel.IsSearchPending = true
 		host.Start()
 		cluster.RunFor(time.Minute)
 		_, isGated := host.Node.Allocator.LookupGated(offset)

@@ -240,6 +240,15 @@ func TestImportFinishesIfTheImporterOfASharedGatewayReportsAFailedScan(t *testin
 	})
 }
 
+func TestImportDoesNotFinishIfAHostJoinsDuringTheScans(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startImportingHosts()
+		hosts[2].Kernel.ScanDuration = 8 * time.Second
+		s.AfterFunc(2*time.Second, func() { s.AddHost("a") })
+		s.ErrorContains(s.finishImport(hosts[0]), `not imported: "a-3"`)
+	})
+}
+
 func TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		const gateway = 20
