@@ -10,7 +10,7 @@ One run of `release-check` with 400 daemons on 7 cores, which is the same densit
 
 **Fix.** [K17](bug-k17-refusals-under-overload.md) removed one feedback: requests that had timed out wasted grants, which caused further orders. Its effect at this density was not measured.
 
-In the simulator, a host with less processor time than the flood budget assumes queued searches for up to 16 s. With 0.2% of a core per host, 2 of 16 seeds still refused a start 5 s after the searches had ended. A host now relays no query and no offer list while its event loop is 500 ms late, and none of 128 seeds does.
+In the simulator, a host with less processor time than the flood budget assumes queued searches for up to 16 s. With 0.2% of a core per host, 2 of 16 seeds still refused a start 5 s after the searches had ended. A host now relays no query and no offer list while its event loop is 500 ms late, and none of 128 seeds does. On real daemons the effect is within the noise: `waves-75` with 280 daemons on 5 busy cores refused 12,316 and 20,099 starts with that rule, and 18,438 and 16,346 without it.
 
 Sending fewer queries was not tried. Spacing each site's queries by 750 ms would leave some requests only one, and older daemons rely on other sites' offer lists.
 

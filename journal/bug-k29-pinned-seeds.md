@@ -20,6 +20,8 @@ On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.
 
 The same limits now apply to the mean of 10 seeds. On each seed the test also requires that no host could return another range. That holds on 150 seeds, so no round was missed.
 
+A prototype let a site return ranges down to 80% of its target share instead of 90%. All of 60 seeds then met both limits, instead of 56. It is not in the product: it leaves a site less space for a split, and that cost has not been measured.
+
 ## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, partly fixed
 
 **Cause.** An order added the starts of the last seconds, up to twice the site's mean. That count is highest when a burst ends, so the last order took hundreds of addresses that no start used.
@@ -31,7 +33,7 @@ The same limits now apply to the mean of 10 seeds. On each seed the test also re
 | A host ends with 350 free addresses or more | 7, up to 463 | 0, at most 271 |
 | Over 10 grants | 16, up to 13 | 9, each with 11 |
 
-The limit of 350 again applies to each seed. That of 10 grants still applies to the mean of 16, because an order is rightly split when no donor can spare all of it. Each seed must have at most 10 orders and no waiting start.
+The limit of 350 again applies to each seed. That of 10 grants still applies to the mean of 16, because an order is rightly split when no donor can spare all of it. Each seed must have at most 10 orders and no waiting start. A matchmaker that stopped at a third of an order instead of half still had 11 grants on 9 of 150 seeds.
 
 **Cost.** On three seeds, `herd-1s` with 113 hosts needs 18% to 28% more grants, and `waves-75` with 56 hosts ends with 4% to 7% more ranges. Those and `mass-failure` starve and refuse as many starts as before.
 
