@@ -1,16 +1,22 @@
 package daemon
 
 import (
+	"context"
 	"net/netip"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/planning"
 )
 
 // BlockLoop occupies the event loop until the returned function is called.
-func (d *Daemon) BlockLoop() (unblock func()) {
+func (d *Daemon) BlockLoop() (unblock func()) { return d.blockLoopAfter(func() {}) }
+
+func (d *Daemon) blockLoopAfter(action func()) (unblock func()) {
 	blocked, unblocked := make(chan struct{}), make(chan struct{})
 	d.current.Load().loop.Post(func() {
+		action()
 		close(blocked)
 		<-unblocked
 	})
@@ -69,3 +75,23 @@ func (d *Daemon) IsReserved(address netip.Addr) bool {
 	offset, _ := plan.ToOffset(address)
 	return plan.IsReserved(offset)
 }
+
+// RequestAuxiliaryAddress is the daemon's whole part of an --aux-address request.
+func (d *Daemon) RequestAuxiliaryAddress(address netip.Addr) error {
+	i := d.current.Load()
+	return dockerHost{i.requests, i}.ReserveAddress(address)
+}
+
+// InterruptUnreserve sends one proposal to unreserve prefix, and cancels the request as a disconnected caller does.
+// The event loop cannot decide the proposal until the returned function is called.
+func (d *Daemon) InterruptUnreserve(prefix netip.Prefix) (unblock func()) {
+	return d.blockLoopAfter(func() {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		options := planning.Options{NeedsRevision: true, CheckCanceled: ctx.Err}
+		d.current.Load().node.Planner.RequestChange(block.Change{Unreserved: prefix}, options, func(error) {})
+	})
+}
+
+// GetPlanRevision returns the revision of the plan that IsReserved reads.
+func (d *Daemon) GetPlanRevision() uint32 { return d.current.Load().node.Allocator.Plan().Revision }

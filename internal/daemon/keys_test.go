@@ -1,8 +1,10 @@
 package daemon_test
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/testing/knownbug"
 )
 
 func hasPeerProblem(overview api.Overview) bool { return len(overview.PeerProblems) > 0 }
@@ -95,4 +98,21 @@ func TestOnlyAClusterThatMayUseTheBlockPreventsInit(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUnrelatedTLSClientDoesNotPreventInit(t *testing.T) {
+	t.Parallel()
+	seed := daemontest.NewHost(t, "a-1", testCIDR).Start()
+	// The server only supplies a certificate that no cluster key has signed.
+	unrelated := httptest.NewTLSServer(nil)
+	unrelated.Close()
+	dialer := tls.Dialer{Config: &tls.Config{Certificates: unrelated.TLS.Certificates, InsecureSkipVerify: true}}
+	// In TLS 1.3, the client's handshake ends before the server checks its certificate.
+	connection, err := dialer.DialContext(t.Context(), "tcp", seed.Daemon.Endpoint())
+	require.NoError(t, err)
+	defer connection.Close()
+	seed.WaitUntil("a refusal", hasPeerProblem)
+	_, err = client.Post[api.InitResult](t.Context(), seed.Client, api.InitPath, nil)
+	knownbug.ExpectFailure(t, "N5", err)
+	require.ErrorContains(t, err, "different cluster key")
 }

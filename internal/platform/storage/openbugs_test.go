@@ -65,3 +65,18 @@ func TestUnmarkedCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N299", violation)
 }
+
+func TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot(t *testing.T) {
+	host := startHost(t)
+	host.rebootMachine()
+	host.runScript("mv data data2")
+	host.openStore(Fresh)
+	host.saveEntries(1)
+	host.rebootMachine()
+	host.options.DataDirectory += "2"
+	var violation error
+	if err := AdoptState(host.options); err == nil {
+		violation = errors.New("the adoption ignores the newer state at the previous path, which is not empty")
+	}
+	knownbug.ExpectFailure(t, "N298", violation)
+}
