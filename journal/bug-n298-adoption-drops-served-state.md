@@ -11,3 +11,5 @@
 **Test.** `TestAdoptStateChecksTheStateThatHasServedAtAnotherPath`, and the mutation `adoption-drops-served-state`.
 
 **Cost.** The operator must first release that identity's allocations, and run `leave` if it is a voter.
+
+**Still open.** `TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot` shows the adoption after a further reboot, and is expected to fail.

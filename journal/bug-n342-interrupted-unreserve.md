@@ -16,4 +16,4 @@
 
 **Cost.** A repeated command takes one round of the deciding site. Without that site's quorum, it fails up to 15 s later than before. The plan and the proposal each have one more field.
 
-**Still open.** Below cluster version 4, a voter may run a release that starts no round for a change that is in effect. `TestReserveOutlastsAnInterruptedUnreserveBelowVersion4` is expected to fail. Docker accepts an `--aux-address` that the local plan reserves without running a command, so that a cut-off host can create the network. An `unreserve` that is still under way then ends that reservation.
+**Still open.** Below cluster version 4, a voter may run a release that starts no round for a change that is in effect. `TestReserveOutlastsAnInterruptedUnreserveBelowVersion4` is expected to fail. Docker accepts an `--aux-address` that the local plan reserves without running a command, so that a cut-off host can create the network. An `unreserve` that is still under way then ends that reservation. `TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve` is expected to fail.

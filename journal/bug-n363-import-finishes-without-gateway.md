@@ -13,3 +13,5 @@
 **Tests.** `TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed`, `TestImportDoesNotFinishIfAHostJoinsDuringTheScans`, and the mutation `import-finishes-without-gateway`.
 
 **Cost.** The command takes one scan longer, and up to 20 s if a host cannot scan. A report has one more field. A host without a complete scan, or with an older daemon, is not checked.
+
+**Still open.** If only such hosts have the gateway, the import finishes, and a container can get the address. `TestImportDoesNotFreeTheGatewayOfAHostThatCannotScan` is expected to fail. No fix for that case is recorded as tried.

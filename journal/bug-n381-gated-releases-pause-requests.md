@@ -11,3 +11,5 @@
 **Tests.** `TestRequestsRunDuringBeginScanAndItsTicketDescribesOneInstant` and `TestSnapshotReservesMemoryForGatedAddressesBeforeItsCut`.
 
 **Cost.** None. Such a snapshot is still over a megabyte larger than that of a80d4a5, and its memory starts a garbage collection.
+
+**Still open.** A snapshot still copies every gated release in one hold of the mutex, so requests can be late. The README lists this with [K34](bug-k34-late-starts.md). It has no expected failure of its own.
