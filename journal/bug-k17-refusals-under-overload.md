@@ -59,6 +59,16 @@ In `release-check`, 2 of 112 departed hosts also still owned space, and 6 upgrad
 
 **A saving that is not in the product.** Profiles attribute most of the processor time added since a80d4a5 to frames. The third change added periodic change counts to other reports, and sent none back to its sender. With the other two, it saved 13% of the frames and 17% of the bytes in one simulated `waves-75`. But it moved the open failure of K28 into the seeds of `TestOverloadEndsWithTheSearchesThatCauseIt`, and the attempts to fix that failed.
 
+**600 daemons after those fixes.** Every run of bfdad85, on an otherwise idle machine with 32 cores and tmpfs. All verdicts passed, except the target for late starts.
+
+| Preset, seeds | Refusals | Proven needless | Slowest, s | Late in the worst 10 s, % | CPU per daemon, % of a core |
+|---|---|---|---|---|---|
+| `mass-failure`, 8101 to 8103 | 327, 0, 546 | 0, 0, 0 | 1.64, none, 1.72 | 54, 46, 64 | 2.02, 2.07, 1.95 |
+| `release-check`, 8201 to 8203 | 4,232, 4,819, 2,520 | 0, 0, 0 | 1.50, 1.51, 1.49 | 60, 70, 51 | Not reported |
+| `waves-75`, 8301 to 8303 | 0, 0, 0 | | | 3.1, 3.6, 3.0 | 1.53, 1.55, 1.51 |
+
+The refusals of `mass-failure` were all on paused or rebooted hosts. The checker proves none of them needless, but the block was at most 89% full. They are more than on 8787951 or a80d4a5, which ran on other seeds.
+
 **What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
 
 **Why refusals are late.** We first guessed that the daemon underestimates a request's age, as in [N181](bug-n181-pause-extends-deadline.md). An instrumented build ran `mass-failure` once, with 260 daemons on 4 cores. Of 2,340 refusals, 1,243 came over 2 s after the request or the end of the host's pause, and 1,197 of those were on resumed hosts. There the daemon's own estimate of their age had a median of 2.8 s, and was always beyond the deadline of 1.5 s. Its whole process had got at most 68 ms of processor time while it handled any of them. So an earlier deadline would not have helped most of them.
