@@ -8,6 +8,8 @@
 
 **Fix.** For a change that may free a shared gateway, its scan counts as incomplete.
 
+**What remains.** An older daemon that runs the command itself makes no check, as one run on real daemons showed. That has no expected failure.
+
 **Test.** `TestEarlierReleaseCannotApproveTheEndOfASharedReservation`.
 
 **Cost.** In a migrated cluster, an upgraded host cannot end a static reservation until every reachable daemon is upgraded.

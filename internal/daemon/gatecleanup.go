@@ -57,7 +57,7 @@ func (i *instance) cleanUpPassingAddresses(ticket allocator.ScanTicket, scan gat
 func (i *instance) reportPortRemovals(overview *api.Overview) {
 	if count := i.runtimes.getPortRemover().CountDelayedAddresses(); count > 0 {
 		overview.Notices = append(overview.Notices, fmt.Sprintf("%d free addresses cannot move to another host, and this host cannot leave, "+
-			"until portmap has removed the published ports of their former containers; see the log, and check that iptables works", count))
+			"until portmap has removed the published ports of their former containers; see the log, and check that iptables and nft work", count))
 	}
 }
 

@@ -72,6 +72,24 @@ func TestContainerOfAnotherPluginWithAReservedAddressSeesItsClientsAddress(t *te
 	})
 }
 
+func TestUplinkWithTheNameOfAnLXCBridgeIsNoContainer(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		const reservedServer = "10.40.0.1"
+		router := createUplink(t)
+		runCommand(t, "sh", "-ec", "ip link set uplink down; ip link set uplink name lxcbr0 up; ip route replace default via "+routerAddress)
+		router.Run("ip", "address", "add", reservedServer, "dev", "lan")
+		serveSourceAddress(t, router)
+		host := startSingleHost(t, fleetBlock, "--masquerade", "--scan", "off")
+		host.runRinglet("reserve", "10.40.0.0/24")
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		client, call := newVethContainer(t, "client")
+		host.attachContainer(call)
+		waitForSuccess(t, "nft", "get element ip ringlet unrouted { "+reservedServer+" }")
+		assert.Equal(t, "2", runCommand(t, "cat", "/proc/sys/net/ipv6/conf/lxcbr0/accept_ra"))
+		assert.Equal(t, uplinkAddress, getSourceAddress(client, reservedServer))
+	})
+}
+
 func TestRoutesFollowANewAddressWithoutAQuorum(t *testing.T) {
 	runIsolated(t, nil, func() {
 		hosts := startRoutedCluster(t, "--install-routes", "all")

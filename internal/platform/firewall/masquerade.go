@@ -76,6 +76,7 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 		isOtherInterface = append(isOtherInterface, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte(prefix)})
 	}
 	f.addSetRule(translate, f.destinationOffset, unrouted, append(isOtherInterface, masquerade)...)
+	f.addSetRule(translate, f.destinationOffset, unrouted, &expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte(sysctl.LXCBridgePrefix)}, masquerade)
 	f.addSetRule(keepSource, f.destinationOffset, unrouted, returnVerdict)
 	for _, block := range blocks {
 		isFromBlock, isToBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)

@@ -21,8 +21,12 @@ const (
 // ContainerInterfacePrefixes begin the names of the host's ends of containers: those of Ringlet and the standard plugins, of Calico, and of Cilium.
 var ContainerInterfacePrefixes = []string{"veth", "cali", "lxc"}
 
+// LXCBridgePrefix is the exception to ContainerInterfacePrefixes. Cilium's hexadecimal suffixes cannot match it.
+const LXCBridgePrefix = "lxcbr"
+
 func isContainerInterface(name string) bool {
-	return slices.ContainsFunc(ContainerInterfacePrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+	return slices.ContainsFunc(ContainerInterfacePrefixes, hasPrefix) && !hasPrefix(LXCBridgePrefix)
 }
 
 // readValue returns the integer setting at the path name below /proc/sys/net, or "" if it is unreadable.

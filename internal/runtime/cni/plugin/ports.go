@@ -137,7 +137,7 @@ func (c *invocation) removeAbandonedMappings() error {
 		return err
 	}
 	if c.hasPortRecord(id) {
-		return errors.New("a port mapping may remain after the DEL of portmap; check that iptables works")
+		return errors.New("a port mapping may remain after the DEL of portmap; check that iptables and nft work")
 	}
 	for _, record := range records {
 		deleteFlows(record.Addresses)
