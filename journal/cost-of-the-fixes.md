@@ -44,7 +44,18 @@ After that fix, on an idle machine:
 | The same, % over 10 ms | 0, 0, 0.6 | 0, 0, 0 |
 | DEL in a burst of 500, p50 | 80, 80, 72 | 79, 126, 75 |
 
-The late allocations are [N381](bug-n381-gated-releases-pause-requests.md).
+The late allocations are [N381](bug-n381-gated-releases-pause-requests.md). After its partial fix:
+
+| | a80d4a5 | 5b790bc |
+|---|---|---|
+| Allocation, one caller, p50 | 0.42, 0.42, 0.39 | 0.48, 0.46, 0.50 |
+| 64 callers, % of allocations over 10 ms | 0, 0, 0 | 0, 0.12, 0 |
+| 64 polled callers, % over 10 ms | 0, 0, 0 | 0, 0.08, 0 |
+| The same, maximum | 6.2, 9.2, 8.3 | 7.5, 22.5, 8.5 |
+| ADD in a burst of 500, p50 | 3.9, 4.7, 4.3 | 5.0, 5.3, 5.2 |
+| The same, p99 | 5.8, 6.7, 6.8 | 8.2, 8.1, 8.1 |
+| The same, % over 10 ms | 0, 0, 0 | 0, 0, 0 |
+| DEL in a burst of 500, p50 | 65, 72, 75 | 176, 105, 75 |
 
 An earlier run, on 6318e52, had a median DEL of 2.5 s. That was N192, which no test had shown.
 
