@@ -3,6 +3,7 @@ package daemon
 import (
 	"encoding/json"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -44,6 +45,15 @@ func (i *instance) getLastAlivePath() string {
 	return filepath.Join(i.config.Storage.DataDirectory, LastAliveFileName)
 }
 
+// readLastEndpoint returns "" if the file is missing, or a power loss has zeroed it. The member table has the endpoint too.
+func (i *instance) readLastEndpoint() string {
+	content, _ := os.ReadFile(i.getLastAlivePath())
+	if _, _, err := net.SplitHostPort(string(content)); err != nil {
+		return ""
+	}
+	return string(content)
+}
+
 func (i *instance) getLongDowntimePath() string {
 	return filepath.Join(i.config.Storage.DataDirectory, longDowntimeFileName)
 }
@@ -64,8 +74,7 @@ func (i *instance) loadProgress() verification.Progress {
 	if info, err := os.Stat(i.getLastAlivePath()); err == nil {
 		lastAlive = info.ModTime()
 	}
-	lastEndpoint, _ := os.ReadFile(i.getLastAlivePath()) // The member table has the endpoint too.
-	progress = verification.BeginBoot(time.Now(), lastAlive, string(lastEndpoint))
+	progress = verification.BeginBoot(time.Now(), lastAlive, i.readLastEndpoint())
 	progress.Uptime = spool.ReadUptime()
 	if _, err := os.Lstat(i.getLongDowntimePath()); err == nil {
 		progress.IsRecent = false
