@@ -36,6 +36,8 @@ type matchmakerLinks struct {
 	self     hostid.Node
 	election election
 	states   map[hostid.Node]linkState
+	// totals are the latest from each matchmaker of the election.
+	totals map[hostid.Node]siteTotals
 	// selected are the matchmakers that the host reports to, in order of preference.
 	selected []hostid.Node
 	reporter *publisher
@@ -47,7 +49,7 @@ type matchmakerLinks struct {
 }
 
 func newMatchmakerLinks(host *transfer.Host, self hostid.Node, buildInventory func() inventory) *matchmakerLinks {
-	l := &matchmakerLinks{host: host, self: self, states: make(map[hostid.Node]linkState)}
+	l := &matchmakerLinks{host: host, self: self, states: make(map[hostid.Node]linkState), totals: make(map[hostid.Node]siteTotals)}
 	l.reporter = newPublisher(host, reportInterval, func() []inventory { return []inventory{buildInventory()} }, func(current []inventory) {
 		for _, node := range l.selected {
 			l.sendReport(node, current[0])
@@ -89,9 +91,20 @@ func (l *matchmakerLinks) repeatFirstReports() {
 }
 
 // handleTotals follows each message of totals from node.
-func (l *matchmakerLinks) handleTotals(node hostid.Node) {
+func (l *matchmakerLinks) handleTotals(node hostid.Node, sites siteTotals) {
+	l.totals[node] = sites
 	l.unconfirmed = slices.DeleteFunc(l.unconfirmed, func(other hostid.Node) bool { return other == node })
 	l.setState(node, linkHealthy)
+}
+
+// findCurrentTotals returns the totals of the first selected matchmaker with a link, or nil. No other matchmaker sends updates.
+func (l *matchmakerLinks) findCurrentTotals() siteTotals {
+	for _, node := range l.selected {
+		if sites := l.totals[node]; sites != nil && canMatchWith(l.host, l.self, node) {
+			return sites
+		}
+	}
+	return nil
 }
 
 // updateElection reports whether the member tables or the host's domain have changed.
@@ -101,6 +114,7 @@ func (l *matchmakerLinks) updateElection() bool {
 	}
 	l.election = holdElection(l.host, l.self)
 	maps.DeleteFunc(l.states, func(node hostid.Node, _ linkState) bool { return !slices.Contains(l.election.matchmakers, node) })
+	maps.DeleteFunc(l.totals, func(node hostid.Node, _ siteTotals) bool { return !slices.Contains(l.election.matchmakers, node) })
 	l.selectLinks()
 	return true
 }

@@ -169,7 +169,7 @@ func (r *Refill) registerHandlers(self hostid.Node) {
 			}
 		}
 		r.demand.sites = sites
-		r.links.handleTotals(from)
+		r.links.handleTotals(from, sites)
 		r.retryRequests()
 		return nil
 	})

@@ -97,14 +97,14 @@ func (r *Refill) Enqueue(request Request) {
 // EstimateFreeCount returns about how many free addresses the hosts of domain have.
 // It is 0 while the host's matchmakers do not reach domain.
 func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
-	return int(math.Round(r.demand.sites.findInventory(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
+	return int(math.Round(r.links.findCurrentTotals().findInventory(domain).computeMeanFree() * float64(len(r.host.ListActiveNodes(domain)))))
 }
 
 // MayLackReports reports whether EstimateFreeCount rests on the reports of fewer than
 // half of the hosts of domain, as during a split.
 func (r *Refill) MayLackReports(domain hostid.Domain) bool {
 	// The totals count each host linkCount times.
-	return r.demand.sites.findInventory(domain).HostCount < len(r.host.ListActiveNodes(domain))
+	return r.links.findCurrentTotals().findInventory(domain).HostCount < len(r.host.ListActiveNodes(domain))
 }
 
 // scheduleUpdate runs reconcileSpace after the events that are already queued, so that a
