@@ -16,4 +16,8 @@
 
 **Cost.** A repeated command takes one round of the deciding site. Without that site's quorum, it fails up to 15 s later than before. The plan and the proposal each have one more field.
 
-**Still open.** Below cluster version 4, a voter may run a release that starts no round for a change that is in effect. `TestReserveOutlastsAnInterruptedUnreserveBelowVersion4` is expected to fail. Docker accepts an `--aux-address` that the local plan reserves without running a command, so that a cut-off host can create the network. An `unreserve` that is still under way then ends that reservation. `TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve` is expected to fail.
+**Docker.** The driver accepted an `--aux-address` that the local plan reserved without running a command, so an `unreserve` that was still under way could end that reservation. The first such address of a network now waits for a revision of its own (`TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve`). That costs one round per network, or 15 s on a host that cannot reach the deciding site.
+
+**Still open.** Below cluster version 4, a voter may run a release that starts no round for a change that is in effect. `TestReserveOutlastsAnInterruptedUnreserveBelowVersion4` is expected to fail.
+
+If that wait fails, the driver still accepts the address. A cut-off host has the same inputs with and without an undecided `unreserve`, so its only alternative is to refuse always. A new host could then start no container on that network for a whole split, which is worse than this bug. `TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest` is expected to fail.

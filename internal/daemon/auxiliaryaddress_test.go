@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/testing/knownbug"
 )
 
@@ -25,8 +26,9 @@ func TestRefusedAuxiliaryAddressIsUnreservedWhileAHostIsSilent(t *testing.T) {
 	require.False(t, hosts[0].Daemon.IsReserved(address), "%v", err)
 }
 
-func TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve(t *testing.T) {
-	t.Parallel()
+// checkReservedAfterInterruptedUnreserve requests a reserved auxiliary address while the
+// voter holds a proposal to unreserve it. The voter resumes after voterDelay, or after the request.
+func checkReservedAfterInterruptedUnreserve(t *testing.T, voterDelay time.Duration) error {
 	host, prefix := startSingleHost(t, "10.32.0.0/24"), netip.MustParsePrefix("10.32.0.20/32")
 	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()))
 	baseRevision := host.Daemon.GetPlanRevision()
@@ -34,15 +36,23 @@ func TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve(t *testing.T) 
 	unblock := sync.OnceFunc(host.Daemon.InterruptUnreserve(prefix))
 	defer unblock()
 	require.True(t, host.Daemon.IsReserved(prefix.Addr()))
-	// A correct request waits for a revision, which needs the event loop.
-	defer time.AfterFunc(5*time.Second, unblock).Stop()
+	defer time.AfterFunc(voterDelay, unblock).Stop()
 	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()))
 	unblock()
 
 	host.WaitUntil("the next plan revision", func(api.Overview) bool { return host.Daemon.GetPlanRevision() > baseRevision })
-	var violation error
 	if !host.Daemon.IsReserved(prefix.Addr()) {
-		violation = fmt.Errorf("the interrupted unreserve has ended the later reservation of %s", prefix)
+		return fmt.Errorf("the interrupted unreserve has ended the later reservation of %s", prefix)
 	}
-	knownbug.ExpectFailure(t, "N342", violation)
+	return nil
+}
+
+func TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkReservedAfterInterruptedUnreserve(t, 5*time.Second))
+}
+
+func TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "N342", checkReservedAfterInterruptedUnreserve(t, 8*planning.ChangeTimeout))
 }

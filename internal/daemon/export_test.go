@@ -79,7 +79,7 @@ func (d *Daemon) IsReserved(address netip.Addr) bool {
 // RequestAuxiliaryAddress is the daemon's whole part of an --aux-address request.
 func (d *Daemon) RequestAuxiliaryAddress(address netip.Addr) error {
 	i := d.current.Load()
-	return dockerHost{i.requests, i}.ReserveAddress(address)
+	return dockerHost{i.requests, i}.ReserveAddress(address, true)
 }
 
 // InterruptUnreserve sends one proposal to unreserve prefix, and cancels the request as a disconnected caller does.

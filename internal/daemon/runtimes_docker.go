@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
@@ -77,7 +78,7 @@ func (h dockerHost) Allocate(allocation request.Allocation) (request.Result, err
 	return result, err
 }
 
-func (h dockerHost) ReserveAddress(address netip.Addr) error {
+func (h dockerHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 	plan := h.Plan()
 	offset, isInside := plan.ToOffset(address)
 	if !isInside && (address.Is4() || netip.PrefixFrom(plan.IPv6Prefix.Addr(), ipv6OffsetPrefixLength).Contains(address)) {
@@ -85,6 +86,10 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 			"omit it, and exclude it from such a block", address)
 	}
 	if !isInside || plan.IsReserved(offset) {
+		if isFirst && len(plan.Reservations) > 0 {
+			h.awaitPlanRevision()
+			return h.ReserveAddress(address, false)
+		}
 		return nil
 	}
 	prefix := netip.PrefixFrom(plan.ToAddress(offset), plan.ToAddress(offset).BitLen())
@@ -101,6 +106,14 @@ func (h dockerHost) ReserveAddress(address netip.Addr) error {
 			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
 	}
 	return h.reserveUnlessHeld(prefix, address)
+}
+
+// awaitPlanRevision invalidates the proposal of any interrupted unreserve, as a new reservation would.
+// It ignores a failure, so that a host that is cut off from the deciding site can create a network.
+func (h dockerHost) awaitPlanRevision() {
+	_, _ = awaitLoop(h.instance, planning.ChangeTimeout, func(done func(api.Empty, error)) {
+		h.instance.node.Planner.RequestChange(block.Change{}, planning.Options{NeedsRevision: true}, func(err error) { done(api.Empty{}, err) })
+	})
 }
 
 // reserveUnlessHeld reserves prefix, the IPv4 form of address, and undoes that if a container has got it since the lookup.

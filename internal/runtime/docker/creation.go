@@ -176,5 +176,5 @@ func (s *creationState) reserveIfCreating(poolID string, address netip.Addr, hos
 		}
 	})
 	defer s.updateCreation(poolID, func(pending *creation) { pending.isReserving = false })
-	return true, host.ReserveAddress(address)
+	return true, host.ReserveAddress(address, len(pending.auxiliary) == 0)
 }

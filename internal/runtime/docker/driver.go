@@ -41,7 +41,8 @@ type Host interface {
 	Release(id string, caller request.Caller) error
 	Allocate(request.Allocation) (request.Result, error)
 	// ReserveAddress returns once no host allocates address, unless a container has it.
-	ReserveAddress(address netip.Addr) error
+	// isFirst marks the first auxiliary address of a network.
+	ReserveAddress(address netip.Addr, isFirst bool) error
 	// AwaitVerification waits for a limited time while the host verifies its state after a reboot, and reports whether it has waited.
 	AwaitVerification() (hasWaited bool)
 	// HasFreeAddress reports whether the host can allocate one of offsets without a peer.

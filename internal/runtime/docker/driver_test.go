@@ -36,8 +36,9 @@ type fixture struct {
 // mockHost lists networkIDs as Docker's networks.
 type mockHost struct {
 	*runtimetest.Host
-	networkIDs []string
-	listErr    error
+	firstAuxiliary netip.Addr
+	networkIDs     []string
+	listErr        error
 	// subnets, if not nil, delays ListSubnets until it yields the result.
 	subnets chan [][]netip.Prefix
 
@@ -67,7 +68,10 @@ func (h *mockHost) ListSubnets() ([][]netip.Prefix, error) {
 	return nil, h.listErr
 }
 
-func (h *mockHost) ReserveAddress(address netip.Addr) error {
+func (h *mockHost) ReserveAddress(address netip.Addr, isFirst bool) error {
+	if isFirst {
+		h.firstAuxiliary = address
+	}
 	return h.changePlan(block.Change{Reserved: &block.Reservation{Prefix: netip.PrefixFrom(address, 32)}})
 }
 

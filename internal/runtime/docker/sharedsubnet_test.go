@@ -28,9 +28,9 @@ func (h *concurrentHost) ListNetworkIDs(netip.Prefix, []netip.Addr) ([]string, e
 	return []string{"first", "second", "third"}[:h.listedCount.Load()], nil
 }
 
-func (h *concurrentHost) ReserveAddress(address netip.Addr) error {
+func (h *concurrentHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 	time.Sleep(h.reservationDelay)
-	return h.mockHost.ReserveAddress(address)
+	return h.mockHost.ReserveAddress(address, isFirst)
 }
 
 func newConcurrentFixture(t *testing.T) (fixture, *concurrentHost) {
@@ -198,4 +198,13 @@ func TestRestartOnAnotherNetworkIsAnsweredInTimeWhileDockerIsBusy(t *testing.T) 
 		}
 		knownbug.ExpectFailure(t, "N155", violation)
 	})
+}
+
+func TestOnlyTheFirstAuxiliaryAddressOfANetworkIsMarkedAsFirst(t *testing.T) {
+	f, _ := newConcurrentFixture(t)
+	requestAddress := f.createNetwork("10.32.0.0/24")
+	for _, address := range []string{"10.32.0.8", "10.32.0.9"} {
+		require.Empty(t, requestAddress(address, endpointOptions).Err)
+		require.Equal(t, "10.32.0.8", f.host.firstAuxiliary.String())
+	}
 }
