@@ -12,7 +12,7 @@ The first fix took that silence for an ended process. A later tester saw `check`
 
 **Differing rings.** A difference used to count only if a segment's hash differed by the same amount in all three passes. So a host that merged no more records passed while the others kept changing those segments. A difference now also counts if either host's hash stays unchanged for five passes. With three passes, two slow records in a row gave a false finding (`TestCheckIgnoresTwoSlowRecordsInARow`). `audit/differences.go` has the argument.
 
-**Two changing rings.** If both hashes and their difference keep changing, the hashes of a lasting difference look like those of a healthy fleet under load. Fetching each host's records would cost too much. So each host takes a snapshot of its ring in the third pass. After the fifth, the checking host floods the registers that it has changed meanwhile, with their first and last values. A snapshot must lie between the two, and equal the checking host's ring elsewhere; `audit/bounds.go` compares them. A host without its snapshot counts as unreached, and so do all the differing hosts if the blocks or over 32,768 ranges have changed. At first any reservation had that effect, which a tester saw in 20 of 20 checks (`TestCheckUnderLoadPassesDuringAReservation`). An added block moves the segments, so the earlier passes prove nothing about them; `TestCheckUnderLoadPassesWhileABlockIsAdded` is expected to fail. A daemon of an earlier release is judged by its hashes only.
+**Two changing rings.** If both hashes and their difference keep changing, the hashes of a lasting difference look like those of a healthy fleet under load. Fetching each host's records would cost too much. So each host takes a snapshot of its ring in the third pass. After the fifth, the checking host floods the registers that it has changed meanwhile, with their first and last values. A snapshot must lie between the two, and equal the checking host's ring elsewhere; `audit/bounds.go` compares them. A host without its snapshot counts as unreached, and so do all the differing hosts if the blocks or over 32,768 ranges have changed. At first any reservation had that effect, which a tester saw in 20 of 20 checks (`TestCheckUnderLoadPassesDuringAReservation`). An added block moves the segments, so the earlier passes prove nothing about them. A check that then neither passes nor has a finding starts again, and takes twice as long (`TestCheckUnderLoadPassesWhileABlockIsAdded`). A daemon of an earlier release is judged by its hashes only.
 
 `TestCheckIgnoresAnAddressThatMovesBetweenReports` had a record "in transit" that never arrived, which is this bug. The record now arrives after 2.9 s, which is still after the third pass.
 

@@ -14,7 +14,6 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/testing/knownbug"
 )
 
 // rewriteRegister changes one register every 100 ms. Each host merges each change after getDelay.
@@ -99,7 +98,7 @@ func TestCheckUnderLoadPassesDuringAReservation(t *testing.T) {
 func TestCheckUnderLoadPassesWhileABlockIsAdded(t *testing.T) {
 	added, err := block.New(netip.MustParsePrefix("10.8.0.0/28"), netip.Addr{}, nil)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "K21", checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
+	require.NoError(t, checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
 }
 
 func TestCheckUnderLoadPassesBesideAnOlderDaemon(t *testing.T) {

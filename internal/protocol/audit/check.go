@@ -67,6 +67,10 @@ func (a *Auditor) Check(done func(api.CheckResult, error)) {
 		done(api.CheckResult{}, err)
 		return
 	}
+	a.startCheck(done)
+}
+
+func (a *Auditor) startCheck(done func(api.CheckResult, error)) {
 	a.checkCount++
 	c := &check{
 		Auditor: a, done: done, survey: newSurvey(), answered: hostSet{}, unreached: hostSet{}, alarmed: hostSet{}, differences: differenceSet{},
@@ -232,7 +236,13 @@ func (c *check) finishCheck() {
 			c.latestCheck = nil
 		}
 		c.result.Cloned = cloned.listHosts()
-		c.done(c.buildResult(), nil)
+		result := c.buildResult()
+		// An added block moves the segments, so compareBounds cannot clear any host. block.MaxBlockCount limits the repetitions.
+		if !result.HasPassed && !result.HasFindings && c.state.Plan().Size() > c.initialPlan.Size() {
+			c.startCheck(c.done)
+			return
+		}
+		c.done(result, nil)
 	})
 }
 
