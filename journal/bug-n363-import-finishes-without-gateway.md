@@ -10,8 +10,8 @@
 
 **Rejected.** A claim during the import would gate the address without an allocation, and a third host's import of it would then fail.
 
-**Tests.** `TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed`, `TestImportDoesNotFinishIfAHostJoinsDuringTheScans`, and the mutation `import-finishes-without-gateway`.
+**Second fix.** At first a host without a complete scan, or with an older daemon, was not checked. If only such hosts had the gateway, the import finished. Each of them now causes a refusal that names it. An older release that runs the command itself still makes no check; see [N387](bug-n387-unreserve-beside-older-daemons.md).
 
-**Cost.** The command takes one scan longer, and up to 20 s if a host cannot scan. A report has one more field. A host without a complete scan, or with an older daemon, is not checked.
+**Tests.** `TestImportDoesNotFinishAfterTheImporterOfASharedGatewayIsReclaimed`, `TestImportDoesNotFinishIfAHostJoinsDuringTheScans`, `TestImportDoesNotFreeTheGatewayOfAHostThatCannotScan`, `TestImportDoesNotFinishBesideAnOlderDaemon`, and the mutations `import-finishes-without-gateway` and `import-finishes-without-scan`. The third was an expected failure that named the address in a claim. An unfinished import accepts claims, since it consists of them, so the test now makes an ordinary start.
 
-**Still open.** If only such hosts have the gateway, the import finishes, and a container can get the address. `TestImportDoesNotFreeTheGatewayOfAHostThatCannotScan` is expected to fail. No fix for that case is recorded as tried.
+**Cost.** The command takes one scan longer. It needs `--force` while a host cannot scan, as in [K26](bug-k26-host-without-scan.md), or runs an older release. A report has one more field.

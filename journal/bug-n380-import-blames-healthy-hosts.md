@@ -6,8 +6,8 @@
 
 **Cause.** The inspection dropped the allocations of a host whose scan had failed.
 
-**Fix.** It keeps them. If a scan hangs, so that its host reports nothing, the refusal names that host.
+**Fix.** The refusal names the host without a complete scan. A first fix let the import finish beside a failed scan, which left a part of N363 open.
 
-**Test.** `TestImportFinishesIfTheImporterOfASharedGatewayReportsAFailedScan`.
+**Test.** `TestImportRefusalNamesOnlyTheImporterThatCannotScan`.
 
-**Cost.** None.
+**Cost.** That of N363.

@@ -8,7 +8,7 @@
 
 **Fix.** For a change that may free a shared gateway, its scan counts as incomplete.
 
-**What remains.** An older daemon that runs the command itself makes no check, as one run on real daemons showed. That has no expected failure.
+**What remains, and why.** An older daemon that runs `unreserve` itself makes no check, as one run on real daemons showed. Nor does its `import --finish`. During an upgrade, that host, the deciding voters and the address's owner can all run the older release. They then end the reservation, and allocate the address, without a message from any upgraded host. No change to this release can prevent that. `TestUnreserveOnAnOlderDaemonDoesNotFreeASharedGateway` is the expected failure. It simulates the older command by a request without the guard.
 
 **Test.** `TestEarlierReleaseCannotApproveTheEndOfASharedReservation`.
 

@@ -1,4 +1,4 @@
-# N389: `unreserve` around a shared gateway succeeds and changes nothing (open)
+# N389: `unreserve` around a shared gateway succeeded and changed nothing
 
 **Found by.** A model that acted as a tester, on real daemons.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A gateway's reservation outlasts a wider one ([N187](bug-n187-shared-gateway.md)). So that the wider `unreserve` can be repeated, the plan accepts any CIDR that contains only such reservations. It does not record which CIDRs were once reserved.
 
-**Fix.** None was tried, for lack of time. Refusing the CIDR would make that repetition fail, as in [N388](bug-n388-repeated-nested-unreserve.md).
+**Fix.** The command refuses any CIDR that contains a shared gateway's reservation, and names that reservation. This includes a wider reservation that exists. A successful command therefore leaves nothing reserved in its CIDR, and its repetition succeeds too.
 
-**Test.** `TestUnreserveOfAnUnreservedCIDRAroundASharedGatewayIsRefused` is expected to fail.
+**Tests.** `TestUnreserveOfAnUnreservedCIDRAroundASharedGatewayIsRefused` and `TestWiderReservationEndsOnlyAfterItsNestedOne`.
+
+**Cost.** A static reservation cannot end while it contains a shared gateway, as was already so below cluster version 4.

@@ -35,7 +35,9 @@ type Inspection struct {
 	UnknownSandboxCount int
 	// Unimported lists, during an import, the addresses of the host's own interfaces that it has not allocated.
 	Unimported []netip.Addr
-	// Allocated holds the offsets of the host's allocations.
+	// OmitsUnimported means that the host's daemon is too old to report Unimported.
+	OmitsUnimported bool
+	// Allocated holds the offsets of the host's allocations. It may be nil if ScanError is set.
 	Allocated *block.Set
 	Overlaps  overlap.Findings
 	LacksIPv6 bool
@@ -70,11 +72,12 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
 				Unprotected: answer.Unprotected, Unimported: answer.Unimported, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
+				OmitsUnimported: answer.MaxVersion < replica.Version4,
 			}
 		},
 		done: func(unanswered hostSet) {
 			for node, host := range unanswered {
-				byNode[node] = Inspection{Host: host, Allocated: byNode[node].Allocated, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
+				byNode[node] = Inspection{Host: host, ScanError: cmp.Or(byNode[node].ScanError, fmt.Sprintf("no result within %s", ScanTimeout))}
 			}
 			done(survey, slices.SortedFunc(maps.Values(byNode), func(left, right Inspection) int { return view.CompareHosts(left.Host, right.Host) }))
 		},

@@ -15,26 +15,34 @@ import (
 // checkInterfaces is the guard of every command that makes addresses allocatable. It refuses if an
 // interface has an unprotected address that isAffected selects, or a reachable host has no complete scan.
 func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func(netip.Addr) bool) error {
-	var configured, incomplete []string
+	var configured []string
 	for _, inspection := range inspections {
-		for _, address := range inspection.Unprotected {
+		// A host reports an address once for each reason why it is unprotected.
+		for _, address := range slices.Compact(slices.SortedFunc(slices.Values(inspection.Unprotected), netip.Addr.Compare)) {
 			if isAffected(address) {
 				configured = append(configured, fmt.Sprintf("%s on host %q", address, inspection.Host))
 			}
 		}
+	}
+	if len(configured) == 0 {
+		return r.checkScansComplete(inspections)
+	}
+	return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
+		"first stop those containers or remove the addresses, and release any allocation that holds one", formatList("%s", configured))
+}
+
+func (r *Runner) checkScansComplete(inspections []audit.Inspection) error {
+	var incomplete []string
+	for _, inspection := range inspections {
 		if inspection.ScanError != "" {
 			incomplete = append(incomplete, fmt.Sprintf("%q (%.200s)", inspection.Host, inspection.ScanError))
 		}
 	}
-	switch {
-	case len(configured) > 0:
-		return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
-			"first stop those containers or remove the addresses, and release any allocation that holds one", formatList("%s", configured))
-	case len(incomplete) > 0:
-		return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
-			"retry once their scans succeed", formatList("%s", incomplete))
+	if len(incomplete) == 0 {
+		return nil
 	}
-	return nil
+	return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because these hosts are reachable but have no complete scan of their interfaces: %s; "+
+		"retry once their scans succeed", formatList("%s", incomplete))
 }
 
 // checkRecoveryFinished is the guard of every command that relies on a complete survey, which omits the closed domains.

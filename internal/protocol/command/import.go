@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -59,11 +58,21 @@ func (r *Runner) checkHostsImported(survey *audit.Survey) error {
 // checkHostAddressesImported refuses if no host has allocated an address of a host's own interface.
 // An import skips a gateway that another host has imported, and that host may have gone since.
 func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) error {
+	// A host without a complete scan may be the only one that still has such an address.
+	if err := r.checkScansComplete(inspections); err != nil {
+		return err
+	}
 	var allocated block.Set
+	var outdated []api.Host
 	for _, inspection := range inspections {
-		if inspection.Allocated != nil {
-			allocated.Or(&inspection.Allocated.Bitmap)
+		allocated.Or(&inspection.Allocated.Bitmap)
+		if inspection.OmitsUnimported {
+			outdated = append(outdated, inspection.Host)
 		}
+	}
+	if len(outdated) > 0 {
+		return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because the daemons of these hosts are too old to report "+
+			"an address of their interfaces that no host has imported: %s; upgrade them first", formatList("%q", outdated))
 	}
 	var missing []string
 	for _, inspection := range inspections {
@@ -75,11 +84,6 @@ func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) erro
 	}
 	if len(missing) == 0 {
 		return nil
-	}
-	// A host whose scan hangs reports no allocations, and may have imported these addresses.
-	unreported := slices.DeleteFunc(slices.Clone(inspections), func(inspection audit.Inspection) bool { return inspection.Allocated != nil })
-	if len(unreported) > 0 {
-		return r.checkInterfaces(unreported, nil)
 	}
 	return r.refuseCommand(advice.CauseImportIncomplete, "the import is incomplete, because no host has reported an allocation for these addresses of hosts' interfaces: %s; "+
 		"repeat the import on each of those hosts", formatList("%s", missing))

@@ -58,3 +58,10 @@ func TestHostWithARestrictedScanIsUnchecked(t *testing.T) {
 	inspections := []audit.Inspection{{Host: api.Host{Name: "a-1"}}, {Host: api.Host{Name: "a-2"}, Restriction: "unprivileged"}}
 	require.Equal(t, []api.UncheckedHost{{Host: inspections[1].Host, Reason: "unprivileged"}}, listUnchecked(&audit.Survey{}, inspections))
 }
+
+func TestImportDoesNotFinishBesideAnOlderDaemon(t *testing.T) {
+	inspections := []audit.Inspection{{Host: api.Host{Name: "a-1"}, Allocated: block.NewSet()}}
+	require.NoError(t, createRunner().checkHostAddressesImported(inspections))
+	inspections[0].OmitsUnimported = true
+	require.ErrorContains(t, createRunner().checkHostAddressesImported(inspections), `"a-1"; upgrade them first`)
+}

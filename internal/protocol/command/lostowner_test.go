@@ -49,3 +49,31 @@ func TestNeitherANewNameNorAnotherAllocationHidesASandboxFromARecovery(t *testin
 	require.NoError(t, successor.AllocateNext().Wait().Err)
 	requireRefusal(t, sites[0][0].Recover().Wait().Err, advice.CauseUnknownSandboxes, "renamed")
 }
+
+func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	operator, offset := sites[0][0], sites[1][0].AllocateNext().Wait().Result
+	simulator.DestroyHosts(sites[1][1:]...)
+	successor := sites[1][0].Reinstall()
+	successor.Kernel.Restriction = "no capability"
+	successor.Kernel.Hidden.Add(offset)
+	cluster.RunFor(time.Minute)
+	err := operator.Recover().Wait().Err
+	cluster.RunFor(time.Minute)
+	require.NoError(t, checkUnavailable(cluster, offset))
+	requireRefusal(t, err, advice.CauseUnknownSandboxes, successor.Config.Name)
+
+	successor.Kernel.Hidden.Remove(offset)
+	require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: simulator.RecoverTimeout}).Wait().Err)
+}
+
+func TestRecoveryAcceptsRestrictedScansOfHostsThatHaveLostNoState(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	simulator.DestroyHosts(sites[1][1:]...)
+	cluster.AddHost("a")
+	for _, host := range cluster.Hosts {
+		host.Kernel.Restriction = "no capability"
+	}
+	cluster.RunFor(time.Minute)
+	require.NoError(t, sites[0][0].Recover().Wait().Err)
+}

@@ -87,10 +87,13 @@ func (r PlanRequest) getPlannerOptions() planning.Options {
 
 func (c *planChange) startChange() {
 	plan := c.node.Replica.Plan()
-	c.Change.IsNested = plan.HasNestedReservation(c.Change.Unreserved)
+	if plan.HasNestedReservation(c.Change.Unreserved) {
+		c.wasNested[c.Change.Unreserved] = true
+	}
+	c.Change.IsNested = c.wasNested[c.Change.Unreserved]
 	next, err := c.node.Planner.ApplyChange(c.Change)
 	if err == nil {
-		err = c.Auditor.CheckReady()
+		err = cmp.Or(c.checkInnerReservations(next), c.Auditor.CheckReady())
 	}
 	switch isRestriction := c.Change.Reserved != nil && !c.Change.Reserved.IsStatic; {
 	case err != nil:
@@ -103,6 +106,21 @@ func (c *planChange) startChange() {
 	default:
 		c.Auditor.InspectFleet(c.Change, func(survey *audit.Survey, inspections []audit.Inspection) { c.checkHosts(plan, survey, inspections) })
 	}
+}
+
+// checkInnerReservations refuses to unreserve a prefix inside which next, the plan after the change, keeps the reservation of a shared address.
+func (c *planChange) checkInnerReservations(next *block.Plan) error {
+	var inner []netip.Prefix
+	for _, reservation := range next.Reservations {
+		if reservation.IsShared && c.Change.Unreserved.Overlaps(reservation.Prefix) {
+			inner = append(inner, reservation.Prefix)
+		}
+	}
+	if len(inner) == 0 {
+		return nil
+	}
+	return api.NewRefusal(api.InvalidRequest, advice.CauseInvalidPlanChange, "cidr %s contains these reservations of addresses that hosts share: %s; end each of them first",
+		c.Change.Unreserved, formatList("%s", inner))
 }
 
 // checkHosts needs the deciding domain's voters in survey. Otherwise a host that is cut off
@@ -173,7 +191,7 @@ func (c *planChange) confirmChange(revisionErr error) {
 		switch next, err := plan.Apply(c.Change); {
 		case err == nil && next == plan:
 			c.result.HeldCount, c.result.Holders = confirmation.HeldCount, append([]api.ReservedHolder{}, confirmation.Holders...)
-			c.finishChange(cmp.Or(c.checkConfirmation(confirmation), revisionErr))
+			c.finishChange(cmp.Or(c.checkInnerReservations(plan), c.checkConfirmation(confirmation), revisionErr))
 		case c.wasRequested:
 			c.finishChange(errors.New("another command has undone the change; repeat this one to restore it"))
 		default:

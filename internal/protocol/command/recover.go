@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -88,7 +89,8 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, isForced bool, 
 	})
 }
 
-// checkSandboxes refuses if a host that has replaced a closed domain's member has a sandbox whose address no scan shows.
+// checkSandboxes refuses if a host that has replaced a closed domain's member may have a container whose
+// address no scan shows: it has an unknown sandbox, or its scan is restricted.
 func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
 	var closed []*epoch.Member
 	state, machineIDs := r.node.Replica, map[hostid.ID]string{}
@@ -100,6 +102,7 @@ func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
 		}
 	}
 	var hosts []api.Host
+	var restricted []string
 	for _, inspection := range inspections {
 		id, _ := hostid.Parse(inspection.Host.ID) // A host without an identity matches no node.
 		isPredecessor := func(member *epoch.Member) bool {
@@ -107,11 +110,17 @@ func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
 		}
 		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closed, isPredecessor) {
 			hosts = append(hosts, inspection.Host)
+		} else if inspection.Restriction != "" && slices.ContainsFunc(closed, isPredecessor) {
+			restricted = append(restricted, fmt.Sprintf("%q (%.200s)", inspection.Host, inspection.Restriction))
 		}
 	}
-	if len(hosts) == 0 {
-		return nil
+	switch {
+	case len(hosts) > 0:
+		return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
+			"and have connected network namespaces that show no address, as sandboxes do: %s", formatList("%q", hosts))
+	case len(restricted) > 0:
+		return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
+			"and their restricted scans can miss containers that have run since before the loss: %s", formatList("%s", restricted))
 	}
-	return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
-		"and have connected network namespaces that show no address, as sandboxes do: %s", formatList("%q", hosts))
+	return nil
 }

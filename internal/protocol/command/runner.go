@@ -52,11 +52,14 @@ type Runner struct {
 	driver      Driver
 	// planChanges holds the unfinished calls of ChangePlan, oldest first.
 	planChanges []*planChange
+	// wasNested holds each nested reservation that a call of ChangePlan has named. The plan
+	// does not record an ended one, so a repeated call would name a part of the wider reservation.
+	wasNested map[netip.Prefix]bool
 }
 
 // NewRunner must precede the start of host.
 func NewRunner(environment *env.Environment, host *node.Node, driver Driver) *Runner {
-	r := &Runner{environment: environment, node: host, driver: driver}
+	r := &Runner{environment: environment, node: host, driver: driver, wasNested: map[netip.Prefix]bool{}}
 	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ListJoiners: host.Joiners.ListJoiners, ReadKernel: r.readKernel})
 	return r
 }

@@ -53,17 +53,6 @@ func TestTakeoverInAnotherSiteProtectsEveryInheritedAddress(t *testing.T) {
 	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, first+epoch.MaxUnownedCount))
 }
 
-func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
-	offset := sites[1][0].AllocateNext().Wait().Result
-	simulator.DestroyHosts(sites[1][1:]...)
-	sites[1][0].Reinstall().Kernel.Hidden.Add(offset)
-	cluster.RunFor(time.Minute)
-	sites[0][0].Recover().Wait()
-	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N360", checkUnavailable(cluster, offset))
-}
-
 // The guard passes, because the operator's ring lacks the grant. The takeover follows the donor's return.
 func TestSuccessorInAnotherDomainKeepsTheAddressOfAnUnseenGrant(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)

@@ -24,6 +24,8 @@ type Kernel struct {
 	ScanDuration time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
+	// Restriction is the gate.Scan.Restriction of each scan.
+	Restriction string
 	// IsSearchPending makes each exhaustive scan end before its descriptor search.
 	IsSearchPending bool
 	// HostAddresses holds the addresses of the host's own interfaces. Only Cluster.SharedGateways makes an invariant cover them.
@@ -40,7 +42,7 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: append([]allocator.Namespace{own}, h.Kernel.Sandboxes...), Host: own, Sandboxes: h.Kernel.Sandboxes}
-	scan.IsSearchPending = ticket.IsExhaustive && h.Kernel.IsSearchPending
+	scan.IsSearchPending, scan.Restriction = ticket.IsExhaustive && h.Kernel.IsSearchPending, h.Kernel.Restriction
 	for _, entry := range ticket.Located {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)

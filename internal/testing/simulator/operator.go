@@ -24,6 +24,7 @@ func (c *Call[Result]) sendDurableReply(result Result, err error) {
 
 func (h *Host) getDriverState() (state command.DriverState) {
 	state.HasImported, state.Refusals = h.HasImported, h.Refusals
+	state.Kernel.Restriction = h.Node.Gate.LatestScan().Restriction
 	if err := h.Node.Gate.LatestScan().Err; err != nil {
 		state.Kernel.ScanError = err.Error()
 	}

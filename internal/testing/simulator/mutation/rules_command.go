@@ -8,8 +8,8 @@ func removeGuard(name, file, oldText, newText string) Mutation {
 
 // commandMutations remove the guards of the operators' commands.
 var commandMutations = []Mutation{
-	removeGuard("guard-ignores-interfaces", "command/guard.go", "case len(configured) > 0:", "case false:"),
-	removeGuard("guard-skips-slow-scan", "command/guard.go", "case len(incomplete) > 0:", "case false:"),
+	removeGuard("guard-ignores-interfaces", "command/guard.go", "if len(configured) == 0 {", "if true {"),
+	removeGuard("guard-skips-slow-scan", "command/guard.go", "if len(incomplete) == 0 {", "if true {"),
 	removeGuard("slow-scan-counts-as-silence", "query/probe.go", "contact{now, e.probeCount}", "contact{}"),
 	removeGuard("cut-off-host-checks-nobody", "command/plan.go", "!deciding.Voters.IsMajority(survey.CollectNodes())", "false"),
 	removeGuard("reserve-ignores-owners", "command/plan.go", "case !confirmation.UnconfirmedOffsets.IsEmpty():", "case false:"),

@@ -8,60 +8,45 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/planning"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-func TestImportDoesNotFreeTheGatewayOfAHostThatCannotScan(t *testing.T) {
-	runScript(t, smallBlock, func(s *script) {
-		const gateway = 20
-		hosts := s.startImportingHosts()
-		hosts[1].Kernel.HostAddresses.Add(gateway)
-		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
-		importerID := hosts[2].ID()
-		hosts[2].Destroy()
-		s.RunFor(5 * time.Minute)
-		s.NoError(hosts[0].Reclaim(true, importerID).Wait().Err)
-		hosts[1].Kernel.FailsScans = true
-		var violation error
-		if s.finishImport(hosts[0]) == nil && hosts[0].Claim(gateway).Wait().Err == nil {
-			violation = fmt.Errorf("a container has %s, which is on an interface of %s", s.Block.ToAddress(gateway), hosts[1])
-		}
-		knownbug.ExpectFailure(t, "N363", violation)
-	})
-}
-
-func TestUnreserveOfANestedReservationIsIdempotent(t *testing.T) {
+func TestUnreserveOfANestedReservationIsIdempotentOnAnotherHost(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startMigratedHosts()
-		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
-		address := s.Block.ToAddress(gateway)
-		wider := block.Reservation{Prefix: netip.PrefixFrom(address, 30).Masked(), IsStatic: true}
-		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
-		hosts[1].Kernel.HostAddresses.Add(gateway)
-		s.RunFor(5 * time.Minute)
-		hosts[1].Kernel.HostAddresses.Remove(gateway)
-		hosts[0].ReleaseAll()
-		unreserve := block.Change{Unreserved: netip.PrefixFrom(address, 32)}
-		s.NoError(hosts[0].ChangePlan(unreserve).Wait().Err)
-
-		err := hosts[0].ChangePlan(unreserve).Wait().Err
+		_, nested := s.createUnusedNestedReservation(hosts)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
+		err := hosts[1].ChangePlan(block.Change{Unreserved: nested}).Wait().Err
 		knownbug.ExpectFailure(t, "N388", err)
 		s.ErrorContains(err, "overlaps")
 	})
 }
 
-func TestUnreserveOfAnUnreservedCIDRAroundASharedGatewayIsRefused(t *testing.T) {
-	runScript(t, smallBlock, func(s *script) {
+func TestUnreserveOnAnOlderDaemonDoesNotFreeASharedGateway(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version3
+	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
-		gateway := s.shareAddress("interface", hosts[0], hosts[1])
-		wider := netip.PrefixFrom(s.Block.ToAddress(gateway), 30).Masked()
-		err := hosts[0].ChangePlan(block.Change{Unreserved: wider}).Wait().Err
+		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		hosts[1].Crash()
+		hosts[0].ReleaseAll()
+		s.RunFor(time.Minute)
+		span := block.NewSpan(gateway, gateway+1)
+		s.Error(hosts[0].AllocateIn(span).Wait().Err)
+
+		// The guard of commit a80d4a5 ignores a static reservation, so its command amounts to this request.
+		unreserve := block.Change{Unreserved: netip.PrefixFrom(s.Block.ToAddress(gateway), 32)}
+		hosts[0].RunOnLoop("unreserve", func() { hosts[0].Node.Planner.RequestChange(unreserve, planning.Options{}, func(error) {}) })
+		s.RunFor(time.Minute)
 		var violation error
-		if reservation, isReserved := hosts[0].Node.Replica.Plan().LookupReservation(gateway); err == nil && isReserved {
-			violation = fmt.Errorf("unreserve of %s succeeded, but %s is still reserved", wider, reservation.Prefix)
+		if hosts[0].AllocateIn(span).Wait().Err == nil {
+			violation = fmt.Errorf("a container has %s, which is on an interface of %s", s.Block.ToAddress(gateway), hosts[1])
 		}
-		knownbug.ExpectFailure(t, "N389", violation)
+		knownbug.ExpectFailure(t, "N387", violation)
 	})
 }
 

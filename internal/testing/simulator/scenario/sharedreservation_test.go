@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -217,6 +218,68 @@ func TestUnreserveAroundASharedGatewayIsRefusedBelowVersion4(t *testing.T) {
 	})
 }
 
+// createUnusedNestedReservation leaves a gateway's reservation inside a static one, after the last use of that gateway.
+func (s *script) createUnusedNestedReservation(hosts []*host) (wider, nested netip.Prefix) {
+	gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
+	address := s.Block.ToAddress(gateway)
+	wider = netip.PrefixFrom(address, 30).Masked()
+	s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: wider, IsStatic: true}}).Wait().Err)
+	hosts[1].Kernel.HostAddresses.Add(gateway)
+	s.RunFor(5 * time.Minute)
+	hosts[1].Kernel.HostAddresses.Remove(gateway)
+	hosts[0].ReleaseAll()
+	return wider, netip.PrefixFrom(address, 32)
+}
+
+func TestUnreserveOfANestedReservationIsIdempotent(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		wider, nested := s.createUnusedNestedReservation(hosts)
+		for range 2 {
+			s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
+			s.Equal([]block.Reservation{{Prefix: wider, IsStatic: true}}, hosts[0].Node.Replica.Plan().ListReservations())
+		}
+		for address := wider.Addr(); wider.Contains(address); address = address.Next() {
+			if address != nested.Addr() {
+				s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: netip.PrefixFrom(address, 32)}).Wait().Err, "overlaps")
+			}
+		}
+	})
+}
+
+func TestUnreserveOfAnUnreservedCIDRAroundASharedGatewayIsRefused(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		address := s.Block.ToAddress(s.shareAddress("interface", hosts[0], hosts[1]))
+		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: netip.PrefixFrom(address, 30).Masked()}).Wait().Err, address.String()+"/32")
+	})
+}
+
+func TestWiderReservationEndsOnlyAfterItsNestedOne(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		wider, nested := s.createUnusedNestedReservation(hosts)
+		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: wider}).Wait().Err, nested.String())
+		s.Len(hosts[0].Node.Replica.Plan().ListReservations(), 2)
+		for _, prefix := range []netip.Prefix{nested, wider, nested, wider} {
+			s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: prefix}).Wait().Err)
+		}
+		s.Empty(hosts[0].Node.Replica.Plan().ListReservations())
+	})
+}
+
+func TestRefusalOfUnreserveListsEachAddressOnce(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		s.InterceptMessage = dropClaimRequests
+		address := s.Block.ToAddress(s.reserveVirtualIP(hosts...))
+		err := hosts[0].ChangePlan(block.Change{Unreserved: netip.PrefixFrom(address, 32)}).Wait().Err
+		s.Error(err)
+		// The owner's gate protects the address, so only the other hosts report it.
+		s.Equal(len(hosts)-1, strings.Count(err.Error(), address.String()), "%v", err)
+	})
+}
+
 func (s *script) finishImport(operator *host) error {
 	result := errors.New("no reply")
 	operator.RunOnLoop("finish the import", func() {
@@ -226,17 +289,39 @@ func (s *script) finishImport(operator *host) error {
 	return result
 }
 
-func TestImportFinishesIfTheImporterOfASharedGatewayReportsAFailedScan(t *testing.T) {
+func TestImportRefusalNamesOnlyTheImporterThatCannotScan(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		const gateway = 20
 		hosts := s.startImportingHosts()
 		hosts[1].Kernel.HostAddresses.Add(gateway)
 		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
-		hosts[2].Kernel.ScanDuration = 50 * time.Second
-		s.ErrorContains(s.finishImport(hosts[0]), "no complete scan")
-		hosts[2].Kernel.ScanDuration, hosts[2].Kernel.FailsScans = 0, true
-		s.RunFor(time.Minute)
+		for _, scanDuration := range []time.Duration{50 * time.Second, 0} {
+			hosts[2].Kernel.ScanDuration, hosts[2].Kernel.FailsScans = scanDuration, scanDuration == 0
+			s.RunFor(time.Minute)
+			err := s.finishImport(hosts[0])
+			s.ErrorContains(err, `no complete scan of their interfaces: "a-2"`)
+			s.NotContains(err.Error(), "a-1")
+		}
+		hosts[2].Kernel.FailsScans = false
 		s.NoError(s.finishImport(hosts[0]))
+	})
+}
+
+func TestImportDoesNotFreeTheGatewayOfAHostThatCannotScan(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		const gateway = 20
+		hosts := s.startImportingHosts()
+		hosts[1].Kernel.HostAddresses.Add(gateway)
+		s.NoError(hosts[2].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
+		importerID := hosts[2].ID()
+		hosts[2].Destroy()
+		s.RunFor(5 * time.Minute)
+		s.NoError(hosts[0].Reclaim(true, importerID).Wait().Err)
+		hosts[1].Kernel.FailsScans = true
+		s.SharedGateways.Add(gateway)
+		err := s.finishImport(hosts[0])
+		s.Error(hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+		s.ErrorContains(err, `no complete scan of their interfaces: "a-1"`)
 	})
 }
 
