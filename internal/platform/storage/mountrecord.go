@@ -33,10 +33,6 @@ func (r recordedCopy) isOtherCopy(data inspection) bool {
 // A record may end after requiredFieldCount fields.
 const recordedCopyFormat, requiredFieldCount = "\n%d %d %d %t %d", 4
 
-func formatMountRecordPath(mountPoint string) string {
-	return filepath.Join(filepath.Dir(mountPoint), ".ringlet-mount-"+filepath.Base(mountPoint))
-}
-
 // listRecordableMountPoints returns resolvedPath and its ancestors. Above its parent, it omits a top-level directory, which is a system filesystem such as /var.
 func listRecordableMountPoints(resolvedPath string) (paths []string) {
 	for path := resolvedPath; path != filepath.Dir(path); path = filepath.Dir(path) {
@@ -48,7 +44,7 @@ func listRecordableMountPoints(resolvedPath string) (paths []string) {
 }
 
 func (d *directories) readMountRecord(mountPoint, resolvedPath string) (recorded recordedCopy, isRecorded bool, err error) {
-	content, err := d.readFile(formatMountRecordPath(mountPoint))
+	content, err := d.readFile(d.locateMountRecord(mountPoint, resolvedPath))
 	if errors.Is(err, fs.ErrNotExist) {
 		return recorded, false, nil
 	}
@@ -89,7 +85,7 @@ func (d *directories) checkMountRecords(current location) error {
 		} else if isRecorded && !filesystem.IsOtherDirectoryMounted(mountPoint) {
 			return fmt.Errorf("%w; mount a working disk at %s. If no boot will mount one there again, copy its files to %s and run `ringlet adopt-state`; "+
 				"without those files, run `ringlet reset --disk-lost`. Only if an older release has already adopted that copy, delete %s",
-				ErrUnmounted, mountPoint, d.dataDirectory, formatMountRecordPath(mountPoint))
+				ErrUnmounted, mountPoint, d.dataDirectory, d.locateMountRecord(mountPoint, current.ResolvedPath))
 		}
 	}
 	return nil
@@ -132,7 +128,7 @@ func (d *directories) checkRecordedCopy(data inspection, current location) error
 	}
 	return fmt.Errorf("%w; the disk at %s holds an earlier copy of the state, so mount the disk that replaced it. "+
 		"If that one is lost, run `ringlet reset --disk-lost`; or, only if no container has started since the replacement and the host reaches its peers, "+
-		"keep this copy by deleting %s", ErrUnmounted, current.MountPoint, formatMountRecordPath(current.MountPoint))
+		"keep this copy by deleting %s", ErrUnmounted, current.MountPoint, d.locateMountRecord(current.MountPoint, current.ResolvedPath))
 }
 
 // checkCopiedFromRecordedDisk returns ErrUnmounted if a mount record shows that candidate was last written on another disk than the missing one.
@@ -143,7 +139,7 @@ func (d *directories) checkCopiedFromRecordedDisk(candidate inspection, current 
 		if !d.hasDiskAt(mountPoint, current) && recorded.markerBirth != 0 && (recorded.stateID != header.StateID || recorded.markerBirth != header.Binding.MarkerBirth) {
 			return fmt.Errorf("cannot adopt the state in %s, which is no copy of the recorded disk: %w; mount that disk at %s or copy its files here, "+
 				"and repeat this command. If it is lost, run `ringlet reset --disk-lost`. Only if an older release has since replaced the disk or its state, delete %s",
-				d.dataDirectory, ErrUnmounted, mountPoint, formatMountRecordPath(mountPoint))
+				d.dataDirectory, ErrUnmounted, mountPoint, d.locateMountRecord(mountPoint, current.ResolvedPath))
 		}
 	}
 	return nil
@@ -175,10 +171,12 @@ func (w *writer) completeMountRecord() {
 
 // writeMountRecord only logs a failure, because the daemon may lack write access beside the mount point.
 func (d *directories) writeMountRecord(recorded recordedCopy) {
-	path := formatMountRecordPath(d.location.MountPoint)
+	path := d.selectMountRecordPath(recorded.stateID)
 	content := fmt.Appendf([]byte(d.location.ResolvedPath), recordedCopyFormat, recorded.stateID, recorded.markerBirth, recorded.firstSequence, recorded.isPending, recorded.adoptedSequence)
 	if err := d.writeFile(filepath.Dir(path), filepath.Base(path), content); err != nil {
 		d.logger.Info("cannot record the mount point, so a boot without the mount will not wait for it", "mount_point", d.location.MountPoint, "error", err)
+	} else if err := d.removeFormerRecords(path, recorded.stateID); err != nil {
+		d.logger.Info("cannot remove the mount records of former data directories", "mount_point", d.location.MountPoint, "error", err)
 	}
 }
 
@@ -191,7 +189,7 @@ func (d *directories) removeMountRecords() error {
 	for _, mountPoint := range listRecordableMountPoints(resolvedPath) {
 		// checkMounted reports an unreadable record if that matters.
 		if _, isRecorded, _ := d.readMountRecord(mountPoint, resolvedPath); isRecorded {
-			err = errors.Join(err, d.removeIfPresent(formatMountRecordPath(mountPoint)), d.fileSystem.SyncDirectory(filepath.Dir(mountPoint)))
+			err = errors.Join(err, d.removeIfPresent(d.locateMountRecord(mountPoint, resolvedPath)), d.fileSystem.SyncDirectory(filepath.Dir(mountPoint)))
 		}
 	}
 	return err
