@@ -15,3 +15,5 @@ This rule caused regressions, and [has been replaced](bug-n193-older-copy-after-
 **Test.** `TestLateMountDisplacesAnUnneededState`, `TestLateMountKeepsAForkOfTheRunningState`, `TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk`, and the mutation `overwrite-other-state`.
 
 **Cost.** A request that coincides with the change of state gets `storage_failed`. If both states hold allocations, the disk's are not served until `adopt-state`; its identity keeps their addresses, so none is reissued. `TestLateMountKeepsTheAllocationsOfBothStates` is the expected failure for that remainder.
+
+**Inheriting the allocations.** A host can now keep allocations whose addresses it does not own, as after a clone. That does not help here. The disk's identity still owns the addresses, so a repeated request for such an ID is refused, whereas today its container starts with a new address.

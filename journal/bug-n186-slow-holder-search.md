@@ -16,7 +16,7 @@ Scans that no request needed still waited for the search, and then paused as lon
 
 The first scan's gap has no complete fix unless the kernel lists its namespaces. Until the search ends, the daemon has the same inputs with and without a hidden namespace, and any container can prolong the search. Waiting for it was this bug. The gap is narrower since the search visits 128 threads and descriptors of every process first, then the mount tables, and the rest last. A few large processes thus hide only the namespaces that they hold themselves.
 
-Newer kernels do, with `listns`, whose cost does not depend on the number of descriptors. A first scan that uses it was written, but the test machine's kernel returned `ENOSYS`. The code could not be tested, so it was not committed. That fix remains to be tried on such a kernel.
+Newer kernels do, with `listns`, whose cost does not depend on the number of descriptors. A first scan that uses it was written, but the test machine's kernel returned `ENOSYS`. The code could not be tested, so it was not committed. A later test machine, with Linux 7.3, returned `ENOSYS` too. That fix remains to be tried on a kernel that has the call.
 
 ## Tests
 

@@ -15,3 +15,5 @@
 **Cost.** One more rewrite of the state at such a mount. If the disk has no room for it, changes fail with `storage_failed` until it has. The old order remains if the daemon is killed just before that rewrite ends, or cannot write the disk when it is mounted.
 
 **Since then.** With [a mount record](bug-n235-identity-under-mount-point.md) the old copy never runs, so this rule and its gaps apply only without one. The expected failure is `TestCopyLosesALateMountAfterItsDisplacementWasInterrupted`.
+
+**Why the rest stays.** Only a write after the mount can record which copy has won. If the daemon ends before that write, the next late mount finds the same files as on a host that has never compared the two copies. Each has acknowledged entries that the other lacks, so either choice loses some.

@@ -1,12 +1,16 @@
 package allocator
 
 import (
+	"fmt"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/testing/knownbug"
 )
 
 // With one processor, the other goroutine runs only when BeginScan yields.
@@ -42,4 +46,32 @@ func TestSnapshotReservesMemoryForGatedAddressesBeforeItsCut(t *testing.T) {
 	runtime.ReadMemStats(&atEnd)
 	require.Len(t, snapshot.located, count)
 	require.Less(t, atEnd.TotalAlloc-atCut.TotalAlloc, uint64(count*maxBytesPerAddress), "bytes allocated under the mutex")
+}
+
+// With one processor, the other goroutine makes about one request each time that CaptureSnapshot yields.
+func TestRequestsRunWhileASnapshotCopiesGatedAddresses(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const batchCount = 64
+	f := newReleasedFixture(t, batchCount*scanBatchSize)
+	countRequests := func() int64 {
+		var requestCount atomic.Int64
+		var requester sync.WaitGroup
+		defer requester.Wait()
+		f.CaptureSnapshot(func() {
+			requester.Go(func() {
+				for range batchCount {
+					f.LookupID("held")
+					requestCount.Add(1)
+					runtime.Gosched()
+				}
+			})
+		})
+		return requestCount.Load()
+	}
+	// A preemption just after CaptureSnapshot can raise one count.
+	var violation error
+	if requestCount := min(countRequests(), countRequests(), countRequests()); requestCount < batchCount/2 {
+		violation = fmt.Errorf("%d requests ran while a snapshot copied %d gated addresses", requestCount, batchCount*scanBatchSize)
+	}
+	knownbug.ExpectFailure(t, "N381", violation)
 }
