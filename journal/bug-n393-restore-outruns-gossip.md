@@ -1,13 +1,29 @@
-# N393: a donor that is restored at once can be confirmed before its grant has spread (open)
+# N393: a donor that was restored at once was confirmed before its grant had spread (narrowed)
 
-**Found by.** The campaign, on seed 682027059 at commit 5b790bc. A model read the trace. It was not reproduced on real daemons.
+**Found by.** The campaign, on seed 682027059 at commit 5b790bc. A model read the trace.
 
 **Symptom.** `a-1` granted two addresses to `a-3`, and lost power 2 ms later. An earlier image of it started after 1 s, and was confirmed 64 ms later. It adopted one of those addresses again, which a container on `a-8` held by then. No link was cut.
 
-**Cause.** Three of the six other members had the grant or a later record of that address. The restored host got only the earlier record from the peers that confirmed it. Unlike in [K4](bug-k4-unseen-grant.md), the hosts that knew were reachable, so no proof rules out a fix.
+**Cause.** The grant went only to its recipient: the donor's next push was still due. The recipient's own push took 0.8 s to get one hop further, because the tree had to route around the donor. The witnesses were former neighbors that had heard nothing. That seed runs cluster version 2. Version 4 had the same gap, because the change count followed a grant by 20 to 250 ms.
 
-**Ruled out.** The schedule fails in the same way without the longer parent timeout of [K28](bug-k28-lasting-overload.md). Two scripted histories did not show it: a static claim or an ordinary grant just before the power loss, on eight otherwise idle hosts, with 200 seeds for each of several downtimes up to 10 s.
+**Fix.** A donor tells every neighbor of a transfer behind the same sync as the recipient. From version 4 it sends its count. Below, it pushes the records, also on lazy links. Both frames existed, and older releases accept them.
 
-**Not tried.** A fix changes the protocol. A host whose downtime is shorter than the time that gossip needs to route around it could wait for the rest of that time before it counts witnesses. That would slow only the quickest reboots.
+| Restores just after a grant that served from the old image | Before | After |
+|---|---|---|
+| Simulated, 7 to 40 hosts, downtime of 0 or 1 s | 606 of 4,000 | 0 of 4,000 |
+| Ten real daemons, with peers of this release, a80d4a5 or cc51cfe | 7 of 15, each with a duplicate | 0 of 15 |
 
-**Test.** `TestDonorThatIsRestoredOneSecondAfterAGrantDoesNotAdoptItAgain` replays the seed as an expected failure. The campaign still draws this history.
+**Failed attempts.** The first versions sent one report per grant, which prolonged the overload of [K28](bug-k28-lasting-overload.md). The transfers of all queued events now share one.
+
+| Reports | Simulated seeds of 2,560 with a refusal after the load |
+|---|---|
+| None | 3 |
+| One before each grant | 10 of the first 640 |
+| One after each grant | 16 |
+| One after the queued events | 2 |
+
+**What remains, and why.** The reports can be lost while the grant arrives: power fails between the two, the donor's event loop is late, or the network drops them. The image and its witnesses then have the same inputs as after an ordinary reboot, where P31 requires a confirmation at once. A wait until gossip has spread the grant would delay every quick reboot by seconds.
+
+**Tests.** `TestImageThatLacksATransferIsStaleBeforeGossipHasSpreadIt`, `TestPowerLossDuringATransferNeverLooksLikeARestore`, two mutations, and the rule `send_count_with_transfer` of the model. `TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount` is the expected failure.
+
+**Cost.** Up to one small frame per neighbor for each transfer.

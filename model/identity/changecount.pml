@@ -12,7 +12,8 @@ mtype = { intact_disk_discarded, old_image_confirmed };
 mtype = { stale_detected, state_confirmed, allocated_cut_off };
 mtype = {
   compare_change_count, publish_only_synced, suspend_until_confirmed,
-  relay_after_link_loss, relay_export_count, save_peer_counts, send_count_to_fleet, await_neighbor_or_relay
+  relay_after_link_loss, relay_export_count, save_peer_counts, send_count_to_fleet, await_neighbor_or_relay,
+  send_count_with_transfer
 };
 mtype = { off, unconfirmed, confirmed, replaced };
 
@@ -20,7 +21,7 @@ mtype phase = confirmed;
 byte count, synced_count, image_count;
 byte neighbor_count, voter_count, witness_count;
 bool is_relay_pending;
-/* For the invariants only: the highest count that any peer has received, and what the disk is. */
+/* For the invariants only: the count of the last change that any peer knows, and what the disk is. */
 byte received_count;
 bool was_restored, lacks_received_change;
 
@@ -36,6 +37,11 @@ active proctype host() {
   :: d_step { phase == confirmed ->
     RAISE(neighbor_count, (IS_ENFORCED(publish_only_synced) -> synced_count : count));
     RAISE(received_count, neighbor_count)
+  }
+  /* A grant leaves after a sync. Its recipient may be no witness, and gossip may be slower than the next boot. */
+  :: d_step { phase == confirmed && count < MAX_COUNT ->
+    count++; synced_count = count; RAISE(received_count, count);
+    WHEN(IS_ENFORCED(send_count_with_transfer)) RAISE(neighbor_count, count) END_WHEN
   }
   /* An export's quorum write leaves after a sync, and may reach one voter only. */
   :: d_step { phase == confirmed && count < MAX_COUNT ->

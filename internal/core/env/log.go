@@ -64,6 +64,12 @@ func (l *Log) AppendDurable(kind EntryKind, payload []byte) {
 // them, durable before any later frame or operator reply leaves the host.
 func (l *Log) RaiseBarrier() { l.barrier = l.last }
 
+// RaiseBarrierTo is RaiseBarrier that also covers the entry with sequence, which was added through Appender.
+func (l *Log) RaiseBarrierTo(sequence uint64) {
+	l.last = max(l.last, sequence)
+	l.RaiseBarrier()
+}
+
 // FindOldestUnsynced finds nothing unless the underlying log is a SyncReporter.
 func (l *Log) FindOldestUnsynced() (sequence uint64, found bool) {
 	if reporter, canReport := l.appender.(SyncReporter); canReport {

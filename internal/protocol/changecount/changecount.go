@@ -64,8 +64,8 @@ type Table struct {
 	markStale   func(reason string)
 	self        hostid.Node
 
-	isConfirmed, isCounting bool
-	// syncedCount is the own count that is known to be durable.
+	isConfirmed, isCounting, isTransferPosted bool
+	// syncedCount is the own count that is durable before any later frame leaves the host.
 	syncedCount uint64
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
@@ -125,12 +125,34 @@ func (t *Table) publishOwnCount() {
 	t.syncLog(sequence, func(err error) {
 		if err != nil {
 			t.publishTask.scheduleRun()
-		} else if count > t.syncedCount {
-			t.syncedCount = count
-			t.sendToNeighbors(countReport{OwnCount: count})
-			t.fleetTask.ScheduleWithin(periodicDelayPerMember * time.Duration(t.state.CountMembers()))
+		} else {
+			t.sendOwnCount(count)
 		}
 	})
+}
+
+// PublishTransfer queues the own count behind the same sync as the records of a transfer. Gossip needs seconds
+// to spread those records around a donor without power, and its neighbors may be its witnesses before that.
+// The transfers of all events that are already queued share one report, so an overloaded host sends few.
+func (t *Table) PublishTransfer() {
+	if !t.isCounting || t.isTransferPosted {
+		return
+	}
+	t.isTransferPosted = true
+	t.environment.Post(func() {
+		t.isTransferPosted = false
+		count, sequence := t.local.GetChangeCount()
+		t.environment.Log.RaiseBarrierTo(sequence)
+		t.sendOwnCount(count)
+	})
+}
+
+func (t *Table) sendOwnCount(count uint64) {
+	if count > t.syncedCount {
+		t.syncedCount = count
+		t.sendToNeighbors(countReport{OwnCount: count})
+		t.fleetTask.ScheduleWithin(periodicDelayPerMember * time.Duration(t.state.CountMembers()))
+	}
 }
 
 func (t *Table) sendToNeighbors(message countReport) {

@@ -149,6 +149,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership.LimitVoters(config.MaxVoterCount)
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
+	n.Ownership.SetTransferHandler(n.ChangeCounts.PublishTransfer)
 	host := &transfer.Host{Environment: &urgent, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	host.AwaitSync = func(done func(error)) {
 		sequence, found := environment.Log.FindOldestUnsynced()

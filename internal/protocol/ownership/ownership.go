@@ -54,6 +54,8 @@ type Ownership struct {
 	remoteHolders map[block.Offset]remoteHolder
 	observers     []func()
 	rewriteTask   *env.Task
+
+	handleTransfer func()
 }
 
 // New returns a component that is idle until Start.
@@ -64,6 +66,8 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		member:        member,
 		local:         local,
 		remoteHolders: make(map[block.Offset]remoteHolder),
+
+		handleTransfer: func() {},
 	}
 	state.SubscribeAt(replica.StageOwnership, o.handleChange)
 	o.rewriteTask = env.NewTask(environment, o.rewriteRanges)
@@ -116,6 +120,9 @@ func (o *Ownership) SetReadOnly(isReadOnly bool) {
 // Subscribe registers an observer that runs synchronously after addresses have
 // been adopted or revoked. It must not call Transfer or Coalesce.
 func (o *Ownership) Subscribe(observer func()) { o.observers = append(o.observers, observer) }
+
+// SetTransferHandler sets the function that runs in the event that has appended a transfer to the log.
+func (o *Ownership) SetTransferHandler(handleTransfer func()) { o.handleTransfer = handleTransfer }
 
 // ReceiveRecords merges the records that arrived in a message, and
 // thereby adopts those that name the local host.

@@ -84,10 +84,12 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 		}
 		o.state.NumberRecords(records)
 		o.member.Export(records, func() { done(records) })
+		o.handleTransfer()
 	default:
 		o.environment.Counters.Increment("ownership.grants_written")
 		o.writeRecords(records)
 		done(records)
+		o.handleTransfer()
 	}
 	return addressCount
 }

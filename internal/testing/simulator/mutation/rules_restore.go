@@ -6,12 +6,16 @@ func selectVerificationTest(pattern string) Test {
 	return Test{"internal/protocol/verification", pattern}
 }
 
-// restoreMutations remove the rules of cluster version 4 against old disks.
+// restoreMutations remove the rules against old disks.
 var restoreMutations = []Mutation{
 	removeTestedRule("no-change-count", selectVerificationTest("TestImageThatLacksOnly"),
 		returnEarly("protocol/changecount/changecount.go", "publishOwnCount()", "")),
 	removeTestedRule("publish-unsynced-count", selectVerificationTest("TestPowerLossNeverLooksLikeARestore"),
 		Edit{"protocol/changecount/changecount.go", "t.syncLog(sequence, func(err ", "t.syncLog(0*sequence, func(err "}),
+	removeTestedRule("transfer-precedes-its-count", selectVerificationTest("TestImageThatLacksATransferIsStaleBefore"),
+		returnEarly("protocol/changecount/changecount.go", "PublishTransfer()", "")),
+	removeTestedRule("transfer-reaches-only-the-tree", selectVerificationTest("TestImageThatLacksATransferIsStaleBefore"),
+		returnEarly("protocol/overlay/transfers.go", "pushOwnTransfers(change replica.Change)", "")),
 	removeTestedRule("count-while-unconfirmed", selectVerificationTest("TestAllocationsWithoutAConfirmation"),
 		Edit{"protocol/changecount/changecount.go", "t.local.SuspendChangeCount()", ""}),
 	removeTestedRule("count-is-not-relayed", selectVerificationTest("TestHostsThatWereNeverItsNeighbors"),

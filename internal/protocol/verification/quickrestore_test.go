@@ -1,0 +1,87 @@
+package verification_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+	"ringlet/internal/testing/simulator/disk"
+)
+
+// cutPowerAfterTransfer returns an image of donor that lacks only its last transfer. An earlier
+// transfer starts the push interval of every link, so donor loses power before it gossips the last one.
+func cutPowerAfterTransfer(t *testing.T, donor, recipient *simulator.Host) (image disk.Image) {
+	for range 2 {
+		image = donor.Disk.CopyImage()
+		require.NoError(t, recipient.Claim(donor.Node.Allocator.CopySpace().Ready.Minimum()).Wait().Err)
+	}
+	donor.CutPower()
+	return image
+}
+
+func TestImageThatLacksATransferIsStaleBeforeGossipHasSpreadIt(t *testing.T) {
+	for _, version := range []replica.Version{replica.Version1, replica.Version3, replica.MaxVersion} {
+		for name, siteSizes := range map[string][]int{"grant": {12}, "export": {9, 3}} {
+			t.Run(fmt.Sprintf("%s at version %d", name, version), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(27) {
+					cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", FoundingVersion: version}, siteSizes...)
+					cluster.RunFor(time.Minute)
+					donor := cluster.Hosts[seed%9]
+					image := cutPowerAfterTransfer(t, donor, cluster.Hosts[11])
+					cluster.RunFor(time.Duration(seed/18) * 500 * time.Millisecond)
+					donor.RestoreDisk(image)
+					requireStaleBeforeServing(t, cluster, donor)
+				}
+			})
+		}
+	}
+}
+
+// The simulator reports a violation if a host sets an intact disk aside.
+func TestPowerLossDuringATransferNeverLooksLikeARestore(t *testing.T) {
+	runForSeeds(t, []int{4}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
+		donor := hosts[3]
+		for _, injectFault := range []func(){func() {}, donor.HangDisk} {
+			grantCount := donor.Counters["ownership.grants_written"]
+			injectFault()
+			hosts[0].Claim(donor.Node.Allocator.CopySpace().Ready.Minimum())
+			require.True(t, cluster.RunUntil(time.Second, func() bool { return donor.Counters["ownership.grants_written"] > grantCount }))
+			cluster.RunFor(5 * time.Millisecond)
+			donor.CrashKeeping(0)
+			donor.RepairDisk()
+			donor.Reboot()
+			require.True(t, cluster.RunUntil(verification.WitnessTimeout/2, func() bool { return donor.Node.CheckConfirmed() == nil }))
+			cluster.RequireConvergence(30 * time.Second)
+			cluster.RunFor(time.Minute)
+		}
+	})
+}
+
+// The donor and its witnesses have the same inputs as after an ordinary reboot.
+func TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount(t *testing.T) {
+	var violation error
+	for seed := uint64(0); seed < 32 && violation == nil; seed++ {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18"}, 24)
+		cluster.RunFor(time.Minute)
+		cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Kind != messaging.KindChangeCounts {
+				message.Deliver()
+			}
+		}
+		donor := sites[0][5]
+		donor.ExcludeFromLedger()
+		donor.RestoreDisk(cutPowerAfterTransfer(t, donor, sites[0][23]))
+		if cluster.RunUntil(verification.PeerTimeout, donor.IsServing) {
+			violation = fmt.Errorf("seed %d: %s serves from an image that lacks a transfer", seed, donor)
+		}
+	}
+	knownbug.ExpectFailure(t, "N393", violation)
+}
