@@ -47,13 +47,6 @@ type testPod struct {
 	stop    func()
 }
 
-func buildExecutables(t *testing.T) string {
-	directory := t.TempDir()
-	output, err := exec.Command("go", "build", "-trimpath", "-o", directory, "ringlet/cmd/ringlet", "ringlet/cmd/ringlet-veth").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return directory
-}
-
 func newTestNode(t *testing.T, fake *fakeAPIServer, number int, executableDirectory string) *testNode {
 	// The path of t.TempDir can be too long for a socket.
 	directory, err := os.MkdirTemp("", "ringlet-")
