@@ -49,9 +49,14 @@ func (f socketFixture) openConnection(input string) net.Conn {
 	connection, err := net.Dial("unix", "socket")
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
-	require.NoError(f.t, connection.SetDeadline(time.Now().Add(20*time.Second)))
+	f.resetDeadline(connection)
 	_, _ = io.WriteString(connection, input) // A refused connection may be closed already.
 	return connection
+}
+
+// resetDeadline limits the duration of the next request on connection.
+func (f socketFixture) resetDeadline(connection net.Conn) {
+	require.NoError(f.t, connection.SetDeadline(time.Now().Add(20*time.Second)))
 }
 
 func (f socketFixture) readBody(connection net.Conn) string {
@@ -118,6 +123,7 @@ func TestIdleConnectionKeepsNoLargeReply(t *testing.T) {
 		callers = append(callers, caller)
 	}
 	for _, caller := range callers {
+		f.resetDeadline(caller)
 		_, err := io.WriteString(caller, formatRequest("GET", api.AllocationsPath, ""))
 		require.NoError(t, err)
 		require.Contains(t, f.readBody(caller), "allocations")
