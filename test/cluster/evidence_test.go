@@ -67,6 +67,19 @@ func (f *fixture) waitForHookStatus(host *cluster.Host, expected string) {
 
 // A machine is reported as destroyed and reclaimed. It is reinstalled with the same machine ID, and later cut off.
 func TestReinstalledMachineIsNotReclaimed(t *testing.T) {
+	// The hook is not asked about a member with a former member's ID. So a report becomes
+	// void only if a call happens to precede the round that adds the member.
+	checkListedMachineIsNotReclaimed(t, "reused", (*fixture).waitForActiveMember)
+}
+
+func TestRunningMachineThatTheHookReportsIsNotReclaimed(t *testing.T) {
+	checkListedMachineIsNotReclaimed(t, "unused", func(f *fixture, observer, _ *cluster.Host) {
+		f.waitForStatusText(observer, `reports about them are void: "a6"`)
+	})
+}
+
+// checkListedMachineIsNotReclaimed adds a host whose machineID the hook reports as destroyed, and cuts it off after waitForDetection.
+func checkListedMachineIsNotReclaimed(t *testing.T, machineID string, waitForDetection func(f *fixture, observer, host *cluster.Host)) {
 	t.Parallel()
 	f := newFixture(t, 5)
 	observer, wiped := f.FindHost("a1"), f.FindHost("a5")
@@ -74,13 +87,13 @@ func TestReinstalledMachineIsNotReclaimed(t *testing.T) {
 	reportMachines := f.foundWithShippedHook()
 	f.waitForHookStatus(wiped, "verified")
 	f.destroyHost(wiped)
-	reportMachines("reused\n")
+	reportMachines("reused\nunused\n")
 	f.waitForReclaim(observer, wiped)
 
 	reinstalled := f.addHost("a6")
-	reinstalled.Flags["machine-id"], reinstalled.Flags["fence-hook"] = "reused", wiped.Flags["fence-hook"]
+	reinstalled.Flags["machine-id"], reinstalled.Flags["fence-hook"] = machineID, wiped.Flags["fence-hook"]
 	f.startContainers(f.startServing(reinstalled), 10)
-	f.waitForStatusText(observer, `reports about them are void: "a6"`)
+	waitForDetection(f, observer, reinstalled)
 	f.isolateHosts(reinstalled.Name)
 	f.waitForStatusText(observer, `a6 .*: suspended(?s:.*)the fence hook is not asked`)
 	f.exhaustSpace(observer)
