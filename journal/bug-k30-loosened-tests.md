@@ -106,4 +106,15 @@ A model that had written neither compared them with that release.
 - `TestSlowScanKeepsAnAddressThatHasMoved` is as strict with its address on a macvlan. The old fixture used `lo` in a namespace without a link, and protecting that was the bug N37.
 - Three of the five mutations that left `rules_closure.go` had lost their code. The other two are restored. The review also found two rules of the baseline without a mutation, one of them without a test: `TestBaselineCountsOnlyTheLatestAnswerOfANode` is new.
 
+## Intermittent failures after 5bc70967
+
+A model repeated the tests of real time and real processes on four busy cores.
+
+**The order of the packages.** With `-race` and no spare CPU, `TestReplayOfEveryOp`, `TestMultiMachineRunResumes` and `TestFleetUpgradesHostByHostUnderLoad` reported late or needless refusals. That is the known issue of overload, and it is not fixed. `make test` had run them beside the simulations, so their load depended on chance. It now runs the simulations, `test/cluster` and the other packages in sequence. The tests' limits and workloads are the same.
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestReinstalledMachineIsNotReclaimed` | It required a void report, which needs a call of the hook before the round that adds the member. After that round the hook is not asked about a former member's ID. | It waits for the member. `TestRunningMachineThatTheHookReportsIsNotReclaimed` requires the void report, for a new ID. |
+| `TestIdleConnectionKeepsNoLargeReply` | The first connection's deadline also covered the large replies of all later ones. | Each request has its own deadline. |
+
 **Cost.** None in the product.
