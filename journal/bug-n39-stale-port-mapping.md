@@ -26,4 +26,6 @@ The tests are `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow` an
 
 **Fifth fix.** The daemon gives up only if no working listing shows the mapping, so a broken `portmap` can now prevent a `leave` until it is repaired or the rule is deleted (`TestFailedRemovalsEndOnlyWithoutAListedMapping`). The daemon also writes the missing record of an attachment within 10 s, with the environment of another attachment of that network (`TestPortMappingOfAnOlderPluginEndsBesideANewerAttachment`). That costs one file lookup for each container every 5 s.
 
+**Sixth fix.** That wait had no time limit. After the 30th failure, the plugin now deletes the container's listed rules itself, under the same lock and checks. That takes about 10 minutes, or 30 if `portmap` hangs. It is not the first choice, because only `portmap` knows the rules of its later releases. The tests are `TestListedMappingIsDeletedWithoutPortmapAfterItsLastFailure` and `TestPluginDeletesOnlyTheMappingsOfAGoneContainerWithoutPortmap`.
+
 **Still open.** While no attachment of a network has a record, the daemon knows neither the runtime's plugin directory nor its environment, so it cannot run `portmap`. Failing an ADD that cannot write the record would stop every start on a host with a full runtime directory. The expected failure is `TestPortMappingEndsWithoutARecord`. If the listing fails for 10 minutes too, the host cannot be told from one whose firewall programs never work. While `portmap` fails, a holder on the same host can get the address. Before Linux 5.14, a namespace with a reused path and inode cannot be told from the running container's.

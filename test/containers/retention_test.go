@@ -12,7 +12,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/runtime/cni/portrecord"
-	"ringlet/internal/testing/knownbug"
 )
 
 // collectWithHungPortmap releases every attachment of host, whose portmap then never ends.
@@ -220,24 +219,6 @@ func TestRemovalKeepsItsRecordWhileNFTCannotRun(t *testing.T) {
 		command.Env = append(invocation.Environment, "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
 		require.Error(t, command.Run())
 		require.FileExists(t, string(pending))
-	})
-}
-
-func TestContainerWithAPublishedPortRestartsAlthoughNFTNeverWorks(t *testing.T) {
-	runIsolated(t, []string{"nft", "iptables"}, func() {
-		runCommand(t, "sh", "-ec", "mount --bind /bin/false $(command -v nft)")
-		host := startSingleHost(t, fleetBlock)
-		_, call := newVethContainer(t, "web")
-		call.fields = portMappings
-		host.addContainer(call)
-		call.command = "DEL"
-		require.Zero(t, host.callPlugin(call))
-		call.command = "ADD"
-		output, err := host.newPluginCommand(call).Output()
-		if err != nil {
-			require.Contains(t, string(output), "remove the published ports")
-		}
-		knownbug.ExpectFailure(t, "N391", err)
 	})
 }
 

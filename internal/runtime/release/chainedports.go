@@ -14,7 +14,7 @@ import (
 // With pollInterval, it is below the default reuse delay.
 const chainedRetryInterval = 20 * time.Second
 
-// maxChainedFailureCount ends the attempts on a host without iptables, where portmap always fails. It does not apply to a listed mapping.
+// maxChainedFailureCount ends the attempts on a host without iptables, where portmap always fails. The plugin then deletes a listed mapping itself.
 const maxChainedFailureCount = 30
 
 type removalAttempts struct {
@@ -52,8 +52,8 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 		}
 		attempts.latestAt = time.Now()
 		if err := r.retained.removeMappings(ctx, pending); err != nil {
-			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount && !hasListedMapping(ctx, pending) && ctx.Err() == nil {
-				err = errors.Join(err, pending.RemoveFile())
+			if attempts.failureCount++; attempts.failureCount >= maxChainedFailureCount {
+				err = errors.Join(err, finishWithoutPortmap(ctx, pending))
 			}
 			lastErr = err
 		}
@@ -61,13 +61,25 @@ func (r *chainedPortRemover) removeMappings(ctx context.Context) (lastErr error)
 	return lastErr
 }
 
-// removeChainedMappings does nothing if pending has had its DEL.
-func removeChainedMappings(ctx context.Context, pending portrecord.PendingDelete) error {
+// finishWithoutPortmap removes pending, unless a listed mapping cannot be deleted.
+func finishWithoutPortmap(ctx context.Context, pending portrecord.PendingDelete) error {
+	switch {
+	case hasListedMapping(ctx, pending):
+		return removeChainedMappings(ctx, pending, portrecord.BypassVariable+"=true")
+	case ctx.Err() != nil:
+		return nil
+	}
+	return pending.RemoveFile()
+}
+
+// removeChainedMappings does nothing if pending has had its DEL. Each of variables is NAME=VALUE.
+func removeChainedMappings(ctx context.Context, pending portrecord.PendingDelete, variables ...string) error {
 	invocation, err := pending.ReadFile()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	invocation.Environment = append(invocation.Environment, variables...)
 	return runRemoval(ctx, invocation, portrecord.ChainedRemovalCommand, pending.RemoveFile)
 }

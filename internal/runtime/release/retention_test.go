@@ -41,3 +41,14 @@ func TestFailedRemovalsEndOnlyWithoutAListedMapping(t *testing.T) {
 		require.Equal(t, isRetained, remover.retained.local.CopySpace().Retained.Contains(9), listing)
 	}
 }
+
+func TestListedMappingIsDeletedWithoutPortmapAfterItsLastFailure(t *testing.T) {
+	for failureCount, isRetained := range map[int]bool{maxChainedFailureCount - 2: true, maxChainedFailureCount - 1: false} {
+		remover, path := retainWithPlugin(t, "test $CNI_COMMAND = "+portrecord.ListingCommand+" && echo 10.32.0.9 && exit\n"+
+			`test "$`+portrecord.BypassVariable+`" && /bin/rm -r "${0%/*}/pending-deletes"`)
+		remover.attempts = map[portrecord.PendingDelete]*removalAttempts{path: {failureCount: failureCount}}
+		require.Error(t, remover.removeMappings(t.Context()))
+		remover.retained.removeObsoletePaths()
+		require.Equal(t, isRetained, remover.retained.local.CopySpace().Retained.Contains(9), failureCount)
+	}
+}

@@ -24,13 +24,13 @@ func (c *invocation) removeMappingsTo(id string, addresses []netip.Addr) (err er
 	}
 	// A failed listing is empty too.
 	if len(iptablesDestinations)+len(nftablesDestinations) == 0 {
-		if err = c.runPortmap(id, nil); err != nil && newFirewallReader(c.getenv).lacksMappings(addresses) {
+		if err = c.deleteMappings(id, ""); err != nil && newFirewallReader(c.getenv).lacksMappings(addresses) {
 			return fmt.Errorf("%s, and portmap has failed: %w", portrecord.NoMappingMessage, err)
 		}
 	}
 	for backend, destinations := range map[string][]netip.Addr{"iptables": iptablesDestinations, "nftables": nftablesDestinations} {
 		if hasCommonAddress(destinations, addresses) {
-			err = errors.Join(err, c.runPortmapBackend(id, nil, backend))
+			err = errors.Join(err, c.deleteMappings(id, backend))
 		}
 	}
 	return err
@@ -47,6 +47,18 @@ func listAbsentPrograms(programs string) (names string) {
 		}
 	}
 	return names
+}
+
+// findUnusedProgram follows an ADD of portmap, which uses only one of firewallPrograms.
+// It returns the other, or "" if neither lists a mapping of id to addresses.
+func findUnusedProgram(id string, addresses []netip.Addr) string {
+	switch attachment, _ := cni.ParseAllocationID(id); {
+	case hasCommonAddress(listIPTablesDestinations(attachment), addresses):
+		return "nft"
+	case hasCommonAddress(listNFTablesDestinations(attachment), addresses):
+		return "iptables"
+	}
+	return ""
 }
 
 // firewallReader lists the port mappings for a pending delete.
@@ -153,7 +165,7 @@ func (c *invocation) printDestinations() error {
 
 // listIPTablesDestinations returns the destinations of the rules that a DEL of attachment removes from iptables.
 func listIPTablesDestinations(attachment cni.Attachment) (destinations []netip.Addr) {
-	comment := fmt.Sprintf(" --comment %q ", fmt.Sprintf("dnat name: %q id: %q", attachment.Network, attachment.ContainerID))
+	comment := fmt.Sprintf(" --comment %q ", formatIPTablesComment(attachment))
 	for _, program := range []string{"iptables", "ip6tables"} {
 		_, remainder, _ := strings.Cut(readProgramOutput(program, "-w", "-t", "nat", "-S", "CNI-HOSTPORT-DNAT"), comment)
 		if chain := findWordAfter(remainder, "-j "); chain != "" {
@@ -163,6 +175,10 @@ func listIPTablesDestinations(attachment cni.Attachment) (destinations []netip.A
 		}
 	}
 	return destinations
+}
+
+func formatIPTablesComment(attachment cni.Attachment) string {
+	return fmt.Sprintf("dnat name: %q id: %q", attachment.Network, attachment.ContainerID)
 }
 
 // listNFTablesDestinations is listIPTablesDestinations for the other backend, which portmap has from release 1.6.

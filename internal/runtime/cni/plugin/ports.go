@@ -61,14 +61,29 @@ func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.A
 	record := portrecord.Record{HostInterface: pair.HostName, Addresses: addresses}
 	executable, _ := os.Executable()
 	// A full runtime directory must not fail a start. DEL and GC do not need the record.
-	_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable,
-		Environment: append(os.Environ(), saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id)})
+	writeRecord := func(unusedProgram string) {
+		_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable, Environment: append(os.Environ(),
+			saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id, portrecord.AbsentProgramsVariable+"="+unusedProgram)})
+	}
+	earlierUnusedProgram := d.readUnusedProgram(record)
+	writeRecord("")
 	err := d.runPortmap(id, result)
-	if err != nil && !isRepeated {
+	if err == nil {
+		// A repeated ADD may select the other backend, and then both have rules.
+		if unusedProgram := findUnusedProgram(id, addresses); !isRepeated || unusedProgram == earlierUnusedProgram {
+			writeRecord(unusedProgram)
+		}
+	} else if !isRepeated {
 		// The record goes in any case, since a broken portmap must not fail the address's next holder.
 		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
 	}
 	return err
+}
+
+// readUnusedProgram returns the firewall program that is known to hold no rule of record, or "".
+func (c *invocation) readUnusedProgram(record portrecord.Record) string {
+	saved, _ := record.ReadFile(c.runtimeDirectory) // After an error, it has no variables.
+	return saved.GetVariable(portrecord.AbsentProgramsVariable)
 }
 
 // removeEarlierMappings removes the mappings of record during an ADD of lockedID.
@@ -110,7 +125,9 @@ func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID str
 func (c *invocation) checkRecordedRemoval(id string, record portrecord.Record) error {
 	for _, address := range record.Addresses {
 		if pending, err := portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).ReadFile(); err == nil {
-			return newFirewallReader(pending.GetVariable).checkRemoval(id, record.Addresses)
+			reader := newFirewallReader(pending.GetVariable)
+			reader.absentPrograms += " " + c.readUnusedProgram(record)
+			return reader.checkRemoval(id, record.Addresses)
 		}
 	}
 	return nil

@@ -21,11 +21,14 @@ import (
 const (
 	// ChainedRemovalCommand is the CNI_COMMAND that sends portmap the DEL of a PendingDelete.
 	ChainedRemovalCommand = "RINGLET_REMOVE_CHAINED_PORTS"
+	// BypassVariable makes that command delete the rules itself. An older release ignores it.
+	BypassVariable = "RINGLET_BYPASS_PORTMAP"
 	// NoMappingMessage is part of that command's error if portmap has failed, and no rule leads to the attachment.
 	NoMappingMessage = "no port mapping was found"
 	// ListingCommand is the CNI_COMMAND that prints each address to which a port mapping of the host may lead.
 	ListingCommand = "RINGLET_LIST_DESTINATIONS"
 	// AddressesVariable of a PendingDelete holds its addresses, and AbsentProgramsVariable the firewalls that its ADD lacked. An older release omits them.
+	// In a Record, AbsentProgramsVariable names the firewall that portmap is known not to have used.
 	AddressesVariable, AbsentProgramsVariable = "RINGLET_ADDRESSES", "RINGLET_ABSENT_PROGRAMS"
 	// IDVariable holds the ID of its allocation, and NamespaceVariable the result of FormatNamespaceID, which an older release omits.
 	IDVariable, NamespaceVariable = "RINGLET_RELEASE_ID", "RINGLET_NAMESPACE_ID"
