@@ -8,6 +8,6 @@
 
 **Fix.** The filter loads the IPv4 destination once, and has two instructions for each block.
 
-**Test.** `TestFilterOfTheLargestPlanFitsTheSocketMemoryOfOlderKernels`.
+**Test.** `TestFilterOfTheLargestPlanFitsTheSocketMemoryOfOlderKernels`, which fails at the 29th IPv4 block without the fix.
 
 **Cost.** None.

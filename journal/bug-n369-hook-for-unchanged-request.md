@@ -8,6 +8,6 @@
 
 **Fix.** It compares numbers, tries only a larger request, and prefers a node without an unready Ringlet pod.
 
-**Test.** `TestChartWithItsDefaultValuesSurvivesFaults` covers the comparison. The choice of the node has no test.
+**Test.** `TestChartWithItsDefaultValuesSurvivesFaults` covers the comparison. `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback` covers the choice of the node.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** With Helm 3, an upgrade creates the Role and its binding through a hook again.
 
-**Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback`, with Helm 3.19 first in `PATH`. CI has only Helm 4, so it does not cover this.
+**Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback`, with Helm 3.19 first in `PATH`. CI has only Helm 4, so there the test checks only the objects that the chart's branch for Helm 3 renders.
 
 **Cost.** [N261](bug-n261-delete-now-is-delayed.md) remains for Helm 3 with `--no-hooks`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -56,6 +57,20 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 				kubectl kustomize .`, c.sharedDirectory)
 			require.Contains(t, output, "ringlet-pod-reader")
 		}},
+		{"key rotation while another keySecret has halted the rollout", func() {
+			previous := getOnlyPod()
+			c.installChart(newVersion, "keySecret.name=absent")
+			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
+			c.runKubectl("--namespace", "kube-system", "delete", previous, "--wait=false")
+			c.control.waitForOutput("keeps serving", "kubectl", "--namespace", "kube-system", "logs", previous)
+			c.installChart(newVersion, "keySecret.name=absent")
+			addedKey := clusterkey.GenerateKey()
+			c.runKubectl("--namespace", "kube-system", "patch", "secret", "ringlet-key", "--patch",
+				fmt.Sprintf(`{"stringData": {"cluster.key": %q}}`, fmt.Sprintf("%s\n%x\n", c.readClusterKey(), addedKey[:])))
+			c.nodes["a-1"].waitForRingletLog(addedKey.Fingerprint())
+			c.installChart(newVersion)
+		}},
+		{"objects that an upgrade derives from the installed ones", c.checkUpgradeRendering},
 		{"uninstall", func() {
 			c.waitForReadyNodes()
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")

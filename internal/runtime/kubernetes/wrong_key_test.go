@@ -104,7 +104,7 @@ func TestDeletedPodFollowsAKeyRotationWithoutItsMount(t *testing.T) {
 	deleted.waitForLog(t, fingerprint)
 }
 
-// The role permits only the Secret of the newest values.
+// After a rollback or a sync of Argo CD, the role permits only the Secret of the newest values.
 func TestDeletedPodFollowsAKeyRotationAfterAChangeOfKeySecret(t *testing.T) {
 	t.Parallel()
 	deleted, fingerprint := addKeyBesideDeletedPod(t, true)

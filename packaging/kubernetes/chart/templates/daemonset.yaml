@@ -10,6 +10,12 @@
     {{- $_ := set $plugin "mtu" $.Values.cni.mtu }}
   {{- end }}
 {{- end }}
+{{- with ((.Values.resources).limits).memory }}
+  {{- $limit := include "ringlet.parseQuantity" . | float64 }}
+  {{- if and $limit (lt $limit (include "ringlet.parseQuantity" "4Mi" | float64)) }}
+    {{- fail (printf "resources.limits.memory is %v, which is too little for the pod to start; use a unit such as Mi, since m means a thousandth of a byte" .) }}
+  {{- end }}
+{{- end }}
 {{- /* The names are fixed, because a node runs one daemon and so one release. */ -}}
 apiVersion: apps/v1
 kind: DaemonSet

@@ -1,3 +1,18 @@
+{{- /*
+A deleted pod reads its Secret from the API server. So the role also permits that of the installed DaemonSet, and those
+that the installed role permits while pods of earlier revisions remain.
+*/ -}}
+{{- $formerSecrets := list }}
+{{- with lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
+  {{- range .spec.template.spec.volumes }}
+    {{- if eq .name "key" }}{{ $formerSecrets = append $formerSecrets (.secret).secretName }}{{ end }}
+  {{- end }}
+  {{- if or (lt (int .status.observedGeneration) (int .metadata.generation)) (lt (int .status.updatedNumberScheduled) (int .status.desiredNumberScheduled)) }}
+    {{- range (lookup "rbac.authorization.k8s.io/v1" "Role" $.Release.Namespace (print "ringlet-" $.Release.Namespace)).rules }}
+      {{- if has "secrets" .resources }}{{ $formerSecrets = concat $formerSecrets (.resourceNames | default list) }}{{ end }}
+    {{- end }}
+  {{- end }}
+{{- end -}}
 apiVersion: v1
 kind: ServiceAccount
 metadata: {name: ringlet, namespace: {{ .Release.Namespace }}}
@@ -11,6 +26,9 @@ rules:
   - {apiGroups: [apps], resources: [controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet], verbs: [get]}
   - {apiGroups: [""], resources: [secrets], resourceNames: [{{ quote .Values.keySecret.name }}], verbs: [get{{ if .Values.keySecret.create }}, patch{{ end }}]}
+  {{- with without $formerSecrets (toString .Values.keySecret.name) | compact | uniq | sortAlpha }}
+  - {apiGroups: [""], resources: [secrets], resourceNames: {{ toJson . }}, verbs: [get]}
+  {{- end }}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-terminated], verbs: [get]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster], verbs: [get, patch]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster-backup], verbs: [get, create, patch]}

@@ -1,0 +1,49 @@
+package kubernetes
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+// checkUpgradeRendering uses a second release that selects no node, so only this test changes what the chart looks up.
+func (c *cluster) checkUpgradeRendering() {
+	chartPath := c.sharedDirectory + "/ringlet-" + newVersion + ".tgz"
+	runHelm := func(flags ...string) string {
+		return c.control.runCommand(append([]string{"helm", "upgrade", "--install", "ringlet", chartPath,
+			"--namespace", "default", "--set", "nodeSelector.release=none"}, flags...)...)
+	}
+	// Each of endpoints is NODE:IS_READY.
+	setEndpoints := func(endpoints string) {
+		entries := regexp.MustCompile(`(\w+):(\w+)`).ReplaceAllString(endpoints, "{addresses: [192.0.2.99], nodeName: $1, conditions: {ready: $2}}")
+		c.control.runCommand("sh", "-ec", `echo "$0" | kubectl apply --filename -`, "apiVersion: discovery.k8s.io/v1\nkind: EndpointSlice\n"+
+			"metadata: {name: test, labels: {kubernetes.io/service-name: ringlet-peers}}\naddressType: IPv4\nendpoints: ["+entries+"]")
+	}
+	runHelm()
+
+	for endpoints, expected := range map[string]string{
+		"halted:true,halted:false,healthy:true,down:false": "healthy",
+		"healthy:true,halted:false,halted:true":            "healthy",
+		"halted:true,halted:false,down:false":              "halted",
+	} {
+		setEndpoints(endpoints)
+		require.Contains(c.t, runHelm("--dry-run=server", "--set", "image.tag=other"), fmt.Sprintf("nodeName: %q", expected), endpoints)
+	}
+
+	// Helm 3 cannot roll back to a kept object that a later revision lacked. This copy of the chart takes every Helm for that release.
+	rendered := c.control.runCommand("sh", "-ec", `cd "$(mktemp -d -p "$SHARED")"; tar -xzf "$0"
+		sed -i 's/hasPrefix "v3."/hasPrefix "v"/' ringlet/templates/rollback-rbac.yaml
+		helm template ringlet ./ringlet --is-upgrade --dry-run=server --show-only templates/rollback-rbac.yaml`, chartPath)
+	require.Equal(c.t, 2, strings.Count(rendered, `"helm.sh/hook":"pre-upgrade"`), rendered)
+	require.NotContains(c.t, rendered, "resource-policy")
+
+	// The role omits a former Secret once a rollout has replaced all of its pods.
+	for index, name := range []string{"second", "third"} {
+		c.runKubectl("wait", "daemonset/ringlet", "--for", fmt.Sprint("jsonpath={.status.observedGeneration}=", index+1), "--timeout", waitTimeout.String())
+		runHelm("--set", "keySecret.name="+name)
+	}
+	require.Equal(c.t, `["third"]["get","patch"]["second"]["get"]`, c.runKubectl("get", "role/ringlet-default",
+		"--output", `jsonpath={range .rules[?(@.resources[0]=="secrets")]}{.resourceNames}{.verbs}{end}`))
+}
