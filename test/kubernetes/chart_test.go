@@ -114,10 +114,9 @@ func (c *cluster) checkSplit() {
 
 // killAgent makes the kubelet restart the Ringlet container, and waits until it has.
 func killAgent(node *machine) {
-	const findAgent = `busybox pidof ringlet-kubernetes`
-	pid := node.runCommand("sh", "-c", findAgent)
+	pid := node.waitForProcess("ringlet-kubernetes", "run", "")
 	node.runCommand("sh", "-c", "kill -KILL "+pid)
-	node.waitForOutput("", "sh", "-c", findAgent+" | grep -vx "+pid)
+	node.waitForProcess("ringlet-kubernetes", "run", pid)
 }
 
 func (c *cluster) checkAPIServerOutage() {

@@ -62,7 +62,7 @@ func (c *cluster) installDefaultChart(flags ...string) {
 func (c *cluster) checkDirectories() {
 	node := c.nodes["a-2"]
 	expected := getStatus(node).HostID
-	require.NotContains(c.t, node.runCommand("sh", "-ec", "for pid in $(busybox pidof ringlet); do cat /proc/$pid/mountinfo; done; [ $pid ]"), " /var/lib/ringlet ",
+	require.NotContains(c.t, node.runCommand("cat", "/proc/"+node.waitForProcess("ringlet", "daemon", "")+"/mountinfo"), " /var/lib/ringlet ",
 		"a covered mount would keep a failed disk open")
 	for index, fault := range []string{"mv ringlet deleted; rm -rf deleted", "mv ringlet old; cp -a old new; mv -T new ringlet || true"} {
 		id := fmt.Sprint("database-", index)
@@ -104,7 +104,7 @@ func (c *cluster) checkLinkedDataDirectory() {
 // The stopped agent stands for the time between two of its checks of the mounts.
 func (c *cluster) checkReplacedLinkTarget() {
 	node := c.nodes["a-1"]
-	agentPID := node.runCommand("busybox", "pidof", "ringlet-kubernetes")
+	agentPID := node.waitForProcess("ringlet-kubernetes", "run", "")
 	node.runCommand("sh", "-ec", "kill -STOP "+agentPID+"; cd /opt/disk; mv data replaced; cp -a replaced data")
 	_, err := node.tryCommand("ringlet", "allocate", "before-remount")
 	node.runCommand("sh", "-ec", "kill -CONT "+agentPID)

@@ -128,6 +128,20 @@ func (m *machine) waitForOutput(expected string, arguments ...string) {
 	})
 }
 
+// waitForProcess returns the ID of the only process that runs subcommand of program, once that is not previousPID.
+// A child has its parent's arguments until its exec, and the fence hook is the agent's program with another subcommand.
+func (m *machine) waitForProcess(program, subcommand, previousPID string) (pid string) {
+	m.t.Helper()
+	waitUntil(m.t, func() (err error) {
+		pid, err = m.tryCommand("sh", "-c", `for pid in $(busybox pidof "$0"); do if grep -qszx "$1" /proc/$pid/cmdline; then echo $pid; fi; done`, program, subcommand)
+		if err == nil && (len(strings.Fields(pid)) != 1 || pid == previousPID) {
+			err = fmt.Errorf("`%s %s` on %s has the processes %q, expected one other than %q", program, subcommand, m.name, pid, previousPID)
+		}
+		return err
+	})
+	return pid
+}
+
 // readRingletLog returns what the Ringlet pods that the node still knows have logged.
 func (m *machine) readRingletLog() string {
 	paths, _ := filepath.Glob(m.logDirectory + "/pods/*_ringlet-*/ringlet/*.log")
