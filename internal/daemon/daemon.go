@@ -127,6 +127,10 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			if err := d.restoreRuntimeDirectory(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
+		case current.runtimes.stopDocker != nil:
+			// The API serves until the driver's deferred releases end, which takes longer than a CNI plugin waits for the socket.
+			current.runtimes.stopDocker()
+			current.runtimes.stopDocker = nil
 		default:
 			d.logger.Info("stopping")
 			return d.shutDown("")

@@ -7,7 +7,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -126,6 +128,23 @@ func TestDockerClaimOutlastsADeferredRelease(t *testing.T) {
 		host.requestDockerAddress(fleetBlock, address)
 		host.callDockerDriver("ReleaseAddress", fleetBlock, address)
 		host.requestDockerAddress(fleetBlock, address)
+	})
+}
+
+func TestAPIServesWhileAStoppingDaemonAwaitsADeferredRelease(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const address = "10.40.0.9"
+		host := startSingleHost(t, fleetBlock, "--docker")
+		// The release is deferred until 3 s after the request.
+		earliestRelease := time.Now().Add(2 * time.Second)
+		host.requestDockerAddress(fleetBlock, address)
+		host.callDockerDriver("ReleaseAddress", fleetBlock, address)
+		require.NoError(t, host.Signal(syscall.SIGTERM))
+		waitUntil(t, "the API has stopped", func() bool { return host.getState() == "" })
+		require.Positive(t, time.Since(earliestRelease))
+		require.NoError(t, host.wait())
+		host.restartDaemon()
+		require.Empty(t, host.listAllocations())
 	})
 }
 
