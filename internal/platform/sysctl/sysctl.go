@@ -31,13 +31,18 @@ func isContainerInterface(name string) bool {
 
 // readValue returns the integer setting at the path name below /proc/sys/net, or "" if it is unreadable.
 func readValue(name string) string {
-	descriptor, err := unix.Open(rootDirectory+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	var buffer [16]byte
+	return readFilePrefix(rootDirectory+name, buffer[:])
+}
+
+// readFilePrefix returns the trimmed result of one read into buffer, or "" after an error.
+func readFilePrefix(path string, buffer []byte) string {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return ""
 	}
 	defer unix.Close(descriptor)
-	var buffer [16]byte
-	count, _ := unix.Read(descriptor, buffer[:])
+	count, _ := unix.Read(descriptor, buffer)
 	return strings.TrimSpace(string(buffer[:max(count, 0)]))
 }
 
@@ -89,13 +94,26 @@ func EnableIPv6Forwarding() error {
 	if err != nil {
 		return err
 	}
+	uplinks := listDefaultRouteInterfaces()
 	for _, entry := range interfaces {
 		directory := "ipv6/conf/" + entry.Name()
 		// No container may become the host's router.
-		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && !isContainerInterface(entry.Name())
+		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && (!isContainerInterface(entry.Name()) || slices.Contains(uplinks, entry.Name()))
 		if mayBeUplink && readValue(directory+"/accept_ra") == "1" && readValue(directory+"/forwarding") == "0" {
 			_ = WriteValue(directory+"/accept_ra", "2") // The interface may be gone.
 		}
 	}
 	return WriteValue(ipv6Forwarding, "1")
+}
+
+// listDefaultRouteInterfaces reads only IPv4 routes, which no container can advertise.
+func listDefaultRouteInterfaces() (names []string) {
+	// The kernel sorts the routes by destination, so the default ones are on the first page.
+	for route := range strings.Lines(readFilePrefix("/proc/thread-self/net/route", make([]byte, 4096))) {
+		const maskColumn = 7
+		if fields := strings.Fields(route); len(fields) > maskColumn && fields[maskColumn] == "00000000" {
+			names = append(names, fields[0])
+		}
+	}
+	return names
 }

@@ -129,6 +129,15 @@ func TestIPv6ForwardingKeepsRouterAdvertisementsOnlyOnUplinks(t *testing.T) {
 	require.Equal(t, "2 1 0 1 1 1", f.runOnHost("for name in uplink vethother static routing default all; do cat ipv6/conf/$name/accept_ra; done"))
 }
 
+func TestUplinkWithTheNameOfAContainerKeepsRouterAdvertisements(t *testing.T) {
+	f := newFixture(t)
+	f.runOnHost(`cd ipv6/conf; echo 0 >all/forwarding; echo 1 >default/accept_ra
+		ip link add lxc-br0 up type veth peer name lxc1; ip link set lxc1 up
+		ip route add default dev lxc-br0 metric 900; ip route add 10.32.9.9 dev lxc1`)
+	f.attachPair(testAddresses)
+	require.Equal(t, "2 1", f.runOnHost("cat ipv6/conf/lxc-br0/accept_ra ipv6/conf/lxc1/accept_ra"))
+}
+
 func TestHostSourceIsADeprecatedLoopbackAddress(t *testing.T) {
 	f := newFixture(t)
 	f.runOnHost("ip link set lo up")

@@ -42,6 +42,23 @@ func TestForwardingReturnsOnTheSummaryRouteToOtherHosts(t *testing.T) {
 	knownbug.ExpectFailure(t, "K23", err)
 }
 
+func TestRecreatedUplinkKeepsRouterAdvertisements(t *testing.T) {
+	const createUplink, readSetting = "ip link add br0 up type bridge; ip route add default dev br0", "cat /proc/sys/net/ipv6/conf/br0/accept_ra"
+	f := newFixture(t)
+	f.runScript("cd /proc/sys/net/ipv6/conf; echo 0 >all/forwarding; echo 1 >default/accept_ra; " + createUplink)
+	forwarding, blocks := forwarder{config: Config{Mode: Own}, table: f.table}, append(parsePrefixes("10.32.0.0/12"), parsePrefixes("fd00:32::/64")...)
+	forwarding.updateForwarding(netwatch.Changes{}, blocks, nil)
+	require.Equal(t, "2\n", f.runScript(readSetting))
+	f.runScript("ip link delete br0; " + createUplink)
+	forwarding.schedule = schedule{}
+	forwarding.updateForwarding(netwatch.Changes{HasForwardingChanged: true}, blocks, nil)
+	var violation error
+	if f.runScript(readSetting) != "2\n" {
+		violation = errors.New("the uplink ignores router advertisements")
+	}
+	knownbug.ExpectFailure(t, "N403", violation)
+}
+
 func TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother(t *testing.T) {
 	for age, isRestored := range map[time.Duration]bool{0: false, establishedUplinkAge: true} {
 		t.Run(age.String(), func(t *testing.T) {
