@@ -12,4 +12,6 @@
 
 **Cost.** One restart of a daemon that serves nothing.
 
+**Failed attempt.** The agent stopped a waiting daemon while it could not read the label. A node whose peers became reachable during an outage of the API server then had no daemon, where without the change it joined and served. A refusal on every such node is worse than a wrong site on one that was just relabelled, so the change was dropped.
+
 **Still open.** The agent polls the label, so a join within about 23 s of the change, or while the API server is unreachable, can still use the former one. The label and the admission are in different systems, so the label can always change after its last read. Closing the second case would make every join depend on the API server. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.

@@ -17,6 +17,7 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 		{"install", func() {
 			c.addNodes("a-1", "a-2")
 			c.nodes["a-1"].runCommand("sh", "-ec", "mkdir /opt/disk; mount -t tmpfs disk /opt/disk; mkdir /opt/disk/data; ln -s /opt/disk/data /var/lib/ringlet")
+			c.nodes["a-2"].runCommand("ln", "-sf", pluginDirectory+"/portmap", "/opt/cni/bin")
 			c.installDefaultChart()
 			c.waitForReadyNodes()
 			installationID := c.runKubectl("--namespace", "kube-system", "get", "serviceaccount/ringlet", "--output", "jsonpath={.metadata.uid}")

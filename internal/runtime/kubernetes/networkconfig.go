@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,9 +17,16 @@ type pluginCall struct {
 }
 
 // nodePlugin is another plugin than pluginNames, and the cniVersion with which it is called.
-type nodePlugin struct{ executable, cniVersion string }
+type nodePlugin struct {
+	executable, cniVersion string
+	// config is nil unless the runtime itself calls the plugin.
+	config []byte
+}
 
 const latestCNIVersion = "1.1.0"
+
+// chainedPluginNames are the standard plugins whose ADD needs the result of an earlier one.
+var chainedPluginNames = []string{"bandwidth", "firewall", "portmap", "sbr", "tuning", "vrf"}
 
 // classifyRuntime reports whether runtime is containerd, and whether it is known to have latestCNIVersion.
 func classifyRuntime(runtime string) (isContainerd, hasLatestCNI bool) {
@@ -86,7 +92,7 @@ func (o *options) checkRuntimeSupport(runtime string) error {
 }
 
 // listPluginCalls returns the calls of Ringlet's plugins that the network configuration
-// causes, and the other plugins that it needs. It fails if the node lacks one of those.
+// causes, and the other plugins that it needs.
 func (o *options) listPluginCalls() (calls []pluginCall, nodePlugins []nodePlugin, _ error) {
 	if o.networkConfigFile == "" {
 		return nil, nil, nil
@@ -95,7 +101,7 @@ func (o *options) listPluginCalls() (calls []pluginCall, nodePlugins []nodePlugi
 	if err != nil {
 		return nil, nil, fmt.Errorf("cni.config: %w", err)
 	}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		var fields struct {
 			Type, CNIVersion string
 			IPAM             struct{ Type string }
@@ -104,19 +110,20 @@ func (o *options) listPluginCalls() (calls []pluginCall, nodePlugins []nodePlugi
 		if err := json.Unmarshal(entry, &fields); err != nil {
 			return nil, nil, fmt.Errorf("cni.config: %w", err)
 		}
-		plugins := []nodePlugin{{fields.Type, fields.CNIVersion}}
+		if index == 0 && slices.Contains(chainedPluginNames, fields.Type) {
+			return nil, nil, fmt.Errorf("cni.config starts with the plugin %q, which creates no interface; list ringlet-veth before it, since Helm replaces the default list", fields.Type)
+		}
+		plugins := []nodePlugin{{fields.Type, fields.CNIVersion, entry}}
 		if fields.IPAM.Type != "" {
-			plugins = append(plugins, nodePlugin{fields.IPAM.Type, fields.CNIVersion})
+			plugins = append(plugins, nodePlugin{fields.IPAM.Type, fields.CNIVersion, nil})
 		}
 		if fields.Type == "ringlet-veth" && fields.Capabilities["portMappings"] {
 			// ringlet-veth never calls portmap with a later version.
-			plugins = append(plugins, nodePlugin{"portmap", min(fields.CNIVersion, "1.0.0")})
+			plugins = append(plugins, nodePlugin{"portmap", min(fields.CNIVersion, "1.0.0"), nil})
 		}
 		for _, plugin := range plugins {
 			if executable := plugin.executable; slices.Contains(pluginNames, executable) {
 				calls = append(calls, pluginCall{executable, entry})
-			} else if _, err := exec.LookPath(filepath.Join(o.pluginDirectory, executable)); err != nil {
-				return nil, nil, fmt.Errorf("cni.config needs the plugin %q in the node's cni.pluginDirectory: %w", executable, err)
 			} else {
 				nodePlugins = append(nodePlugins, plugin)
 			}
@@ -133,6 +140,9 @@ func splitNetworkConfig(config []byte, isList bool) (entries [][]byte, _ error) 
 	var list struct {
 		CNIVersion, Name string
 		Plugins          []map[string]any
+		// A runtime may refuse the whole file if one of these has another type.
+		CNIVersions                                     []string
+		DisableCheck, DisableGC, LoadOnlyInlinedPlugins bool
 	}
 	if err := json.Unmarshal(config, &list); err != nil {
 		return nil, err

@@ -1,11 +1,15 @@
 package kubernetes
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/prerequisite"
 )
 
 func TestChainedPluginMustSupportTheNegotiatedCNIVersion(t *testing.T) {
@@ -24,4 +28,34 @@ func TestChainedPluginMustSupportTheNegotiatedCNIVersion(t *testing.T) {
 	require.ErrorContains(t, checkVersion("containerd://2.0.0", "1.1.0"), `with cniVersion "1.1.0"`)
 	require.NoError(t, checkVersion("containerd://2.0.0", "2.0.0"))
 	require.NoError(t, checkVersion("containerd://1.7.28", "1.1.0"))
+}
+
+// checkWithStandardPlugins checks the network configuration that has fields.
+func checkWithStandardPlugins(t *testing.T, fields string) error {
+	values := options{pluginDirectory: "/usr/lib/cni", networkConfigFile: "10-ringlet.conflist", networkConfig: `{"cniVersion": "1.0.0", "name": "pods", ` + fields + "}"}
+	prerequisite.RequirePrograms(t, values.pluginDirectory+"/portmap")
+	local := agent{options: &values, directories: &nodeDirectories{}}
+	return local.checkPluginVersions(t.Context())
+}
+
+func TestNetworkConfigThatAttachesNoPodHaltsTheRollout(t *testing.T) {
+	for fields, expected := range map[string]string{
+		`"plugins": [{"type": "bandwidth"}]`:                                         "creates no interface",
+		`"plugins": [{"type": "portmap"}, {"type": "ringlet-veth"}]`:                 "creates no interface",
+		`"plugins": [{"type": "ringlet-veth"}, {"type": "portmap", "snat": "true"}]`: "snat",
+		`"plugins": [{"type": "ringlet-veth"}, {"type": "tuning", "mtu": "1400"}]`:   "mtu",
+		`"plugins": [{"type": "ringlet-veth"}], "disableCheck": "true"`:              "of type bool",
+	} {
+		require.ErrorContains(t, checkWithStandardPlugins(t, fields), expected)
+	}
+	require.NoError(t, checkWithStandardPlugins(t, `"disableCheck": true, "plugins": [{"type": "ringlet-veth"}, {"type": "tuning", "mtu": 1400},
+		{"type": "portmap", "snat": true, "capabilities": {"portMappings": true}}, {"type": "bandwidth", "capabilities": {"bandwidth": true}}]`))
+}
+
+func TestOptionThatFailsOnlyTheAddOfAChainedPluginHaltsTheRollout(t *testing.T) {
+	var violation error
+	if checkWithStandardPlugins(t, `"plugins": [{"type": "ringlet-veth"}, {"type": "tuning", "sysctl": {"net.absent": "1"}}]`) == nil {
+		violation = errors.New("a sysctl that does not exist is accepted")
+	}
+	knownbug.ExpectFailure(t, "N402", violation)
 }

@@ -76,8 +76,8 @@ func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
 		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
 	} {
 		values := options{networkConfigFile: "10-pods.conflist", networkConfig: `{"plugins": [` + plugins + "]}", pluginDirectory: t.TempDir()}
-		_, _, err := values.listPluginCalls()
-		require.ErrorContains(t, err, expected)
+		local := agent{options: &values, directories: &nodeDirectories{}}
+		require.ErrorContains(t, local.checkPluginVersions(t.Context()), expected)
 	}
 }
 
