@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/prerequisite"
 )
 
 func (f *fakeAPIServer) relabelNode(site string, isThrottling bool) {
@@ -150,6 +151,7 @@ func TestNodeWhoseStateIsSetAsideJoinsTheSiteOfItsLabel(t *testing.T) {
 }
 
 func TestAdoptedStateKeepsItsSiteOnARelabelledNode(t *testing.T) {
+	prerequisite.RequireRoot(t)
 	t.Parallel()
 	original := newNodeWithSavedRevision(t)
 	node := newTestNode(t, original.fake, 1, original.executableDirectory)
