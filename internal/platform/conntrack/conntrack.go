@@ -2,6 +2,7 @@
 package conntrack
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -20,6 +21,8 @@ const (
 
 	originalTupleAttribute, replyTupleAttribute, idAttribute, zoneAttribute = 1, 2, 12, 18
 	tupleAddressesAttribute, ipv4SourceAttribute, ipv6SourceAttribute       = 1, 1, 3
+	// The flags of the status are in nf_conntrack_common.h.
+	statusAttribute, seenReplyFlag, sourceNATFlag = 3, 1 << 1, 1 << 4
 	// headerBytes is the size of an nfgenmsg.
 	headerBytes = 4
 )
@@ -30,7 +33,30 @@ const countPath = "/proc/sys/net/netfilter/nf_conntrack_count"
 // DeleteFlows deletes the flows that have one of addresses as an endpoint. An entry keeps
 // translating a flow after the rule that created it is gone, for as long as packets arrive.
 func DeleteFlows(addresses []netip.Addr) error {
-	if len(addresses) == 0 || isTableEmpty() {
+	if len(addresses) == 0 {
+		return nil
+	}
+	isSelected := make(map[netip.Addr]bool, len(addresses))
+	for _, address := range addresses {
+		isSelected[address] = true
+	}
+	return deleteMatchingFlows(func(flow rtnetlink.Attributes) bool {
+		return isSelected[getSource(flow.Find(originalTupleAttribute))] || isSelected[getSource(flow.Find(replyTupleAttribute))]
+	})
+}
+
+// DeleteUnansweredFlows deletes the selected flows that have had neither a reply nor source NAT.
+// The next packet of such a flow traverses the NAT rules again.
+func DeleteUnansweredFlows(isSelected func(source, destination netip.Addr) bool) error {
+	return deleteMatchingFlows(func(flow rtnetlink.Attributes) bool {
+		status := flow.Find(statusAttribute)
+		return len(status) == 4 && binary.BigEndian.Uint32(status)&(seenReplyFlag|sourceNATFlag) == 0 &&
+			isSelected(getSource(flow.Find(originalTupleAttribute)), getSource(flow.Find(replyTupleAttribute)))
+	})
+}
+
+func deleteMatchingFlows(isMatch func(flow rtnetlink.Attributes) bool) error {
+	if isTableEmpty() {
 		return nil
 	}
 	socket, err := rtnetlink.OpenProtocol(unix.NETLINK_NETFILTER, make([]byte, rtnetlink.DatagramBytes))
@@ -38,14 +64,9 @@ func DeleteFlows(addresses []netip.Addr) error {
 		return fmt.Errorf("open a netfilter socket: %w", err)
 	}
 	defer socket.Close()
-	isSelected := make(map[netip.Addr]bool, len(addresses))
-	for _, address := range addresses {
-		isSelected[address] = true
-	}
 	var deletions []rtnetlink.Request
 	err = socket.Send(rtnetlink.Request{Kind: getMessage, Flags: unix.NLM_F_DUMP, Payload: make([]byte, headerBytes), Visit: func(reply []byte) {
-		flow := rtnetlink.Attributes(reply[headerBytes:])
-		if isSelected[getSource(flow.Find(originalTupleAttribute))] || isSelected[getSource(flow.Find(replyTupleAttribute))] {
+		if flow := rtnetlink.Attributes(reply[headerBytes:]); isMatch(flow) {
 			deletions = append(deletions, newDeletion(reply[:headerBytes], flow))
 		}
 	}})

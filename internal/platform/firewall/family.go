@@ -54,15 +54,21 @@ func compareMasked(load expr.Any, mask []byte, operator expr.CmpOp, value []byte
 }
 
 // Firewall is a connection to nftables. It is not safe for concurrent use.
-type Firewall struct{ connection *nftables.Conn }
+type Firewall struct {
+	connection       *nftables.Conn
+	hasReplacedTable *bool
+}
 
 // Open connects to the caller's network namespace. A Firewall must be closed after any error.
 func Open() (Firewall, error) {
 	connection, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
 		return errors.Join(socket.SetReadBuffer(socketBufferBytes), socket.SetWriteBuffer(socketBufferBytes))
 	}))
-	return Firewall{connection}, err
+	return Firewall{connection, new(bool)}, err
 }
+
+// HasReplacedTable reports whether a table was missing or different since Open.
+func (f Firewall) HasReplacedTable() bool { return *f.hasReplacedTable }
 
 // Close leaves the rules in the kernel.
 func (f Firewall) Close() { _ = f.connection.CloseLasting() }

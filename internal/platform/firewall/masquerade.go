@@ -161,6 +161,7 @@ func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...ad
 	if err == nil && installed.Flags == 0 && !slices.ContainsFunc(chains, isDamaged) && !slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
 		return nil
 	}
+	*f.hasReplacedTable = true
 	// Deleting a table that does not exist would fail the transaction.
 	f.connection.DelTable(f.connection.AddTable(table))
 	f.connection.AddTable(table)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/firewall"
 	"ringlet/internal/platform/netwatch"
 	"ringlet/internal/platform/routetable"
@@ -40,6 +41,8 @@ type forwarder struct {
 	uplinks  []routetable.Interface
 	problems []string
 	err      error
+	// mayHaveUnmasqueradedFlows means that the latest update has had to install the rules.
+	mayHaveUnmasqueradedFlows bool
 	// forwardingSince has the time from which each uplink has been one, with its forwarding enabled.
 	forwardingSince map[routetable.Interface]time.Time
 }
@@ -67,6 +70,16 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 	}
 	f.schedule.recordUpdate(startTime, firewallSpacingFactor, f.err != nil)
 	f.schedule.earliestTime = time.Now().Add(min(time.Until(f.schedule.earliestTime), maxRepairSpacing))
+	if f.mayHaveUnmasqueradedFlows {
+		f.mayHaveUnmasqueradedFlows = false
+		// A flow keeps the translation of its first packet. On a kernel without ctnetlink, every retry would fail too.
+		_ = conntrack.DeleteUnansweredFlows(f.leavesBlocks)
+	}
+}
+
+func (f *forwarder) leavesBlocks(source, destination netip.Addr) bool {
+	return slices.ContainsFunc(f.blocks, func(prefix netip.Prefix) bool { return prefix.Contains(source) }) &&
+		!f.isContainerRoute(netip.PrefixFrom(destination, destination.BitLen()))
 }
 
 // checkUplinkForwarding restores the forwarding of each established uplink, and adds a problem for any other that has none.
@@ -128,6 +141,7 @@ func (f *forwarder) updateFirewall() error {
 			masqueraded = f.blocks
 		}
 		err = rules.SetMasquerade(masqueraded, f.foreign)
+		f.mayHaveUnmasqueradedFlows = err == nil && rules.HasReplacedTable()
 	}
 	if err != nil && f.config.Masquerades {
 		return fmt.Errorf("install the rules of --masquerade, which needs nftables with NAT: %w", err)

@@ -3,6 +3,7 @@ package routes
 import (
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,36 @@ func TestLargeRulesetDoesNotPostponeTheNextRepair(t *testing.T) {
 	require.NoError(t, forwarding.err)
 	forwarding.schedule.requestUpdate()
 	require.LessOrEqual(t, time.Until(forwarding.schedule.dueTime), time.Second)
+}
+
+func TestUnansweredFlowIsMasqueradedOnceTheRulesExist(t *testing.T) {
+	const containerAddress, hostAddress = "10.32.1.5", "192.0.2.1"
+	prerequisite.RequirePrograms(t, "nft")
+	f := newFixture(t)
+	f.runScript("ip address add " + containerAddress + ` dev uplink
+		nft 'add table ip other { chain egress { type nat hook postrouting priority 100; ip saddr 172.17.0.0/16 masquerade; }; }'`)
+	openSocket := func(address string) net.PacketConn {
+		socket, err := net.ListenPacket("udp4", address+":0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+		return socket
+	}
+	sendDatagram := func(sender, receiver net.PacketConn) (seenSource string) {
+		_, err := sender.WriteTo([]byte{1}, receiver.LocalAddr())
+		require.NoError(t, err)
+		_, source, err := receiver.ReadFrom(make([]byte, 1))
+		require.NoError(t, err)
+		return source.(*net.UDPAddr).IP.String()
+	}
+	server, answered, unanswered := openSocket(hostAddress), openSocket(containerAddress), openSocket(containerAddress)
+	require.Equal(t, containerAddress, sendDatagram(unanswered, server))
+	sendDatagram(answered, server)
+	sendDatagram(server, answered)
+
+	forwarding := forwarder{config: Config{Masquerades: true}, table: f.table}
+	forwarding.updateForwarding(netwatch.Changes{}, f.blocks, nil)
+	require.NoError(t, forwarding.err)
+	require.Equal(t, hostAddress, sendDatagram(unanswered, server))
+	require.Equal(t, containerAddress, sendDatagram(answered, server))
 }
