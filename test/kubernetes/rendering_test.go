@@ -1,11 +1,14 @@
 package kubernetes
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 // checkUpgradeRendering uses a second release that selects no node, so only this test changes what the chart looks up.
@@ -46,4 +49,23 @@ func (c *cluster) checkUpgradeRendering() {
 	}
 	require.Equal(c.t, `["third"]["get","patch"]["second"]["get"]`, c.runKubectl("get", "role/ringlet-default",
 		"--output", `jsonpath={range .rules[?(@.resources[0]=="secrets")]}{.resourceNames}{.verbs}{end}`))
+}
+
+func (c *cluster) checkNodeSelector() {
+	c.waitForReadyNodes()
+	renderUpgrade := func(dryRunMode, label string) error {
+		_, err := c.control.tryCommand(append(c.formatInstallCommand(newVersion, "nodeSelector."+label), "--dry-run="+dryRunMode)...)
+		return err
+	}
+	for _, label := range []string{"release=mistyped", "absent="} {
+		require.ErrorContains(c.t, renderUpgrade("server", label), "matches no node")
+	}
+	for _, label := range []string{`topology\.kubernetes\.io/zone=a`, "release=null"} {
+		require.NoError(c.t, renderUpgrade("server", label))
+	}
+	var violation error
+	if renderUpgrade("client", "release=mistyped") == nil {
+		violation = errors.New("without access to the cluster, the chart accepts a nodeSelector that matches no node")
+	}
+	knownbug.ExpectFailure(c.t, "N408", violation)
 }

@@ -57,6 +57,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 				kubectl kustomize .`, c.sharedDirectory)
 			require.Contains(t, output, "ringlet-pod-reader")
 		}},
+		{"nodeSelector that matches no node", c.checkNodeSelector},
 		{"key rotation while another keySecret has halted the rollout", func() {
 			previous := getOnlyPod()
 			c.installChart(newVersion, "keySecret.name=absent")

@@ -16,6 +16,23 @@
     {{- fail (printf "resources.limits.memory is %v, which is too little for the pod to start; use a unit such as Mi, since m means a thousandth of a byte" .) }}
   {{- end }}
 {{- end }}
+{{- /* The controller deletes the pods of unselected nodes at once, so no rollout could halt. */ -}}
+{{- with lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
+  {{- $selector := $.Values.nodeSelector }}
+  {{- if and $selector .status.currentNumberScheduled (ne (toJson $selector) (toJson .spec.template.spec.nodeSelector)) }}
+    {{- $hasNode := false }}
+    {{- range $node := (lookup "v1" "Node" "" "").items }}
+      {{- $isSelected := true }}
+      {{- range $name, $value := $selector }}
+        {{- $isSelected = and $isSelected (or (kindIs "invalid" $value) (eq (toJson $value) (toJson (dig "metadata" "labels" $name nil $node)))) }}
+      {{- end }}
+      {{- $hasNode = or $hasNode $isSelected }}
+    {{- end }}
+    {{- if not $hasNode }}
+      {{- fail (printf "nodeSelector %s matches no node, so every daemon would stop; correct it, or label the nodes first" (toJson $selector)) }}
+    {{- end }}
+  {{- end }}
+{{- end }}
 {{- /* The names are fixed, because a node runs one daemon and so one release. */ -}}
 apiVersion: apps/v1
 kind: DaemonSet
