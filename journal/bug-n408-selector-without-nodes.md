@@ -12,6 +12,6 @@
 
 **Cost.** Such an upgrade lists the Nodes, and can no longer serve to stop every daemon.
 
-**Still open.** `helm template` and Argo CD give the chart no Node to compare. A deleted pod without a successor cannot tell the mistake from an uninstallation by its own node's pods, and must then stop.
+**Still open.** `helm template` and Argo CD give the chart no Node to compare. A deleted pod could keep serving while its DaemonSet selects no node, but it would read the same after the intended removal of the last node's label, and must then stop. That was not built.
 
 The tester also saw once that a wrong `cni.configDirectory` passes, and leaves nodes that join later `NotReady`. A Node does not name its runtime's directory, so a wrong one looks like a correction. No fix was tried for that.
