@@ -15,5 +15,7 @@ var portMutations = []Mutation{
 	removeTestedRule("skipped-removal-ends-retention", Test{"internal/runtime/release", "TestRetentionOutlasts"},
 		Edit{"runtime/release/retention.go", "if !hasFile(path) || (", "if err == nil || ("}),
 	removeTestedRule("failures-end-retention", Test{"internal/runtime/release", "TestFailedRemovalsEnd"},
-		Edit{"runtime/release/chainedports.go", " && !hasListedMapping(ctx, pending)", ""}),
+		Edit{"runtime/release/chainedports.go", "case hasListedMapping(ctx, pending):", "case false:"}),
+	removeTestedRule("repeated-add-forgets-backend", Test{"test/containers", "TestDeleteKeepsItsRecordWhile"},
+		Edit{"runtime/cni/plugin/ports.go", "!isRepeated || unusedProgram ==", "true || unusedProgram =="}),
 }
