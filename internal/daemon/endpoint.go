@@ -43,12 +43,20 @@ func (i *instance) selectEndpoint(address net.Addr) (string, error) {
 		i.seedRoute = i.findFirstSeedRoute()
 	}
 	if len(i.config.Seeds) > 0 {
+		i.lacksAddress = !isLocalAddress(i.seedRoute.source)
 		i.goroutines.Go(i.watchEndpoint)
 	}
 	if host = i.seedRoute.source.String(); i.seedRoute.source == nil {
 		host, err = os.Hostname()
 	}
 	return net.JoinHostPort(host, port), err
+}
+
+// isEndpointAlias reports whether the daemon has started before its machine got the address of endpoint.
+func (i *instance) isEndpointAlias(endpoint string) bool {
+	host, port, _ := net.SplitHostPort(endpoint)
+	_, ownPort, _ := net.SplitHostPort(i.endpoint)
+	return i.lacksAddress && port == ownPort && isLocalAddress(net.ParseIP(host))
 }
 
 func (i *instance) getSavedAddressPath() string {
@@ -91,6 +99,11 @@ func (i *instance) watchEndpoint() {
 		next := findSeedRoute(i.lifetime, watchLookupTimeout, []string{current.target})
 		if !next.source.Equal(current.source) || next.source == nil {
 			next = findSeedRoute(i.lifetime, watchLookupTimeout, i.config.Seeds)
+		}
+		if (next.source == nil || next.source.IsLoopback()) && i.lacksAddress {
+			if saved := i.loadSavedAddress(); isLocalAddress(saved) {
+				next = seedRoute{source: saved}
+			}
 		}
 		// A host without a route keeps its endpoint, and one that still has its address keeps that.
 		if next.source != nil && !next.source.IsLoopback() && !next.source.Equal(current.source) && !isLocalAddress(current.source) {

@@ -66,6 +66,8 @@ type instance struct {
 	hasClone, hasServed   bool
 	inheritance           node.Inheritance
 	startLastAlive        sync.Once
+	// lacksAddress means that endpoint is a fallback, because the machine had no route to a seed at the start.
+	lacksAddress bool
 
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
 	moved                    chan struct{}
@@ -157,6 +159,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		},
 	}, i.environment, i.transport)
 	i.node.Allocator.SetHostNamespace(identifyHostNamespace())
+	i.node.Verifier.SetAliasCheck(i.isEndpointAlias)
 	i.requests = i.newRequestService()
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err

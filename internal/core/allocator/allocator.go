@@ -92,7 +92,8 @@ type Allocator struct {
 	// requested holds the addresses that are pinned once the host adopts them.
 	requested delayQueue
 	// deferred holds the addresses of SetDeferred that have been neither allocated nor given up since.
-	deferred block.Set
+	deferred    block.Set
+	hasDeferral bool
 	// retained holds the argument of SetRetained.
 	retained block.Set
 

@@ -7,7 +7,7 @@ import "ringlet/internal/core/block"
 func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.deferred = *block.NewSet(spans...)
+	a.deferred, a.hasDeferral = *block.NewSet(spans...), len(spans) > 0
 	free := a.deferred.CopyIntersection(&a.free.ready)
 	free.Or(&a.free.deferred.Bitmap)
 	free.Or(&a.deferred.CopyIntersection(&a.free.delayed).Bitmap)

@@ -139,6 +139,8 @@ type Counts struct {
 	Pinned int
 	// Deferred counts the free addresses of SetDeferred.
 	Deferred int
+	// HasDeferral means that the last argument of SetDeferred was not empty.
+	HasDeferral bool
 	// AwaitsGrants is the argument of SetAwaitingGrants.
 	AwaitsGrants bool
 	// Gated counts the owned addresses that wait for a scan. They are neither Free nor Held.
@@ -159,7 +161,7 @@ func (a *Allocator) Counts() Counts {
 	return Counts{
 		Owned: a.owned.Count(), Free: a.free.countAddresses(), Held: len(a.byID), Ready: a.free.ready.Count(),
 		Pinned: a.free.pinned.Count(), Deferred: a.free.deferred.Count(), Gated: int(a.gated.offsets.AndCardinality(&a.owned.Bitmap)), Created: a.createdCount,
-		AwaitsGrants: a.free.awaitsGrants, IsUnscanned: a.gated.isUnscanned, Unsearched: int(a.gated.unsearched.AndCardinality(&a.owned.Bitmap)),
+		HasDeferral: a.hasDeferral, AwaitsGrants: a.free.awaitsGrants, IsUnscanned: a.gated.isUnscanned, Unsearched: int(a.gated.unsearched.AndCardinality(&a.owned.Bitmap)),
 	}
 }
 

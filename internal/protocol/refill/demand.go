@@ -174,11 +174,16 @@ func (d *demand) computeExtraCount() int {
 func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
 	freeCount := d.sampleRate()
 	lowWatermark, queuedCount := d.computeLowWatermark(), max(waiterCount, d.backlogCount)
-	urgentWatermark := min(d.rates.predictCount(urgentLeadTime), lowWatermark/2)
+	counts, leadTime := d.host.Allocator.Counts(), urgentLeadTime
+	if counts.HasDeferral {
+		// The peers may have only deferred addresses too, which no other order gets.
+		leadTime = burstLeadTime
+	}
+	urgentWatermark := min(d.rates.predictCount(leadTime), lowWatermark/2)
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
-	counts, urgentCount := d.host.Allocator.Counts(), queuedCount+urgentWatermark-freeCount
+	urgentCount := queuedCount + urgentWatermark - freeCount
 	if !counts.AwaitsGrants {
 		urgentCount -= d.deferredCount
 	}
@@ -192,7 +197,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
-		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(urgentLeadTime / 2),
+		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(leadTime / 2),
 	}
 }
 

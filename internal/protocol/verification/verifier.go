@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -109,7 +110,9 @@ type Verifier struct {
 	voterReachedAt map[hostid.Node]time.Duration
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
-	hasNewEndpoint   bool
+	// formerEndpoint is the first value of previousEndpoint.
+	formerEndpoint   string
+	isAlias          func(endpoint string) bool
 	hadRow           bool
 	isProbing        bool
 	supersededReason string
@@ -122,6 +125,9 @@ func New(environment *env.Environment, clock *env.ActiveClock, overlay Overlay, 
 	v.task = env.NewTask(environment, v.updatePhase)
 	return v
 }
+
+// SetAliasCheck sets a function that reports whether an endpoint other than the advertised one leads to this process.
+func (v *Verifier) SetAliasCheck(isAlias func(endpoint string) bool) { v.isAlias = isAlias }
 
 // Start continues from progress. It must follow the subscription of every
 // component that detects stale state. seeds is the --join list.
@@ -144,7 +150,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
 		v.previousEndpoint = progress.LastEndpoint
 	}
-	v.hasNewEndpoint, v.hadRow = v.previousEndpoint != "", v.state.HasPeer(self.Node)
+	v.formerEndpoint, v.hadRow = v.previousEndpoint, v.state.HasPeer(self.Node)
 	v.environment.Post(func() {
 		v.probePreviousEndpoint()
 		v.updatePhase()
@@ -165,7 +171,7 @@ func (v *Verifier) findOtherEndpoint() (endpoint string) {
 
 // HasLostItsRow reports whether the disk had the host at its current endpoint, and a peer's epoch has it at another.
 func (v *Verifier) HasLostItsRow() bool {
-	return v.hadRow && !v.hasNewEndpoint && v.findOtherEndpoint() != ""
+	return v.hadRow && v.formerEndpoint == "" && v.findOtherEndpoint() != ""
 }
 
 // Progress returns the current progress.
@@ -184,7 +190,8 @@ func (v *Verifier) DescribeConfirmation() Confirmation {
 	if len(v.witnesses) == 0 {
 		return Confirmation{}
 	}
-	return Confirmation{v.hasNewEndpoint, !v.hasQuorumWithout(v.self.Node)}
+	hasNewEndpoint := v.formerEndpoint != "" && (v.isAlias == nil || !v.isAlias(v.formerEndpoint))
+	return Confirmation{hasNewEndpoint, !v.hasQuorumWithout(v.self.Node)}
 }
 
 // SupersededReason is not empty once another process has precedence for the host's identity.
@@ -200,7 +207,7 @@ func (v *Verifier) ExplainPhase() string {
 		return ""
 	case v.progress.Phase == Pending:
 		return ErrPending.Error()
-	case v.isProbing:
+	case v.awaitsProbe():
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
 	case v.needsAnswers() && len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
@@ -230,6 +237,20 @@ func (v *Verifier) probePreviousEndpoint() {
 	})
 }
 
+func (v *Verifier) awaitsProbe() bool {
+	return v.isProbing && !slices.ContainsFunc(v.state.Epochs(), v.hasReassignedEndpoint)
+}
+
+// hasReassignedEndpoint reports whether another member has answered a round at previousEndpoint since this node's last answer.
+func (v *Verifier) hasReassignedEndpoint(newest *epoch.Epoch) bool {
+	ownRows := newest.ListNodeMembers(v.self.Node)
+	return len(ownRows) > 0 && slices.ContainsFunc(newest.Members, func(other *epoch.Member) bool {
+		return other.Endpoint == v.previousEndpoint && !slices.ContainsFunc(ownRows, func(own *epoch.Member) bool {
+			return newest.GetInterval(own).LastAnswered >= newest.GetInterval(other).LastAnswered
+		})
+	})
+}
+
 func (v *Verifier) handleSuperseded(clone messaging.Peer) {
 	if v.supersededReason == "" {
 		v.supersededReason = fmt.Sprintf("this host is a clone: host %q at %s runs under the same identity", clone.Name, clone.Endpoint)
@@ -241,12 +262,12 @@ func (v *Verifier) updatePhase() {
 	v.requestAnswers()
 	switch {
 	case v.progress.Phase == Confirmed:
-	case !v.isProbing && v.isWitnessed():
+	case !v.awaitsProbe() && v.isWitnessed():
 		if v.hasNewestCount() {
 			v.setPhase(Confirmed)
 		}
 	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
-	case v.progress.IsRecent && !v.isProbing:
+	case v.progress.IsRecent && !v.awaitsProbe():
 		v.setPhase(Provisional)
 	default:
 		v.setPhase(Blocked)

@@ -32,6 +32,8 @@ var restoreMutations = []Mutation{
 		returnEarly("protocol/membership/exportcount.go", "scheduleCountRelay(write quorumWrite)", "")),
 	removeTestedRule("minority-confirms", selectVerificationTest("TestOutdatedMinority"),
 		Edit{"protocol/verification/witness.go", "v.needsAnswers() && !v.hasVoterQuorum()", "false"}),
+	removeTestedRule("earlier-member-ends-clone-probe", selectVerificationTest("TestCloneWaitsForAPausedOriginalAt"),
+		Edit{"protocol/verification/verifier.go", "newest.GetInterval(own).LastAnswered >= newest.GetInterval(other).LastAnswered", "own == other"}),
 	removeTestedRule("no-deferred-space", selectVerificationTest("SpaceLast|OriginalLast"),
 		returnEarly("core/allocator/deferral.go", "SetDeferred(spans []block.Span)", "")),
 }
