@@ -10,4 +10,6 @@
 
 **Cost.** Two rounds when the site returns. The second domain now loses its quorum together with its site. The domains still do not merge, so a transfer between them needs a majority of the donor's voters, where two hosts of one domain need only each other.
 
+**Failed attempt.** A transfer between two domains of one site skipped the quorum write. The claim then succeeded, but no epoch linked the two hosts. The reclaim of the destroyed donor therefore gave the address to a second host: `TestReclaimIsSafeAfterAClaimBetweenTwoDomainsOfOneSite`.
+
 **Expected to fail.** `TestHostsOfTwoDomainsOfOneSiteShareSpaceWithoutAQuorum`. A merge of domains was not attempted.

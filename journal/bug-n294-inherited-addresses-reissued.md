@@ -18,6 +18,8 @@
 
 In the last case, `reclaim` still refuses if the holder answers.
 
+**The campaign.** It declares a predecessor destroyed before any round has listed the addresses, if the successor is connected and serves. It withholds that evidence from a successor that is cut off, and from the fence hook. Its operator also still stops the containers whose addresses belong to a closed or another domain. Without that, 4 of 4,000 schedules with such a restore stalled, and none had a duplicate.
+
 **Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations. `TestInheritedAddressIsProtectedBeforeARoundHasListedIt` and the end of `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` are the expected failures.
 
 **Cost.** One optional field in an answer, and an extension key of up to 20 kB that is absent from a cluster without such addresses. A holder requests one more round once it owns them. Below cluster version 4, a coordinator of an earlier release ignores the list, so `reclaim` refuses as before.

@@ -6,6 +6,8 @@
 
 **Cause.** That is part of the fix of [K7](bug-k7-clone-of-cut-off-host.md).
 
-**Why it stays.** The host has the same inputs as a clone that has restarted before its first grant, which must wait: `TestCloneThatRestartsBeforeItsFirstGrantAllocatesNoDuplicate`.
+**Failed attempt.** Without the wait after a restart, the start was served at once, but `TestCloneThatRestartsBeforeItsFirstGrantAllocatesNoDuplicate` got a duplicate.
+
+**Why it stays.** The host's files are the same as those of a clone that has restarted before its first grant, which must wait. A stored mark that one whole wait has passed would separate the two. That changes a stored format, and was not built. The first wait would remain: P3 forbids it for a host with a new address, P1 requires it for a clone, and both have the same inputs.
 
 **Expected to fail.** `TestHostWithANewEndpointAllocatesAtOnceAfterARestart`.
