@@ -6,10 +6,10 @@
 
 **Cause.** The guard considered only the addresses that a scan had read.
 
-**Fix.** Each report counts the sandboxes that no allocation explains. `recover` refuses, unless it has `--force`, if a host with one has the name of another node of a closed domain.
+**Fix.** Each report counts the sandboxes that no allocation explains. `recover` refuses, unless it has `--ignore-sandboxes`, if a host with one has the name of another node of a closed domain.
 
-**Second fix.** A host without a state and with a restricted scan has the same inputs as a rebuilt machine without containers, so only the operator can tell them apart. `recover` now refuses for such a host too. That was first rejected in the belief that a fleet with restricted scans would always need `--force`. It needs it only if a machine of the lost site runs again under a new identity.
+**Second fix.** A host without a state and with a restricted scan has the same inputs as a rebuilt machine without containers, so only the operator can tell them apart. `recover` now refuses for such a host too. That was first rejected in the belief that a fleet with restricted scans would always need `--ignore-sandboxes`. It needs it only if a machine of the lost site runs again under a new identity.
 
 **Tests.** `TestRecoveryRefusesBesideASandboxOfAHostThatHasLostItsState`, `TestRecoveryProtectsAContainerThatARestrictedScanMisses`, `TestRecoveryAcceptsRestrictedScansOfHostsThatHaveLostNoState`, the mutation `recovery-trusts-restricted-scan`, and the tester's script.
 
-**Cost.** One optional field in a report. A container that is just starting on a rebuilt machine can cause a refusal, after which the command must be repeated. A host with a restricted scan needs `--force` if it has the name or the machine ID of another member of the lost site, as after a rebuild or with a machine ID from an image.
+**Cost.** One optional field in a report. A container that is just starting on a rebuilt machine can cause a refusal, after which the command must be repeated. A host with a restricted scan needs `--ignore-sandboxes` if it has the name or the machine ID of another member of the lost site, as after a rebuild or with a machine ID from an image.

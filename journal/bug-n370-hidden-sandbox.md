@@ -10,4 +10,4 @@
 
 **Test.** `TestNeitherANewNameNorAnotherAllocationHidesASandboxFromARecovery`.
 
-**Cost.** `recover` needs `--force` if such a host, or one with a copied machine ID, runs a sandbox whose allocation records no namespace.
+**Cost.** `recover` needs `--ignore-sandboxes` if such a host, or one with a copied machine ID, runs a sandbox whose allocation records no namespace.

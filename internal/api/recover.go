@@ -15,8 +15,9 @@ type RecoverRequest struct {
 	// has not been reinstalled. It must be read after the reply of RecoverPollPath.
 	Inventory []string `json:"inventory"`
 	// IsForced allows closing the last domain with a member while a listed machine is silent.
-	// It also ignores the sandboxes of a host that has lost its state.
 	IsForced bool `json:"force,omitempty"`
+	// IgnoresSandboxes asserts that the containers whose addresses no scan shows have none of the cluster.
+	IgnoresSandboxes bool `json:"ignore_sandboxes,omitempty"`
 }
 
 // RecoverResult is the reply of RecoverPath.

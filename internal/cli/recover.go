@@ -37,6 +37,7 @@ type recoverCommand struct {
 	app              *application
 	inventoryProgram string
 	isForced         bool
+	ignoresSandboxes bool
 	timeout          time.Duration
 	previousPollID   string
 }
@@ -68,7 +69,8 @@ func (app *application) newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&run.inventoryProgram, "inventory-command", "", "`PROGRAM` that prints every existing machine of the cluster (required)")
-	command.Flags().BoolVar(&run.isForced, "force", false, "close the last site although a listed machine is silent, and ignore sandboxes without an allocation")
+	command.Flags().BoolVar(&run.isForced, "force", false, "close the last site although a listed machine is silent")
+	command.Flags().BoolVar(&run.ignoresSandboxes, "ignore-sandboxes", false, "assert that the containers whose addresses no scan shows have none of the cluster")
 	command.Flags().DurationVar(&run.timeout, "timeout", 2*time.Minute, "how long to wait for hosts")
 	return command
 }
@@ -107,7 +109,9 @@ func (c *recoverCommand) takeStep(ctx context.Context, diagnostics io.Writer) (a
 	if err != nil {
 		return api.RecoverResult{}, fmt.Errorf("--inventory-command %q: %w", c.inventoryProgram, err)
 	}
-	request := api.RecoverRequest{PollID: poll.PollID, PreviousPollID: c.previousPollID, Inventory: inventory, IsForced: c.isForced}
+	request := api.RecoverRequest{
+		PollID: poll.PollID, PreviousPollID: c.previousPollID, Inventory: inventory, IsForced: c.isForced, IgnoresSandboxes: c.ignoresSandboxes,
+	}
 	c.previousPollID = poll.PollID
 	return client.Post[api.RecoverResult](ctx, c.app.newClient(), api.RecoverPath, request)
 }

@@ -24,7 +24,7 @@ func TestFounderThatIsDestroyedDuringAnImportCanBeReclaimed(t *testing.T) {
 }
 
 func TestRecoveryRefusesBesideASandboxOfAHostThatHasLostItsState(t *testing.T) {
-	for _, isForced := range []bool{false, true} {
+	for _, ignoresSandboxes := range []bool{false, true} {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
 		operator, sandboxes := sites[0][0], []allocator.Namespace{{Inode: 7}}
 		simulator.DestroyHosts(sites[1][1:]...)
@@ -32,10 +32,13 @@ func TestRecoveryRefusesBesideASandboxOfAHostThatHasLostItsState(t *testing.T) {
 		successor.Kernel.Sandboxes, operator.Kernel.Sandboxes = sandboxes, sandboxes
 		cluster.RunFor(time.Minute)
 		requireRefusal(t, operator.Recover().Wait().Err, advice.CauseUnknownSandboxes, successor.Config.Name)
-		if !isForced {
+		options := simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: simulator.RecoverTimeout}
+		requireRefusal(t, operator.RecoverWith(options).Wait().Err, advice.CauseUnknownSandboxes, successor.Config.Name)
+		options.IsForced, options.IgnoresSandboxes = false, ignoresSandboxes
+		if !ignoresSandboxes {
 			successor.Kernel.Sandboxes = nil
 		}
-		require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: isForced, Timeout: simulator.RecoverTimeout}).Wait().Err)
+		require.NoError(t, operator.RecoverWith(options).Wait().Err)
 	}
 }
 
@@ -64,7 +67,7 @@ func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
 	requireRefusal(t, err, advice.CauseUnknownSandboxes, successor.Config.Name)
 
 	successor.Kernel.Hidden.Remove(offset)
-	require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: simulator.RecoverTimeout}).Wait().Err)
+	require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IgnoresSandboxes: true, Timeout: simulator.RecoverTimeout}).Wait().Err)
 }
 
 func TestRecoveryAcceptsRestrictedScansOfHostsThatHaveLostNoState(t *testing.T) {

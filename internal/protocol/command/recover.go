@@ -35,7 +35,7 @@ func (r *Runner) TakeRecoveryStep(request api.RecoverRequest, done func(api.Reco
 		return
 	}
 	checkRelease := func(required map[hostid.Node]api.Host, done func([]api.RecoverWait, error)) {
-		r.checkRelease(required, request.IsForced, done)
+		r.checkRelease(required, request.IgnoresSandboxes, done)
 	}
 	r.node.Recovery.TakeStep(recovery.Request{RecoverRequest: request, CheckRelease: checkRelease}, func(result api.RecoverResult, err error) {
 		result.Plan = view.DescribePlan(r.node.Replica)
@@ -58,7 +58,7 @@ func (r *Runner) checkRecovery() error {
 // checkRelease refuses if a running container has a locked address without an allocation. That
 // happens after a host of a closed domain has lost its state, and has rejoined under its old name.
 // It waits for each reachable host without a complete scan, and for each unreached host of required.
-func (r *Runner) checkRelease(required map[hostid.Node]api.Host, isForced bool, done func([]api.RecoverWait, error)) {
+func (r *Runner) checkRelease(required map[hostid.Node]api.Host, ignoresSandboxes bool, done func([]api.RecoverWait, error)) {
 	state := r.node.Replica
 	isLocked := func(address netip.Addr) bool {
 		offset, isInside := state.Plan().ToOffset(address)
@@ -82,7 +82,7 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, isForced bool, 
 			return
 		}
 		err := r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked)
-		if err == nil && !isForced {
+		if err == nil && !ignoresSandboxes {
 			err = r.checkSandboxes(inspections)
 		}
 		done(nil, err)

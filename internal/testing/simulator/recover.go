@@ -22,9 +22,9 @@ var ErrRecoveryIncomplete = errors.New("the recovery did not finish")
 
 // RecoverOptions are the flags of `ringlet recover`.
 type RecoverOptions struct {
-	ListMachines func() []string
-	IsForced     bool
-	Timeout      time.Duration
+	ListMachines               func() []string
+	IsForced, IgnoresSandboxes bool
+	Timeout                    time.Duration
 }
 
 // ListMachines is a true inventory. It lists the identity of each installation whose containers
@@ -75,6 +75,7 @@ func (h *Host) repeatRecoverySteps(call *Call[api.RecoverResult], options Recove
 			return
 		}
 		request := api.RecoverRequest{PollID: poll.PollID, PreviousPollID: previousPollID, Inventory: options.ListMachines(), IsForced: options.IsForced}
+		request.IgnoresSandboxes = options.IgnoresSandboxes
 		previousPollID = poll.PollID
 		h.loop.PostAfter(inventoryLatency, func() { h.Commands.TakeRecoveryStep(request, handleResult) })
 	})
