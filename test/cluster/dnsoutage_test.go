@@ -25,6 +25,9 @@ func TestRestartWithoutDNSKeepsTheAdvertisedAddress(t *testing.T) {
 	host := f.addHost("a4")
 	host.Flags["listen"], host.Flags["advertise"], host.Flags["join"] = "0.0.0.0:6797", "", fmt.Sprint("seeds.test.:6790,", host.Flags["join"])
 	f.waitForOutput(f.startServing(host), "198.18.7.1:6797", "members", "--json")
+	f.waitUntil(func(t *assert.CollectT) {
+		require.FileExists(t, filepath.Join(host.DataDirectory, "advertised-address"))
+	})
 	records.Store(&[]netip.Addr{})
 	output, err := f.startServing(host).RunCommand(f.newContext(), "status", "--json")
 	require.NoError(t, err)
